@@ -1,0 +1,1 @@
+//! Runs a tap agent: sockets and threads around the tap's buffer.

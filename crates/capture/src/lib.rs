@@ -1,0 +1,1 @@
+//! Reads frames from capture files, pipes and network interfaces.

@@ -1,0 +1,17 @@
+//! One module per command: its arguments and its `run`.
+
+pub mod admin;
+pub mod analyze;
+pub mod bench;
+pub mod check;
+pub mod console;
+pub mod demo;
+pub mod generate;
+pub mod init;
+pub mod node;
+pub mod records;
+pub mod replay;
+pub mod report;
+pub mod status;
+pub mod tap;
+pub mod up;

@@ -1,0 +1,1 @@
+//! The cluster's logic, free of clocks and I/O.

@@ -1,0 +1,1 @@
+//! A replicated state machine on Raft, safe against old and empty disks.

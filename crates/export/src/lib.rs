@@ -1,0 +1,1 @@
+//! Encodes records as Parquet and publishes them to a sink.

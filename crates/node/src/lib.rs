@@ -1,0 +1,1 @@
+//! Runs a node: sockets, disks and threads around the cluster logic.

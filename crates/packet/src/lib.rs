@@ -1,0 +1,19 @@
+//! Turns captured frames into TCP segment summaries.
+
+mod key;
+mod segment;
+
+pub use key::{FlowKey, Side};
+pub use segment::{Flags, Marks, Packet, Segment, TapId};
+
+/// One captured frame, borrowed from the file buffer or ring that holds it.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame<'a> {
+    /// Capture time in microseconds since the Unix epoch.
+    pub time_us: u64,
+    /// The pcap `LINKTYPE_` number; 1 is Ethernet.
+    pub link_type: u16,
+    /// The frame's length on the wire, which `data` may fall short of.
+    pub wire_len: u32,
+    pub data: &'a [u8],
+}

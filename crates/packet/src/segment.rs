@@ -1,0 +1,89 @@
+//! What the analysis needs to know about one packet.
+
+use crate::{FlowKey, Side};
+
+/// A tap's index in the cluster's list of taps. Taps declared together are numbered in name order.
+pub type TapId = u16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packet {
+    pub key: FlowKey,
+    pub segment: Segment,
+}
+
+/// One sighting of a TCP segment. Fields that its `marks` do not announce are zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Segment {
+    /// Capture time in microseconds since the Unix epoch. It never decreases within one tap.
+    pub time_us: u64,
+    pub seq: u32,
+    pub ack: u32,
+    /// Payload bytes. Merged frames can exceed 64 KiB.
+    pub len: u32,
+    pub ts_val: u32,
+    pub ts_ecr: u32,
+    /// The first SACK block.
+    pub sack_start: u32,
+    pub sack_end: u32,
+    /// The window as sent, unscaled.
+    pub window: u16,
+    /// Zero in IPv6.
+    pub ip_id: u16,
+    /// The MSS option of a SYN or SYN-ACK; zero if absent.
+    pub mss: u16,
+    pub ttl: u8,
+    pub flags: Flags,
+    pub marks: Marks,
+    pub sender: Side,
+}
+
+macro_rules! bit_set {
+    ($(#[$doc:meta])* $name:ident { $($(#[$bit_doc:meta])* $bit:ident = $value:expr,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct $name(pub u8);
+
+        impl $name {
+            $($(#[$bit_doc])* pub const $bit: $name = $name($value);)*
+
+            /// Whether any of `bits` is set.
+            #[inline]
+            pub fn any(self, bits: $name) -> bool {
+                self.0 & bits.0 != 0
+            }
+        }
+
+        impl std::ops::BitOr for $name {
+            type Output = $name;
+            #[inline]
+            fn bitor(self, other: $name) -> $name {
+                $name(self.0 | other.0)
+            }
+        }
+    };
+}
+
+bit_set! {
+    /// The TCP header's flag byte.
+    Flags {
+        FIN = 0x01,
+        SYN = 0x02,
+        RST = 0x04,
+        PSH = 0x08,
+        ACK = 0x10,
+    }
+}
+
+bit_set! {
+    /// What the tap noticed about a segment.
+    Marks {
+        TIMESTAMPS = 0x01,
+        SACK = 0x02,
+        /// The first SACK block reports a duplicate (RFC 2883).
+        DSACK = 0x04,
+        /// The snap length cut the options off, so an absent option proves nothing.
+        OPTIONS_CUT = 0x08,
+        /// The capture's clock misbehaved and `time_us` is a stand-in: take no RTT sample from it.
+        RESTAMPED = 0x10,
+    }
+}

@@ -1,0 +1,142 @@
+//! The quality record of one connection.
+
+use std::net::SocketAddr;
+
+use crosstap_packet::TapId;
+use smallvec::SmallVec;
+
+/// Taps without repeats, in ascending order.
+pub type Taps = SmallVec<[TapId; 8]>;
+
+/// One connection. `docs/record.md` defines the columns; `None` means "cannot be known".
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub client: SocketAddr,
+    pub server: SocketAddr,
+    pub roles_guessed: bool,
+    pub client_isn: Option<u32>,
+    pub first_seen_us: u64,
+    pub last_seen_us: u64,
+    pub handshake: Handshake,
+    pub ending: Ending,
+    pub path: Path,
+    /// The record is partial unless this is empty.
+    pub partial_reasons: PartialReasons,
+    pub missing_taps: Taps,
+    pub handshake_rtt_us: Option<u32>,
+    pub rtt_min_us: Option<u32>,
+    pub rtt_mean_us: Option<u32>,
+    pub rtt_max_us: Option<u32>,
+    pub rtt_samples: u32,
+    /// Signed, because a clock offset between two taps can push one side below zero.
+    pub client_rtt_us: Option<i32>,
+    pub server_rtt_us: Option<i32>,
+    /// Whether the two sides' RTTs were read off two taps' clocks.
+    pub rtt_mixes_clocks: Option<bool>,
+    /// The taps whose clocks they were read off: the client-to-server one, then the server-to-client one.
+    pub rtt_taps: Option<(TapId, TapId)>,
+    pub c2s: Direction,
+    pub s2c: Direction,
+}
+
+/// What one endpoint sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Direction {
+    pub sightings: u64,
+    pub sighted_bytes: u64,
+    pub packets: u64,
+    pub bytes: u64,
+    pub taps: Taps,
+    pub retransmissions: Option<u32>,
+    pub retransmitted_bytes: Option<u64>,
+    pub spurious_retransmissions: Option<u32>,
+    pub reordered: Option<u32>,
+    pub unclassified: Option<u32>,
+    pub gaps: Option<u32>,
+    pub gap_bytes: Option<u64>,
+    pub lost_before_tap: Option<u32>,
+    pub lost_between_taps: Option<u32>,
+    pub lost_after_tap: Option<u32>,
+    /// The upstream and the downstream tap of `lost_between_taps`.
+    pub lost_between: Option<(TapId, TapId)>,
+    pub zero_windows: Option<u32>,
+    pub first_seq: Option<u32>,
+    pub last_seq: Option<u32>,
+}
+
+macro_rules! text_enum {
+    ($name:ident { $($variant:ident = $text:literal,)* }) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum $name {
+            $($variant,)*
+        }
+
+        impl $name {
+            /// Every value, in the order of their discriminants.
+            pub const ALL: &[$name] = &[$($name::$variant,)*];
+
+            /// The value as users see it.
+            pub fn as_str(self) -> &'static str {
+                match self {
+                    $($name::$variant => $text,)*
+                }
+            }
+        }
+    };
+}
+
+text_enum!(Handshake {
+    Complete = "complete",
+    Inferred = "inferred",
+    Refused = "refused",
+    Unanswered = "unanswered",
+    HalfOpen = "half_open",
+    Midstream = "midstream",
+});
+
+text_enum!(Ending { Fin = "fin", Reset = "reset", Idle = "idle", Evicted = "evicted", EndOfFeed = "end_of_feed", });
+
+text_enum!(Path { Symmetric = "symmetric", Asymmetric = "asymmetric", OneWay = "one_way", NoReply = "no_reply", });
+
+text_enum!(Visibility { None = "none", One = "one", Several = "several", });
+
+text_enum!(PartialReason {
+    TapGap = "tap_gap",
+    Evicted = "evicted",
+    AfterEviction = "after_eviction",
+    Overflow = "overflow",
+    ClockStep = "clock_step",
+    StateLost = "state_lost",
+});
+
+impl Direction {
+    pub fn visibility(&self) -> Visibility {
+        match self.taps.len() {
+            0 => Visibility::None,
+            1 => Visibility::One,
+            _ => Visibility::Several,
+        }
+    }
+}
+
+/// A set of [`PartialReason`]s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PartialReasons(pub u8);
+
+impl PartialReasons {
+    pub fn insert(&mut self, reason: PartialReason) {
+        self.0 |= 1 << reason as u8;
+    }
+
+    pub fn contains(self, reason: PartialReason) -> bool {
+        self.0 & (1 << reason as u8) != 0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = PartialReason> {
+        PartialReason::ALL.iter().copied().filter(move |&reason| self.contains(reason))
+    }
+}

@@ -1,0 +1,1 @@
+//! Looks up and summarises what was exported.

@@ -1,0 +1,1 @@
+//! Cuts a tap's packets into batches and encodes one slice per shard.

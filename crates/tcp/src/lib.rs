@@ -1,0 +1,1 @@
+//! Infers one connection's quality from its segments.

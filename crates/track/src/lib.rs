@@ -1,0 +1,1 @@
+//! One shard's connection tables: merge, expiry, eviction and deltas.
