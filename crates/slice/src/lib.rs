@@ -1,1 +1,13 @@
 //! Cuts a tap's packets into batches and encodes one slice per shard.
+//!
+//! A [`Batcher`] splits packets by shard and by step of capture time. Each shard's part of a step
+//! becomes a slice: its packets grouped into one delta-coded run per connection key. The receiver
+//! calls [`check`] once and then reads the slice with [`runs`]. docs/slice-format.md has the bytes.
+
+mod batcher;
+mod codec;
+mod sharding;
+
+pub use batcher::{Batch, Batcher, Slice};
+pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
+pub use sharding::Sharding;

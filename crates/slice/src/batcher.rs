@@ -1,0 +1,153 @@
+//! Cuts one tap's packets into batches on a grid of capture time.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use crosstap_packet::{Marks, Packet};
+
+use crate::{Encoder, MAX_STEP_US, Sharding};
+
+/// One shard's part of a batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Slice {
+    pub shard: u16,
+    pub packets: u32,
+    pub bytes: Bytes,
+}
+
+/// What a tap saw in `from_us..to_us`.
+///
+/// A tap's batches tile time from zero. All of a batch's packets lie in the grid step that holds
+/// `to_us - 1`. `to_us` is on the grid, except in the last batch of a feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    pub from_us: u64,
+    pub to_us: u64,
+    /// The tap may have missed packets anywhere in the interval.
+    pub lossy: bool,
+    /// The slices that hold packets, in shard order.
+    pub slices: Vec<Slice>,
+}
+
+impl Batch {
+    /// The grid step that holds the packets, as [`runs`](crate::runs) wants it.
+    pub fn step(&self, step_us: u64) -> std::ops::Range<u64> {
+        let last_us = self.to_us.saturating_sub(1);
+        let start_us = last_us - last_us % step_us;
+        start_us..start_us.saturating_add(step_us)
+    }
+
+    pub fn packets(&self) -> u64 {
+        self.slices.iter().map(|slice| u64::from(slice.packets)).sum()
+    }
+}
+
+/// Feed it with [`push`](Self::push) and [`advance`](Self::advance), end with [`finish`](Self::finish),
+/// and collect with [`poll_batch`](Self::poll_batch). The same calls always give the same bytes.
+pub struct Batcher {
+    sharding: Sharding,
+    step_us: u64,
+    /// The open step starts here, where the last sealed batch ended.
+    from_us: u64,
+    /// Batches that start before this time are lossy.
+    gap_until_us: u64,
+    /// One past the newest packet's time.
+    end_us: u64,
+    staged: Vec<Vec<Packet>>,
+    encoder: Encoder,
+    sealed: VecDeque<Batch>,
+}
+
+impl Batcher {
+    /// # Panics
+    /// If `step_us` is zero or above [`MAX_STEP_US`].
+    pub fn new(sharding: Sharding, step_us: u64) -> Batcher {
+        assert!((1..=MAX_STEP_US).contains(&step_us), "a step of {step_us} us is out of range");
+        Batcher {
+            staged: vec![Vec::new(); sharding.shards().into()],
+            sharding,
+            step_us,
+            from_us: 0,
+            gap_until_us: 0,
+            end_us: 0,
+            encoder: Encoder::default(),
+            sealed: VecDeque::new(),
+        }
+    }
+
+    /// Adds a packet, first sealing the steps before it. A packet stamped before its predecessor or
+    /// before the open step is moved up to there and marked [`Marks::RESTAMPED`].
+    #[inline]
+    pub fn push(&mut self, packet: &Packet) {
+        let mut packet = *packet;
+        let earliest_us = self.end_us.saturating_sub(1).max(self.from_us);
+        if packet.segment.time_us < earliest_us {
+            packet.segment.time_us = earliest_us;
+            packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
+        }
+        let time_us = packet.segment.time_us;
+        if time_us - self.from_us >= self.step_us {
+            self.advance(time_us);
+        }
+        self.end_us = time_us.saturating_add(1);
+        self.staged[usize::from(self.sharding.shard_of(&packet.key))].push(packet);
+    }
+
+    /// Promises that no packet before `time_us` will come, and seals up to the grid line at or below it.
+    pub fn advance(&mut self, time_us: u64) {
+        let line_us = time_us - time_us % self.step_us;
+        if line_us <= self.from_us {
+            return;
+        }
+        if self.end_us > self.from_us {
+            self.seal(self.from_us + self.step_us);
+        }
+        // The quiet stretch is lossy only as far as the gap reaches.
+        let gap_line_us = self.gap_until_us.div_ceil(self.step_us).saturating_mul(self.step_us);
+        for to_us in [gap_line_us.min(line_us), line_us] {
+            if to_us > self.from_us {
+                self.seal(to_us);
+            }
+        }
+    }
+
+    /// Says that packets were lost between the last packet or [`advance`](Self::advance) and `until_us`.
+    pub fn declare_gap(&mut self, until_us: u64) {
+        self.gap_until_us = self.gap_until_us.max(until_us).max(self.from_us + 1);
+    }
+
+    /// Seals the last batch and returns the end of the feed: the end of that batch, or zero if there
+    /// never was one. Nothing may be pushed afterwards.
+    pub fn finish(&mut self) -> u64 {
+        if self.gap_until_us > self.end_us.max(self.from_us) {
+            // A loss after the last packet has to be reported too.
+            self.advance(self.gap_until_us.saturating_add(self.step_us - 1));
+        } else if self.end_us > self.from_us {
+            self.seal(self.end_us);
+        }
+        self.from_us
+    }
+
+    pub fn poll_batch(&mut self) -> Option<Batch> {
+        self.sealed.pop_front()
+    }
+
+    fn seal(&mut self, to_us: u64) {
+        let mut slices = Vec::new();
+        for (shard, packets) in (0..=u16::MAX).zip(&mut self.staged) {
+            if !packets.is_empty() {
+                let bytes = Bytes::copy_from_slice(self.encoder.encode(packets, self.from_us));
+                slices.push(Slice { shard, packets: packets.len() as u32, bytes });
+            }
+            // A large connection that has ended must not keep its shard's buffer large.
+            let used = packets.len();
+            packets.clear();
+            if packets.capacity() > 4 * used.max(16) {
+                packets.shrink_to(packets.capacity() / 2);
+            }
+        }
+        let lossy = self.gap_until_us > self.from_us;
+        self.sealed.push_back(Batch { from_us: self.from_us, to_us, lossy, slices });
+        self.from_us = to_us;
+    }
+}

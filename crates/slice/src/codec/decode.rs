@@ -1,0 +1,130 @@
+//! Checks and reads slices.
+
+use std::ops::Range;
+
+use crosstap_packet::{FlowKey, Segment};
+
+use super::bits::take_varint;
+use super::model::{MIN_SEGMENT_BYTES, Model};
+use super::{HEADER_BYTES, VERSION};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SliceError {
+    #[error("the slice has format version {0}, and this release reads only version {VERSION}")]
+    Version(u8),
+    #[error("the slice is malformed")]
+    Malformed,
+}
+
+/// Checks a slice's directory and returns its number of packets. After that, [`runs`] yields exactly
+/// so many segments whatever the other bytes hold, each run in time order and inside the step.
+pub fn check(bytes: &[u8]) -> Result<u32, SliceError> {
+    let mut runs = open(bytes, 0..1)?;
+    let packets = runs.by_ref().map(|run| u64::from(run.packets)).sum::<u64>();
+    if !runs.directory.is_empty() || runs.unclaimed != 0 {
+        return Err(SliceError::Malformed);
+    }
+    packets.try_into().map_err(|_| SliceError::Malformed)
+}
+
+/// The runs of a slice, in order of their first packets. `step` is the grid step that the slice was
+/// cut from. Bytes that fail [`check`] give fewer runs or none.
+#[inline]
+pub fn runs(bytes: &[u8], step: Range<u64>) -> Runs<'_> {
+    open(bytes, step).unwrap_or_default()
+}
+
+#[inline]
+fn open(bytes: &[u8], step: Range<u64>) -> Result<Runs<'_>, SliceError> {
+    let ([version, offset @ ..], coded) =
+        bytes.split_first_chunk::<HEADER_BYTES>().ok_or(SliceError::Malformed)?;
+    if *version != VERSION {
+        return Err(SliceError::Version(*version));
+    }
+    let unclaimed =
+        (u32::from_le_bytes(*offset) as usize).checked_sub(HEADER_BYTES).ok_or(SliceError::Malformed)?;
+    let directory = coded.get(unclaimed..).ok_or(SliceError::Malformed)?;
+    let last_us = step.end.saturating_sub(1).max(step.start);
+    Ok(Runs { directory, coded, unclaimed, start_us: step.start, last_us })
+}
+
+#[derive(Clone, Default)]
+pub struct Runs<'a> {
+    directory: &'a [u8],
+    /// From the next run's segments to the end of the slice.
+    coded: &'a [u8],
+    /// How many bytes of `coded` precede the directory.
+    unclaimed: usize,
+    start_us: u64,
+    last_us: u64,
+}
+
+impl<'a> Iterator for Runs<'a> {
+    type Item = Run<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Run<'a>> {
+        let mut entry = self.directory;
+        let head = take_varint(&mut entry)?;
+        let bytes = take_varint(&mut entry)? as usize;
+        let packets = head >> 1;
+        if packets == 0 || bytes > self.unclaimed || packets as usize > bytes / MIN_SEGMENT_BYTES {
+            return None;
+        }
+        let (key, rest) = if head & 1 == 0 {
+            entry.split_first_chunk().map(|(key, rest)| (FlowKey::V4(*key), rest))?
+        } else {
+            entry.split_first_chunk().map(|(key, rest)| (FlowKey::V6(*key), rest))?
+        };
+        let run = Run { key, packets, coded: self.coded, start_us: self.start_us, last_us: self.last_us };
+        self.directory = rest;
+        self.coded = &self.coded[bytes..];
+        self.unclaimed -= bytes;
+        Some(run)
+    }
+}
+
+/// One key's packets in a slice, both directions, in the tap's order.
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    pub key: FlowKey,
+    /// At least one.
+    pub packets: u32,
+    /// Reaches to the end of the slice, so that the reader may load whole words past the run's end.
+    coded: &'a [u8],
+    start_us: u64,
+    last_us: u64,
+}
+
+impl<'a> Run<'a> {
+    #[inline]
+    pub fn segments(&self) -> Segments<'a> {
+        let model = Model::new(self.start_us);
+        Segments { model, coded: self.coded, bit: 0, left: self.packets, last_us: self.last_us }
+    }
+}
+
+#[derive(Clone)]
+pub struct Segments<'a> {
+    model: Model,
+    coded: &'a [u8],
+    bit: usize,
+    left: u32,
+    last_us: u64,
+}
+
+impl Iterator for Segments<'_> {
+    type Item = Segment;
+
+    #[inline]
+    fn next(&mut self) -> Option<Segment> {
+        self.left = self.left.checked_sub(1)?;
+        Some(self.model.read(self.coded, &mut self.bit, self.last_us))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left as usize, Some(self.left as usize))
+    }
+}
+
+impl ExactSizeIterator for Segments<'_> {}

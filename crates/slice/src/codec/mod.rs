@@ -1,0 +1,17 @@
+//! The bytes of a slice: a header, the runs' coded segments, then a directory of the runs.
+
+mod bits;
+mod decode;
+mod encode;
+mod group;
+mod model;
+
+pub use decode::{Run, Runs, Segments, SliceError, check, runs};
+pub use encode::Encoder;
+
+/// The longest step whose times a slice can hold.
+pub const MAX_STEP_US: u64 = u32::MAX as u64;
+
+const VERSION: u8 = 1;
+/// The version and the directory's offset.
+const HEADER_BYTES: usize = 5;

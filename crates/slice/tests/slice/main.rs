@@ -1,0 +1,5 @@
+//! Seeded property tests of the slice codec and of batching.
+
+mod batching;
+mod codec;
+mod packets;
