@@ -1,1 +1,163 @@
 //! The configuration file and the cluster's credentials.
+//!
+//! [`create`] lays out a cluster's directory. [`Config::load`] reads the file back, and
+//! [`Config::credentials`] reads one party's credentials from beside it.
+
+mod credentials;
+mod directory;
+mod names;
+mod parse;
+mod render;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+pub use credentials::Credentials;
+pub use directory::{FILE_NAME, create, issue};
+pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name};
+
+/// The site of a node or tap that names none.
+pub const DEFAULT_SITE: &str = "main";
+
+/// A cluster's settings. The comments that [`create`] writes into the file explain each one.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Config {
+    /// The directory that holds the file. Set by [`Config::load`]; [`create`] ignores it.
+    pub dir: PathBuf,
+    pub shards: u16,
+    pub batch: Duration,
+    pub idle_timeout: Duration,
+    pub max_skew: Duration,
+    pub max_lag: Duration,
+    pub commit_interval: Duration,
+    pub failure_timeout: Duration,
+    /// A directory, which is absolute after loading, or `s3://bucket/prefix`.
+    pub sink: String,
+    pub prefix_groups: Option<PathBuf>,
+    /// Bytes per node.
+    pub memory: Option<u64>,
+    pub nodes: Vec<NodeEntry>,
+    /// Sorted by name after loading.
+    pub taps: Vec<TapEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeEntry {
+    pub name: String,
+    pub site: String,
+    /// `host:port`, where the node listens and where others reach it.
+    pub address: String,
+    pub voter: bool,
+    /// `host:port` of the metrics and health endpoint.
+    pub metrics: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct TapEntry {
+    pub name: String,
+    pub site: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: std::io::Error },
+    /// A fault in the configuration file.
+    #[error("{}:{line}: {message}", path.display())]
+    Line { path: PathBuf, line: usize, message: String },
+    /// A fault in a file or directory as a whole.
+    #[error("{}: {message}", path.display())]
+    File { path: PathBuf, message: String },
+    /// A fault in a setting that is in no file yet.
+    #[error("{0}")]
+    Setting(String),
+}
+
+impl ConfigError {
+    fn io(path: &Path) -> impl FnOnce(std::io::Error) -> Self {
+        move |cause| Self::Io { path: path.to_owned(), cause }
+    }
+
+    fn file(path: &Path, message: impl ToString) -> Self {
+        Self::File { path: path.to_owned(), message: message.to_string() }
+    }
+}
+
+impl Default for Config {
+    /// The default settings, with no nodes and no taps.
+    fn default() -> Self {
+        Self {
+            dir: PathBuf::new(),
+            shards: 1024,
+            batch: Duration::from_millis(250),
+            idle_timeout: Duration::from_secs(18),
+            max_skew: Duration::from_millis(250),
+            max_lag: Duration::from_secs(10),
+            commit_interval: Duration::from_secs(2),
+            failure_timeout: Duration::from_millis(1500),
+            sink: "records".into(),
+            prefix_groups: None,
+            memory: None,
+            nodes: Vec::new(),
+            taps: Vec::new(),
+        }
+    }
+}
+
+impl Config {
+    /// Reads and checks a configuration file, or the one in a cluster's directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let path = if path.is_dir() { path.join(FILE_NAME) } else { path.to_owned() };
+        let text = std::fs::read_to_string(&path).map_err(ConfigError::io(&path))?;
+        let mut dir = std::path::absolute(&path).map_err(ConfigError::io(&path))?;
+        dir.pop();
+        parse::parse(&text, dir).map_err(|fault| match fault.offset {
+            Some(offset) => {
+                let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+                ConfigError::Line { path, line, message: fault.message }
+            }
+            None => ConfigError::File { path, message: fault.message },
+        })
+    }
+
+    /// Reads a party's credentials from the `credentials` directory beside the file.
+    pub fn credentials(&self, identity: &Identity) -> Result<Credentials, ConfigError> {
+        identity.check().map_err(ConfigError::Setting)?;
+        Credentials::load(&self.credentials_path(identity), identity)
+    }
+
+    pub fn credentials_path(&self, identity: &Identity) -> PathBuf {
+        directory::credentials_path(&self.dir, identity)
+    }
+
+    pub fn node(&self, name: &str) -> Option<&NodeEntry> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Every party that the file declares, and the administrator.
+    pub fn identities(&self) -> impl Iterator<Item = Identity> {
+        let nodes = self.nodes.iter().map(|node| Identity::Node(node.name.clone()));
+        let taps = self.taps.iter().map(|tap| Identity::Tap(tap.name.clone()));
+        nodes.chain(taps).chain([Identity::Admin])
+    }
+
+    /// Marks 1, 3 or 5 nodes as voters, taking one from each site in turn.
+    ///
+    /// Five are taken from five sites on, or from seven nodes on. With fewer, three outlast a site's loss
+    /// just as well.
+    pub fn choose_voters(&mut self) {
+        let rank_in_site =
+            |at: usize| self.nodes[..at].iter().filter(|node| node.site == self.nodes[at].site).count();
+        let mut order: Vec<_> = (0..self.nodes.len()).map(|at| (rank_in_site(at), at)).collect();
+        order.sort_unstable();
+        let sites = order.iter().filter(|(rank, _)| *rank == 0).count();
+        let voters = match self.nodes.len() {
+            0..3 => 1,
+            3..7 if sites < 5 => 3,
+            _ => 5,
+        };
+        for (place, (_, at)) in order.into_iter().enumerate() {
+            self.nodes[at].voter = place < voters;
+        }
+    }
+}

@@ -1,6 +1,78 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap check`: reads a configuration and the files that it refers to, and contacts nobody.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use crosstap_config::{Config, FILE_NAME};
+use crosstap_net::Tls;
+use humantime::format_duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The configuration file, or its directory
+    #[arg(default_value = FILE_NAME, env = "CROSSTAP_CONFIG")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let credentials = check_credentials(&config)?;
+    println!("The configuration is valid: {}.", summary(&config));
+    println!("sink             {}", config.sink);
+    println!("shards           {}", config.shards);
+    for (key, value) in [
+        ("batch", config.batch),
+        ("idle-timeout", config.idle_timeout),
+        ("max-skew", config.max_skew),
+        ("max-lag", config.max_lag),
+        ("commit-interval", config.commit_interval),
+        ("failure-timeout", config.failure_timeout),
+    ] {
+        println!("{key:16} {}", format_duration(value));
+    }
+    if let Some(bytes) = config.memory {
+        println!("memory           {}", bytesize::ByteSize(bytes));
+    }
+    println!("credentials      {credentials} of {} are here", config.identities().count());
+    Ok(())
+}
+
+pub fn summary(config: &Config) -> String {
+    let count = |n: usize, noun: &str| format!("{n} {noun}{}", if n == 1 { "" } else { "s" });
+    let voters: Vec<_> =
+        config.nodes.iter().filter(|node| node.voter).map(|node| node.name.as_str()).collect();
+    let sites: BTreeSet<_> =
+        config.nodes.iter().map(|node| &node.site).chain(config.taps.iter().map(|tap| &tap.site)).collect();
+    format!(
+        "{} (voting: {}) and {} in {}",
+        count(config.nodes.len(), "node"),
+        voters.join(", "),
+        count(config.taps.len(), "tap"),
+        count(sites.len(), "site"),
+    )
+}
+
+/// Checks and counts the credentials that are present. A node or tap has only its own.
+fn check_credentials(config: &Config) -> anyhow::Result<usize> {
+    let mut first = None;
+    let mut present = 0;
+    for identity in config.identities() {
+        let path = config.credentials_path(&identity);
+        if !path.try_exists().with_context(|| path.display().to_string())? {
+            continue;
+        }
+        let credentials = config.credentials(&identity)?;
+        Tls::new(&credentials).with_context(|| path.display().to_string())?;
+        let (first_path, authority) =
+            first.get_or_insert_with(|| (path.clone(), credentials.authority.clone()));
+        anyhow::ensure!(
+            credentials.authority == *authority,
+            "{} and {} belong to different clusters",
+            first_path.display(),
+            path.display(),
+        );
+        present += 1;
+    }
+    Ok(present)
 }

@@ -1,6 +1,144 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap init`: a new cluster's configuration and credentials, or credentials for a later member.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::path::{self, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use crosstap_config::{Config, DEFAULT_SITE, FILE_NAME, Identity, NodeEntry, TapEntry};
+use humantime::parse_duration;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  crosstap init cluster --node n1=10.0.1.1:7400@east,n2=10.0.2.1:7400@west,n3=10.0.3.1:7400@north \\
+      --tap edge-1@east,edge-2@west --sink s3://records/crosstap
+  crosstap init cluster --issue-tap edge-3")]
+pub struct Args {
+    /// The directory to write to
+    #[arg(default_value = ".")]
+    dir: PathBuf,
+    #[command(flatten)]
+    settings: Box<Settings>,
+    /// Only issue credentials for a later node of the cluster in DIR
+    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "Settings")]
+    issue_node: Vec<String>,
+    /// Only issue credentials for a later tap of the cluster in DIR
+    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "Settings")]
+    issue_tap: Vec<String>,
+}
+
+#[derive(clap::Args)]
+struct Settings {
+    /// A node. Repeat the option, or separate nodes with commas
+    #[arg(long, value_name = "NAME=HOST:PORT[@SITE]", value_delimiter = ',', value_parser = parse_node)]
+    #[arg(required_unless_present_any = ["issue_node", "issue_tap"])]
+    node: Vec<NodeEntry>,
+    /// A tap. Repeat the option, or separate taps with commas
+    #[arg(long, value_name = "NAME[@SITE]", value_delimiter = ',')]
+    tap: Vec<String>,
+    /// Where records go: s3://BUCKET/PREFIX, or a directory that all nodes share [default: DIR/records]
+    #[arg(long)]
+    sink: Option<String>,
+    /// A record closes after this much silence [default: 18s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    idle_timeout: Option<Duration>,
+    /// How far two taps' clocks may differ [default: 250ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    max_skew: Option<Duration>,
+    /// How far a tap may fall behind the others [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    max_lag: Option<Duration>,
+    /// Each node's memory budget, such as 24GiB [default: a share of its machine or cgroup]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// A list of named address prefixes for reports to group by
+    #[arg(long, value_name = "FILE")]
+    prefix_groups: Option<PathBuf>,
+    /// Serve each node's metrics and health on this port of its host
+    #[arg(long, value_name = "PORT")]
+    metrics_port: Option<u16>,
+    /// How many shards connections are spread over [default: 1024]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// The span of capture time in one batch [default: 250ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    batch: Option<Duration>,
+    /// How often a node commits, acknowledges and exports [default: 2s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    commit_interval: Option<Duration>,
+    /// A node that is silent for this long loses its shards [default: 1500ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    failure_timeout: Option<Duration>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if args.settings.node.is_empty() {
+        let nodes = args.issue_node.into_iter().map(Identity::Node);
+        for identity in nodes.chain(args.issue_tap.into_iter().map(Identity::Tap)) {
+            let path = crosstap_config::issue(&args.dir, &identity)?;
+            println!("Wrote {} for {identity}.", path.display());
+        }
+        println!("Copy each file to its machine, and declare the newcomer with `crosstap admin`.");
+        return Ok(());
+    }
+    let config = args.settings.into_config()?;
+    crosstap_config::create(&args.dir, &config)?;
+    println!("Wrote {}: {}.", args.dir.join(FILE_NAME).display(), super::check::summary(&config));
+    println!("Give each machine that file and, beside it, its own file from credentials/. Keep ca/ private.");
+    println!("The cluster forms once every voter runs `crosstap node`.");
+    Ok(())
+}
+
+impl Settings {
+    fn into_config(self) -> anyhow::Result<Config> {
+        // Paths on the command line start at the working directory, and those in the file do not.
+        let sink = match self.sink {
+            Some(sink) if !sink.contains("://") => {
+                Some(path::absolute(sink).context("--sink")?.display().to_string())
+            }
+            sink => sink,
+        };
+        let tap = |text: &String| {
+            let (name, site) = split_site(text);
+            TapEntry { name: name.into(), site: site.into() }
+        };
+        let default = Config::default();
+        let mut config = Config {
+            shards: self.shards.unwrap_or(default.shards),
+            batch: self.batch.unwrap_or(default.batch),
+            idle_timeout: self.idle_timeout.unwrap_or(default.idle_timeout),
+            max_skew: self.max_skew.unwrap_or(default.max_skew),
+            max_lag: self.max_lag.unwrap_or(default.max_lag),
+            commit_interval: self.commit_interval.unwrap_or(default.commit_interval),
+            failure_timeout: self.failure_timeout.unwrap_or(default.failure_timeout),
+            sink: sink.unwrap_or(default.sink),
+            prefix_groups: self.prefix_groups.map(path::absolute).transpose().context("--prefix-groups")?,
+            memory: self.memory.map(|size| size.as_u64()),
+            nodes: self.node,
+            taps: self.tap.iter().map(tap).collect(),
+            dir: default.dir,
+        };
+        config.choose_voters();
+        for node in &mut config.nodes {
+            let host = node.address.rsplit_once(':').map(|(host, _)| host);
+            node.metrics = host.zip(self.metrics_port).map(|(host, port)| format!("{host}:{port}"));
+        }
+        Ok(config)
+    }
+}
+
+fn parse_node(text: &str) -> Result<NodeEntry, &'static str> {
+    let (node, site) = split_site(text);
+    let (name, address) = node.split_once('=').ok_or("expected NAME=HOST:PORT or NAME=HOST:PORT@SITE")?;
+    Ok(NodeEntry {
+        name: name.into(),
+        site: site.into(),
+        address: address.into(),
+        voter: false,
+        metrics: None,
+    })
+}
+
+fn split_site(text: &str) -> (&str, &str) {
+    text.rsplit_once('@').unwrap_or((text, DEFAULT_SITE))
 }

@@ -1,0 +1,115 @@
+//! Certificates, keys and the PEM files that hold them.
+
+use std::path::Path;
+
+use pem::{EncodeConfig, LineEnding, Pem};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, SanType,
+};
+
+use crate::{ConfigError, Identity, NODE_SERVER_NAME};
+
+const CERTIFICATE: &str = "CERTIFICATE";
+const PRIVATE_KEY: &str = "PRIVATE KEY";
+/// The last block of every file. Its label carries the version of the file's layout.
+const HASH_KEY: &str = "CROSSTAP HASH KEY V1";
+
+/// What one party needs in order to join. Certificates and the PKCS #8 key are in DER.
+#[derive(Clone)]
+pub struct Credentials {
+    pub identity: Identity,
+    pub authority: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub private_key: Vec<u8>,
+    hash_key: [u8; 16],
+}
+
+impl Credentials {
+    /// The cluster's secret for hashing connection keys.
+    pub fn hash_key(&self) -> [u8; 16] {
+        self.hash_key
+    }
+
+    pub(crate) fn load(path: &Path, identity: &Identity) -> Result<Self, ConfigError> {
+        let ([certificate, authority, private_key], hash_key) =
+            read(path, [CERTIFICATE, CERTIFICATE, PRIVATE_KEY])?;
+        Ok(Self { identity: identity.clone(), authority, certificate, private_key, hash_key })
+    }
+}
+
+/// The cluster's certificate authority.
+pub(crate) struct Authority {
+    certificate: Vec<u8>,
+    issuer: Issuer<'static, KeyPair>,
+    hash_key: [u8; 16],
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, rcgen::Error> {
+        let key = KeyPair::generate()?;
+        let certificate = Self::params().self_signed(&key)?.der().to_vec();
+        let mut hash_key = [0; 16];
+        aws_lc_rs::rand::fill(&mut hash_key).map_err(|_| rcgen::Error::RingUnspecified)?;
+        Ok(Self { certificate, issuer: Issuer::new(Self::params(), key), hash_key })
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let ([certificate, key], hash_key) = read(path, [CERTIFICATE, PRIVATE_KEY])?;
+        let key = KeyPair::try_from(key).map_err(|error| ConfigError::file(path, error))?;
+        Ok(Self { certificate, issuer: Issuer::new(Self::params(), key), hash_key })
+    }
+
+    pub fn to_pem(&self) -> String {
+        let key = self.issuer.key().serialize_der();
+        encode(&[(CERTIFICATE, &self.certificate), (PRIVATE_KEY, &key), (HASH_KEY, &self.hash_key)])
+    }
+
+    /// The text of a new credentials file. Only a node's certificate is good for a server.
+    pub fn issue(&self, identity: &Identity) -> Result<String, rcgen::Error> {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, identity.label());
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        params.subject_alt_names = vec![SanType::URI(identity.uri().try_into()?)];
+        if let Identity::Node(_) = identity {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            params.subject_alt_names.push(SanType::DnsName(NODE_SERVER_NAME.try_into()?));
+        }
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &self.issuer)?;
+        Ok(encode(&[
+            (CERTIFICATE, certificate.der()),
+            (CERTIFICATE, &self.certificate),
+            (PRIVATE_KEY, &key.serialize_der()),
+            (HASH_KEY, &self.hash_key),
+        ]))
+    }
+
+    fn params() -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "crosstap cluster authority");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params
+    }
+}
+
+fn encode(blocks: &[(&str, &[u8])]) -> String {
+    let blocks: Vec<_> = blocks.iter().map(|&(label, contents)| Pem::new(label, contents)).collect();
+    pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF))
+}
+
+/// Reads a file of exactly these blocks, followed by the hash key.
+fn read<const N: usize>(path: &Path, labels: [&str; N]) -> Result<([Vec<u8>; N], [u8; 16]), ConfigError> {
+    let text = std::fs::read(path).map_err(ConfigError::io(path))?;
+    let blocks = pem::parse_many(text).map_err(|error| ConfigError::file(path, error))?;
+    let laid_out = blocks.iter().map(Pem::tag).eq(labels.into_iter().chain([HASH_KEY]));
+    match blocks.last().and_then(|block| block.contents().try_into().ok()) {
+        Some(hash_key) if laid_out => {
+            Ok((std::array::from_fn(|at| blocks[at].contents().to_vec()), hash_key))
+        }
+        _ => Err(ConfigError::file(path, "not version 1 of crosstap's credentials, or cut short")),
+    }
+}

@@ -1,0 +1,68 @@
+//! A cluster's directory: the configuration file, the authority, and one credentials file per party.
+
+use std::fs::{DirBuilder, OpenOptions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::credentials::Authority;
+use crate::{Config, ConfigError, Identity, parse, render};
+
+pub const FILE_NAME: &str = "crosstap.toml";
+const AUTHORITY_DIR: &str = "ca";
+const AUTHORITY_FILE: &str = "authority.pem";
+const CREDENTIALS_DIR: &str = "credentials";
+const SECRET_MODE: u32 = 0o600;
+
+/// Creates a new cluster's files in `dir`. Invalid settings or an existing cluster leave it untouched.
+pub fn create(dir: &Path, config: &Config) -> Result<(), ConfigError> {
+    let text = render::render(config);
+    parse::parse(&text, dir.to_owned()).map_err(|fault| ConfigError::Setting(fault.message))?;
+    if let Some(name) =
+        [FILE_NAME, AUTHORITY_DIR, CREDENTIALS_DIR].iter().find(|name| dir.join(name).exists())
+    {
+        let message = "already exists, and a cluster is never overwritten: choose another directory";
+        return Err(ConfigError::file(&dir.join(name), message));
+    }
+    std::fs::create_dir_all(dir).map_err(ConfigError::io(dir))?;
+    for name in [AUTHORITY_DIR, CREDENTIALS_DIR] {
+        let path = dir.join(name);
+        DirBuilder::new().mode(0o700).create(&path).map_err(ConfigError::io(&path))?;
+    }
+    let path = dir.join(AUTHORITY_DIR).join(AUTHORITY_FILE);
+    let authority = Authority::generate().map_err(|error| ConfigError::file(&path, error))?;
+    write_new(&path, &authority.to_pem(), SECRET_MODE)?.sync_all().map_err(ConfigError::io(&path))?;
+    for identity in config.identities() {
+        write_credentials(dir, &authority, &identity)?;
+    }
+    write_new(&dir.join(FILE_NAME), &text, 0o644).map(drop)
+}
+
+/// Issues credentials for one more party, using the authority in `dir`, and returns their path.
+pub fn issue(dir: &Path, identity: &Identity) -> Result<PathBuf, ConfigError> {
+    identity.check().map_err(ConfigError::Setting)?;
+    let authority = Authority::load(&dir.join(AUTHORITY_DIR).join(AUTHORITY_FILE))?;
+    write_credentials(dir, &authority, identity)
+}
+
+pub(crate) fn credentials_path(dir: &Path, identity: &Identity) -> PathBuf {
+    dir.join(CREDENTIALS_DIR).join(format!("{}.pem", identity.label()))
+}
+
+fn write_credentials(dir: &Path, authority: &Authority, identity: &Identity) -> Result<PathBuf, ConfigError> {
+    let path = credentials_path(dir, identity);
+    let text = authority.issue(identity).map_err(|error| ConfigError::file(&path, error))?;
+    write_new(&path, &text, SECRET_MODE)?;
+    Ok(path)
+}
+
+fn write_new(path: &Path, text: &str, mode: u32) -> Result<std::fs::File, ConfigError> {
+    let mut file = match OpenOptions::new().write(true).create_new(true).mode(mode).open(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            return Err(ConfigError::file(path, "already exists, and is never overwritten"));
+        }
+        opened => opened.map_err(ConfigError::io(path))?,
+    };
+    file.write_all(text.as_bytes()).map_err(ConfigError::io(path))?;
+    Ok(file)
+}

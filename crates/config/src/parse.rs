@@ -1,0 +1,264 @@
+//! From the file's text to a checked [`Config`].
+
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use humantime::format_duration;
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::names::{check_address, check_listen_address, check_name};
+use crate::{Config, DEFAULT_SITE, NodeEntry, TapEntry};
+
+pub(crate) const VERSION: i64 = 1;
+const MAX_NODES: usize = 1000;
+const MAX_TAPS: usize = 10_000;
+const MIN_MEMORY: ByteSize = ByteSize::mib(1);
+
+pub(crate) struct Fault {
+    /// The byte of the text at which the fault lies, if it has a place.
+    pub offset: Option<usize>,
+    pub message: String,
+}
+
+impl Fault {
+    fn at<T>(value: &Spanned<T>, key: &str, message: impl std::fmt::Display) -> Self {
+        Self { offset: Some(value.span().start), message: format!("{key}: {message}") }
+    }
+}
+
+type Text = Spanned<String>;
+/// A duration or size. Read as any value, so that a bare number gets advice about units.
+type Quantity = Option<Spanned<toml::Value>>;
+
+#[derive(Deserialize)]
+struct Versioned {
+    version: Option<Spanned<i64>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+struct File {
+    #[serde(rename = "version")]
+    _version: Option<i64>,
+    shards: Option<Spanned<i64>>,
+    batch: Quantity,
+    idle_timeout: Quantity,
+    max_skew: Quantity,
+    max_lag: Quantity,
+    commit_interval: Quantity,
+    failure_timeout: Quantity,
+    sink: Option<Text>,
+    prefix_groups: Option<PathBuf>,
+    memory: Quantity,
+    #[serde(default)]
+    node: Vec<Node>,
+    #[serde(default)]
+    tap: Vec<Tap>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Node {
+    name: Text,
+    site: Option<Text>,
+    address: Text,
+    #[serde(default)]
+    voter: bool,
+    metrics: Option<Text>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Tap {
+    name: Text,
+    site: Option<Text>,
+}
+
+/// Parses a file that lies in `dir`.
+pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
+    let syntax = |error: toml::de::Error| Fault {
+        offset: error.span().map(|span| span.start),
+        message: error.message().to_owned(),
+    };
+    // The version comes first, because a later version's keys are unknown here.
+    let versioned: Versioned = toml::from_str(text).map_err(syntax)?;
+    if let Some(version) = versioned.version.filter(|version| *version.get_ref() != VERSION) {
+        return Err(Fault::at(&version, "version", format!("this release reads only version {VERSION}")));
+    }
+    let file: File = toml::from_str(text).map_err(syntax)?;
+
+    let default = Config::default();
+    let (ms, s) = (Duration::from_millis, Duration::from_secs);
+    let config = Config {
+        shards: file.shards.as_ref().map_or(Ok(default.shards), shards)?,
+        batch: duration("batch", &file.batch, default.batch, ms(1)..=s(10))?,
+        idle_timeout: duration(
+            "idle-timeout",
+            &file.idle_timeout,
+            default.idle_timeout,
+            ms(1)..=s(30 * 86_400),
+        )?,
+        max_skew: duration("max-skew", &file.max_skew, default.max_skew, ms(0)..=s(60))?,
+        max_lag: duration("max-lag", &file.max_lag, default.max_lag, ms(1)..=s(3600))?,
+        commit_interval: duration(
+            "commit-interval",
+            &file.commit_interval,
+            default.commit_interval,
+            ms(10)..=s(60),
+        )?,
+        failure_timeout: duration(
+            "failure-timeout",
+            &file.failure_timeout,
+            default.failure_timeout,
+            ms(100)..=s(600),
+        )?,
+        sink: match &file.sink {
+            Some(sink) => self::sink(sink, &dir)?,
+            None => dir.join(default.sink).display().to_string(),
+        },
+        prefix_groups: file.prefix_groups.as_ref().map(|path| dir.join(path)),
+        memory: file.memory.as_ref().map(memory).transpose()?,
+        nodes: nodes(&file.node)?,
+        taps: taps(&file.tap)?,
+        dir,
+    };
+
+    let max_lag = ("max-lag", &file.max_lag, config.max_lag);
+    let max_skew = ("max-skew", &file.max_skew, config.max_skew);
+    shorter(("batch", &file.batch, config.batch), max_lag, "every tap would count as late")?;
+    shorter(max_skew, max_lag, "a tap with a slow clock would count as late")?;
+    shorter(
+        max_skew,
+        ("idle-timeout", &file.idle_timeout, config.idle_timeout),
+        "skew would split connections",
+    )?;
+    Ok(config)
+}
+
+fn shards(value: &Spanned<i64>) -> Result<u16, Fault> {
+    let shards = u16::try_from(*value.get_ref()).ok().filter(|&shards| shards > 0);
+    shards.ok_or_else(|| Fault::at(value, "shards", format!("{} is not from 1 to 65535", value.get_ref())))
+}
+
+fn duration(
+    key: &str,
+    value: &Quantity,
+    default: Duration,
+    range: RangeInclusive<Duration>,
+) -> Result<Duration, Fault> {
+    let Some(value) = value else { return Ok(default) };
+    let Some(duration) = value.get_ref().as_str().and_then(|text| humantime::parse_duration(text).ok())
+    else {
+        let advice = "give a number and a unit in quotes, such as \"250ms\" or \"18s\"";
+        return Err(Fault::at(value, key, format!("{} is not a duration: {advice}", value.get_ref())));
+    };
+    if !range.contains(&duration) {
+        let [given, least, most] = [duration, *range.start(), *range.end()].map(format_duration);
+        return Err(Fault::at(value, key, format!("{given} is not from {least} to {most}")));
+    }
+    if duration.subsec_nanos() % 1000 != 0 {
+        return Err(Fault::at(value, key, "must be a whole number of microseconds"));
+    }
+    Ok(duration)
+}
+
+type Setting<'a> = (&'a str, &'a Quantity, Duration);
+
+fn shorter(short: Setting, long: Setting, otherwise: &str) -> Result<(), Fault> {
+    if short.2 < long.2 {
+        return Ok(());
+    }
+    let [short_text, long_text] =
+        [short, long].map(|(key, _, value)| format!("{key} ({})", format_duration(value)));
+    Err(Fault {
+        offset: short.1.as_ref().or(long.1.as_ref()).map(|value| value.span().start),
+        message: format!("{short_text} must be shorter than {long_text}, or {otherwise}"),
+    })
+}
+
+fn memory(value: &Spanned<toml::Value>) -> Result<u64, Fault> {
+    let problem = match value.get_ref().as_str().and_then(|text| text.parse::<ByteSize>().ok()) {
+        Some(size) if size >= MIN_MEMORY => return Ok(size.as_u64()),
+        Some(_) => format!("is less than {MIN_MEMORY}"),
+        None => "is not a size: give a number and a unit in quotes, such as \"24GiB\"".into(),
+    };
+    Err(Fault::at(value, "memory", format!("{} {problem}", value.get_ref())))
+}
+
+fn sink(value: &Text, dir: &std::path::Path) -> Result<String, Fault> {
+    let sink = value.get_ref();
+    match sink.split_once("://") {
+        Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => Ok(sink.clone()),
+        None if !sink.is_empty() && sink.trim() == sink => Ok(dir.join(sink).display().to_string()),
+        _ => Err(Fault::at(value, "sink", format!("{sink:?} is neither a directory nor s3://BUCKET/PREFIX"))),
+    }
+}
+
+fn checked(key: &str, value: &Text, check: fn(&str) -> Result<(), String>) -> Result<String, Fault> {
+    check(value.get_ref()).map_err(|message| Fault::at(value, key, message))?;
+    Ok(value.get_ref().clone())
+}
+
+fn site(value: &Option<Text>) -> Result<String, Fault> {
+    value.as_ref().map_or(Ok(DEFAULT_SITE.into()), |site| checked("site", site, check_name))
+}
+
+fn distinct<'a>(key: &str, values: impl Iterator<Item = &'a Text>, most: usize) -> Result<(), Fault> {
+    let mut seen = HashSet::new();
+    for value in values {
+        if !seen.insert(value.get_ref()) {
+            return Err(Fault::at(value, key, format!("{:?} is given twice", value.get_ref())));
+        }
+        if seen.len() > most {
+            return Err(Fault::at(value, key, format!("a cluster has at most {most}")));
+        }
+    }
+    Ok(())
+}
+
+fn nodes(nodes: &[Node]) -> Result<Vec<NodeEntry>, Fault> {
+    distinct("node", nodes.iter().map(|node| &node.name), MAX_NODES)?;
+    distinct("address", nodes.iter().map(|node| &node.address), MAX_NODES)?;
+    let Some(first) = nodes.first() else {
+        return Err(Fault { offset: None, message: "a cluster needs at least one [[node]]".into() });
+    };
+    let voters = nodes.iter().filter(|node| node.voter).count();
+    if ![1, 3, 5].contains(&voters) {
+        let last = nodes.iter().rfind(|node| node.voter).unwrap_or(first);
+        return Err(Fault::at(
+            &last.name,
+            "voter",
+            format!("1, 3 or 5 nodes must be voters, but {voters} are"),
+        ));
+    }
+    let entry = |node: &Node| {
+        if let Some(metrics) = node.metrics.as_ref().filter(|metrics| **metrics == node.address) {
+            return Err(Fault::at(metrics, "metrics", "must differ from the node's address"));
+        }
+        Ok(NodeEntry {
+            name: checked("node", &node.name, check_name)?,
+            site: site(&node.site)?,
+            address: checked("address", &node.address, check_address)?,
+            voter: node.voter,
+            metrics: node
+                .metrics
+                .as_ref()
+                .map(|value| checked("metrics", value, check_listen_address))
+                .transpose()?,
+        })
+    };
+    nodes.iter().map(entry).collect()
+}
+
+fn taps(taps: &[Tap]) -> Result<Vec<TapEntry>, Fault> {
+    distinct("tap", taps.iter().map(|tap| &tap.name), MAX_TAPS)?;
+    let entry =
+        |tap: &Tap| Ok(TapEntry { name: checked("tap", &tap.name, check_name)?, site: site(&tap.site)? });
+    let mut taps = taps.iter().map(entry).collect::<Result<Vec<_>, Fault>>()?;
+    taps.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(taps)
+}

@@ -1,0 +1,92 @@
+//! From a [`Config`] to the commented file.
+
+use std::time::Duration;
+
+use crate::Config;
+use crate::parse::VERSION;
+
+pub(crate) fn render(config: &Config) -> String {
+    let [batch, idle_timeout, max_skew, max_lag, commit_interval, failure_timeout] = [
+        config.batch,
+        config.idle_timeout,
+        config.max_skew,
+        config.max_lag,
+        config.commit_interval,
+        config.failure_timeout,
+    ]
+    .map(duration);
+    let (shards, sink) = (config.shards, quote(&config.sink));
+    let prefix_groups = match &config.prefix_groups {
+        Some(path) => format!("prefix-groups = {}", quote(&path.to_string_lossy())),
+        None => "# prefix-groups = \"prefixes.txt\"".into(),
+    };
+    let memory = match config.memory {
+        Some(bytes) if bytes % (1 << 30) == 0 => format!("memory = \"{}GiB\"", bytes >> 30),
+        Some(bytes) if bytes % (1 << 20) == 0 => format!("memory = \"{}MiB\"", bytes >> 20),
+        Some(bytes) => format!("memory = \"{bytes}B\""),
+        None => "# memory = \"24GiB\"".into(),
+    };
+    let mut text = format!(
+        "\
+# A crosstap cluster. Every node and tap gets a copy of this file, and its own file from credentials/.
+# Relative paths start at this file's directory. After an edit, run `crosstap check`.
+version = {VERSION}
+
+# Where records go: s3://BUCKET/PREFIX, or a directory that all nodes share.
+sink = {sink}
+
+# A record closes after this much silence. A longer timeout delays every record by as much.
+idle-timeout = {idle_timeout}
+
+# How far two taps' clocks may differ.
+max-skew = {max_skew}
+
+# How far a tap may fall behind the others before its feed counts as missing.
+max-lag = {max_lag}
+
+# Each node's memory budget. Without it, a node takes a share of its machine or cgroup.
+{memory}
+
+# A list of named address prefixes for reports to group by.
+{prefix_groups}
+
+# Connections are spread over this many shards. Fixed once the cluster has started.
+shards = {shards}
+
+# The span of capture time in one batch from a tap. Fixed once the cluster has started.
+batch = {batch}
+
+# How often a node makes its work durable, acknowledges it and exports it.
+commit-interval = {commit_interval}
+
+# A node that is silent for this long loses its shards to the others.
+failure-timeout = {failure_timeout}
+
+# The nodes and taps that the cluster starts with. Change a running cluster's with `crosstap admin`.
+# 1, 3 or 5 nodes are voters, and the cluster works while most of them are up.
+# A node with `metrics = \"HOST:PORT\"` serves its metrics and health there.
+"
+    );
+    for node in &config.nodes {
+        let [name, site, address] = [&node.name, &node.site, &node.address].map(|text| quote(text));
+        text += &format!(
+            "\n[[node]]\nname = {name}\nsite = {site}\naddress = {address}\nvoter = {}\n",
+            node.voter
+        );
+        if let Some(metrics) = &node.metrics {
+            text += &format!("metrics = {}\n", quote(metrics));
+        }
+    }
+    for tap in &config.taps {
+        text += &format!("\n[[tap]]\nname = {}\nsite = {}\n", quote(&tap.name), quote(&tap.site));
+    }
+    text
+}
+
+fn duration(value: Duration) -> String {
+    quote(&humantime::format_duration(value).to_string())
+}
+
+fn quote(text: &str) -> String {
+    toml::Value::from(text).to_string()
+}

@@ -1,0 +1,88 @@
+//! Frames on an authenticated stream: a 32-bit big-endian length, then that many bytes.
+
+use std::io::{self, ErrorKind, IoSlice};
+
+use bytes::{BufMut, Bytes};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+
+pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+
+/// A connection to an authenticated peer. It closes when both halves are dropped.
+#[derive(Debug)]
+pub struct Link(pub(crate) Box<Stream>);
+
+impl Link {
+    pub fn split(self) -> (Reader, Writer) {
+        let (read, write) = tokio::io::split(self.0);
+        (Reader { stream: read, header: [0; 4], header_bytes: 0, body: Vec::new() }, Writer { stream: write })
+    }
+}
+
+pub struct Reader {
+    stream: ReadHalf<Box<Stream>>,
+    header: [u8; 4],
+    header_bytes: usize,
+    body: Vec<u8>,
+}
+
+impl Reader {
+    /// The next frame, or `None` if the peer closed the link between frames.
+    ///
+    /// A frame longer than `max_bytes` is an error, raised before anything is allocated for it.
+    /// This is cancel safe: a later call carries on with the same frame.
+    pub async fn recv(&mut self, max_bytes: usize) -> io::Result<Option<Bytes>> {
+        let cut_short =
+            || io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the link within a frame");
+        while self.header_bytes < self.header.len() {
+            let read = match self.stream.read(&mut self.header[self.header_bytes..]).await {
+                // Frames carry their length, so TLS's own closing message adds nothing.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => 0,
+                read => read?,
+            };
+            if read == 0 {
+                return if self.header_bytes == 0 { Ok(None) } else { Err(cut_short()) };
+            }
+            self.header_bytes += read;
+        }
+        let length = u32::from_be_bytes(self.header) as usize;
+        if length > max_bytes {
+            let message = format!("a frame of {length} bytes exceeds the limit of {max_bytes}");
+            return Err(io::Error::new(ErrorKind::InvalidData, message));
+        }
+        self.body.reserve_exact(length - self.body.len());
+        while self.body.len() < length {
+            let missing = length - self.body.len();
+            if self.stream.read_buf(&mut (&mut self.body).limit(missing)).await? == 0 {
+                return Err(cut_short());
+            }
+        }
+        self.header_bytes = 0;
+        Ok(Some(std::mem::take(&mut self.body).into()))
+    }
+}
+
+pub struct Writer {
+    stream: WriteHalf<Box<Stream>>,
+}
+
+impl Writer {
+    /// Sends the parts as one frame, and returns once the kernel has all of it.
+    ///
+    /// This is not cancel safe: after a cancelled call, drop the link.
+    pub async fn send(&mut self, parts: &[Bytes]) -> io::Result<()> {
+        let length = u32::try_from(parts.iter().map(Bytes::len).sum::<usize>())
+            .map_err(|_| io::Error::new(ErrorKind::InvalidInput, "a frame must be shorter than 4 GiB"))?;
+        let header = length.to_be_bytes();
+        let mut slices = vec![IoSlice::new(&header)];
+        slices.extend(parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)));
+        let mut unsent = &mut slices[..];
+        while !unsent.is_empty() {
+            match self.stream.write_vectored(unsent).await? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut unsent, written),
+            }
+        }
+        self.stream.flush().await
+    }
+}

@@ -1,0 +1,162 @@
+//! The handshake: TLS 1.3 with a certificate on both sides, then the server's one-byte verdict.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crosstap_config::{Credentials, Identity, NODE_SERVER_NAME};
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Link, Service};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// rustls asks for 4 KiB at a time, which would cost a system call each.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+/// In TLS 1.3 the client finishes before the server has judged it, so the server says what it decided.
+const ADMITTED: u8 = 1;
+const REFUSED: u8 = 0;
+
+/// One party's end of the cluster's connections.
+#[derive(Clone)]
+pub struct Tls {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn new(credentials: &Credentials) -> io::Result<Self> {
+        let identity = &credentials.identity;
+        let unusable =
+            |why| io::Error::new(ErrorKind::InvalidData, format!("the credentials of {identity}: {why}"));
+        match identity_in(&credentials.certificate.as_slice().into()) {
+            Some(named) if named == *identity => {
+                Self::configure(credentials).map_err(|e| unusable(e.to_string()))
+            }
+            Some(named) => Err(unusable(format!("they were issued to {named}"))),
+            None => Err(unusable("the certificate is damaged".into())),
+        }
+    }
+
+    fn configure(credentials: &Credentials) -> Result<Self, Box<dyn std::error::Error>> {
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..aws_lc_rs::default_provider()
+        });
+        let mut roots = RootCertStore::empty();
+        roots.add(credentials.authority.as_slice().into())?;
+        let roots = Arc::new(roots);
+        let chain = || vec![CertificateDer::from(credentials.certificate.clone())];
+        let key = || PrivatePkcs8KeyDer::from(credentials.private_key.clone()).into();
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain(), key())?;
+        client.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain(), key())?;
+        server.alpn_protocols = Service::ALL.map(|service| service.protocol().into()).into();
+        server.send_tls13_tickets = 0;
+        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+
+    /// Opens a link to the node called `node_name`, which listens at `address`.
+    pub async fn connect(&self, address: &str, node_name: &str, service: Service) -> io::Result<Link> {
+        let handshake = async {
+            let socket = tune(TcpStream::connect(address).await?)?;
+            let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
+            let connector = TlsConnector::from(self.client.clone());
+            let mut stream =
+                connector.with_alpn(vec![service.protocol().into()]).connect(server_name, socket).await?;
+            match peer_identity(stream.get_ref().1)? {
+                Identity::Node(name) if name == node_name => {}
+                other => return Err(denied(format!("{other} answered instead"))),
+            }
+            if stream.read_u8().await? != ADMITTED {
+                return Err(denied(format!("these credentials may not use {}", service.protocol())));
+            }
+            Ok(Link(Box::new(stream.into())))
+        };
+        in_time(handshake)
+            .await
+            .map_err(|e| io::Error::new(e.kind(), format!("node {node_name} at {address}: {e}")))
+    }
+
+    /// Authenticates an incoming connection, and admits it if its certificate allows the service it asks for.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Service, Link)> {
+        in_time(async {
+            let mut stream = TlsAcceptor::from(self.server.clone()).accept(tune(socket)?).await?;
+            let identity = peer_identity(stream.get_ref().1)?;
+            let protocol = stream.get_ref().1.alpn_protocol();
+            let service =
+                Service::ALL.into_iter().find(|service| Some(service.protocol().as_bytes()) == protocol);
+            let service = service.ok_or_else(|| denied(format!("{identity} named no service")))?;
+            let admitted = service.admits(&identity);
+            stream.write_u8(if admitted { ADMITTED } else { REFUSED }).await?;
+            stream.flush().await?;
+            if !admitted {
+                return Err(denied(format!("{identity} may not use {}", service.protocol())));
+            }
+            Ok((identity, service, Link(Box::new(stream.into()))))
+        })
+        .await
+    }
+}
+
+fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
+    )?;
+    options.set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT))?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+}
+
+/// Bounds a handshake, and words the two failures that an operator can mend.
+async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let timed_out =
+        |_| io::Error::new(ErrorKind::TimedOut, format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timed_out)?.map_err(|error| match error
+        .get_ref()
+        .and_then(|inner| inner.downcast_ref())
+    {
+        Some(rustls::Error::InvalidCertificate(why)) => {
+            denied(format!("the peer's certificate is from another cluster, or not for this role ({why})"))
+        }
+        Some(
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+        ) => io::Error::new(ErrorKind::Unsupported, "the peer speaks another version of the protocol"),
+        _ => error,
+    })
+}
+
+fn peer_identity(state: &CommonState) -> io::Result<Identity> {
+    let certificate = state.peer_certificates().and_then(<[_]>::first);
+    certificate.and_then(identity_in).ok_or_else(|| denied("the peer's certificate names no party".into()))
+}
+
+fn identity_in(certificate: &CertificateDer) -> Option<Identity> {
+    webpki::EndEntityCert::try_from(certificate).ok()?.valid_uri_names().find_map(Identity::from_uri)
+}
+
+fn denied(message: String) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, message)
+}
