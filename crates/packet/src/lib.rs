@@ -1,10 +1,21 @@
 //! Turns captured frames into TCP segment summaries.
 
+mod fragments;
+mod ip;
 mod key;
+mod layer;
+mod link;
+mod parser;
 mod segment;
+mod skip;
+mod tcp;
+mod tunnel;
 
 pub use key::{FlowKey, Side};
+pub use link::link_type;
+pub use parser::Parser;
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
+pub use skip::{Skip, SkipCounts};
 
 /// One captured frame, borrowed from the file buffer or ring that holds it.
 #[derive(Clone, Copy, Debug)]

@@ -1,0 +1,33 @@
+//! What can go wrong with a capture.
+
+use std::io;
+
+/// A fault, with the name of the file, pipe or interface that has it.
+#[derive(Debug, thiserror::Error)]
+#[error("{name}: {fault}")]
+pub struct CaptureError {
+    pub name: String,
+    pub fault: Fault,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("{0}")]
+    Io(io::Error),
+    #[error("is empty")]
+    Empty,
+    #[error("is not a pcap or pcapng capture")]
+    Foreign,
+    #[error("is compressed with {0}; only gzip can be read, so decompress it first")]
+    Compressed(&'static str),
+    #[error("is truncated after {frames} whole frames")]
+    Truncated { frames: u64 },
+    #[error("is damaged after {frames} whole frames: {detail}")]
+    Damaged { frames: u64, detail: String },
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Fault {
+        Fault::Io(error)
+    }
+}

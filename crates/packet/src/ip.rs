@@ -1,0 +1,157 @@
+//! IPv4, IPv6 and their extension headers.
+
+use crate::Skip;
+use crate::layer::{Rest, be16, be32};
+
+pub(crate) mod protocol {
+    pub const HOP_BY_HOP: u8 = 0;
+    pub const IPV4: u8 = 4;
+    pub const TCP: u8 = 6;
+    pub const UDP: u8 = 17;
+    pub const IPV6: u8 = 41;
+    pub const ROUTING: u8 = 43;
+    pub const FRAGMENT: u8 = 44;
+    pub const GRE: u8 = 47;
+    pub const AUTHENTICATION: u8 = 51;
+    pub const DESTINATION_OPTIONS: u8 = 60;
+    pub const ETHER_IP: u8 = 97;
+    pub const MPLS: u8 = 137;
+    pub const ETHERNET: u8 = 143;
+}
+
+/// Source, then destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Addresses {
+    V4(u32, u32),
+    V6(u128, u128),
+}
+
+/// An IP packet, less the headers that have been read so far.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Datagram<'a> {
+    pub addresses: Addresses,
+    pub ttl: u8,
+    /// Zero in IPv6.
+    pub id: u16,
+    /// What `payload` starts with.
+    pub protocol: u8,
+    pub fragment: Option<Fragment>,
+    pub payload: Rest<'a>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fragment {
+    pub id: u32,
+    pub offset: u16,
+    pub is_last: bool,
+}
+
+impl Fragment {
+    /// `None` for a whole datagram, which includes IPv6's atomic fragments (RFC 6946).
+    #[inline(always)]
+    fn new(id: u32, offset: u16, more: bool) -> Option<Fragment> {
+        (offset != 0 || more).then_some(Fragment { id, offset, is_last: !more })
+    }
+}
+
+pub(crate) fn any_version(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
+    match rest.peek::<1>()?[0] >> 4 {
+        4 => v4(rest),
+        6 => v6(rest),
+        _ => Err(Skip::NotIp),
+    }
+}
+
+#[inline(always)]
+pub(crate) fn v4(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
+    let header = rest.peek::<20>()?;
+    if !(0x45..=0x4f).contains(&header[0]) {
+        return Err(Skip::Malformed);
+    }
+    let header_len = usize::from(header[0] & 0x0f) * 4;
+    let id = be16(header, 4);
+    let flags_and_offset = be16(header, 6);
+    Ok(Datagram {
+        addresses: Addresses::V4(be32(header, 12), be32(header, 16)),
+        ttl: header[8],
+        id,
+        protocol: header[9],
+        fragment: Fragment::new(id.into(), flags_and_offset << 3, flags_and_offset & 0x2000 != 0),
+        payload: with_length(rest, be16(header, 2))?.skip(header_len),
+    })
+}
+
+#[inline(always)]
+pub(crate) fn v6(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
+    let header = rest.peek::<40>()?;
+    if header[0] >> 4 != 6 {
+        return Err(Skip::Malformed);
+    }
+    let address = |at: usize| u128::from_be_bytes(std::array::from_fn(|i| header[at + i]));
+    Ok(Datagram {
+        addresses: Addresses::V6(address(8), address(24)),
+        ttl: header[7],
+        id: 0,
+        protocol: header[6],
+        fragment: None,
+        payload: with_length(rest.skip(40), be16(header, 4))?,
+    })
+}
+
+/// Applies a length field. Segmentation offload and jumbograms leave it zero: the wire length holds.
+#[inline(always)]
+fn with_length(rest: Rest<'_>, claimed: u16) -> Result<Rest<'_>, Skip> {
+    let claimed = u32::from(claimed);
+    let len = match rest.len {
+        Some(len) if claimed == 0 || (rest.binding && len < claimed) => len,
+        None if claimed == 0 => return Err(Skip::Truncated),
+        _ => claimed,
+    };
+    Ok(rest.limit(len))
+}
+
+impl Datagram<'_> {
+    pub fn starts_with_extension(&self) -> bool {
+        use protocol::*;
+        match self.protocol {
+            AUTHENTICATION => true,
+            HOP_BY_HOP | ROUTING | FRAGMENT | DESTINATION_OPTIONS => {
+                matches!(self.addresses, Addresses::V6(..))
+            }
+            _ => false,
+        }
+    }
+
+    /// Steps over one extension header (RFC 8200, RFC 4302).
+    pub fn read_extension(&mut self) -> Result<(), Skip> {
+        let header = self.payload.peek::<8>()?;
+        let len = match self.protocol {
+            protocol::AUTHENTICATION => (usize::from(header[1]) + 2) * 4,
+            protocol::FRAGMENT => {
+                self.fragment = Fragment::new(be32(header, 4), be16(header, 2) & !7, header[3] & 1 != 0);
+                8
+            }
+            _ => (usize::from(header[1]) + 1) * 8,
+        };
+        if self.protocol == protocol::ROUTING && header[3] > 0 {
+            self.take_final_destination(header[2], len)?;
+        }
+        self.protocol = header[0];
+        self.payload = self.payload.skip(len);
+        Ok(())
+    }
+
+    /// While segments are left, the header's destination is only the next waypoint. The endpoint,
+    /// which the other direction will name as its source, is in the routing header.
+    fn take_final_destination(&mut self, routing_type: u8, header_len: usize) -> Result<(), Skip> {
+        let at = match (routing_type, header_len) {
+            (0 | 2, 24..) => header_len - 16,
+            (4, 24..) => 8,
+            _ => return Ok(()),
+        };
+        if let Addresses::V6(_, destination) = &mut self.addresses {
+            *destination = u128::from_be_bytes(*self.payload.skip(at).peek()?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! Walks a frame's headers down to the innermost TCP header.
+
+use crate::fragments::{Fragments, HEAD_LEN};
+use crate::ip::{self, Datagram, Fragment, protocol};
+use crate::layer::{Layer, Rest};
+use crate::link::{self, ether_type, link_type};
+use crate::{Frame, Packet, Skip, tcp, tunnel};
+
+/// The most headers that one frame may have. It bounds the work and the recursion.
+const MAX_HEADERS: u32 = 64;
+
+/// Turns one tap's frames into packets. Its only state is the fragments that it is waiting to complete.
+#[derive(Debug, Default)]
+pub struct Parser {
+    fragments: Fragments,
+}
+
+impl Parser {
+    /// Gives exactly one packet or one reason for every frame.
+    #[inline]
+    pub fn parse(&mut self, frame: &Frame<'_>) -> Result<Packet, Skip> {
+        // The common frame is parsed in line, once for each IP version, so that nothing goes through memory.
+        if frame.link_type == link_type::ETHERNET {
+            let (mut layer, mut rest) = link::ethernet(whole(frame))?;
+            if layer == Layer::Typed(ether_type::VLAN) {
+                (layer, rest) = link::vlan(rest)?;
+            }
+            if layer == Layer::Typed(ether_type::IPV4) {
+                let datagram = ip::v4(rest)?;
+                if datagram.protocol == protocol::TCP && datagram.fragment.is_none() {
+                    return tcp::packet(&datagram, frame.time_us);
+                }
+            } else if layer == Layer::Typed(ether_type::IPV6) {
+                let datagram = ip::v6(rest)?;
+                if datagram.protocol == protocol::TCP {
+                    return tcp::packet(&datagram, frame.time_us);
+                }
+            }
+        }
+        self.parse_any(*frame)
+    }
+
+    #[inline(never)]
+    fn parse_any(&mut self, frame: Frame<'_>) -> Result<Packet, Skip> {
+        let (layer, rest) = link::first(frame.link_type, whole(&frame))?;
+        Walk { fragments: &mut self.fragments, time_us: frame.time_us, headers: 0 }.layer(layer, rest)
+    }
+}
+
+#[inline(always)]
+fn whole<'a>(frame: &Frame<'a>) -> Rest<'a> {
+    Rest::new(frame.data, Some(frame.wire_len.max(frame.data.len() as u32)))
+}
+
+/// The way through one frame.
+struct Walk<'a> {
+    fragments: &'a mut Fragments,
+    time_us: u64,
+    headers: u32,
+}
+
+impl Walk<'_> {
+    fn count_header(&mut self) -> Result<(), Skip> {
+        self.headers += 1;
+        if self.headers > MAX_HEADERS { Err(Skip::Malformed) } else { Ok(()) }
+    }
+
+    fn layer(&mut self, mut layer: Layer, mut rest: Rest<'_>) -> Result<Packet, Skip> {
+        let mut datagram = loop {
+            self.count_header()?;
+            (layer, rest) = match layer {
+                Layer::Typed(ether_type::IPV4) => break ip::v4(rest)?,
+                Layer::Typed(ether_type::IPV6) => break ip::v6(rest)?,
+                Layer::Ip => break ip::any_version(rest)?,
+                Layer::Typed(kind) => link::shim(kind, rest)?,
+                Layer::Ethernet => link::ethernet(rest)?,
+                Layer::Ppp => link::ppp(rest)?,
+            };
+        };
+        self.datagram(&mut datagram)
+    }
+
+    fn datagram(&mut self, datagram: &mut Datagram<'_>) -> Result<Packet, Skip> {
+        while datagram.fragment.is_none() && datagram.starts_with_extension() {
+            self.count_header()?;
+            datagram.read_extension()?;
+        }
+        if let Some(fragment) = datagram.fragment {
+            return self.fragment(datagram, fragment);
+        }
+        if datagram.protocol == protocol::TCP {
+            return tcp::packet(datagram, self.time_us);
+        }
+        let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)?;
+        self.layer(layer, rest)
+    }
+
+    /// A datagram is counted with the fragment that makes its TCP header and length known.
+    #[cold]
+    fn fragment(&mut self, datagram: &Datagram<'_>, fragment: Fragment) -> Result<Packet, Skip> {
+        if fragment.offset == 0 {
+            // A tunnel's first fragment is enough, because the packet inside states its own length.
+            if let Some(outcome) = self.reassembled(datagram, Rest::new(datagram.payload.data, None)) {
+                return outcome;
+            }
+        } else {
+            let length_matters = datagram.protocol == protocol::TCP || datagram.starts_with_extension();
+            if usize::from(fragment.offset) >= HEAD_LEN && !(fragment.is_last && length_matters) {
+                return Err(Skip::Fragment);
+            }
+        }
+        let mut partial = self.fragments.take(datagram, fragment, self.time_us);
+        partial.add(fragment, datagram.payload);
+        let outcome = partial.payload().and_then(|payload| self.reassembled(datagram, payload));
+        if outcome.is_none() || partial.count_sighting() {
+            self.fragments.keep(datagram, fragment, partial);
+        }
+        outcome.unwrap_or(Err(Skip::Fragment))
+    }
+
+    /// Parses what is known of a fragmented datagram's payload. `None` if that is too little.
+    fn reassembled(&mut self, datagram: &Datagram<'_>, payload: Rest<'_>) -> Option<Result<Packet, Skip>> {
+        let outcome = self.datagram(&mut Datagram { fragment: None, payload, ..*datagram });
+        (outcome != Err(Skip::Truncated)).then_some(outcome)
+    }
+}

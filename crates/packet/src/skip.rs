@@ -1,0 +1,62 @@
+//! Why a frame gave no packet.
+
+use serde::{Deserialize, Serialize};
+
+/// The reason that a frame was not counted as a TCP segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Skip {
+    /// ARP, LLDP and anything else that carries no IP.
+    NotIp,
+    /// IP without TCP inside. That includes ICMP errors that quote a TCP header, and encrypted tunnels.
+    NotTcp,
+    /// An IP fragment other than the one with which its datagram is counted.
+    Fragment,
+    /// The capture ends before the TCP header's window field.
+    Truncated,
+    /// A header contradicts itself, or headers are nested beyond reason.
+    Malformed,
+    /// The capture's link type is not one that the parser knows.
+    UnknownLink,
+}
+
+impl Skip {
+    pub const ALL: [Skip; 6] =
+        [Skip::NotIp, Skip::NotTcp, Skip::Fragment, Skip::Truncated, Skip::Malformed, Skip::UnknownLink];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Skip::NotIp => "not_ip",
+            Skip::NotTcp => "not_tcp",
+            Skip::Fragment => "fragment",
+            Skip::Truncated => "truncated",
+            Skip::Malformed => "malformed",
+            Skip::UnknownLink => "unknown_link",
+        }
+    }
+}
+
+/// Skipped frames by reason.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkipCounts([u64; Skip::ALL.len()]);
+
+impl SkipCounts {
+    #[inline]
+    pub fn add(&mut self, skip: Skip) {
+        self.0[skip as usize] += 1;
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    /// Every reason with its count, zeros included.
+    pub fn iter(&self) -> impl Iterator<Item = (Skip, u64)> + use<> {
+        Skip::ALL.into_iter().zip(self.0)
+    }
+
+    pub fn merge(&mut self, other: &SkipCounts) {
+        for (count, more) in self.0.iter_mut().zip(other.0) {
+            *count += more;
+        }
+    }
+}
