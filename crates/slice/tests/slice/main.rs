@@ -3,3 +3,4 @@
 mod batching;
 mod codec;
 mod packets;
+mod spool;

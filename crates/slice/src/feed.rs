@@ -1,0 +1,81 @@
+//! From frames to packets and batches, with every frame accounted for.
+
+use crosstap_packet::{Frame, Marks, Packet, Parser, SkipCounts};
+use serde::{Deserialize, Serialize};
+
+use crate::{Batcher, Sharding};
+
+/// What became of a tap's frames.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Books {
+    /// Frames that held a TCP segment.
+    pub packets: u64,
+    pub skipped: SkipCounts,
+    /// The packets among `packets` that came with a stand-in for their capture time.
+    pub restamped: u64,
+}
+
+impl Books {
+    pub fn read(&self) -> u64 {
+        self.packets + self.skipped.total()
+    }
+
+    pub fn merge(&mut self, other: &Books) {
+        self.packets += other.packets;
+        self.skipped.merge(&other.skipped);
+        self.restamped += other.restamped;
+    }
+}
+
+/// Parses one tap's frames and keeps its books.
+#[derive(Default)]
+pub struct Intake {
+    parser: Parser,
+    pub books: Books,
+}
+
+impl Intake {
+    /// The frame's packet, or `None` if it was booked as skipped.
+    /// `restamped` says that the frame's time is a stand-in.
+    #[inline]
+    pub fn admit(&mut self, frame: &Frame, restamped: bool) -> Option<Packet> {
+        match self.parser.parse(frame) {
+            Ok(mut packet) => {
+                self.books.packets += 1;
+                if restamped {
+                    self.books.restamped += 1;
+                    packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
+                }
+                Some(packet)
+            }
+            Err(skip) => {
+                self.books.skipped.add(skip);
+                None
+            }
+        }
+    }
+}
+
+/// Turns one tap's frames into batches. Push frames here; advance, finish and poll on `batcher`.
+pub struct Feed {
+    intake: Intake,
+    pub batcher: Batcher,
+}
+
+impl Feed {
+    pub fn new(sharding: Sharding, step_us: u64) -> Feed {
+        Feed { intake: Intake::default(), batcher: Batcher::new(sharding, step_us) }
+    }
+
+    /// `restamped` says that the frame's time is a stand-in.
+    #[inline]
+    pub fn push(&mut self, frame: &Frame, restamped: bool) {
+        if let Some(packet) = self.intake.admit(frame, restamped) {
+            self.batcher.push(&packet);
+        }
+    }
+
+    pub fn books(&self) -> &Books {
+        &self.intake.books
+    }
+}

@@ -1,0 +1,63 @@
+use std::io::Cursor;
+
+use crosstap_slice::{Batch, Batcher, Sharding, SpoolError, SpoolReader, SpoolWriter};
+use rand::prelude::*;
+
+use crate::packets::random_packets;
+
+/// Some batches, their spool, and the offset at which each entry ends.
+fn spool() -> (Vec<Batch>, Vec<u8>, Vec<usize>) {
+    let mut batcher = Batcher::new(Sharding::new([0; 16], 3), 1000);
+    batcher.declare_gap(5500);
+    random_packets(&mut StdRng::seed_from_u64(1), 40, 5000, 20_000).iter().for_each(|p| batcher.push(p));
+    batcher.finish();
+    let batches: Vec<_> = std::iter::from_fn(|| batcher.poll_batch()).collect();
+    let mut bytes = Vec::new();
+    let mut writer = SpoolWriter::new(&mut bytes, 1000).unwrap();
+    let mut ends = vec![writer.get_mut().len()];
+    for batch in &batches {
+        ends.push(ends[ends.len() - 1] + writer.append(batch).unwrap() as usize);
+    }
+    assert!(batches.len() > 3);
+    (batches, bytes, ends)
+}
+
+fn read(bytes: &[u8]) -> (Vec<Batch>, Result<(), SpoolError>) {
+    let mut batches = Vec::new();
+    let outcome = SpoolReader::new(Cursor::new(bytes)).and_then(|mut reader| {
+        assert_eq!(reader.step_us(), 1000);
+        while let Some(entry) = reader.next_entry()? {
+            batches.push(reader.read(&entry)?);
+        }
+        Ok(())
+    });
+    (batches, outcome)
+}
+
+#[test]
+fn a_spool_cut_anywhere_gives_its_whole_entries() {
+    let (batches, bytes, ends) = spool();
+    for len in 0..=bytes.len() {
+        let (read, outcome) = read(&bytes[..len]);
+        assert_eq!(read, batches[..ends[1..].partition_point(|&end| end <= len)]);
+        assert_eq!(outcome.is_ok(), ends.contains(&len));
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_noticed() {
+    let (batches, bytes, _) = spool();
+    for at in 0..bytes.len() {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= 1 << (at % 8);
+        let (read, outcome) = read(&bytes);
+        assert!(outcome.is_err() && batches.starts_with(&read), "byte {at}");
+    }
+}
+
+#[test]
+fn an_unknown_version_is_named() {
+    let (_, mut bytes, _) = spool();
+    bytes[8] = 7;
+    assert!(matches!(read(&bytes).1, Err(SpoolError::Version(7))));
+}
