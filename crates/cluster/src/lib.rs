@@ -1,1 +1,12 @@
-//! The cluster's logic, free of clocks and I/O.
+//! The cluster's logic, free of clocks and I/O. Drivers and the simulator run this same code.
+//!
+//! A [`tap::TapBuffer`] offers slices to the nodes and keeps them until they are answered. A
+//! [`node::Node`] passes them to its [`owner::Worker`]s, stores what those produce on two disks, and
+//! proposes it to the [`ledger::Ledger`]. Answers and exported files follow from the ledger alone.
+
+pub mod ledger;
+pub mod settings;
+pub mod spans;
+pub mod status;
+pub mod tap;
+pub mod wire;

@@ -1,0 +1,172 @@
+//! What an operator can change.
+
+use std::sync::Arc;
+
+use crosstap_packet::TapId;
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Admin {
+    /// Adds a node, or changes a member's site, address or vote and ends its draining.
+    AddNode(NodeSpec),
+    /// Moves a node's shards and copies to the others.
+    DrainNode(String),
+    /// Removes a node that is drained or down, for good.
+    RetireNode(String),
+    /// Declares taps, all at one instant. It also lets retired ones feed again.
+    AddTaps(Vec<TapSpec>),
+    /// Stops waiting for a tap, so that its absence no longer makes records partial.
+    RetireTap(String),
+    /// Gives up data whose copies are all gone. Each shard, named with its epoch, restarts empty.
+    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<PieceId> },
+}
+
+impl Ledger {
+    /// Why `admin` would be refused, in words for the operator.
+    pub fn objection(&self, admin: &Admin) -> Option<String> {
+        match admin {
+            Admin::AddNode(spec) => {
+                let other = |(_, m): &(NodeId, &Member)| m.spec.name != spec.name;
+                if let Some((_, m)) = self.nodes().filter(other).find(|(_, m)| m.spec.address == spec.address)
+                {
+                    return Some(format!("node {} already has the address {}", m.spec.name, spec.address));
+                }
+                if self.members.iter().any(|m| m.spec.name == spec.name && m.standing == Standing::Retired) {
+                    return Some(format!("node {} was retired; give the new node another name", spec.name));
+                }
+                if !spec.voter && !self.nodes().filter(other).any(|(_, m)| m.spec.voter) {
+                    return Some(format!("node {} is the only voter", spec.name));
+                }
+                (self.members.len() >= usize::from(NodeId::MAX)).then(|| "the list of nodes is full".into())
+            }
+            Admin::DrainNode(name) | Admin::RetireNode(name) => {
+                let Some(node) = self.node_named(name) else {
+                    return Some(format!("there is no node {name}"));
+                };
+                let others = || self.nodes().filter(|&(other, _)| other != node).map(|(_, member)| member);
+                if !others().any(|member| member.standing == Standing::Active) {
+                    return Some(format!("node {name} is the last active node"));
+                }
+                if matches!(admin, Admin::DrainNode(_)) {
+                    return None;
+                }
+                if !others().any(|member| member.spec.voter) {
+                    return Some(format!("node {name} is the only voter; make another node a voter first"));
+                }
+                (self.member(node).up && !self.is_drained(node))
+                    .then(|| format!("node {name} still holds shards or copies; drain it first"))
+            }
+            Admin::AddTaps(specs) => (self.taps.len() + specs.len() > usize::from(TapId::MAX))
+                .then(|| format!("a cluster has at most {} taps", TapId::MAX)),
+            Admin::RetireTap(name) => {
+                self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
+            }
+            Admin::Abandon { shards, files } => {
+                (shards.iter().any(|&(shard, _)| shard >= self.layout.shards)
+                    || files.iter().any(|file| usize::from(file.commit.node) >= self.members.len()))
+                .then(|| "there is no such shard or file".into())
+            }
+        }
+    }
+
+    /// Whether a node can be switched off with no piece left short of copies.
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        let needed = self.nodes().filter(|&(other, _)| other != node).take(2).count();
+        let stays = |&&holder: &&NodeId| holder != node && self.member(holder).standing == Standing::Active;
+        self.member(node).standing == Standing::Draining
+            && self.shards.iter().all(|shard| shard.owner != Some(node))
+            && self
+                .pieces()
+                .all(|p| !p.holders.contains(&node) || p.holders.iter().filter(stays).count() >= needed)
+    }
+
+    pub(super) fn administer(&mut self, admin: &Admin) {
+        if self.objection(admin).is_some() {
+            return;
+        }
+        match admin {
+            Admin::AddNode(spec) => self.add_node(spec.clone()),
+            Admin::DrainNode(name) => self.set_standing(name, Standing::Draining),
+            Admin::RetireNode(name) => self.set_standing(name, Standing::Retired),
+            Admin::AddTaps(specs) => self.add_taps(specs.clone()),
+            Admin::RetireTap(name) => self.retire_tap(name),
+            Admin::Abandon { shards, files } => {
+                for &(shard, epoch) in shards {
+                    if self.shard(shard).epoch == epoch {
+                        self.shard_mut(shard).chain.clear();
+                        self.hand_over(shard, self.shard(shard).owner);
+                    }
+                }
+                for file in files {
+                    self.member_mut(file.commit.node).outbox.remove(file);
+                }
+            }
+        }
+    }
+
+    pub(super) fn add_node(&mut self, spec: NodeSpec) {
+        self.placed_version = self.version;
+        if let Some(node) = self.node_named(&spec.name) {
+            let member = self.member_mut(node);
+            (member.spec, member.standing) = (spec, Standing::Active);
+        } else {
+            self.members.push(Arc::new(Member {
+                spec,
+                standing: Standing::Active,
+                up: false,
+                epoch: 0,
+                boot_nonce: 0,
+                last_commit: 0,
+                outbox: BTreeMap::new(),
+            }));
+        }
+    }
+
+    fn set_standing(&mut self, name: &str, standing: Standing) {
+        let Some(node) = self.node_named(name) else { return };
+        self.member_mut(node).standing = standing;
+        self.placed_version = self.version;
+        if standing == Standing::Retired {
+            self.fence(node);
+        }
+    }
+
+    pub(super) fn add_taps(&mut self, mut specs: Vec<TapSpec>) {
+        specs.sort_by(|a, b| a.name.cmp(&b.name));
+        let (from_us, lowest_us, declared_version) =
+            (self.new_tap_start_us(), self.lowest_position_us(), self.version);
+        for spec in specs {
+            match self.tap_named(&spec.name) {
+                Some(id) => {
+                    let tap = self.tap_mut(id);
+                    (tap.spec, tap.retired) = (spec, false);
+                    // Waiting for it from now on keeps taps that are added together from missing each other's start.
+                    if tap.is_over(lowest_us) {
+                        tap.reopen(from_us, declared_version);
+                    }
+                }
+                None => Arc::make_mut(&mut self.taps).push(Tap {
+                    spec,
+                    from_us,
+                    until_us: None,
+                    declared_version,
+                    waived_us: 0,
+                    retired: false,
+                    feed: None,
+                    incarnation: 0,
+                    fenced: Vec::new(),
+                }),
+            }
+        }
+    }
+
+    fn retire_tap(&mut self, name: &str) {
+        let Some(id) = self.tap_named(name) else { return };
+        let highest_us = self.highest_position_us();
+        let tap = self.tap_mut(id);
+        let until_us = tap.until_us.map_or(highest_us, |until_us| until_us.min(highest_us));
+        (tap.retired, tap.until_us, tap.waived_us) = (true, Some(until_us), until_us);
+    }
+}

@@ -1,0 +1,195 @@
+//! What each command does to the ledger. Every replica must come to the same result, in every release,
+//! so policy stays with the proposers and this only checks conditions and records.
+
+use std::sync::Arc;
+
+use crosstap_packet::TapId;
+
+use super::*;
+use crate::settings::SECOND;
+
+/// How far above the committed positions a new tap starts while others are feeding, to clear what is
+/// analysed but not yet committed.
+const NEW_TAP_MARGIN_US: u64 = 5 * SECOND;
+
+const FENCED_FEEDS_KEPT: usize = 8;
+
+impl Ledger {
+    pub fn apply(&mut self, command: &Command) {
+        self.version += 1;
+        match command {
+            Command::Boot { node, nonce } => self.boot(*node, *nonce),
+            Command::Commit(commit) => self.commit(commit),
+            Command::Published { file, delay_us, late_records } => {
+                if self.member_mut(file.commit.node).outbox.remove(file).is_some() {
+                    let (worst_delay_us, late_records) = (*delay_us, *late_records);
+                    self.totals.add(&Totals { worst_delay_us, late_records, ..Totals::default() });
+                }
+            }
+            Command::Copied { holder, pieces } => pieces.iter().for_each(|&id| self.add_holder(id, *holder)),
+            Command::Place { placed_version, fence, shards } => {
+                if *placed_version == self.placed_version {
+                    fence.iter().for_each(|&node| self.fence(node));
+                    shards.iter().for_each(|placement| self.place(placement));
+                    self.placed_version = self.version;
+                }
+            }
+            Command::Taps(changes) => changes.iter().for_each(|&(tap, change)| self.change_tap(tap, change)),
+            Command::Admin(admin) => self.administer(admin),
+        }
+    }
+
+    pub(super) fn member_mut(&mut self, node: NodeId) -> &mut Member {
+        Arc::make_mut(&mut self.members[usize::from(node)])
+    }
+
+    pub(super) fn shard_mut(&mut self, shard: ShardId) -> &mut Shard {
+        Arc::make_mut(&mut self.shards[usize::from(shard)])
+    }
+
+    pub(super) fn tap_mut(&mut self, tap: TapId) -> &mut Tap {
+        &mut Arc::make_mut(&mut self.taps)[usize::from(tap)]
+    }
+
+    fn boot(&mut self, node: NodeId, nonce: u64) {
+        let member = self.member(node);
+        if member.boot_nonce == nonce || member.standing == Standing::Retired {
+            return;
+        }
+        self.fence(node);
+        let member = self.member_mut(node);
+        (member.up, member.boot_nonce) = (true, nonce);
+        for shard in 0..self.layout.shards {
+            if self.shard(shard).owner == Some(node) {
+                self.hand_over(shard, Some(node));
+            }
+        }
+    }
+
+    pub(super) fn fence(&mut self, node: NodeId) {
+        let member = self.member_mut(node);
+        (member.up, member.epoch, member.last_commit) = (false, member.epoch + 1, 0);
+        self.placed_version = self.version;
+    }
+
+    /// Makes `owner` load the shard from its committed state.
+    pub(super) fn hand_over(&mut self, shard: ShardId, owner: Option<NodeId>) {
+        let version = self.version;
+        let shard = self.shard_mut(shard);
+        (shard.owner, shard.epoch, shard.moving_to) = (owner, version, None);
+        self.placed_version = version;
+    }
+
+    fn place(&mut self, placement: &Placement) {
+        let owner = self.shard(placement.shard).owner;
+        if owner != placement.owner && owner.is_none_or(|node| !self.member(node).up) {
+            self.hand_over(placement.shard, placement.owner);
+        }
+        let shard = self.shard_mut(placement.shard);
+        (shard.standby, shard.moving_to) = (placement.standby, placement.moving_to);
+    }
+
+    fn commit(&mut self, commit: &Commit) {
+        let CommitId { node, epoch, sequence } = commit.id;
+        let member = self.member(node);
+        if member.epoch != epoch || sequence <= member.last_commit {
+            return;
+        }
+        if sequence != member.last_commit + 1 || !self.is_valid(commit) {
+            // The node's memory has run ahead on a false premise, so it must start over.
+            return self.fence(node);
+        }
+        let idle_timeout_us = self.layout.idle_timeout_us;
+        for ShardCommit { shard, delta, .. } in &commit.shards {
+            let shard = self.shard_mut(*shard);
+            shard.position_us = delta.position_us;
+            shard.chain.retain(|old| old.position_us.saturating_add(idle_timeout_us) > delta.position_us);
+            shard.chain.push(delta.clone());
+        }
+        for &shard in &commit.released {
+            let heir = self.shard(shard).moving_to.filter(|&heir| self.member(heir).up);
+            self.hand_over(shard, heir.or(Some(node)));
+        }
+        let member = self.member_mut(node);
+        member.last_commit = sequence;
+        member.outbox.extend(commit.files.iter().map(|file| (file.piece.id, Arc::new(file.clone()))));
+        self.totals.add(&commit.totals);
+    }
+
+    fn is_valid(&self, commit: &Commit) -> bool {
+        let owns = |shard| self.shard(shard).owner == Some(commit.id.node);
+        let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.ledger_version);
+        let limit_us = unknown_taps.map(|tap| tap.from_us).min().unwrap_or(u64::MAX);
+        commit.released.iter().all(|&shard| owns(shard))
+            && commit.shards.iter().all(|part| {
+                owns(part.shard)
+                    && self.shard(part.shard).epoch == part.epoch
+                    && part.delta.position_us <= limit_us
+            })
+    }
+
+    fn add_holder(&mut self, id: PieceId, holder: NodeId) {
+        let piece = match id.content {
+            Content::Delta(shard) => self
+                .shard_mut(shard)
+                .chain
+                .iter_mut()
+                .map(|delta| &mut delta.piece)
+                .find(|piece| piece.id == id),
+            Content::File(_) => {
+                self.member_mut(id.commit.node).outbox.get_mut(&id).map(|file| &mut Arc::make_mut(file).piece)
+            }
+        };
+        if let Some(piece) = piece.filter(|piece| !piece.holders.contains(&holder)) {
+            piece.holders.push(holder);
+        }
+    }
+
+    fn change_tap(&mut self, id: TapId, change: TapChange) {
+        let tap = &self.taps[usize::from(id)];
+        match change {
+            TapChange::Register { feed, live } => self.register(id, feed, live),
+            TapChange::Finish { feed, until_us } => {
+                if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
+                    self.tap_mut(id).until_us = Some(until_us);
+                }
+            }
+            TapChange::Waive { before_us } => {
+                if before_us > tap.waived_us && tap.feed.is_none_or(|feed| feed.live) {
+                    self.tap_mut(id).waived_us = before_us;
+                }
+            }
+        }
+    }
+
+    fn register(&mut self, id: TapId, feed: u64, live: bool) {
+        let tap = &self.taps[usize::from(id)];
+        let reopens = tap.until_us.is_some();
+        if tap.retired
+            || tap.fenced.contains(&feed)
+            || tap.feed.is_some_and(|current| current.id == feed)
+            || (reopens && !tap.is_over(self.lowest_position_us()))
+        {
+            return;
+        }
+        let (from_us, version) = (self.new_tap_start_us(), self.version);
+        let tap = self.tap_mut(id);
+        if reopens {
+            tap.reopen(from_us, version);
+        }
+        tap.fenced.extend(tap.feed.map(|old| old.id));
+        if tap.fenced.len() > FENCED_FEEDS_KEPT {
+            tap.fenced.remove(0);
+        }
+        tap.incarnation += 1;
+        tap.feed = Some(Feed { id: feed, live, took_over: tap.feed.is_some() });
+    }
+
+    /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.
+    pub(super) fn new_tap_start_us(&self) -> u64 {
+        let highest_us = self.highest_position_us();
+        let feeding =
+            self.taps.iter().any(|tap| tap.until_us.is_none() && tap.feed.is_some_and(|feed| feed.live));
+        if feeding && highest_us > 0 { self.layout.ceil(highest_us + NEW_TAP_MARGIN_US) } else { highest_us }
+    }
+}

@@ -1,0 +1,75 @@
+//! The entries of the Raft log. They are stored, so variants are only ever appended.
+
+use crosstap_packet::TapId;
+use serde::{Deserialize, Serialize};
+
+use super::{Admin, CommitId, Delta, NodeId, Outgoing, PieceId, ShardId, Totals};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Starts a new epoch for a node, which voids its commits in flight.
+    Boot {
+        node: NodeId,
+        nonce: u64,
+    },
+    Commit(Commit),
+    /// The sink has a file durably. `delay_us` and `late_records` are as in [`Totals`].
+    Published {
+        file: PieceId,
+        delay_us: u64,
+        late_records: u64,
+    },
+    /// A node has synced further copies of these pieces.
+    Copied {
+        holder: NodeId,
+        pieces: Vec<PieceId>,
+    },
+    /// The leader fences nodes and moves shards, unless `placed_version` is out of date.
+    Place {
+        placed_version: u64,
+        fence: Vec<NodeId>,
+        shards: Vec<Placement>,
+    },
+    Taps(Vec<(TapId, TapChange)>),
+    Admin(Admin),
+}
+
+/// One node's work since its last commit. It is accepted whole or not at all, because its record file
+/// mixes the records of all its shards.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub id: CommitId,
+    /// The version of the ledger whose list of taps the analysis went by.
+    pub ledger_version: u64,
+    pub shards: Vec<ShardCommit>,
+    /// Shards that the node has stopped analysing, as `moving_to` asked.
+    pub released: Vec<ShardId>,
+    pub files: Vec<Outgoing>,
+    pub totals: Totals,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardCommit {
+    pub shard: ShardId,
+    /// The shard's epoch when the node loaded it.
+    pub epoch: u64,
+    pub delta: Delta,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    pub shard: ShardId,
+    pub owner: Option<NodeId>,
+    pub standby: Option<NodeId>,
+    pub moving_to: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TapChange {
+    /// A new feed takes the tap over.
+    Register { feed: u64, live: bool },
+    /// A feed has reached the end of its input.
+    Finish { feed: u64, until_us: u64 },
+    /// The leader gives up waiting for a tap's slices before this time.
+    Waive { before_us: u64 },
+}

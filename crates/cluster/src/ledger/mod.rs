@@ -1,0 +1,303 @@
+//! The state that Raft replicates: members, taps, the shard map, commits and the outbox.
+//!
+//! It names every stored piece with its checksum and holders, but contains no packet or record.
+//! Commands have no replies. A proposer watches the ledger and repeats its command until the effect
+//! shows, so every command is harmless when it is applied twice or late.
+
+mod admin;
+mod apply;
+mod command;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub use admin::Admin;
+pub use command::{Command, Commit, Placement, ShardCommit, TapChange};
+use crosstap_packet::TapId;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::settings::Layout;
+
+/// An index into [`Ledger::members`].
+pub type NodeId = u16;
+pub type ShardId = u16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub layout: Layout,
+    /// The number of commands applied.
+    pub version: u64,
+    /// The version at which a node last came or went or a shard changed hands.
+    pub placed_version: u64,
+    /// Only ever appended to.
+    pub members: Vec<Arc<Member>>,
+    /// Only ever appended to.
+    pub taps: Arc<Vec<Tap>>,
+    pub shards: Vec<Arc<Shard>>,
+    pub totals: Totals,
+}
+
+/// A node as the operator declares it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub name: String,
+    pub site: String,
+    pub address: String,
+    pub voter: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub spec: NodeSpec,
+    pub standing: Standing,
+    /// Whether it has booted and not been fenced since.
+    pub up: bool,
+    /// Raised by every boot and fence. Only commits of the current epoch are accepted.
+    pub epoch: u64,
+    /// Tells a process that the current epoch is its own.
+    pub boot_nonce: u64,
+    /// The sequence number of the epoch's last accepted commit.
+    pub last_commit: u64,
+    /// Files of this node's commits that the sink does not have yet.
+    pub outbox: BTreeMap<PieceId, Arc<Outgoing>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Active,
+    Draining,
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TapSpec {
+    pub name: String,
+    pub site: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tap {
+    pub spec: TapSpec,
+    /// Shards wait for this tap in `from_us..until_us`.
+    pub from_us: u64,
+    pub until_us: Option<u64>,
+    /// The ledger version that set `from_us`.
+    pub declared_version: u64,
+    /// Shards may pass the time before this without the tap's slices, and so make a gap.
+    pub waived_us: u64,
+    pub retired: bool,
+    /// The agent that speaks for the tap now.
+    pub feed: Option<Feed>,
+    /// How many feeds the tap has had, the current one included.
+    pub incarnation: u32,
+    /// The ids of its latest predecessors, which may not come back.
+    pub fenced: Vec<u64>,
+}
+
+/// One stream of batches. Agents that send the very same batches, as from one file, share a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    pub id: u64,
+    /// A live feed follows the wall clock and can be given up on. Any other is waited for.
+    pub live: bool,
+    /// Whether its predecessor broke off, so that the time before this feed's start is a gap.
+    pub took_over: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Shard {
+    pub owner: Option<NodeId>,
+    /// The ledger version from which the owner has to load it. Taps follow the highest.
+    pub epoch: u64,
+    /// Where second copies go, and so the next owner after a failure.
+    pub standby: Option<NodeId>,
+    /// Asks the owner to hand the shard over at its next commit.
+    pub moving_to: Option<NodeId>,
+    /// All capture time before this is analysed and committed.
+    pub position_us: u64,
+    /// The deltas that make up the shard's state, oldest first. Empty at a position above zero if an
+    /// operator has given the state up.
+    pub chain: Vec<Delta>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta {
+    pub piece: Piece,
+    pub position_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommitId {
+    pub node: NodeId,
+    pub epoch: u64,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PieceId {
+    pub commit: CommitId,
+    pub content: Content,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Content {
+    Delta(ShardId),
+    File(u16),
+}
+
+/// Bytes that are synced to the disks of `holders`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub id: PieceId,
+    pub len: u64,
+    pub checksum: u32,
+    pub holders: SmallVec<[NodeId; 2]>,
+}
+
+/// A file on its way to the sink.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub piece: Piece,
+    pub path: String,
+    /// Its records, counted by the grid step of their last packet, to tell how many are late.
+    pub last_seen: Vec<(u64, u64)>,
+}
+
+/// Sums over all commits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub packets: u64,
+    pub records: u64,
+    pub partial_records: u64,
+    pub evicted_records: u64,
+    /// Records of live taps that reached the sink after their deadline.
+    pub late_records: u64,
+    /// The longest that a record of live taps took from its last packet to the sink.
+    pub worst_delay_us: u64,
+    /// Deltas and files, one copy of each.
+    pub committed_bytes: u64,
+}
+
+impl Totals {
+    pub fn add(&mut self, other: &Totals) {
+        self.packets += other.packets;
+        self.records += other.records;
+        self.partial_records += other.partial_records;
+        self.evicted_records += other.evicted_records;
+        self.late_records += other.late_records;
+        self.worst_delay_us = self.worst_delay_us.max(other.worst_delay_us);
+        self.committed_bytes += other.committed_bytes;
+    }
+}
+
+impl Ledger {
+    /// The ledger of a cluster that has done nothing yet.
+    pub fn genesis(layout: Layout, nodes: Vec<NodeSpec>, taps: Vec<TapSpec>) -> Ledger {
+        let mut ledger = Ledger {
+            layout,
+            version: 0,
+            placed_version: 0,
+            members: Vec::new(),
+            taps: Arc::default(),
+            shards: (0..layout.shards).map(|_| Arc::default()).collect(),
+            totals: Totals::default(),
+        };
+        nodes.into_iter().for_each(|spec| ledger.add_node(spec));
+        ledger.add_taps(taps);
+        ledger
+    }
+
+    pub fn member(&self, node: NodeId) -> &Member {
+        &self.members[usize::from(node)]
+    }
+
+    pub fn shard(&self, shard: ShardId) -> &Shard {
+        &self.shards[usize::from(shard)]
+    }
+
+    pub fn node_named(&self, name: &str) -> Option<NodeId> {
+        self.nodes().find(|(_, member)| member.spec.name == name).map(|(node, _)| node)
+    }
+
+    pub fn tap_named(&self, name: &str) -> Option<TapId> {
+        self.taps.iter().position(|tap| tap.spec.name == name).map(|index| index as TapId)
+    }
+
+    /// The members that are not retired.
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        (0..=NodeId::MAX)
+            .zip(self.members.iter().map(|m| &**m))
+            .filter(|(_, m)| m.standing != Standing::Retired)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+        (0..=ShardId::MAX).zip(self.shards.iter().map(|shard| &**shard))
+    }
+
+    /// How many shards each member owns.
+    pub fn shard_counts(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.members.len()];
+        self.shards.iter().filter_map(|shard| shard.owner).for_each(|owner| counts[usize::from(owner)] += 1);
+        counts
+    }
+
+    /// The committed position of the shard that is furthest behind.
+    pub fn lowest_position_us(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.position_us).min().unwrap_or(0)
+    }
+
+    pub fn highest_position_us(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.position_us).max().unwrap_or(0)
+    }
+
+    /// On how many disks a piece must be before it is committed.
+    pub fn copies_needed(&self) -> usize {
+        self.nodes().take(2).count()
+    }
+
+    pub fn outbox(&self) -> impl Iterator<Item = &Outgoing> {
+        self.members.iter().flat_map(|member| member.outbox.values().map(|file| &**file))
+    }
+
+    /// Every piece that is still needed.
+    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.piece);
+        deltas.chain(self.outbox().map(|file| &file.piece))
+    }
+
+    pub fn piece(&self, id: PieceId) -> Option<&Piece> {
+        match id.content {
+            Content::Delta(shard) => self
+                .shards
+                .get(usize::from(shard))?
+                .chain
+                .iter()
+                .map(|d| &d.piece)
+                .find(|piece| piece.id == id),
+            Content::File(_) => Some(&self.members.get(usize::from(id.commit.node))?.outbox.get(&id)?.piece),
+        }
+    }
+
+    /// Whether a piece is not needed and never will be. An old ledger errs towards keeping it.
+    pub fn is_garbage(&self, id: PieceId) -> bool {
+        let decided = self.members.get(usize::from(id.commit.node)).is_some_and(|member| {
+            (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)
+        });
+        decided && self.piece(id).is_none()
+    }
+}
+
+impl Tap {
+    /// Declares a tap that is over anew, with no feed yet.
+    fn reopen(&mut self, from_us: u64, version: u64) {
+        (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
+        (self.waived_us, self.feed) = (0, None);
+    }
+
+    /// Whether every shard is past the tap's end, given the lowest committed position.
+    pub fn is_over(&self, lowest_position_us: u64) -> bool {
+        self.until_us.is_some_and(|until_us| until_us <= lowest_position_us.max(self.from_us))
+    }
+}

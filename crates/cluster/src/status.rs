@@ -1,0 +1,94 @@
+//! What an operator asks a node, and what it answers. `status --json` prints [`Status`] as it stands.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Admin, PieceId, ShardId, Standing, Totals};
+use crate::wire::{Books, Load};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminRequest {
+    Status,
+    Change(Admin),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminReply {
+    Status(Box<Status>),
+    Done,
+    /// The change is not allowed, for this reason.
+    Refused(String),
+    /// This node cannot help now, for this reason; another may.
+    Unavailable(String),
+}
+
+/// The cluster as one node sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The node that answered.
+    pub node: String,
+    pub leader: Option<String>,
+    /// Whether that node has joined, there is a leader, and every shard has an owner that is up.
+    pub ready: bool,
+    /// Whether every tap has ended and every record has reached the sink.
+    pub finished: bool,
+    pub shards: u16,
+    /// All capture time before this is committed by every shard.
+    pub committed_us: u64,
+    pub totals: Totals,
+    pub outbox_files: usize,
+    pub outbox_bytes: u64,
+    /// Pieces with fewer copies on running nodes than they should have.
+    pub pieces_short_of_copies: usize,
+    /// Shards, with their epochs, that have stopped because no copy of their state can be read.
+    pub unreadable_shards: Vec<(ShardId, u64)>,
+    pub unreadable_files: Vec<PieceId>,
+    pub nodes: Vec<NodeStatus>,
+    pub taps: Vec<TapStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub site: String,
+    pub address: String,
+    pub voter: bool,
+    pub up: bool,
+    pub standing: Standing,
+    /// Whether a draining node holds nothing that the others lack.
+    pub drained: bool,
+    pub shards: usize,
+    /// Known to voters for every running node, and to other nodes for themselves.
+    pub load: Option<Load>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TapStatus {
+    pub name: String,
+    pub site: String,
+    pub state: TapState,
+    /// The id of the feed that speaks for it, or last did.
+    pub feed: Option<u64>,
+    pub watermark_us: Option<u64>,
+    /// How far its watermark is behind that of the other running taps.
+    pub lag_us: Option<u64>,
+    /// The cluster has gone on without the tap up to here.
+    pub waived_us: Option<u64>,
+    /// As of the agent's last heartbeat. They start from zero with each agent.
+    pub books: Option<Books>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TapState {
+    /// Declared, but no agent has spoken for it.
+    Awaited,
+    Live,
+    /// Reading recorded traffic.
+    File,
+    /// Its agent has gone quiet, and the cluster is waiting for it.
+    Silent,
+    /// The cluster is going on without it, and records are partial.
+    Missing,
+    Finished,
+    Retired,
+}

@@ -1,0 +1,106 @@
+//! One shard's share of a tap's buffer.
+
+use std::collections::VecDeque;
+
+use crosstap_slice::Slice;
+
+use super::{Answer, Verdict};
+use crate::ledger::ShardId;
+use crate::spans::Spans;
+use crate::wire::{Claim, Part};
+
+/// What keeping a slice costs beyond its bytes.
+pub(super) const SLICE_OVERHEAD_BYTES: u64 = 96;
+
+#[derive(Default)]
+pub(super) struct Lane {
+    /// Slices that wait for an answer, each with the start of its step, oldest first.
+    held: VecDeque<(u64, Slice)>,
+    pub held_bytes: u64,
+    pub gaps: Spans,
+    /// The node that claims the shard, while it is connected.
+    pub route: Option<usize>,
+    epoch: u64,
+    /// The routed node has been offered all time before this.
+    pub sent_us: u64,
+    /// Some node may have seen the slices before this, so they cannot be dropped.
+    ever_sent_us: u64,
+    pub committed_us: u64,
+    refused: Spans,
+}
+
+pub(super) fn cost_bytes(slice: &Slice) -> u64 {
+    slice.bytes.len() as u64 + SLICE_OVERHEAD_BYTES
+}
+
+impl Lane {
+    pub fn hold(&mut self, step_us: u64, slice: Slice) {
+        self.held_bytes += cost_bytes(&slice);
+        self.held.push_back((step_us, slice));
+    }
+
+    pub fn oldest_us(&self) -> Option<u64> {
+        self.held.front().map(|&(step_us, _)| step_us)
+    }
+
+    /// Takes in a node's claim. Returns whether the lane starts over at that node.
+    pub fn claim(&mut self, node: usize, claim: Claim) -> bool {
+        // Even a deposed owner's answers are committed ones, and so true.
+        if claim.committed_us >= self.committed_us {
+            (self.committed_us, self.refused) = (claim.committed_us, claim.refused);
+            self.gaps.forget_before(self.committed_us);
+        }
+        let starts_over = claim.epoch > self.epoch || (claim.epoch == self.epoch && self.route.is_none());
+        if starts_over {
+            (self.route, self.epoch, self.sent_us) = (Some(node), claim.epoch, 0);
+        }
+        self.sent_us = self.sent_us.max(self.committed_us);
+        starts_over
+    }
+
+    /// The oldest slice, if the cluster has decided on it.
+    pub fn pop_answered(&mut self) -> Option<Answer> {
+        let step_us = self.oldest_us().filter(|&step_us| step_us < self.committed_us)?;
+        self.remove(0, if self.refused.contains(step_us) { Verdict::Refused } else { Verdict::Counted })
+    }
+
+    pub fn can_drop(&self) -> bool {
+        self.held.back().is_some_and(|&(step_us, _)| step_us >= self.ever_sent_us)
+    }
+
+    /// Drops the oldest slice that was never sent, leaving a gap that reaches to the next one.
+    pub fn drop_oldest_unsent(&mut self, captured_us: u64) -> Option<Answer> {
+        let index = self.index_from(self.ever_sent_us);
+        let answer = self.remove(index, Verdict::Dropped)?;
+        self.gaps.insert(answer.step_us..self.held.get(index).map_or(captured_us, |&(step_us, _)| step_us));
+        Some(answer)
+    }
+
+    pub fn next_unsent(&self) -> Option<&(u64, Slice)> {
+        self.held.get(self.index_from(self.sent_us))
+    }
+
+    /// Offers the time up to `to_us`, which must hold at most one unsent slice, in its last step.
+    pub fn offer(&mut self, shard: ShardId, to_us: u64) -> Part {
+        let slice = self.next_unsent().filter(|&&(step_us, _)| step_us < to_us).map(|(_, slice)| slice);
+        let part = Part {
+            shard,
+            covers_us: to_us - self.sent_us,
+            gaps: self.gaps.clipped(self.sent_us..to_us),
+            slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),
+            packets: slice.map_or(0, |slice| slice.packets),
+        };
+        (self.sent_us, self.ever_sent_us) = (to_us, self.ever_sent_us.max(to_us));
+        part
+    }
+
+    fn index_from(&self, time_us: u64) -> usize {
+        self.held.partition_point(|&(step_us, _)| step_us < time_us)
+    }
+
+    fn remove(&mut self, index: usize, verdict: Verdict) -> Option<Answer> {
+        let (step_us, slice) = self.held.remove(index)?;
+        self.held_bytes -= cost_bytes(&slice);
+        Some(Answer { step_us, slice, verdict })
+    }
+}

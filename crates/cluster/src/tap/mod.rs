@@ -1,0 +1,335 @@
+//! The tap's side of the protocol: it keeps every slice until the cluster has answered it.
+
+mod lane;
+
+use std::collections::VecDeque;
+
+use crosstap_slice::{Batch, Slice};
+use lane::{Lane, cost_bytes};
+
+use crate::ledger::ShardId;
+use crate::settings::HEARTBEAT_US;
+use crate::wire::{Books, Credit, Heartbeat, Hello, NodeAddress, Offer, ToNode, ToTap};
+
+/// An offer takes no further slices past this size, so that heartbeats get their turn.
+const OFFER_BYTES: usize = 2 << 20;
+
+/// A tap's buffer and its conversation with every node.
+///
+/// The driver keeps a connection to each of [`nodes`](Self::nodes), addressed by index, and reports
+/// them with `handle_connected`, `handle_disconnected` and `handle_message`. It calls `poll_transmit`
+/// for a node whenever that connection can take a frame: after any input, and at least every 100 ms.
+/// It must drain `poll_answer`.
+pub struct TapBuffer {
+    hello: Hello,
+    capacity_bytes: u64,
+    held_bytes: u64,
+    lanes: Vec<Lane>,
+    nodes: Vec<NodeAddress>,
+    links: Vec<Option<Link>>,
+    /// The end of the last batch.
+    captured_us: u64,
+    /// The quiet time before the feed's start.
+    lead_in_us: Option<u64>,
+    took_over: bool,
+    settled_us: u64,
+    finished: bool,
+    rejection: Option<String>,
+    books: Books,
+    answers: VecDeque<Answer>,
+}
+
+#[derive(Default)]
+struct Link {
+    greeted: bool,
+    welcomed: bool,
+    shards: Vec<ShardId>,
+    credit: Option<Credit>,
+    /// Bytes that the node has not analysed yet, by step.
+    waiting: Vec<(u64, u64)>,
+    next_heartbeat_us: u64,
+    /// The part of the backlog that is the cluster's doing. `None` excuses all of it.
+    excused_us: Option<u64>,
+}
+
+/// A slice that has left the buffer.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// The start of its grid step.
+    pub step_us: u64,
+    pub slice: Slice,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Its packets are, or will be, in exactly one exported record each.
+    Counted,
+    /// The shard went on without it. Its packets are in no record.
+    Refused,
+    /// The buffer overflowed before it was sent. Its packets are in no record.
+    Dropped,
+}
+
+impl TapBuffer {
+    pub fn new(hello: Hello, nodes: Vec<NodeAddress>, capacity_bytes: u64) -> TapBuffer {
+        TapBuffer {
+            hello,
+            capacity_bytes,
+            held_bytes: 0,
+            lanes: (0..hello.shards).map(|_| Lane::default()).collect(),
+            links: nodes.iter().map(|_| None).collect(),
+            nodes,
+            captured_us: 0,
+            lead_in_us: None,
+            took_over: false,
+            settled_us: 0,
+            finished: false,
+            rejection: None,
+            books: Books::default(),
+            answers: VecDeque::new(),
+        }
+    }
+
+    /// The nodes to stay connected to. The list grows, and addresses change, as the cluster says.
+    pub fn nodes(&self) -> &[NodeAddress] {
+        &self.nodes
+    }
+
+    /// A tap that is not live must wait for this before it pushes a batch.
+    pub fn has_room(&self) -> bool {
+        self.held_bytes < self.capacity_bytes
+    }
+
+    pub fn push(&mut self, batch: Batch) {
+        assert!(batch.from_us == self.captured_us && batch.to_us > batch.from_us, "batches must tile time");
+        self.captured_us = batch.to_us;
+        let step_us = self.step_of(batch.to_us - 1);
+        if self.lead_in_us.is_none() {
+            self.lead_in_us = Some(if batch.slices.is_empty() { batch.to_us } else { step_us });
+            self.mark_takeover();
+        }
+        if batch.lossy {
+            self.lanes.iter_mut().for_each(|lane| lane.gaps.insert(batch.from_us..batch.to_us));
+        }
+        for slice in batch.slices {
+            let shard = slice.shard;
+            self.books.pending += u64::from(slice.packets);
+            self.held_bytes += cost_bytes(&slice);
+            self.lanes[usize::from(shard)].hold(step_us, slice);
+            self.settle(shard);
+        }
+        while self.hello.live && self.held_bytes > self.capacity_bytes {
+            let fullest =
+                self.lanes.iter_mut().filter(|lane| lane.can_drop()).max_by_key(|lane| lane.held_bytes);
+            let Some(answer) = fullest.and_then(|lane| lane.drop_oldest_unsent(self.captured_us)) else {
+                break;
+            };
+            self.book(answer);
+        }
+        if self.hello.live {
+            self.send_heartbeats();
+        }
+    }
+
+    /// Declares that the input has ended with the last batch. A live tap that merely stops does not call this.
+    pub fn finish(&mut self) {
+        self.finished = true;
+        self.send_heartbeats();
+    }
+
+    /// The driver keeps `read`, `skipped` and `capture_drops`; the buffer keeps the rest.
+    pub fn books_mut(&mut self) -> &mut Books {
+        &mut self.books
+    }
+
+    pub fn books(&self) -> &Books {
+        &self.books
+    }
+
+    pub fn captured_us(&self) -> u64 {
+        self.captured_us
+    }
+
+    /// Every shard has committed the time before this.
+    pub fn committed_us(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.committed_us).min().unwrap_or(0)
+    }
+
+    /// Whether the cluster needs nothing more of what was pushed, so that the agent may exit.
+    pub fn is_settled(&self) -> bool {
+        self.committed_us() >= self.captured_us
+    }
+
+    /// Why the cluster has turned this agent away, if it has.
+    pub fn rejection(&self) -> Option<&str> {
+        self.rejection.as_deref()
+    }
+
+    pub fn poll_answer(&mut self) -> Option<Answer> {
+        self.answers.pop_front()
+    }
+
+    pub fn handle_connected(&mut self, node: usize) {
+        self.handle_disconnected(node);
+        self.links[node] = Some(Link::default());
+    }
+
+    pub fn handle_disconnected(&mut self, node: usize) {
+        for shard in self.links[node].take().into_iter().flat_map(|link| link.shards) {
+            self.lanes[usize::from(shard)].route = None;
+        }
+    }
+
+    pub fn handle_message(&mut self, node: usize, message: ToTap) {
+        let Some(link) = &mut self.links[node] else { return };
+        match message {
+            ToTap::Welcome { took_over, nodes } => {
+                link.welcomed = true;
+                if took_over && !self.took_over {
+                    self.took_over = true;
+                    self.mark_takeover();
+                }
+                nodes.into_iter().for_each(|address| self.learn(address));
+            }
+            ToTap::Claims(claims) => {
+                for claim in
+                    claims.into_iter().filter(|claim| claim.shard < self.hello.shards).collect::<Vec<_>>()
+                {
+                    let shard = claim.shard;
+                    let lane = &mut self.lanes[usize::from(shard)];
+                    let former = lane.route;
+                    if lane.claim(node, claim) {
+                        self.reroute(shard, former, node);
+                    }
+                    self.settle(shard);
+                }
+                // A restarted file tap asks about all its slices again.
+                if self.hello.live {
+                    self.settled_us =
+                        self.lanes.iter().filter_map(Lane::oldest_us).fold(self.captured_us, u64::min);
+                }
+            }
+            ToTap::Credit(credit) => {
+                link.waiting.retain(|&(step_us, _)| step_us >= credit.analysed_us);
+                link.credit = Some(credit);
+            }
+            ToTap::Rejected(reason) => self.rejection = Some(reason),
+        }
+    }
+
+    pub fn poll_transmit(&mut self, node: usize, now_us: u64) -> Option<ToNode> {
+        let link = self.links[node].as_mut()?;
+        if !std::mem::replace(&mut link.greeted, true) {
+            return Some(ToNode::Hello(self.hello));
+        }
+        if now_us >= link.next_heartbeat_us {
+            link.next_heartbeat_us = now_us + HEARTBEAT_US;
+            return self.heartbeat(node).map(ToNode::Heartbeat);
+        }
+        if link.welcomed { self.offer(node).map(ToNode::Offer) } else { None }
+    }
+
+    /// The watermark leaves out backlog that has built up although the node was ready for it: a tap on
+    /// too narrow a link is a lagging tap, but one that the cluster held back is not.
+    fn heartbeat(&mut self, node: usize) -> Option<Heartbeat> {
+        let link = self.links[node].as_mut()?;
+        let sent_us =
+            link.shards.iter().map(|&s| self.lanes[usize::from(s)].sent_us).fold(self.captured_us, u64::min);
+        let backlog_us = self.captured_us - sent_us;
+        let excused_us = link.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
+        link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
+        // The newest batch has had no chance to leave yet.
+        let owed_us = (backlog_us - excused_us).saturating_sub(self.hello.step_us);
+        Some(Heartbeat {
+            watermark_us: self.captured_us - owed_us,
+            until_us: self.finished.then_some(self.captured_us),
+            books: self.books.clone(),
+        })
+    }
+
+    /// Offers the oldest step that any of the node's shards lacks, so resends go first.
+    fn offer(&mut self, node: usize) -> Option<Offer> {
+        let link = self.links[node].as_mut()?;
+        let credit = link.credit?;
+        let unsent = link.shards.iter().filter_map(|&shard| self.lanes[usize::from(shard)].next_unsent());
+        let waiting_bytes: u64 = link.waiting.iter().map(|&(_, bytes)| bytes).sum();
+        let to_us = match unsent.map(|&(step_us, _)| step_us).min() {
+            None => self.captured_us,
+            Some(step_us) if step_us <= credit.analysed_us || waiting_bytes < credit.share_bytes => {
+                self.captured_us.min(step_us + self.hello.step_us)
+            }
+            Some(step_us) => {
+                link.excused_us = None;
+                step_us
+            }
+        };
+        let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
+        for &shard in &link.shards {
+            let lane = &mut self.lanes[usize::from(shard)];
+            if lane.sent_us < to_us && bytes < OFFER_BYTES {
+                let part = lane.offer(shard, to_us);
+                (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
+                parts.push(part);
+            }
+        }
+        if slices > 0 {
+            link.waiting.push((to_us - 1, bytes as u64 + slices * lane::SLICE_OVERHEAD_BYTES));
+        }
+        self.books.sent_bytes += bytes as u64;
+        (!parts.is_empty()).then_some(Offer { to_us, settled_us: self.settled_us, parts })
+    }
+
+    fn step_of(&self, time_us: u64) -> u64 {
+        time_us - time_us % self.hello.step_us
+    }
+
+    fn send_heartbeats(&mut self) {
+        self.links.iter_mut().flatten().for_each(|link| link.next_heartbeat_us = 0);
+    }
+
+    /// Nobody knows what passed the tap between the end of a broken feed and the start of this one.
+    fn mark_takeover(&mut self) {
+        if let Some(lead_in_us) = self.lead_in_us.filter(|_| self.took_over) {
+            self.lanes.iter_mut().for_each(|lane| lane.gaps.insert(0..lead_in_us));
+        }
+    }
+
+    fn learn(&mut self, address: NodeAddress) {
+        match self.nodes.iter_mut().find(|known| known.name == address.name) {
+            Some(known) => *known = address,
+            None => {
+                self.nodes.push(address);
+                self.links.push(None);
+            }
+        }
+    }
+
+    fn reroute(&mut self, shard: ShardId, former: Option<usize>, node: usize) {
+        if let Some(link) = former.and_then(|former| self.links[former].as_mut()) {
+            link.shards.retain(|&other| other != shard);
+        }
+        if let Some(link) = &mut self.links[node] {
+            link.shards.push(shard);
+            link.excused_us = None;
+        }
+    }
+
+    fn settle(&mut self, shard: ShardId) {
+        while let Some(answer) = self.lanes[usize::from(shard)].pop_answered() {
+            self.book(answer);
+        }
+    }
+
+    fn book(&mut self, answer: Answer) {
+        let packets = u64::from(answer.slice.packets);
+        self.held_bytes -= cost_bytes(&answer.slice);
+        self.books.pending -= packets;
+        *match answer.verdict {
+            Verdict::Counted => &mut self.books.counted,
+            Verdict::Refused => &mut self.books.refused,
+            Verdict::Dropped => &mut self.books.dropped,
+        } += packets;
+        self.answers.push_back(answer);
+    }
+}

@@ -1,0 +1,200 @@
+//! The messages between taps and nodes, and between nodes. `docs/protocol.md` describes the exchange.
+//!
+//! Each travels as one frame in postcard encoding. The TLS handshake settles the protocol's version.
+
+use bytes::Bytes;
+use crosstap_packet::{SkipCounts, TapId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{PieceId, ShardId};
+use crate::spans::Spans;
+
+/// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
+pub const MAX_FEED_FRAME_BYTES: usize = 256 << 20;
+
+/// No capture time is this late (it is in the year 2554), which keeps sums of times from overflowing.
+const MAX_TIME_US: u64 = u64::MAX / 1000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToNode {
+    Hello(Hello),
+    Heartbeat(Heartbeat),
+    Offer(Offer),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Equal for two agents only if they send the same batches.
+    pub feed: u64,
+    pub live: bool,
+    pub shards: u16,
+    pub step_us: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// How far the tap could have delivered, had the cluster not held it back.
+    pub watermark_us: u64,
+    /// Where the input ended, once it has.
+    pub until_us: Option<u64>,
+    pub books: Books,
+}
+
+/// Where every frame that a tap read has gone: read = skipped + counted + refused + dropped + pending.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Books {
+    pub read: u64,
+    pub skipped: SkipCounts,
+    pub counted: u64,
+    pub refused: u64,
+    pub dropped: u64,
+    pub pending: u64,
+    /// Frames that the capture lost before they could be read.
+    pub capture_drops: u64,
+    /// Slice bytes sent, resends included.
+    pub sent_bytes: u64,
+}
+
+/// Covers some shards up to `to_us`. All its packets lie in the grid step that holds `to_us - 1`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub to_us: u64,
+    /// The tap will never ask about time before this.
+    pub settled_us: u64,
+    pub parts: Vec<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub shard: ShardId,
+    /// The part covers this much time before the offer's `to_us`.
+    pub covers_us: u64,
+    /// Where in that time the tap may have missed packets.
+    pub gaps: Spans,
+    /// Empty if there were no packets.
+    pub slice: Bytes,
+    /// Filled in by [`ToNode::decode`].
+    #[serde(skip)]
+    pub packets: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToTap {
+    /// The feed is registered. Sent again when the list of nodes changes.
+    Welcome {
+        took_over: bool,
+        nodes: Vec<NodeAddress>,
+    },
+    Claims(Vec<Claim>),
+    Credit(Credit),
+    /// The agent must stop, for this reason.
+    Rejected(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddress {
+    pub name: String,
+    pub address: String,
+}
+
+/// A node asks for a shard's slices, and answers those before `committed_us`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub shard: ShardId,
+    pub epoch: u64,
+    pub committed_us: u64,
+    /// A slice whose step starts in here is refused; the others are counted.
+    pub refused: Spans,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Credit {
+    /// The step that the node's slowest shard waits for. It and earlier ones may always be sent.
+    pub analysed_us: u64,
+    /// How many bytes of that and later steps the tap may have waiting at the node.
+    pub share_bytes: u64,
+    /// The node's wall clock, in microseconds since the Unix epoch.
+    pub wall_us: u64,
+}
+
+/// What every node tells the voters, four times a second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The node's epoch, once it knows that it has booted.
+    pub epoch: Option<u64>,
+    /// How many shards it knows to be its own.
+    pub shards: usize,
+    /// How long its commit in flight has taken so far.
+    pub commit_age_us: u64,
+    /// Whether it has been awake long enough for a tap's silence to mean something.
+    pub watching: bool,
+    pub lapses: Vec<Lapse>,
+    /// Shards and outbox files for which every holder has been asked in vain.
+    pub unreadable_shards: Vec<ShardId>,
+    pub unreadable_files: Vec<PieceId>,
+    pub load: Load,
+}
+
+/// A tap that one node finds silent or falling behind.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lapse {
+    pub tap: TapId,
+    pub behind_us: u64,
+    /// The time up to which this node would go on without the tap; zero while it would wait.
+    pub waive_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub half_open: u64,
+    pub established: u64,
+    pub table_bytes: u64,
+    pub queued_bytes: u64,
+    pub budget_bytes: u64,
+    /// Packets analysed since the process started.
+    pub packets: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    #[error("malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("malformed slice: {0}")]
+    Slice(#[from] crosstap_slice::SliceError),
+    #[error("a message names an impossible time")]
+    Time,
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
+    let frame = size.and_then(|size| postcard::to_extend(message, Vec::with_capacity(size)));
+    frame.expect("messages have no unserialisable parts").into()
+}
+
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, WireError> {
+    Ok(postcard::from_bytes(frame)?)
+}
+
+impl ToNode {
+    /// Decodes a tap's frame and checks its slices, so that nothing later can fail on them.
+    pub fn decode(frame: &[u8]) -> Result<ToNode, WireError> {
+        let mut message = decode(frame)?;
+        let latest_us = match &mut message {
+            ToNode::Hello(_) => 0,
+            ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.until_us.unwrap_or(0)),
+            ToNode::Offer(offer) => {
+                for part in &mut offer.parts {
+                    if part.covers_us == 0 || part.covers_us > offer.to_us {
+                        return Err(WireError::Time);
+                    }
+                    if !part.slice.is_empty() {
+                        part.packets = crosstap_slice::check(&part.slice)?;
+                    }
+                }
+                offer.to_us
+            }
+        };
+        if latest_us > MAX_TIME_US { Err(WireError::Time) } else { Ok(message) }
+    }
+}
