@@ -1,1 +1,20 @@
-//! Encodes records as Parquet and publishes them to a sink.
+//! Turns records into Parquet files and per-minute summaries, and stores them in a sink.
+//!
+//! Each worker thread pushes records into its own [`Exporter`] and cuts a [`Chunk`] at every commit.
+//! [`seal`] joins the chunks into files, and a [`Sink`] stores them. Only the sink does I/O.
+
+mod columns;
+mod encode;
+mod exporter;
+mod labels;
+pub mod layout;
+mod prefixes;
+mod reader;
+mod sink;
+pub mod text;
+
+pub use exporter::{Chunk, ExportFile, Exporter, seal};
+pub use labels::Labels;
+pub use prefixes::{PrefixError, PrefixGroups, parse_prefix};
+pub use reader::{FormatError, decode_records, read_records};
+pub use sink::{Sink, SinkError};

@@ -1,0 +1,277 @@
+//! The record's columns: their names, types and order, for Parquet and text alike.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::LazyLock;
+
+use crosstap_packet::TapId;
+use crosstap_record::{
+    Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps, Visibility,
+};
+
+use crate::Labels;
+
+/// One column's value in one record.
+#[derive(Clone, Copy)]
+pub enum Cell<'a> {
+    Address(IpAddr),
+    Flag(Option<bool>),
+    Number(Option<i64>),
+    Time(i64),
+    Word(Vocabulary, u16),
+    /// Shown sorted by name.
+    Taps(&'a [TapId]),
+    /// Shown in its own order.
+    TapPair(Option<(TapId, TapId)>),
+    Reasons(PartialReasons),
+}
+
+/// What a column holds. Its lists and words are text taken from a [`Vocabulary`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Address,
+    Flag,
+    Number,
+    Time,
+    Word(Vocabulary),
+    List(Vocabulary),
+}
+
+/// A numbered set of words.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Vocabulary {
+    Handshake,
+    Ending,
+    Path,
+    Visibility,
+    Reason,
+    Tap,
+}
+
+impl Vocabulary {
+    pub fn word(self, number: u16, labels: &Labels) -> &str {
+        let index = usize::from(number);
+        match self {
+            Vocabulary::Handshake => Handshake::ALL[index].as_str(),
+            Vocabulary::Ending => Ending::ALL[index].as_str(),
+            Vocabulary::Path => Path::ALL[index].as_str(),
+            Vocabulary::Visibility => Visibility::ALL[index].as_str(),
+            Vocabulary::Reason => PartialReason::ALL[index].as_str(),
+            Vocabulary::Tap => labels.tap_name(number),
+        }
+    }
+
+    /// The inverse of [`Vocabulary::word`]. Taps that `labels` lacks are added to it.
+    pub fn number(self, word: &str, labels: &mut Labels) -> Option<u16> {
+        let count = match self {
+            Vocabulary::Handshake => Handshake::ALL.len(),
+            Vocabulary::Ending => Ending::ALL.len(),
+            Vocabulary::Path => Path::ALL.len(),
+            Vocabulary::Visibility => Visibility::ALL.len(),
+            Vocabulary::Reason => PartialReason::ALL.len(),
+            Vocabulary::Tap => return labels.find_or_add(word),
+        };
+        (0..count as u16).find(|&number| self.word(number, labels) == word)
+    }
+}
+
+pub struct Column {
+    pub name: String,
+    pub kind: Kind,
+}
+
+pub const COLUMN_COUNT: usize = 63;
+
+pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
+    struct Collect(Vec<Column>);
+    impl Visitor for Collect {
+        fn cell(&mut self, prefix: &str, name: &str, cell: Cell) {
+            let kind = match cell {
+                Cell::Address(_) => Kind::Address,
+                Cell::Flag(_) => Kind::Flag,
+                Cell::Number(_) => Kind::Number,
+                Cell::Time(_) => Kind::Time,
+                Cell::Word(vocabulary, _) => Kind::Word(vocabulary),
+                Cell::Taps(_) | Cell::TapPair(_) => Kind::List(Vocabulary::Tap),
+                Cell::Reasons(_) => Kind::List(Vocabulary::Reason),
+            };
+            self.0.push(Column { name: format!("{prefix}{name}"), kind });
+        }
+    }
+    let mut columns = Collect(Vec::new());
+    visit(&assemble(&mut Blank), &mut columns);
+    assert_eq!(columns.0.len(), COLUMN_COUNT);
+    columns.0
+});
+
+pub trait Visitor {
+    fn cell(&mut self, prefix: &str, name: &str, cell: Cell);
+}
+
+/// Shows `visitor` every cell of `record`, in column order. Once inlined, each call sees a constant variant.
+#[inline(always)]
+pub fn visit(record: &Record, visitor: &mut impl Visitor) {
+    let (r, v) = (record, visitor);
+    v.cell("", "client_ip", Cell::Address(r.client.ip()));
+    v.cell("", "client_port", number(Some(r.client.port())));
+    v.cell("", "server_ip", Cell::Address(r.server.ip()));
+    v.cell("", "server_port", number(Some(r.server.port())));
+    v.cell("", "roles_guessed", Cell::Flag(Some(r.roles_guessed)));
+    v.cell("", "client_isn", number(r.client_isn));
+    v.cell("", "first_seen", Cell::Time(signed(r.first_seen_us)));
+    v.cell("", "last_seen", Cell::Time(signed(r.last_seen_us)));
+    v.cell("", "handshake", Cell::Word(Vocabulary::Handshake, r.handshake as u16));
+    v.cell("", "ending", Cell::Word(Vocabulary::Ending, r.ending as u16));
+    v.cell("", "path", Cell::Word(Vocabulary::Path, r.path as u16));
+    v.cell("", "partial", Cell::Flag(Some(!r.partial_reasons.is_empty())));
+    v.cell("", "partial_reasons", Cell::Reasons(r.partial_reasons));
+    v.cell("", "missing_taps", Cell::Taps(&r.missing_taps));
+    v.cell("", "handshake_rtt_us", number(r.handshake_rtt_us));
+    v.cell("", "rtt_min_us", number(r.rtt_min_us));
+    v.cell("", "rtt_mean_us", number(r.rtt_mean_us));
+    v.cell("", "rtt_max_us", number(r.rtt_max_us));
+    v.cell("", "rtt_samples", number(Some(r.rtt_samples)));
+    v.cell("", "client_rtt_us", number(r.client_rtt_us));
+    v.cell("", "server_rtt_us", number(r.server_rtt_us));
+    v.cell("", "rtt_mixes_clocks", Cell::Flag(r.rtt_mixes_clocks));
+    v.cell("", "rtt_taps", Cell::TapPair(r.rtt_taps));
+    visit_direction("c2s_", &r.c2s, v);
+    visit_direction("s2c_", &r.s2c, v);
+}
+
+#[inline(always)]
+fn visit_direction(prefix: &str, d: &Direction, v: &mut impl Visitor) {
+    v.cell(prefix, "sightings", number(Some(signed(d.sightings))));
+    v.cell(prefix, "sighted_bytes", number(Some(signed(d.sighted_bytes))));
+    v.cell(prefix, "packets", number(Some(signed(d.packets))));
+    v.cell(prefix, "bytes", number(Some(signed(d.bytes))));
+    v.cell(prefix, "taps", Cell::Taps(&d.taps));
+    v.cell(prefix, "visibility", Cell::Word(Vocabulary::Visibility, d.visibility() as u16));
+    v.cell(prefix, "retransmissions", number(d.retransmissions));
+    v.cell(prefix, "retransmitted_bytes", number(d.retransmitted_bytes.map(signed)));
+    v.cell(prefix, "spurious_retransmissions", number(d.spurious_retransmissions));
+    v.cell(prefix, "reordered", number(d.reordered));
+    v.cell(prefix, "unclassified", number(d.unclassified));
+    v.cell(prefix, "gaps", number(d.gaps));
+    v.cell(prefix, "gap_bytes", number(d.gap_bytes.map(signed)));
+    v.cell(prefix, "lost_before_tap", number(d.lost_before_tap));
+    v.cell(prefix, "lost_between_taps", number(d.lost_between_taps));
+    v.cell(prefix, "lost_after_tap", number(d.lost_after_tap));
+    v.cell(prefix, "lost_between", Cell::TapPair(d.lost_between));
+    v.cell(prefix, "zero_windows", number(d.zero_windows));
+    v.cell(prefix, "first_seq", number(d.first_seq));
+    v.cell(prefix, "last_seq", number(d.last_seq));
+}
+
+#[inline(always)]
+fn number(value: Option<impl Into<i64>>) -> Cell<'static> {
+    Cell::Number(value.map(Into::into))
+}
+
+#[inline(always)]
+fn signed(value: u64) -> i64 {
+    value.try_into().unwrap_or(i64::MAX)
+}
+
+/// Yields one row's cells in column order.
+pub trait Row {
+    fn address(&mut self) -> IpAddr;
+    /// A number, time, flag, or the number of a word.
+    fn scalar(&mut self) -> Option<i64>;
+    /// The numbers of a list's words.
+    fn list(&mut self) -> Taps;
+}
+
+/// The inverse of [`visit`].
+pub fn assemble(row: &mut impl Row) -> Record {
+    Record {
+        client: SocketAddr::new(row.address(), required(row)),
+        server: SocketAddr::new(row.address(), required(row)),
+        roles_guessed: row.scalar() == Some(1),
+        client_isn: optional(row),
+        first_seen_us: required(row),
+        last_seen_us: required(row),
+        handshake: Handshake::ALL[required::<usize>(row)],
+        ending: Ending::ALL[required::<usize>(row)],
+        path: Path::ALL[required::<usize>(row)],
+        partial_reasons: {
+            let _partial = row.scalar();
+            PartialReasons(row.list().iter().fold(0, |set, reason| set | 1 << reason))
+        },
+        missing_taps: tap_set(row),
+        handshake_rtt_us: optional(row),
+        rtt_min_us: optional(row),
+        rtt_mean_us: optional(row),
+        rtt_max_us: optional(row),
+        rtt_samples: required(row),
+        client_rtt_us: optional(row),
+        server_rtt_us: optional(row),
+        rtt_mixes_clocks: row.scalar().map(|flag| flag == 1),
+        rtt_taps: tap_pair(row),
+        c2s: assemble_direction(row),
+        s2c: assemble_direction(row),
+    }
+}
+
+fn assemble_direction(row: &mut impl Row) -> Direction {
+    Direction {
+        sightings: required(row),
+        sighted_bytes: required(row),
+        packets: required(row),
+        bytes: required(row),
+        taps: tap_set(row),
+        retransmissions: {
+            let _visibility = row.scalar();
+            optional(row)
+        },
+        retransmitted_bytes: optional(row),
+        spurious_retransmissions: optional(row),
+        reordered: optional(row),
+        unclassified: optional(row),
+        gaps: optional(row),
+        gap_bytes: optional(row),
+        lost_before_tap: optional(row),
+        lost_between_taps: optional(row),
+        lost_after_tap: optional(row),
+        lost_between: tap_pair(row),
+        zero_windows: optional(row),
+        first_seq: optional(row),
+        last_seq: optional(row),
+    }
+}
+
+fn optional<T: TryFrom<i64>>(row: &mut impl Row) -> Option<T> {
+    row.scalar()?.try_into().ok()
+}
+
+fn required<T: TryFrom<i64> + Default>(row: &mut impl Row) -> T {
+    optional(row).unwrap_or_default()
+}
+
+fn tap_set(row: &mut impl Row) -> Taps {
+    let mut taps = row.list();
+    taps.sort_unstable();
+    taps
+}
+
+fn tap_pair(row: &mut impl Row) -> Option<(TapId, TapId)> {
+    match row.list()[..] {
+        [first, second] => Some((first, second)),
+        _ => None,
+    }
+}
+
+struct Blank;
+
+impl Row for Blank {
+    fn address(&mut self) -> IpAddr {
+        IpAddr::from([0; 4])
+    }
+
+    fn scalar(&mut self) -> Option<i64> {
+        None
+    }
+
+    fn list(&mut self) -> Taps {
+        Taps::new()
+    }
+}

@@ -1,0 +1,323 @@
+//! One column of the row group that is being built.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use parquet::basic::{CompressionCodec, Encoding};
+use parquet::column::page::{CompressedPage, Page, PageWriter};
+use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::statistics::Statistics;
+use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
+use parquet::schema::types::ColumnDescPtr;
+
+use super::address::append_address;
+use super::row_group::Scratch;
+use super::{bits, file::IN_MEMORY};
+use crate::Labels;
+use crate::columns::Kind;
+
+/// The staged form of a null. No number that a record holds comes near it.
+pub const NULL: i64 = i64::MIN;
+/// In place of the repeated cell, once cells differ.
+pub const VARYING: i64 = i64::MIN + 1;
+
+/// Stages the cells of one page, and keeps the finished pages.
+///
+/// A cell is a number, a flag, the number of a word, or the length of a list or an address's text.
+/// While cells repeat, nothing is staged, and the repeats run on across pages.
+pub struct ColumnBuilder {
+    kind: Kind,
+    /// The cell that repeats from row `written` up to the first of `cells`.
+    repeated: i64,
+    written: usize,
+    cells: Vec<i64>,
+    /// The words of the staged lists.
+    words: Vec<u16>,
+    /// The staged addresses, end to end.
+    text: Vec<u8>,
+    dictionary: Dictionary,
+    pages: Vec<CompressedPage>,
+    bounds: Option<(i64, i64)>,
+}
+
+impl ColumnBuilder {
+    pub fn new(kind: Kind) -> ColumnBuilder {
+        ColumnBuilder {
+            kind,
+            repeated: NULL,
+            written: 0,
+            cells: Vec::new(),
+            words: Vec::new(),
+            text: Vec::new(),
+            dictionary: Dictionary::default(),
+            pages: Vec::new(),
+            bounds: None,
+        }
+    }
+
+    /// Stages a cell. From then on, every cell of the page must be staged.
+    #[inline(always)]
+    pub fn stage(&mut self, cell: i64) {
+        self.cells.push(cell);
+    }
+
+    #[inline(always)]
+    pub fn stage_word(&mut self, word: u16) {
+        self.words.push(word);
+    }
+
+    /// Stages the address's text and returns its length.
+    #[inline]
+    pub fn stage_text(&mut self, address: IpAddr) -> i64 {
+        let start = self.text.len();
+        append_address(&mut self.text, address);
+        (self.text.len() - start) as i64
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let pages: usize = self.pages.iter().map(|page| page.compressed_size() + size_of_val(page)).sum();
+        pages + self.cells.capacity() * 8 + self.words.capacity() * 2 + self.text.capacity()
+    }
+
+    /// Encodes what is staged, up to row `rows`. Returns the cell that later rows need not stage.
+    pub fn end_page(&mut self, rows: usize, scratch: &mut Scratch) -> i64 {
+        if !(self.cells.is_empty() && self.words.is_empty() && self.text.is_empty()) {
+            self.encode(rows, scratch);
+        }
+        self.repeated
+    }
+
+    fn encode(&mut self, rows: usize, scratch: &mut Scratch) {
+        /// Fewer repeats than this are not worth a page's header.
+        const REPEATS_WORTH_A_PAGE: usize = 256;
+        let repeats = rows - self.written - self.cells.len();
+        let stands_alone = !matches!(self.kind, Kind::Address | Kind::List(_)) || self.repeated <= 0;
+        if stands_alone && repeats >= REPEATS_WORTH_A_PAGE {
+            self.encode_repeats(repeats, scratch);
+        } else {
+            self.cells.splice(..0, std::iter::repeat_n(self.repeated, repeats));
+        }
+        self.written = rows;
+        let Some(&last) = self.cells.last() else { return };
+        self.repeated = last;
+        let mut body = Vec::new();
+        let values = match self.kind {
+            Kind::List(_) => self.encode_lists(&mut body, scratch),
+            _ => self.encode_scalars(&mut body, scratch),
+        };
+        self.add_page(body, values, scratch);
+        self.cells.clear();
+        self.words.clear();
+        self.text.clear();
+    }
+
+    fn encode_repeats(&mut self, count: usize, scratch: &mut Scratch) {
+        let (cell, mut body) = (self.repeated, Vec::new());
+        let present = if cell == NULL { 0 } else { count };
+        let mut levels = |level: bool, width| {
+            bits::with_length(&mut body, |out| bits::run(out, level.into(), count, width));
+        };
+        if let Kind::List(_) = self.kind {
+            levels(false, 1);
+            levels(present > 0, 2);
+        } else {
+            levels(present > 0, 1);
+        }
+        match self.kind {
+            Kind::Address => unreachable!("addresses are never null"),
+            Kind::Flag => bits::with_length(&mut body, |out| bits::run(out, cell as u16, count, 1)),
+            Kind::Number | Kind::Time => {
+                self.widen_bounds(cell, cell);
+                bits::constant_deltas(&mut body, if present > 0 { cell } else { 0 }, present);
+            }
+            Kind::Word(_) => {
+                let index = self.dictionary.index_of(cell as u16);
+                let width = self.dictionary.append_width(&mut body);
+                bits::run(&mut body, index, count, width);
+            }
+            Kind::List(_) => self.dictionary.append_indexes(&mut body, &mut []),
+        }
+        self.add_page(body, count, scratch);
+    }
+
+    fn encode_scalars(&mut self, body: &mut Vec<u8>, scratch: &mut Scratch) -> usize {
+        let count = self.cells.len();
+        let small = &mut scratch.levels;
+        small.clear();
+        small.extend(self.cells.iter().map(|&cell| u16::from(cell != NULL)));
+        bits::with_length(body, |out| bits::hybrid(out, small, 1));
+        if small.contains(&0) {
+            let mut kept = 0;
+            for (index, &present) in small.iter().enumerate() {
+                self.cells[kept] = self.cells[index];
+                kept += usize::from(present);
+            }
+            self.cells.truncate(kept);
+        }
+        let mut narrow = |cells: &[i64]| {
+            small.clear();
+            small.extend(cells.iter().map(|&cell| cell as u16));
+        };
+        match self.kind {
+            Kind::Flag => {
+                narrow(&self.cells);
+                bits::with_length(body, |out| bits::hybrid(out, small, 1));
+            }
+            Kind::Word(_) => {
+                narrow(&self.cells);
+                self.dictionary.append_indexes(body, small);
+            }
+            _ => {
+                if self.kind == Kind::Time {
+                    let (least, most) =
+                        self.cells.iter().fold((i64::MAX, 0), |(a, b), &time| (a.min(time), b.max(time)));
+                    self.widen_bounds(least, most);
+                }
+                bits::deltas(body, &self.cells);
+                body.extend_from_slice(&self.text);
+            }
+        }
+        count
+    }
+
+    fn encode_lists(&mut self, body: &mut Vec<u8>, scratch: &mut Scratch) -> usize {
+        let Scratch { levels: definitions, repetitions, .. } = scratch;
+        definitions.clear();
+        repetitions.clear();
+        for &length in &self.cells {
+            repetitions.push(0);
+            definitions.push(u16::from(length != NULL) + u16::from(length > 0));
+            for _ in 1..length {
+                repetitions.push(1);
+                definitions.push(2);
+            }
+        }
+        bits::with_length(body, |out| bits::hybrid(out, repetitions, 1));
+        bits::with_length(body, |out| bits::hybrid(out, definitions, 2));
+        self.dictionary.append_indexes(body, &mut self.words);
+        definitions.len()
+    }
+
+    fn widen_bounds(&mut self, least: i64, most: i64) {
+        if self.kind == Kind::Time {
+            self.bounds = Some(self.bounds.map_or((least, most), |(a, b)| (a.min(least), b.max(most))));
+        }
+    }
+
+    fn encoding(&self) -> Encoding {
+        match self.kind {
+            Kind::Address => Encoding::DELTA_LENGTH_BYTE_ARRAY,
+            Kind::Flag => Encoding::RLE,
+            Kind::Number | Kind::Time => Encoding::DELTA_BINARY_PACKED,
+            Kind::Word(_) | Kind::List(_) => Encoding::RLE_DICTIONARY,
+        }
+    }
+
+    fn add_page(&mut self, body: Vec<u8>, values: usize, scratch: &mut Scratch) {
+        let size = body.len();
+        let stored = if self.kind == Kind::Address { scratch.compress(&body) } else { body };
+        let page = Page::DataPage {
+            buf: stored.into_boxed_slice().into(),
+            num_values: values as u32,
+            encoding: self.encoding(),
+            def_level_encoding: Encoding::RLE,
+            rep_level_encoding: Encoding::RLE,
+            statistics: None,
+        };
+        self.pages.push(CompressedPage::new(page, size));
+    }
+
+    /// Writes the column's `rows` rows to `out` as one column chunk.
+    pub fn finish(
+        mut self,
+        rows: usize,
+        descriptor: ColumnDescPtr,
+        labels: &Labels,
+        scratch: &mut Scratch,
+        out: &mut TrackedWrite<Vec<u8>>,
+    ) -> ColumnChunkMetaData {
+        self.encode(rows, scratch);
+        let start = out.bytes_written() as i64;
+        let mut encodings = vec![Encoding::RLE, self.encoding()];
+        let (mut values, mut size, mut data_start, mut dictionary_start) = (0, 0, start, None);
+        let mut writer = SerializedPageWriter::new(out);
+        if let Kind::Word(vocabulary) | Kind::List(vocabulary) = self.kind {
+            let page = self.dictionary.page(|number| vocabulary.word(number, labels));
+            let written = writer.write_page(page).expect(IN_MEMORY);
+            size += written.uncompressed_size;
+            data_start += written.bytes_written as i64;
+            dictionary_start = Some(start);
+            encodings.push(Encoding::PLAIN);
+        }
+        for page in self.pages {
+            let written = writer.write_page(page).expect(IN_MEMORY);
+            size += written.uncompressed_size;
+            values += i64::from(written.num_values);
+        }
+        let codec =
+            if self.kind == Kind::Address { CompressionCodec::ZSTD } else { CompressionCodec::UNCOMPRESSED };
+        let mut metadata = ColumnChunkMetaData::builder(descriptor)
+            .set_compression_codec(codec)
+            .set_encodings(encodings)
+            .set_num_values(values)
+            .set_dictionary_page_offset(dictionary_start)
+            .set_data_page_offset(data_start)
+            .set_total_uncompressed_size(size as i64)
+            .set_total_compressed_size(out.bytes_written() as i64 - start);
+        if let Some((least, most)) = self.bounds {
+            metadata =
+                metadata.set_statistics(Statistics::int64(Some(least), Some(most), None, Some(0), false));
+        }
+        metadata.build().expect(IN_MEMORY)
+    }
+}
+
+/// The words that a column chunk uses, in order of first use.
+#[derive(Default)]
+struct Dictionary {
+    words: Vec<u16>,
+    /// By the word's number: its place in `words`.
+    indexes: Vec<Option<u16>>,
+}
+
+impl Dictionary {
+    #[inline]
+    fn index_of(&mut self, word: u16) -> u16 {
+        let number = usize::from(word);
+        if number >= self.indexes.len() {
+            self.indexes.resize(number + 1, None);
+        }
+        *self.indexes[number].get_or_insert_with(|| {
+            self.words.push(word);
+            (self.words.len() - 1) as u16
+        })
+    }
+
+    fn append_width(&self, body: &mut Vec<u8>) -> u32 {
+        let width = bits::width_of(self.words.len().saturating_sub(1) as u64).max(1);
+        body.push(width as u8);
+        width
+    }
+
+    /// Replaces `words` with their indexes and appends those.
+    fn append_indexes(&mut self, body: &mut Vec<u8>, words: &mut [u16]) {
+        words.iter_mut().for_each(|word| *word = self.index_of(*word));
+        let width = self.append_width(body);
+        bits::hybrid(body, words, width);
+    }
+
+    fn page<'a>(&self, text_of: impl Fn(u16) -> &'a str) -> CompressedPage {
+        let mut body = Vec::new();
+        for &word in &self.words {
+            bits::with_length(&mut body, |out| out.extend_from_slice(text_of(word).as_bytes()));
+        }
+        let size = body.len();
+        let page = Page::DictionaryPage {
+            buf: Bytes::from(body),
+            num_values: self.words.len() as u32,
+            encoding: Encoding::PLAIN,
+            is_sorted: false,
+        };
+        CompressedPage::new(page, size)
+    }
+}

@@ -1,0 +1,13 @@
+//! Writes records as Parquet.
+//!
+//! Most cells of most records equal the cell above them, and a general writer pays full price for each.
+//! So the bodies of pages are encoded here, and the `parquet` crate writes page headers and the footer.
+
+mod address;
+mod bits;
+mod column;
+mod file;
+mod row_group;
+
+pub use file::{FORMAT_KEY, FORMAT_VERSION, SCHEMA, write_file};
+pub use row_group::{RowGroup, RowGroupBuilder, Scratch};

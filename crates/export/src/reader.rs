@@ -1,0 +1,209 @@
+//! Reads record files back, through the `parquet` crate's decoders.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use crosstap_record::{Record, Taps};
+use parquet::column::reader::{ColumnReader, get_typed_column_reader};
+use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, Int64Type};
+use parquet::errors::ParquetError;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+
+use crate::columns::{self, COLUMNS, Kind, Vocabulary};
+use crate::encode::{FORMAT_KEY, FORMAT_VERSION, SCHEMA};
+use crate::{Labels, Sink, SinkError, layout};
+
+/// Why a file in a sink cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum FormatError {
+    #[error("its format is version {0}, which this release does not read")]
+    Version(String),
+    #[error("it is damaged, or crosstap did not write it: {0}")]
+    Damaged(String),
+}
+
+impl From<ParquetError> for FormatError {
+    fn from(error: ParquetError) -> FormatError {
+        FormatError::Damaged(error.to_string())
+    }
+}
+
+/// Calls `each` with every record in the sink. Tap ids follow `labels`, which gains the taps that it lacks.
+pub async fn read_records(
+    sink: &Sink,
+    labels: &mut Labels,
+    mut each: impl FnMut(Record),
+) -> Result<(), SinkError> {
+    for path in sink.list(layout::RECORDS).await?.iter().filter(|path| path.ends_with(".parquet")) {
+        decode_records(sink.get(path).await?, labels, &mut each)
+            .map_err(|error| sink.unreadable(path, error))?;
+    }
+    Ok(())
+}
+
+/// Like [`read_records`], for one file.
+pub fn decode_records(
+    file: Bytes,
+    labels: &mut Labels,
+    mut each: impl FnMut(Record),
+) -> Result<(), FormatError> {
+    let reader = SerializedFileReader::new(file)?;
+    let metadata = reader.metadata().file_metadata();
+    let version = metadata.key_value_metadata().into_iter().flatten().find(|entry| entry.key == FORMAT_KEY);
+    match version.and_then(|entry| entry.value.as_deref()) {
+        Some(FORMAT_VERSION) if metadata.schema() == SCHEMA.root_schema() => {}
+        Some(FORMAT_VERSION) | None => return Err(FormatError::Damaged("these are not records".into())),
+        Some(other) => return Err(FormatError::Version(other.to_owned())),
+    }
+    for index in 0..reader.num_row_groups() {
+        let row_group = reader.get_row_group(index)?;
+        let mut readers: Vec<_> = (0..COLUMNS.len())
+            .map(|column| TypedReader::new(row_group.get_column_reader(column)))
+            .collect::<Result<_, _>>()?;
+        let mut remaining = row_group.metadata().num_rows().max(0) as usize;
+        while remaining > 0 {
+            let rows = remaining.min(BATCH_ROWS);
+            let columns = readers.iter_mut().zip(COLUMNS.iter());
+            let columns: Vec<_> = columns
+                .map(|(reader, column)| reader.read(rows, column.kind, labels))
+                .collect::<Result<_, _>>()?;
+            (0..rows).for_each(|row| each(columns::assemble(&mut BatchRow { columns: columns.iter(), row })));
+            remaining -= rows;
+        }
+    }
+    Ok(())
+}
+
+const BATCH_ROWS: usize = 1024;
+
+/// A batch of one column, with one entry a row.
+enum Batch {
+    Addresses(Vec<IpAddr>),
+    Scalars(Vec<Option<i64>>),
+    Lists(Vec<Taps>),
+}
+
+enum TypedReader {
+    Flags(Values<BoolType>),
+    Numbers(Values<Int64Type>),
+    Texts(Values<ByteArrayType>),
+}
+
+impl TypedReader {
+    fn new(reader: Result<ColumnReader, ParquetError>) -> Result<TypedReader, ParquetError> {
+        Ok(match reader? {
+            reader @ ColumnReader::BoolColumnReader(_) => TypedReader::Flags(Values::new(reader)),
+            reader @ ColumnReader::Int64ColumnReader(_) => TypedReader::Numbers(Values::new(reader)),
+            reader => TypedReader::Texts(Values::new(reader)),
+        })
+    }
+
+    fn read(&mut self, rows: usize, kind: Kind, labels: &mut Labels) -> Result<Batch, FormatError> {
+        let mut number =
+            |vocabulary: Vocabulary, word: &ByteArray| vocabulary.number(word.as_utf8().ok()?, labels);
+        Ok(match (self, kind) {
+            (TypedReader::Flags(values), _) => {
+                Batch::Scalars(values.scalars(rows, |&flag| Some(flag.into()))?)
+            }
+            (TypedReader::Numbers(values), _) => {
+                Batch::Scalars(values.scalars(rows, |&number| Some(number))?)
+            }
+            (TypedReader::Texts(values), Kind::Word(vocabulary)) => {
+                Batch::Scalars(values.scalars(rows, |word| number(vocabulary, word).map(i64::from))?)
+            }
+            (TypedReader::Texts(values), Kind::List(vocabulary)) => {
+                Batch::Lists(values.lists(rows, |word| number(vocabulary, word))?)
+            }
+            (TypedReader::Texts(values), _) => {
+                let addresses = values.scalars(rows, |text| text.as_utf8().ok()?.parse().ok())?;
+                Batch::Addresses(addresses.into_iter().collect::<Option<_>>().ok_or_else(bad_value)?)
+            }
+        })
+    }
+}
+
+struct Values<T: DataType> {
+    reader: parquet::column::reader::ColumnReaderImpl<T>,
+    definitions: Vec<i16>,
+    repetitions: Vec<i16>,
+    values: Vec<T::T>,
+}
+
+impl<T: DataType> Values<T> {
+    fn new(reader: ColumnReader) -> Values<T> {
+        let reader = get_typed_column_reader(reader);
+        Values { reader, definitions: Vec::new(), repetitions: Vec::new(), values: Vec::new() }
+    }
+
+    fn fill(&mut self, rows: usize) -> Result<(), FormatError> {
+        let Values { reader, definitions, repetitions, values } = self;
+        definitions.clear();
+        repetitions.clear();
+        values.clear();
+        let (read, ..) = reader.read_records(rows, Some(definitions), Some(repetitions), values)?;
+        if read == rows { Ok(()) } else { Err(FormatError::Damaged("a column ends early".into())) }
+    }
+
+    fn scalars<V>(
+        &mut self,
+        rows: usize,
+        mut convert: impl FnMut(&T::T) -> Option<V>,
+    ) -> Result<Vec<Option<V>>, FormatError> {
+        self.fill(rows)?;
+        let mut values = self.values.iter();
+        let mut scalars = Vec::with_capacity(rows);
+        for &level in &self.definitions {
+            let value = (level > 0).then(|| values.next().and_then(&mut convert).ok_or_else(bad_value));
+            scalars.push(value.transpose()?);
+        }
+        Ok(scalars)
+    }
+
+    fn lists(
+        &mut self,
+        rows: usize,
+        mut convert: impl FnMut(&T::T) -> Option<u16>,
+    ) -> Result<Vec<Taps>, FormatError> {
+        self.fill(rows)?;
+        let mut values = self.values.iter();
+        let mut lists = Vec::with_capacity(rows);
+        for (&definition, &repetition) in self.definitions.iter().zip(&self.repetitions) {
+            if repetition == 0 {
+                lists.push(Taps::new());
+            }
+            if definition == 2 {
+                let word = values.next().and_then(&mut convert).ok_or_else(bad_value)?;
+                lists.last_mut().ok_or_else(bad_value)?.push(word);
+            }
+        }
+        if lists.len() == rows { Ok(lists) } else { Err(bad_value()) }
+    }
+}
+
+fn bad_value() -> FormatError {
+    FormatError::Damaged("a column holds a value that it cannot have".into())
+}
+
+struct BatchRow<'a> {
+    columns: std::slice::Iter<'a, Batch>,
+    row: usize,
+}
+
+impl columns::Row for BatchRow<'_> {
+    fn address(&mut self) -> IpAddr {
+        let Some(Batch::Addresses(addresses)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
+        addresses[self.row]
+    }
+
+    fn scalar(&mut self) -> Option<i64> {
+        let Some(Batch::Scalars(scalars)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
+        scalars[self.row]
+    }
+
+    fn list(&mut self) -> Taps {
+        let Some(Batch::Lists(lists)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
+        Taps::from_slice(&lists[self.row])
+    }
+}
+
+const IN_ORDER: &str = "cells are asked for in column order";

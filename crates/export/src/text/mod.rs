@@ -1,0 +1,7 @@
+//! Records and reports as a table, JSON lines or CSV.
+
+mod records;
+mod rows;
+
+pub use records::{RecordPrinter, record_columns, record_values};
+pub use rows::{Format, RowPrinter, Value};

@@ -1,0 +1,67 @@
+use bytes::Bytes;
+use crosstap_export::{Labels, Sink, read_records};
+use crosstap_testkit::{RecordMaker, S3Server};
+
+use crate::records::{export, labels};
+
+async fn stores_lists_and_reads(sink: Sink) {
+    let records: Vec<_> = RecordMaker::new(1, 5).take(1000).collect();
+    let files = export(&records, &labels(5), 2);
+    for file in files.iter().chain(&files) {
+        sink.put(&file.path, file.bytes.clone()).await.unwrap();
+    }
+    assert_eq!(sink.list("connections").await.unwrap(), ["connections/2027-01-15/08/00/n1-0-1.1m.parquet"]);
+    assert_eq!(sink.folders("connections").await.unwrap(), ["connections/2027-01-15"]);
+    assert_eq!(sink.list("").await.unwrap().len(), files.len());
+    assert!(
+        sink.list("nothing").await.unwrap().is_empty() && sink.folders("nothing").await.unwrap().is_empty()
+    );
+    let (mut read, mut labels) = (0, Labels::default());
+    read_records(&sink, &mut labels, |_| read += 1).await.unwrap();
+    assert_eq!((read, labels.tap_count()), (1000, 5));
+
+    sink.put("connections/foreign.parquet", Bytes::from_static(b"PAR1")).await.unwrap();
+    let error = read_records(&sink, &mut labels, drop).await.unwrap_err().to_string();
+    assert!(error.contains("connections/foreign.parquet") && error.contains("damaged"), "{error}");
+    for _ in 0..2 {
+        sink.delete("connections/foreign.parquet").await.unwrap();
+    }
+    assert!(sink.get("connections/foreign.parquet").await.unwrap_err().is_not_found());
+}
+
+#[tokio::test]
+async fn a_directory_is_a_sink() {
+    let dir = tempfile::tempdir().unwrap();
+    let sink = Sink::open(dir.path().join("new sink").to_str().unwrap()).unwrap();
+    tokio::spawn(stores_lists_and_reads(sink)).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_s3_prefix_is_a_sink() {
+    let Some(server) = S3Server::start() else { return };
+    let address = format!("s3://{}/some/prefix/", S3Server::BUCKET);
+    stores_lists_and_reads(Sink::open_s3(&address, server.settings()).unwrap()).await;
+
+    let wrong_key = server.settings().into_iter().chain([("AWS_SECRET_ACCESS_KEY".into(), "wrong".into())]);
+    let error =
+        Sink::open_s3(&address, wrong_key).unwrap().put("a", Bytes::new()).await.unwrap_err().to_string();
+    assert!(error.starts_with("cannot write s3://records/some/prefix/a"), "{error}");
+}
+
+/// Opening makes no request, so these reach nothing.
+#[test]
+fn a_bad_address_or_missing_credentials_are_named_at_once() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let file = file.path().to_str().unwrap();
+    let endpoint = [("AWS_ENDPOINT".to_owned(), "http://127.0.0.1:1".to_owned())];
+    for (opened, expected) in [
+        (Sink::open_s3("s3://bucket/prefix", endpoint), "AWS_ACCESS_KEY_ID"),
+        (Sink::open_s3("gs://bucket", []), "s3://bucket/prefix"),
+        (Sink::open(file), file),
+        (Sink::open_existing(file), "not a directory"),
+        (Sink::open_existing(&format!("{file}-missing")), "No such file"),
+    ] {
+        let error = opened.unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
