@@ -24,6 +24,16 @@ pub enum Fault {
     Truncated { frames: u64 },
     #[error("is damaged after {frames} whole frames: {detail}")]
     Damaged { frames: u64, detail: String },
+    #[error("no such network interface")]
+    NoSuchInterface,
+    #[error("capturing needs root or the CAP_NET_RAW capability")]
+    NotPermitted,
+    #[error("the interface is down; bring it up with `ip link set`")]
+    InterfaceDown,
+    #[error("the interface was removed")]
+    InterfaceRemoved,
+    #[error("capturing needs 1 to 64 rings, of 1 MiB to 2 GiB each")]
+    RingSize,
 }
 
 impl From<io::Error> for Fault {

@@ -3,8 +3,12 @@
 mod error;
 mod file;
 mod input;
+#[cfg(target_os = "linux")]
+mod live;
 mod records;
 mod timeline;
 
 pub use error::{CaptureError, Fault};
 pub use file::CaptureFile;
+#[cfg(target_os = "linux")]
+pub use live::{Interface, InterfaceOptions, Round};

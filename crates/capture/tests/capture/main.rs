@@ -1,1 +1,3 @@
+#[cfg(target_os = "linux")]
+mod live;
 mod public;

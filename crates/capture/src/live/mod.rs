@@ -1,0 +1,225 @@
+//! Live capture from a Linux network interface.
+
+mod filter;
+mod ring;
+mod socket;
+
+use std::io;
+use std::time::{Duration, Instant, SystemTime};
+
+use crosstap_packet::{Frame, link_type};
+
+use self::ring::Ring;
+use self::socket::Socket;
+use crate::{CaptureError, Fault};
+
+/// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a block.
+const ROUND: Duration = Duration::from_millis(5);
+/// How long a frame may take from its timestamp to its ring, and still be put in order.
+const IN_FLIGHT_NS: u64 = 20_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct InterfaceOptions {
+    /// How many rings the kernel's receiving CPUs are spread over.
+    pub rings: usize,
+    /// Kernel memory for all rings together. It decides how long a pause of the reader loses nothing.
+    pub buffer_bytes: usize,
+}
+
+impl Default for InterfaceOptions {
+    fn default() -> InterfaceOptions {
+        InterfaceOptions { rings: 4, buffer_bytes: 256 << 20 }
+    }
+}
+
+/// An interface in promiscuous mode, whose frames' headers come out in time order.
+///
+/// ```no_run
+/// # use crosstap_capture::{Interface, InterfaceOptions};
+/// let mut interface = Interface::open("eth1", InterfaceOptions::default())?;
+/// loop {
+///     let round = interface.poll()?;
+///     if let Some(until_us) = round.gap_until_us { /* first declare the gap */ }
+///     for (frame, restamped) in round.frames() { /* then parse */ }
+///     /* then advance to round.watermark_us */
+/// }
+/// # Ok::<(), crosstap_capture::CaptureError>(())
+/// ```
+pub struct Interface {
+    name: String,
+    index: i32,
+    link_type: u16,
+    rings: Vec<Ring>,
+    /// Frames in held blocks, in time order. The first `given` were in the last round.
+    waiting: Vec<Waiting>,
+    given: usize,
+    started_us: u64,
+    /// Every frame before this time has been given out.
+    watermark_ns: u64,
+    last_round: Instant,
+    last_round_ns: u64,
+    was_up: bool,
+    removed_ns: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    time_ns: u64,
+    offset: u32,
+    ring: u8,
+    restamped: bool,
+}
+
+/// What an interface has to tell since the last round. Take its parts in the order of its fields.
+pub struct Round<'a> {
+    /// Frames may be missing between the last round's watermark and this time.
+    pub gap_until_us: Option<u64>,
+    /// Frames that the kernel dropped for want of room.
+    pub dropped: u64,
+    /// False while the interface is disabled or has no carrier. That time is a gap too.
+    pub is_up: bool,
+    frames: &'a [Waiting],
+    /// No later round has an earlier frame.
+    pub watermark_us: u64,
+    interface: &'a Interface,
+}
+
+impl<'a> Round<'a> {
+    /// The frames in time order, each with whether its time is a stand-in.
+    #[inline]
+    pub fn frames(&self) -> impl Iterator<Item = (Frame<'a>, bool)> + use<'a> {
+        let Interface { rings, link_type, .. } = self.interface;
+        self.frames.iter().map(|waiting| {
+            // SAFETY: a block is released only by a `poll` after the one that gave out its last frame.
+            let (data, wire_len) = unsafe { rings[usize::from(waiting.ring)].frame(waiting.offset) };
+            (
+                Frame { time_us: waiting.time_ns / 1000, link_type: *link_type, wire_len, data },
+                waiting.restamped,
+            )
+        })
+    }
+}
+
+impl Interface {
+    pub fn open(name: &str, options: InterfaceOptions) -> Result<Interface, CaptureError> {
+        Interface::start(name, options).map_err(|fault| CaptureError { name: name.to_owned(), fault })
+    }
+
+    fn start(name: &str, options: InterfaceOptions) -> Result<Interface, Fault> {
+        let ring_bytes = options.buffer_bytes.checked_div(options.rings).unwrap_or(0);
+        if options.rings > 64 || !(1 << 20..=2 << 30).contains(&ring_bytes) {
+            return Err(Fault::RingSize);
+        }
+        let index = socket::interface_index(name).ok_or(Fault::NoSuchInterface)?;
+        let probe = Socket::new(true).map_err(|error| match error.kind() {
+            io::ErrorKind::PermissionDenied => Fault::NotPermitted,
+            _ => Fault::Io(error),
+        })?;
+        let link = probe.link(index)?.ok_or(Fault::NoSuchInterface)?;
+        if !link.is_enabled {
+            return Err(Fault::InterfaceDown);
+        }
+        let (link_type, program) = if link.is_ethernet {
+            (link_type::ETHERNET, filter::ETHERNET)
+        } else {
+            (link_type::RAW, filter::RAW_IP)
+        };
+        let (mut rings, mut group) = (Vec::new(), None);
+        for _ in 0..options.rings {
+            let ring = Ring::new(Socket::new(link.is_ethernet)?, ring_bytes)?;
+            // Between binding and joining the group, a socket would get its own copy of every frame.
+            ring.socket.set_filter(filter::NOTHING)?;
+            ring.socket.bind(index)?;
+            group = Some(ring.socket.join_fanout(group)?);
+            rings.push(ring);
+        }
+        rings[0].socket.set_promiscuous(index)?;
+        let opening_ns = wall_clock_ns();
+        rings.iter().try_for_each(|ring| ring.socket.set_filter(program))?;
+        Ok(Interface {
+            name: name.to_owned(),
+            index,
+            link_type,
+            rings,
+            waiting: Vec::new(),
+            given: 0,
+            started_us: wall_clock_ns() / 1000 + 1,
+            watermark_ns: opening_ns,
+            last_round: Instant::now(),
+            last_round_ns: opening_ns,
+            was_up: link.has_carrier,
+            removed_ns: None,
+        })
+    }
+
+    /// The time from which every frame is either captured or in a gap.
+    pub fn started_us(&self) -> u64 {
+        self.started_us
+    }
+
+    /// Waits at most 5 ms and returns the next round, whose watermark moves on a quiet interface too.
+    /// A removed interface gives its remaining frames, then [`Fault::InterfaceRemoved`].
+    pub fn poll(&mut self) -> Result<Round<'_>, CaptureError> {
+        self.waiting.drain(..std::mem::take(&mut self.given));
+        self.rings.iter_mut().for_each(|ring| ring.release_before(self.watermark_ns));
+        std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
+        self.last_round = Instant::now();
+
+        // The clock is read first: the counters then tell of every loss before the watermark.
+        let now_ns = wall_clock_ns();
+        let (dropped, is_up) =
+            self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
+        let gap_until_us = (dropped > 0 || !is_up || !self.was_up).then(|| wall_clock_ns() / 1000 + 1);
+        self.was_up = is_up;
+        self.collect(now_ns);
+        let (frames, watermark_us) =
+            (&self.waiting[..self.given], self.watermark_ns.saturating_sub(1) / 1000);
+        Ok(Round { gap_until_us, dropped, is_up, frames, watermark_us, interface: self })
+    }
+
+    /// The frames dropped since the last round, and whether the interface stayed up.
+    fn check_link(&mut self, now_ns: u64) -> Result<(u64, bool), Fault> {
+        if self.removed_ns.is_some_and(|removed_ns| removed_ns <= self.watermark_ns) {
+            return Err(Fault::InterfaceRemoved);
+        }
+        let dropped =
+            self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<_>>()?;
+        let socket = &self.rings[0].socket;
+        let (had_outage, link) = (socket.take_outage()?, socket.link(self.index)?);
+        if link.is_none() {
+            self.removed_ns.get_or_insert(now_ns);
+        }
+        Ok((dropped, !had_outage && link.is_some_and(|link| link.has_carrier)))
+    }
+
+    /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.
+    fn collect(&mut self, now_ns: u64) {
+        // A frame that comes after its time has passed, or from the future, is due at once.
+        let stand_in_ns = self.watermark_ns.saturating_sub(1);
+        let future_ns = now_ns + 1_000_000_000;
+        let mut covered_ns = now_ns;
+        for (index, ring) in self.rings.iter_mut().enumerate() {
+            covered_ns = covered_ns.min(ring.collect(now_ns, |stamp_ns, offset| {
+                let restamped = !(stand_in_ns..future_ns).contains(&stamp_ns);
+                let time_ns = if restamped { stand_in_ns } else { stamp_ns };
+                self.waiting.push(Waiting { time_ns, offset, ring: index as u8, restamped });
+                time_ns
+            }));
+        }
+        // This sort merges the runs that it finds, and each ring is nearly one run.
+        self.waiting.sort_by_key(|waiting| waiting.time_ns);
+        let due_ns = match self.waiting.last() {
+            // The clock has stepped back. Waiting for it to catch up would fill the rings.
+            Some(last) if now_ns < self.last_round_ns => last.time_ns + 1,
+            _ => covered_ns.saturating_sub(IN_FLIGHT_NS),
+        };
+        self.last_round_ns = now_ns;
+        self.watermark_ns = self.watermark_ns.max(due_ns);
+        self.given = self.waiting.partition_point(|waiting| waiting.time_ns < self.watermark_ns);
+    }
+}
+
+/// The clock that the kernel stamps frames with.
+fn wall_clock_ns() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}

@@ -1,0 +1,149 @@
+//! One `TPACKET_V3` ring: blocks of frames, each owned in turn by the kernel and by the reader.
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem::offset_of;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use libc::{tpacket_block_desc, tpacket_hdr_v1, tpacket3_hdr};
+
+use super::socket::Socket;
+
+const BLOCK_BYTES: usize = 128 << 10;
+/// The kernel hands over a block that is not full after about this long.
+const RETIRE_MS: u32 = 20;
+
+const BLOCK_HEADER: usize = offset_of!(tpacket_block_desc, hdr);
+const STATUS: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, block_status);
+const FRAME_COUNT: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, num_pkts);
+const FIRST_FRAME: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, offset_to_first_pkt);
+
+pub(super) struct Ring {
+    pub socket: Socket,
+    memory: *mut u8,
+    blocks: usize,
+    /// The reader owns `held.len()` blocks from this one on.
+    oldest_block: usize,
+    /// The latest frame time in each.
+    held: VecDeque<u64>,
+    covered_ns: u64,
+}
+
+// SAFETY: the mapping belongs to this value alone, and to no thread.
+unsafe impl Send for Ring {}
+
+impl Ring {
+    pub fn new(socket: Socket, bytes: usize) -> io::Result<Ring> {
+        let blocks = bytes / BLOCK_BYTES;
+        socket.set(
+            libc::SOL_PACKET,
+            libc::PACKET_VERSION,
+            &(libc::tpacket_versions::TPACKET_V3 as libc::c_int),
+        )?;
+        let request = libc::tpacket_req3 {
+            tp_block_size: BLOCK_BYTES as u32,
+            tp_block_nr: blocks as u32,
+            // Version 3 packs frames of any size, and only checks that these two fit the blocks.
+            tp_frame_size: BLOCK_BYTES as u32,
+            tp_frame_nr: blocks as u32,
+            tp_retire_blk_tov: RETIRE_MS,
+            tp_sizeof_priv: 0,
+            tp_feature_req_word: 0,
+        };
+        socket.set(libc::SOL_PACKET, libc::PACKET_RX_RING, &request)?;
+        let (len, access) = (blocks * BLOCK_BYTES, libc::PROT_READ | libc::PROT_WRITE);
+        // SAFETY: a new mapping at an address of the kernel's choice touches no existing memory.
+        let memory =
+            unsafe { libc::mmap(std::ptr::null_mut(), len, access, libc::MAP_SHARED, socket.fd(), 0) };
+        if memory == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(Ring {
+            socket,
+            memory: memory.cast(),
+            blocks,
+            oldest_block: 0,
+            held: VecDeque::new(),
+            covered_ns: 0,
+        })
+    }
+
+    fn block_field(&self, block: usize, field: usize) -> &AtomicU32 {
+        assert!(block < self.blocks);
+        // SAFETY: the field is an aligned word inside the mapping, which this side only accesses atomically.
+        unsafe { AtomicU32::from_ptr(self.memory.add(block * BLOCK_BYTES + field).cast()) }
+    }
+
+    /// Takes over the blocks that the kernel has finished. `found` gets each frame's timestamp and
+    /// offset, and returns the time that it gives the frame.
+    ///
+    /// Returns a time, at most `now_ns`, before which no further frame entered the ring. That comes
+    /// from the unfinished block itself, so a late retire timer can delay it but not make it wrong.
+    pub fn collect(&mut self, now_ns: u64, mut found: impl FnMut(u64, u32) -> u64) -> u64 {
+        while self.held.len() < self.blocks {
+            let block = (self.oldest_block + self.held.len()) % self.blocks;
+            let status = self.block_field(block, STATUS).load(Ordering::Acquire);
+            let frames = self.block_field(block, FRAME_COUNT).load(Ordering::Relaxed);
+            if status & libc::TP_STATUS_USER == 0 {
+                if frames > 0 {
+                    return self.covered_ns.min(now_ns);
+                }
+                break;
+            }
+            let mut offset =
+                (block * BLOCK_BYTES) as u32 + self.block_field(block, FIRST_FRAME).load(Ordering::Relaxed);
+            let mut latest_ns = 0;
+            for _ in 0..frames {
+                // SAFETY: the status says that the block is ours, and the kernel chained its frames.
+                let header = unsafe { self.header(offset) };
+                let stamp_ns = u64::from(header.tp_sec) * 1_000_000_000 + u64::from(header.tp_nsec);
+                latest_ns = latest_ns.max(found(stamp_ns, offset));
+                offset += header.tp_next_offset;
+            }
+            self.held.push_back(latest_ns);
+            self.covered_ns = self.covered_ns.max(latest_ns);
+        }
+        // The unfinished block is empty, or there is none and the kernel counts what it drops.
+        self.covered_ns = now_ns;
+        now_ns
+    }
+
+    /// Gives back the oldest blocks, as far as all their frames are from before `time_ns`.
+    pub fn release_before(&mut self, time_ns: u64) {
+        while self.held.pop_front_if(|latest_ns| *latest_ns < time_ns).is_some() {
+            // The kernel resets the count only when it gets to the block, and `collect` may look before.
+            self.block_field(self.oldest_block, FRAME_COUNT).store(0, Ordering::Relaxed);
+            self.block_field(self.oldest_block, STATUS).store(libc::TP_STATUS_KERNEL, Ordering::Release);
+            self.oldest_block = (self.oldest_block + 1) % self.blocks;
+        }
+    }
+
+    /// # Safety
+    /// `offset` is that of a frame in a block that the reader owns.
+    #[inline]
+    unsafe fn header(&self, offset: u32) -> &tpacket3_hdr {
+        // SAFETY: the kernel aligns frames, and writes nothing to a block that it has handed over.
+        unsafe { &*self.memory.add(offset as usize).cast() }
+    }
+
+    /// A frame's captured bytes and its length on the wire.
+    ///
+    /// # Safety
+    /// `offset` came from [`Ring::collect`], and the frame's block has not been released.
+    #[inline]
+    pub unsafe fn frame(&self, offset: u32) -> (&[u8], u32) {
+        // SAFETY: the block is ours, and the header says where in it the kernel put the bytes.
+        unsafe {
+            let header = self.header(offset);
+            let start = self.memory.add(offset as usize + usize::from(header.tp_mac));
+            (std::slice::from_raw_parts(start, header.tp_snaplen as usize), header.tp_len)
+        }
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping made in `new`, and nothing borrows from it any more.
+        unsafe { libc::munmap(self.memory.cast(), self.blocks * BLOCK_BYTES) };
+    }
+}

@@ -1,0 +1,127 @@
+//! The system calls on an `AF_PACKET` socket. See packet(7).
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+
+use libc::{c_int, socklen_t};
+
+pub(super) struct Socket(OwnedFd);
+
+/// An interface's state.
+pub(super) struct Link {
+    pub is_enabled: bool,
+    pub has_carrier: bool,
+    pub is_ethernet: bool,
+}
+
+fn check(result: c_int) -> io::Result<c_int> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}
+
+impl Socket {
+    /// A socket that receives nothing until it is bound. Without `link_headers`, frames start at IP.
+    pub fn new(link_headers: bool) -> io::Result<Socket> {
+        let kind = if link_headers { libc::SOCK_RAW } else { libc::SOCK_DGRAM };
+        // SAFETY: the call takes no pointers, and the descriptor that it returns has no other owner.
+        Ok(Socket(unsafe {
+            OwnedFd::from_raw_fd(check(libc::socket(libc::AF_PACKET, kind | libc::SOCK_CLOEXEC, 0))?)
+        }))
+    }
+
+    pub fn fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+
+    pub fn set<T>(&self, level: c_int, option: c_int, value: &T) -> io::Result<()> {
+        let (value, len) = (std::ptr::from_ref(value).cast(), size_of::<T>() as socklen_t);
+        // SAFETY: the kernel reads at most `len` bytes of `value`.
+        check(unsafe { libc::setsockopt(self.fd(), level, option, value, len) }).map(drop)
+    }
+
+    /// Reads an option that consists of `N` 32-bit words.
+    pub fn get<const N: usize>(&self, level: c_int, option: c_int) -> io::Result<[u32; N]> {
+        let (mut value, mut len) = ([0; N], size_of::<[u32; N]>() as socklen_t);
+        // SAFETY: the kernel writes at most `len` bytes to `value`.
+        check(unsafe { libc::getsockopt(self.fd(), level, option, value.as_mut_ptr().cast(), &mut len) })?;
+        Ok(value)
+    }
+
+    pub fn set_filter(&self, program: &[libc::sock_filter]) -> io::Result<()> {
+        let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_ptr().cast_mut() };
+        self.set(libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, &program)
+    }
+
+    pub fn bind(&self, index: c_int) -> io::Result<()> {
+        let address = libc::sockaddr_ll {
+            sll_family: libc::AF_PACKET as u16,
+            sll_protocol: (libc::ETH_P_ALL as u16).to_be(),
+            sll_ifindex: index,
+            sll_hatype: 0,
+            sll_pkttype: 0,
+            sll_halen: 0,
+            sll_addr: [0; 8],
+        };
+        let len = size_of_val(&address) as socklen_t;
+        // SAFETY: the kernel reads at most `len` bytes of `address`.
+        check(unsafe { libc::bind(self.fd(), (&raw const address).cast(), len) }).map(drop)
+    }
+
+    /// The kernel undoes this when the socket closes.
+    pub fn set_promiscuous(&self, index: c_int) -> io::Result<()> {
+        let mr_type = libc::PACKET_MR_PROMISC as u16;
+        let request = libc::packet_mreq { mr_ifindex: index, mr_type, mr_alen: 0, mr_address: [0; 8] };
+        self.set(libc::SOL_PACKET, libc::PACKET_ADD_MEMBERSHIP, &request)
+    }
+
+    /// Joins a fanout group, or founds one. Returns the group.
+    ///
+    /// Each CPU writes to one ring, so receive queues seldom contend for a lock, and a ring that
+    /// runs full spills into the others.
+    pub fn join_fanout(&self, group: Option<u16>) -> io::Result<u16> {
+        let founding = if group.is_none() { libc::PACKET_FANOUT_FLAG_UNIQUEID } else { 0 };
+        let mode = libc::PACKET_FANOUT_CPU | libc::PACKET_FANOUT_FLAG_ROLLOVER | founding;
+        self.set(libc::SOL_PACKET, libc::PACKET_FANOUT, &(mode << 16 | u32::from(group.unwrap_or(0))))?;
+        self.get(libc::SOL_PACKET, libc::PACKET_FANOUT).map(|[group]| group as u16)
+    }
+
+    /// How many frames the kernel has dropped since the last call.
+    pub fn take_drops(&self) -> io::Result<u32> {
+        self.get(libc::SOL_PACKET, libc::PACKET_STATISTICS).map(|[_packets, drops, _freezes]| drops)
+    }
+
+    /// Whether the interface has been disabled since the last call, however briefly.
+    pub fn take_outage(&self) -> io::Result<bool> {
+        self.get(libc::SOL_SOCKET, libc::SO_ERROR).map(|[error]| error != 0)
+    }
+
+    /// `None` if there is no interface with this index.
+    pub fn link(&self, index: c_int) -> io::Result<Option<Link>> {
+        // SAFETY: `ifreq` is plain data that is valid when zeroed. Each call reads and writes only
+        // `request`, and fills in the field of the union that is read after it.
+        let query = || unsafe {
+            let mut request: libc::ifreq = std::mem::zeroed();
+            request.ifr_ifru.ifru_ifindex = index;
+            check(libc::ioctl(self.fd(), libc::SIOCGIFNAME as _, &mut request))?;
+            check(libc::ioctl(self.fd(), libc::SIOCGIFFLAGS as _, &mut request))?;
+            let flags = c_int::from(request.ifr_ifru.ifru_flags);
+            check(libc::ioctl(self.fd(), libc::SIOCGIFHWADDR as _, &mut request))?;
+            let hardware = request.ifr_ifru.ifru_hwaddr.sa_family;
+            io::Result::Ok(Link {
+                is_enabled: flags & libc::IFF_UP != 0,
+                has_carrier: flags & libc::IFF_RUNNING != 0,
+                is_ethernet: matches!(hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK),
+            })
+        };
+        match query() {
+            Err(error) if error.raw_os_error() == Some(libc::ENODEV) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}
+
+pub(super) fn interface_index(name: &str) -> Option<c_int> {
+    let name = std::ffi::CString::new(name).ok()?;
+    // SAFETY: `name` is a C string that outlives the call.
+    let index = unsafe { libc::if_nametoindex(name.as_ptr()) };
+    (index != 0).then_some(index as c_int)
+}

@@ -1,0 +1,247 @@
+//! Real kernel TCP in network namespaces of the tests' own. They are skipped without the right to make one.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use crosstap_capture::{CaptureError, Fault, Interface, InterfaceOptions};
+use crosstap_packet::{Flags, Marks, Packet, Parser};
+
+const SMALL: InterfaceOptions = InterfaceOptions { rings: 4, buffer_bytes: 64 << 20 };
+const PAYLOAD_BYTES: usize = 300_000;
+
+/// Moves the calling thread, and whatever it starts, to a new namespace that ends with them.
+fn enter_namespace() -> bool {
+    // SAFETY: the call takes no pointers.
+    let entered = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
+    let usable = entered && Command::new("ip").args(["link", "set", "lo", "up"]).status().is_ok();
+    if !usable {
+        eprintln!("skipped: this test needs root and iproute2");
+    }
+    usable
+}
+
+fn ip(commands: &str) {
+    for command in commands.split(';') {
+        assert!(
+            Command::new("ip").args(command.split_whitespace()).status().unwrap().success(),
+            "ip {command}"
+        );
+    }
+}
+
+/// Links `near` (10.9.0.1, fd09::1) to `far` (10.9.0.2, fd09::2) in a second namespace, and listens there.
+fn far_listener(far_setup: &str) -> TcpListener {
+    // SAFETY: the call takes no pointers.
+    let near_thread = unsafe { libc::gettid() };
+    let listen = || {
+        assert!(enter_namespace());
+        ip(&format!("link add name far type veth peer name near netns {near_thread}"));
+        ip("addr add 10.9.0.2/24 dev far; addr add fd09::2/64 dev far nodad");
+        ip(far_setup);
+        TcpListener::bind("[::]:0").unwrap()
+    };
+    let listener = thread::scope(|scope| scope.spawn(listen).join().unwrap());
+    ip("addr add 10.9.0.1/24 dev near; addr add fd09::1/64 dev near nodad; link set near up");
+    listener
+}
+
+/// Sends `PAYLOAD_BYTES` on each of several connections at once, so from several CPUs.
+fn transfer(listener: &TcpListener, hosts: &[&str]) {
+    let port = listener.local_addr().unwrap().port();
+    thread::scope(|scope| {
+        for &host in hosts {
+            scope.spawn(move || {
+                TcpStream::connect((host, port)).unwrap().write_all(&[7; PAYLOAD_BYTES]).unwrap()
+            });
+            scope.spawn(|| {
+                assert_eq!(listener.accept().unwrap().0.read_to_end(&mut Vec::new()).unwrap(), PAYLOAD_BYTES);
+            });
+        }
+    });
+}
+
+fn now_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+}
+
+#[derive(Default)]
+struct Seen {
+    packets: Vec<Packet>,
+    frames: u64,
+    longest_frame: usize,
+    dropped: u64,
+    gap_until_us: u64,
+    is_up: bool,
+}
+
+/// Polls until the watermark has passed the present, and checks the order of everything.
+fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
+    let (until_us, start) = (now_us(), Instant::now());
+    let (mut seen, mut parser, mut time_us) = (Seen::default(), Parser::default(), 0);
+    while time_us <= until_us {
+        assert!(start.elapsed() < Duration::from_secs(60), "the watermark is stuck");
+        let round = interface.poll()?;
+        seen.dropped += round.dropped;
+        seen.gap_until_us = round.gap_until_us.unwrap_or(seen.gap_until_us);
+        seen.is_up = round.is_up;
+        for (frame, _) in round.frames() {
+            assert!(frame.time_us >= time_us);
+            time_us = frame.time_us;
+            seen.frames += 1;
+            seen.longest_frame = seen.longest_frame.max(frame.data.len());
+            seen.packets.extend(parser.parse(&frame));
+        }
+        assert!(round.watermark_us >= time_us);
+        time_us = round.watermark_us;
+    }
+    Ok(seen)
+}
+
+/// Every byte of every connection was seen. The kernel may have sent some twice.
+fn assert_whole_connections(seen: &Seen, connections: usize) {
+    let opens =
+        |packet: &&Packet| packet.segment.flags.any(Flags::SYN) && !packet.segment.flags.any(Flags::ACK);
+    let mut syns: Vec<&Packet> = seen.packets.iter().filter(opens).collect();
+    syns.sort_by_key(|syn| syn.key);
+    syns.dedup_by_key(|syn| syn.key);
+    assert_eq!((syns.len(), seen.dropped), (connections, 0));
+    for syn in syns {
+        assert!(syn.segment.mss > 0 && syn.segment.marks == Marks::TIMESTAMPS);
+        let mut covered = vec![false; PAYLOAD_BYTES];
+        let sent = seen.packets.iter().filter(|packet| packet.key == syn.key && packet.segment.len > 0);
+        for Packet { segment, .. } in sent {
+            assert_eq!(segment.sender, syn.segment.sender);
+            covered[segment.seq.wrapping_sub(syn.segment.seq) as usize - 1..][..segment.len as usize]
+                .fill(true);
+        }
+        assert!(!covered.contains(&false));
+    }
+}
+
+#[test]
+fn sees_every_byte_of_kernel_tcp_in_short_frames() {
+    if !enter_namespace() {
+        return;
+    }
+    let listener = far_listener("link set far up");
+    let mut interface = Interface::open("near", SMALL).unwrap();
+    let link = Command::new("ip").args(["-details", "link", "show", "near"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&link.stdout).contains("promiscuity 1"));
+    transfer(&listener, &["10.9.0.2", "fd09::2"].repeat(4));
+    let seen = catch_up(&mut interface).unwrap();
+    assert_whole_connections(&seen, 8);
+    assert!(seen.longest_frame < 200);
+}
+
+#[test]
+fn reaches_tcp_inside_the_kernels_vxlan() {
+    if !enter_namespace() {
+        return;
+    }
+    let tunnel = |me: u8, peer: u8| {
+        let add = format!("link add name vx type vxlan id 5 dstport 4789 remote 10.9.0.{peer}");
+        format!("{add}; addr add 10.8.0.{me}/24 dev vx; link set vx up")
+    };
+    let probe = "link add name probe type vxlan id 1 dstport 4789".split(' ');
+    if !Command::new("ip").args(probe).status().unwrap().success() {
+        return eprintln!("skipped: this kernel has no VXLAN");
+    }
+    let listener = far_listener(&format!("link set far up; {}", tunnel(2, 1)));
+    ip(&tunnel(1, 2));
+    let mut interface = Interface::open("near", SMALL).unwrap();
+    transfer(&listener, &["10.8.0.2"; 2]);
+    assert_whole_connections(&catch_up(&mut interface).unwrap(), 2);
+}
+
+/// Sends datagrams to a socket of the test's own on the loopback interface.
+fn send_on_loopback(datagrams: u64) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(socket.local_addr().unwrap()).unwrap();
+    for _ in 0..datagrams {
+        socket.send(&[0; 1000]).unwrap();
+    }
+}
+
+#[test]
+fn counts_loopback_frames_once_and_reuses_its_blocks() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut interface = Interface::open("lo", InterfaceOptions { rings: 2, buffer_bytes: 8 << 20 }).unwrap();
+    for _ in 0..20 {
+        send_on_loopback(1000);
+        let seen = catch_up(&mut interface).unwrap();
+        assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (1000, 0, 0));
+    }
+    assert_eq!(catch_up(&mut interface).unwrap().frames, 0);
+}
+
+#[test]
+fn overflow_is_counted_and_declared_as_a_gap() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut interface = Interface::open("lo", InterfaceOptions { rings: 2, buffer_bytes: 2 << 20 }).unwrap();
+    send_on_loopback(20_000);
+    let sent_us = now_us();
+    let seen = catch_up(&mut interface).unwrap();
+    assert!(seen.dropped > 0 && seen.gap_until_us >= sent_us);
+    assert_eq!(seen.frames + seen.dropped, 20_000);
+
+    catch_up(&mut interface).unwrap();
+    send_on_loopback(10);
+    let seen = catch_up(&mut interface).unwrap();
+    assert_eq!((seen.frames, seen.gap_until_us), (10, 0));
+}
+
+#[test]
+fn an_outage_is_a_gap_and_capture_resumes() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut interface = Interface::open("lo", SMALL).unwrap();
+    ip("link set lo down");
+    let down_us = now_us();
+    let seen = catch_up(&mut interface).unwrap();
+    assert!(!seen.is_up && seen.gap_until_us >= down_us);
+    assert!(matches!(Interface::open("lo", SMALL).err().unwrap().fault, Fault::InterfaceDown));
+
+    ip("link set lo up");
+    send_on_loopback(10);
+    let seen = catch_up(&mut interface).unwrap();
+    assert!(seen.is_up && seen.frames == 10);
+
+    let flap_us = now_us();
+    ip("link set lo down; link set lo up");
+    assert!(catch_up(&mut interface).unwrap().gap_until_us >= flap_us);
+}
+
+#[test]
+fn a_removed_interface_gives_its_last_frames_and_then_an_error() {
+    if !enter_namespace() {
+        return;
+    }
+    let listener = far_listener("link set far up");
+    let mut interface = Interface::open("near", SMALL).unwrap();
+    transfer(&listener, &["10.9.0.2"]);
+    ip("link delete near");
+    let (mut parser, mut seen) = (Parser::default(), Seen::default());
+    let error = loop {
+        match interface.poll() {
+            Ok(round) => seen.packets.extend(round.frames().flat_map(|(frame, _)| parser.parse(&frame))),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.to_string(), "near: the interface was removed");
+    assert_whole_connections(&seen, 1);
+}
+
+#[test]
+fn bad_settings_are_named() {
+    let error = |options| Interface::open("no-such-if0", options).err().unwrap().to_string();
+    assert_eq!(error(SMALL), "no-such-if0: no such network interface");
+    assert!(error(InterfaceOptions { rings: 0, ..SMALL }).contains("1 to 64 rings"));
+}
