@@ -1,0 +1,34 @@
+//! Times one tap's generator, and shows its traffic second by second.
+//!
+//!     cargo run --release -p crosstap-traffic --example speed -- full,duration=10s [TAP]
+
+use std::error::Error;
+use std::time::Instant;
+
+use crosstap_traffic::{Block, Profile, Traffic};
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let mut arguments = std::env::args().skip(1);
+    let profile: Profile = arguments.next().as_deref().unwrap_or("full,duration=10s").parse()?;
+    let index = arguments.next().map_or(Ok(0), |text| text.parse())?;
+    let began = Instant::now();
+    let (mut tap, mut block) = (Traffic::new(&profile).tap(index), Block::default());
+    let mut seconds = vec![(0u64, 0u64); profile.duration().as_secs() as usize + 1];
+    let mut warm_up = None;
+    while tap.fill(&mut block) {
+        warm_up.get_or_insert_with(|| began.elapsed());
+        for frame in block.frames() {
+            let (frames, bytes) = &mut seconds[((frame.time_us - profile.start_us()) / 1_000_000) as usize];
+            *frames += 1;
+            *bytes += u64::from(frame.wire_len);
+        }
+    }
+    let (total, warm_up) = (began.elapsed(), warm_up.unwrap_or_default());
+    for (second, (frames, bytes)) in seconds.iter().enumerate().filter(|(_, (frames, _))| *frames > 0) {
+        println!("second {second}: {frames} frames, {:.2} Gb/s", *bytes as f64 * 8e-9);
+    }
+    let frames: u64 = seconds.iter().map(|(frames, _)| frames).sum();
+    let each_ns = (total - warm_up).as_nanos() as f64 / frames as f64;
+    println!("{warm_up:.2?} to the first block, then {each_ns:.1} ns a frame");
+    Ok(())
+}

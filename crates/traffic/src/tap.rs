@@ -1,0 +1,191 @@
+//! One tap's share of the traffic, made without any knowledge of what other taps do.
+
+use std::sync::Arc;
+
+use crosstap_packet::TapId;
+
+use crate::US;
+use crate::address::Ends;
+use crate::calendar::Calendar;
+use crate::connection::Connection;
+use crate::frame::{Block, Sighting};
+use crate::mix::Mix;
+use crate::routes::Route;
+use crate::transfer::Scratch;
+use crate::wire::{Observer, Sent};
+
+/// Connections are woken in slots of 2²⁴ ns, about 17 ms.
+const WAKE_SHIFT: u32 = 24;
+/// Blocks are sized for about this many frames, and stay in the processor's cache.
+const BLOCK_FRAMES: f64 = 3000.0;
+
+/// The frames of one tap, block by block.
+pub struct TapTraffic {
+    mix: Arc<Mix>,
+    tap: TapId,
+    cursors: Vec<Cursor>,
+    sleeping: Calendar<Connection>,
+    /// Sightings of the packets already sent, by block.
+    pending: Calendar<Sighting>,
+    /// A block is `1 << block_shift` microseconds long.
+    block_shift: u32,
+    scratch: Scratch,
+    order: [Vec<u32>; 2],
+}
+
+/// The next arrival of a stream whose route crosses the tap.
+struct Cursor {
+    stream: u32,
+    index: u64,
+    due_ns: i64,
+}
+
+impl TapTraffic {
+    pub(crate) fn new(mix: Arc<Mix>, tap: TapId, routes: &[u32], peak_pps: f64) -> TapTraffic {
+        let mut cursors = Vec::new();
+        for &route in routes {
+            let first = mix.streams.partition_point(|stream| stream.route < route);
+            let count = mix.streams[first..].iter().take_while(|stream| stream.route == route).count();
+            cursors.extend((first..first + count).map(|at| Cursor {
+                stream: at as u32,
+                index: 0,
+                due_ns: i64::MIN,
+            }));
+        }
+        TapTraffic {
+            mix,
+            tap,
+            cursors,
+            sleeping: Calendar::starting_at(-1),
+            pending: Calendar::starting_at(0),
+            block_shift: ((BLOCK_FRAMES * 1e6 / peak_pps) as u64).max(1).ilog2().clamp(8, 15),
+            scratch: Scratch::default(),
+            order: Default::default(),
+        }
+    }
+
+    /// Puts the next frames in `block`; a quiet stretch gives a block without any.
+    /// Returns false, and empties `block`, once the traffic has ended.
+    pub fn fill(&mut self, block: &mut Block) -> bool {
+        let start_us = self.mix.settings.start.as_micros() as u64;
+        let end_us = self.mix.end_ns / US;
+        let from_us = (self.pending.next_slot() << self.block_shift).min(end_us);
+        let until_us = (from_us + (1 << self.block_shift)).min(end_us);
+        while self.sleeping.next_slot() << WAKE_SHIFT < until_us * US {
+            self.wake_next_slot();
+        }
+        let sightings = self.pending.pop();
+        let order = time_order(&sightings, &mut self.order);
+        let span_us = start_us + from_us as u64..start_us + until_us as u64;
+        block.render(span_us, order.iter().map(|&index| &sightings[index as usize]));
+        from_us < end_us
+    }
+
+    /// Sends every packet that is due in the next slot. The first slot holds all that precedes the start.
+    fn wake_next_slot(&mut self) {
+        let due = self.sleeping.pop();
+        let until_ns = self.sleeping.next_slot() << WAKE_SHIFT;
+        let mix = Arc::clone(&self.mix);
+        for connection in due {
+            self.run(connection, until_ns, &mix);
+        }
+        for at in 0..self.cursors.len() {
+            while self.cursors[at].due_ns < until_ns {
+                let cursor = &mut self.cursors[at];
+                let stream = &mix.streams[cursor.stream as usize];
+                let arrival =
+                    (cursor.index < stream.count).then(|| stream.arrival(cursor.index, mix.settings.seed));
+                cursor.due_ns =
+                    arrival.as_ref().and_then(Option::as_ref).map_or(i64::MAX, |arrival| arrival.at_ns);
+                if let Some(Some(mut arrival)) = arrival
+                    && arrival.at_ns < until_ns
+                {
+                    cursor.index += 1;
+                    let ends = Ends::draw(&mut arrival, &mix);
+                    if let Some(connection) = Connection::begin(arrival, ends, &mix) {
+                        self.run(connection, until_ns, &mix);
+                    }
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn run(&mut self, mut connection: Connection, until_ns: i64, mix: &Mix) {
+        let route = &mix.network.routes[connection.route as usize];
+        let forward = connection.ends;
+        let [client, server] = forward.addresses;
+        let backward =
+            Ends { addresses: [server, client], ports: [forward.ports[1], forward.ports[0]], ..forward };
+        let mut mirror = Mirror {
+            route,
+            places: route.legs.each_ref().map(|leg| leg.taps().iter().position(|&tap| tap == self.tap)),
+            ends: [forward, backward],
+            end_ns: mix.end_ns,
+            block_shift: self.block_shift,
+            pending: &mut self.pending,
+        };
+        while connection.wake_ns < until_ns {
+            connection.step(mix, &mut self.scratch, &mut mirror);
+            if connection.is_over() {
+                let Some(successor) = connection.successor(mix) else { return };
+                connection = successor;
+            }
+        }
+        if connection.wake_ns < mix.end_ns {
+            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, connection);
+        }
+    }
+}
+
+/// Copies the packets of one connection that pass the tap.
+struct Mirror<'a> {
+    route: &'a Route,
+    /// The tap's place in each direction.
+    places: [Option<usize>; 2],
+    ends: [Ends; 2],
+    end_ns: i64,
+    block_shift: u32,
+    pending: &'a mut Calendar<Sighting>,
+}
+
+impl Observer for Mirror<'_> {
+    #[inline(always)]
+    fn packet(&mut self, sent: &Sent) {
+        let leg = &self.route.legs[sent.sender];
+        if let Some(place) = self.places[sent.sender]
+            && let Some(stamp_ns) = leg.stamp_ns(place, sent.at_ns, sent.passed, sent.link)
+            && (0..self.end_ns).contains(&stamp_ns)
+        {
+            let stamp_us = stamp_ns as u64 / US as u64;
+            let offset_us = (stamp_us & ((1 << self.block_shift) - 1)) as u16;
+            let mut header = sent.header;
+            header.ttl -= leg.routers_before(place);
+            let sighting = Sighting { ends: self.ends[sent.sender], header, offset_us };
+            self.pending.push((stamp_us >> self.block_shift) as i64, sighting);
+        }
+    }
+}
+
+/// The indices of `sightings` in time order. Those of one microsecond stay in the order in which they were sent.
+fn time_order<'a>(sightings: &[Sighting], [order, spare]: &'a mut [Vec<u32>; 2]) -> &'a [u32] {
+    order.clear();
+    order.extend(0..sightings.len() as u32);
+    spare.resize(sightings.len(), 0);
+    for shift in [0, 8].into_iter().take_while(|_| sightings.len() > 1) {
+        let digit = |index: u32| usize::from((sightings[index as usize].offset_us >> shift) as u8);
+        let mut starts = [0u32; 256];
+        order.iter().for_each(|&index| starts[digit(index)] += 1);
+        let mut total = 0;
+        for start in &mut starts {
+            total += std::mem::replace(start, total);
+        }
+        for &index in order.iter() {
+            let start = &mut starts[digit(index)];
+            spare[*start as usize] = index;
+            *start += 1;
+        }
+        std::mem::swap(order, spare);
+    }
+    order
+}

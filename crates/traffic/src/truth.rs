@@ -1,0 +1,223 @@
+//! What each connection did and what the taps saw of it, tallied from the endpoints and paths.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::ops::Range;
+
+use crosstap_packet::{Flags, FlowKey, TapId};
+use crosstap_record::{Handshake, Taps};
+
+use crate::US;
+use crate::address::Ends;
+use crate::connection::Connection;
+use crate::mix::{Mix, Stream};
+use crate::random::scramble;
+use crate::routes::{MAX_TAPS, Route};
+use crate::transfer::Scratch;
+use crate::wire::{CLIENT, Observer, Sent};
+
+/// One in so many keys, chosen by a hash of the key that is the same everywhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sample(pub NonZeroU64);
+
+impl Sample {
+    pub const ALL: Sample = Sample(NonZeroU64::MIN);
+
+    #[inline]
+    pub fn contains(self, key: &FlowKey) -> bool {
+        self == Sample::ALL || key_hash(key) <= u64::MAX / self.0
+    }
+}
+
+/// The hash by which a [`Sample`] picks keys.
+#[inline]
+pub fn key_hash(key: &FlowKey) -> u64 {
+    let (words, _) = key.as_bytes().as_chunks::<12>();
+    words.iter().fold(0, |hash, word| {
+        let mut wide = [0; 16];
+        wide[..12].copy_from_slice(word);
+        let wide = u128::from_le_bytes(wide);
+        scramble(scramble(hash ^ wide as u64) ^ (wide >> 64) as u64)
+    })
+}
+
+/// A connection of which some tap saw something. Only packets stamped within the run count.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Truth {
+    pub key: FlowKey,
+    pub client: SocketAddr,
+    pub server: SocketAddr,
+    pub client_isn: u32,
+    pub first_seen_us: u64,
+    pub last_seen_us: u64,
+    /// The longest time without a sighting; exact to within a round trip.
+    pub longest_silence_us: u64,
+    /// What the sighted packets prove.
+    pub handshake: Handshake,
+    /// The path's round-trip time without queues.
+    pub rtt_us: u32,
+    pub c2s: DirectionTruth,
+    pub s2c: DirectionTruth,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DirectionTruth {
+    /// In path order. Those that saw nothing have no sightings.
+    pub at_taps: [TapSightings; MAX_TAPS],
+    /// Packets that at least one tap saw, and their payload.
+    pub packets: u64,
+    pub bytes: u64,
+    /// Sighted SYN, data and FIN segments that the sender had sent before.
+    pub retransmissions: u32,
+    /// Sighted data segments that were held up while later ones passed.
+    pub reordered: u32,
+    /// SYN, data and FIN segments that the path lost.
+    pub lost_before_tap: u32,
+    pub lost_between_taps: u32,
+    pub lost_after_tap: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TapSightings {
+    pub tap: TapId,
+    pub sightings: u64,
+    /// Payload bytes.
+    pub bytes: u64,
+}
+
+impl DirectionTruth {
+    pub fn sightings(&self) -> u64 {
+        self.at_taps.iter().map(|at| at.sightings).sum()
+    }
+
+    pub fn sighted_bytes(&self) -> u64 {
+        self.at_taps.iter().map(|at| at.bytes).sum()
+    }
+
+    /// The taps that saw this direction, in ascending order.
+    pub fn taps(&self) -> Taps {
+        let mut taps: Taps = self.at_taps.iter().filter(|at| at.sightings > 0).map(|at| at.tap).collect();
+        taps.sort_unstable();
+        taps
+    }
+}
+
+/// A share of the truth that can be computed by itself. All connections of one key are in one part.
+pub struct TruthPart<'a> {
+    pub(crate) mix: &'a Mix,
+    pub(crate) stream: &'a Stream,
+    pub(crate) arrivals: Range<u64>,
+}
+
+impl<'a> TruthPart<'a> {
+    /// For each key in `sample`, its connections in time order. Other keys are not simulated.
+    pub fn keys(self, sample: Sample) -> impl Iterator<Item = Vec<Truth>> + 'a {
+        let TruthPart { mix, stream, arrivals } = self;
+        let mut scratch = Scratch::default();
+        arrivals.filter_map(move |index| {
+            let mut arrival = stream.arrival(index, mix.settings.seed)?;
+            let ends = Ends::draw(&mut arrival, mix);
+            let key = Some(ends.key()).filter(|key| sample.contains(key))?;
+            let mut next = Connection::begin(arrival, ends, mix);
+            let mut truths = Vec::new();
+            while let Some(mut connection) = next.take() {
+                let mut tally = Tally::new(&mix.network.routes[connection.route as usize], mix.end_ns);
+                while !connection.is_over() && connection.wake_ns < mix.end_ns {
+                    connection.step(mix, &mut scratch, &mut tally);
+                }
+                truths.extend(tally.finish(key, &connection, mix));
+                if connection.is_over() {
+                    next = connection.successor(mix);
+                }
+            }
+            (!truths.is_empty()).then_some(truths)
+        })
+    }
+}
+
+struct Tally<'a> {
+    route: &'a Route,
+    end_ns: i64,
+    ways: [DirectionTruth; 2],
+    seen_ns: Option<(i64, i64)>,
+    longest_silence_ns: i64,
+    /// For each direction, whether a tap saw a SYN, a RST, and any other packet.
+    syn: [bool; 2],
+    reset: [bool; 2],
+    later: [bool; 2],
+}
+
+impl<'a> Tally<'a> {
+    fn new(route: &'a Route, end_ns: i64) -> Tally<'a> {
+        let (ways, no) = (Default::default(), [false; 2]);
+        Tally { route, end_ns, ways, seen_ns: None, longest_silence_ns: 0, syn: no, reset: no, later: no }
+    }
+
+    fn finish(self, key: FlowKey, connection: &Connection, mix: &Mix) -> Option<Truth> {
+        let (first_ns, last_ns) = self.seen_ns?;
+        let start_us = mix.settings.start.as_micros() as u64;
+        let handshake = match (self.syn, self.later) {
+            ([true, true], [true, _]) => Handshake::Complete,
+            ([false, false], _) => Handshake::Midstream,
+            (_, [true, _] | [_, true]) => Handshake::Inferred,
+            ([_, true], _) => Handshake::HalfOpen,
+            _ if self.reset[1 - CLIENT] => Handshake::Refused,
+            _ => Handshake::Unanswered,
+        };
+        let [c2s, s2c] = self.ways;
+        Some(Truth {
+            key,
+            client: connection.ends.endpoint(0),
+            server: connection.ends.endpoint(1),
+            client_isn: connection.client_isn,
+            first_seen_us: start_us + (first_ns / US) as u64,
+            last_seen_us: start_us + (last_ns / US) as u64,
+            longest_silence_us: (self.longest_silence_ns / US) as u64,
+            handshake,
+            rtt_us: (connection.rtt_ns() / US) as u32,
+            c2s,
+            s2c,
+        })
+    }
+}
+
+impl Observer for Tally<'_> {
+    #[inline]
+    fn packet(&mut self, sent: &Sent) {
+        let (leg, way) = (&self.route.legs[sent.sender], &mut self.ways[sent.sender]);
+        let (flags, len) = (sent.header.flags, u64::from(sent.header.len));
+        let mut seen = false;
+        for (place, &tap) in leg.taps().iter().enumerate() {
+            let stamp_ns = leg.stamp_ns(place, sent.at_ns, sent.passed, sent.link);
+            let Some(stamp_ns) = stamp_ns.filter(|stamp_ns| (0..self.end_ns).contains(stamp_ns)) else {
+                continue;
+            };
+            let at = &mut way.at_taps[place];
+            *at = TapSightings { tap, sightings: at.sightings + 1, bytes: at.bytes + len };
+            let (first_ns, last_ns) = self.seen_ns.unwrap_or((stamp_ns, stamp_ns));
+            self.longest_silence_ns = self.longest_silence_ns.max(stamp_ns - last_ns);
+            self.seen_ns = Some((first_ns.min(stamp_ns), last_ns.max(stamp_ns)));
+            seen = true;
+        }
+        if seen {
+            way.packets += 1;
+            way.bytes += len;
+            way.retransmissions += u32::from(sent.resent);
+            way.reordered += u32::from(sent.overtaken);
+            let class = match () {
+                _ if flags.any(Flags::SYN) => &mut self.syn,
+                _ if flags.any(Flags::RST) => &mut self.reset,
+                _ => &mut self.later,
+            };
+            class[sent.sender] = true;
+        }
+        let in_sequence = len > 0 || flags.any(Flags::SYN | Flags::FIN);
+        if sent.lost && in_sequence && leg.hops() > 0 && (0..self.end_ns).contains(&sent.at_ns) {
+            match sent.passed {
+                0 => way.lost_before_tap += 1,
+                passed if passed < leg.hops() => way.lost_between_taps += 1,
+                _ => way.lost_after_tap += 1,
+            }
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Two hosts and the path between them: what each packet says, and how far it gets.
+
+use crosstap_packet::{Flags, Marks};
+
+use crate::random::{Chance, Random};
+use crate::routes::Route;
+use crate::{MS, US};
+
+pub const CLIENT: usize = 0;
+pub const SERVER: usize = 1;
+
+/// The fields of a packet, other than addresses and ports.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Header {
+    pub seq: u32,
+    pub ack: u32,
+    pub ts_val: u32,
+    pub ts_ecr: u32,
+    pub sack: [u32; 2],
+    pub len: u16,
+    pub window: u16,
+    pub ip_id: u16,
+    pub mss: u16,
+    pub ttl: u8,
+    pub flags: Flags,
+    /// Which of the timestamp and SACK options it has.
+    pub options: Marks,
+}
+
+/// What a host means to send.
+#[derive(Clone, Copy, Default)]
+pub struct Draft {
+    pub flags: Flags,
+    pub seq: u32,
+    pub len: u16,
+    pub sack: Option<[u32; 2]>,
+    pub zero_window: bool,
+    pub resent: bool,
+    /// Whether the path may lose it. Packets that bound a silence always arrive.
+    pub losable: bool,
+    /// How long it is held up before the first tap, while later ones pass it.
+    pub held_ns: i64,
+}
+
+/// A packet and its fate.
+pub struct Sent {
+    pub header: Header,
+    pub sender: usize,
+    /// When it reaches the first tap's position.
+    pub at_ns: i64,
+    /// How many taps it passes.
+    pub passed: u8,
+    /// Which of two parallel links it takes, where there are two.
+    pub link: u8,
+    pub lost: bool,
+    pub resent: bool,
+    pub overtaken: bool,
+}
+
+/// Sees every packet of a connection. One kind renders a tap's share, the other tallies the truth.
+pub trait Observer {
+    fn packet(&mut self, sent: &Sent);
+}
+
+/// A packet that reached the other host.
+#[derive(Clone, Copy)]
+pub struct Delivery {
+    pub at_ns: i64,
+    pub ts_val: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum IpIds {
+    #[default]
+    Counting,
+    /// A counter that the host's other connections advance too.
+    Shared,
+    Zero,
+    Random,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Host {
+    /// When it last sent. It sends in time order.
+    pub sent_ns: i64,
+    pub next_seq: u32,
+    /// The next sequence number that it expects.
+    pub ack: u32,
+    pub ts_recent: u32,
+    ts_offset: u32,
+    /// The one-way delay to the carrier's network.
+    pub access_ns: u32,
+    pub window: u16,
+    ip_id: u16,
+    ip_ids: IpIds,
+    ttl: u8,
+}
+
+impl Host {
+    pub fn draw(who: usize, random: &mut Random) -> Host {
+        let access_ns = if who == CLIENT { random.octaves(MS, 5) } else { random.octaves(250 * US, 7) };
+        let (numbers, more) = (random.bits(), random.bits());
+        use IpIds::{Counting, Shared, Zero};
+        Host {
+            sent_ns: i64::MIN,
+            next_seq: numbers as u32,
+            ack: 0,
+            ts_recent: 0,
+            ts_offset: (numbers >> 32) as u32,
+            access_ns: access_ns as u32,
+            window: 2048 + (more as u16 >> 2),
+            ip_id: (more >> 16) as u16,
+            ip_ids: [Counting, Counting, Counting, Counting, Shared, Zero, Zero, IpIds::Random]
+                [(more >> 32) as usize % 8],
+            ttl: [64, 64, 128, 255][(more >> 40) as usize % 4] - 2 - (more >> 48) as u8 % 16,
+        }
+    }
+
+    #[inline]
+    pub fn clock(&self, at_ns: i64) -> u32 {
+        self.ts_offset.wrapping_add(at_ns.div_euclid(MS) as u32)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Wire {
+    pub hosts: [Host; 2],
+    pub random: Random,
+    pub one_way_ns: u32,
+    pub loss: Chance,
+    /// Packets sent so far.
+    pub packets: u32,
+    pub mss: u16,
+    pub timestamps: bool,
+}
+
+impl Wire {
+    pub fn rtt_ns(&self) -> i64 {
+        2 * i64::from(self.one_way_ns)
+    }
+
+    pub fn rto_ns(&self) -> i64 {
+        200 * MS + self.rtt_ns()
+    }
+
+    /// A packet without payload at `who`'s next sequence number.
+    #[inline]
+    pub fn bare(&self, who: usize, flags: Flags) -> Draft {
+        Draft { flags, seq: self.hosts[who].next_seq, ..Draft::default() }
+    }
+
+    /// Sends `draft` at `at_ns`, or as soon after as `who` is free. `None` if the path loses it.
+    #[inline(always)]
+    pub fn send(
+        &mut self,
+        who: usize,
+        at_ns: i64,
+        draft: Draft,
+        route: &Route,
+        observer: &mut impl Observer,
+    ) -> Option<Delivery> {
+        let bits = self.random.bits();
+        let (host, leg) = (&mut self.hosts[who], &route.legs[who]);
+        self.packets = self.packets.wrapping_add(1);
+        host.sent_ns = host.sent_ns.max(at_ns);
+        host.ip_id = match host.ip_ids {
+            IpIds::Counting => host.ip_id.wrapping_add(1),
+            IpIds::Shared => host.ip_id.wrapping_add(1 + (bits >> 48) as u16 % 8),
+            IpIds::Zero => 0,
+            IpIds::Random => (bits >> 48) as u16,
+        };
+        let syn = draft.flags.any(Flags::SYN);
+        let timestamps = self.timestamps && !draft.flags.any(Flags::RST);
+        let header = Header {
+            seq: draft.seq,
+            ack: if draft.flags.any(Flags::ACK) { host.ack } else { 0 },
+            ts_val: host.clock(host.sent_ns),
+            ts_ecr: host.ts_recent,
+            sack: draft.sack.unwrap_or_default(),
+            len: draft.len,
+            window: match () {
+                _ if draft.zero_window || draft.flags.any(Flags::RST) => 0,
+                _ if syn => 64_240,
+                _ => host.window,
+            },
+            ip_id: host.ip_id,
+            mss: self.mss,
+            ttl: host.ttl,
+            flags: draft.flags,
+            options: if timestamps { Marks::TIMESTAMPS } else { Marks::default() }
+                | if draft.sack.is_some() { Marks::SACK } else { Marks::default() },
+        };
+        let (lost, passed) = if draft.losable && self.loss.hits(bits) {
+            (true, self.random.between(0, i64::from(leg.hops()) + 1) as u8)
+        } else if draft.losable && leg.pair_loss.hits(bits >> 24) {
+            (true, 1)
+        } else {
+            (false, leg.hops())
+        };
+        let left_ns = host.sent_ns + draft.held_ns;
+        observer.packet(&Sent {
+            header,
+            sender: who,
+            at_ns: left_ns + i64::from(host.access_ns),
+            passed,
+            link: (bits >> 47) as u8 & 1,
+            lost,
+            resent: draft.resent,
+            overtaken: draft.held_ns > 0,
+        });
+        (!lost).then_some(Delivery { at_ns: left_ns + i64::from(self.one_way_ns), ts_val: header.ts_val })
+    }
+
+    /// Sends a packet without payload and has the other host take it in. Returns when that host is ready to
+    /// answer, or `None` if the packet is lost.
+    pub fn signal(
+        &mut self,
+        who: usize,
+        at_ns: i64,
+        draft: Draft,
+        route: &Route,
+        observer: &mut impl Observer,
+    ) -> Option<i64> {
+        let delivery = self.send(who, at_ns, draft, route, observer)?;
+        let peer = &mut self.hosts[1 - who];
+        peer.ts_recent = delivery.ts_val;
+        if draft.flags.any(Flags::SYN | Flags::FIN) {
+            peer.ack = draft.seq.wrapping_add(1);
+        }
+        Some(delivery.at_ns + self.random.octaves(20 * US, 4))
+    }
+
+    /// Like `signal`, with one repeat after a timeout if the packet is lost.
+    pub fn deliver(
+        &mut self,
+        who: usize,
+        at_ns: i64,
+        draft: Draft,
+        route: &Route,
+        observer: &mut impl Observer,
+    ) -> i64 {
+        self.signal(who, at_ns, draft, route, observer).unwrap_or_else(|| {
+            let again = Draft { resent: true, losable: false, ..draft };
+            self.deliver(who, self.hosts[who].sent_ns + self.rto_ns(), again, route, observer)
+        })
+    }
+}
