@@ -1,0 +1,160 @@
+//! What a table holds for one connection.
+
+use crosstap_packet::FlowKey;
+use crosstap_record::{PartialReason, PartialReasons, Record};
+use crosstap_tcp::{Connection, HalfOpen, Rules};
+
+/// The most connections that stand side by side on one key.
+pub(crate) const LANES: usize = 64;
+
+#[repr(C)]
+pub(crate) struct Entry<const N: usize, S> {
+    pub key: [u8; N],
+    /// Tells the connections on one key apart. Key and lane name a connection in deltas.
+    pub lane: u8,
+    /// Reasons for `partial` that are known before the record closes.
+    pub marks: PartialReasons,
+    pub state: S,
+}
+
+/// The order of eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rank {
+    HalfOpen,
+    Closed,
+    Open,
+}
+
+impl Rank {
+    pub const ALL: [Rank; 3] = [Rank::HalfOpen, Rank::Closed, Rank::Open];
+}
+
+/// What the compact and the full form of a connection have in common.
+pub(crate) trait State: Sized {
+    /// Entries per page: about 2 KiB, so that four half-empty pages fit the smallest budget.
+    const PAGE: usize;
+    /// The kinds of table have disjoint slot numbers, starting here.
+    const FIRST_SLOT: u32;
+
+    fn first_seen_us(&self) -> u64;
+    fn last_seen_us(&self) -> u64;
+    /// From when on a gap can have changed this connection's record, less the idle timeout.
+    fn exposed_since_us(&self) -> u64;
+    fn rank(&self) -> Rank;
+    fn heap_bytes(&self) -> usize;
+    fn record(&self, key: &FlowKey, rules: &Rules) -> Record;
+}
+
+/// Packed, so that an IPv4 entry needs no padding.
+#[derive(Clone, Copy)]
+#[repr(C, packed(2))]
+pub(crate) struct Compact(pub HalfOpen);
+
+impl State for Compact {
+    const PAGE: usize = 32;
+    const FIRST_SLOT: u32 = 0;
+
+    #[inline]
+    fn first_seen_us(&self) -> u64 {
+        { self.0 }.promote(&Rules { idle_timeout_us: u64::MAX, max_skew_us: 0 }).first_seen_us()
+    }
+
+    #[inline]
+    fn last_seen_us(&self) -> u64 {
+        { self.0 }.last_seen_us()
+    }
+
+    #[inline]
+    fn exposed_since_us(&self) -> u64 {
+        self.first_seen_us()
+    }
+
+    #[inline]
+    fn rank(&self) -> Rank {
+        Rank::HalfOpen
+    }
+
+    #[inline]
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+
+    #[inline]
+    fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
+        { self.0 }.record(key, rules)
+    }
+}
+
+pub(crate) struct Full {
+    pub connection: Connection,
+    /// Earlier than the first packet if it took over the doubts of an older connection on its key.
+    pub exposed_since_us: u64,
+}
+
+impl Full {
+    #[inline]
+    pub fn new(connection: Connection) -> Full {
+        Full { exposed_since_us: connection.first_seen_us(), connection }
+    }
+}
+
+impl State for Full {
+    const PAGE: usize = 8;
+    const FIRST_SLOT: u32 = 1 << 31;
+
+    #[inline]
+    fn first_seen_us(&self) -> u64 {
+        self.connection.first_seen_us()
+    }
+
+    #[inline]
+    fn last_seen_us(&self) -> u64 {
+        self.connection.last_seen_us()
+    }
+
+    #[inline]
+    fn exposed_since_us(&self) -> u64 {
+        self.exposed_since_us
+    }
+
+    #[inline]
+    fn rank(&self) -> Rank {
+        if self.connection.last_seen_us() == u64::MAX {
+            Rank::HalfOpen
+        } else if self.connection.is_closed() {
+            Rank::Closed
+        } else {
+            Rank::Open
+        }
+    }
+
+    #[inline]
+    fn heap_bytes(&self) -> usize {
+        allocated_bytes(self.connection.heap_bytes())
+    }
+
+    #[inline]
+    fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
+        self.connection.record(key, rules)
+    }
+}
+
+/// What an allocation costs, with the allocator's header and rounding.
+#[inline]
+pub(crate) const fn allocated_bytes(requested: usize) -> usize {
+    if requested == 0 { 0 } else { requested + 16 }
+}
+
+#[inline]
+pub(crate) fn flow_key(bytes: &[u8]) -> FlowKey {
+    match bytes.try_into() {
+        Ok(v4) => FlowKey::V4(v4),
+        Err(_) => FlowKey::V6(bytes.try_into().expect("a key is IPv4 or IPv6")),
+    }
+}
+
+pub(crate) fn only(reason: PartialReason) -> PartialReasons {
+    let mut reasons = PartialReasons::default();
+    reasons.insert(reason);
+    reasons
+}

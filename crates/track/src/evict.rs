@@ -1,0 +1,102 @@
+//! Keeps a tracker within its budget.
+
+use crate::Tracker;
+use crate::books::{Cause, Sink};
+use crate::entry::{Compact, Full, Rank};
+use crate::store::Store;
+use crate::table::{Due, Table};
+
+/// Each round frees this share of the budget more than it must, which pays for finding the oldest.
+const SLACK_SHARE: usize = 128;
+/// The most connections chosen at once, which bounds the working memory after a large cut of the budget.
+const ROUND_LIMIT: usize = 1 << 16;
+
+impl Tracker {
+    #[inline]
+    pub(crate) fn enforce_budget(&mut self, out: Sink) {
+        if self.memory_bytes() > self.budget_bytes {
+            self.evict(out);
+        }
+    }
+
+    #[cold]
+    fn evict(&mut self, out: Sink) {
+        for rank in Rank::ALL {
+            loop {
+                self.fit_filter();
+                self.v4.shrink(&self.books.hasher);
+                self.v6.shrink(&self.books.hasher);
+                let Some(excess_bytes @ 1..) = self.memory_bytes().checked_sub(self.budget_bytes) else {
+                    return;
+                };
+                let entry_bytes = match rank {
+                    Rank::HalfOpen => Table::<36, Compact>::ENTRY_BYTES,
+                    _ => Table::<36, Full>::ENTRY_BYTES,
+                };
+                let wanted = (excess_bytes + self.budget_bytes / SLACK_SHARE).div_ceil(entry_bytes);
+                if !self.evict_oldest(rank, wanted.min(ROUND_LIMIT), out) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// The filter may take half of what the full connections leave: it must not push them out, and
+    /// handshakes need the other half to complete in.
+    fn fit_filter(&mut self) {
+        let full_bytes = self.v4.tables.full.memory_bytes() + self.v6.tables.full.memory_bytes();
+        let bytes = (self.budget_bytes.saturating_sub(full_bytes) / 2).max(self.budget_bytes / 16);
+        self.books.filter.allow(bytes, self.books.clock_us, self.books.rules.idle_timeout_us);
+    }
+
+    /// Evicts the `wanted` longest silent connections of `rank`, or all. False if there was none.
+    fn evict_oldest(&mut self, rank: Rank, wanted: usize, out: Sink) -> bool {
+        let mut victims = self.oldest(rank, wanted);
+        let Some(newest_us) = victims.iter().map(|(due, _)| due.last_seen_us).max() else { return false };
+        if rank == Rank::HalfOpen {
+            self.books.removals.half_open_gone_before(newest_us);
+        }
+        victims.sort_unstable_by_key(|&(due, is_v6)| (is_v6, std::cmp::Reverse(due.slot)));
+        let v4_count = victims.partition_point(|&(_, is_v6)| !is_v6);
+        let due: Vec<Due> = victims.into_iter().map(|(due, _)| due).collect();
+        self.v4.close_all(&due[..v4_count], Cause::Evicted, &mut self.books, out);
+        self.v6.close_all(&due[v4_count..], Cause::Evicted, &mut self.books, out);
+        true
+    }
+
+    /// The `wanted` longest silent connections of `rank`, each with whether it is IPv6.
+    fn oldest(&mut self, rank: Rank, wanted: usize) -> Vec<(Due, bool)> {
+        let mut found = Vec::new();
+        let mut bounds_us = Vec::new();
+        // Pages hold entries of like age, so few pages often hold all that are wanted.
+        let mut pages = wanted.div_ceil(8);
+        loop {
+            bounds_us.clear();
+            bounds_us.extend(self.v4.bounds_us(rank).chain(self.v6.bounds_us(rank)));
+            let reads_all = pages >= bounds_us.len();
+            let limit_us = if reads_all { u64::MAX - 1 } else { *bounds_us.select_nth_unstable(pages).1 };
+            found.clear();
+            self.v4.list_silent(rank, limit_us, |due| found.push((due, false)));
+            self.v6.list_silent(rank, limit_us, |due| found.push((due, true)));
+            if found.len() > wanted {
+                found.select_nth_unstable(wanted);
+                found.truncate(wanted);
+            }
+            if reads_all || found.len() == wanted {
+                return found;
+            }
+            pages *= 3;
+        }
+    }
+}
+
+impl<const N: usize> Store<N> {
+    fn bounds_us(&self, rank: Rank) -> impl Iterator<Item = u64> {
+        self.tables.compact.bounds_us(rank).chain(self.tables.full.bounds_us(rank))
+    }
+
+    fn list_silent(&mut self, rank: Rank, limit_us: u64, mut list: impl FnMut(Due)) {
+        self.tables.compact.list_silent(rank, limit_us, &mut list);
+        self.tables.full.list_silent(rank, limit_us, &mut list);
+    }
+}

@@ -1,0 +1,288 @@
+//! A multimap from key hash to table slot, at 7 to 9 bytes an entry.
+//!
+//! It stores no keys: callers check candidates against their tables, and lend their hashes when it
+//! resizes. It is cut into parts that resize one by one, so no insert ever moves more than one part.
+
+use crate::cpu::{prefetch, set_bits};
+use crate::hash::scale;
+
+const WAYS: usize = 12;
+/// Mean entries per bucket at which a part grows, after it has resized, and at which it shrinks.
+const GROW_AT: usize = 9;
+const RESIZE_TO: usize = 7;
+const SHRINK_AT: usize = 4;
+/// Mean entries per part at which the index gains a part.
+const PART_ENTRIES: usize = 1 << 15;
+
+/// Tells the index the hash of the key in each of its slots.
+pub(crate) trait Hashes {
+    fn prefetch(&self, slot: u32);
+    fn hash_of(&self, slot: u32) -> u64;
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    /// Addressed by linear hashing on the hash's lowest bits.
+    parts: Vec<Part>,
+    len: usize,
+    buckets: usize,
+}
+
+impl Index {
+    pub fn memory_bytes(&self) -> usize {
+        self.buckets * size_of::<Bucket>() + self.parts.capacity() * size_of::<Part>()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        if let Some(part) = self.parts.get(self.part_of(hash)) {
+            prefetch(&part.buckets[scale(hash, part.buckets.len())]);
+        }
+    }
+
+    /// Visits every slot filed under `hash`, and now and then one that is not.
+    #[inline]
+    pub fn candidates(&self, hash: u64, mut visit: impl FnMut(u32)) {
+        let Some(part) = self.parts.get(self.part_of(hash)) else { return };
+        for at in probe(hash, part.buckets.len()) {
+            let bucket = &part.buckets[at];
+            bucket.ways_tagged(tag(hash)).for_each(|way| visit(bucket.slots[way]));
+            if bucket.passed[pass_counter(hash)] == 0 {
+                return;
+            }
+        }
+    }
+
+    #[inline]
+    pub fn insert(&mut self, hash: u64, slot: u32, hashes: &impl Hashes) {
+        if self.len >= self.parts.len() * PART_ENTRIES {
+            self.add_part(hashes);
+        }
+        let at = self.part_of(hash);
+        if self.parts[at].len >= self.parts[at].buckets.len() * GROW_AT {
+            self.resize(at, hashes);
+        }
+        self.parts[at].insert(hash, slot);
+        self.len += 1;
+    }
+
+    /// Points the entry for `old` at `new`.
+    #[inline]
+    pub fn replace(&mut self, hash: u64, old: u32, new: u32) {
+        let at = self.part_of(hash);
+        let buckets = &mut self.parts[at].buckets;
+        let (at, way) = probe(hash, buckets.len())
+            .find_map(|at| Some((at, buckets[at].way_of(hash, old)?)))
+            .expect("every slot is indexed");
+        buckets[at].slots[way] = new;
+    }
+
+    #[inline]
+    pub fn remove(&mut self, hash: u64, slot: u32) {
+        let at = self.part_of(hash);
+        self.parts[at].remove(hash, slot);
+        self.len -= 1;
+    }
+
+    /// Gives back the memory of parts that have emptied.
+    pub fn shrink(&mut self, hashes: &impl Hashes) {
+        if self.len == 0 {
+            *self = Index::default();
+        }
+        for at in 0..self.parts.len() {
+            if self.parts[at].len + 2 * GROW_AT < self.parts[at].buckets.len() * SHRINK_AT {
+                self.resize(at, hashes);
+            }
+        }
+    }
+
+    #[inline]
+    fn part_of(&self, hash: u64) -> usize {
+        let mask = self.parts.len().next_power_of_two() - 1;
+        let part = hash as usize & mask;
+        if part < self.parts.len() { part } else { part & mask >> 1 }
+    }
+
+    #[cold]
+    fn resize(&mut self, at: usize, hashes: &impl Hashes) {
+        let entries = self.parts[at].entries(hashes);
+        self.rebuild(at, &entries);
+    }
+
+    #[cold]
+    fn add_part(&mut self, hashes: &impl Hashes) {
+        let new = self.parts.len();
+        self.parts.reserve_exact(1);
+        self.parts.push(Part::default());
+        if new == 0 {
+            return self.rebuild(0, &[]);
+        }
+        let old = new - (1 << new.ilog2());
+        let (moving, staying): (Vec<_>, Vec<_>) =
+            self.parts[old].entries(hashes).into_iter().partition(|&(hash, _)| self.part_of(hash) == new);
+        self.rebuild(old, &staying);
+        self.rebuild(new, &moving);
+    }
+
+    fn rebuild(&mut self, at: usize, entries: &[(u64, u32)]) {
+        let part = &mut self.parts[at];
+        self.buckets -= std::mem::take(part).buckets.len();
+        part.buckets = vec![Bucket::default(); next_prime(entries.len() / RESIZE_TO + 1)].into();
+        self.buckets += part.buckets.len();
+        entries.iter().for_each(|&(hash, slot)| part.insert(hash, slot));
+    }
+}
+
+#[derive(Default)]
+struct Part {
+    /// A prime number of them, so that every stride visits all.
+    buckets: Box<[Bucket]>,
+    len: usize,
+}
+
+impl Part {
+    #[inline]
+    fn insert(&mut self, hash: u64, slot: u32) {
+        self.len += 1;
+        for at in probe(hash, self.buckets.len()) {
+            let bucket = &mut self.buckets[at];
+            if let Some(way) = bucket.ways_tagged(FREE).next() {
+                (bucket.tags[way], bucket.slots[way]) = (tag(hash), slot);
+                return;
+            }
+            let passed = &mut bucket.passed[pass_counter(hash)];
+            *passed = passed.saturating_add(1);
+        }
+        unreachable!("a part grows before it is full");
+    }
+
+    #[inline]
+    fn remove(&mut self, hash: u64, slot: u32) {
+        self.len -= 1;
+        for at in probe(hash, self.buckets.len()) {
+            let bucket = &mut self.buckets[at];
+            if let Some(way) = bucket.way_of(hash, slot) {
+                bucket.tags[way] = FREE;
+                return;
+            }
+            // A counter that has saturated no longer knows its true value, so it stays.
+            let passed = &mut bucket.passed[pass_counter(hash)];
+            *passed -= u8::from(*passed != u8::MAX);
+        }
+        unreachable!("every slot is indexed");
+    }
+
+    fn entries(&self, hashes: &impl Hashes) -> Vec<(u64, u32)> {
+        const LOOK_AHEAD: usize = 16;
+        let mut entries = Vec::with_capacity(self.len);
+        for bucket in &self.buckets {
+            entries
+                .extend((0..WAYS).filter(|&way| bucket.tags[way] != FREE).map(|way| (0, bucket.slots[way])));
+        }
+        for at in 0..entries.len() {
+            if let Some(&(_, slot)) = entries.get(at + LOOK_AHEAD) {
+                hashes.prefetch(slot);
+            }
+            entries[at].0 = hashes.hash_of(entries[at].1);
+        }
+        entries
+    }
+}
+
+const FREE: u8 = 0;
+
+/// One cache line.
+#[derive(Clone, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    tags: [u8; WAYS],
+    /// How many entries found this bucket full and went on. A search stops where its counter is zero,
+    /// so removal leaves no tombstones.
+    passed: [u8; 4],
+    slots: [u32; WAYS],
+}
+
+impl Bucket {
+    #[inline]
+    fn ways_tagged(&self, tag: u8) -> impl Iterator<Item = usize> + use<> {
+        let mut ways = 0u32;
+        for (way, &byte) in self.tags.iter().chain(&self.passed).enumerate() {
+            ways |= u32::from(byte == tag) << way;
+        }
+        set_bits(ways & ((1 << WAYS) - 1))
+    }
+
+    #[inline]
+    fn way_of(&self, hash: u64, slot: u32) -> Option<usize> {
+        self.ways_tagged(tag(hash)).find(|&way| self.slots[way] == slot)
+    }
+}
+
+#[inline]
+fn tag(hash: u64) -> u8 {
+    ((hash >> 24) as u8).max(FREE + 1)
+}
+
+#[inline]
+fn pass_counter(hash: u64) -> usize {
+    (hash >> 22) as usize & 3
+}
+
+/// Every bucket once, in an order that depends on the hash: many connections on one key then
+/// lengthen only their own searches.
+#[inline]
+fn probe(hash: u64, buckets: usize) -> impl Iterator<Item = usize> {
+    let mut at = scale(hash, buckets);
+    (0..buckets).map(move |tried| {
+        if tried > 0 {
+            at += 1 + scale(hash << 32, buckets - 1);
+            at -= if at >= buckets { buckets } else { 0 };
+        }
+        at
+    })
+}
+
+fn next_prime(from: usize) -> usize {
+    (from.max(2)..).find(|&n| (2..=n.isqrt()).all(|divisor| n % divisor != 0)).expect("primes never end")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hash::mix;
+
+    /// Gives runs of `.0` consecutive slots the same hash.
+    struct Shared(u32);
+
+    impl Hashes for Shared {
+        fn prefetch(&self, _: u32) {}
+        fn hash_of(&self, slot: u32) -> u64 {
+            mix(u64::from(slot / self.0))
+        }
+    }
+
+    fn holds(index: &Index, hashes: &Shared, slot: u32) -> bool {
+        let mut found = 0;
+        index.candidates(hashes.hash_of(slot), |candidate| found += u32::from(candidate == slot));
+        assert!(found <= 1);
+        found == 1
+    }
+
+    #[test]
+    fn finds_exactly_what_it_holds_while_parts_split_and_shrink() {
+        const SLOTS: u32 = 4 * PART_ENTRIES as u32 + 9;
+        for hashes in [Shared(1), Shared(64)] {
+            let mut index = Index::default();
+            (0..SLOTS).for_each(|slot| index.insert(hashes.hash_of(slot), slot, &hashes));
+            assert_eq!(index.parts.len(), 5);
+            assert!(index.memory_bytes() < SLOTS as usize * 10);
+
+            let kept = |slot: &u32| slot.is_multiple_of(7);
+            (0..SLOTS).filter(|slot| !kept(slot)).for_each(|slot| index.remove(hashes.hash_of(slot), slot));
+            assert!((0..SLOTS).all(|slot| holds(&index, &hashes, slot) == kept(&slot)));
+            index.shrink(&hashes);
+            assert!((0..SLOTS).all(|slot| holds(&index, &hashes, slot) == kept(&slot)));
+            assert!(index.memory_bytes() < SLOTS as usize * 10 / 7);
+        }
+    }
+}

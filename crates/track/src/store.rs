@@ -1,0 +1,220 @@
+//! The connections of one IP version: two tables behind one index.
+
+use crosstap_record::{PartialReason, PartialReasons};
+use crosstap_tcp::Rules;
+
+use crate::books::{Books, Cause, Sink};
+use crate::cpu::prefetch;
+use crate::entry::{Compact, Entry, Full, State, only};
+use crate::hash::KeyHasher;
+use crate::index::{Hashes, Index};
+use crate::table::{Due, Table};
+
+/// `N` is the key's length.
+#[derive(Default)]
+pub(crate) struct Store<const N: usize> {
+    index: Index,
+    pub tables: Tables<N>,
+}
+
+#[derive(Default)]
+pub(crate) struct Tables<const N: usize> {
+    pub compact: Table<N, Compact>,
+    pub full: Table<N, Full>,
+}
+
+/// Evaluates `$body` with `$table` bound to whichever table holds `$slot`.
+macro_rules! in_table {
+    ($tables:expr, $slot:expr, |$table:ident| $body:expr) => {
+        if $crate::store::is_compact($slot) {
+            let $crate::store::Tables { compact: $table, .. } = $tables;
+            $body
+        } else {
+            let $crate::store::Tables { full: $table, .. } = $tables;
+            $body
+        }
+    };
+}
+pub(crate) use in_table;
+
+#[inline]
+pub(crate) fn is_compact(slot: u32) -> bool {
+    slot < Full::FIRST_SLOT
+}
+
+/// A state that knows its table.
+pub(crate) trait Stored: State {
+    fn table<const N: usize>(tables: &mut Tables<N>) -> &mut Table<N, Self>;
+}
+
+impl Stored for Compact {
+    #[inline]
+    fn table<const N: usize>(tables: &mut Tables<N>) -> &mut Table<N, Self> {
+        &mut tables.compact
+    }
+}
+
+impl Stored for Full {
+    #[inline]
+    fn table<const N: usize>(tables: &mut Tables<N>) -> &mut Table<N, Self> {
+        &mut tables.full
+    }
+}
+
+/// What a removal did to slot numbers: the entry that was at `from` is now at `to`.
+#[derive(Clone, Copy)]
+pub(crate) struct Moved {
+    pub from: u32,
+    pub to: u32,
+}
+
+impl<const N: usize> Store<N> {
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.index.memory_bytes() + self.tables.compact.memory_bytes() + self.tables.full.memory_bytes()
+    }
+
+    /// The first stage of a look-up.
+    #[inline]
+    pub fn prefetch_index(&self, hash: u64) {
+        self.index.prefetch(hash);
+    }
+
+    /// The second stage of a look-up.
+    #[inline]
+    pub fn prefetch_entries(&self, hash: u64) {
+        self.index.candidates(hash, |slot| in_table!(&self.tables, slot, |table| prefetch(table.get(slot))));
+    }
+
+    /// Visits the slot of every connection on `key`.
+    #[inline]
+    pub fn find(&self, key: &[u8; N], hash: u64, mut visit: impl FnMut(u32)) {
+        self.index.candidates(hash, |slot| {
+            if self.tables.key(slot) == key {
+                visit(slot);
+            }
+        });
+    }
+
+    #[inline]
+    pub fn insert<S: Stored>(&mut self, hash: u64, entry: Entry<N, S>, hasher: &KeyHasher) -> u32 {
+        let slot = S::table(&mut self.tables).next_slot();
+        self.index.insert(hash, slot, &(&self.tables, hasher));
+        S::table(&mut self.tables).push(entry);
+        slot
+    }
+
+    /// Gives a compact entry its full state, and returns its new slot.
+    pub fn promote(&mut self, hash: u64, slot: u32, hasher: &KeyHasher, rules: &Rules) -> (u32, Moved) {
+        let new_slot = self.tables.full.next_slot();
+        self.index.replace(hash, slot, new_slot);
+        let (Entry { key, lane, marks, state: Compact(half_open) }, moved) = self.vacate(slot, hasher);
+        self.tables.full.push(Entry { key, lane, marks, state: Full::new(half_open.promote(rules)) });
+        (new_slot, moved)
+    }
+
+    pub fn mark(&mut self, slot: u32, marks: PartialReasons) {
+        in_table!(&mut self.tables, slot, |table| table.update(slot, |entry| entry.marks.0 |= marks.0));
+    }
+
+    /// Exports a connection's record and forgets it.
+    #[inline]
+    pub fn close(&mut self, slot: u32, cause: Cause, books: &mut Books, out: Sink) -> Moved {
+        let key = *self.tables.key(slot);
+        let hash = books.hasher.hash(&key);
+        in_table!(&self.tables, slot, |table| books.close(table.get(slot), hash, cause, out));
+        let moved = self.remove(hash, slot, &books.hasher);
+        if cause == Cause::Evicted {
+            // Its later packets may join any other connection on its key.
+            let mut siblings = Vec::new();
+            self.find(&key, hash, |sibling| siblings.push(sibling));
+            siblings.into_iter().for_each(|sibling| self.mark(sibling, only(PartialReason::AfterEviction)));
+        }
+        moved
+    }
+
+    #[inline]
+    pub fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> Moved {
+        self.index.remove(hash, slot);
+        if is_compact(slot) {
+            self.vacate::<Compact>(slot, hasher).1
+        } else {
+            self.vacate::<Full>(slot, hasher).1
+        }
+    }
+
+    /// Closes the connections in `due`, which is sorted by descending slot, so that no removal moves
+    /// one that is still to come.
+    pub fn close_all(&mut self, due: &[Due], cause: Cause, books: &mut Books, out: Sink) {
+        const LOOK_AHEAD: usize = 8;
+        for (at, &Due { slot, .. }) in due.iter().enumerate() {
+            if let Some(ahead) = due.get(at + LOOK_AHEAD) {
+                self.prefetch_index(books.hasher.hash(self.tables.key(ahead.slot)));
+            }
+            // The entries at the table's end are about to move into the holes.
+            in_table!(&self.tables, slot, |table| if table.len() > 2 * LOOK_AHEAD {
+                prefetch(table.get(table.next_slot() - 2 * LOOK_AHEAD as u32));
+                self.prefetch_index(books.hasher.hash(&table.get(table.next_slot() - LOOK_AHEAD as u32).key));
+            });
+            self.close(slot, cause, books, out);
+        }
+    }
+
+    /// Closes every connection last seen before `cutoff_us`.
+    #[inline]
+    pub fn close_before(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Sink) {
+        if self.tables.compact.earliest_us().min(self.tables.full.earliest_us()) < cutoff_us {
+            self.sweep::<Compact>(cutoff_us, cause, books, out);
+            self.sweep::<Full>(cutoff_us, cause, books, out);
+            self.shrink(&books.hasher);
+        }
+    }
+
+    pub fn shrink(&mut self, hasher: &KeyHasher) {
+        self.index.shrink(&(&self.tables, hasher));
+    }
+
+    fn sweep<S: Stored>(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Sink) {
+        /// Few enough to be still in the cache when they are closed.
+        const BATCH: usize = 256;
+        let mut due = Vec::new();
+        let mut pages = S::table(&mut self.tables).begin_expiry();
+        loop {
+            S::table(&mut self.tables).list_expired(cutoff_us, &mut pages, BATCH, &mut due);
+            self.close_all(&due, cause, books, out);
+            due.clear();
+            if pages == 0 {
+                return;
+            }
+        }
+    }
+
+    /// Takes an entry out of its table, once the index no longer points at it.
+    #[inline]
+    fn vacate<S: Stored>(&mut self, slot: u32, hasher: &KeyHasher) -> (Entry<N, S>, Moved) {
+        let table = S::table(&mut self.tables);
+        let entry = table.swap_remove(slot);
+        let from = table.next_slot();
+        if from != slot {
+            self.index.replace(hasher.hash(&table.get(slot).key), from, slot);
+        }
+        (entry, Moved { from, to: slot })
+    }
+}
+
+impl<const N: usize> Tables<N> {
+    #[inline]
+    pub fn key(&self, slot: u32) -> &[u8; N] {
+        in_table!(self, slot, |table| &table.get(slot).key)
+    }
+}
+
+impl<const N: usize> Hashes for (&Tables<N>, &KeyHasher) {
+    fn prefetch(&self, slot: u32) {
+        prefetch(self.0.key(slot));
+    }
+
+    fn hash_of(&self, slot: u32) -> u64 {
+        self.1.hash(self.0.key(slot))
+    }
+}

@@ -1,0 +1,245 @@
+//! A dense array of entries in small pages.
+//!
+//! Removal moves the last entry into the hole, so memory follows the number of entries both ways and
+//! nothing is ever copied to grow. There are no timers or LRU links: each page knows a lower bound of
+//! its entries' last packet times, and expiry and eviction read only the pages that can be due.
+
+use crate::cpu::{prefetch, set_bits};
+use crate::entry::{Entry, Rank, State, allocated_bytes};
+
+pub(crate) struct Table<const N: usize, S> {
+    pages: Vec<Page<N, S>>,
+    len: usize,
+    changed: usize,
+    heap_bytes: usize,
+    /// No entry was last seen before this.
+    earliest_us: u64,
+}
+
+struct Page<const N: usize, S> {
+    entries: Vec<Entry<N, S>>,
+    /// No entry of each rank was last seen before this.
+    earliest_us: [u64; 3],
+    /// One bit per entry that changed since the last delta.
+    changed: u32,
+}
+
+/// An entry that is due to leave.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Due {
+    pub last_seen_us: u64,
+    pub slot: u32,
+}
+
+impl<const N: usize, S> Default for Table<N, S> {
+    fn default() -> Self {
+        Table { pages: Vec::new(), len: 0, changed: 0, heap_bytes: 0, earliest_us: u64::MAX }
+    }
+}
+
+impl<const N: usize, S: State> Table<N, S> {
+    pub const ENTRY_BYTES: usize = size_of::<Entry<N, S>>();
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn changed(&self) -> usize {
+        self.changed
+    }
+
+    pub fn earliest_us(&self) -> u64 {
+        self.earliest_us
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.pages.len() * allocated_bytes(S::PAGE * Self::ENTRY_BYTES)
+            + self.pages.capacity() * size_of::<Page<N, S>>()
+            + self.heap_bytes
+    }
+
+    /// The slot that the next entry will get.
+    #[inline]
+    pub fn next_slot(&self) -> u32 {
+        S::FIRST_SLOT + self.len as u32
+    }
+
+    #[inline]
+    pub fn get(&self, slot: u32) -> &Entry<N, S> {
+        let (page, at) = Self::locate(slot);
+        &self.pages[page].entries[at]
+    }
+
+    /// The one way to change an entry, so that the page's summary stays true.
+    #[inline]
+    pub fn update<R>(&mut self, slot: u32, change: impl FnOnce(&mut Entry<N, S>) -> R) -> R {
+        let (page, at) = Self::locate(slot);
+        let page = &mut self.pages[page];
+        let entry = &mut page.entries[at];
+        self.heap_bytes -= entry.state.heap_bytes();
+        let result = change(entry);
+        self.heap_bytes += entry.state.heap_bytes();
+        self.changed += usize::from(page.changed >> at & 1 == 0);
+        page.changed |= 1 << at;
+        page.cover(at);
+        result
+    }
+
+    #[inline]
+    pub fn push(&mut self, entry: Entry<N, S>) {
+        let at = self.len % S::PAGE;
+        if at == 0 {
+            self.add_page();
+        }
+        self.heap_bytes += entry.state.heap_bytes();
+        self.earliest_us = self.earliest_us.min(entry.state.last_seen_us());
+        let page = &mut self.pages[self.len / S::PAGE];
+        page.entries.push(entry);
+        page.changed |= 1 << at;
+        page.cover(at);
+        self.len += 1;
+        self.changed += 1;
+    }
+
+    /// Takes an entry out. Unless it was the last, the entry from `next_slot()` now has its slot.
+    #[inline]
+    pub fn swap_remove(&mut self, slot: u32) -> Entry<N, S> {
+        self.len -= 1;
+        let (last_page, last_at) = (&mut self.pages[self.len / S::PAGE], self.len % S::PAGE);
+        let mut entry = last_page.entries.pop().expect("no page is empty");
+        let mut changed = last_page.changed >> last_at & 1;
+        last_page.changed &= !(1 << last_at);
+        if slot != self.next_slot() {
+            let (page, at) = Self::locate(slot);
+            let page = &mut self.pages[page];
+            std::mem::swap(&mut page.entries[at], &mut entry);
+            let was_changed = page.changed >> at & 1;
+            page.changed ^= (was_changed ^ changed) << at;
+            changed = was_changed;
+            page.cover(at);
+        }
+        if last_at == 0 {
+            self.drop_page();
+        }
+        self.changed -= changed as usize;
+        self.heap_bytes -= entry.state.heap_bytes();
+        entry
+    }
+
+    pub fn begin_expiry(&mut self) -> usize {
+        self.earliest_us = u64::MAX;
+        self.pages.len()
+    }
+
+    /// Lists the entries last seen before `cutoff_us` in the pages below `*pages`, highest slot first,
+    /// until it has `limit`. The caller removes them in that order and calls again until `*pages` is zero,
+    /// having started at what `begin_expiry` returned.
+    pub fn list_expired(&mut self, cutoff_us: u64, pages: &mut usize, limit: usize, due: &mut Vec<Due>) {
+        while *pages > 0 && due.len() < limit {
+            *pages -= 1;
+            if let Some(ahead) = pages.checked_sub(2).map(|ahead| &self.pages[ahead])
+                && ahead.earliest_us() < cutoff_us
+            {
+                ahead.entries.iter().for_each(prefetch);
+            }
+            let page = &mut self.pages[*pages];
+            if page.earliest_us() < cutoff_us {
+                page.earliest_us = [u64::MAX; 3];
+                for at in (0..page.entries.len()).rev() {
+                    match page.entries[at].state.last_seen_us() {
+                        last_seen_us if last_seen_us < cutoff_us => {
+                            due.push(Due { last_seen_us, slot: Self::slot(*pages, at) });
+                        }
+                        _ => page.cover(at),
+                    }
+                }
+            }
+            self.earliest_us = self.earliest_us.min(page.earliest_us());
+        }
+    }
+
+    /// Each page's lower bound for `rank`, leaving out pages known to have no such entry.
+    pub fn bounds_us(&self, rank: Rank) -> impl Iterator<Item = u64> {
+        self.pages.iter().map(move |page| page.earliest_us[rank as usize]).filter(|&bound| bound != u64::MAX)
+    }
+
+    /// Lists the entries of `rank` last seen up to `limit_us`, and tightens the bounds of the pages it reads.
+    pub fn list_silent(&mut self, rank: Rank, limit_us: u64, mut list: impl FnMut(Due)) {
+        for (number, page) in self.pages.iter_mut().enumerate() {
+            if page.earliest_us[rank as usize] <= limit_us {
+                page.earliest_us = [u64::MAX; 3];
+                for at in 0..page.entries.len() {
+                    page.cover(at);
+                    let state = &page.entries[at].state;
+                    if state.last_seen_us() <= limit_us && state.rank() == rank {
+                        list(Due { last_seen_us: state.last_seen_us(), slot: Self::slot(number, at) });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Visits the changed entries. Each counts as unchanged from now on, unless `visit` returns true.
+    pub fn take_changed(&mut self, mut visit: impl FnMut(&Entry<N, S>) -> bool) {
+        const LOOK_AHEAD: usize = 3;
+        if std::mem::take(&mut self.changed) == 0 {
+            return;
+        }
+        for number in 0..self.pages.len() {
+            if let Some(ahead) = self.pages.get(number + LOOK_AHEAD) {
+                set_bits(ahead.changed).for_each(|at| prefetch(&ahead.entries[at]));
+            }
+            let page = &mut self.pages[number];
+            for at in set_bits(std::mem::take(&mut page.changed)) {
+                let still_changed = visit(&page.entries[at]);
+                page.changed |= u32::from(still_changed) << at;
+                self.changed += usize::from(still_changed);
+            }
+        }
+    }
+
+    fn add_page(&mut self) {
+        if self.pages.len() == self.pages.capacity() {
+            self.pages.reserve_exact(self.pages.len() / 8 + 1);
+        }
+        self.pages.push(Page {
+            entries: Vec::with_capacity(S::PAGE),
+            earliest_us: [u64::MAX; 3],
+            changed: 0,
+        });
+    }
+
+    fn drop_page(&mut self) {
+        self.pages.pop();
+        if self.pages.len() <= self.pages.capacity() / 2 {
+            self.pages.shrink_to_fit();
+        }
+    }
+
+    #[inline]
+    fn locate(slot: u32) -> (usize, usize) {
+        let position = (slot - S::FIRST_SLOT) as usize;
+        (position / S::PAGE, position % S::PAGE)
+    }
+
+    #[inline]
+    fn slot(page: usize, at: usize) -> u32 {
+        S::FIRST_SLOT + (page * S::PAGE + at) as u32
+    }
+}
+
+impl<const N: usize, S: State> Page<N, S> {
+    #[inline]
+    fn earliest_us(&self) -> u64 {
+        self.earliest_us[0].min(self.earliest_us[1]).min(self.earliest_us[2])
+    }
+
+    /// Makes the bounds hold for the entry at `at`.
+    #[inline]
+    fn cover(&mut self, at: usize) {
+        let state = &self.entries[at].state;
+        let bound = &mut self.earliest_us[state.rank() as usize];
+        *bound = state.last_seen_us().min(*bound);
+    }
+}
