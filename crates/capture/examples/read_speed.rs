@@ -13,12 +13,16 @@ const RUNS: usize = 7;
 fn main() -> Result<(), CaptureError> {
     for path in std::env::args_os().skip(1).map(PathBuf::from) {
         let read_ns = best_ns_per_frame(&path, |frame| {
-            black_box(frame);
+            black_box(frame.time_us + frame.data.len() as u64);
         })?;
-        let mut parser = Parser::default();
+        // Packets are queued, as a tap queues them for encoding.
+        let (mut parser, mut queue) = (Parser::default(), Vec::new());
         let both_ns = best_ns_per_frame(&path, |frame| {
             if let Ok(packet) = parser.parse(frame) {
-                black_box(&packet);
+                queue.push(packet);
+            }
+            if queue.len() == 128 {
+                black_box(&mut queue).clear();
             }
         })?;
         println!("{}: {read_ns:.1} ns to read a frame, {both_ns:.1} ns to read and parse it", path.display());

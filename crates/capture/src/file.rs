@@ -59,18 +59,16 @@ impl CaptureFile {
     }
 
     /// The next frame. A truncated or damaged stream gives all its whole frames, one error, then `None`.
-    #[inline]
+    #[inline(always)]
     pub fn next_frame(&mut self) -> Result<Option<Frame<'_>>, CaptureError> {
-        if !self.timeline.is_holding()
-            && let Some(record) = self.read()
+        if let Some(record) = self.records.buffered()
+            && let Some(time_us) = self.timeline.pass(record.time_us)
         {
-            if let Some(time_us) = self.timeline.pass(record.time_us) {
-                let Record { link_type, wire_len, .. } = record;
-                return Ok(Some(Frame { time_us, link_type, wire_len, data: self.records.data(&record) }));
-            }
-            self.hold(record);
+            let Record { link_type, wire_len, .. } = record;
+            return Ok(Some(Frame { time_us, link_type, wire_len, data: self.records.take(&record) }));
         }
-        self.next_held_frame()
+        // The frame is built here, in line, so that on both paths it stays in registers.
+        Ok(if self.release()? { Some(self.timeline.released()) } else { None })
     }
 
     /// Whether the frame just returned has a stand-in time, from which no RTT may be taken.
@@ -84,37 +82,22 @@ impl CaptureFile {
         self.timeline.shift_us()
     }
 
+    /// Reads on until the timeline releases a frame. Returns false at the end.
     #[cold]
-    fn next_held_frame(&mut self) -> Result<Option<Frame<'_>>, CaptureError> {
+    fn release(&mut self) -> Result<bool, CaptureError> {
         while !self.timeline.release(self.input_ended) {
             if self.input_ended {
-                return self
-                    .fault
-                    .take()
-                    .map_or(Ok(None), |fault| Err(CaptureError { name: self.name.clone(), fault }));
+                let name = self.name.clone();
+                return self.fault.take().map_or(Ok(false), |fault| Err(CaptureError { name, fault }));
             }
-            if let Some(record) = self.read() {
-                self.hold(record);
+            match self.records.seek() {
+                Ok(Some(record)) => {
+                    let data = self.records.take(&record);
+                    self.timeline.hold(record.time_us, record.link_type, record.wire_len, data);
+                }
+                end => (self.input_ended, self.fault) = (true, end.err()),
             }
         }
-        Ok(Some(self.timeline.released()))
-    }
-
-    #[inline]
-    fn read(&mut self) -> Option<Record> {
-        if self.input_ended {
-            return None;
-        }
-        match self.records.next() {
-            Ok(Some(record)) => return Some(record),
-            Ok(None) => {}
-            Err(fault) => self.fault = Some(fault),
-        }
-        self.input_ended = true;
-        None
-    }
-
-    fn hold(&mut self, record: Record) {
-        self.timeline.hold(record.time_us, record.link_type, record.wire_len, self.records.data(&record));
+        Ok(true)
     }
 }

@@ -33,16 +33,10 @@ impl Input {
         &self.buffer[self.start..self.end]
     }
 
-    /// Marks `len` bytes as read, and returns where they start. They stay there until the next `fill`.
     #[inline]
-    pub fn consume(&mut self, len: usize) -> usize {
+    pub fn take(&mut self, len: usize) -> &[u8] {
         self.start += len;
-        self.start - len
-    }
-
-    #[inline]
-    pub fn bytes(&self, at: usize, len: usize) -> &[u8] {
-        &self.buffer[at..at + len]
+        &self.buffer[self.start - len..self.start]
     }
 
     /// Reads once, so a pipe's bytes are passed on as they come. Returns false at the end.

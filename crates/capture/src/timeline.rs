@@ -16,7 +16,7 @@ const MAX_HELD_BYTES: usize = 8 << 20;
 const CALM_AFTER_JUMP: u32 = 1024;
 const CALM_AFTER_DISORDER: u32 = 65_536;
 /// The end of pcap's range, in 2106. No shift carries a time past it.
-const MAX_TIME_US: u64 = (1 << 32) * 1_000_000;
+pub(crate) const MAX_TIME_US: u64 = (1 << 32) * 1_000_000;
 
 /// How long a frame may wait for later ones.
 #[derive(Clone, Copy)]
@@ -65,6 +65,8 @@ pub(crate) struct Timeline {
     taken_us: u64,
     given_us: u64,
     restamped: bool,
+    /// Nothing is held. Only `given_us` is kept up to date, and the clock is `shift_us` behind it.
+    passing: bool,
     calm_needed: u32,
     position: u64,
     unjudged: VecDeque<Held>,
@@ -83,6 +85,7 @@ impl Timeline {
             taken_us: 0,
             given_us: 0,
             restamped: false,
+            passing: false,
             calm_needed: CALM_AFTER_JUMP,
             position: 0,
             unjudged: VecDeque::new(),
@@ -102,31 +105,24 @@ impl Timeline {
         self.shift_us
     }
 
-    /// Whether frames must go through [`Timeline::hold`], and may not try [`Timeline::pass`].
-    #[inline]
-    pub fn is_holding(&self) -> bool {
-        self.calm_needed > 0 || !self.unjudged.is_empty() || !self.sorting.is_empty()
-    }
-
-    /// The time of a frame that follows the last one closely. Any other frame must be held.
-    #[inline]
+    /// The time of a frame that follows the last one closely, while none is held. Any other frame
+    /// must go through [`Timeline::hold`].
+    #[inline(always)]
     pub fn pass(&mut self, stamp_us: Option<u64>) -> Option<u64> {
-        let (stamp_us, clock_us) = stamp_us.zip(self.clock_us)?;
-        if stamp_us.wrapping_sub(clock_us) > JUMP_US {
+        let stamp_us = stamp_us?;
+        let time_us = stamp_us + self.shift_us;
+        if !self.passing || time_us.wrapping_sub(self.given_us) > JUMP_US || time_us > MAX_TIME_US {
             return None;
         }
-        (self.clock_us, self.taken_us) = (Some(stamp_us), stamp_us);
-        Some(self.give(stamp_us + self.shift_us, false))
-    }
-
-    #[inline]
-    fn give(&mut self, time_us: u64, restamped: bool) -> u64 {
-        self.restamped = restamped || time_us < self.given_us || time_us > MAX_TIME_US;
-        self.given_us = time_us.min(MAX_TIME_US).max(self.given_us);
-        self.given_us
+        (self.given_us, self.restamped) = (time_us, false);
+        Some(time_us)
     }
 
     pub fn hold(&mut self, stamp_us: Option<u64>, link_type: u16, wire_len: u32, bytes: &[u8]) {
+        if std::mem::take(&mut self.passing) {
+            self.taken_us = self.given_us - self.shift_us;
+            self.clock_us = Some(self.taken_us);
+        }
         let now_us = stamp_us.unwrap_or(self.taken_us);
         self.calm_needed = if now_us.abs_diff(self.taken_us) > JUMP_US {
             self.calm_needed.max(CALM_AFTER_JUMP)
@@ -168,11 +164,16 @@ impl Timeline {
         }
         let Some(Reverse(first)) = self.sorting.pop() else { return false };
         self.sorting_bytes -= first.bytes();
-        self.give(first.time_us.unwrap_or(0), first.restamped);
+        let time_us = first.time_us.unwrap_or(0);
+        self.given_us = time_us.min(MAX_TIME_US).max(self.given_us);
+        self.restamped = first.restamped || self.given_us != time_us;
+        let is_empty = self.unjudged.is_empty() && self.sorting.is_empty();
+        self.passing = is_empty && self.calm_needed == 0 && self.given_us == self.now_us();
         self.released = first;
         true
     }
 
+    #[inline(always)]
     pub fn released(&self) -> Frame<'_> {
         let Held { link_type, wire_len, ref data, .. } = self.released;
         Frame { time_us: self.given_us, link_type, wire_len, data }

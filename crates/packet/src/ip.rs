@@ -87,9 +87,9 @@ pub(crate) fn v6(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
     if header[0] >> 4 != 6 {
         return Err(Skip::Malformed);
     }
-    let address = |at: usize| u128::from_be_bytes(std::array::from_fn(|i| header[at + i]));
+    let (addresses, _) = header[8..].as_chunks();
     Ok(Datagram {
-        addresses: Addresses::V6(address(8), address(24)),
+        addresses: Addresses::V6(u128::from_be_bytes(addresses[0]), u128::from_be_bytes(addresses[1])),
         ttl: header[7],
         id: 0,
         protocol: header[6],

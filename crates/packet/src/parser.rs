@@ -21,7 +21,7 @@ impl Parser {
     pub fn parse(&mut self, frame: &Frame<'_>) -> Result<Packet, Skip> {
         // The common frame is parsed in line, once for each IP version, so that nothing goes through memory.
         if frame.link_type == link_type::ETHERNET {
-            let (mut layer, mut rest) = link::ethernet(whole(frame))?;
+            let (mut layer, mut rest) = link::ethernet(whole(frame.data, frame.wire_len))?;
             if layer == Layer::Typed(ether_type::VLAN) {
                 (layer, rest) = link::vlan(rest)?;
             }
@@ -37,19 +37,20 @@ impl Parser {
                 }
             }
         }
-        self.parse_any(*frame)
+        // Passing the fields one by one lets the caller keep the frame in registers.
+        self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us)
     }
 
     #[inline(never)]
-    fn parse_any(&mut self, frame: Frame<'_>) -> Result<Packet, Skip> {
-        let (layer, rest) = link::first(frame.link_type, whole(&frame))?;
-        Walk { fragments: &mut self.fragments, time_us: frame.time_us, headers: 0 }.layer(layer, rest)
+    fn parse_any(&mut self, link: u16, data: &[u8], wire_len: u32, time_us: u64) -> Result<Packet, Skip> {
+        let (layer, rest) = link::first(link, whole(data, wire_len))?;
+        Walk { fragments: &mut self.fragments, time_us, headers: 0 }.layer(layer, rest)
     }
 }
 
 #[inline(always)]
-fn whole<'a>(frame: &Frame<'a>) -> Rest<'a> {
-    Rest::new(frame.data, Some(frame.wire_len.max(frame.data.len() as u32)))
+fn whole(data: &[u8], wire_len: u32) -> Rest<'_> {
+    Rest::new(data, Some(wire_len.max(data.len() as u32)))
 }
 
 /// The way through one frame.
