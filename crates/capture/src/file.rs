@@ -61,14 +61,23 @@ impl CaptureFile {
     /// The next frame. A truncated or damaged stream gives all its whole frames, one error, then `None`.
     #[inline(always)]
     pub fn next_frame(&mut self) -> Result<Option<Frame<'_>>, CaptureError> {
+        Ok(self.next_flagged()?.map(|(frame, _)| frame))
+    }
+
+    /// [`CaptureFile::next_frame`] together with [`CaptureFile::restamped`].
+    #[inline(always)]
+    pub fn next_flagged(&mut self) -> Result<Option<(Frame<'_>, bool)>, CaptureError> {
         if let Some(record) = self.records.buffered()
             && let Some(time_us) = self.timeline.pass(record.time_us)
         {
             let Record { link_type, wire_len, .. } = record;
-            return Ok(Some(Frame { time_us, link_type, wire_len, data: self.records.take(&record) }));
+            return Ok(Some((
+                Frame { time_us, link_type, wire_len, data: self.records.take(&record) },
+                false,
+            )));
         }
         // The frame is built here, in line, so that on both paths it stays in registers.
-        Ok(if self.release()? { Some(self.timeline.released()) } else { None })
+        Ok(if self.release()? { Some((self.timeline.released(), self.timeline.restamped())) } else { None })
     }
 
     /// Whether the frame just returned has a stand-in time, from which no RTT may be taken.

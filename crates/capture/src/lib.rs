@@ -6,6 +6,7 @@ mod input;
 #[cfg(target_os = "linux")]
 mod live;
 mod records;
+mod sorter;
 mod timeline;
 
 pub use error::{CaptureError, Fault};

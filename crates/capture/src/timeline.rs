@@ -1,16 +1,17 @@
 //! Turns a capture's timestamps into a time that never decreases.
 //!
 //! Frames in order pass straight through. Around any disorder they are copied and held: first in a
-//! queue, where later frames tell a stray timestamp from a real silence, then in a heap that sorts them.
+//! queue, where later frames tell a stray timestamp from a real silence, then in a sorter.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
 use crosstap_packet::Frame;
 
+use crate::sorter::{Held, Sorter};
+
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
 const JUMP_US: u64 = 1_000_000;
-/// The most that the heap holds. Frames that are later than this allows get a stand-in time.
+/// The most that the sorter holds. Frames that are later than this allows get a stand-in time.
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// Frames are held until this many in a row were in order: after a jump, and after a small step back.
 const CALM_AFTER_JUMP: u32 = 1024;
@@ -37,23 +38,6 @@ impl Patience {
     }
 }
 
-/// A copy of a frame, ordered by time and then by position in the file.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Held {
-    time_us: Option<u64>,
-    position: u64,
-    restamped: bool,
-    link_type: u16,
-    wire_len: u32,
-    data: Vec<u8>,
-}
-
-impl Held {
-    fn bytes(&self) -> usize {
-        size_of::<Held>() + self.data.capacity()
-    }
-}
-
 pub(crate) struct Timeline {
     patience: Patience,
     /// The latest believed timestamp since the clock last stepped back.
@@ -70,8 +54,7 @@ pub(crate) struct Timeline {
     calm_needed: u32,
     position: u64,
     unjudged: VecDeque<Held>,
-    sorting: BinaryHeap<Reverse<Held>>,
-    sorting_bytes: usize,
+    sorter: Sorter,
     released: Held,
 }
 
@@ -89,8 +72,7 @@ impl Timeline {
             calm_needed: CALM_AFTER_JUMP,
             position: 0,
             unjudged: VecDeque::new(),
-            sorting: BinaryHeap::new(),
-            sorting_bytes: 0,
+            sorter: Sorter::default(),
             released: Held::default(),
         }
     }
@@ -135,42 +117,34 @@ impl Timeline {
         self.position += 1;
         let mut data = std::mem::take(&mut self.released.data);
         bytes.clone_into(&mut data);
-        let position = self.position;
-        self.unjudged.push_back(Held {
-            time_us: stamp_us,
-            position,
-            restamped: false,
-            link_type,
-            wire_len,
-            data,
-        });
+        let (position, restamped) = (self.position, stamp_us.is_none());
+        self.unjudged.push_back(Held { time_us: now_us, position, restamped, link_type, wire_len, data });
     }
 
     /// Makes the next frame [`Timeline::released`], unless it has to wait for more input.
     pub fn release(&mut self, input_ended: bool) -> bool {
         let draining = input_ended || self.calm_needed == 0;
-        loop {
-            if let Some(Reverse(first)) = self.sorting.peek() {
-                let waited_us = self.now_us().saturating_sub(first.time_us.unwrap_or(0));
-                let overdue =
-                    waited_us >= self.patience.sort_window_us || self.sorting_bytes > MAX_HELD_BYTES;
-                if overdue || (draining && self.unjudged.is_empty()) {
-                    break;
-                }
-            }
+        while !self.is_due(draining) {
             if !self.judge_next(draining) {
                 return false;
             }
         }
-        let Some(Reverse(first)) = self.sorting.pop() else { return false };
-        self.sorting_bytes -= first.bytes();
-        let time_us = first.time_us.unwrap_or(0);
-        self.given_us = time_us.min(MAX_TIME_US).max(self.given_us);
-        self.restamped = first.restamped || self.given_us != time_us;
-        let is_empty = self.unjudged.is_empty() && self.sorting.is_empty();
-        self.passing = is_empty && self.calm_needed == 0 && self.given_us == self.now_us();
+        let Some(first) = self.sorter.pop() else { return false };
+        self.given_us = first.time_us.min(MAX_TIME_US).max(self.given_us);
+        self.restamped = first.restamped || self.given_us != first.time_us;
+        let is_empty = self.unjudged.is_empty() && self.sorter.first_us().is_none();
+        self.passing =
+            is_empty && self.calm_needed == 0 && self.clock_us.is_some() && self.given_us == self.now_us();
         self.released = first;
         true
+    }
+
+    fn is_due(&self, draining: bool) -> bool {
+        self.sorter.first_us().is_some_and(|first_us| {
+            self.now_us().saturating_sub(first_us) >= self.patience.sort_window_us
+                || self.sorter.bytes() > MAX_HELD_BYTES
+                || (draining && self.unjudged.is_empty())
+        })
     }
 
     #[inline(always)]
@@ -183,33 +157,31 @@ impl Timeline {
         self.clock_us.unwrap_or(0) + self.shift_us
     }
 
-    /// Gives the oldest unjudged frame its time and moves it to the heap, if enough is known.
+    /// Gives the oldest unjudged frame its time and moves it to the sorter, if enough is known.
     fn judge_next(&mut self, draining: bool) -> bool {
         let Some(front) = self.unjudged.front() else { return false };
-        let doubted = match (front.time_us, self.clock_us) {
-            (Some(stamp_us), Some(clock_us)) => stamp_us > clock_us + self.patience.doubted_jump_us,
-            (None, Some(_)) => false,
-            (_, None) => self.patience.sorts(),
+        let doubted = match self.clock_us {
+            Some(clock_us) => front.time_us > clock_us + self.patience.doubted_jump_us,
+            None => self.patience.sorts(),
         };
         if doubted && !draining && self.unjudged.len() <= self.patience.witnesses {
             return false;
         }
         let Some(mut frame) = self.unjudged.pop_front() else { return false };
-        let believed = frame.time_us.filter(|&stamp_us| !doubted || !self.is_outvoted(stamp_us));
-        frame.restamped = match believed {
-            Some(stamp_us) => self.follow_clock(stamp_us),
-            None => true,
-        };
-        // With no clock yet, the stand-in time is zero, which no record should have.
-        let stand_in_us = || self.clock_us.or_else(|| self.witnesses().min()).unwrap_or(0);
-        frame.time_us = Some(believed.unwrap_or_else(stand_in_us) + self.shift_us);
-        self.sorting_bytes += frame.bytes();
-        self.sorting.push(Reverse(frame));
+        if frame.restamped || (doubted && self.is_outvoted(frame.time_us)) {
+            frame.time_us = self.clock_us.or_else(|| self.witnesses().min()).unwrap_or(0);
+            frame.restamped = true;
+        } else {
+            frame.restamped = self.follow_clock(frame.time_us);
+        }
+        frame.time_us += self.shift_us;
+        self.sorter.push(frame);
         true
     }
 
     fn witnesses(&self) -> impl Iterator<Item = u64> {
-        self.unjudged.iter().take(self.patience.witnesses).filter_map(|frame| frame.time_us)
+        let next = self.unjudged.iter().take(self.patience.witnesses);
+        next.filter(|frame| !frame.restamped).map(|frame| frame.time_us)
     }
 
     /// Whether the following frames mostly go back to where the clock was, and do not go on from `stamp_us`.

@@ -41,7 +41,8 @@ fn block(order: Order, unread: &[u8]) -> Result<(&[u8], usize), Other> {
     if !(MIN_BLOCK_LEN..=MAX_BLOCK_LEN).contains(&len) {
         return Err(Other::Damaged("a block claims to be shorter than 12 bytes or longer than 16 MiB"));
     }
-    let (block, trailer) = unread.get(..len).and_then(<[u8]>::split_last_chunk::<4>).ok_or(Other::Incomplete)?;
+    let (block, trailer) =
+        unread.get(..len).and_then(<[u8]>::split_last_chunk::<4>).ok_or(Other::Incomplete)?;
     if order.u32(trailer, 0) as usize != len {
         return Err(Other::Damaged("a block's two lengths differ"));
     }
@@ -74,7 +75,8 @@ impl Section {
         let record = match kind {
             ENHANCED_PACKET | OBSOLETE_PACKET => {
                 let header = block.first_chunk::<28>().ok_or(TOO_SHORT)?;
-                let id = if kind == ENHANCED_PACKET { order.u32(header, 8) } else { order.u16(header, 8).into() };
+                let id =
+                    if kind == ENHANCED_PACKET { order.u32(header, 8) } else { order.u16(header, 8).into() };
                 let interface = self.interface(id)?;
                 let ticks = u64::from(order.u32(header, 12)) << 32 | u64::from(order.u32(header, 16));
                 let (data_len, wire_len) = (order.u32(header, 20) as usize, order.u32(header, 24));
@@ -85,7 +87,14 @@ impl Section {
                 let header = block.first_chunk::<12>().ok_or(TOO_SHORT)?;
                 let (interface, wire_len) = (self.interface(0)?, order.u32(header, 8));
                 let data_len = wire_len.min(interface.snap_len) as usize;
-                Record { time_us: None, link_type: interface.link_type, wire_len, data_at: header.len(), data_len, len }
+                Record {
+                    time_us: None,
+                    link_type: interface.link_type,
+                    wire_len,
+                    data_at: header.len(),
+                    data_len,
+                    len,
+                }
             }
             _ => return Err(Other::Block(len)),
         };
@@ -94,7 +103,9 @@ impl Section {
 
     #[inline(always)]
     fn interface(&self, id: u32) -> Result<&Interface, Other> {
-        self.interfaces.get(id as usize).ok_or(Other::Damaged("a packet names an interface that is not described"))
+        self.interfaces
+            .get(id as usize)
+            .ok_or(Other::Damaged("a packet names an interface that is not described"))
     }
 
     /// Takes note of a whole block that holds no packet.
@@ -112,7 +123,8 @@ impl Section {
         }
         let (header, mut options) = block[..block.len() - 4].split_first_chunk::<16>().ok_or(TOO_SHORT)?;
         let snap_len = Some(order.u32(header, 12)).filter(|&len| len > 0).unwrap_or(u32::MAX);
-        let mut interface = Interface { link_type: order.u16(header, 8), snap_len, resolution: 6, offset_us: 0 };
+        let mut interface =
+            Interface { link_type: order.u16(header, 8), snap_len, resolution: 6, offset_us: 0 };
         while let Some((option, after)) = options.split_first_chunk::<4>() {
             let len = usize::from(order.u16(option, 2));
             match (order.u16(option, 0), after.get(..len).ok_or(TOO_SHORT)?) {
