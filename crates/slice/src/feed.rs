@@ -36,16 +36,11 @@ pub struct Intake {
 
 impl Intake {
     /// The frame's packet, or `None` if it was booked as skipped.
-    /// `restamped` says that the frame's time is a stand-in.
     #[inline]
-    pub fn admit(&mut self, frame: &Frame, restamped: bool) -> Option<Packet> {
+    pub fn admit(&mut self, frame: &Frame) -> Option<Packet> {
         match self.parser.parse(frame) {
-            Ok(mut packet) => {
+            Ok(packet) => {
                 self.books.packets += 1;
-                if restamped {
-                    self.books.restamped += 1;
-                    packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
-                }
                 Some(packet)
             }
             Err(skip) => {
@@ -53,6 +48,13 @@ impl Intake {
                 None
             }
         }
+    }
+
+    /// Marks and books a packet whose time is a stand-in.
+    #[inline]
+    pub fn mark_restamped(&mut self, packet: &mut Packet) {
+        self.books.restamped += 1;
+        packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
     }
 }
 
@@ -70,7 +72,10 @@ impl Feed {
     /// `restamped` says that the frame's time is a stand-in.
     #[inline]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
-        if let Some(packet) = self.intake.admit(frame, restamped) {
+        if let Some(mut packet) = self.intake.admit(frame) {
+            if restamped {
+                self.intake.mark_restamped(&mut packet);
+            }
             self.batcher.push(&packet);
         }
     }

@@ -91,7 +91,7 @@ fn without_checksum(head: &[u8], offset: u64) -> Result<&[u8], SpoolError> {
 pub struct SpoolEntry {
     pub from_us: u64,
     pub to_us: u64,
-    lossy: bool,
+    pub lossy: bool,
     body_offset: u64,
     body_bytes: u64,
     body_checksum: u32,

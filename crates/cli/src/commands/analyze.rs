@@ -1,6 +1,157 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap analyze`: the tracker in one process.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::ffi::OsString;
+use std::io::{BufWriter, IsTerminal, stderr, stdout};
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, TapFiles, name_taps};
+use crosstap_export::PrefixGroups;
+use crosstap_export::text::{Format, RecordPrinter};
+use crosstap_slice::Books;
+use humantime::{format_duration, parse_duration};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
+const MAX_SKEW: Duration = Duration::from_secs(60);
+/// With more taps than this, only the total of the books is shown.
+const MAX_TAPS_LISTED: usize = 20;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  crosstap analyze east.pcap west.pcapng.gz
+  crosstap analyze east=hour-1.pcap east=hour-2.pcap west=west.pcap --out records
+  zstd -dc east.pcap.zst | crosstap analyze east=- --format jsonl")]
+pub struct Args {
+    /// Captures (pcap or pcapng, plain or gzipped), a tap agent's spools, or - for standard input.
+    /// Each is a tap, named by its file name up to the first dot. Files with one NAME are one tap's
+    /// consecutive files
+    #[arg(value_name = "[NAME=]FILE", required = true)]
+    files: Vec<OsString>,
+    /// Write Parquet to this directory or s3://BUCKET/PREFIX, which must hold no records yet
+    #[arg(long, value_name = "DIR")]
+    out: Option<String>,
+    /// How records are printed without --out
+    #[arg(long, default_value = "table")]
+    format: Format,
+    /// [default: one per core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// The memory budget, such as 4GiB [default: half of the machine or cgroup]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// A record closes after this much silence [default: 18s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    idle_timeout: Option<Duration>,
+    /// How far two taps' clocks may differ [default: 250ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    max_skew: Option<Duration>,
+    /// A list of named address prefixes for the summaries to group by
+    #[arg(long, value_name = "FILE", requires = "out")]
+    prefix_groups: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let settings = args.settings()?;
+    let groups = args.prefix_groups()?;
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let taps = name_taps(&args.files)?.into_iter().map(TapFiles::open).collect::<anyhow::Result<_>>()?;
+    let mut analysis = Analysis::new(taps, settings)?;
+    let labels = analysis.labels(groups);
+    analysis.on_progress(progress_printer());
+    for signal in [SIGINT, SIGTERM] {
+        // The first signal ends the run with what it has read. A second ends it at once.
+        signal_hook::flag::register_conditional_default(signal, analysis.stop_flag())?;
+        signal_hook::flag::register(signal, analysis.stop_flag())?;
+    }
+    let outcome = if let Some(address) = &args.out {
+        analysis.export(address, labels)?
+    } else {
+        let mut printer = RecordPrinter::new(BufWriter::with_capacity(1 << 16, stdout()), args.format)?;
+        let outcome = analysis.for_each(|record| Ok(printer.print(record, &labels)?))?;
+        printer.finish()?;
+        outcome
+    };
+    print_books(&outcome, args.out.as_deref());
+    let mut problems: Vec<_> = outcome.faults.iter().map(|fault| format!("{fault:#}")).collect();
+    problems.extend(outcome.stopped.then(|| "stopped by a signal before the end of the input".into()));
+    if !problems.is_empty() {
+        bail!("{}", problems.join("\ncrosstap: "));
+    }
+    Ok(())
+}
+
+impl Args {
+    fn settings(&self) -> anyhow::Result<Settings> {
+        let default = crosstap_config::Config::default();
+        let idle_timeout = self.idle_timeout.unwrap_or(default.idle_timeout);
+        let max_skew = self.max_skew.unwrap_or(default.max_skew);
+        let [idle_text, skew_text] = [idle_timeout, max_skew].map(format_duration);
+        ensure!(
+            (Duration::from_millis(1)..=MAX_IDLE_TIMEOUT).contains(&idle_timeout),
+            "--idle-timeout {idle_text} is not from 1ms to 30days"
+        );
+        ensure!(max_skew <= MAX_SKEW, "--max-skew {skew_text} is more than 60s");
+        ensure!(
+            max_skew < idle_timeout,
+            "--max-skew {skew_text} must be shorter than --idle-timeout {idle_text}, or skew would split connections"
+        );
+        let memory_bytes = self.memory.map_or_else(crosstap_memory::default_budget_bytes, |size| Ok(size.0))?;
+        Ok(Settings {
+            rules: Rules { idle_timeout_us: idle_timeout.as_micros() as u64, max_skew_us: max_skew.as_micros() as u64 },
+            threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
+            memory_bytes: memory_bytes.try_into()?,
+        })
+    }
+
+    fn prefix_groups(&self) -> anyhow::Result<PrefixGroups> {
+        let Some(path) = &self.prefix_groups else { return Ok(PrefixGroups::default()) };
+        let named = || path.display().to_string();
+        PrefixGroups::parse(&std::fs::read_to_string(path).with_context(named)?).with_context(named)
+    }
+}
+
+fn progress_printer() -> impl FnMut(Progress) + Send {
+    let interval = Duration::from_secs(if stderr().is_terminal() { 2 } else { 10 });
+    let mut printed = Instant::now();
+    move |Progress { frames, records, horizon_us }| {
+        if printed.elapsed() >= interval {
+            printed = Instant::now();
+            let time = std::time::UNIX_EPOCH + Duration::from_micros(horizon_us.min(u64::from(u32::MAX) * 1_000_000));
+            eprintln!("at {}: {frames} frames read, {records} records", humantime::format_rfc3339_seconds(time));
+        }
+    }
+}
+
+fn print_books(outcome: &Outcome, out: Option<&str>) {
+    if (2..=MAX_TAPS_LISTED).contains(&outcome.taps.len()) {
+        for (name, books) in &outcome.taps {
+            eprintln!("{name}: {}", describe(books));
+        }
+    }
+    eprintln!("total: {}", describe(&outcome.books));
+    match out {
+        Some(address) => eprintln!("{} records written to {address}", outcome.records),
+        None => eprintln!("{} records", outcome.records),
+    }
+    if outcome.evicted > 0 {
+        eprintln!("{} of them were evicted for want of memory and are partial; raise --memory", outcome.evicted);
+    }
+}
+
+fn describe(books: &Books) -> String {
+    let mut text = format!("read {}, skipped {}", books.read(), books.skipped.total());
+    let skips = books.skipped.iter().filter(|(_, count)| *count > 0);
+    let skips: Vec<_> = skips.map(|(skip, count)| format!("{} {count}", skip.as_str())).collect();
+    if !skips.is_empty() {
+        text += &format!(" ({})", skips.join(", "));
+    }
+    text += &format!(", counted {}", books.packets);
+    if books.restamped > 0 {
+        text += &format!(" ({} with a repaired timestamp)", books.restamped);
+    }
+    text
 }

@@ -1,5 +1,7 @@
 //! Writes slices.
 
+use std::borrow::Borrow;
+
 use crosstap_packet::{FlowKey, Packet};
 
 use super::bits::{BitWriter, put_varint};
@@ -17,7 +19,7 @@ pub struct Encoder {
 
 impl Encoder {
     /// The slice of `packets`, which must be in time order and in the step that starts at `step_start_us`.
-    pub fn encode(&mut self, packets: &[Packet], step_start_us: u64) -> &[u8] {
+    pub fn encode(&mut self, packets: &[impl Borrow<Packet>], step_start_us: u64) -> &[u8] {
         self.directory.clear();
         let mut at = HEADER_BYTES;
         for run in self.grouper.group(packets) {
@@ -25,12 +27,12 @@ impl Encoder {
             let mut writer = BitWriter::new(&mut self.buffer[at..]);
             let mut model = Model::new(step_start_us);
             for &index in run {
-                model.write(&packets[index as usize].segment, &mut writer);
+                model.write(&packets[index as usize].borrow().segment, &mut writer);
             }
             let bytes = writer.finish();
             at += bytes;
 
-            let key = &packets[run[0] as usize].key;
+            let key = &packets[run[0] as usize].borrow().key;
             put_varint(
                 &mut self.directory,
                 (run.len() as u32) << 1 | u32::from(matches!(key, FlowKey::V6(_))),

@@ -1,5 +1,6 @@
 //! Groups packets by key.
 
+use std::borrow::Borrow;
 use std::hash::BuildHasher;
 
 use crosstap_packet::Packet;
@@ -22,14 +23,14 @@ pub struct Grouper {
 
 impl Grouper {
     /// Each key's packets, as ascending indices into `packets`.
-    pub fn group(&mut self, packets: &[Packet]) -> impl Iterator<Item = &[u32]> {
+    pub fn group<P: Borrow<Packet>>(&mut self, packets: &[P]) -> impl Iterator<Item = &[u32]> + use<'_, P> {
         let Grouper { hasher, table, firsts, bounds, group_of, order } = self;
         table.clear();
         firsts.clear();
         bounds.clear();
         group_of.clear();
-        for (index, packet) in (0..).zip(packets) {
-            let key_of = |group: &u32| &packets[firsts[*group as usize] as usize].key;
+        for (index, packet) in (0..).zip(packets.iter().map(P::borrow)) {
+            let key_of = |group: &u32| &packets[firsts[*group as usize] as usize].borrow().key;
             let hash = hasher.hash_one(packet.key);
             let group = match table.entry(hash, |g| *key_of(g) == packet.key, |g| hasher.hash_one(key_of(g)))
             {

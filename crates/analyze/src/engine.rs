@@ -1,0 +1,106 @@
+//! Runs rounds on a pool of threads: each is analysed while the next is read.
+
+use std::sync::Mutex;
+use std::sync::atomic::Ordering;
+
+use anyhow::Context;
+use crosstap_record::Record;
+use crosstap_slice::Books;
+
+use crate::block::SHARDS;
+use crate::budget::Budget;
+use crate::round::Round;
+use crate::shard::{Shard, Workbench};
+use crate::{Analysis, Outcome, Progress, Tap};
+
+/// Takes the records of some consecutive shards. Within a round, lanes are started in order, so a
+/// lane may wait for an earlier one.
+pub trait Lane: Send {
+    fn push(&mut self, record: &Record);
+    /// Also reports an error that `push` met.
+    fn end_round(&mut self) -> anyhow::Result<()>;
+}
+
+enum Task<'a, L> {
+    Read(&'a mut Tap, usize),
+    Analyse(&'a mut [Shard], &'a mut L),
+}
+
+#[derive(Default)]
+struct Tally {
+    records: u64,
+    error: Option<anyhow::Error>,
+}
+
+/// The number of `lanes` must divide [`SHARDS`].
+pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> anyhow::Result<Outcome> {
+    let Analysis { mut taps, settings, mut progress, stop } = analysis;
+    let pool = rayon_core::ThreadPoolBuilder::new().num_threads(settings.threads).build();
+    let pool = pool.with_context(|| format!("cannot start --threads {}", settings.threads))?;
+    let benches: Vec<Mutex<Workbench>> = (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
+    let mut shards: Vec<_> =
+        (0..SHARDS).map(|index| Shard::new(index, settings.rules, budget.table_bytes / SHARDS)).collect();
+    let shards_per_lane = SHARDS / lanes.len();
+    let tally = Mutex::new(Tally::default());
+    let mut round = Round::default();
+    let mut stopped = false;
+    loop {
+        let reads = round.next_reads(&taps, budget.round_packets);
+        let mut reads: Vec<_> = taps.iter_mut().zip(reads).filter(|(_, packets)| *packets > 0).collect();
+        reads.sort_by_key(|(_, packets)| std::cmp::Reverse(*packets));
+        let analyses = shards.chunks_mut(shards_per_lane).zip(&mut *lanes);
+        let tasks = Mutex::new(
+            (reads.into_iter().map(|(tap, packets)| Task::Read(tap, packets)))
+                .chain(analyses.map(|(shards, lane)| Task::Analyse(shards, lane))),
+        );
+        pool.broadcast(|thread| {
+            let bench = &mut *benches[thread.index()].lock().unwrap();
+            std::iter::from_fn(|| tasks.lock().unwrap().next()).for_each(|task| task.run(&round, bench, &tally));
+        });
+        drop(tasks);
+
+        let mut tally = tally.lock().unwrap();
+        if let Some(error) = tally.error.take() {
+            return Err(error);
+        }
+        let mut books = Books::default();
+        taps.iter().for_each(|tap| books.merge(tap.inlet.books()));
+        if round.is_last {
+            return Ok(Outcome {
+                faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
+                taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.books().clone())).collect(),
+                books,
+                records: tally.records,
+                evicted: shards.iter().map(Shard::evicted).sum(),
+                stopped,
+            });
+        }
+        progress(Progress { frames: books.read(), records: tally.records, horizon_us: round.horizon_us });
+        if stop.load(Ordering::Relaxed) {
+            stopped = true;
+            taps.iter_mut().for_each(Tap::abandon);
+        }
+        round = Round::cut(&mut taps);
+    }
+}
+
+impl<L: Lane> Task<'_, L> {
+    fn run(self, round: &Round, bench: &mut Workbench, tally: &Mutex<Tally>) {
+        match self {
+            Task::Read(tap, packets) => tap.read(packets),
+            Task::Analyse(shards, lane) => {
+                let mut records = 0;
+                for shard in shards {
+                    shard.run(round, bench, &mut |record| {
+                        records += 1;
+                        lane.push(record);
+                    });
+                }
+                let error = lane.end_round().err();
+                let mut tally = tally.lock().unwrap();
+                tally.records += records;
+                tally.error = tally.error.take().or(error);
+            }
+        }
+    }
+}

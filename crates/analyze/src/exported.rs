@@ -1,0 +1,123 @@
+//! Writes the workers' records to a sink.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use crosstap_export::{Chunk, Exporter, Labels, Sink, layout, seal};
+use crosstap_record::Record;
+use tokio::runtime::Runtime;
+
+use crate::block::SHARDS;
+use crate::budget::Budget;
+use crate::engine::{self, Lane};
+use crate::{Analysis, Outcome};
+
+/// A lane with less room than this would write very small files.
+const MIN_LANE_BYTES: usize = 4 << 20;
+const MAX_LANE_BYTES: usize = 32 << 20;
+/// A lane's first records wait unencoded, so that a small run gives a few row groups and not a few per lane.
+const HELD_RECORDS: u64 = 512;
+/// Records between two looks at a lane's memory.
+const CHECK_RECORDS: u64 = 256;
+
+pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
+    let destination = Destination::claim(address)?;
+    let labels = Arc::new(labels);
+    // More lanes than threads let a thread that was busy reading still take its share.
+    let wanted = if analysis.settings.threads == 1 { 1 } else { (4 * analysis.settings.threads).min(SHARDS) };
+    // Sealing copies a lane's bytes, so it may fill only half its room.
+    let room_bytes = budget.output_bytes / 2;
+    let count = 1 << wanted.min(room_bytes / MIN_LANE_BYTES).max(1).ilog2();
+    let mut lanes: Vec<_> = (0..count)
+        .map(|index| ExportLane {
+            index,
+            held: Vec::new(),
+            exporter: Exporter::new(labels.clone()),
+            records: 0,
+            files: 0,
+            limit_bytes: (room_bytes / count).clamp(MIN_LANE_BYTES / 2, MAX_LANE_BYTES),
+            destination: &destination,
+            outcome: Ok(()),
+        })
+        .collect();
+    let outcome = engine::run(analysis, budget, &mut lanes)?;
+    let mut exporter = Exporter::new(labels);
+    lanes.iter().flat_map(|lane| &lane.held).for_each(|record| exporter.push(record));
+    let chunks = lanes.iter_mut().map(|lane| lane.exporter.cut()).chain([exporter.cut()]);
+    destination.write("analyze", chunks.collect())?;
+    Ok(outcome)
+}
+
+struct Destination {
+    sink: Sink,
+    runtime: Runtime,
+    /// Keeps a second run out of a directory that this one has not written to yet.
+    _lock: Option<File>,
+}
+
+impl Destination {
+    fn claim(address: &str) -> anyhow::Result<Destination> {
+        let sink = Sink::open(address)?;
+        let mut lock = None;
+        if !address.contains("://") {
+            let directory = File::open(address).with_context(|| format!("cannot open {address}"))?;
+            if let Err(std::fs::TryLockError::WouldBlock) = directory.try_lock() {
+                bail!("another run is writing to {address}");
+            }
+            lock = Some(directory);
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let folders = runtime.block_on(sink.folders(""))?;
+        ensure!(
+            !folders.iter().any(|folder| [layout::RECORDS, layout::SUMMARIES].contains(&folder.as_str())),
+            "{address} already holds another run's records; choose another place, or remove its {} and {}",
+            layout::RECORDS,
+            layout::SUMMARIES,
+        );
+        Ok(Destination { sink, runtime, _lock: lock })
+    }
+
+    fn write(&self, name: &str, chunks: Vec<Chunk>) -> anyhow::Result<()> {
+        for file in seal(name, chunks) {
+            self.runtime.block_on(self.sink.put(&file.path, file.bytes))?;
+        }
+        Ok(())
+    }
+}
+
+struct ExportLane<'a> {
+    index: usize,
+    held: Vec<Record>,
+    exporter: Exporter,
+    records: u64,
+    files: u64,
+    limit_bytes: usize,
+    destination: &'a Destination,
+    outcome: anyhow::Result<()>,
+}
+
+impl Lane for ExportLane<'_> {
+    #[inline]
+    fn push(&mut self, record: &Record) {
+        self.records += 1;
+        if self.records <= HELD_RECORDS {
+            return self.held.push(record.clone());
+        }
+        if !self.held.is_empty() {
+            std::mem::take(&mut self.held).iter().for_each(|record| self.exporter.push(record));
+        }
+        self.exporter.push(record);
+        if self.records.is_multiple_of(CHECK_RECORDS) && self.exporter.memory_bytes() > self.limit_bytes {
+            let chunk = self.exporter.cut();
+            self.files += 1;
+            if self.outcome.is_ok() {
+                self.outcome = self.destination.write(&format!("analyze-{}-{}", self.index, self.files), vec![chunk]);
+            }
+        }
+    }
+
+    fn end_round(&mut self) -> anyhow::Result<()> {
+        std::mem::replace(&mut self.outcome, Ok(()))
+    }
+}

@@ -1,0 +1,111 @@
+//! The tracker in one process, on capture files, spools or any other source of frames.
+//!
+//! Taps are read side by side into rounds of bounded size. Each round is split by shard and
+//! analysed on a pool of threads by the same tracker as in a cluster, so the records are the same.
+
+mod block;
+mod budget;
+mod captures;
+mod engine;
+mod exported;
+mod inputs;
+mod ordered;
+mod round;
+mod shard;
+mod spools;
+mod tap;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{bail, ensure};
+use crosstap_export::{Labels, PrefixGroups};
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+use crosstap_slice::Books;
+pub use crosstap_track::Rules;
+
+use crate::budget::Budget;
+pub use crate::inputs::{TapFiles, name_taps};
+pub use crate::tap::{Inlet, Tap};
+
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub rules: Rules,
+    /// At least one.
+    pub threads: usize,
+    pub memory_bytes: usize,
+}
+
+/// How far a run has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub frames: u64,
+    pub records: u64,
+    /// The capture time up to which all taps have been analysed.
+    pub horizon_us: u64,
+}
+
+#[derive(Debug)]
+pub struct Outcome {
+    /// Each tap's name and books, by tap number.
+    pub taps: Vec<(String, Books)>,
+    /// The books of all taps together.
+    pub books: Books,
+    pub records: u64,
+    /// The records that were closed early for want of memory.
+    pub evicted: u64,
+    /// What could not be read. Everything else was counted.
+    pub faults: Vec<anyhow::Error>,
+    /// The run was told to stop before the end of its input.
+    pub stopped: bool,
+}
+
+/// A run that is ready to start. It ends where the longest feed ends.
+pub struct Analysis {
+    taps: Vec<Tap>,
+    settings: Settings,
+    progress: Box<dyn FnMut(Progress) + Send>,
+    stop: Arc<AtomicBool>,
+}
+
+impl Analysis {
+    /// Numbers the taps in name order.
+    pub fn new(mut taps: Vec<Tap>, settings: Settings) -> anyhow::Result<Analysis> {
+        ensure!(taps.len() < TapId::MAX.into(), "{} taps are too many", taps.len());
+        taps.sort_by(|a, b| a.name.cmp(&b.name));
+        if let Some(pair) = taps.windows(2).find(|pair| pair[0].name == pair[1].name) {
+            bail!("two taps are named {:?}", pair[0].name);
+        }
+        Ok(Analysis { taps, settings, progress: Box::new(|_| ()), stop: Arc::default() })
+    }
+
+    /// Calls `progress` after every round.
+    pub fn on_progress(&mut self, progress: impl FnMut(Progress) + Send + 'static) {
+        self.progress = Box::new(progress);
+    }
+
+    /// Setting this flag ends the run early: what was read is counted, and open records are partial.
+    pub fn stop_flag(&self) -> Arc<AtomicBool> {
+        self.stop.clone()
+    }
+
+    /// Names for the records' tap numbers. Files have no site.
+    pub fn labels(&self, groups: PrefixGroups) -> Labels {
+        Labels::new(self.taps.iter().map(|tap| (tap.name.clone(), String::new())).collect(), groups)
+    }
+
+    /// Gives every record to `consume`, in an order that depends on the input and the memory alone:
+    /// in pages of up to 65,536 records, each sorted by `first_seen`.
+    pub fn for_each(self, mut consume: impl FnMut(&Record) -> anyhow::Result<()> + Send) -> anyhow::Result<Outcome> {
+        let budget = Budget::divide(self.settings.memory_bytes, &self.taps)?;
+        ordered::run(self, &budget, &mut consume)
+    }
+
+    /// Writes records and summaries to a directory or S3 address that holds none yet.
+    /// It blocks, so it must not be called on an async runtime's thread.
+    pub fn export(self, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
+        let budget = Budget::divide(self.settings.memory_bytes, &self.taps)?;
+        exported::run(self, &budget, address, labels)
+    }
+}

@@ -1,0 +1,114 @@
+//! A tap made of spool files.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::iter::Peekable;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::vec;
+
+use anyhow::{Context, ensure};
+use crosstap_packet::Packet;
+use crosstap_slice::{SpoolEntry, SpoolError, SpoolReader, runs};
+
+use crate::{Inlet, Tap};
+
+pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Result<Tap> {
+    let (mut files, mut entries, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+    for path in paths {
+        let named = |error: SpoolError| anyhow::Error::new(error).context(path.display().to_string());
+        let file = File::open(&path).with_context(|| path.display().to_string())?;
+        let mut reader = match SpoolReader::new(file) {
+            Ok(reader) => reader,
+            Err(error @ SpoolError::Truncated(_)) => {
+                faults.push(named(error));
+                continue;
+            }
+            Err(error) => return Err(named(error)),
+        };
+        while let Some(entry) = reader.next_entry().map_err(|error| faults.push(named(error))).ok().flatten() {
+            entries.push((files.len(), entry));
+        }
+        files.push((path, reader));
+    }
+    let step_us = files.first().map_or(1, |(_, reader)| reader.step_us());
+    ensure!(
+        files.iter().all(|(_, reader)| reader.step_us() == step_us),
+        "the spools of tap {name:?} have different batch lengths; analyze them separately"
+    );
+    entries.sort_by_key(|(_, entry)| entry.to_us);
+    let gaps = gaps(entries.iter().map(|(_, entry)| *entry).collect(), step_us);
+    let mut spools = Spools { files, entries: entries.into_iter().peekable(), step_us, step: Vec::new().into_iter() };
+    let mut tap = Tap::new(name, move |inlet| spools.read(inlet));
+    (tap.inlet.gaps, tap.inlet.faults) = (gaps, faults);
+    Ok(tap)
+}
+
+/// All time that no entry covers, or that a lossy one does.
+fn gaps(mut entries: Vec<SpoolEntry>, step_us: u64) -> Vec<Range<u64>> {
+    entries.sort_by_key(|entry| entry.from_us);
+    let (mut gaps, mut covered_us) = (Vec::new(), 0);
+    for entry in entries {
+        if entry.from_us > covered_us {
+            gaps.push(covered_us..entry.from_us);
+        }
+        if entry.lossy {
+            gaps.push(entry.from_us..entry.to_us);
+        }
+        covered_us = covered_us.max(entry.to_us);
+    }
+    // Only the last batch of a feed ends off the grid.
+    if covered_us % step_us == 0 {
+        gaps.push(covered_us..u64::MAX);
+    }
+    gaps
+}
+
+struct Spools {
+    files: Vec<(PathBuf, SpoolReader<File>)>,
+    /// The unread entries in time order, each with its file's index.
+    entries: Peekable<vec::IntoIter<(usize, SpoolEntry)>>,
+    step_us: u64,
+    /// The rest of the current step's packets.
+    step: vec::IntoIter<Packet>,
+}
+
+impl Spools {
+    fn read(&mut self, inlet: &mut Inlet) -> bool {
+        while !inlet.is_full() {
+            match self.step.next() {
+                Some(packet) => inlet.packet(packet),
+                None => return self.decode_step(inlet),
+            }
+        }
+        true
+    }
+
+    fn decode_step(&mut self, inlet: &mut Inlet) -> bool {
+        let step_of = |entry: &SpoolEntry| (entry.to_us - 1) / self.step_us;
+        let Some(step) = self.entries.peek().map(|(_, entry)| step_of(entry)) else {
+            return false;
+        };
+        let (mut packets, mut seen) = (Vec::new(), HashSet::new());
+        while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step) {
+            let (path, reader) = &mut self.files[file];
+            match reader.read(&entry).with_context(|| path.display().to_string()) {
+                // A restarted file tap spools the same slices again.
+                Ok(batch) => {
+                    for slice in batch.slices.iter().filter(|slice| seen.insert(slice.bytes.clone())) {
+                        for run in runs(&slice.bytes, batch.step(self.step_us)) {
+                            packets.extend(run.segments().map(|segment| Packet { key: run.key, segment }));
+                        }
+                    }
+                }
+                Err(error) => {
+                    inlet.faults.push(error);
+                    inlet.gaps.push(step * self.step_us..entry.to_us);
+                }
+            }
+        }
+        packets.sort_by_key(|packet| packet.segment.time_us);
+        self.step = packets.into_iter();
+        true
+    }
+}

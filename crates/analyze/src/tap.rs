@@ -1,0 +1,176 @@
+//! A tap's source, and the packets that have been read from it but not yet analysed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crosstap_packet::{Frame, Marks, Packet};
+use crosstap_slice::{Books, Intake, Sharding};
+
+use crate::block::{Block, Piece, sharding};
+
+/// The most packets in one block.
+const BLOCK_PACKETS: usize = 4096;
+
+/// One capture point.
+pub struct Tap {
+    pub(crate) name: String,
+    /// What the source holds while it is open.
+    pub(crate) buffer_bytes: usize,
+    source: Option<Box<dyn FnMut(&mut Inlet) -> bool + Send>>,
+    pub(crate) inlet: Inlet,
+}
+
+impl Tap {
+    /// Each call of `source` gives the inlet some more frames, in time order, and returns false when
+    /// there are no more. To keep memory bounded, it should stop soon after [`Inlet::is_full`].
+    pub fn new(name: impl Into<String>, source: impl FnMut(&mut Inlet) -> bool + Send + 'static) -> Tap {
+        Tap { name: name.into(), buffer_bytes: 0, source: Some(Box::new(source)), inlet: Inlet::new() }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The time of the newest packet, before which no other will come. `None` once the source has ended.
+    pub(crate) fn watermark_us(&self) -> Option<u64> {
+        self.source.as_ref().map(|_| self.inlet.time_us)
+    }
+
+    /// Reads about `packets` more packets.
+    pub(crate) fn read(&mut self, packets: usize) {
+        self.inlet.wanted = packets;
+        while let Some(source) = &mut self.source
+            && !self.inlet.is_full()
+        {
+            if !source(&mut self.inlet) {
+                self.close();
+            }
+        }
+        self.inlet.seal();
+    }
+
+    /// Gives up the rest of the source, which becomes a gap.
+    pub(crate) fn abandon(&mut self) {
+        if self.source.is_some() {
+            self.inlet.lost_since_us.get_or_insert(self.inlet.time_us);
+            self.close();
+        }
+    }
+
+    fn close(&mut self) {
+        self.source = None;
+        if let Some(from_us) = self.inlet.lost_since_us.take() {
+            self.inlet.gaps.push(from_us..u64::MAX);
+        }
+    }
+}
+
+/// Where a source puts what it reads.
+pub struct Inlet {
+    pub(crate) intake: Intake,
+    sharding: Sharding,
+    wanted: usize,
+    filling: Vec<Packet>,
+    shards: Vec<u8>,
+    queue: VecDeque<Piece>,
+    time_us: u64,
+    lost_since_us: Option<u64>,
+    /// One past the newest packet's time; zero if there was none.
+    pub(crate) until_us: u64,
+    pub(crate) gaps: Vec<Range<u64>>,
+    pub(crate) faults: Vec<anyhow::Error>,
+}
+
+impl Inlet {
+    fn new() -> Inlet {
+        Inlet {
+            intake: Intake::default(),
+            sharding: sharding(),
+            wanted: 0,
+            filling: Vec::new(),
+            shards: Vec::new(),
+            queue: VecDeque::new(),
+            time_us: 0,
+            lost_since_us: None,
+            until_us: 0,
+            gaps: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.wanted == 0
+    }
+
+    /// `restamped` says that the frame's time is a stand-in.
+    #[inline]
+    pub fn frame(&mut self, frame: &Frame, restamped: bool) {
+        if let Some(packet) = self.intake.admit(frame) {
+            self.enqueue(packet, restamped);
+        }
+    }
+
+    /// Adds a packet that was parsed elsewhere.
+    pub fn packet(&mut self, packet: Packet) {
+        self.intake.books.packets += 1;
+        self.enqueue(packet, packet.segment.marks.any(Marks::RESTAMPED));
+    }
+
+    /// Reports that something could not be read. The time from the last packet to the next is a gap.
+    pub fn fault(&mut self, fault: anyhow::Error) {
+        self.faults.push(fault);
+        self.lost_since_us.get_or_insert(self.time_us);
+    }
+
+    pub(crate) fn books(&self) -> &Books {
+        &self.intake.books
+    }
+
+    pub(crate) fn queued(&self) -> usize {
+        self.queue.iter().map(Piece::len).sum()
+    }
+
+    /// Removes the packets that are stamped before `end_us`.
+    pub(crate) fn take_before(&mut self, end_us: u64) -> Vec<Piece> {
+        let mut taken = Vec::new();
+        while let Some(piece) = self.queue.front_mut() {
+            taken.extend(piece.split_before(end_us));
+            if piece.len() > 0 {
+                break;
+            }
+            self.queue.pop_front();
+        }
+        taken
+    }
+
+    #[inline]
+    pub(crate) fn enqueue(&mut self, mut packet: Packet, restamped: bool) {
+        if restamped || packet.segment.time_us < self.time_us {
+            self.intake.mark_restamped(&mut packet);
+        }
+        self.time_us = self.time_us.max(packet.segment.time_us).min(u64::MAX - 1);
+        self.until_us = self.time_us + 1;
+        packet.segment.time_us = self.time_us;
+        if let Some(from_us) = self.lost_since_us {
+            self.lost_since_us = None;
+            self.gaps.push(from_us..self.until_us);
+        }
+        if self.filling.len() == self.filling.capacity() {
+            self.seal();
+            self.filling.reserve_exact(if self.is_full() { BLOCK_PACKETS } else { self.wanted.min(BLOCK_PACKETS) });
+        }
+        self.shards.push(self.sharding.shard_of(&packet.key) as u8);
+        self.filling.push(packet);
+        self.wanted = self.wanted.saturating_sub(1);
+    }
+
+    fn seal(&mut self) {
+        if !self.filling.is_empty() {
+            let block = Block::new(std::mem::take(&mut self.filling), &self.shards);
+            self.queue.push_back(Piece::whole(Arc::new(block)));
+            self.shards.clear();
+        }
+    }
+}
