@@ -60,7 +60,7 @@ impl Intake {
 
 /// Turns one tap's frames into batches. Push frames here; advance, finish and poll on `batcher`.
 pub struct Feed {
-    intake: Intake,
+    pub intake: Intake,
     pub batcher: Batcher,
 }
 
