@@ -68,7 +68,8 @@ impl Piece {
     pub fn of_shard(&self, shard: usize) -> impl Iterator<Item = &Packet> {
         let Block { packets, by_shard, starts } = &*self.block;
         let indices = &by_shard[starts[shard].into()..starts[shard + 1].into()];
-        let [from, to] = [self.range.start, self.range.end].map(|at| indices.partition_point(|&i| usize::from(i) < at));
+        let [from, to] =
+            [self.range.start, self.range.end].map(|at| indices.partition_point(|&i| usize::from(i) < at));
         indices[from..to].iter().map(|&index| &packets[usize::from(index)])
     }
 }

@@ -22,7 +22,11 @@ pub fn open(name: String, files: Vec<(PathBuf, Kind)>) -> anyhow::Result<Tap> {
     let mut starts = Vec::new();
     for (path, kind) in &files {
         let is_pipe = *kind == Kind::Pipe;
-        ensure!(!is_pipe || files.len() == 1, "{} is not a file, so it cannot share tap {name:?}", path.display());
+        ensure!(
+            !is_pipe || files.len() == 1,
+            "{} is not a file, so it cannot share tap {name:?}",
+            path.display()
+        );
         starts.push((if is_pipe { None } else { first_time_us(path)? }, path.clone()));
     }
     // A shell puts `cap10` before `cap2`.
@@ -79,7 +83,10 @@ impl Captures {
                 Ok(None) => {
                     if file.time_shift_us() > 0 {
                         let shift = Duration::from_micros(file.time_shift_us());
-                        tracing::warn!("{}: its clock stepped back, so later times are shifted by {shift:?}", path.display());
+                        tracing::warn!(
+                            "{}: its clock stepped back, so later times are shifted by {shift:?}",
+                            path.display()
+                        );
                     }
                     self.previous = std::mem::take(path);
                     self.open = None;

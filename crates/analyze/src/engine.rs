@@ -55,7 +55,8 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
         );
         pool.broadcast(|thread| {
             let bench = &mut *benches[thread.index()].lock().unwrap();
-            std::iter::from_fn(|| tasks.lock().unwrap().next()).for_each(|task| task.run(&round, bench, &tally));
+            std::iter::from_fn(|| tasks.lock().unwrap().next())
+                .for_each(|task| task.run(&round, bench, &tally));
         });
         drop(tasks);
 

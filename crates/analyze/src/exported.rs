@@ -112,7 +112,8 @@ impl Lane for ExportLane<'_> {
             let chunk = self.exporter.cut();
             self.files += 1;
             if self.outcome.is_ok() {
-                self.outcome = self.destination.write(&format!("analyze-{}-{}", self.index, self.files), vec![chunk]);
+                self.outcome =
+                    self.destination.write(&format!("analyze-{}-{}", self.index, self.files), vec![chunk]);
             }
         }
     }

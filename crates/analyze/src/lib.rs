@@ -97,7 +97,10 @@ impl Analysis {
 
     /// Gives every record to `consume`, in an order that depends on the input and the memory alone:
     /// in pages of up to 65,536 records, each sorted by `first_seen`.
-    pub fn for_each(self, mut consume: impl FnMut(&Record) -> anyhow::Result<()> + Send) -> anyhow::Result<Outcome> {
+    pub fn for_each(
+        self,
+        mut consume: impl FnMut(&Record) -> anyhow::Result<()> + Send,
+    ) -> anyhow::Result<Outcome> {
         let budget = Budget::divide(self.settings.memory_bytes, &self.taps)?;
         ordered::run(self, &budget, &mut consume)
     }

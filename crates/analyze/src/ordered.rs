@@ -22,8 +22,9 @@ pub fn run(
     let desk = Desk { turn: 0, page: Vec::new(), page_records, consume, error: None, failed: false };
     let (desk, turned) = (Mutex::new(desk), Condvar::new());
     let limit = page_records.div_ceil(SHARDS);
-    let mut lanes: Vec<_> =
-        (0..SHARDS).map(|index| Queue { index, records: Vec::new(), limit, desk: &desk, turned: &turned }).collect();
+    let mut lanes: Vec<_> = (0..SHARDS)
+        .map(|index| Queue { index, records: Vec::new(), limit, desk: &desk, turned: &turned })
+        .collect();
     let outcome = engine::run(analysis, budget, &mut lanes)?;
     let mut desk = desk.lock().unwrap();
     desk.flush();
@@ -62,7 +63,8 @@ struct Queue<'a, 'b> {
 
 impl<'a, 'b> Queue<'a, 'b> {
     fn hand_over(&mut self) -> MutexGuard<'a, Desk<'b>> {
-        let mut desk = self.turned.wait_while(self.desk.lock().unwrap(), |desk| desk.turn != self.index).unwrap();
+        let mut desk =
+            self.turned.wait_while(self.desk.lock().unwrap(), |desk| desk.turn != self.index).unwrap();
         for record in self.records.drain(..) {
             desk.page.push(record);
             if desk.page.len() == desk.page_records {

@@ -48,8 +48,10 @@ impl Round {
         }
         let queued: Vec<usize> = taps.iter().map(|tap| tap.inlet.queued()).collect();
         let aim = shrink_to_sum(used.iter().map(|used| 4 * used).collect(), room_packets);
-        let free = room_packets.saturating_sub(queued.iter().map(|n| n.saturating_sub(MIN_READ_PACKETS)).sum());
-        let extra = shrink_to_sum(aim.iter().zip(&queued).map(|(aim, n)| aim.saturating_sub(*n)).collect(), free);
+        let free =
+            room_packets.saturating_sub(queued.iter().map(|n| n.saturating_sub(MIN_READ_PACKETS)).sum());
+        let extra =
+            shrink_to_sum(aim.iter().zip(&queued).map(|(aim, n)| aim.saturating_sub(*n)).collect(), free);
         extra.iter().zip(&queued).map(|(extra, n)| extra + MIN_READ_PACKETS.saturating_sub(*n)).collect()
     }
 }

@@ -62,7 +62,8 @@ impl Shard {
         out: &mut impl FnMut(&Record),
     ) -> bool {
         waiting.retain(|(_, range)| !range.is_empty());
-        let Some(start_us) = waiting.iter().map(|(_, range)| packets[range.start].segment.time_us).min() else {
+        let Some(start_us) = waiting.iter().map(|(_, range)| packets[range.start].segment.time_us).min()
+        else {
             return false;
         };
         let mut last_us = start_us;

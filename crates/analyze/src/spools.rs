@@ -26,7 +26,8 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
             }
             Err(error) => return Err(named(error)),
         };
-        while let Some(entry) = reader.next_entry().map_err(|error| faults.push(named(error))).ok().flatten() {
+        while let Some(entry) = reader.next_entry().map_err(|error| faults.push(named(error))).ok().flatten()
+        {
             entries.push((files.len(), entry));
         }
         files.push((path, reader));
@@ -38,7 +39,8 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
     );
     entries.sort_by_key(|(_, entry)| entry.to_us);
     let gaps = gaps(entries.iter().map(|(_, entry)| *entry).collect(), step_us);
-    let mut spools = Spools { files, entries: entries.into_iter().peekable(), step_us, step: Vec::new().into_iter() };
+    let mut spools =
+        Spools { files, entries: entries.into_iter().peekable(), step_us, step: Vec::new().into_iter() };
     let mut tap = Tap::new(name, move |inlet| spools.read(inlet));
     (tap.inlet.gaps, tap.inlet.faults) = (gaps, faults);
     Ok(tap)

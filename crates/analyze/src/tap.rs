@@ -159,7 +159,11 @@ impl Inlet {
         }
         if self.filling.len() == self.filling.capacity() {
             self.seal();
-            self.filling.reserve_exact(if self.is_full() { BLOCK_PACKETS } else { self.wanted.min(BLOCK_PACKETS) });
+            self.filling.reserve_exact(if self.is_full() {
+                BLOCK_PACKETS
+            } else {
+                self.wanted.min(BLOCK_PACKETS)
+            });
         }
         self.shards.push(self.sharding.shard_of(&packet.key) as u8);
         self.filling.push(packet);

@@ -42,7 +42,8 @@ fn main() -> anyhow::Result<()> {
     }
     ensure!(totals.packets == feed.books().read(), "frames went missing");
     let packets = totals.packets as f64;
-    let [tap_ns, check_ns, decode_ns] = [totals.tap, totals.check, totals.decode].map(|t| t.as_nanos() as f64 / packets);
+    let [tap_ns, check_ns, decode_ns] =
+        [totals.tap, totals.check, totals.decode].map(|t| t.as_nanos() as f64 / packets);
     println!(
         "{:.1} M packets, {:.1} per run, {:.2} B each; ns per packet: tap {tap_ns:.1} ({:.1} M per CPU-second), \
          check {check_ns:.1}, decode {decode_ns:.1}",
@@ -56,7 +57,8 @@ fn main() -> anyhow::Result<()> {
 
 fn receive(batch: &Batch, step_us: u64, totals: &mut Totals) -> anyhow::Result<()> {
     let slices = &batch.slices;
-    let checked: Result<u32, _> = timed(&mut totals.check, || slices.iter().map(|slice| check(&slice.bytes)).sum());
+    let checked: Result<u32, _> =
+        timed(&mut totals.check, || slices.iter().map(|slice| check(&slice.bytes)).sum());
     let before = totals.packets;
     timed(&mut totals.decode, || {
         for run in slices.iter().flat_map(|slice| runs(&slice.bytes, batch.step(step_us))) {

@@ -7,6 +7,9 @@ use crosstap_packet::{Marks, Packet};
 
 use crate::{Encoder, MAX_STEP_US, Sharding};
 
+/// Packets are hashed so many at a time, while their shards' buffers are being fetched.
+const PENDING: usize = 64;
+
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Slice {
@@ -53,6 +56,7 @@ pub struct Batcher {
     gap_until_us: u64,
     /// One past the newest packet's time.
     end_us: u64,
+    pending: Vec<Packet>,
     staged: Vec<Vec<Packet>>,
     encoder: Encoder,
     sealed: VecDeque<Batch>,
@@ -66,6 +70,7 @@ impl Batcher {
         Batcher {
             staged: vec![Vec::new(); sharding.shards().into()],
             sharding,
+            pending: Vec::new(),
             step_us,
             from_us: 0,
             gap_until_us: 0,
@@ -90,7 +95,22 @@ impl Batcher {
             self.advance(time_us);
         }
         self.end_us = time_us.saturating_add(1);
-        self.staged[usize::from(self.sharding.shard_of(&packet.key))].push(packet);
+        self.pending.push(packet);
+        if self.pending.len() == PENDING {
+            self.scatter();
+        }
+    }
+
+    fn scatter(&mut self) {
+        let mut shards = [0; PENDING];
+        for (shard, packet) in shards.iter_mut().zip(&self.pending) {
+            *shard = usize::from(self.sharding.shard_of(&packet.key));
+            let end = self.staged[*shard].as_ptr_range().end.cast::<u8>();
+            [0, 64, 128, 192].into_iter().for_each(|ahead| crate::prefetch(end.wrapping_add(ahead)));
+        }
+        for (shard, packet) in shards.into_iter().zip(self.pending.drain(..)) {
+            self.staged[shard].push(packet);
+        }
     }
 
     /// Promises that no packet before `time_us` will come, and seals up to the grid line at or below it.
@@ -133,6 +153,7 @@ impl Batcher {
     }
 
     fn seal(&mut self, to_us: u64) {
+        self.scatter();
         let mut slices = Vec::new();
         for (shard, packets) in (0..=u16::MAX).zip(&mut self.staged) {
             if !packets.is_empty() {

@@ -99,9 +99,13 @@ impl Args {
             max_skew < idle_timeout,
             "--max-skew {skew_text} must be shorter than --idle-timeout {idle_text}, or skew would split connections"
         );
-        let memory_bytes = self.memory.map_or_else(crosstap_memory::default_budget_bytes, |size| Ok(size.0))?;
+        let memory_bytes =
+            self.memory.map_or_else(crosstap_memory::default_budget_bytes, |size| Ok(size.0))?;
         Ok(Settings {
-            rules: Rules { idle_timeout_us: idle_timeout.as_micros() as u64, max_skew_us: max_skew.as_micros() as u64 },
+            rules: Rules {
+                idle_timeout_us: idle_timeout.as_micros() as u64,
+                max_skew_us: max_skew.as_micros() as u64,
+            },
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
             memory_bytes: memory_bytes.try_into()?,
         })
@@ -120,8 +124,12 @@ fn progress_printer() -> impl FnMut(Progress) + Send {
     move |Progress { frames, records, horizon_us }| {
         if printed.elapsed() >= interval {
             printed = Instant::now();
-            let time = std::time::UNIX_EPOCH + Duration::from_micros(horizon_us.min(u64::from(u32::MAX) * 1_000_000));
-            eprintln!("at {}: {frames} frames read, {records} records", humantime::format_rfc3339_seconds(time));
+            let time = std::time::UNIX_EPOCH
+                + Duration::from_micros(horizon_us.min(u64::from(u32::MAX) * 1_000_000));
+            eprintln!(
+                "at {}: {frames} frames read, {records} records",
+                humantime::format_rfc3339_seconds(time)
+            );
         }
     }
 }
@@ -138,7 +146,10 @@ fn print_books(outcome: &Outcome, out: Option<&str>) {
         None => eprintln!("{} records", outcome.records),
     }
     if outcome.evicted > 0 {
-        eprintln!("{} of them were evicted for want of memory and are partial; raise --memory", outcome.evicted);
+        eprintln!(
+            "{} of them were evicted for want of memory and are partial; raise --memory",
+            outcome.evicted
+        );
     }
 }
 

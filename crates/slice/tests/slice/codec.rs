@@ -52,7 +52,8 @@ fn a_damaged_slice_is_refused_or_decodes_within_its_promises() {
 
 #[test]
 fn an_unknown_version_is_named() {
-    let mut bytes = Encoder::default().encode(&random_packets(&mut StdRng::seed_from_u64(0), 1, 0, 0), 0).to_vec();
+    let mut bytes =
+        Encoder::default().encode(&random_packets(&mut StdRng::seed_from_u64(0), 1, 0, 0), 0).to_vec();
     assert_eq!(check(&bytes), Ok(1));
     bytes[0] = 9;
     assert_eq!(check(&bytes), Err(SliceError::Version(9)));
