@@ -1,6 +1,6 @@
 //! From a worker's records to a commit's files.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +8,7 @@ use crosstap_record::Record;
 use serde::{Deserialize, Serialize};
 
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
+use crate::summary::{Summariser, merged_file, summary_path};
 use crate::{Labels, layout};
 
 /// A finished file, and its path relative to the sink.
@@ -23,6 +24,7 @@ pub struct Exporter {
     /// By [`Shape`].
     open: [Option<Box<RowGroupBuilder>>; 3],
     scratch: Scratch,
+    summariser: Summariser,
     chunk: Chunk,
 }
 
@@ -47,7 +49,13 @@ impl Shape {
 
 impl Exporter {
     pub fn new(labels: Arc<Labels>) -> Exporter {
-        Exporter { labels, open: Default::default(), scratch: Scratch::default(), chunk: Chunk::default() }
+        Exporter {
+            labels,
+            open: Default::default(),
+            scratch: Scratch::default(),
+            summariser: Summariser::default(),
+            chunk: Chunk::default(),
+        }
     }
 
     /// `labels` must keep the earlier taps and the prefix groups as they were.
@@ -58,7 +66,7 @@ impl Exporter {
     /// Every tap that `record` names must be in the labels.
     pub fn push(&mut self, record: &Record) {
         let minute = layout::minute_of(record.last_seen_us);
-        self.chunk.minutes = Some(join(self.chunk.minutes.take(), minute..minute + 1));
+        self.summariser.push(minute, record, &self.labels);
         let open = &mut self.open[Shape::of(record) as usize];
         open.get_or_insert_with(RowGroupBuilder::new).push(record, &self.labels, &mut self.scratch);
         if let Some(full) = open.take_if(|builder| builder.is_full()) {
@@ -69,7 +77,7 @@ impl Exporter {
     /// Includes the encoded records. A cut releases all of it.
     pub fn memory_bytes(&self) -> usize {
         let open: usize = self.open.iter().flatten().map(|builder| builder.memory_bytes()).sum();
-        open + self.scratch.memory_bytes() + self.chunk.memory_bytes()
+        open + self.summariser.memory_bytes() + self.scratch.memory_bytes() + self.chunk.memory_bytes()
     }
 
     /// Takes everything that was pushed since the last cut.
@@ -78,6 +86,7 @@ impl Exporter {
         for builder in self.open.iter_mut().filter_map(Option::take) {
             self.chunk.row_groups.push(builder.finish(&self.labels, &mut scratch));
         }
+        self.chunk.summaries = std::mem::take(&mut self.summariser).finish(&self.labels);
         std::mem::take(&mut self.chunk)
     }
 }
@@ -86,7 +95,8 @@ impl Exporter {
 #[derive(Default)]
 pub struct Chunk {
     row_groups: Vec<RowGroup>,
-    minutes: Option<Range<u64>>,
+    /// Summary files with their minutes.
+    summaries: Vec<(u64, Vec<u8>)>,
 }
 
 impl Chunk {
@@ -95,18 +105,25 @@ impl Chunk {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.row_groups.iter().map(RowGroup::memory_bytes).sum()
+        let summaries = self.summaries.iter().map(|(_, file)| file.len());
+        self.row_groups.iter().map(RowGroup::memory_bytes).chain(summaries).sum()
     }
 }
 
-/// Joins one commit's chunks into its files; there are none without records. `name` is unique to the commit.
+/// Joins one commit's chunks into one record file, and a summary file for each minute that the records
+/// ended in. There are none without records. `name` is unique to the commit.
 pub fn seal(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
-    let spans = chunks.iter().filter_map(|chunk| chunk.minutes.clone());
-    let Some(minutes) = spans.reduce(|all, span| join(Some(all), span)) else { return Vec::new() };
-    let row_groups = chunks.into_iter().flat_map(|chunk| chunk.row_groups).collect();
-    vec![ExportFile { path: layout::record_path(name, minutes), bytes: write_file(row_groups) }]
-}
-
-fn join(all: Option<Range<u64>>, span: Range<u64>) -> Range<u64> {
-    all.map_or(span.clone(), |all| all.start.min(span.start)..all.end.max(span.end))
+    let (mut row_groups, mut minutes) = (Vec::new(), BTreeMap::<u64, Vec<Vec<u8>>>::new());
+    for chunk in chunks {
+        row_groups.extend(chunk.row_groups);
+        chunk.summaries.into_iter().for_each(|(minute, file)| minutes.entry(minute).or_default().push(file));
+    }
+    let Some((&first, &last)) = minutes.keys().next().zip(minutes.keys().next_back()) else {
+        return Vec::new();
+    };
+    let records =
+        ExportFile { path: layout::record_path(name, first..last + 1), bytes: write_file(row_groups) };
+    let summary =
+        |(minute, files)| ExportFile { path: summary_path(minute, name), bytes: merged_file(files).into() };
+    [records].into_iter().chain(minutes.into_iter().map(summary)).collect()
 }

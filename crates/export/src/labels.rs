@@ -4,6 +4,7 @@ use crosstap_packet::TapId;
 use crosstap_record::Taps;
 
 use crate::PrefixGroups;
+use crate::summary::{NameId, Names};
 
 /// Each tap's name and site, by [`TapId`], and the operator's prefix groups.
 #[derive(Clone, Debug, Default)]
@@ -11,13 +12,35 @@ pub struct Labels {
     taps: Vec<(String, String)>,
     ids: foldhash::HashMap<String, TapId>,
     groups: PrefixGroups,
+    /// The groups first, so that a group's index is its id; then taps and sites as they were added.
+    names: Names,
+    /// By tap: the ids of its name and of its site's.
+    name_ids: Vec<(NameId, NameId)>,
 }
 
 impl Labels {
     /// `taps` holds each tap's name and site, in the order of their ids.
     pub fn new(taps: Vec<(String, String)>, groups: PrefixGroups) -> Labels {
-        let ids = taps.iter().zip(0..).map(|((name, _), id)| (name.clone(), id)).collect();
-        Labels { taps, ids, groups }
+        let mut labels = Labels { groups, ..Labels::default() };
+        for name in labels.groups.names() {
+            labels.names.id(name);
+        }
+        taps.into_iter().for_each(|(name, site)| labels.add(name, site));
+        labels
+    }
+
+    fn add(&mut self, name: String, site: String) {
+        self.ids.insert(name.clone(), self.taps.len() as TapId);
+        self.name_ids.push((self.names.id(&name), self.names.id(&site)));
+        self.taps.push((name, site));
+    }
+
+    pub(crate) fn names(&self) -> &Names {
+        &self.names
+    }
+
+    pub(crate) fn name_ids(&self, tap: TapId) -> (NameId, NameId) {
+        self.name_ids[usize::from(tap)]
     }
 
     pub fn tap_name(&self, tap: TapId) -> &str {
@@ -52,8 +75,7 @@ impl Labels {
             return Some(id);
         }
         let id = TapId::try_from(self.taps.len()).ok()?;
-        self.taps.push((name.to_owned(), String::new()));
-        self.ids.insert(name.to_owned(), id);
+        self.add(name.to_owned(), String::new());
         Some(id)
     }
 }

@@ -8,13 +8,17 @@ mod encode;
 mod exporter;
 mod labels;
 pub mod layout;
+mod off_thread;
 mod prefixes;
 mod reader;
 mod sink;
+pub mod summary;
 pub mod text;
 
 pub use exporter::{Chunk, ExportFile, Exporter, seal};
 pub use labels::Labels;
+pub use off_thread::off_thread;
 pub use prefixes::{PrefixError, PrefixGroups, parse_prefix};
-pub use reader::{FormatError, decode_records, read_records};
+pub use reader::{FormatError, RecordFile, decode_records, read_records};
 pub use sink::{Sink, SinkError};
+pub use summary::{TapHealth, health_file, roll_up};

@@ -47,31 +47,88 @@ pub fn decode_records(
     labels: &mut Labels,
     mut each: impl FnMut(Record),
 ) -> Result<(), FormatError> {
-    let reader = SerializedFileReader::new(file)?;
-    let metadata = reader.metadata().file_metadata();
-    let version = metadata.key_value_metadata().into_iter().flatten().find(|entry| entry.key == FORMAT_KEY);
-    match version.and_then(|entry| entry.value.as_deref()) {
-        Some(FORMAT_VERSION) if metadata.schema() == SCHEMA.root_schema() => {}
-        Some(FORMAT_VERSION) | None => return Err(FormatError::Damaged("these are not records".into())),
-        Some(other) => return Err(FormatError::Version(other.to_owned())),
+    let file = RecordFile::open(file)?;
+    (0..file.row_groups()).try_for_each(|row_group| file.decode(row_group, labels, &mut each))
+}
+
+/// A record file whose row groups can be decoded one by one, on any thread.
+pub struct RecordFile(SerializedFileReader<Bytes>);
+
+impl RecordFile {
+    pub fn open(file: Bytes) -> Result<RecordFile, FormatError> {
+        let reader = SerializedFileReader::new(file)?;
+        let metadata = reader.metadata().file_metadata();
+        let version =
+            metadata.key_value_metadata().into_iter().flatten().find(|entry| entry.key == FORMAT_KEY);
+        match version.and_then(|entry| entry.value.as_deref()) {
+            Some(FORMAT_VERSION) if metadata.schema() == SCHEMA.root_schema() => Ok(RecordFile(reader)),
+            Some(FORMAT_VERSION) | None => Err(FormatError::Damaged("these are not records".into())),
+            Some(other) => Err(FormatError::Version(other.to_owned())),
+        }
     }
-    for index in 0..reader.num_row_groups() {
-        let row_group = reader.get_row_group(index)?;
-        let mut readers: Vec<_> = (0..COLUMNS.len())
-            .map(|column| TypedReader::new(row_group.get_column_reader(column)))
-            .collect::<Result<_, _>>()?;
+
+    pub fn row_groups(&self) -> usize {
+        self.0.num_row_groups()
+    }
+
+    pub fn decode(
+        &self,
+        row_group: usize,
+        labels: &mut Labels,
+        mut each: impl FnMut(Record),
+    ) -> Result<(), FormatError> {
+        self.for_each_batch(
+            row_group,
+            |_| true,
+            labels,
+            |columns, rows| {
+                (0..rows)
+                    .for_each(|row| each(columns::assemble(&mut BatchRow { columns: columns.iter(), row })));
+            },
+        )
+    }
+
+    /// Whether any endpoint in the row group is `wanted`, at a fraction of the cost of decoding it.
+    pub fn has_address(
+        &self,
+        row_group: usize,
+        wanted: impl Fn(&IpAddr) -> bool,
+    ) -> Result<bool, FormatError> {
+        let mut found = false;
+        self.for_each_batch(
+            row_group,
+            |kind| kind == Kind::Address,
+            &mut Labels::default(),
+            |columns, _| {
+                found |= columns
+                    .iter()
+                    .any(|batch| matches!(batch, Batch::Addresses(all) if all.iter().any(&wanted)));
+            },
+        )?;
+        Ok(found)
+    }
+
+    fn for_each_batch(
+        &self,
+        row_group: usize,
+        wanted: impl Fn(Kind) -> bool,
+        labels: &mut Labels,
+        mut each: impl FnMut(&[Batch], usize),
+    ) -> Result<(), FormatError> {
+        let row_group = self.0.get_row_group(row_group)?;
+        let mut readers = Vec::new();
+        for (index, column) in COLUMNS.iter().enumerate().filter(|(_, column)| wanted(column.kind)) {
+            readers.push((TypedReader::new(row_group.get_column_reader(index)?), column.kind));
+        }
         let mut remaining = row_group.metadata().num_rows().max(0) as usize;
         while remaining > 0 {
             let rows = remaining.min(BATCH_ROWS);
-            let columns = readers.iter_mut().zip(COLUMNS.iter());
-            let columns: Vec<_> = columns
-                .map(|(reader, column)| reader.read(rows, column.kind, labels))
-                .collect::<Result<_, _>>()?;
-            (0..rows).for_each(|row| each(columns::assemble(&mut BatchRow { columns: columns.iter(), row })));
+            let columns = readers.iter_mut().map(|(reader, kind)| reader.read(rows, *kind, labels));
+            each(&columns.collect::<Result<Vec<_>, _>>()?, rows);
             remaining -= rows;
         }
+        Ok(())
     }
-    Ok(())
 }
 
 const BATCH_ROWS: usize = 1024;
@@ -90,12 +147,12 @@ enum TypedReader {
 }
 
 impl TypedReader {
-    fn new(reader: Result<ColumnReader, ParquetError>) -> Result<TypedReader, ParquetError> {
-        Ok(match reader? {
-            reader @ ColumnReader::BoolColumnReader(_) => TypedReader::Flags(Values::new(reader)),
-            reader @ ColumnReader::Int64ColumnReader(_) => TypedReader::Numbers(Values::new(reader)),
-            reader => TypedReader::Texts(Values::new(reader)),
-        })
+    fn new(reader: ColumnReader) -> TypedReader {
+        match reader {
+            ColumnReader::BoolColumnReader(_) => TypedReader::Flags(Values::new(reader)),
+            ColumnReader::Int64ColumnReader(_) => TypedReader::Numbers(Values::new(reader)),
+            _ => TypedReader::Texts(Values::new(reader)),
+        }
     }
 
     fn read(&mut self, rows: usize, kind: Kind, labels: &mut Labels) -> Result<Batch, FormatError> {

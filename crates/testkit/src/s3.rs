@@ -35,7 +35,9 @@ impl S3Server {
         command.stderr(std::fs::File::create(folder.path().join("log")).expect("a writable folder"));
         command.args(["-logtostderr", "server", "-dir=.", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
         command.args(["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-volume.max=100"]);
-        command.args(["-master.volumeSizeLimitMB=256", "-volume.minFreeSpace=0"]);
+        command.args(["-master.volumeSizeLimitMB=4096", "-volume.minFreeSpace=0"]);
+        // A young master waits ten seconds before it makes a second volume.
+        command.env("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1");
         let mut listeners = Vec::new();
         for service in ["s3", "master", "volume", "filer"] {
             for suffix in ["", ".grpc"] {

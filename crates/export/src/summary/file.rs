@@ -1,0 +1,189 @@
+//! The summary file: a magic word, a version byte, a postcard [`Contents`], and a CRC-32 of all that.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Summary, Table, Tables, Wanted};
+use crate::{ExportFile, FormatError, layout};
+
+const MAGIC: &[u8] = b"crosstap summary";
+const VERSION: u8 = 1;
+
+/// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
+/// Keys are positions in `names` plus one, or zero for no name.
+#[derive(Serialize, Deserialize)]
+struct Contents<'a> {
+    /// For a roll-up: the names of the files that it stands for.
+    covers: Vec<&'a str>,
+    names: Vec<&'a str>,
+    sites: Vec<Key>,
+    tallies: [&'a [u8]; SCOPES],
+    links: &'a [u8],
+    health: &'a [u8],
+}
+
+/// How a tap's feed is doing. The last three are running totals, which may start again from zero.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TapHealth {
+    pub tap: String,
+    pub site: String,
+    /// How far the tap's watermark is behind the other taps'.
+    pub lag_us: u64,
+    /// Capture time for which the cluster lacks some of the tap's packets.
+    pub gap_us: u64,
+    /// Packets that reached the cluster too late.
+    pub refused: u64,
+    /// Packets lost at the tap, in its capture ring or its buffer.
+    pub dropped: u64,
+}
+
+/// A summary file with one sample for each tap. `name` is unique to the call; `time_us` is capture time.
+pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
+    let mut summary = Summary::default();
+    for &TapHealth { ref tap, ref site, lag_us, gap_us, refused, dropped } in taps {
+        let tap = summary.names.id(tap);
+        summary.sites.insert(tap, summary.names.id(site));
+        summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
+            time_us,
+            gap_us,
+            refused,
+            dropped,
+            lag_us,
+        });
+    }
+    let path = summary_path(layout::minute_of(time_us), &format!("{name}.health"));
+    ExportFile { path, bytes: summary.encode(&[]).into() }
+}
+
+pub fn summary_path(minute: u64, name: &str) -> String {
+    format!("{}/{name}.summary", layout::minute_folder(layout::SUMMARIES, minute))
+}
+
+/// One file in place of several that this process has just encoded.
+pub fn merged_file(mut files: Vec<Vec<u8>>) -> Vec<u8> {
+    if files.len() == 1 {
+        return files.remove(0);
+    }
+    let mut summary = Summary::default();
+    for file in files {
+        summary.add_file(&file, Wanted::ALL).expect("a summary decodes as it was encoded");
+    }
+    summary.encode(&[])
+}
+
+impl Summary {
+    pub(super) fn encode(&self, covers: &[&str]) -> Vec<u8> {
+        encode(&self.tables, &self.names, |tap| self.sites.get(&tap).copied(), covers)
+    }
+
+    /// Adds the file's rows, and returns the names of the files that it covers.
+    pub(super) fn add_file<'a>(
+        &mut self,
+        file: &'a [u8],
+        wanted: Wanted,
+    ) -> Result<Vec<&'a str>, FormatError> {
+        let contents = decode(file)?;
+        let ids: Vec<NameId> =
+            [NO_NAME].into_iter().chain(contents.names.iter().map(|name| self.names.id(name))).collect();
+        for key in contents.sites {
+            let (tap, site) = own_key(key, &ids)?;
+            self.sites.insert(tap, site);
+        }
+        for (scope, (table, rows)) in self.tables.tallies.iter_mut().zip(contents.tallies).enumerate() {
+            if wanted.scope.is_none_or(|wanted| wanted as usize == scope) {
+                add_rows(table, rows, &ids)?;
+            }
+        }
+        if wanted.links {
+            add_rows(&mut self.tables.links, contents.links, &ids)?;
+        }
+        add_rows(&mut self.tables.health, contents.health, &ids)?;
+        Ok(contents.covers)
+    }
+}
+
+/// Writes only the names that the tables use.
+pub(super) fn encode(
+    tables: &Tables,
+    names: &Names,
+    site_of: impl Fn(NameId) -> Option<NameId>,
+    covers: &[&str],
+) -> Vec<u8> {
+    let mut used = UsedNames { places: vec![0; names.list.len()], ids: Vec::new() };
+    let tallies = tables.tallies.each_ref().map(|table| encode_rows(table, &mut used));
+    let (links, health) = (encode_rows(&tables.links, &mut used), encode_rows(&tables.health, &mut used));
+    let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
+    let contents = Contents {
+        covers: covers.to_vec(),
+        sites: taps.into_iter().map(|key| used.key(key)).collect(),
+        names: used.ids.iter().filter_map(|&id| names.get(id)).collect(),
+        tallies: tallies.each_ref().map(Vec::as_slice),
+        links: &links,
+        health: &health,
+    };
+    let mut file = postcard::to_extend(&contents, [MAGIC, &[VERSION]].concat()).expect(PLAIN_DATA);
+    file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
+    file.shrink_to_fit();
+    file
+}
+
+const PLAIN_DATA: &str = "numbers and strings always serialise";
+
+struct UsedNames {
+    /// By id: its number in the file, or zero.
+    places: Vec<u32>,
+    ids: Vec<NameId>,
+}
+
+impl UsedNames {
+    fn key(&mut self, key: Key) -> Key {
+        let mut place = |id: NameId| {
+            let Some(place) = self.places.get_mut(id as usize) else { return 0 };
+            if *place == 0 {
+                self.ids.push(id);
+                *place = self.ids.len() as u32;
+            }
+            *place
+        };
+        (place(key.0), place(key.1))
+    }
+}
+
+fn encode_rows<V: Serialize>(table: &Table<V>, used: &mut UsedNames) -> Vec<u8> {
+    let append =
+        |out, (key, row): &(Key, V)| postcard::to_extend(&(used.key(*key), row), out).expect(PLAIN_DATA);
+    table.rows.iter().fold(Vec::new(), append)
+}
+
+fn decode(file: &[u8]) -> Result<Contents<'_>, FormatError> {
+    let (checked, checksum) = file.split_last_chunk().ok_or_else(|| damaged("it is too short"))?;
+    match checked.strip_prefix(MAGIC) {
+        Some([VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
+            Err(damaged("its checksum is wrong"))
+        }
+        Some([VERSION, contents @ ..]) => postcard::from_bytes(contents).map_err(damaged),
+        Some([version, ..]) => Err(FormatError::Version(version.to_string())),
+        _ => Err(damaged("it is not a summary")),
+    }
+}
+
+fn add_rows<V>(table: &mut Table<V>, mut rows: &[u8], ids: &[NameId]) -> Result<(), FormatError>
+where
+    V: Merge + DeserializeOwned,
+{
+    while !rows.is_empty() {
+        let ((key, row), rest) = postcard::take_from_bytes::<(Key, V)>(rows).map_err(damaged)?;
+        table.row(own_key(key, ids)?).merge(&row);
+        rows = rest;
+    }
+    Ok(())
+}
+
+fn own_key((first, second): Key, ids: &[NameId]) -> Result<Key, FormatError> {
+    let id = |place| ids.get(place as usize).copied();
+    id(first).zip(id(second)).ok_or_else(|| damaged("a row has no name"))
+}
+
+fn damaged(problem: impl ToString) -> FormatError {
+    FormatError::Damaged(problem.to_string())
+}

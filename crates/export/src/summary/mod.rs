@@ -1,0 +1,157 @@
+//! Per-minute summaries, from which reports are answered without reading records.
+//!
+//! Every commit adds one small file to each minute that its records ended in. [`roll_up`] merges a
+//! minute's files into one that names them, so a reader takes that one and whichever it does not name.
+
+mod file;
+mod rows;
+mod store;
+mod summariser;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub use file::{TapHealth, health_file};
+pub(crate) use file::{merged_file, summary_path};
+pub use rows::{Flow, HealthSample, Link, Merge, Tally};
+pub use store::{read_minute, roll_up};
+pub(crate) use summariser::Summariser;
+
+/// A name's number in a [`Names`].
+pub type NameId = u32;
+/// Stands for no tap in a pair, and fills the rest of a key with fewer than two names.
+pub const NO_NAME: NameId = NameId::MAX;
+pub type Key = (NameId, NameId);
+
+/// What the rows of a table of [`Tally`]s stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    Total,
+    /// The connections that a tap saw; of their traffic, only the directions that it saw.
+    Tap,
+    /// Like `Tap`, for a site's taps together.
+    Site,
+    /// A tap that saw the client's packets, and one that saw the server's.
+    Pair,
+    /// The connections with an endpoint in a prefix group.
+    Group,
+}
+
+const SCOPES: usize = 5;
+
+/// Which tables to read from files.
+#[derive(Clone, Copy, Debug)]
+pub struct Wanted {
+    /// `None` is all of them.
+    pub scope: Option<Scope>,
+    pub links: bool,
+}
+
+impl Wanted {
+    pub const ALL: Wanted = Wanted { scope: None, links: true };
+}
+
+/// Tables whose keys are numbered names.
+#[derive(Default)]
+pub struct Summary {
+    pub names: Names,
+    /// Each tap's site.
+    pub sites: BTreeMap<NameId, NameId>,
+    pub tables: Tables,
+}
+
+#[derive(Default)]
+pub struct Tables {
+    tallies: [Table<Tally>; SCOPES],
+    /// From one tap to another.
+    pub links: Table<Link>,
+    /// By tap.
+    pub health: Table<Vec<HealthSample>>,
+}
+
+impl Tables {
+    pub fn tallies(&self, scope: Scope) -> &Table<Tally> {
+        &self.tallies[scope as usize]
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.tallies.iter().map(Table::memory_bytes).sum::<usize>() + self.links.memory_bytes()
+    }
+}
+
+impl Summary {
+    pub fn merge(&mut self, other: &Summary) {
+        let ids: Vec<NameId> = other.names.list.iter().map(|name| self.names.id(name)).collect();
+        let own = |id| ids.get(id as usize).copied().unwrap_or(NO_NAME);
+        self.sites.extend(other.sites.iter().map(|(&tap, &site)| (own(tap), own(site))));
+        for (table, other) in self.tables.tallies.iter_mut().zip(&other.tables.tallies) {
+            table.merge(other, own);
+        }
+        self.tables.links.merge(&other.tables.links, own);
+        self.tables.health.merge(&other.tables.health, own);
+    }
+}
+
+/// Rows by key, in the order of their first use.
+#[derive(Default)]
+pub struct Table<V> {
+    indexes: foldhash::HashMap<Key, u32>,
+    rows: Vec<(Key, V)>,
+}
+
+impl<V: Merge> Table<V> {
+    pub fn rows(&self) -> &[(Key, V)] {
+        &self.rows
+    }
+
+    pub fn get(&self, key: Key) -> Option<&V> {
+        self.indexes.get(&key).map(|&index| &self.rows[index as usize].1)
+    }
+
+    #[inline]
+    fn row(&mut self, key: Key) -> &mut V {
+        let index = *self.indexes.entry(key).or_insert_with(|| {
+            self.rows.push((key, V::default()));
+            self.rows.len() as u32 - 1
+        });
+        &mut self.rows[index as usize].1
+    }
+
+    fn merge(&mut self, other: &Table<V>, own: impl Fn(NameId) -> NameId) {
+        other
+            .rows
+            .iter()
+            .for_each(|((first, second), value)| self.row((own(*first), own(*second))).merge(value));
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.rows.capacity() * size_of::<(Key, V)>() + self.indexes.capacity() * size_of::<(Key, u64)>()
+    }
+}
+
+/// Numbers names in the order of their first use.
+#[derive(Clone, Debug, Default)]
+pub struct Names {
+    list: Vec<Arc<str>>,
+    ids: foldhash::HashMap<Arc<str>, NameId>,
+}
+
+impl Names {
+    pub(crate) fn id(&mut self, name: &str) -> NameId {
+        self.find(name).unwrap_or_else(|| {
+            let (name, id) = (Arc::<str>::from(name), self.list.len() as NameId);
+            self.list.push(name.clone());
+            self.ids.insert(name, id);
+            id
+        })
+    }
+
+    pub fn find(&self, name: &str) -> Option<NameId> {
+        self.ids.get(name).copied()
+    }
+
+    /// `None` for [`NO_NAME`].
+    pub fn get(&self, id: NameId) -> Option<&str> {
+        self.list.get(id as usize).map(|name| &**name)
+    }
+}
