@@ -110,6 +110,7 @@ impl Tracker {
     pub fn take_delta(&mut self, out: &mut Vec<u8>) {
         assert!(self.keeps_deltas, "keep_deltas comes first");
         out.reserve(self.delta_bytes_estimate());
+        let deleted_us = self.books.deadline_us(self.books.horizon_us);
         let Books { horizon_us, clock_us, gaps, filter, removals, evicted, .. } = &mut self.books;
         let removals =
             std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
@@ -130,7 +131,8 @@ impl Tracker {
             ],
         );
         for generation in &mut filter.generations {
-            if std::mem::take(&mut generation.changed) {
+            if generation.changed {
+                generation.changed = generation.outlives(deleted_us);
                 let Generation { id, begun_us, until_us, keys, ref blocks, .. } = *generation;
                 put(out, [id, begun_us, until_us, keys, blocks.len() as u64]);
                 blocks.iter().for_each(|&block| put(out, block));
@@ -194,7 +196,9 @@ impl Tracker {
             if !blocks.len().is_power_of_two() {
                 return None;
             }
-            books.filter.put(Generation { id, begun_us, until_us, keys, blocks, changed: false });
+            let mut generation = Generation { id, begun_us, until_us, keys, blocks, changed: false };
+            generation.changed = generation.outlives(books.deadline_us(books.horizon_us));
+            books.filter.put(generation);
             books.filter.forget(books.horizon_us);
         }
         self.v4.apply_removals(input, books)?;

@@ -39,6 +39,13 @@ pub(crate) struct Generation {
     pub changed: bool,
 }
 
+impl Generation {
+    /// Whether it is still needed at `time_us`.
+    pub fn outlives(&self, time_us: u64) -> bool {
+        self.until_us > time_us
+    }
+}
+
 /// A key sets one bit in each word.
 pub(crate) type Block = [u64; 8];
 
@@ -54,7 +61,7 @@ impl EvictionFilter {
             let block = &generation.blocks[scale(hash, generation.blocks.len())];
             let missing =
                 block.iter().zip(pattern(hash)).fold(0, |missing, (word, bit)| missing | bit & !word);
-            missing == 0 && time_us < generation.until_us
+            missing == 0 && generation.outlives(time_us)
         })
     }
 
@@ -97,8 +104,8 @@ impl EvictionFilter {
 
     #[inline]
     pub fn forget(&mut self, horizon_us: u64) {
-        if self.generations.iter().any(|generation| generation.until_us <= horizon_us) {
-            self.generations.retain(|generation| generation.until_us > horizon_us);
+        if self.generations.iter().any(|generation| !generation.outlives(horizon_us)) {
+            self.generations.retain(|generation| generation.outlives(horizon_us));
             self.generations.shrink_to_fit();
             self.recount();
         }

@@ -1,0 +1,100 @@
+//! Resident memory per connection, after a timeout and a half of steady arrivals and expiry.
+
+use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side};
+use crosstap_slice::Encoder;
+use crosstap_track::{Scratch, Tracker};
+use rand::prelude::*;
+
+use crate::{Cost, HASH_KEY, RULES};
+
+const STEP_US: u64 = 250_000;
+const START_US: u64 = 1_800_000_000_000_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    kind: Kind,
+    connections: u64,
+    #[arg(long, default_value_t = 1024)]
+    shards: u64,
+    /// The share of IPv6, from 0 to 1.
+    #[arg(long, default_value_t = 0.0)]
+    ipv6: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Kind {
+    HalfOpen,
+    Established,
+}
+
+pub fn run(args: &Args) {
+    let steps_per_timeout = RULES.idle_timeout_us / STEP_US;
+    let per_slice = args.connections.div_ceil(steps_per_timeout * args.shards);
+    let (mut scratch, mut encoder, mut rng) =
+        (Scratch::default(), Encoder::default(), StdRng::seed_from_u64(1));
+    let (mut packets, mut delta, mut cost) = (Vec::new(), Vec::new(), Cost::default());
+    let before_bytes = resident_bytes();
+    let mut trackers: Vec<_> = (0..args.shards).map(|_| Tracker::new(RULES, HASH_KEY)).collect();
+    trackers.iter_mut().for_each(Tracker::keep_deltas);
+
+    let steps = steps_per_timeout * 3 / 2;
+    let mut records = 0;
+    for start_us in (0..steps).map(|step| START_US + step * STEP_US) {
+        packets.clear();
+        (0..per_slice)
+            .for_each(|at| connect(args, &mut rng, start_us + at * STEP_US / per_slice, &mut packets));
+        let slice = encoder.encode(&packets, start_us);
+        for tracker in &mut trackers {
+            cost.add(|| {
+                tracker.analyse(&mut scratch, start_us..start_us + STEP_US, &[(0, slice)], &mut |_| {
+                    records += 1
+                });
+                tracker.advance(start_us + STEP_US, &mut |_| records += 1);
+                if start_us.is_multiple_of(8 * STEP_US) {
+                    delta.clear();
+                    tracker.take_delta(&mut delta);
+                }
+            });
+        }
+    }
+    let stats = trackers.iter().map(Tracker::stats);
+    let open: u64 = stats
+        .map(|stats| if args.kind == Kind::HalfOpen { stats.half_open } else { stats.established })
+        .sum();
+    assert_eq!(open + records, steps * per_slice * args.shards, "every connection is open or exported");
+    println!(
+        "{open} open: {:.1} B resident each, {:.1} B counted; {:.0} ns a connection, worst step of a shard {:.1} ms",
+        (resident_bytes() - before_bytes) as f64 / open as f64,
+        trackers.iter().map(Tracker::memory_bytes).sum::<usize>() as f64 / open as f64,
+        cost.total_ns as f64 / (open + records) as f64,
+        cost.worst_ns as f64 / 1e6,
+    );
+    trackers.iter_mut().for_each(|tracker| tracker.advance(u64::MAX, &mut |_| {}));
+    println!(
+        "after expiry: {} B counted a shard, {} MB still resident",
+        trackers[0].memory_bytes(),
+        resident_bytes().saturating_sub(before_bytes) / 1_000_000
+    );
+}
+
+fn connect(args: &Args, rng: &mut StdRng, time_us: u64, packets: &mut Vec<Packet>) {
+    let key = if rng.random_bool(args.ipv6) { FlowKey::V6(rng.random()) } else { FlowKey::V4(rng.random()) };
+    let [client, server]: [u32; 2] = rng.random::<[u32; 2]>().map(|isn| isn >> 1);
+    let script = [
+        (Side::Low, Flags::SYN, client, 0, 0),
+        (Side::High, Flags::SYN | Flags::ACK, server, client + 1, 0),
+        (Side::Low, Flags::ACK, client + 1, server + 1, 500),
+        (Side::High, Flags::ACK, server + 1, client + 501, 1400),
+    ];
+    for &(sender, flags, seq, ack, len) in &script[..if args.kind == Kind::HalfOpen { 1 } else { 4 }] {
+        let segment =
+            Segment { time_us, sender, flags, seq, ack, len, window: 1000, ttl: 60, ..Segment::default() };
+        packets.push(Packet { key, segment });
+    }
+}
+
+fn resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").expect("this benchmark needs Linux");
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() * 1024
+}

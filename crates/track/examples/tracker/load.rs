@@ -1,0 +1,251 @@
+//! Speed and commit traffic on generated traffic. Figures cover the time after `--warm-up`.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use crosstap_packet::TapId;
+use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_slice::{Feed, Sharding, Slice};
+use crosstap_track::{Scratch, Tracker};
+use crosstap_traffic::{Block, Profile, Traffic};
+
+use crate::{Cost, HASH_KEY, RULES};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Full load has 1,024 shards, so `scale` times 1,024 shards are as full as real ones.
+    profile: Profile,
+    #[arg(long, default_value_t = 8)]
+    shards: u16,
+    /// Each interval gets its own set of trackers.
+    #[arg(long, value_delimiter = ',', default_value = "2s", value_parser = humantime::parse_duration)]
+    commit: Vec<Duration>,
+    #[arg(long, default_value = "250ms", value_parser = humantime::parse_duration)]
+    step: Duration,
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    warm_up: Duration,
+    /// Per shard.
+    #[arg(long)]
+    budget: Option<ByteSize>,
+    /// Threads that generate and encode the traffic. Their time is not counted.
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+}
+
+type StepSlices = Vec<(TapId, Slice)>;
+
+pub fn run(args: &Args) {
+    let step_us = args.step.as_micros() as u64;
+    let first_us = args.profile.start_us() / step_us * step_us;
+    let starts_us: Vec<u64> = (first_us..args.profile.end_us()).step_by(step_us as usize).collect();
+    let feeds: Vec<_> = (0..args.threads).map(|thread| generate(args, thread, starts_us.clone())).collect();
+    let mut nodes: Vec<_> = args.commit.iter().map(|&interval| Node::new(args, interval)).collect();
+    let mut scratch = Scratch::default();
+    let (mut packets, mut warm_packets) = (0, 0);
+    for &start_us in &starts_us {
+        if start_us - first_us == args.warm_up.as_micros() as u64 {
+            warm_packets = packets;
+            nodes.iter_mut().for_each(|node| node.tally = Tally::default());
+        }
+        let mut slices: StepSlices = feeds.iter().flat_map(|feed| feed.recv().unwrap()).collect();
+        slices.sort_by_key(|(tap, slice)| (slice.shard, *tap));
+        packets += slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum::<u64>();
+        for node in &mut nodes {
+            node.step(&mut scratch, start_us..start_us + step_us, &slices);
+        }
+    }
+    let seconds = (args.profile.duration() - args.warm_up).as_secs_f64();
+    println!(
+        "{} packets in {seconds} s; scratch {}",
+        packets - warm_packets,
+        ByteSize(scratch.memory_bytes() as u64)
+    );
+    for mut node in nodes {
+        node.report((packets - warm_packets) as f64, seconds);
+        for shard in &mut node.shards {
+            shard.tracker.finish(u64::MAX, &mut |record| node.sightings += sightings(record));
+        }
+        assert_eq!(node.sightings, packets, "every packet is in one record");
+    }
+}
+
+/// Starts a thread that sends its share of the taps' slices, a step at a time.
+fn generate(args: &Args, thread: usize, starts_us: Vec<u64>) -> Receiver<StepSlices> {
+    let (sender, receiver) = sync_channel(4);
+    let (profile, threads, step_us) = (args.profile.clone(), args.threads, args.step.as_micros() as u64);
+    let sharding = Sharding::new(HASH_KEY, args.shards);
+    std::thread::spawn(move || {
+        let traffic = Traffic::new(&profile);
+        let mut taps: Vec<_> = (thread..profile.taps())
+            .step_by(threads)
+            .map(|tap| (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_us), 0))
+            .collect();
+        let mut block = Block::default();
+        let mut ready: Vec<StepSlices> = vec![Vec::new(); starts_us.len()];
+        for (step, start_us) in starts_us.iter().enumerate() {
+            for (tap, source, feed, sealed_us) in &mut taps {
+                while *sealed_us < start_us + step_us {
+                    if source.fill(&mut block) {
+                        block.frames().for_each(|frame| feed.push(&frame, false));
+                        feed.batcher.advance(block.watermark_us());
+                        *sealed_us = block.watermark_us();
+                    } else {
+                        feed.batcher.finish();
+                        *sealed_us = u64::MAX;
+                    }
+                }
+                while let Some(batch) = feed.batcher.poll_batch() {
+                    let start_us = batch.step(step_us).start;
+                    for slice in batch.slices {
+                        ready[((start_us - starts_us[0]) / step_us) as usize].push((*tap, slice));
+                    }
+                }
+            }
+            sender.send(std::mem::take(&mut ready[step])).unwrap();
+        }
+    });
+    receiver
+}
+
+struct Node {
+    commit_us: u64,
+    shards: Vec<Shard>,
+    sightings: u64,
+    tally: Tally,
+}
+
+struct Shard {
+    tracker: Tracker,
+    /// Kept for the first shard only, to time its restore.
+    deltas: VecDeque<(u64, Vec<u8>)>,
+}
+
+#[derive(Default)]
+struct Tally {
+    analyse: Cost,
+    advance: Cost,
+    delta: Cost,
+    delta_bytes: usize,
+    estimated_bytes: usize,
+    peak_bytes: usize,
+    records: u64,
+    evicted: u64,
+    evicted_established: u64,
+    after_eviction: u64,
+    established_after_eviction: u64,
+    established: u64,
+}
+
+impl Tally {
+    fn count(&mut self, record: &Record) {
+        let is_established =
+            !matches!(record.handshake, Handshake::Unanswered | Handshake::HalfOpen | Handshake::Refused);
+        let is_evicted = record.ending == Ending::Evicted;
+        let is_after = record.partial_reasons.contains(PartialReason::AfterEviction);
+        self.records += 1;
+        self.established += u64::from(is_established);
+        self.evicted += u64::from(is_evicted);
+        self.evicted_established += u64::from(is_evicted && is_established);
+        self.after_eviction += u64::from(is_after);
+        self.established_after_eviction += u64::from(is_after && is_established);
+    }
+}
+
+fn sightings(record: &Record) -> u64 {
+    record.c2s.sightings + record.s2c.sightings
+}
+
+impl Node {
+    fn new(args: &Args, commit: Duration) -> Node {
+        let shards = (0..args.shards).map(|_| {
+            let mut tracker = Tracker::new(RULES, HASH_KEY);
+            tracker.keep_deltas();
+            tracker.set_budget(args.budget.map_or(usize::MAX, |budget| budget.as_u64() as usize));
+            Shard { tracker, deltas: VecDeque::new() }
+        });
+        Node {
+            commit_us: commit.as_micros() as u64,
+            shards: shards.collect(),
+            sightings: 0,
+            tally: Tally::default(),
+        }
+    }
+
+    fn step(&mut self, scratch: &mut Scratch, step: std::ops::Range<u64>, slices: &StepSlices) {
+        let tally = &mut self.tally;
+        let [mut analyse, mut advance] = [&mut tally.analyse, &mut tally.advance].map(std::mem::take);
+        let mut delta = Vec::new();
+        for (number, Shard { tracker, deltas }) in self.shards.iter_mut().enumerate() {
+            let own = slices.iter().filter(|(_, slice)| usize::from(slice.shard) == number);
+            let own: Vec<_> = own.map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
+            let mut out = |record: &Record| {
+                self.sightings += sightings(record);
+                tally.count(record);
+            };
+            analyse.add(|| tracker.analyse(scratch, step.clone(), &own, &mut out));
+            advance.add(|| tracker.advance(step.end, &mut out));
+            tally.peak_bytes = tally.peak_bytes.max(tracker.memory_bytes());
+            if step.end.is_multiple_of(self.commit_us) {
+                delta.clear();
+                tally.estimated_bytes += tracker.delta_bytes_estimate();
+                tally.delta.add(|| tracker.take_delta(&mut delta));
+                tally.delta_bytes += delta.len();
+                if number == 0 {
+                    deltas.push_back((step.end, delta.clone()));
+                    deltas.retain(|(taken_us, _)| taken_us + RULES.idle_timeout_us > step.end);
+                }
+            }
+        }
+        (tally.analyse, tally.advance) = (analyse, advance);
+    }
+
+    fn report(&self, packets: f64, seconds: f64) {
+        let Tally { analyse, advance, delta, records, .. } = &self.tally;
+        let shards = self.shards.len() as f64;
+        let total_ns = (analyse.total_ns + advance.total_ns + delta.total_ns) as f64;
+        println!("commit every {} ms", self.commit_us / 1000);
+        println!("  {:.1} ns a packet, {:.0} ns a record", total_ns / packets, total_ns / *records as f64);
+        for (name, cost) in [("analyse", analyse), ("advance", advance), ("delta", delta)] {
+            let (ns, worst_ms) = (cost.total_ns as f64, cost.worst_ns as f64 / 1e6);
+            println!(
+                "    {name}: {:.1} ns a packet, {:.0} ns a record, worst call {worst_ms:.1} ms",
+                ns / packets,
+                ns / *records as f64
+            );
+        }
+        let bytes = self.tally.delta_bytes as f64;
+        println!(
+            "  deltas: {:.2} MB/s a shard, {:.2} B a packet, {:.0} B a record; estimate {:.2} of that",
+            bytes / seconds / shards / 1e6,
+            bytes / packets,
+            bytes / *records as f64,
+            self.tally.estimated_bytes as f64 / bytes,
+        );
+        let first = &self.shards[0];
+        let deltas: Vec<&[u8]> = first.deltas.iter().map(|(_, delta)| &delta[..]).collect();
+        let mut restore = Cost::default();
+        restore.add(|| Tracker::restore(RULES, HASH_KEY, &deltas).unwrap());
+        println!(
+            "  first shard: {:?} in {} B (peak of any: {} B); restore of {:.1} MB takes {:.0} ms",
+            first.tracker.stats(),
+            first.tracker.memory_bytes(),
+            self.tally.peak_bytes,
+            deltas.iter().map(|delta| delta.len()).sum::<usize>() as f64 / 1e6,
+            restore.total_ns as f64 / 1e6,
+        );
+        let Tally {
+            established,
+            evicted,
+            evicted_established,
+            after_eviction,
+            established_after_eviction,
+            ..
+        } = self.tally;
+        println!(
+            "  records (of them established): {records} ({established}), evicted {evicted} ({evicted_established}), \
+             after eviction {after_eviction} ({established_after_eviction})"
+        );
+    }
+}

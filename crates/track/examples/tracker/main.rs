@@ -1,0 +1,53 @@
+//! The tracker's speed, memory and commit traffic.
+//!
+//!     cargo run --release -p crosstap-track --example tracker -- load full,scale=0.0078125,duration=40s --shards 8
+//!     cargo run --release -p crosstap-track --example tracker -- fill established 4000000
+
+mod fill;
+mod load;
+
+use clap::Parser;
+use crosstap_track::Rules;
+
+const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+const HASH_KEY: [u8; 16] = *b"benchmark secret";
+
+#[derive(Parser)]
+enum Command {
+    /// Tracks generated traffic on one thread, and reports CPU time and delta bytes.
+    Load(load::Args),
+    /// Fills many trackers with one kind of connection, and reports resident memory.
+    Fill(fill::Args),
+}
+
+fn main() {
+    match Command::parse() {
+        Command::Load(args) => load::run(&args),
+        Command::Fill(args) => fill::run(&args),
+    }
+}
+
+fn thread_cpu_ns() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is a valid place for the result.
+    assert_eq!(unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) }, 0);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// CPU time spent on one kind of call.
+#[derive(Default)]
+struct Cost {
+    total_ns: u64,
+    worst_ns: u64,
+}
+
+impl Cost {
+    fn add<R>(&mut self, call: impl FnOnce() -> R) -> R {
+        let start_ns = thread_cpu_ns();
+        let result = call();
+        let spent_ns = thread_cpu_ns() - start_ns;
+        self.total_ns += spent_ns;
+        self.worst_ns = self.worst_ns.max(spent_ns);
+        result
+    }
+}

@@ -1,0 +1,101 @@
+//! The closing rule, and connections side by side on one key.
+
+use crosstap_record::{Ending, Handshake, PartialReason};
+use crosstap_slice::Encoder;
+use crosstap_track::{Scratch, Tracker};
+
+use crate::drive::{Shard, end_of, sightings_in, sorted};
+use crate::traffic::{Endpoints, at_one_tap};
+use crate::{HASH_KEY, IDLE_US, MS, RULES, SECOND, START_US};
+
+#[test]
+fn a_segment_joins_until_one_microsecond_before_the_timeout() {
+    for (silence_us, records) in [(IDLE_US - 1, 1), (IDLE_US, 2)] {
+        let mut ends = Endpoints::new(1, 7);
+        let mut packets = ends.establish(START_US, 0).to_vec();
+        packets.push(ends.data(START_US + silence_us));
+        let mut shard = Shard::new();
+        shard.analyse(START_US..START_US + 10 * SECOND, &at_one_tap(packets));
+        assert_eq!(shard.finish(START_US + 10 * SECOND).len(), records);
+    }
+}
+
+#[test]
+fn a_record_closes_exactly_when_the_horizon_reaches_its_timeout() {
+    let mut shard = Shard::new();
+    let mut packets = Endpoints::new(1, 7).establish(START_US + 5, 0).to_vec();
+    packets.push(Endpoints::new(2, 7).syn(START_US + 6));
+    shard.feed(&at_one_tap(packets));
+    for (after_us, closed) in [(4, 0), (5, 1), (6, 2)] {
+        shard.advance(START_US + IDLE_US + after_us);
+        assert_eq!(shard.records.len(), closed);
+    }
+}
+
+#[test]
+fn time_may_start_at_zero_and_jump_to_the_end() {
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(0)]));
+    shard.advance(IDLE_US - 1);
+    assert!(shard.records.is_empty());
+    shard.advance(u64::MAX);
+    assert_eq!(shard.records[0].ending, Ending::Idle);
+}
+
+#[test]
+fn finish_leaves_the_tracker_usable_and_a_restore_brings_nothing_back() {
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(START_US, MS)));
+    assert_eq!(shard.finish(START_US + 200 * MS)[0].ending, Ending::EndOfFeed);
+    shard.feed(&at_one_tap([Endpoints::new(2, 9).syn(START_US + 300 * MS)]));
+    shard.fail_over();
+    let records = shard.finish(START_US + SECOND);
+    assert_eq!(records.iter().map(|record| record.client_isn).collect::<Vec<_>>(), [Some(9)]);
+}
+
+#[test]
+fn two_runs_of_one_key_in_one_slice_are_merged_like_any_others() {
+    let packets = Endpoints::new(1, 7).establish(START_US, MS);
+    let mut encoder = Encoder::default();
+    let [even, odd] = [0, 1].map(|at| encoder.encode(&[packets[at], packets[at + 2]], START_US).to_vec());
+    let (mut tracker, mut records) = (Tracker::new(RULES, HASH_KEY), Vec::new());
+    let out = &mut |record: &crosstap_record::Record| records.push(record.clone());
+    tracker.analyse(&mut Scratch::default(), START_US..START_US + SECOND, &[(0, &odd), (0, &even)], out);
+    tracker.finish(START_US + SECOND, out);
+    assert_eq!(records, crate::model::records(&at_one_tap(packets), START_US + SECOND));
+}
+
+fn generations(count: u32, apart_us: u64) -> Vec<crosstap_record::Record> {
+    let mut packets = Vec::new();
+    for generation in 0..count {
+        let mut ends = Endpoints::new(1, generation.wrapping_mul(0x9e37_79b1));
+        let start_us = START_US + u64::from(generation) * apart_us;
+        packets.extend(ends.establish(start_us, apart_us / 8));
+        packets.extend(ends.close(start_us + apart_us / 2));
+    }
+    let sightings = at_one_tap(packets);
+    let mut shard = Shard::new();
+    for part in sightings.chunk_by(|a, b| a.1.segment.time_us / SECOND == b.1.segment.time_us / SECOND) {
+        shard.feed(part);
+        shard.fail_over();
+    }
+    let records = sorted(shard.finish(end_of(&sightings)));
+    assert_eq!(sightings_in(&records), sightings.len());
+    assert_eq!(records.len(), count as usize);
+    records
+}
+
+#[test]
+fn a_port_reused_every_two_milliseconds_gives_one_whole_record_each_time() {
+    for record in generations(1500, 2 * MS) {
+        assert_eq!((record.handshake, record.ending), (Handshake::Complete, Ending::Fin));
+        assert!(record.partial_reasons.is_empty());
+    }
+}
+
+#[test]
+fn reuse_so_fast_that_a_skewed_taps_copies_could_go_astray_is_marked() {
+    assert!(
+        generations(300, 80).iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow))
+    );
+}

@@ -1,0 +1,187 @@
+//! Feeds trackers the way a node does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use crosstap_packet::{Packet, TapId};
+use crosstap_record::Record;
+use crosstap_slice::{Encoder, Sharding};
+use crosstap_track::{Scratch, Tracker};
+use rand::prelude::*;
+
+use crate::traffic::Sighting;
+use crate::{HASH_KEY, IDLE_US, MS, RULES};
+
+/// One tracker, the deltas that a cluster would still hold, and its records so far.
+pub struct Shard {
+    pub tracker: Tracker,
+    pub deltas: VecDeque<(u64, Vec<u8>)>,
+    pub records: Vec<Record>,
+    budget_bytes: usize,
+    scratch: Scratch,
+}
+
+impl Shard {
+    pub fn new() -> Shard {
+        let mut tracker = Tracker::new(RULES, HASH_KEY);
+        tracker.keep_deltas();
+        Shard {
+            tracker,
+            deltas: VecDeque::new(),
+            records: Vec::new(),
+            budget_bytes: usize::MAX,
+            scratch: Scratch::default(),
+        }
+    }
+
+    pub fn set_budget(&mut self, bytes: usize) {
+        self.budget_bytes = bytes;
+        self.tracker.set_budget(bytes);
+    }
+
+    pub fn analyse(&mut self, step: Range<u64>, sightings: &[Sighting]) {
+        let mut by_tap: BTreeMap<TapId, Vec<Packet>> = BTreeMap::new();
+        sightings.iter().for_each(|&(tap, packet)| by_tap.entry(tap).or_default().push(packet));
+        let mut encoder = Encoder::default();
+        let encoded: Vec<_> = by_tap
+            .iter()
+            .map(|(&tap, packets)| (tap, encoder.encode(packets, step.start).to_vec()))
+            .collect();
+        let slices: Vec<_> = encoded.iter().map(|(tap, bytes)| (*tap, &bytes[..])).collect();
+        self.tracker
+            .analyse(&mut self.scratch, step, &slices, &mut |record| self.records.push(record.clone()));
+        assert!(self.tracker.memory_bytes() <= self.budget_bytes);
+    }
+
+    /// Analyses in steps of 100 ms, and commits after each.
+    pub fn feed(&mut self, sightings: &[Sighting]) {
+        for (step, sightings) in steps(sightings, 100 * MS) {
+            self.analyse(step.clone(), sightings);
+            self.commit(step.end);
+        }
+    }
+
+    pub fn advance(&mut self, horizon_us: u64) {
+        self.tracker.advance(horizon_us, &mut |record| self.records.push(record.clone()));
+        assert!(self.tracker.memory_bytes() <= self.budget_bytes);
+    }
+
+    pub fn commit(&mut self, horizon_us: u64) {
+        self.advance(horizon_us);
+        let mut delta = Vec::new();
+        self.tracker.take_delta(&mut delta);
+        self.deltas.push_back((horizon_us, delta));
+        self.deltas.retain(|(taken_us, _)| taken_us + IDLE_US > horizon_us);
+    }
+
+    /// Replaces the tracker by one restored from the deltas. Call it right after a commit.
+    pub fn fail_over(&mut self) {
+        let deltas: Vec<&[u8]> = self.deltas.iter().map(|(_, delta)| &delta[..]).collect();
+        let restored = Tracker::restore(RULES, HASH_KEY, &deltas).unwrap();
+        assert_eq!(restored.stats(), self.tracker.stats());
+        self.tracker = restored;
+        self.tracker.set_budget(self.budget_bytes);
+    }
+
+    pub fn finish(&mut self, end_us: u64) -> Vec<Record> {
+        self.tracker.finish(end_us, &mut |record| self.records.push(record.clone()));
+        std::mem::take(&mut self.records)
+    }
+}
+
+/// Everything about a run that must not change its records.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub step_us: u64,
+    pub shards: u16,
+    /// The chances, after each step, of an advance, of a commit, and of a failover after that commit.
+    pub chances: [f64; 3],
+    /// How long before it begins a gap is declared.
+    pub notice_us: u64,
+    pub budget_bytes: usize,
+    pub seed: u64,
+}
+
+impl Plan {
+    pub fn random(rng: &mut StdRng) -> Plan {
+        Plan {
+            step_us: *[7 * MS, 100 * MS, 250 * MS, 333_333, IDLE_US, 7_000 * MS].choose(rng).unwrap(),
+            shards: rng.random_range(1..4),
+            chances: [rng.random(), rng.random(), rng.random::<f64>().powi(3)],
+            notice_us: *[0, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
+            budget_bytes: usize::MAX,
+            seed: rng.random(),
+        }
+    }
+
+    /// The records in the order in which they came out, shard after shard.
+    pub fn run(&self, sightings: &[Sighting], gaps: &[(TapId, Range<u64>)], end_us: u64) -> Vec<Record> {
+        let mut rng = StdRng::seed_from_u64(self.seed);
+        let sharding = Sharding::new(HASH_KEY, self.shards);
+        let mut records = Vec::new();
+        for number in 0..self.shards {
+            let own: Vec<_> = sightings
+                .iter()
+                .copied()
+                .filter(|(_, packet)| sharding.shard_of(&packet.key) == number)
+                .collect();
+            let mut shard = Shard::new();
+            shard.set_budget(self.budget_bytes);
+            let mut undeclared = gaps.to_vec();
+            let mut declare = |shard: &mut Shard, before_us: u64| {
+                for (tap, gap) in undeclared.extract_if(.., |(_, gap)| gap.start < before_us + self.notice_us)
+                {
+                    shard.tracker.declare_gap(tap, gap);
+                }
+            };
+            for (step, sightings) in steps(&own, self.step_us) {
+                let step = step.start..step.end.min(end_us);
+                declare(&mut shard, step.end);
+                shard.analyse(step.clone(), sightings);
+                let [advances, commits, fails] = self.chances.map(|chance| rng.random_bool(chance));
+                if advances {
+                    shard.advance(step.end);
+                }
+                if commits {
+                    // Now and then the horizon is a little behind what has been analysed.
+                    shard.commit(if advances || rng.random() { step.end } else { step.start });
+                    if fails {
+                        shard.fail_over();
+                    }
+                }
+            }
+            declare(&mut shard, end_us);
+            records.extend(shard.finish(end_us));
+        }
+        records
+    }
+}
+
+/// The steps that have packets.
+pub fn steps(sightings: &[Sighting], step_us: u64) -> impl Iterator<Item = (Range<u64>, &[Sighting])> {
+    let start_us = move |(_, packet): &Sighting| packet.segment.time_us / step_us * step_us;
+    sightings
+        .chunk_by(move |a, b| start_us(a) == start_us(b))
+        .map(move |step| (start_us(&step[0])..start_us(&step[0]) + step_us, step))
+}
+
+pub fn end_of(sightings: &[Sighting]) -> u64 {
+    sightings.last().map_or(0, |(_, packet)| packet.segment.time_us + 1)
+}
+
+pub fn sorted(mut records: Vec<Record>) -> Vec<Record> {
+    records.sort_by_key(|r| {
+        (r.client, r.server, r.first_seen_us, r.client_isn, r.c2s.first_seq, r.s2c.first_seq, r.last_seen_us)
+    });
+    records
+}
+
+pub fn sightings_in(records: &[Record]) -> usize {
+    records.iter().map(|record| (record.c2s.sightings + record.s2c.sightings) as usize).sum()
+}
+
+#[track_caller]
+pub fn assert_same(found: &[Record], expected: &[Record], context: impl std::fmt::Debug) {
+    found.iter().zip(expected).for_each(|(found, expected)| assert_eq!(found, expected, "{context:?}"));
+    assert_eq!(found.len(), expected.len(), "{context:?}");
+}

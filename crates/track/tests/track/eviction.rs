@@ -1,0 +1,126 @@
+//! Under a budget nothing is lost, and nothing is wrong without saying so.
+
+use crosstap_packet::Packet;
+use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use rand::prelude::*;
+
+use crate::drive::{Plan, Shard, end_of, sightings_in};
+use crate::traffic::{self, Endpoints, at_one_tap};
+use crate::{IDLE_US, MS, SECOND, START_US, model, seeds};
+
+fn is_evicted(record: &Record) -> bool {
+    assert_eq!(record.ending == Ending::Evicted, record.partial_reasons.contains(PartialReason::Evicted));
+    record.ending == Ending::Evicted
+}
+
+#[test]
+fn every_packet_is_in_one_record_and_whole_records_are_right() {
+    let (mut evicted, mut whole) = (0, 0);
+    for seed in seeds(60) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let sightings = traffic::random(&mut rng, 600);
+        let end_us = end_of(&sightings);
+        let plan = Plan { budget_bytes: rng.random_range(12_000..60_000), ..Plan::random(&mut rng) };
+        let records = plan.run(&sightings, &[], end_us);
+        assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
+        evicted += records.iter().filter(|record| is_evicted(record)).count();
+        let complete = model::records(&sightings, end_us);
+        for record in records.iter().filter(|record| record.partial_reasons.is_empty()) {
+            assert!(complete.contains(record), "seed {seed}: {record:?}");
+            whole += 1;
+        }
+    }
+    assert!(evicted > 1000 && whole > 1000, "{evicted} evicted, {whole} whole");
+}
+
+#[test]
+fn half_open_go_first_then_closed_then_the_longest_silent() {
+    let mut packets = Vec::new();
+    for number in 0..900 {
+        let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * MS);
+        match number / 300 {
+            0 => packets.extend(ends.establish(now_us, 0)),
+            1 => packets.extend(ends.establish(now_us, 0).into_iter().chain(ends.close(now_us))),
+            _ => packets.push(ends.syn(now_us)),
+        }
+    }
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(packets));
+    let mut order = Vec::new();
+    for bytes in (20_000..shard.tracker.memory_bytes()).rev().step_by(1000) {
+        shard.set_budget(bytes);
+        shard.advance(START_US + SECOND);
+        let mut round: Vec<_> =
+            shard.records.drain(..).map(|record| (record.last_seen_us - START_US) / MS).collect();
+        round.sort_by_key(|number| (2 - number / 300, *number));
+        order.extend(round);
+    }
+    assert!(order.len() > 800);
+    assert_eq!(order, (600..900).chain(300..600).chain(0..300).take(order.len()).collect::<Vec<_>>());
+    assert_eq!(shard.tracker.stats().evicted, order.len() as u64);
+}
+
+#[test]
+fn a_later_record_of_an_evicted_connection_says_so_also_after_a_failover() {
+    let mut ends: Vec<_> = (0..500).map(|number| Endpoints::new(number, 7)).collect();
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(ends.iter_mut().flat_map(|ends| ends.establish(START_US, 0))));
+    shard.set_budget(30_000);
+    shard.commit(START_US + 200 * MS);
+    shard.set_budget(usize::MAX);
+    let evicted = std::mem::take(&mut shard.records);
+    assert!(evicted.len() > 400);
+    shard.commit(START_US + IDLE_US - 100 * MS);
+    shard.fail_over();
+
+    shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START_US + IDLE_US - 1))));
+    shard.fail_over();
+    let later = shard.finish(START_US + 60 * SECOND);
+    assert_eq!(later.len(), 500);
+    for record in later {
+        let was_evicted =
+            evicted.iter().any(|earlier| [record.client, record.server].contains(&earlier.client));
+        assert_eq!(record.partial_reasons.contains(PartialReason::AfterEviction), was_evicted);
+    }
+}
+
+/// 20,000 SYNs a second for five seconds, beside 100 real connections a second.
+fn burst() -> Vec<Packet> {
+    let mut packets: Vec<_> = (0..100_000)
+        .map(|number| Endpoints::new(1000 + number, number).syn(START_US + u64::from(number) * 50))
+        .collect();
+    for number in 0..500 {
+        let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * 10 * MS);
+        packets.extend(ends.establish(now_us, 60 * MS));
+        packets.push(ends.data(now_us + 1900 * MS));
+    }
+    packets
+}
+
+#[test]
+fn a_burst_with_a_quarter_of_its_memory_spares_real_connections() {
+    let sightings = at_one_tap(burst());
+    let (rising, falling) = sightings
+        .split_at(sightings.partition_point(|(_, packet)| packet.segment.time_us < START_US + 3 * SECOND));
+    let mut unlimited = Shard::new();
+    let empty_bytes = unlimited.tracker.memory_bytes();
+    unlimited.feed(rising);
+
+    let mut shard = Shard::new();
+    shard.set_budget(unlimited.tracker.memory_bytes() / 4);
+    shard.feed(rising);
+    shard.fail_over();
+    shard.feed(falling);
+    shard.commit(START_US + 60 * SECOND);
+    assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
+
+    assert_eq!(sightings_in(&shard.records), sightings.len());
+    let (real, spoofed): (Vec<_>, Vec<_>) = shard.records.iter().partition(|record| record.c2s.sightings > 1);
+    assert_eq!((real.len(), spoofed.len()), (500, 100_000));
+    assert!(real.iter().all(|record| record.handshake == Handshake::Complete && !is_evicted(record)));
+    assert!(spoofed.iter().filter(|record| is_evicted(record)).count() > 70_000);
+    let false_alarms =
+        shard.records.iter().filter(|record| record.partial_reasons.contains(PartialReason::AfterEviction));
+    let false_alarms = false_alarms.count();
+    assert!(false_alarms < 500, "{false_alarms} false alarms");
+}

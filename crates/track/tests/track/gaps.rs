@@ -1,0 +1,134 @@
+//! A record is partial exactly when a gap could have changed it.
+
+use std::ops::Range;
+
+use crosstap_packet::TapId;
+use crosstap_record::{PartialReason, Record};
+use rand::prelude::*;
+
+use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
+use crate::traffic::{self, Endpoints, TAPS, at_one_tap};
+use crate::{IDLE_US, MS, SECOND, START_US, model, seeds};
+
+fn random_gaps(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
+    (0..rng.random_range(1..5))
+        .map(|_| {
+            let start_us = START_US + MS * rng.random_range(0..22_000);
+            (rng.random_range(0..TAPS), start_us..start_us + MS * *[1, 50, 400, 3000].choose(rng).unwrap())
+        })
+        .collect()
+}
+
+fn taps_missing_around(record: &Record, gaps: &[(TapId, Range<u64>)], end_us: u64) -> Vec<TapId> {
+    let overlaps = |gap: &Range<u64>| {
+        gap.end - 1 + IDLE_US > record.first_seen_us && gap.start < end_us.min(record.last_seen_us + IDLE_US)
+    };
+    (0..TAPS).filter(|&tap| gaps.iter().any(|gap| gap.0 == tap && overlaps(&gap.1))).collect()
+}
+
+#[test]
+fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
+    let (mut clear, mut whole) = (0, 0);
+    for seed in seeds(150) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut sightings = traffic::random(&mut rng, 150);
+        let end_us = end_of(&sightings);
+        let complete = model::records(&sightings, end_us);
+        let gaps = random_gaps(&mut rng);
+        sightings.retain(|(tap, packet)| {
+            !gaps.iter().any(|gap| gap.0 == *tap && gap.1.contains(&packet.segment.time_us))
+        });
+
+        let plans = [(); 2].map(|()| Plan::random(&mut rng));
+        let [records, again] = plans.each_ref().map(|plan| sorted(plan.run(&sightings, &gaps, end_us)));
+        assert_same(&again, &records, (seed, &plans));
+        for record in &records {
+            let direct = taps_missing_around(record, &gaps, end_us);
+            assert!(direct.iter().all(|tap| record.missing_taps.contains(tap)), "seed {seed}: {record:?}");
+            assert!(record.missing_taps.is_sorted_by(|a, b| a < b));
+            assert_eq!(
+                record.partial_reasons.contains(PartialReason::TapGap),
+                !record.missing_taps.is_empty()
+            );
+            clear += usize::from(direct.is_empty());
+            if record.missing_taps.is_empty() {
+                assert!(complete.contains(record), "seed {seed}: {record:?}");
+                whole += 1;
+            }
+        }
+    }
+    // The rest shared a key with a connection that a gap touched, which this traffic does all the time.
+    assert!(whole * 10 > clear * 7, "{whole} of {clear} records clear of every gap are whole");
+}
+
+#[test]
+fn a_gap_counts_from_one_timeout_before_the_first_packet_to_one_after_the_last() {
+    let (first_us, last_us) = (START_US, START_US + 3 * MS);
+    for (instant_us, is_partial) in [
+        (first_us - IDLE_US, false),
+        (first_us - IDLE_US + 1, true),
+        (last_us + IDLE_US - 1, true),
+        (last_us + IDLE_US, false),
+    ] {
+        let mut shard = Shard::new();
+        shard.tracker.declare_gap(9, instant_us..instant_us + 1);
+        shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(first_us, MS)));
+        let record = &shard.finish(START_US + 60 * SECOND)[0];
+        assert_eq!(record.missing_taps[..] == [9], is_partial);
+        assert_eq!(record.partial_reasons.is_empty(), !is_partial);
+    }
+}
+
+#[test]
+fn a_connection_remembers_a_gap_far_older_than_the_deltas() {
+    let mut shard = Shard::new();
+    let mut ends = Endpoints::new(1, 7);
+    shard.feed(&at_one_tap(ends.establish(START_US, MS)));
+    shard.tracker.declare_gap(3, START_US + SECOND / 2..START_US + SECOND);
+    shard.tracker.declare_state_lost(START_US + SECOND / 2..START_US + SECOND);
+    for second in 1..100 {
+        shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)]));
+        if second % 17 == 0 {
+            shard.fail_over();
+        }
+    }
+    let record = &shard.finish(START_US + 200 * SECOND)[0];
+    assert_eq!(record.missing_taps[..], [3]);
+    assert_eq!(
+        record.partial_reasons.iter().collect::<Vec<_>>(),
+        [PartialReason::TapGap, PartialReason::StateLost]
+    );
+}
+
+#[test]
+fn a_key_that_is_never_silent_gives_whole_records_again_after_a_gap() {
+    let gap = START_US + SECOND..START_US + 2 * SECOND;
+    let mut shard = Shard::new();
+    shard.tracker.declare_gap(1, gap.clone());
+    for generation in 0..100 {
+        let mut ends = Endpoints::new(1, u32::wrapping_mul(generation, 0x9e37_79b1));
+        let start_us = START_US + u64::from(generation) * 200 * MS;
+        shard.feed(&at_one_tap(
+            ends.establish(start_us, MS).into_iter().chain(ends.close(start_us + 50 * MS)),
+        ));
+    }
+    for record in shard.finish(START_US + 60 * SECOND) {
+        assert_eq!(record.partial_reasons.is_empty(), record.first_seen_us >= gap.end + IDLE_US);
+    }
+}
+
+#[test]
+fn flapping_taps_cost_a_fixed_amount_and_nothing_once_they_are_back() {
+    let mut shard = Shard::new();
+    let empty_bytes = shard.tracker.memory_bytes();
+    let mut ends = Endpoints::new(1, 7);
+    for second in 0..300 {
+        let now_us = START_US + second * SECOND;
+        (0..140).for_each(|tap| shard.tracker.declare_gap(tap, now_us..now_us + 50 * MS));
+        shard.feed(&at_one_tap([ends.data(now_us)]));
+        assert!(shard.tracker.memory_bytes() < empty_bytes + 20_000);
+    }
+    (301..310).for_each(|second| shard.advance(START_US + second * SECOND));
+    assert_eq!(shard.records[0].missing_taps[..], (0..140).collect::<Vec<_>>());
+    assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
+}

@@ -1,0 +1,24 @@
+//! Seeded property tests of the tracker, and the situations that its promises name.
+
+mod closing;
+mod deltas;
+mod drive;
+mod equivalence;
+mod eviction;
+mod gaps;
+mod model;
+mod traffic;
+
+use crosstap_track::Rules;
+
+const MS: u64 = 1_000;
+const SECOND: u64 = 1_000_000;
+const START_US: u64 = 1_800_000_000 * SECOND;
+const IDLE_US: u64 = 2 * SECOND;
+const RULES: Rules = Rules { idle_timeout_us: IDLE_US, max_skew_us: 50 * MS };
+const HASH_KEY: [u8; 16] = *b"a secret of ours";
+
+/// `SEEDS=100000 cargo test --release` makes a longer search.
+fn seeds(default: u64) -> std::ops::Range<u64> {
+    0..std::env::var("SEEDS").map_or(default, |seeds| seeds.parse().expect("SEEDS is a number"))
+}
