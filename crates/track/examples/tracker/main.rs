@@ -15,7 +15,7 @@ const HASH_KEY: [u8; 16] = *b"benchmark secret";
 #[derive(Parser)]
 enum Command {
     /// Tracks generated traffic on one thread, and reports CPU time and delta bytes.
-    Load(load::Args),
+    Load(Box<load::Args>),
     /// Fills many trackers with one kind of connection, and reports resident memory.
     Fill(fill::Args),
 }
