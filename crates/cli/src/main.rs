@@ -46,6 +46,8 @@ enum Command {
     Replay(replay::Args),
     /// Write generated traffic as one capture file per tap, with its truth
     Gen(generate::Args),
+    /// Check exported records against generated traffic, or against another sink
+    Verify(verify::Args),
     /// Show nodes, shards, and each tap's lag and books
     Status(status::Args),
     /// Add, drain or retire nodes and taps
@@ -86,6 +88,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Tap(args) => tap::run(args),
         Command::Replay(args) => replay::run(args),
         Command::Gen(args) => generate::run(args),
+        Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
         Command::Admin(args) => admin::run(args),
         Command::Records(args) => records::run(args),

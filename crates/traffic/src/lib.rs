@@ -82,11 +82,16 @@ impl Traffic {
     pub fn estimated_frames(&self) -> u64 {
         let settings = &self.mix.settings;
         let [seen, _] = self.mix.network.sightings_per_packet();
-        let burst_s =
-            settings.burst_for.min(settings.duration.saturating_sub(settings.burst_at)).as_secs_f64();
         let elephant_pps = 1.5 * settings.elephant_bps / (8.0 * 1514.0);
-        let burst = settings.burst * burst_s * seen * (1.0 + settings.burst_answered);
+        let burst = settings.burst_syns() * seen * (1.0 + settings.burst_answered);
         ((settings.pps + elephant_pps) * settings.duration.as_secs_f64() + burst) as u64
+    }
+
+    /// About how many connections they see.
+    pub fn estimated_connections(&self) -> u64 {
+        let settings = &self.mix.settings;
+        let new = self.mix.connections_per_s * settings.duration.as_secs_f64();
+        (settings.established() + new + settings.burst_syns()) as u64
     }
 
     /// The two taps in series between which `pair-loss` happens.

@@ -82,6 +82,7 @@ pub struct Mix {
     /// In order of route.
     pub streams: Vec<Stream>,
     pub end_ns: i64,
+    pub connections_per_s: f64,
     pub ipv6: Chance,
     /// The mean packets of a connection's first exchange, beyond the least.
     pub first_packets: f64,
@@ -182,6 +183,7 @@ impl Mix {
             network,
             streams,
             end_ns,
+            connections_per_s: per_second,
             ipv6: Chance::of(settings.ipv6),
             first_packets: if with_data > 0.0 { first_total_pps / with_data } else { 0.0 },
             lasting_pps: if talking > 0.0 { lasting_total_pps / talking } else { 0.0 },

@@ -200,6 +200,11 @@ impl Settings {
         Ok(())
     }
 
+    /// How many SYNs of the burst fall within the run.
+    pub fn burst_syns(&self) -> f64 {
+        self.burst * self.burst_for.min(self.duration.saturating_sub(self.burst_at)).as_secs_f64()
+    }
+
     /// How many connections are established at any instant. Unless set, it keeps full load's ratio to `pps`.
     pub fn established(&self) -> f64 {
         let any_last = self.data > 0.0 && self.reuse < 1.0;

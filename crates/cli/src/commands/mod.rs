@@ -15,3 +15,4 @@ pub mod report;
 pub mod status;
 pub mod tap;
 pub mod up;
+pub mod verify;

@@ -1,0 +1,63 @@
+//! `crosstap verify`: checks a sink's records against generated traffic's truth, or against another sink.
+
+use std::io::Write;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use anyhow::ensure;
+use crosstap_export::Sink;
+use crosstap_traffic::{Profile, Sample, Traffic};
+use crosstap_verify::{Options, check_sink, compare_sinks, extract};
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("job").required(true)))]
+pub struct Args {
+    /// A directory, or s3://BUCKET/PREFIX
+    sink: String,
+    /// Check against the truth of this traffic, such as demo,seed=7
+    #[arg(long, group = "job")]
+    profile: Option<Profile>,
+    /// Check that this sink holds the same records, in every column
+    #[arg(long, group = "job", value_name = "SINK")]
+    equals: Option<String>,
+    /// Check nothing, and copy the sampled records to this sink, where several machines' can be gathered
+    #[arg(long, group = "job", value_name = "SINK", requires = "sample")]
+    extract: Option<String>,
+    /// Take one key in N. A check needs about 200 bytes of memory for each record taken
+    #[arg(long, value_name = "N", conflicts_with = "equals")]
+    sample: Option<NonZeroU64>,
+    /// The run's idle timeout: a silence this long may split a connection [default: 18s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with_all = ["equals", "extract"])]
+    idle_timeout: Option<Duration>,
+    /// Some feeds had gaps: let partial records fall short, and connections be missing
+    #[arg(long, conflicts_with_all = ["equals", "extract"])]
+    gaps: bool,
+    /// Show the smallest connection that differs in each inferred column
+    #[arg(long, conflicts_with_all = ["equals", "extract"])]
+    examples: bool,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let sink = Sink::open_existing(&args.sink)?;
+    let sample = args.sample.map_or(Sample::ALL, Sample);
+    let mut out = std::io::stdout();
+    if let Some(profile) = args.profile {
+        let idle_timeout = args.idle_timeout.unwrap_or(Options::default().idle_timeout);
+        let options = Options { sample, idle_timeout, gaps: args.gaps };
+        let report = check_sink(&sink, &Traffic::new(&profile), options).await?;
+        let text = if args.examples { format!("{report:#}") } else { report.to_string() };
+        let printed = writeln!(out, "{text}");
+        ensure!(report.passed(), "the records in {} are not those of `{profile}`", args.sink);
+        printed?;
+    } else if let Some(other) = args.equals {
+        let difference = compare_sinks(&sink, &Sink::open_existing(&other)?).await?;
+        let printed = writeln!(out, "{difference}");
+        ensure!(difference.is_empty(), "{} and {other} hold different records", args.sink);
+        printed?;
+    } else if let Some(to) = args.extract {
+        let all = extract(&sink, sample, &Sink::open(&to)?).await?;
+        writeln!(out, "read {all}")?;
+    }
+    Ok(())
+}

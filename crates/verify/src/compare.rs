@@ -1,0 +1,153 @@
+//! Whether two sinks hold the same records, in every column and however they are divided into files.
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use crosstap_export::{Labels, Sink, SinkError};
+use crosstap_record::{Direction, Record};
+use rayon::slice::ParallelSliceMut;
+
+use crate::Totals;
+use crate::entry::key_of;
+use crate::scan::{Scanner, off_runtime};
+
+/// How many keys with differing records are described.
+const EXAMPLES: usize = 3;
+
+#[derive(Clone, Debug, Default)]
+pub struct Difference {
+    pub first: Unmatched,
+    pub second: Unmatched,
+}
+
+/// The records of one sink that the other lacks. A record that is there twice needs two matches.
+#[derive(Clone, Debug, Default)]
+pub struct Unmatched {
+    /// Every record of this sink.
+    pub all: Totals,
+    pub whole: u64,
+    pub partial: u64,
+    /// This sink's records on a few of the keys that differ.
+    pub examples: Vec<Record>,
+}
+
+impl Difference {
+    pub fn is_empty(&self) -> bool {
+        [&self.first, &self.second].iter().all(|side| side.whole + side.partial == 0)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Print {
+    key: u64,
+    pub columns: u64,
+    partial: bool,
+}
+
+/// Compares by a 64-bit hash of each record, so it keeps only 24 bytes for each.
+pub async fn compare_sinks(first: &Sink, second: &Sink) -> Result<Difference, SinkError> {
+    let scanner = Scanner::new(Labels::default());
+    let (left, left_all) = scanner.collect(first, |record| Some(print(&record))).await?;
+    let (right, right_all) = scanner.collect(second, |record| Some(print(&record))).await?;
+    let (mut difference, keys) = off_runtime(move || subtract(left, right)).await;
+    (difference.first.all, difference.second.all) = (left_all, right_all);
+    if !keys.is_empty() {
+        let pick = move |record| keys.contains(&hash(key_of(&record))).then_some(record);
+        for (sink, side) in [(first, &mut difference.first), (second, &mut difference.second)] {
+            side.examples = scanner.collect(sink, pick.clone()).await?.0;
+            side.examples.sort_by_key(|record| (key_of(record), record.first_seen_us));
+        }
+    }
+    Ok(difference)
+}
+
+/// Counts what is unmatched, and picks a few of its keys.
+fn subtract(mut left: Vec<Print>, mut right: Vec<Print>) -> (Difference, Vec<u64>) {
+    left.par_sort_unstable();
+    right.par_sort_unstable();
+    let (mut difference, mut keys) = (Difference::default(), Vec::new());
+    while !(left.is_empty() && right.is_empty()) {
+        let (side, print) = match left.last().cmp(&right.last()) {
+            Ordering::Equal => {
+                left.pop();
+                right.pop();
+                continue;
+            }
+            Ordering::Greater => (&mut difference.first, left.pop()),
+            Ordering::Less => (&mut difference.second, right.pop()),
+        };
+        let print = print.expect("the greater is not `None`");
+        *if print.partial { &mut side.partial } else { &mut side.whole } += 1;
+        if keys.len() < EXAMPLES && !keys.contains(&print.key) {
+            keys.push(print.key);
+        }
+    }
+    (difference, keys)
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+pub(crate) fn print(record: &Record) -> Print {
+    // Every field is named, so that a new one cannot be left out.
+    macro_rules! hash_fields {
+        ($value:expr, $type:ident { $($field:ident),* } $(, $nested:ident by $hash:expr)*) => {{
+            let $type { $($field,)* $($nested,)* } = $value;
+            let mut hasher = DefaultHasher::new();
+            $($field.hash(&mut hasher);)*
+            $(hasher.write_u64($hash($nested));)*
+            hasher.finish()
+        }};
+    }
+    let direction = |direction: &Direction| {
+        hash_fields!(
+            direction,
+            Direction {
+                sightings,
+                sighted_bytes,
+                packets,
+                bytes,
+                taps,
+                retransmissions,
+                retransmitted_bytes,
+                spurious_retransmissions,
+                reordered,
+                unclassified,
+                gaps,
+                gap_bytes,
+                lost_before_tap,
+                lost_between_taps,
+                lost_after_tap,
+                lost_between,
+                zero_windows,
+                first_seq,
+                last_seq
+            }
+        )
+    };
+    let columns = hash_fields!(record, Record {
+        client, server, roles_guessed, client_isn, first_seen_us, last_seen_us, handshake, ending, path,
+        partial_reasons, missing_taps, handshake_rtt_us, rtt_min_us, rtt_mean_us, rtt_max_us, rtt_samples,
+        client_rtt_us, server_rtt_us, rtt_mixes_clocks, rtt_taps
+    }, c2s by direction, s2c by direction);
+    Print { key: hash(key_of(record)), columns, partial: !record.partial_reasons.is_empty() }
+}
+
+impl fmt::Display for Difference {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sides = [("first", &self.first, &self.second), ("second", &self.second, &self.first)];
+        for (name, Unmatched { all, whole, partial, .. }, _) in sides {
+            writeln!(f, "{name:<7}{all}; the other lacks {whole} whole and {partial} partial")?;
+        }
+        for (name, side, other) in sides {
+            for record in side.examples.iter().filter(|record| !other.examples.contains(record)) {
+                writeln!(f, "only in the {name}: {record:?}")?;
+            }
+        }
+        f.write_str(if self.is_empty() { "EQUAL" } else { "DIFFERENT" })
+    }
+}

@@ -1,0 +1,136 @@
+//! Matches one key's records with its true connections.
+
+use crosstap_record::Taps;
+use crosstap_traffic::{DirectionTruth, Truth};
+
+use crate::entry::{Entry, UNKNOWN, Way};
+use crate::{Fault, Measure, Options, Report};
+
+/// `truths` and `entries` are both in order of their first sighting.
+pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut Report) {
+    let true_total =
+        |count: fn(&DirectionTruth) -> u64| truths.iter().map(|t| count(&t.c2s) + count(&t.s2c)).sum();
+    let expected: [u64; 2] =
+        [true_total(DirectionTruth::sightings), true_total(DirectionTruth::sighted_bytes)];
+    let total = |count: fn(&Way) -> u64| entries.iter().flat_map(|entry| &entry.ways).map(count).sum();
+    let counted: [u64; 2] = [total(|way| way.sightings), total(|way| way.sighted_bytes)];
+    report.connections += truths.len() as u64;
+    report.true_sightings += expected[0];
+    report.true_sighted_bytes += expected[1];
+    // Partial records may divide a key's packets wrongly among its connections. Only gaps may lose any.
+    let accounted =
+        counted == expected || (options.gaps && counted[0] < expected[0] && counted[1] <= expected[1]);
+
+    for entry in entries.iter().filter(|entry| owner(truths, entry).is_none()) {
+        report.fault(Fault::Extra, || entry.to_string());
+    }
+    let mut pieces = Vec::new();
+    for (index, truth) in truths.iter().enumerate() {
+        pieces.clear();
+        pieces.extend(entries.iter().filter(|entry| owner(truths, entry) == Some(index)));
+        let describe = || {
+            let records = pieces.iter().map(|piece| format!("\n      record: {piece}"));
+            describe(truth) + &records.collect::<String>()
+        };
+        let apart_us = options.idle_timeout.as_micros() as u64;
+        let explained = |pair: &[&Entry]| {
+            pair[1].first_seen_us >= pair[0].last_seen_us + apart_us || (pair[0].partial && pair[1].partial)
+        };
+        if pieces.is_empty() {
+            if accounted && (options.gaps || entries.iter().any(|entry| entry.partial)) {
+                report.excused += 1;
+            } else {
+                report.fault(Fault::Missing, describe);
+            }
+        } else if !pieces.windows(2).all(explained) {
+            report.fault(Fault::Split, describe);
+        } else if pieces.iter().any(|piece| !piece.roles_guessed && !piece.partial && swapped(truth, piece)) {
+            report.fault(Fault::Roles, describe);
+        } else if !adds_up(truth, &pieces) {
+            if accounted && pieces.iter().any(|piece| piece.partial) {
+                report.excused += 1;
+            } else {
+                report.fault(Fault::Counts, describe);
+            }
+        } else if let [entry] = pieces[..] {
+            report.exact += 1;
+            if !entry.partial {
+                measure(truth, entry, report);
+            }
+        } else {
+            report.in_pieces += 1;
+        }
+    }
+}
+
+/// The connection whose packet began this record.
+fn owner(truths: &[Truth], entry: &Entry) -> Option<usize> {
+    let covers = |truth: &Truth| (truth.first_seen_us..=truth.last_seen_us).contains(&entry.first_seen_us);
+    let candidates = truths.iter().enumerate().filter(|(_, truth)| covers(truth));
+    let likeness = |truth: &Truth| {
+        (truth.first_seen_us == entry.first_seen_us, Some(truth.client_isn) == entry.client_isn)
+    };
+    candidates.max_by_key(|(_, truth)| likeness(truth)).map(|(index, _)| index)
+}
+
+fn swapped(truth: &Truth, entry: &Entry) -> bool {
+    truth.key.endpoint(entry.client_side) != truth.client
+}
+
+/// The record's account of what the true client (0) or server (1) sent.
+fn way<'a>(truth: &Truth, entry: &'a Entry, sender: usize) -> &'a Way {
+    &entry.ways[sender ^ usize::from(swapped(truth, entry))]
+}
+
+fn adds_up(truth: &Truth, pieces: &[&Entry]) -> bool {
+    [&truth.c2s, &truth.s2c].into_iter().enumerate().all(|(sender, expected)| {
+        let ways = || pieces.iter().map(|piece| way(truth, piece, sender));
+        let mut taps: Taps = ways().flat_map(Way::taps).collect();
+        taps.sort_unstable();
+        taps.dedup();
+        taps == expected.taps()
+            && ways().map(|way| way.sightings).sum::<u64>() == expected.sightings()
+            && ways().map(|way| way.sighted_bytes).sum::<u64>() == expected.sighted_bytes()
+    })
+}
+
+/// Compares what the tracker has to infer, and so may miss.
+fn measure(truth: &Truth, entry: &Entry, report: &mut Report) {
+    let size = truth.c2s.sightings() + truth.s2c.sightings();
+    for (sender, expected) in [&truth.c2s, &truth.s2c].into_iter().enumerate() {
+        let way = way(truth, entry, sender);
+        let known = |count: u32| (count != UNKNOWN).then_some(u64::from(count));
+        for (measure, expected, reported) in [
+            (Measure::Packets, expected.packets, Some(way.packets)),
+            (Measure::Bytes, expected.bytes, Some(way.bytes)),
+            (Measure::Retransmissions, expected.retransmissions.into(), known(way.retransmissions)),
+            (Measure::Reordered, expected.reordered.into(), known(way.reordered)),
+            (Measure::Gaps, 0, known(way.gaps)),
+            (Measure::LostBeforeTap, expected.lost_before_tap.into(), known(way.lost_before_tap)),
+            (Measure::LostBetweenTaps, expected.lost_between_taps.into(), known(way.lost_between_taps)),
+            (Measure::LostAfterTap, expected.lost_after_tap.into(), known(way.lost_after_tap)),
+        ] {
+            report.measures[measure as usize].add(expected, reported, size, || {
+                format!(
+                    "{}: {} for {expected} in {}",
+                    ["c2s", "s2c"][sender],
+                    reported.unwrap_or(0),
+                    describe(truth)
+                )
+            });
+        }
+    }
+    report.handshakes[truth.handshake as usize][entry.handshake as usize] += 1;
+    if let Some(rtt_us) = entry.rtt_min_us {
+        report.with_rtt += 1;
+        report.rtt_close += u64::from(rtt_us.abs_diff(truth.rtt_us) <= (truth.rtt_us / 10).max(2000));
+    }
+}
+
+fn describe(truth: &Truth) -> String {
+    let Truth { client, server, first_seen_us, last_seen_us, handshake, c2s, s2c, .. } = truth;
+    let [c2s, s2c] = [c2s, s2c].map(|way| {
+        format!("{} sightings of {} B at taps {:?}", way.sightings(), way.sighted_bytes(), way.taps())
+    });
+    format!("{client} > {server} at {first_seen_us}..{last_seen_us}, {}, {c2s}, {s2c}", handshake.as_str())
+}

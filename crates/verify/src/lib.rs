@@ -1,0 +1,109 @@
+//! Checks exported records against the truth of generated traffic, or against another run's records.
+
+mod compare;
+mod entry;
+mod judge;
+mod report;
+mod scan;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+pub use compare::{Difference, Unmatched, compare_sinks};
+use crosstap_export::{Exporter, Labels, PrefixGroups, Sink, SinkError, seal};
+use crosstap_record::Record;
+use crosstap_traffic::{Sample, Traffic, key_hash};
+use entry::Entry;
+use rayon::prelude::*;
+pub use report::{Agreement, Fault, Measure, Report, Totals};
+use scan::Scanner;
+
+/// What to check, and what the run allows.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub sample: Sample,
+    /// The run's setting. A silence this long may split a connection.
+    pub idle_timeout: Duration,
+    /// Whether feeds had gaps, so that partial records may fall short and connections may be missing.
+    pub gaps: bool,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { sample: Sample::ALL, idle_timeout: Duration::from_secs(18), gaps: false }
+    }
+}
+
+/// The labels under which the tap ids of records are the traffic's tap indices.
+pub fn labels(traffic: &Traffic) -> Labels {
+    Labels::new(traffic.tap_names().into_iter().zip(traffic.tap_sites()).collect(), PrefixGroups::default())
+}
+
+/// Checks every record of a sink, on all cores. It keeps about 200 bytes for each sampled record.
+pub async fn check_sink(sink: &Sink, traffic: &Traffic, options: Options) -> Result<Report, SinkError> {
+    let pick = move |record: Record| Entry::sampled(&record, options.sample);
+    let (entries, all) = Scanner::new(labels(traffic)).collect(sink, pick).await?;
+    let traffic = traffic.clone();
+    Ok(scan::off_runtime(move || check(entries, all, &traffic, options)).await)
+}
+
+/// Like [`check_sink`], for records whose tap ids are the traffic's tap indices.
+pub fn check_records<'a>(
+    records: impl IntoIterator<Item = &'a Record>,
+    traffic: &Traffic,
+    options: Options,
+) -> Report {
+    let mut all = Totals::default();
+    let records = records.into_iter().inspect(|record| all += Totals::of(record));
+    let entries = records.filter_map(|record| Entry::sampled(record, options.sample)).collect();
+    check(entries, all, traffic, options)
+}
+
+/// Copies the sampled records of `from` into one file of `to`, and returns the totals of all
+/// records of `from`. Extracts from many machines, gathered in one sink, can then be checked together.
+pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, SinkError> {
+    let scanner = Scanner::new(Labels::default());
+    let pick = move |record| entry::key_of(&record).is_none_or(|key| sample.contains(&key)).then_some(record);
+    let (records, all) = scanner.collect(from, pick).await?;
+    let mut exporter = Exporter::new(Arc::new(scanner.labels()));
+    records.iter().for_each(|record| exporter.push(record));
+    // Named by its content, so that machines' extracts never collide and a repeat adds no second file.
+    let name =
+        format!("sample-{:016x}", records.iter().fold(0, |all, record| all ^ compare::print(record).columns));
+    for file in seal(&name, vec![exporter.cut()]) {
+        if file.path.starts_with(crosstap_export::layout::RECORDS) {
+            to.put(&file.path, file.bytes).await?;
+        }
+    }
+    Ok(all)
+}
+
+fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Options) -> Report {
+    entries.par_sort_unstable_by_key(|entry| (entry.hash, entry.key, entry.first_seen_us));
+    let hashes: Vec<u64> = entries.par_iter().map(|entry| entry.hash).collect();
+    let claimed: Vec<AtomicBool> = hashes.iter().map(|_| AtomicBool::new(false)).collect();
+
+    let judge_part = |mut report: Report, part: crosstap_traffic::TruthPart<'_>| {
+        for truths in part.keys(options.sample) {
+            let (key, hash) = (Some(truths[0].key), key_hash(&truths[0].key));
+            let from = hashes.partition_point(|&other| other < hash);
+            let from = from + entries[from..].iter().take_while(|e| e.hash == hash && e.key != key).count();
+            let until = from + entries[from..].iter().take_while(|entry| entry.key == key).count();
+            claimed[from..until].iter().for_each(|claimed| claimed.store(true, Ordering::Relaxed));
+            judge::key(&truths, &entries[from..until], options, &mut report);
+        }
+        report
+    };
+    let parts = traffic.truth_parts().into_par_iter();
+    let mut report = parts.fold(Report::default, judge_part).reduce(Report::default, Report::merge);
+
+    for (entry, claimed) in entries.iter().zip(claimed) {
+        report.sampled += entry.totals();
+        if !claimed.into_inner() {
+            report.fault(Fault::Extra, || entry.to_string());
+        }
+    }
+    report.all = all;
+    report
+}

@@ -1,0 +1,89 @@
+//! Reads all the record files of a sink, several at a time.
+
+use std::sync::{Arc, Mutex};
+
+use crosstap_export::{FormatError, Labels, PrefixGroups, Sink, SinkError, decode_records, layout};
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+use futures::{StreamExt, stream};
+
+use crate::Totals;
+
+/// Runs work that would block the async runtime.
+pub async fn off_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+/// Gives a tap the same id in every file and sink that it reads.
+#[derive(Clone)]
+pub struct Scanner(Arc<Mutex<Labels>>);
+
+impl Scanner {
+    pub fn new(labels: Labels) -> Scanner {
+        Scanner(Arc::new(Mutex::new(labels)))
+    }
+
+    pub fn labels(&self) -> Labels {
+        self.0.lock().unwrap().clone()
+    }
+
+    /// What `pick` makes of the records, and the totals of all of them.
+    pub async fn collect<T: Send + 'static>(
+        &self,
+        sink: &Sink,
+        pick: impl Fn(Record) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<(Vec<T>, Totals), SinkError> {
+        let mut paths = sink.list(layout::RECORDS).await?;
+        paths.retain(|path| path.ends_with(".parquet"));
+        let files = stream::iter(paths).map(move |path| {
+            let (scanner, pick) = (self.clone(), pick.clone());
+            async move {
+                let file = sink.get(&path).await?;
+                let decoded = off_runtime(move || scanner.decode(&file, pick)).await;
+                decoded.map_err(|error| sink.unreadable(&path, error))
+            }
+        });
+        let mut files = files.buffer_unordered(rayon::current_num_threads());
+        let (mut picked, mut all) = (Vec::new(), Totals::default());
+        while let Some(file) = files.next().await {
+            let (more, totals) = file?;
+            picked.extend(more);
+            all += totals;
+        }
+        Ok((picked, all))
+    }
+
+    /// A file that names new taps is decoded again, once they have ids that all files share.
+    fn decode<T>(
+        &self,
+        file: &bytes::Bytes,
+        pick: impl Fn(Record) -> Option<T>,
+    ) -> Result<(Vec<T>, Totals), FormatError> {
+        loop {
+            let mut labels = self.labels();
+            let known = labels.tap_count();
+            let (mut picked, mut all) = (Vec::new(), Totals::default());
+            decode_records(file.clone(), &mut labels, |record| {
+                all += Totals::of(&record);
+                picked.extend(pick(record));
+            })?;
+            if labels.tap_count() == known {
+                return Ok((picked, all));
+            }
+            let mut shared = self.0.lock().unwrap();
+            let new = taps(&labels).filter(|(name, _)| shared.tap_id(name).is_none());
+            let taps: Vec<_> = taps(&shared).chain(new).collect();
+            if taps.len() > usize::from(TapId::MAX) {
+                return Err(FormatError::Damaged("it names too many taps".into()));
+            }
+            *shared = Labels::new(taps, PrefixGroups::default());
+        }
+    }
+}
+
+fn taps(labels: &Labels) -> impl Iterator<Item = (String, String)> {
+    (0..=TapId::MAX)
+        .take(labels.tap_count())
+        .map(|tap| (labels.tap_name(tap).to_owned(), labels.site(tap).to_owned()))
+}
