@@ -39,9 +39,9 @@ impl Difference {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Print {
+struct Print {
     key: u64,
-    pub columns: u64,
+    columns: u64,
     partial: bool,
 }
 
@@ -86,13 +86,13 @@ fn subtract(mut left: Vec<Print>, mut right: Vec<Print>) -> (Difference, Vec<u64
     (difference, keys)
 }
 
-fn hash(value: impl Hash) -> u64 {
+pub(crate) fn hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
     hasher.finish()
 }
 
-pub(crate) fn print(record: &Record) -> Print {
+fn print(record: &Record) -> Print {
     // Every field is named, so that a new one cannot be left out.
     macro_rules! hash_fields {
         ($value:expr, $type:ident { $($field:ident),* } $(, $nested:ident by $hash:expr)*) => {{

@@ -69,8 +69,9 @@ pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, S
     let mut exporter = Exporter::new(Arc::new(scanner.labels()));
     records.iter().for_each(|record| exporter.push(record));
     // Named by its content, so that machines' extracts never collide and a repeat adds no second file.
-    let name =
-        format!("sample-{:016x}", records.iter().fold(0, |all, record| all ^ compare::print(record).columns));
+    let identities =
+        records.iter().map(|record| compare::hash((record.client, record.server, record.first_seen_us)));
+    let name = format!("sample-{:016x}", identities.fold(all.sightings, u64::wrapping_add));
     for file in seal(&name, vec![exporter.cut()]) {
         if file.path.starts_with(crosstap_export::layout::RECORDS) {
             to.put(&file.path, file.bytes).await?;
