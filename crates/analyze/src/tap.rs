@@ -12,12 +12,14 @@ use crate::block::{Block, Piece, sharding};
 /// The most packets in one block.
 const BLOCK_PACKETS: usize = 4096;
 
+type Source = Box<dyn FnMut(&mut Inlet) -> bool + Send>;
+
 /// One capture point.
 pub struct Tap {
     pub(crate) name: String,
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
-    source: Option<Box<dyn FnMut(&mut Inlet) -> bool + Send>>,
+    source: Option<Source>,
     pub(crate) inlet: Inlet,
 }
 

@@ -5,10 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use crosstap_packet::{Marks, Packet};
 
+use crate::codec::GROUP_PACKETS;
 use crate::{Encoder, MAX_STEP_US, Sharding};
-
-/// Packets are hashed so many at a time, while their shards' buffers are being fetched.
-const PENDING: usize = 64;
 
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,8 +54,11 @@ pub struct Batcher {
     gap_until_us: u64,
     /// One past the newest packet's time.
     end_us: u64,
+    /// Packets that wait to be encoded as a group.
     pending: Vec<Packet>,
-    staged: Vec<Vec<Packet>>,
+    /// The open step's runs, by their numbers in the encoder, and how many there are.
+    runs_by_shard: Vec<Vec<u32>>,
+    runs: usize,
     encoder: Encoder,
     sealed: VecDeque<Batch>,
 }
@@ -68,7 +69,8 @@ impl Batcher {
     pub fn new(sharding: Sharding, step_us: u64) -> Batcher {
         assert!((1..=MAX_STEP_US).contains(&step_us), "a step of {step_us} us is out of range");
         Batcher {
-            staged: vec![Vec::new(); sharding.shards().into()],
+            runs: 0,
+            runs_by_shard: vec![Vec::new(); sharding.shards().into()],
             sharding,
             pending: Vec::new(),
             step_us,
@@ -96,20 +98,8 @@ impl Batcher {
         }
         self.end_us = time_us.saturating_add(1);
         self.pending.push(packet);
-        if self.pending.len() == PENDING {
-            self.scatter();
-        }
-    }
-
-    fn scatter(&mut self) {
-        let mut shards = [0; PENDING];
-        for (shard, packet) in shards.iter_mut().zip(&self.pending) {
-            *shard = usize::from(self.sharding.shard_of(&packet.key));
-            let end = self.staged[*shard].as_ptr_range().end.cast::<u8>();
-            [0, 64, 128, 192].into_iter().for_each(|ahead| crate::prefetch(end.wrapping_add(ahead)));
-        }
-        for (shard, packet) in shards.into_iter().zip(self.pending.drain(..)) {
-            self.staged[shard].push(packet);
+        if self.pending.len() == GROUP_PACKETS {
+            self.encode_pending();
         }
     }
 
@@ -152,21 +142,27 @@ impl Batcher {
         self.sealed.pop_front()
     }
 
-    fn seal(&mut self, to_us: u64) {
-        self.scatter();
-        let mut slices = Vec::new();
-        for (shard, packets) in (0..=u16::MAX).zip(&mut self.staged) {
-            if !packets.is_empty() {
-                let bytes = Bytes::copy_from_slice(self.encoder.encode(packets, self.from_us));
-                slices.push(Slice { shard, packets: packets.len() as u32, bytes });
-            }
-            // A large connection that has ended must not keep its shard's buffer large.
-            let used = packets.len();
-            packets.clear();
-            if packets.capacity() > 4 * used.max(16) {
-                packets.shrink_to(packets.capacity() / 2);
-            }
+    fn encode_pending(&mut self) {
+        self.encoder.add(&self.pending);
+        self.pending.clear();
+        // While the new runs are still in the cache.
+        for (run, key) in self.encoder.keys_from(self.runs) {
+            self.runs_by_shard[usize::from(self.sharding.shard_of(key))].push(run as u32);
+            self.runs += 1;
         }
+    }
+
+    fn seal(&mut self, to_us: u64) {
+        self.encode_pending();
+        let mut slices = Vec::new();
+        for (shard, runs) in (0..=u16::MAX).zip(&mut self.runs_by_shard).filter(|(_, runs)| !runs.is_empty())
+        {
+            let (bytes, packets) = self.encoder.slice(runs.len(), |position| runs[position] as usize);
+            slices.push(Slice { shard, packets, bytes: Bytes::copy_from_slice(bytes) });
+            runs.clear();
+        }
+        self.encoder.shrink();
+        self.encoder.begin(to_us, std::mem::take(&mut self.runs));
         let lossy = self.gap_until_us > self.from_us;
         self.sealed.push_back(Batch { from_us: self.from_us, to_us, lossy, slices });
         self.from_us = to_us;

@@ -3,18 +3,23 @@
 /// The most bits that one [`BitWriter::put`] or [`peek`] can move.
 pub const MAX_BITS: u32 = 56;
 
-/// Writes into a buffer that has eight bytes to spare after the last bit.
+/// What writing one segment may touch: under 48 bytes, and the rest of the last word.
+pub const WRITE_BYTES: usize = 56;
+
+/// Writes one segment.
 pub struct BitWriter<'a> {
-    buffer: &'a mut [u8],
+    buffer: &'a mut [u8; WRITE_BYTES],
     at: usize,
     pending: u64,
     pending_bits: u32,
 }
 
 impl<'a> BitWriter<'a> {
-    #[inline]
-    pub fn new(buffer: &'a mut [u8]) -> Self {
-        BitWriter { buffer, at: 0, pending: 0, pending_bits: 0 }
+    /// Goes on after the first `bits` of the buffer's first byte.
+    #[inline(always)]
+    pub fn resume(buffer: &'a mut [u8; WRITE_BYTES], bits: u8) -> Self {
+        let pending = u64::from(buffer[0]) & ((1 << bits) - 1);
+        BitWriter { buffer, at: 0, pending, pending_bits: bits.into() }
     }
 
     /// Appends `value`, which must fit in `bits`.
@@ -29,10 +34,10 @@ impl<'a> BitWriter<'a> {
         self.pending_bits &= 7;
     }
 
-    /// The number of bytes written, the last one padded with zeros.
-    #[inline]
-    pub fn finish(self) -> usize {
-        self.at + usize::from(self.pending_bits > 0)
+    /// The whole bytes written, and the bits after them.
+    #[inline(always)]
+    pub fn position(&self) -> (usize, u8) {
+        (self.at, self.pending_bits as u8)
     }
 }
 

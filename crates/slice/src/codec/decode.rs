@@ -5,7 +5,7 @@ use std::ops::Range;
 use crosstap_packet::{FlowKey, Segment};
 
 use super::bits::take_varint;
-use super::model::{MIN_SEGMENT_BYTES, Model};
+use super::model::{MIN_SEGMENT_BYTES, Model, Step};
 use super::{HEADER_BYTES, VERSION};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,8 +44,7 @@ fn open(bytes: &[u8], step: Range<u64>) -> Result<Runs<'_>, SliceError> {
     let unclaimed =
         (u32::from_le_bytes(*offset) as usize).checked_sub(HEADER_BYTES).ok_or(SliceError::Malformed)?;
     let directory = coded.get(unclaimed..).ok_or(SliceError::Malformed)?;
-    let last_us = step.end.saturating_sub(1).max(step.start);
-    Ok(Runs { directory, coded, unclaimed, start_us: step.start, last_us })
+    Ok(Runs { directory, coded, unclaimed, step: step.into() })
 }
 
 #[derive(Clone, Default)]
@@ -55,8 +54,7 @@ pub struct Runs<'a> {
     coded: &'a [u8],
     /// How many bytes of `coded` precede the directory.
     unclaimed: usize,
-    start_us: u64,
-    last_us: u64,
+    step: Step,
 }
 
 impl<'a> Iterator for Runs<'a> {
@@ -76,7 +74,7 @@ impl<'a> Iterator for Runs<'a> {
         } else {
             entry.split_first_chunk().map(|(key, rest)| (FlowKey::V6(*key), rest))?
         };
-        let run = Run { key, packets, coded: self.coded, start_us: self.start_us, last_us: self.last_us };
+        let run = Run { key, packets, coded: self.coded, step: self.step };
         self.directory = rest;
         self.coded = &self.coded[bytes..];
         self.unclaimed -= bytes;
@@ -92,15 +90,13 @@ pub struct Run<'a> {
     pub packets: u32,
     /// Reaches to the end of the slice, so that the reader may load whole words past the run's end.
     coded: &'a [u8],
-    start_us: u64,
-    last_us: u64,
+    step: Step,
 }
 
 impl<'a> Run<'a> {
     #[inline]
     pub fn segments(&self) -> Segments<'a> {
-        let model = Model::new(self.start_us);
-        Segments { model, coded: self.coded, bit: 0, left: self.packets, last_us: self.last_us }
+        Segments { model: Model::new(), coded: self.coded, bit: 0, left: self.packets, step: self.step }
     }
 }
 
@@ -110,7 +106,7 @@ pub struct Segments<'a> {
     coded: &'a [u8],
     bit: usize,
     left: u32,
-    last_us: u64,
+    step: Step,
 }
 
 impl Iterator for Segments<'_> {
@@ -119,7 +115,7 @@ impl Iterator for Segments<'_> {
     #[inline]
     fn next(&mut self) -> Option<Segment> {
         self.left = self.left.checked_sub(1)?;
-        Some(self.model.read(self.coded, &mut self.bit, self.last_us))
+        Some(self.model.read(self.coded, &mut self.bit, self.step))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

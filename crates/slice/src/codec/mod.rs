@@ -3,11 +3,12 @@
 mod bits;
 mod decode;
 mod encode;
-mod group;
+mod index;
 mod model;
 
 pub use decode::{Run, Runs, Segments, SliceError, check, runs};
 pub use encode::Encoder;
+pub(crate) use encode::GROUP_PACKETS;
 
 /// The longest step whose times a slice can hold.
 pub const MAX_STEP_US: u64 = u32::MAX as u64;

@@ -10,8 +10,6 @@ use crosstap_packet::{Flags, Marks, Segment, Side};
 
 use super::bits::{BitWriter, peek};
 
-/// No segment takes more bytes than this.
-pub const MAX_SEGMENT_BYTES: usize = 48;
 /// No segment takes fewer bytes than this.
 pub const MIN_SEGMENT_BYTES: usize = CONTROL_BITS as usize / 8;
 
@@ -108,23 +106,40 @@ struct Expected {
     marks: u8,
 }
 
+/// The times that a run's segments may have.
+#[derive(Clone, Copy, Default)]
+pub struct Step {
+    start_us: u64,
+    last_elapsed_us: u32,
+}
+
+impl From<std::ops::Range<u64>> for Step {
+    #[inline]
+    fn from(step: std::ops::Range<u64>) -> Step {
+        let last_elapsed_us = step.end.saturating_sub(step.start).saturating_sub(1);
+        Step { start_us: step.start, last_elapsed_us: last_elapsed_us.try_into().unwrap_or(u32::MAX) }
+    }
+}
+
 /// The state of one run, kept alike by its writer and its reader.
 #[derive(Clone)]
 pub struct Model {
-    time_us: u64,
+    /// From the start of the step to the last segment.
+    elapsed_us: u32,
     sides: [Expected; 2],
     started: bool,
 }
 
 impl Model {
     #[inline]
-    pub fn new(step_start_us: u64) -> Model {
+    pub fn new() -> Model {
         let expected = Expected { flags: Flags::ACK.0, ..Expected::default() };
-        Model { time_us: step_start_us, sides: [expected; 2], started: false }
+        Model { elapsed_us: 0, sides: [expected; 2], started: false }
     }
 
     #[inline(always)]
-    pub fn write(&mut self, segment: &Segment, out: &mut BitWriter) {
+    pub fn write(&mut self, segment: &Segment, step_start_us: u64, out: &mut BitWriter) {
+        let elapsed_us = (segment.time_us - step_start_us) as u32;
         let expected = &self.sides[segment.sender as usize];
         let flag_changes = segment.flags.0 ^ expected.flags;
         let seldom = (segment.ttl ^ expected.ttl
@@ -137,7 +152,7 @@ impl Model {
         let mut control = (segment.sender as u32 * SENDER_BIT) | (u32::from(seldom) * SELDOM_BIT);
         let c = &mut control;
         let ack_step = segment.ack.wrapping_sub(expected.ack);
-        let time = TIME.pack((segment.time_us - self.time_us) as u32, c);
+        let time = TIME.pack(elapsed_us - std::mem::replace(&mut self.elapsed_us, elapsed_us), c);
         let seq = SEQ.pack(segment.seq.wrapping_sub(expected.seq), c);
         let window = WINDOW.pack((segment.window ^ expected.window).into(), c);
         let ack = ACK.pack_unless(ack_step == expected.ack_step, ack_step, c);
@@ -160,9 +175,9 @@ impl Model {
         self.learn(segment);
     }
 
-    /// Any bits give some segment, stamped between its predecessor and `last_us`.
+    /// Any bits give some segment, stamped inside the step and not before its predecessor.
     #[inline(always)]
-    pub fn read(&mut self, bytes: &[u8], bit: &mut usize, last_us: u64) -> Segment {
+    pub fn read(&mut self, bytes: &[u8], bit: &mut usize, step: Step) -> Segment {
         let word = &mut peek(bytes, *bit);
         let control = *word as u32;
         *word >>= CONTROL_BITS;
@@ -170,7 +185,8 @@ impl Model {
         let sender = if control & SENDER_BIT == 0 { Side::Low } else { Side::High };
         let expected = &self.sides[sender as usize];
 
-        let time_us = self.time_us.saturating_add(TIME.unpack(control, word, bit).into()).min(last_us);
+        self.elapsed_us =
+            self.elapsed_us.saturating_add(TIME.unpack(control, word, bit)).min(step.last_elapsed_us);
         let word = &mut peek(bytes, *bit);
         let seq = expected.seq.wrapping_add(SEQ.unpack(control, word, bit));
         let window = expected.window ^ WINDOW.unpack(control, word, bit) as u16;
@@ -185,7 +201,7 @@ impl Model {
         let ts_ecr = expected.ts_ecr.wrapping_add(TS_ECR.unpack(control, &mut peek(bytes, *bit), bit));
 
         let mut segment = Segment {
-            time_us,
+            time_us: step.start_us + u64::from(self.elapsed_us),
             seq,
             ack: expected.ack.wrapping_add(ack_step),
             len,
@@ -228,7 +244,6 @@ impl Model {
             ttl: segment.ttl,
             marks,
         };
-        self.time_us = segment.time_us;
         if !self.started {
             // The first segment also shows roughly where the other endpoint stands.
             self.started = true;
