@@ -31,8 +31,6 @@ impl Rank {
 
 /// What the compact and the full form of a connection have in common.
 pub(crate) trait State: Sized {
-    /// Entries per page: about 2 KiB, so that four half-empty pages fit the smallest budget.
-    const PAGE: usize;
     /// The kinds of table have disjoint slot numbers, starting here.
     const FIRST_SLOT: u32;
 
@@ -51,7 +49,6 @@ pub(crate) trait State: Sized {
 pub(crate) struct Compact(pub HalfOpen);
 
 impl State for Compact {
-    const PAGE: usize = 32;
     const FIRST_SLOT: u32 = 0;
 
     #[inline]
@@ -99,7 +96,6 @@ impl Full {
 }
 
 impl State for Full {
-    const PAGE: usize = 8;
     const FIRST_SLOT: u32 = 1 << 31;
 
     #[inline]

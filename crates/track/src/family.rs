@@ -8,7 +8,7 @@ use crate::books::{Books, Cause, Sink};
 use crate::entry::{Compact, Entry, Full, LANES, State, only};
 use crate::store::{Moved, Store, in_table, is_compact};
 
-pub(crate) type Sighting = (TapId, Segment);
+pub(crate) type Sighting<'a> = (TapId, &'a Segment);
 
 /// The connections that stand side by side on one key. Nearly always there is one, or none.
 pub(crate) struct Family<'a, 'b, const N: usize> {
@@ -137,7 +137,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     }
 
     fn observe(&mut self, member: usize, tap: TapId, segment: &Segment) {
-        if is_compact(self.slots[member]) && self.extend(self.slots[member], &[(tap, *segment)]) == 1 {
+        if is_compact(self.slots[member]) && self.extend(self.slots[member], &[(tap, segment)]) == 1 {
             return;
         }
         let slot = self.promote(member);

@@ -209,7 +209,7 @@ impl Bucket {
         for (way, &byte) in self.tags.iter().chain(&self.passed).enumerate() {
             ways |= u32::from(byte == tag) << way;
         }
-        set_bits(ways & ((1 << WAYS) - 1))
+        set_bits(u64::from(ways) & ((1 << WAYS) - 1))
     }
 
     #[inline]

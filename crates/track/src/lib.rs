@@ -13,6 +13,7 @@ mod filter;
 mod gaps;
 mod hash;
 mod index;
+mod interleave;
 mod merge;
 mod store;
 mod table;

@@ -2,16 +2,14 @@
 
 use std::ops::Range;
 
-use crosstap_packet::{FlowKey, Segment, TapId};
+use crosstap_packet::{FlowKey, TapId};
 use crosstap_slice::{Run, runs};
-use smallvec::SmallVec;
 
 use crate::Tracker;
 use crate::books::Sink;
-use crate::family::{Family, Sighting};
+use crate::family::Family;
+use crate::interleave::Interleaver;
 
-/// Segments decoded at a time: a run of any length stays in the first-level cache.
-const CHUNK: usize = 128;
 /// How many keys ahead each stage of a look-up starts.
 const LOOK_AHEAD: usize = 8;
 /// Keys between two checks of the budget.
@@ -26,12 +24,7 @@ pub struct Scratch {
     groups: Vec<Group>,
     /// An open-addressed table of positions in `groups`.
     by_key: Vec<u32>,
-    buffers: Buffers,
-}
-
-#[derive(Default)]
-struct Buffers {
-    chunk: Vec<Sighting>,
+    interleaver: Interleaver,
     slots: Vec<u32>,
 }
 
@@ -55,7 +48,7 @@ impl Scratch {
         self.listed.capacity() * size_of::<Listed>()
             + self.groups.capacity() * size_of::<Group>()
             + self.by_key.capacity() * size_of::<u32>()
-            + self.buffers.chunk.capacity() * size_of::<Sighting>()
+            + self.interleaver.memory_bytes()
     }
 }
 
@@ -73,7 +66,7 @@ impl Tracker {
         }
         self.group(&mut listed, scratch);
 
-        let Scratch { groups, buffers, .. } = scratch;
+        let Scratch { groups, interleaver, slots, .. } = scratch;
         let is_v4 = |group: &Group| matches!(listed[group.first as usize].run.key, FlowKey::V4(_));
         for (at, group) in groups.iter().enumerate() {
             match groups.get(at + 2 * LOOK_AHEAD) {
@@ -86,17 +79,19 @@ impl Tracker {
                 Some(ahead) => self.v6.prefetch_entries(ahead.hash),
                 None => {}
             }
-            let Buffers { chunk, slots } = buffers;
-            match &listed[group.first as usize].run.key {
+            let first = &listed[group.first as usize];
+            let chain = std::iter::successors(Some(first), |run| listed.get(run.next as usize));
+            let runs = chain.map(|listed| (listed.tap, &listed.run));
+            match &first.run.key {
                 FlowKey::V4(key) => {
                     let mut family =
                         Family::look_up(&mut self.v4, &mut self.books, out, key, group.hash, slots);
-                    in_order(&listed, group, chunk, |sightings| family.absorb(sightings));
+                    interleaver.feed(step.start, runs, |sightings| family.absorb(sightings));
                 }
                 FlowKey::V6(key) => {
                     let mut family =
                         Family::look_up(&mut self.v6, &mut self.books, out, key, group.hash, slots);
-                    in_order(&listed, group, chunk, |sightings| family.absorb(sightings));
+                    interleaver.feed(step.start, runs, |sightings| family.absorb(sightings));
                 }
             }
             if at % BUDGET_CHECK_KEYS == 0 {
@@ -138,41 +133,6 @@ impl Tracker {
             }
         }
     }
-}
-
-/// Hands a group's segments to `take` in (time, tap, position) order, a chunk at a time.
-#[inline]
-fn in_order(listed: &[Listed], group: &Group, chunk: &mut Vec<Sighting>, mut take: impl FnMut(&[Sighting])) {
-    let mut push = |chunk: &mut Vec<Sighting>, tap: TapId, segment: Segment| {
-        if chunk.len() == CHUNK {
-            take(chunk);
-            chunk.clear();
-        }
-        chunk.push((tap, segment));
-    };
-    chunk.clear();
-    let first = &listed[group.first as usize];
-    if first.next == NONE {
-        first.run.segments().for_each(|segment| push(chunk, first.tap, segment));
-    } else {
-        let mut cursors: SmallVec<[_; 4]> =
-            std::iter::successors(Some(first), |run| listed.get(run.next as usize))
-                .filter_map(|listed| {
-                    let mut rest = listed.run.segments();
-                    Some((rest.next()?, listed.tap, rest))
-                })
-                .collect();
-        // Of equal times `min_by_key` takes the first, and the cursors are in tap order.
-        while let Some(at) = (0..cursors.len()).min_by_key(|&at| cursors[at].0.time_us) {
-            let (head, tap, rest) = &mut cursors[at];
-            push(chunk, *tap, *head);
-            match rest.next() {
-                Some(next) => *head = next,
-                None => drop(cursors.remove(at)),
-            }
-        }
-    }
-    take(chunk);
 }
 
 /// Empties a list and frees it of its borrow. Collecting in place keeps the allocation.

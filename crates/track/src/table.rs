@@ -21,7 +21,7 @@ struct Page<const N: usize, S> {
     /// No entry of each rank was last seen before this.
     earliest_us: [u64; 3],
     /// One bit per entry that changed since the last delta.
-    changed: u32,
+    changed: u64,
 }
 
 /// An entry that is due to leave.
@@ -39,6 +39,9 @@ impl<const N: usize, S> Default for Table<N, S> {
 
 impl<const N: usize, S: State> Table<N, S> {
     pub const ENTRY_BYTES: usize = size_of::<Entry<N, S>>();
+    const PAGE_BYTES: usize = page_bytes(Self::ENTRY_BYTES);
+    /// Entries per page.
+    const PAGE: usize = Self::PAGE_BYTES / Self::ENTRY_BYTES;
 
     pub fn len(&self) -> usize {
         self.len
@@ -54,7 +57,7 @@ impl<const N: usize, S: State> Table<N, S> {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.pages.len() * allocated_bytes(S::PAGE * Self::ENTRY_BYTES)
+        self.pages.len() * allocated_bytes(Self::PAGE_BYTES)
             + self.pages.capacity() * size_of::<Page<N, S>>()
             + self.heap_bytes
     }
@@ -88,13 +91,13 @@ impl<const N: usize, S: State> Table<N, S> {
 
     #[inline]
     pub fn push(&mut self, entry: Entry<N, S>) {
-        let at = self.len % S::PAGE;
+        let at = self.len % Self::PAGE;
         if at == 0 {
             self.add_page();
         }
         self.heap_bytes += entry.state.heap_bytes();
         self.earliest_us = self.earliest_us.min(entry.state.last_seen_us());
-        let page = &mut self.pages[self.len / S::PAGE];
+        let page = &mut self.pages[self.len / Self::PAGE];
         page.entries.push(entry);
         page.changed |= 1 << at;
         page.cover(at);
@@ -106,7 +109,7 @@ impl<const N: usize, S: State> Table<N, S> {
     #[inline]
     pub fn swap_remove(&mut self, slot: u32) -> Entry<N, S> {
         self.len -= 1;
-        let (last_page, last_at) = (&mut self.pages[self.len / S::PAGE], self.len % S::PAGE);
+        let (last_page, last_at) = (&mut self.pages[self.len / Self::PAGE], self.len % Self::PAGE);
         let mut entry = last_page.entries.pop().expect("no page is empty");
         let mut changed = last_page.changed >> last_at & 1;
         last_page.changed &= !(1 << last_at);
@@ -193,7 +196,7 @@ impl<const N: usize, S: State> Table<N, S> {
             let page = &mut self.pages[number];
             for at in set_bits(std::mem::take(&mut page.changed)) {
                 let still_changed = visit(&page.entries[at]);
-                page.changed |= u32::from(still_changed) << at;
+                page.changed |= u64::from(still_changed) << at;
                 self.changed += usize::from(still_changed);
             }
         }
@@ -204,7 +207,7 @@ impl<const N: usize, S: State> Table<N, S> {
             self.pages.reserve_exact(self.pages.len() / 8 + 1);
         }
         self.pages.push(Page {
-            entries: Vec::with_capacity(S::PAGE),
+            entries: Vec::with_capacity(Self::PAGE),
             earliest_us: [u64::MAX; 3],
             changed: 0,
         });
@@ -220,12 +223,12 @@ impl<const N: usize, S: State> Table<N, S> {
     #[inline]
     fn locate(slot: u32) -> (usize, usize) {
         let position = (slot - S::FIRST_SLOT) as usize;
-        (position / S::PAGE, position % S::PAGE)
+        (position / Self::PAGE, position % Self::PAGE)
     }
 
     #[inline]
     fn slot(page: usize, at: usize) -> u32 {
-        S::FIRST_SLOT + (page * S::PAGE + at) as u32
+        S::FIRST_SLOT + (page * Self::PAGE + at) as u32
     }
 }
 
@@ -242,4 +245,19 @@ impl<const N: usize, S: State> Page<N, S> {
         let bound = &mut self.earliest_us[state.rank() as usize];
         *bound = state.last_seen_us().min(*bound);
     }
+}
+
+/// Pages are small, so that four nearly empty ones fit the smallest budget. Of the sizes that
+/// size-class allocators round to, this picks the one that wastes least.
+const fn page_bytes(entry_bytes: usize) -> usize {
+    const OVERHEAD: usize = allocated_bytes(size_of::<Page<0, ()>>());
+    let (mut best, mut size) = (1024, 1536);
+    while size <= 3584 && size / entry_bytes <= u64::BITS as usize {
+        if size / entry_bytes * (best + OVERHEAD) > best / entry_bytes * (size + OVERHEAD) {
+            best = size;
+        }
+        size += 512;
+    }
+    assert!(best >= entry_bytes && best / entry_bytes <= u64::BITS as usize);
+    best
 }

@@ -1,0 +1,130 @@
+//! Decodes the runs of one key and puts their segments in (time, tap, position) order.
+//!
+//! Each run is decoded a stretch at a time into its own row of a buffer, so a run of any length stays in
+//! the cache. Only references are merged: copying a freshly decoded segment costs more than decoding it.
+
+use arrayvec::ArrayVec;
+use crosstap_packet::{Segment, TapId};
+use crosstap_slice::{Run, Segments};
+
+use crate::family::Sighting;
+
+/// Places in a row. The one after the last segment holds a mark.
+const ROW: usize = 64;
+/// Segments handed over at a time.
+const CHUNK: usize = 64;
+/// The turn of a run that has ended.
+const NEVER: u64 = u64::MAX;
+
+#[derive(Default)]
+pub(crate) struct Interleaver {
+    segments: Vec<Segment>,
+    /// For each place, its time within the step, then the place itself: their order is the one wanted.
+    turns: Vec<u64>,
+    taps: Vec<TapId>,
+    /// The next turn of each run.
+    heads: Vec<u64>,
+}
+
+impl Interleaver {
+    pub fn memory_bytes(&self) -> usize {
+        self.segments.capacity() * (size_of::<Segment>() + size_of::<u64>())
+    }
+
+    /// `runs` are in tap order, and belong to the step that begins at `start_us`.
+    #[inline]
+    pub fn feed<'a>(
+        &mut self,
+        start_us: u64,
+        runs: impl Iterator<Item = (TapId, &'a Run<'a>)>,
+        mut take: impl FnMut(&[Sighting]),
+    ) {
+        let mut unfinished = Vec::new();
+        self.taps.clear();
+        self.heads.clear();
+        for (row, (tap, run)) in runs.enumerate() {
+            let mut rest = run.segments();
+            self.taps.push(tap);
+            let head = self.decode(row, start_us, &mut rest);
+            self.heads.push(head);
+            if rest.len() > 0 {
+                unfinished.push((row, rest));
+            }
+        }
+        // Up to four heads stay in registers.
+        let mut heads = std::mem::take(&mut self.heads);
+        match heads[..] {
+            [a] => self.drain([a], start_us, &mut unfinished, &mut take),
+            [a, b] => self.drain([a.min(b), a.max(b)], start_us, &mut unfinished, &mut take),
+            [a, b, c] => self.drain(sorted([a, b, c, NEVER]), start_us, &mut unfinished, &mut take),
+            [a, b, c, d] => self.drain(sorted([a, b, c, d]), start_us, &mut unfinished, &mut take),
+            _ => self.drain(sorted(&mut heads[..]), start_us, &mut unfinished, &mut take),
+        }
+        self.heads = heads;
+    }
+
+    #[inline(always)]
+    fn drain(
+        &mut self,
+        mut heads: impl AsMut<[u64]>,
+        start_us: u64,
+        unfinished: &mut [(usize, Segments)],
+        take: &mut impl FnMut(&[Sighting]),
+    ) {
+        let heads = heads.as_mut();
+        while heads[0] != NEVER {
+            let place = heads[0] as u32 as usize;
+            if is_refill_mark(place) {
+                let at = unfinished.partition_point(|(row, _)| *row < place / ROW);
+                replace_least(heads, self.decode(place / ROW, start_us, &mut unfinished[at].1));
+            }
+            let mut chunk = ArrayVec::<Sighting, CHUNK>::new();
+            // `NEVER` looks like a refill mark too.
+            while !chunk.is_full() && !is_refill_mark(heads[0] as u32 as usize) {
+                let place = heads[0] as u32 as usize;
+                chunk.push((self.taps[place / ROW], &self.segments[place]));
+                replace_least(heads, self.turns[place + 1]);
+            }
+            take(&chunk);
+        }
+    }
+
+    /// Fills a row, and returns its first turn.
+    #[inline(never)]
+    fn decode(&mut self, row: usize, start_us: u64, rest: &mut Segments) -> u64 {
+        let first = row * ROW;
+        if self.segments.len() < first + ROW {
+            self.segments.resize(first + ROW, Segment::default());
+            self.turns.resize(first + ROW, NEVER);
+        }
+        let len = rest.len().min(ROW - 1);
+        let (segments, turns) = (&mut self.segments[first..][..len], &mut self.turns[first..][..len + 1]);
+        segments.iter_mut().zip(&mut *rest).for_each(|(place, segment)| *place = segment);
+        for (at, (turn, segment)) in turns.iter_mut().zip(&*segments).enumerate() {
+            *turn = (segment.time_us - start_us) << 32 | (first + at) as u64;
+        }
+        // The mark takes its turn right after the row's last segment.
+        turns[len] = if rest.len() > 0 { turns[len - 1] + 1 } else { NEVER };
+        turns[0]
+    }
+}
+
+#[inline]
+fn is_refill_mark(place: usize) -> bool {
+    place % ROW == ROW - 1
+}
+
+#[inline]
+fn sorted<H: AsMut<[u64]>>(mut heads: H) -> H {
+    heads.as_mut().sort_unstable();
+    heads
+}
+
+/// Drops the first of the sorted `heads` and sorts `turn` in, without a branch.
+#[inline(always)]
+fn replace_least(heads: &mut [u64], mut turn: u64) {
+    for at in 1..heads.len() {
+        (heads[at - 1], turn) = (turn.min(heads[at]), turn.max(heads[at]));
+    }
+    heads[heads.len() - 1] = turn;
+}
