@@ -1,10 +1,13 @@
 //! The handshake: TLS 1.3 with a certificate on both sides, then the server's one-byte verdict.
 
 use std::io::{self, ErrorKind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_config::{Credentials, Identity, NODE_SERVER_NAME};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
@@ -14,6 +17,7 @@ use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerC
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Link, Service};
@@ -21,6 +25,8 @@ use crate::{Link, Service};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(5);
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// rustls asks for 4 KiB at a time, which would cost a system call each.
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -79,7 +85,7 @@ impl Tls {
     /// Opens a link to the node called `node_name`, which listens at `address`.
     pub async fn connect(&self, address: &str, node_name: &str, service: Service) -> io::Result<Link> {
         let handshake = async {
-            let socket = tune(TcpStream::connect(address).await?)?;
+            let socket = tune(dial(address).await?)?;
             let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
             let connector = TlsConnector::from(self.client.clone());
             let mut stream =
@@ -119,6 +125,26 @@ impl Tls {
     }
 }
 
+/// Opens a TCP connection. The kernel repeats an unanswered SYN only after a second or more, so further
+/// attempts start meanwhile, and a path that heals is used at once.
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(timeout(ATTEMPT_TIMEOUT, TcpStream::connect(&addresses[..])));
+        let mut pause = pin!(sleep(ATTEMPT_INTERVAL));
+        loop {
+            tokio::select! {
+                biased;
+                Some(attempt) = attempts.next() => if let Ok(outcome) = attempt {
+                    return outcome;
+                },
+                () = &mut pause => break,
+            }
+        }
+    }
+}
+
 fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
@@ -133,18 +159,17 @@ fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let timed_out =
         |_| io::Error::new(ErrorKind::TimedOut, format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timed_out)?.map_err(|error| match error
-        .get_ref()
-        .and_then(|inner| inner.downcast_ref())
-    {
-        Some(rustls::Error::InvalidCertificate(why)) => {
-            denied(format!("the peer's certificate is from another cluster, or not for this role ({why})"))
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timed_out)?.map_err(|error| {
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(why)) => denied(format!(
+                "the peer's certificate is from another cluster, or not for this role ({why})"
+            )),
+            Some(
+                rustls::Error::NoApplicationProtocol
+                | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+            ) => io::Error::new(ErrorKind::Unsupported, "the peer speaks another version of the protocol"),
+            _ => error,
         }
-        Some(
-            rustls::Error::NoApplicationProtocol
-            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
-        ) => io::Error::new(ErrorKind::Unsupported, "the peer speaks another version of the protocol"),
-        _ => error,
     })
 }
 

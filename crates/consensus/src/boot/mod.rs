@@ -1,0 +1,245 @@
+//! What a node does before it takes part in Raft: it asks its peers until the rule gives it a floor.
+
+mod founding;
+mod rule;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::storage::RaftStateMachine;
+
+pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority};
+use self::rule::{Obstacle, Poll, QUARANTINE};
+use crate::driver::Local;
+use crate::machine::StateMachine;
+use crate::rpc::{Request, Response};
+use crate::store::Record;
+use crate::types::{Address, LogId, Name, Vote};
+use crate::{Machine, Standing};
+
+/// The pause between rounds is a tenth of the time since the boot, within these bounds.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// Waiting is usual for a moment, while the other nodes start. After this it is worth a warning.
+const QUIET_WAIT: Duration = Duration::from_secs(5);
+
+/// Whom this node may vote for.
+#[derive(Default)]
+pub struct Gate(Mutex<Passage>);
+
+#[derive(Default)]
+enum Passage {
+    #[default]
+    Shut,
+    /// Only candidates whose log reaches this far.
+    From(Option<LogId>),
+    /// This node's own log has reached the floor, so Raft's own check suffices.
+    Open,
+}
+
+impl Gate {
+    pub fn admits(&self, last_log: Option<&LogId>) -> bool {
+        match &*self.passage() {
+            Passage::Shut => false,
+            Passage::From(floor) => last_log >= floor.as_ref(),
+            Passage::Open => true,
+        }
+    }
+
+    /// Any one floor is enough, so the lowest counts.
+    pub fn lower_to(&self, floor: Option<LogId>) {
+        if !self.admits(floor.as_ref()) {
+            *self.passage() = Passage::From(floor);
+        }
+    }
+
+    /// Opens the gate for good if this node's own log would pass, and says whether it is open.
+    pub fn try_open(&self, own_last_log: Option<&LogId>) -> bool {
+        if self.admits(own_last_log) {
+            *self.passage() = Passage::Open;
+        }
+        self.is_open()
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(*self.passage(), Passage::Open)
+    }
+
+    fn passage(&self) -> MutexGuard<'_, Passage> {
+        self.0.lock().expect("no panic happens under this lock")
+    }
+}
+
+pub fn report<M: Machine>(local: &Local<M>) -> Report {
+    let (started, trusted) = (local.raft.get().is_some(), local.gate.is_open());
+    let image = local.store.image();
+    Report {
+        cluster: image.cluster(),
+        vote: image.vote.clone(),
+        last_log: image.last_held(),
+        committed: image.last_committed(),
+        membership: image.membership(),
+        damaged: local.store.damaged && !started,
+        trusted,
+    }
+}
+
+pub struct Boot<'a, M: Machine> {
+    local: &'a Local<M>,
+    force_vote: bool,
+    began: Instant,
+    rounds: usize,
+}
+
+impl<'a, M: Machine> Boot<'a, M> {
+    pub fn new(local: &'a Local<M>, force_vote: bool) -> Self {
+        Self { local, force_vote, began: Instant::now(), rounds: 0 }
+    }
+
+    /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
+    pub async fn settle(&mut self, machine: &mut StateMachine<M>) -> io::Result<Floor> {
+        let (local, seeds) = (self.local, &self.local.dialer.seeds);
+        let mut warned = None;
+        let floor = loop {
+            let poll = self.poll().await;
+            let reason = match self.judge(&poll) {
+                Ok(floor) => break floor,
+                Err(Obstacle::NoCluster) => match founding::missing_consent(seeds, &poll, self.force_vote) {
+                    missing if missing.is_empty() && self.is_founder() => {
+                        let genesis = machine.subscribe().borrow().clone();
+                        let (meta, data) = founding::first_snapshot(&local.name, seeds, &*genesis)?;
+                        machine.install_snapshot(&meta, data).await?;
+                        tracing::info!("founded a new cluster");
+                        let vote =
+                            poll.highest_vote().cloned().unwrap_or_else(|| Vote::new(0, local.name.clone()));
+                        break Floor { vote: Some(vote), log: meta.last_log_id };
+                    }
+                    missing if missing.is_empty() => "the cluster is about to be founded".into(),
+                    missing => format!(
+                        "no cluster was found, and founding one needs {} running, with empty disks",
+                        list(&missing)
+                    ),
+                },
+                Err(Obstacle::TwoClusters) => {
+                    "the nodes belong to two clusters that were founded separately".into()
+                }
+                Err(Obstacle::Silent(names)) => {
+                    format!("there is no answer from {}; if that is for good, see --force-vote", list(&names))
+                }
+                Err(Obstacle::DisksLost(names)) => {
+                    format!(
+                        "most voters have empty or damaged disks ({}); restore them, or see --force-vote",
+                        list(&names)
+                    )
+                }
+                Err(Obstacle::Quarantine) => "earlier elections may still be under way".into(),
+            };
+            if self.began.elapsed() > QUIET_WAIT && warned.as_ref() != Some(&reason) {
+                tracing::warn!("waiting to join the cluster: {reason}");
+                warned = Some(reason.clone());
+            }
+            local.set_standing(Standing::Waiting(reason));
+            tokio::time::sleep((self.began.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+        };
+
+        // The promise is taken over without its `committed` mark, which could make this node its own leader.
+        let own = local.store.image().vote.clone();
+        if let Some(vote) =
+            floor.vote.clone().filter(|vote| own.is_none_or(|own| own.leader_id < vote.leader_id))
+        {
+            local.store.write_durably(Record::Vote(Vote { committed: false, ..vote })).await?;
+        }
+        Ok(floor)
+    }
+
+    /// A new floor. It is lower than the first if that rested on entries which their only holder has lost.
+    pub async fn poll_again(&mut self) -> Option<Floor> {
+        let poll = self.poll().await;
+        self.judge(&poll).ok()
+    }
+
+    fn judge(&self, poll: &Poll) -> Result<Floor, Obstacle> {
+        match poll.forced_floor() {
+            Some(floor) if self.force_vote => Ok(floor),
+            _ => poll.floor(),
+        }
+    }
+
+    fn is_founder(&self) -> bool {
+        founding::founder(&self.local.dialer.seeds).as_ref() == Some(&self.local.name)
+    }
+
+    /// Asks everyone who matters, and whoever turns out to, until there is a floor or nobody left to ask.
+    async fn poll(&mut self) -> Poll {
+        self.rounds += 1;
+        let (local, own) = (self.local, report(self.local));
+        let own_cluster = own.cluster;
+        let mut poll = Poll {
+            me: local.name.clone(),
+            reports: BTreeMap::from([(local.name.clone(), own)]),
+            met_another_cluster: false,
+            after_quarantine: self.began.elapsed() >= QUARANTINE,
+        };
+        let mut asked = BTreeSet::new();
+        let mut answers = FuturesUnordered::new();
+        loop {
+            for (name, address) in self.whom_to_ask(&poll) {
+                if name != local.name && asked.insert((name.clone(), address.clone())) {
+                    answers.push(async move {
+                        (local.dialer.call(&name, &address, &Request::Report).await, name)
+                    });
+                }
+            }
+            match answers.next().await {
+                Some((Ok(Response::Report(report)), name)) => {
+                    if own_cluster.zip(report.cluster).is_some_and(|(own, theirs)| own != theirs) {
+                        poll.met_another_cluster = true;
+                        continue;
+                    }
+                    poll.reports.insert(name, *report);
+                    if !self.decides_alone(&poll) && poll.floor().is_ok() {
+                        return poll;
+                    }
+                }
+                Some((failure, name)) => {
+                    tracing::debug!(%name, error = ?failure.err(), "a peer gave no report")
+                }
+                None => return poll,
+            }
+        }
+    }
+
+    /// A founder or a lone voter has no other voter to correct it, so it hears every node out.
+    fn decides_alone(&self, poll: &Poll) -> bool {
+        match poll.membership() {
+            Ok((membership, _)) => membership.voter_ids().all(|name| name == self.local.name),
+            Err(_) => self.is_founder(),
+        }
+    }
+
+    fn whom_to_ask(&self, poll: &Poll) -> Vec<(Name, Address)> {
+        let seeds = &self.local.dialer.seeds;
+        let everyone = self.decides_alone(poll);
+        // One more seed in each round finds the cluster even if all the voters known here have left it.
+        let chosen = seeds
+            .iter()
+            .enumerate()
+            .filter(|(at, seed)| everyone || seed.voter || *at == self.rounds % seeds.len());
+        let mut peers: Vec<_> =
+            chosen.map(|(_, seed)| (seed.name.as_str().into(), seed.address.clone())).collect();
+        if let Ok((membership, _)) = poll.membership() {
+            let witnesses: BTreeSet<_> = membership.voter_ids().chain(poll.contenders()).collect();
+            let members = membership.nodes().filter(|(name, _)| everyone || witnesses.contains(name));
+            peers.extend(members.map(|(name, address)| (name.clone(), address.clone())));
+        }
+        peers
+    }
+}
+
+fn list(names: &[Name]) -> String {
+    names.iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
+}

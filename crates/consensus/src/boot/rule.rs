@@ -1,0 +1,155 @@
+//! The boot rule: from the peers' reports, a bound on everything that this node may have forgotten.
+//!
+//! A node cannot tell whether its disk is the one it last wrote. It may have promised a candidate to follow
+//! no earlier leader, or told a leader that it holds an entry. So it takes no part in Raft until it has a
+//! [`Floor`]. No committed entry is lost as long as the voters that have lost something, and have not caught
+//! up since, are a minority.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::{ClusterId, LogId, Membership, Name, Vote};
+
+/// A candidate counts only the votes that arrive this soon after it first asked for one.
+pub const CAMPAIGN_LIMIT: Duration = Duration::from_millis(1500);
+/// This long after a boot, every campaign that the node voted in before it is over.
+pub const QUARANTINE: Duration = Duration::from_millis(2000);
+const _: () = assert!(QUARANTINE.as_millis() * 4 > CAMPAIGN_LIMIT.as_millis() * 5, "allow for clocks' rates");
+
+/// What a node holds at the moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub cluster: Option<ClusterId>,
+    pub vote: Option<Vote>,
+    pub last_log: Option<LogId>,
+    pub committed: Option<LogId>,
+    /// The latest membership in its log, and whether that is known to be committed.
+    pub membership: Option<(Membership, bool)>,
+    /// It found its log damaged, and has no floor yet.
+    pub damaged: bool,
+    /// It has caught up with its floor.
+    pub trusted: bool,
+}
+
+/// No promise that the node made before its boot is above `vote`. Any log that reaches `log` holds all the
+/// entries that were or will be committed on the strength of what the node said before its boot.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Floor {
+    pub vote: Option<Vote>,
+    pub log: Option<LogId>,
+}
+
+/// Why there is no floor yet.
+#[derive(Debug, PartialEq)]
+pub enum Obstacle {
+    NoCluster,
+    TwoClusters,
+    Silent(Vec<Name>),
+    /// These voters have empty or damaged disks, and are enough to have committed entries alone.
+    DisksLost(Vec<Name>),
+    Quarantine,
+}
+
+/// One round of asking. Every report was made after this boot.
+pub struct Poll {
+    pub me: Name,
+    /// This node's own report is among them.
+    pub reports: BTreeMap<Name, Report>,
+    /// Whether a report was left out because it came from another cluster than this node's.
+    pub met_another_cluster: bool,
+    /// Whether the round began after the [`QUARANTINE`].
+    pub after_quarantine: bool,
+}
+
+impl Poll {
+    pub fn floor(&self) -> Result<Floor, Obstacle> {
+        let (membership, committed) = self.membership()?;
+        let lost = |name: &Name| {
+            self.reports.get(name).is_some_and(|report| report.vote.is_none() || report.damaged)
+        };
+        let just_founded = self
+            .reports
+            .values()
+            .all(|report| report.last_log.iter().all(|log| log.index == 0) && !report.damaged);
+        if !just_founded && membership.get_joint_config().iter().any(|voters| is_majority(voters, lost)) {
+            return Err(Obstacle::DisksLost(membership.voter_ids().filter(lost).collect()));
+        }
+
+        // A leader or candidate remembers what this node told it, before anyone else knows.
+        let contenders = self.contenders();
+        let witnesses: BTreeSet<_> = membership.voter_ids().chain(contenders.iter().cloned()).collect();
+        let silent: Vec<_> =
+            witnesses.iter().filter(|name| !self.reports.contains_key(name)).cloned().collect();
+        if !silent.is_empty() && !self.has_confirmed_leader(membership) {
+            return Err(if self.met_another_cluster {
+                Obstacle::TwoClusters
+            } else {
+                Obstacle::Silent(silent)
+            });
+        }
+        // A silent voter, or one on its way out of the group, may be a candidate that nobody else has heard of.
+        if (!silent.is_empty() || !committed) && !self.after_quarantine {
+            return Err(Obstacle::Quarantine);
+        }
+
+        // What only a learner holds, and is not known to be committed, no voter may be able to supply.
+        let held = |(name, report): (&Name, &Report)| match witnesses.contains(name) {
+            true => report.last_log.clone(),
+            false => report.committed.clone(),
+        };
+        Ok(Floor { vote: self.highest_vote().cloned(), log: self.reports.iter().filter_map(held).max() })
+    }
+
+    /// The operator's override: the best that a majority of the voters knows, whatever their disks hold.
+    pub fn forced_floor(&self) -> Option<Floor> {
+        let (membership, _) = self.membership().ok()?;
+        let log = membership.voter_ids().filter_map(|name| self.reports.get(&name)?.last_log.clone()).max();
+        let enough = self.after_quarantine && is_quorum(membership, |name| self.reports.contains_key(name));
+        enough.then(|| Floor { vote: self.highest_vote().cloned(), log })
+    }
+
+    /// The membership in the freshest log, since this node's own may be long out of date.
+    pub fn membership(&self) -> Result<(&Membership, bool), Obstacle> {
+        let clusters: BTreeSet<_> = self.reports.values().filter_map(|report| report.cluster).collect();
+        if clusters.len() > 1 {
+            return Err(Obstacle::TwoClusters);
+        }
+        let freshest = self.reports.values().max_by_key(|report| (&report.last_log, &report.committed));
+        let (membership, committed) =
+            freshest.and_then(|report| report.membership.as_ref()).ok_or(Obstacle::NoCluster)?;
+        Ok((membership, *committed))
+    }
+
+    /// The latest known leader, and everyone who has been voted for since.
+    pub fn contenders(&self) -> BTreeSet<Name> {
+        let votes = || self.reports.values().filter_map(|report| report.vote.as_ref());
+        let leader = votes().filter(|vote| vote.committed).map(|vote| &vote.leader_id).max();
+        votes()
+            .filter(|vote| Some(&vote.leader_id) >= leader)
+            .map(|vote| vote.leader_id.node_id.clone())
+            .collect()
+    }
+
+    /// Whether the highest vote is a leader's own, and a quorum without this node knows of none higher.
+    fn has_confirmed_leader(&self, membership: &Membership) -> bool {
+        let trusted =
+            |name: &Name| *name != self.me && self.reports.get(name).is_some_and(|report| report.trusted);
+        self.highest_vote().is_some_and(|vote| vote.committed && trusted(&vote.leader_id.node_id))
+            && is_quorum(membership, trusted)
+    }
+
+    pub fn highest_vote(&self) -> Option<&Vote> {
+        let votes = self.reports.values().filter_map(|report| report.vote.as_ref());
+        votes.max_by_key(|vote| (&vote.leader_id, vote.committed))
+    }
+}
+
+fn is_quorum(membership: &Membership, counts: impl Fn(&Name) -> bool) -> bool {
+    membership.get_joint_config().iter().all(|voters| is_majority(voters, &counts))
+}
+
+pub fn is_majority(voters: &BTreeSet<Name>, counts: impl Fn(&Name) -> bool) -> bool {
+    2 * voters.iter().filter(|name| counts(name)).count() > voters.len()
+}

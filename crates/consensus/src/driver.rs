@@ -1,0 +1,199 @@
+//! A replica's life: boot, start openraft, catch up, and run until it is stopped or fails.
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crosstap_net::Tls;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, SnapshotPolicy};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::boot::{Boot, Gate};
+use crate::machine::StateMachine;
+use crate::rpc::{Dialer, Network};
+use crate::store::Store;
+use crate::types::{Name, Raft};
+use crate::{Error, Machine, Peer, Standing, membership};
+
+const HEARTBEAT_MS: u64 = 100;
+/// A follower campaigns after silence of the longer time (the leader's lease) plus a time between the two.
+const ELECTION_MIN_MS: u64 = 250;
+const ELECTION_MAX_MS: u64 = 550;
+/// After this much silence, every follower has begun to look for another leader.
+const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
+const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// What the replica's tasks and handles share.
+pub struct Local<M: Machine> {
+    pub name: Name,
+    pub store: Store,
+    pub dialer: Arc<Dialer>,
+    pub gate: Gate,
+    /// Set once the node has a floor.
+    pub raft: OnceLock<Raft<M>>,
+    pub leader: watch::Sender<Option<String>>,
+    pub standing: watch::Sender<Standing>,
+    failure: watch::Sender<Option<Error>>,
+}
+
+impl<M: Machine> Local<M> {
+    pub fn new(name: Name, store: Store, tls: Tls, seeds: Vec<Peer>) -> Self {
+        Self {
+            name,
+            dialer: Arc::new(Dialer::new(tls, store.clone(), seeds)),
+            store,
+            gate: Gate::default(),
+            raft: OnceLock::new(),
+            leader: watch::Sender::new(None),
+            standing: watch::Sender::new(Standing::Waiting("the node has only just started".into())),
+            failure: watch::Sender::new(None),
+        }
+    }
+
+    pub fn fail(&self, error: Error) {
+        self.failure.send_replace(Some(error));
+    }
+
+    pub fn set_standing(&self, standing: Standing) {
+        publish(&self.standing, standing);
+    }
+}
+
+fn publish<T: PartialEq>(channel: &watch::Sender<T>, value: T) -> bool {
+    channel.send_if_modified(|current| std::mem::replace(current, value) != *current)
+}
+
+pub struct Driver<M: Machine> {
+    pub local: Arc<Local<M>>,
+    pub machine: StateMachine<M>,
+    pub force_vote: bool,
+}
+
+impl<M: Machine> Driver<M> {
+    /// Returns why the replica ended, once its directory is free.
+    pub async fn run(self, mut stop: watch::Receiver<()>) -> Error {
+        let local = self.local.clone();
+        let mut failure = local.failure.subscribe();
+        let (end, orderly) = tokio::select! {
+            Err(error) = self.live() => (error, false),
+            Ok(error) = failure.wait_for(Option::is_some) => (error.clone().unwrap_or(Error::Stopped), false),
+            asked = stop.changed() => (Error::Stopped, asked.is_ok()),
+        };
+        if let Some(raft) = local.raft.get() {
+            if orderly && raft.is_leader() && membership::hand_over(raft).await {
+                let wait = raft.wait(Some(HAND_OVER_TIMEOUT));
+                let succeeded = |leader: &Name| *leader != local.name;
+                wait.metrics(|metrics| metrics.current_leader.as_ref().is_some_and(succeeded), "hand over")
+                    .await
+                    .ok();
+            }
+            raft.shutdown().await.ok();
+        }
+        publish(&local.leader, None);
+        local.store.close().await;
+        end
+    }
+
+    async fn live(mut self) -> Result<Infallible, Error> {
+        let local = &*self.local;
+        if self.force_vote {
+            tracing::warn!("--force-vote is set: committed work may be lost; leave it out of the next start");
+        }
+        let mut boot = Boot::new(local, self.force_vote);
+        let floor = boot.settle(&mut self.machine).await.map_err(Error::failed)?;
+        local.set_standing(Standing::CatchingUp);
+        local.gate.lower_to(floor.log.clone());
+        let own_log = local.store.image().last_held();
+        let config = raft_config(local.gate.try_open(own_log.as_ref()))?;
+
+        let state = self.machine.subscribe();
+        let network = Network::new(local.dialer.clone());
+        let raft = Raft::new(local.name.clone(), config, network, local.store.clone(), self.machine).await;
+        let raft = raft.map_err(Error::failed)?;
+        let raft = local.raft.get_or_init(|| raft);
+
+        let catch_up = async {
+            reach_floor(local, raft, boot).await;
+            raft.runtime_config().elect(true);
+            let held = local.store.image().last_held().min(floor.log);
+            let applied =
+                raft.wait(None).metrics(|metrics| metrics.last_applied >= held, "catch up").await.is_ok();
+            if applied {
+                local.set_standing(Standing::Ready);
+            }
+            membership::reconcile(raft, state).await
+        };
+        tokio::select! {
+            never = catch_up => match never {},
+            error = follow_leader(local, raft) => Err(error),
+        }
+    }
+}
+
+fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
+    let config = openraft::Config {
+        heartbeat_interval: HEARTBEAT_MS,
+        heartbeat_min_interval: Some(HEARTBEAT_MS),
+        election_timeout_min: ELECTION_MIN_MS,
+        election_timeout_max: ELECTION_MAX_MS,
+        enable_pre_vote: Some(true),
+        enable_elect: may_campaign,
+        enable_leader_restore: Some(may_campaign),
+        // A leader that can send but not hear falls silent, so that its followers may elect another.
+        quorum_loss_probe_interval: Some(3 * ELECTION_MAX_MS),
+        // The leader sends a peer what it has lost. The boot rule is what makes that safe.
+        allow_log_reversion: Some(true),
+        backoff: Some("20ms 50ms 100ms ...100ms".into()),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
+        max_in_snapshot_log_to_keep: 200,
+        ..Default::default()
+    };
+    config.validate().map(Arc::new).map_err(Error::failed)
+}
+
+/// Returns once this node's own log has reached its floor.
+async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boot<'_, M>) {
+    let lower = async {
+        loop {
+            sleep(POLL_AGAIN_AFTER).await;
+            if let Some(floor) = boot.poll_again().await {
+                local.gate.lower_to(floor.log);
+            }
+        }
+    };
+    let reach = async {
+        let mut progress = raft.data_metrics();
+        while !local.gate.try_open(local.store.image().last_held().as_ref()) {
+            timeout(Duration::from_millis(HEARTBEAT_MS), progress.changed()).await.ok();
+        }
+    };
+    tokio::select! {
+        () = lower => {}
+        () = reach => {}
+    }
+}
+
+/// Publishes who leads, until openraft stops on an error.
+async fn follow_leader<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Error {
+    let (mut changes, metrics) = (raft.server_metrics(), raft.metrics());
+    loop {
+        let stopped =
+            matches!(timeout(Duration::from_millis(HEARTBEAT_MS), changes.changed()).await, Ok(Err(_)));
+        let metrics = metrics.borrow_watched();
+        match &metrics.running_state {
+            Err(fatal) => return Error::failed(fatal),
+            Ok(()) if stopped => return Error::failed("Raft stopped unexpectedly"),
+            Ok(()) => {}
+        }
+        let contact =
+            if metrics.state.is_leader() { &metrics.last_quorum_acked } else { &metrics.last_leader_contact };
+        let in_touch = contact.as_ref().is_some_and(|at| at.elapsed() < LEADER_SILENCE);
+        let leader = metrics.current_leader.as_ref().filter(|_| in_touch).map(Name::to_string);
+        if publish(&local.leader, leader.clone()) {
+            tracing::info!(leader = leader.as_deref().unwrap_or("none"), "the leader changed");
+        }
+    }
+}

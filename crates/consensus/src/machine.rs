@@ -1,0 +1,129 @@
+//! Applies committed entries to the application's [`Machine`], and takes and installs its snapshots.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::StoredMembershipOf;
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use tokio::sync::watch;
+
+use crate::Machine;
+use crate::store::{Record, Store};
+use crate::types::{Entry, LogId, Snapshot, SnapshotData, SnapshotMeta, Types, decode, encode};
+
+#[derive(Clone)]
+pub struct StateMachine<M> {
+    store: Store,
+    /// The only copy of the state. It is cloned for a change only while a reader holds on to it.
+    state: watch::Sender<Arc<M>>,
+    applied: SnapshotMeta,
+}
+
+impl<M: Machine> StateMachine<M> {
+    /// Rebuilds the state from the stored snapshot and the entries known to be committed.
+    pub fn restore(store: Store, genesis: M) -> io::Result<Self> {
+        let image = store.image().clone();
+        let mut machine =
+            Self { store, state: watch::Sender::new(Arc::new(genesis)), applied: Default::default() };
+        if let Some((meta, data)) = &image.snapshot {
+            machine.load(meta, data)?;
+        }
+        let unapplied = |entry: &&Entry| Some(&entry.log_id) > image.snapshot_log_id().as_ref();
+        for entry in image.entries.values().filter(unapplied) {
+            if Some(&entry.log_id) <= image.committed.as_ref() {
+                machine.apply_entry(entry.clone())?;
+            }
+        }
+        Ok(machine)
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<M>> {
+        self.state.subscribe()
+    }
+
+    fn load(&mut self, meta: &SnapshotMeta, data: &SnapshotData) -> io::Result<()> {
+        self.state.send_replace(Arc::new(decode(&data.state).map_err(unreadable)?));
+        self.applied = meta.clone();
+        Ok(())
+    }
+
+    fn apply_entry(&mut self, entry: Entry) -> io::Result<()> {
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(command) => {
+                let command = decode(&command.0).map_err(unreadable)?;
+                self.state.send_modify(|state| Arc::make_mut(state).apply(&command));
+            }
+            EntryPayload::Membership(membership) => {
+                self.applied.last_membership = StoredMembership::new(Some(entry.log_id.clone()), membership);
+            }
+        }
+        self.applied.last_log_id = Some(entry.log_id);
+        Ok(())
+    }
+}
+
+fn unreadable(error: io::Error) -> io::Error {
+    io::Error::other(format!(
+        "the cluster's state was written by a release that this one cannot read: {error}"
+    ))
+}
+
+impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = SnapshotBuilder<M>;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.applied.last_log_id.clone(), self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.apply_entry(entry)?;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder<M> {
+        SnapshotBuilder {
+            store: self.store.clone(),
+            state: self.state.borrow().clone(),
+            meta: self.applied.clone(),
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
+        self.load(meta, &data)?;
+        self.store.write_durably(Record::Snapshot(meta.clone(), data)).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.store.image().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+pub struct SnapshotBuilder<M> {
+    store: Store,
+    state: Arc<M>,
+    meta: SnapshotMeta,
+}
+
+impl<M: Machine> RaftSnapshotBuilder<Types> for SnapshotBuilder<M> {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let state = self.state.clone();
+        let state = tokio::task::spawn_blocking(move || encode(&*state)).await??;
+        let data = SnapshotData { cluster: self.store.image().cluster().unwrap_or_default(), state };
+        self.store.write_durably(Record::Snapshot(self.meta.clone(), data.clone())).await?;
+        Ok(Snapshot { meta: self.meta.clone(), snapshot: data })
+    }
+}

@@ -1,0 +1,106 @@
+//! The leader's task of making the Raft group match [`Machine::peers`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, Instant as _, RaftMetrics};
+use tokio::sync::watch;
+
+use crate::boot::is_majority;
+use crate::types::{Address, Membership, Name, Raft, Types};
+use crate::{Machine, Peer};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Time for a retired node to learn of it, and for a new voter to catch up before the old one leaves.
+const GRACE: Duration = Duration::from_secs(2);
+/// A peer is in step if it answered this recently and lacks at most this many entries.
+const IN_STEP_SILENCE: Duration = Duration::from_millis(600);
+const IN_STEP_ENTRIES: u64 = 100;
+
+pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>>) -> Infallible {
+    let mut wanted = (Vec::new(), Instant::now());
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        if !raft.is_leader() {
+            continue;
+        }
+        let metrics = raft.metrics().borrow_watched().clone();
+        // Until a leader has applied an entry of its own, its state may lack earlier leaders' commands.
+        if metrics.last_applied.as_ref().is_none_or(|applied| applied.leader_id != metrics.vote.leader_id) {
+            continue;
+        }
+        let peers = state.borrow().peers();
+        if peers != wanted.0 {
+            wanted = (peers, Instant::now());
+        }
+        let group = metrics.membership_config.membership();
+        if !group.voter_ids().any(|name| name == metrics.id) {
+            hand_over(raft).await;
+        } else if let Some(change) =
+            next_change(group, &wanted.0, &in_step(&metrics), wanted.1.elapsed() > GRACE)
+        {
+            match raft.change_membership(change.clone(), true).await {
+                Ok(_) => tracing::info!(?change, "changed the Raft group"),
+                Err(error) => tracing::debug!(?change, %error, "could not change the Raft group yet"),
+            }
+        }
+    }
+}
+
+/// Asks the voter with the most entries to take over from this leader, and says whether there is one.
+pub async fn hand_over<M: Machine>(raft: &Raft<M>) -> bool {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let in_step = in_step(&metrics);
+    let heirs =
+        metrics.membership_config.voter_ids().filter(|name| *name != metrics.id && in_step.contains(name));
+    match heirs.max_by_key(|name| metrics.replication.as_ref().and_then(|held| held.get(name))) {
+        Some(heir) => raft.trigger().transfer_leader(heir).await.is_ok(),
+        None => false,
+    }
+}
+
+fn in_step(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
+    let answers = |name: &Name| {
+        let answered = metrics.heartbeat.as_ref().and_then(|answered| answered.get(name)?.as_ref());
+        answered.is_some_and(|at| at.elapsed() < IN_STEP_SILENCE)
+    };
+    let peers = metrics.replication.iter().flatten().filter(|(name, held)| {
+        answers(name)
+            && held.as_ref().is_some_and(|held| Some(held.index + IN_STEP_ENTRIES) >= metrics.last_log_index)
+    });
+    peers.map(|(name, _)| name.clone()).chain([metrics.id.clone()]).collect()
+}
+
+/// One step towards `peers`. No step waits for a learner, and none leaves the voters without a live majority.
+fn next_change(
+    group: &Membership,
+    peers: &[Peer],
+    in_step: &BTreeSet<Name>,
+    grace_over: bool,
+) -> Option<ChangeMembers<Name, Address>> {
+    let addresses: BTreeMap<Name, _> =
+        peers.iter().map(|peer| (peer.name.as_str().into(), &peer.address)).collect();
+    let moved = addresses.iter().filter(|(name, address)| group.get_node(name) != Some(address));
+    let moved: BTreeMap<_, _> =
+        moved.map(|(name, address)| (name.clone(), Address::clone(address))).collect();
+    if !moved.is_empty() {
+        // This is safe for voters too: the certificate, not the address, says who answers.
+        return Some(ChangeMembers::SetNodes(moved));
+    }
+
+    let current: BTreeSet<_> = group.voter_ids().collect();
+    let wanted = peers.iter().filter(|peer| peer.voter).map(|peer| Name::from(peer.name.as_str()));
+    let (voters, late): (BTreeSet<_>, BTreeSet<_>) =
+        wanted.partition(|name| current.contains(name) || in_step.contains(name));
+    let differs = *group.get_joint_config() != [voters.clone()];
+    if differs && (late.is_empty() || grace_over) && is_majority(&voters, |name| in_step.contains(name)) {
+        return Some(ChangeMembers::ReplaceAllVoters(voters));
+    }
+
+    let retired: BTreeSet<_> =
+        group.non_write_voter_ids().filter(|name| !addresses.contains_key(name)).collect();
+    (grace_over && !retired.is_empty()).then_some(ChangeMembers::RemoveNodes(retired))
+}

@@ -1,0 +1,50 @@
+//! Requests between replicas. A link carries one request at a time, each a postcard frame with one answer.
+
+mod dialer;
+mod network;
+mod server;
+
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::dialer::Dialer;
+pub use self::network::Network;
+pub use self::server::serve;
+use crate::boot::Report;
+use crate::types::{ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
+
+/// Bounds a snapshot, and so the size of the state.
+const MAX_FRAME_BYTES: usize = 256 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<R> {
+    cluster: Option<ClusterId>,
+    request: R,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Report,
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Snapshot(Vote, SnapshotMeta, SnapshotData),
+    TransferLeader(TransferLeaderRequest<Types>),
+    Propose(Command),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    Report(Box<Report>),
+    Append(StreamAppendResult<Types>),
+    Vote(VoteResponse<Types>),
+    Snapshot(SnapshotResponse<Types>),
+    TransferLeader(TransferLeaderResponse<Types>),
+    Committed,
+}
+
+/// What goes back on the link: a response, or why there is none.
+type Answer = Result<Response, String>;

@@ -1,0 +1,88 @@
+//! Incoming requests, and the checks that stand between them and openraft.
+
+use std::io;
+
+use crosstap_net::Link;
+
+use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response};
+use crate::driver::Local;
+use crate::types::{LogId, Snapshot, decode, encode};
+use crate::{Error, Machine, boot};
+
+pub async fn serve<M: Machine>(local: &Local<M>, link: Link) -> io::Result<()> {
+    let (mut reader, mut writer) = link.split();
+    while let Some(frame) = reader.recv(MAX_FRAME_BYTES).await? {
+        let answer = tokio::select! {
+            biased;
+            answer = answer(local, decode(&frame)?) => answer,
+            // The caller has given up, or has broken the rule of one request at a time.
+            _ = reader.recv(0) => break,
+        };
+        writer.send(&[encode(&answer)?]).await?;
+    }
+    Ok(())
+}
+
+/// A refusal completes the sentence "node NAME ...".
+async fn answer<M: Machine>(local: &Local<M>, Envelope { cluster, request }: Envelope<Request>) -> Answer {
+    let own_cluster = local.store.image().cluster();
+    let raft = match local.raft.get() {
+        _ if cluster.zip(own_cluster).is_some_and(|(theirs, own)| theirs != own) => {
+            Err("belongs to another cluster that was founded with the same credentials")
+        }
+        raft => raft.ok_or("is still starting"),
+    };
+    Ok(match request {
+        Request::Report => Response::Report(Box::new(boot::report(local))),
+        Request::Append(request) => {
+            let raft = raft?;
+            check_history(
+                local,
+                request.prev_log_id.iter().chain(request.entries.iter().map(|entry| &entry.log_id)),
+            )?;
+            Response::Append(raft.append_entries(request).await.map_err(failed)?.map_err(Into::into))
+        }
+        Request::PreVote(request) | Request::Vote(request)
+            if !local.gate.admits(request.last_log_id.as_ref()) =>
+        {
+            return Err("may have held entries that the candidate lacks".into());
+        }
+        Request::PreVote(request) => Response::Vote(raft?.pre_vote(request).await.map_err(failed)?),
+        Request::Vote(request) => Response::Vote(raft?.vote(request).await.map_err(failed)?),
+        Request::Snapshot(vote, meta, snapshot) => {
+            let raft = raft?;
+            check_history(local, meta.last_log_id.iter())?;
+            Response::Snapshot(
+                raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.map_err(failed)?,
+            )
+        }
+        Request::TransferLeader(_) if !local.gate.is_open() => return Err("is still catching up".into()),
+        Request::TransferLeader(request) => {
+            Response::TransferLeader(raft?.handle_transfer_leader(request).await.map_err(failed)?)
+        }
+        Request::Propose(command) => {
+            raft?.client_write(command).await.map_err(failed)?;
+            Response::Committed
+        }
+    })
+}
+
+fn failed(error: impl std::fmt::Display) -> String {
+    format!("answered: {error}")
+}
+
+/// Stops this node if a later leader has put other entries where this node has committed ones. That takes
+/// `force_vote` or the loss of most disks, and openraft would carry on with a state that differs.
+fn check_history<'a, M: Machine>(
+    local: &Local<M>,
+    mut leaders: impl Iterator<Item = &'a LogId>,
+) -> Result<(), String> {
+    let Some(committed) = local.store.image().last_committed() else { return Ok(()) };
+    if leaders.any(|log_id| log_id.index <= committed.index && *log_id > committed) {
+        local.fail(Error::failed(
+            "this node holds commands that the cluster has since lost; move its Raft directory away and start it again",
+        ));
+        return Err("has another history".into());
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! The thread that writes the log file, so that a slow disk holds up nothing but its own confirmations.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use openraft::storage::IOFlushed;
+use tokio::sync::oneshot;
+
+use super::format::{self, Loaded};
+use super::image::{Image, Record};
+use crate::types::Types;
+
+const LOG_FILE: &str = "raft.log";
+const NEW_FILE: &str = "raft.log.new";
+const DAMAGED_FILE: &str = "raft.log.damaged";
+
+pub enum Job {
+    /// With no one to tell, the record waits for the next write.
+    Write(Box<Record>, Option<IOFlushed<Types>>),
+    /// Writes what is waiting, and drops the sender once the directory is free.
+    Close(oneshot::Sender<()>),
+}
+
+pub struct Disk {
+    dir: PathBuf,
+    /// The open directory, which carries the lock.
+    handle: File,
+    /// `None` until the first write, which replaces the file and with it any faulty end.
+    log: Option<File>,
+    damaged: bool,
+    image: Image,
+    unwritten: Vec<Record>,
+    /// After one failed write, what is on the disk is unknown, so every later one fails too.
+    failure: Option<String>,
+}
+
+impl Disk {
+    /// Locks the directory and reads its log. It changes no file.
+    pub fn open(dir: &Path) -> io::Result<(Self, Loaded)> {
+        fs::create_dir_all(dir).map_err(naming(dir))?;
+        let handle = File::open(dir).map_err(naming(dir))?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => naming(dir)(io::Error::other("another node is using this directory")),
+            TryLockError::Error(error) => naming(dir)(error),
+        })?;
+        let path = dir.join(LOG_FILE);
+        let loaded = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Loaded { image: Image::default(), damaged: false }
+            }
+            bytes => bytes.and_then(|bytes| format::load(&bytes)).map_err(naming(&path))?,
+        };
+        if loaded.damaged {
+            tracing::warn!(path = %path.display(), "the Raft log is damaged; keeping what precedes the fault");
+        }
+        let (dir, image, damaged) = (dir.to_owned(), loaded.image.clone(), loaded.damaged);
+        Ok((Self { dir, handle, log: None, damaged, image, unwritten: Vec::new(), failure: None }, loaded))
+    }
+
+    /// Does the jobs in order, with one `fsync` for all that have queued up.
+    pub fn run(mut self, jobs: mpsc::Receiver<Job>) {
+        while let Ok(first) = jobs.recv() {
+            let mut waiting = Vec::new();
+            let mut closing = None;
+            for job in [first].into_iter().chain(jobs.try_iter()) {
+                match job {
+                    Job::Write(record, flushed) => {
+                        self.image.apply((*record).clone());
+                        self.unwritten.push(*record);
+                        waiting.extend(flushed);
+                    }
+                    Job::Close(closed) => closing = Some(closed),
+                }
+            }
+            let due = !waiting.is_empty() || closing.is_some();
+            if due && self.failure.is_none() && !self.unwritten.is_empty() {
+                self.failure =
+                    self.write().map_err(naming(&self.dir.join(LOG_FILE))).err().map(|e| e.to_string());
+            }
+            for flushed in waiting {
+                flushed.io_completed(
+                    self.failure.clone().map_or(Ok(()), |failure| Err(io::Error::other(failure))),
+                );
+            }
+            if closing.is_some() {
+                return drop(self);
+            }
+        }
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let records = std::mem::take(&mut self.unwritten);
+        match &mut self.log {
+            Some(log) if !records.iter().any(|record| matches!(record, Record::Purge(_))) => {
+                log.write_all(&format::batch(&records)?)?;
+                log.sync_data()
+            }
+            _ => self.replace(),
+        }
+    }
+
+    fn replace(&mut self) -> io::Result<()> {
+        let mut log = File::create(self.dir.join(NEW_FILE))?;
+        log.write_all(&format::whole_file(&self.image)?)?;
+        log.sync_all()?;
+        if std::mem::take(&mut self.damaged) {
+            fs::copy(self.dir.join(LOG_FILE), self.dir.join(DAMAGED_FILE))?;
+        }
+        fs::rename(self.dir.join(NEW_FILE), self.dir.join(LOG_FILE))?;
+        self.handle.sync_all()?;
+        if self.log.replace(log).is_none() {
+            // The directory itself may be new, and so may those above it.
+            for ancestor in fs::canonicalize(&self.dir)?.ancestors().skip(1).take(2) {
+                File::open(ancestor)?.sync_all()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,66 @@
+//! The log file's bytes.
+//!
+//! A file is a sequence of frames. Each is a 12-byte header (the body's length, the body's CRC-32, and the
+//! CRC-32 of those eight bytes, all little-endian) and a body. The first body is the format's name and
+//! version. Every later one is a list of [`Record`]s in postcard, written with one `fsync`. A file is
+//! renamed into place with its first two frames, so only a later frame, and only the last, can be torn.
+
+use std::io;
+
+use super::image::{Image, Record};
+use crate::types::{decode, encode};
+
+const FORMAT: &[u8] = b"crosstap raft log, version 1";
+const HEADER_BYTES: usize = 12;
+
+pub struct Loaded {
+    /// What the node held when it had written the last frame before any fault.
+    pub image: Image,
+    /// Whether there is a fault that no interrupted write explains.
+    pub damaged: bool,
+}
+
+pub fn whole_file(image: &Image) -> io::Result<Vec<u8>> {
+    Ok([frame(FORMAT)?, batch(&image.records())?].concat())
+}
+
+pub fn batch(records: &[Record]) -> io::Result<Vec<u8>> {
+    frame(&encode(&records)?)
+}
+
+pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
+    let mut image = Image::default();
+    let mut frames = 0;
+    while let Some((body, rest)) = split_frame(bytes) {
+        if frames > 0 {
+            decode::<Vec<Record>>(body)?.into_iter().for_each(|record| image.apply(record));
+        } else if body != FORMAT {
+            let [found, known] = [body, FORMAT].map(String::from_utf8_lossy);
+            let message = format!("this is {found:?}, and this release reads only {known:?}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        frames += 1;
+        bytes = rest;
+    }
+    let damaged = frames < 2 || (1..bytes.len()).any(|at| split_frame(&bytes[at..]).is_some());
+    Ok(Loaded { image, damaged })
+}
+
+fn frame(body: &[u8]) -> io::Result<Vec<u8>> {
+    let length = u32::try_from(body.len()).map_err(io::Error::other)?;
+    let mut frame = Vec::with_capacity(HEADER_BYTES + body.len());
+    frame.extend(length.to_le_bytes());
+    frame.extend(crc32fast::hash(body).to_le_bytes());
+    frame.extend(crc32fast::hash(&frame).to_le_bytes());
+    frame.extend(body);
+    Ok(frame)
+}
+
+/// The body of the sound frame that `bytes` starts with, and what follows it.
+fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    let [length, body_crc, header_crc] = [0, 1, 2].map(|word| u32::from_le_bytes(header.as_chunks().0[word]));
+    let (body, rest) = rest.split_at_checked(length as usize)?;
+    (length > 0 && crc32fast::hash(&header[..8]) == header_crc && crc32fast::hash(body) == body_crc)
+        .then_some((body, rest))
+}

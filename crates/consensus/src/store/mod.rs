@@ -1,0 +1,144 @@
+//! The vote, the log and the snapshot: read from memory, and written in order to one file.
+//!
+//! With one file, whatever goes wrong with the disk leaves a state that the node really had at some time.
+//! That is the one fault which the boot rule has to handle.
+
+mod disk;
+mod format;
+mod image;
+#[cfg(test)]
+mod tests;
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{EntryPayload, LogState, RaftLogReader};
+use tokio::sync::oneshot;
+
+use self::disk::{Disk, Job};
+pub use self::image::{Image, Record};
+use crate::types::{Entry, LogId, Types, Vote};
+
+/// One replication request takes entries until their commands pass this size.
+const REQUEST_BYTES: usize = 1 << 20;
+
+#[derive(Clone)]
+pub struct Store {
+    image: Arc<Mutex<Image>>,
+    jobs: mpsc::Sender<Job>,
+    /// Whether the file was found damaged when it was opened.
+    pub damaged: bool,
+}
+
+impl Store {
+    /// Blocks while it reads the directory.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let (disk, loaded) = Disk::open(dir)?;
+        let (jobs, queue) = mpsc::channel();
+        std::thread::Builder::new().name("raft-disk".into()).spawn(move || disk.run(queue))?;
+        Ok(Self { image: Arc::new(Mutex::new(loaded.image)), jobs, damaged: loaded.damaged })
+    }
+
+    /// What has been written so far, whether or not it has reached the disk.
+    pub fn image(&self) -> MutexGuard<'_, Image> {
+        self.image.lock().expect("no panic happens under this lock")
+    }
+
+    pub async fn write_durably(&self, record: Record) -> io::Result<()> {
+        let (flushed, outcome) = Types::oneshot();
+        self.write(record, Some(IOFlushed::signal(flushed)))?;
+        outcome.await.map_err(|_| closed())?
+    }
+
+    pub async fn close(&self) {
+        let (closing, done) = oneshot::channel();
+        if self.jobs.send(Job::Close(closing)).is_ok() {
+            done.await.ok();
+        }
+    }
+
+    fn write(&self, record: Record, flushed: Option<IOFlushed<Types>>) -> io::Result<()> {
+        let mut image = self.image();
+        image.apply(record.clone());
+        self.jobs.send(Job::Write(Box::new(record), flushed)).map_err(|_| closed())
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the Raft log is closed")
+}
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let from = (range.start_bound().cloned(), std::ops::Bound::Unbounded);
+        let image = self.image();
+        let within = image.entries.range(from).take_while(|(index, _)| range.contains(index));
+        Ok(within.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        let mut bytes = 0;
+        entries.retain(|entry| {
+            let fits = bytes < REQUEST_BYTES;
+            if let EntryPayload::Normal(command) = &entry.payload {
+                bytes += command.0.len();
+            }
+            fits
+        });
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.image().vote.clone())
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let image = self.image();
+        Ok(LogState { last_purged_log_id: image.purged.clone(), last_log_id: image.last_in_log() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_durably(Record::Vote(vote.clone())).await
+    }
+
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.write(Record::Committed(committed), None)
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        Ok(self.image().committed.clone())
+    }
+
+    async fn append<I: IntoIterator<Item = Entry> + Send>(
+        &mut self,
+        entries: I,
+        flushed: IOFlushed<Types>,
+    ) -> io::Result<()> {
+        self.write(Record::Append(entries.into_iter().collect()), Some(flushed))
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.write(Record::TruncateAfter(last_log_id), None)
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.write(Record::Purge(log_id), None)
+    }
+}

@@ -1,0 +1,120 @@
+use openraft::StorageError;
+use openraft::testing::log::{StoreBuilder, Suite};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use super::*;
+use crate::machine::StateMachine;
+use crate::types::{Command, Name};
+use crate::{Machine, Peer};
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Nothing;
+
+impl Machine for Nothing {
+    type Command = ();
+
+    fn apply(&mut self, (): &()) {}
+
+    fn peers(&self) -> Vec<Peer> {
+        Vec::new()
+    }
+}
+
+impl From<u64> for Name {
+    fn from(number: u64) -> Self {
+        format!("{number:03}").as_str().into()
+    }
+}
+
+struct Builder;
+
+impl StoreBuilder<Types, Store, StateMachine<Nothing>, TempDir> for Builder {
+    async fn build(&self) -> Result<(TempDir, Store, StateMachine<Nothing>), StorageError<Types>> {
+        let dir = TempDir::new().unwrap();
+        let store = Store::open(dir.path()).unwrap();
+        Ok((dir, store.clone(), StateMachine::restore(store, Nothing).unwrap()))
+    }
+}
+
+#[tokio::test]
+async fn passes_openrafts_storage_suite() {
+    Suite::test_all(Builder).await.unwrap();
+}
+
+fn log_id(index: u64) -> LogId {
+    LogId::new(Vote::new(1, "n1".into()).leader_id, index)
+}
+
+fn append(indexes: std::ops::Range<u64>) -> Record {
+    let entry =
+        |index| Entry { log_id: log_id(index), payload: EntryPayload::Normal(Command(vec![7; 20].into())) };
+    Record::Append(indexes.map(entry).collect())
+}
+
+/// A file whose three later frames hold one entry each, and the offsets at which its frames end.
+fn file() -> (Vec<u8>, Vec<usize>) {
+    let mut bytes = format::whole_file(&Image::default()).unwrap();
+    let mut ends = vec![bytes.len()];
+    for index in 0..3 {
+        bytes.extend(format::batch(&[append(index..index + 1)]).unwrap());
+        ends.push(bytes.len());
+    }
+    (bytes, ends)
+}
+
+#[test]
+fn a_file_cut_anywhere_keeps_its_whole_frames() {
+    let (bytes, ends) = file();
+    for length in 0..=bytes.len() {
+        for padding in [0, 100] {
+            let loaded = format::load(&[&bytes[..length], &vec![0xff; padding]].concat()).unwrap();
+            assert_eq!(loaded.image.entries.len(), ends[1..].iter().filter(|&&end| end <= length).count());
+            assert_eq!(loaded.damaged, length < ends[0], "cut at {length}");
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_ends_the_log_and_before_the_last_frame_is_known_as_damage() {
+    let (bytes, ends) = file();
+    for at in 0..bytes.len() {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= 0x10;
+        let loaded = format::load(&bytes).unwrap();
+        assert_eq!(loaded.image.entries.len(), ends[1..].iter().filter(|&&end| end <= at).count());
+        assert_eq!(loaded.damaged, at < ends[2], "flipped at {at}");
+    }
+}
+
+#[test]
+fn an_unknown_version_is_refused() {
+    let body = b"crosstap raft log, version 2";
+    let header = [(body.len() as u32).to_le_bytes(), crc32fast::hash(body).to_le_bytes()].concat();
+    let dir = TempDir::new().unwrap();
+    std::fs::write(
+        dir.path().join("raft.log"),
+        [&header, &crc32fast::hash(&header).to_le_bytes()[..], body].concat(),
+    )
+    .unwrap();
+    let message = Store::open(dir.path()).err().unwrap().to_string();
+    assert!(message.contains("raft.log") && message.contains("version 2"), "{message}");
+}
+
+#[tokio::test]
+async fn what_was_written_is_there_after_reopening() {
+    let dir = TempDir::new().unwrap();
+    let mut store = Store::open(dir.path()).unwrap();
+    let vote = Vote::new_committed(3, "n2".into());
+    store.write_durably(append(0..10)).await.unwrap();
+    store.purge(log_id(2)).await.unwrap();
+    store.save_vote(&vote).await.unwrap();
+    store.truncate_after(Some(log_id(7))).await.unwrap();
+    store.save_committed(Some(log_id(5))).await.unwrap();
+    assert!(Store::open(dir.path()).err().unwrap().to_string().contains("another node is using"));
+    store.close().await;
+
+    let image = Store::open(dir.path()).unwrap().image().clone();
+    assert_eq!((image.vote, image.committed, image.purged), (Some(vote), Some(log_id(5)), Some(log_id(2))));
+    assert!(image.entries.into_keys().eq(3..=7));
+}

@@ -1,0 +1,98 @@
+use std::fs;
+
+use crosstap_consensus::Peer;
+
+use crate::harness::{Cluster, Command, wait_until};
+
+fn set_peers(cluster: &Cluster, through: usize, voters: &[usize], learners: &[usize]) {
+    let peer = |node: &usize| Peer { voter: voters.contains(node), ..cluster.peers[*node].clone() };
+    cluster.commit(through, Command::SetPeers(voters.iter().chain(learners).map(peer).collect()));
+}
+
+/// Waits until the node has left the group, which comes after any change of voters.
+fn wait_until_removed(cluster: &mut Cluster, node: usize, through: usize) {
+    wait_until("the node gets no more commands", || {
+        cluster.add(through);
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        cluster.leader_seen_by(node).is_none()
+            && cluster.state(node).numbers.len() + 10 < cluster.confirmed.len()
+    });
+}
+
+#[test]
+fn one_node_grows_to_three_voters_that_outlive_it() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.seeds.truncate(1);
+    cluster.start(0..4);
+    set_peers(&cluster, 0, &[0], &[1, 2, 3]);
+    cluster.converge(0..4);
+    set_peers(&cluster, 0, &[0, 1, 2], &[]);
+    wait_until_removed(&mut cluster, 3, 1);
+    cluster.kill([0]);
+    cluster.add(1);
+    cluster.converge([1, 2]);
+}
+
+#[test]
+fn all_voters_are_replaced_and_a_node_from_before_finds_the_new_ones() {
+    let mut cluster = Cluster::running(3, 5);
+    let old = fs::read(cluster.log_file(6)).unwrap();
+    cluster.kill([6, 7]);
+    set_peers(&cluster, 0, &[3, 4, 5], &[6, 7]);
+    for retired in 0..3 {
+        wait_until_removed(&mut cluster, retired, 3);
+        assert_eq!(cluster.state(retired).peers.len(), 5, "a retired node learns of it");
+    }
+    cluster.kill(0..6);
+    fs::write(cluster.log_file(6), old).unwrap();
+    cluster.wipe(7);
+    cluster.start(3..8);
+    cluster.add(6);
+    cluster.converge(3..8);
+}
+
+#[test]
+fn a_demoted_leader_hands_over_and_stays_as_a_learner() {
+    let mut cluster = Cluster::running(3, 1);
+    let (leader, mut voters) = cluster.roles(3);
+    voters.push(3);
+    set_peers(&cluster, leader, &voters, &[leader]);
+    wait_until("another node leads", || cluster.leader_seen_by(leader).is_some_and(|new| new != leader));
+    cluster.add(leader);
+    cluster.converge(0..4);
+    cluster.kill([leader, voters[0]]);
+    cluster.add(3);
+}
+
+#[test]
+fn a_dead_node_is_not_promoted_and_holds_up_no_other_change() {
+    let mut cluster = Cluster::running(1, 3);
+    cluster.kill([1, 2]);
+    std::thread::sleep(crate::LONG_ENOUGH);
+    set_peers(&cluster, 0, &[0, 1, 2], &[]);
+    wait_until_removed(&mut cluster, 3, 0);
+    cluster.start([1, 2]);
+    cluster.converge(0..3);
+}
+
+#[test]
+fn a_voter_is_reached_at_its_new_address() {
+    let mut cluster = Cluster::running(3, 0);
+    cluster.kill([2]);
+    cluster.change_address(2);
+    set_peers(&cluster, 0, &[0, 1, 2], &[]);
+    cluster.start([2]);
+    cluster.add(2);
+    cluster.converge(0..3);
+}
+
+#[test]
+fn a_cluster_that_moved_while_it_was_down_starts_from_its_configuration() {
+    let mut cluster = Cluster::running(3, 0);
+    cluster.kill(0..3);
+    (0..3).for_each(|node| cluster.change_address(node));
+    cluster.seeds = cluster.peers.clone();
+    cluster.start(0..3);
+    cluster.add(1);
+    cluster.converge(0..3);
+}
