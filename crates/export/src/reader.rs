@@ -48,7 +48,7 @@ pub fn decode_records(
     mut each: impl FnMut(Record),
 ) -> Result<(), FormatError> {
     let file = RecordFile::open(file)?;
-    (0..file.row_groups()).try_for_each(|row_group| file.decode(row_group, labels, &mut each))
+    (0..file.row_groups()).try_for_each(|row_group| file.decode(row_group, labels, |record, _| each(record)))
 }
 
 /// A record file whose row groups can be decoded one by one, on any thread.
@@ -75,15 +75,16 @@ impl RecordFile {
         &self,
         row_group: usize,
         labels: &mut Labels,
-        mut each: impl FnMut(Record),
+        mut each: impl FnMut(Record, &Labels),
     ) -> Result<(), FormatError> {
         self.for_each_batch(
             row_group,
             |_| true,
             labels,
-            |columns, rows| {
-                (0..rows)
-                    .for_each(|row| each(columns::assemble(&mut BatchRow { columns: columns.iter(), row })));
+            |columns, rows, labels| {
+                (0..rows).for_each(|row| {
+                    each(columns::assemble(&mut BatchRow { columns: columns.iter(), row }), labels)
+                });
             },
         )
     }
@@ -99,7 +100,7 @@ impl RecordFile {
             row_group,
             |kind| kind == Kind::Address,
             &mut Labels::default(),
-            |columns, _| {
+            |columns, _, _| {
                 found |= columns
                     .iter()
                     .any(|batch| matches!(batch, Batch::Addresses(all) if all.iter().any(&wanted)));
@@ -113,7 +114,7 @@ impl RecordFile {
         row_group: usize,
         wanted: impl Fn(Kind) -> bool,
         labels: &mut Labels,
-        mut each: impl FnMut(&[Batch], usize),
+        mut each: impl FnMut(&[Batch], usize, &Labels),
     ) -> Result<(), FormatError> {
         let row_group = self.0.get_row_group(row_group)?;
         let mut readers = Vec::new();
@@ -124,7 +125,7 @@ impl RecordFile {
         while remaining > 0 {
             let rows = remaining.min(BATCH_ROWS);
             let columns = readers.iter_mut().map(|(reader, kind)| reader.read(rows, *kind, labels));
-            each(&columns.collect::<Result<Vec<_>, _>>()?, rows);
+            each(&columns.collect::<Result<Vec<_>, _>>()?, rows, labels);
             remaining -= rows;
         }
         Ok(())

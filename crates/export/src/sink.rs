@@ -12,6 +12,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::FormatError;
+use crate::layout::{RECORDS, SUMMARIES};
 
 /// Paths are relative to the sink, with `/` between their parts.
 #[derive(Clone, Debug)]
@@ -58,6 +59,20 @@ impl Sink {
         }
         let store = LocalFileSystem::new_with_prefix(address).map_err(|error| open_error(address, error))?;
         Ok(Sink { address: address.into(), store: Arc::new(store.with_fsync(true)) })
+    }
+
+    /// Like [`Sink::open_existing`], but refuses a folder that holds other things and no exported files.
+    /// That is most often the sink's parent or child, and would pass for a sink without connections.
+    pub async fn open_for_reading(address: &str) -> Result<Sink, SinkError> {
+        let sink = Sink::open_existing(address)?;
+        let folders = sink.folders("").await?;
+        if folders.is_empty() || folders.iter().any(|folder| [RECORDS, SUMMARIES].contains(&folder.as_str()))
+        {
+            return Ok(sink);
+        }
+        let hint =
+            if folders.iter().any(|folder| folder == "records") { "; try its records folder" } else { "" };
+        Err(open_error(address, format!("it has no {RECORDS} or {SUMMARIES} folder{hint}")))
     }
 
     /// Opens `s3://bucket/prefix` with `settings` in place of the environment's variables.

@@ -1,1 +1,18 @@
-//! Looks up and summarises what was exported.
+//! Answers operators' questions from a sink: [`report`] from its summaries, [`find_records`] from its records.
+
+mod clocks;
+mod community_id;
+mod health;
+mod load;
+mod lookup;
+mod measures;
+mod query;
+mod report;
+mod time;
+
+pub use community_id::community_id;
+pub use crosstap_export::text::{Format, Value};
+pub use lookup::{Found, RecordFilter, find_records};
+pub use query::{By, Kind, Query};
+pub use report::{ReportError, Table, report};
+pub use time::{TimeRange, parse_time};

@@ -35,6 +35,13 @@ impl RecordMaker {
         }
     }
 
+    /// Seven sites, which take turns.
+    pub fn tap_names_and_sites(&self) -> Vec<(String, String)> {
+        (0..self.taps)
+            .map(|tap| (format!("dc{}-tap{:02}", tap % 7 + 1, tap / 7 + 1), format!("dc{}", tap % 7 + 1)))
+            .collect()
+    }
+
     /// How far each tap's clock is ahead: tap 1's by 40 ms, and no other's.
     pub fn clock_offset_us(tap: u16) -> i32 {
         if tap == 1 { 40_000 } else { 0 }

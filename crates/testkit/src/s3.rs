@@ -1,5 +1,6 @@
 //! A real S3 server for one test.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
@@ -8,20 +9,21 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 const KEY: &str = "crosstap-test-key";
+const SERVICES: [&str; 4] = ["s3", "master", "volume", "filer"];
 const SECRET: &str = "crosstap-test-secret";
 
 /// SeaweedFS on loopback, with dummy keys and one empty bucket. Dropping it ends the server.
 pub struct S3Server {
     process: Child,
-    port: u16,
-    master_port: u16,
+    /// By setting, such as `s3.port`.
+    ports: BTreeMap<String, u16>,
     folder: TempDir,
 }
 
 impl S3Server {
     pub const BUCKET: &str = "records";
 
-    /// `None` if `weed` is not installed.
+    /// Takes about 15 s, most of it idle. `None` if `weed` is not installed.
     pub fn start() -> Option<S3Server> {
         let weed = crate::find_program("weed")?;
         let folder = tempfile::tempdir().expect("a temporary folder");
@@ -38,25 +40,24 @@ impl S3Server {
         command.args(["-master.volumeSizeLimitMB=4096", "-volume.minFreeSpace=0"]);
         // A young master waits ten seconds before it makes a second volume.
         command.env("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1");
-        let mut listeners = Vec::new();
-        for service in ["s3", "master", "volume", "filer"] {
-            for suffix in ["", ".grpc"] {
-                let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
-                command.arg(format!("-{service}.port{suffix}={}", listener.local_addr().unwrap().port()));
-                listeners.push(listener);
-            }
-        }
-        let [port, master_port] = [0, 2].map(|index| listeners[index].local_addr().unwrap().port());
-        drop(listeners);
-        let mut server =
-            S3Server { process: command.spawn().expect("weed starts"), port, master_port, folder };
+        let settings =
+            SERVICES.iter().flat_map(|service| [format!("{service}.port"), format!("{service}.port.grpc")]);
+        let listeners: Vec<_> =
+            settings.map(|name| (name, TcpListener::bind("127.0.0.1:0").expect("a free port"))).collect();
+        let ports: BTreeMap<_, _> = listeners
+            .into_iter()
+            .map(|(name, listener)| (name, listener.local_addr().unwrap().port()))
+            .collect();
+        command.args(ports.iter().map(|(name, port)| format!("-{name}={port}")));
+        command.args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]);
+        let mut server = S3Server { process: command.spawn().expect("weed starts"), ports, folder };
         server.wait_until_ready();
         Some(server)
     }
 
     /// The variables that point a client at this server: for `Command::envs` or `Sink::open_s3`.
     pub fn settings(&self) -> Vec<(String, String)> {
-        let endpoint = format!("http://127.0.0.1:{}", self.port);
+        let endpoint = format!("http://127.0.0.1:{}", self.port("s3.port"));
         let settings =
             [("AWS_ENDPOINT", &*endpoint), ("AWS_ACCESS_KEY_ID", KEY), ("AWS_SECRET_ACCESS_KEY", SECRET)];
         settings.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
@@ -78,10 +79,15 @@ impl S3Server {
         }
     }
 
-    /// Whether the S3 port answers, and the master has heard of the volume server.
+    /// The master finds room for one file at once, and then for no other until it has warmed up.
     fn answers(&self) -> std::io::Result<bool> {
-        Ok(get(self.port, "/status")?.starts_with("HTTP/1.0 200")
-            && get(self.master_port, "/dir/status")?.contains("\"Url\""))
+        let assign = format!("/dir/assign?collection={}", S3Server::BUCKET);
+        let has_room = || get(self.port("master.port"), &assign).map(|answer| answer.contains("\"fid\""));
+        Ok(get(self.port("s3.port"), "/status")?.starts_with("HTTP/1.0 200") && has_room()? && has_room()?)
+    }
+
+    fn port(&self, setting: &str) -> u16 {
+        self.ports[setting]
     }
 }
 
@@ -96,5 +102,10 @@ impl Drop for S3Server {
     fn drop(&mut self) {
         let _ = self.process.kill();
         let _ = self.process.wait();
+        // No setting moves these out of /tmp.
+        for service in SERVICES {
+            let port = self.port(&format!("{service}.port.grpc"));
+            let _ = std::fs::remove_file(format!("/tmp/seaweedfs-{service}-grpc-{port}.sock"));
+        }
     }
 }

@@ -1,6 +1,44 @@
-#[derive(clap::Args)]
-pub struct Args {}
+use std::io::BufWriter;
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use crosstap_export::Sink;
+use crosstap_export::layout::Order;
+use crosstap_export::text::{Format, RecordPrinter, Value};
+use crosstap_report::{RecordFilter, community_id, find_records};
+use futures::TryStreamExt;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory or s3://bucket/prefix that records were exported to
+    sink: String,
+    #[command(flatten)]
+    filter: RecordFilter,
+    /// Add a column with each connection's Community ID
+    #[arg(long)]
+    community_id: bool,
+    /// Stop after N records
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// How records are printed; a table shows the main columns only
+    #[arg(long, default_value = "table")]
+    format: Format,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let sink = Sink::open_for_reading(&args.sink).await?;
+    let mut search = std::pin::pin!(find_records(&sink, args.filter, Order::OldestFirst)?);
+    let extra: &[&str] = if args.community_id { &["community_id"] } else { &[] };
+    let mut printer =
+        RecordPrinter::with_extra(BufWriter::new(std::io::stdout().lock()), args.format, extra)?;
+    let mut wanted = args.limit.unwrap_or(usize::MAX);
+    while wanted > 0
+        && let Some(found) = search.try_next().await?
+    {
+        for record in found.records.iter().take(wanted) {
+            let id = args.community_id.then(|| Value::Text(community_id(record.client, record.server)));
+            printer.print_with_extra(record, &found.labels, id)?;
+            wanted -= 1;
+        }
+    }
+    Ok(printer.finish()?)
 }

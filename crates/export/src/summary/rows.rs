@@ -85,11 +85,10 @@ pub struct Flow {
 
 impl Flow {
     /// The record's columns that are summed, without their prefix.
-    pub const COLUMNS: [&str; 12] = [
+    pub const COLUMNS: [&str; 10] = [
         "packets",
         "bytes",
         "retransmissions",
-        "retransmitted_bytes",
         "spurious_retransmissions",
         "reordered",
         "gaps",
@@ -97,7 +96,6 @@ impl Flow {
         "lost_before_tap",
         "lost_between_taps",
         "lost_after_tap",
-        "zero_windows",
     ];
 
     #[inline(always)]
@@ -107,7 +105,6 @@ impl Flow {
             Some(direction.packets),
             Some(direction.bytes),
             wide(direction.retransmissions),
-            direction.retransmitted_bytes,
             wide(direction.spurious_retransmissions),
             wide(direction.reordered),
             wide(direction.gaps),
@@ -115,7 +112,6 @@ impl Flow {
             wide(direction.lost_before_tap),
             wide(direction.lost_between_taps),
             wide(direction.lost_after_tap),
-            wide(direction.zero_windows),
         ];
         let known = terms.iter().rev().fold(0, |known, term| known << 1 | u16::from(term.is_some()));
         Flow { sums: std::array::from_fn(|index| terms[index].unwrap_or(0)), known }

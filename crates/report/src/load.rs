@@ -1,0 +1,31 @@
+//! Reads the summaries of a range of minutes.
+
+use std::ops::Range;
+
+use crosstap_export::layout::{MinuteWalk, Order, SUMMARIES};
+use crosstap_export::summary::{Summary, Wanted, read_minute};
+use crosstap_export::{Sink, SinkError};
+use futures::{Stream, TryStreamExt, stream};
+
+/// Each holds a table of tap pairs, about 5 MB for 140 taps.
+const MINUTES_AT_ONCE: usize = 16;
+
+/// Each minute that has files, with its summary, in order.
+pub fn each_minute(
+    sink: &Sink,
+    minutes: Range<u64>,
+    wanted: Wanted,
+) -> impl Stream<Item = Result<(u64, Summary), SinkError>> {
+    let walk = MinuteWalk::new(sink, SUMMARIES, minutes, Order::OldestFirst);
+    stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|minute| (minute, walk))) })
+        .map_ok(move |minute| async move { Ok((minute, read_minute(sink, minute, wanted).await?)) })
+        .try_buffered(MINUTES_AT_ONCE)
+}
+
+pub async fn merged(sink: &Sink, minutes: Range<u64>, wanted: Wanted) -> Result<Summary, SinkError> {
+    let merge = |mut all: Summary, (_, summary): (u64, Summary)| async move {
+        all.merge(&summary);
+        Ok(all)
+    };
+    each_minute(sink, minutes, wanted).try_fold(Summary::default(), merge).await
+}

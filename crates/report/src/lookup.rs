@@ -1,0 +1,132 @@
+//! Finds records by address, port, tap and time.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use crosstap_export::layout::{Order, RecordWalk};
+use crosstap_export::{FormatError, Labels, RecordFile, Sink, SinkError, off_thread, parse_prefix};
+use crosstap_record::{Handshake, Path, Record, Taps};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use ipnet::IpNet;
+
+use crate::{ReportError, TimeRange, query};
+
+const FILES_AT_ONCE: usize = 3;
+/// Each may hold 25 MB of records.
+const ROW_GROUPS_AT_ONCE: usize = 8;
+
+/// A record must pass every filter that is set.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct RecordFilter {
+    /// An address or prefix that holds either endpoint; give two to find the connections between them
+    #[arg(long = "address", visible_aliases = ["prefix", "ip"], value_name = "PREFIX", value_parser = parse_prefix)]
+    pub addresses: Vec<IpNet>,
+    /// Either endpoint's port
+    #[arg(long)]
+    pub port: Option<u16>,
+    /// A tap that saw either direction
+    #[arg(long, value_name = "NAME")]
+    pub tap: Option<String>,
+    /// A tap that saw the client's packets
+    #[arg(long, value_name = "NAME")]
+    pub c2s_tap: Option<String>,
+    /// A tap that saw the server's packets
+    #[arg(long, value_name = "NAME")]
+    pub s2c_tap: Option<String>,
+    #[command(flatten)]
+    pub time: TimeRange,
+    /// How the handshake went
+    #[arg(long, value_parser = one_of(Handshake::ALL, Handshake::as_str))]
+    pub handshake: Option<Handshake>,
+    /// How the two directions were routed
+    #[arg(long, value_parser = one_of(Path::ALL, Path::as_str))]
+    pub path: Option<Path>,
+    /// Only connections with a retransmission
+    #[arg(long)]
+    pub retransmitted: bool,
+    /// Only partial records
+    #[arg(long)]
+    pub partial: bool,
+}
+
+fn one_of<T: Copy + Send + Sync>(
+    all: &'static [T],
+    name: fn(T) -> &'static str,
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(all.iter().map(move |&value| name(value)))
+        .map(move |text| *all.iter().find(|&&value| name(value) == text).expect("one of the possible values"))
+}
+
+impl RecordFilter {
+    fn passes(&self, record: &Record, labels: &Labels) -> bool {
+        let (client, server) = (record.client.ip(), record.server.ip());
+        let holds =
+            |index: usize, address| self.addresses.get(index).is_none_or(|prefix| prefix.contains(address));
+        let saw = |filter: &Option<String>, taps: &Taps| {
+            filter.as_ref().is_none_or(|name| taps.iter().any(|&tap| labels.tap_name(tap) == name))
+        };
+        (holds(0, &client) && holds(1, &server) || holds(0, &server) && holds(1, &client))
+            && self.port.is_none_or(|port| port == record.client.port() || port == record.server.port())
+            && (saw(&self.tap, &record.c2s.taps) || saw(&self.tap, &record.s2c.taps))
+            && saw(&self.c2s_tap, &record.c2s.taps)
+            && saw(&self.s2c_tap, &record.s2c.taps)
+            && self.time.contains(record.last_seen_us)
+            && self.handshake.is_none_or(|handshake| handshake == record.handshake)
+            && self.path.is_none_or(|path| path == record.path)
+            && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
+            && (!self.partial || !record.partial_reasons.is_empty())
+    }
+
+    fn search(&self, file: &RecordFile, row_group: usize) -> Result<Found, FormatError> {
+        let mut found = Found::default();
+        if let Some(narrowest) = self.addresses.iter().max_by_key(|prefix| prefix.prefix_len())
+            && !file.has_address(row_group, |address: &IpAddr| narrowest.contains(address))?
+        {
+            return Ok(found);
+        }
+        file.decode(row_group, &mut found.labels, |record, labels| {
+            if self.passes(&record, labels) {
+                found.records.push(record);
+            }
+        })?;
+        Ok(found)
+    }
+}
+
+/// Some of the records found, with the names of their taps.
+#[derive(Default)]
+pub struct Found {
+    pub records: Vec<Record>,
+    pub labels: Labels,
+}
+
+/// Searches file by file, roughly in the order of `last_seen`, and only as far as the stream is read.
+pub fn find_records(
+    sink: &Sink,
+    filter: RecordFilter,
+    order: Order,
+) -> Result<impl Stream<Item = Result<Found, SinkError>>, ReportError> {
+    if filter.time.is_backwards() {
+        return Err(ReportError::Question(query::BACKWARDS));
+    } else if filter.addresses.len() > 2 {
+        return Err(ReportError::Question("a connection has two endpoints, so give at most two addresses"));
+    }
+    let walk = RecordWalk::new(sink, filter.time.minutes(), order);
+    let filter = Arc::new(filter);
+    let open = move |path: String| async move {
+        let file = RecordFile::open(sink.get(&path).await?).map_err(|error| sink.unreadable(&path, error))?;
+        let file = Arc::new((path, file));
+        Ok(stream::iter(0..file.1.row_groups()).map(move |row_group| Ok((file.clone(), row_group))))
+    };
+    let search = move |(file, row_group): (Arc<(String, RecordFile)>, usize)| {
+        let (filter, path) = (filter.clone(), file.0.clone());
+        let found = off_thread(move || filter.search(&file.1, row_group));
+        async move { found.await.map_err(|error| sink.unreadable(&path, error)) }
+    };
+    let paths =
+        stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|path| (path, walk))) });
+    let row_groups =
+        paths.map_ok(open).try_buffered(FILES_AT_ONCE).map_err(|error: SinkError| error).try_flatten();
+    Ok(row_groups.map_ok(search).try_buffered(ROW_GROUPS_AT_ONCE))
+}

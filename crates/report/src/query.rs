@@ -1,0 +1,91 @@
+//! What a report is asked.
+
+use clap::ValueEnum;
+use crosstap_export::summary::Scope;
+
+use crate::{ReportError, TimeRange};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    /// Which taps see only one direction of their connections, and where the other goes
+    Asymmetry,
+    /// Network loss and where it happens, apart from what the taps failed to capture
+    Loss,
+    /// Round-trip times
+    Rtt,
+    /// How attempts to connect ended
+    Handshakes,
+    /// Each tap's traffic, gaps, lag, drops and clock offset
+    Taps,
+}
+
+/// What a report's rows stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum By {
+    /// One row
+    Total,
+    Minute,
+    Tap,
+    /// A tap that saw the client's packets, and one that saw the server's
+    Pair,
+    Site,
+    /// A group of the prefix list
+    Group,
+    /// Two taps in series (loss only)
+    Link,
+}
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Query {
+    /// What each row stands for [default: pair for asymmetry, else tap]
+    #[arg(long)]
+    pub by: Option<By>,
+    /// Widened to whole minutes.
+    #[command(flatten)]
+    pub time: TimeRange,
+    /// Only what this tap saw
+    #[arg(long, value_name = "NAME")]
+    pub tap: Option<String>,
+    /// Only what this site's taps saw
+    #[arg(long, value_name = "NAME")]
+    pub site: Option<String>,
+    /// Only connections with an endpoint in this prefix group
+    #[arg(long, value_name = "NAME")]
+    pub group: Option<String>,
+    /// Only the first N rows
+    #[arg(long, value_name = "N")]
+    pub limit: Option<usize>,
+}
+
+impl Query {
+    /// The kind of rows, and the summaries' table that they come from.
+    pub(crate) fn plan(&self, kind: Kind) -> Result<(By, Scope), ReportError> {
+        let refuse = |problem| Err(ReportError::Question(problem));
+        let by = self.by.unwrap_or(match kind {
+            _ if self.group.is_some() => By::Group,
+            Kind::Asymmetry => By::Pair,
+            _ => By::Tap,
+        });
+        if self.time.is_backwards() {
+            return refuse(BACKWARDS);
+        } else if kind == Kind::Taps && by != By::Tap {
+            return refuse("the taps report has a row for each tap, so it takes neither --by nor --group");
+        } else if by == By::Link && kind != Kind::Loss {
+            return refuse("only the loss report has rows by link");
+        }
+        let scope = match (by, self.tap.is_some(), self.site.is_some(), self.group.is_some()) {
+            (By::Total | By::Minute, false, false, false) | (By::Link, _, _, false) => Scope::Total,
+            (By::Total | By::Minute, true, _, false) | (By::Tap, _, _, false) => Scope::Tap,
+            (By::Total | By::Minute, false, true, false) | (By::Site, false, _, false) => Scope::Site,
+            (By::Total | By::Minute, false, false, true) | (By::Group, false, false, _) => Scope::Group,
+            (By::Pair, _, _, false) => Scope::Pair,
+            (By::Site, true, _, false) => return refuse("--tap cannot narrow a site's row; use --by tap"),
+            _ => {
+                return refuse("summaries do not split prefix groups by tap or site; ask the records instead");
+            }
+        };
+        Ok((by, scope))
+    }
+}
+
+pub(crate) const BACKWARDS: &str = "--from must be earlier than --to";

@@ -1,0 +1,53 @@
+//! Times as users type them.
+
+use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use chrono::{DateTime, NaiveDateTime};
+use crosstap_export::layout::{MINUTE_US, minute_of};
+
+/// A range of `last_seen`, in microseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct TimeRange {
+    /// Only connections last seen at or after TIME: "2027-01-05 09:30" (UTC), RFC 3339, or an age such as 15m
+    #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]
+    pub from_us: Option<u64>,
+    /// Only connections last seen before TIME
+    #[arg(long = "to", value_name = "TIME", value_parser = parse_time)]
+    pub to_us: Option<u64>,
+}
+
+impl TimeRange {
+    pub(crate) fn contains(&self, time_us: u64) -> bool {
+        self.from_us.is_none_or(|from_us| from_us <= time_us)
+            && self.to_us.is_none_or(|to_us| time_us < to_us)
+    }
+
+    pub(crate) fn is_backwards(&self) -> bool {
+        self.from_us.zip(self.to_us).is_some_and(|(from_us, to_us)| from_us >= to_us)
+    }
+
+    /// Every minute that the range touches.
+    pub(crate) fn minutes(&self) -> Range<u64> {
+        minute_of(self.from_us.unwrap_or(0))..self.to_us.map_or(u64::MAX, |to_us| to_us.div_ceil(MINUTE_US))
+    }
+}
+
+/// Reads a date, a date and time in UTC or with an offset, or an age, as microseconds since the Unix epoch.
+pub fn parse_time(text: &str) -> Result<u64, String> {
+    let text = text.trim();
+    if let Ok(age) = humantime::parse_duration(text) {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        return Ok(now.saturating_sub(age).as_micros() as u64);
+    }
+    let spaced = text.replace('T', " ");
+    let in_utc =
+        |rest| NaiveDateTime::parse_from_str(&format!("{}{rest}", spaced.trim_end_matches('Z')), "%F %T%.f");
+    let with_offset = |format| DateTime::parse_from_str(&spaced, format);
+    let time = (["", ":00", " 00:00:00"].into_iter().find_map(|rest| in_utc(rest).ok())).or_else(|| {
+        ["%F %T%.f%#z", "%F %R%#z"].into_iter().find_map(|f| Some(with_offset(f).ok()?.naive_utc()))
+    });
+    time.and_then(|time| time.and_utc().timestamp_micros().try_into().ok()).ok_or_else(|| {
+        format!("{text:?} is not a time since 1970; write 2027-01-05T09:30:00Z, \"2027-01-05 09:30\" (UTC) or an age such as 15m")
+    })
+}
