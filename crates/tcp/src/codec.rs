@@ -1,0 +1,190 @@
+//! The stored form of connection state: fields in order, wide integers in as few bytes as they need.
+//!
+//! Every changed connection is encoded at every commit, so integers are written without a branch per byte:
+//! the low bits of the first byte give the length.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+pub type Reader<'a> = &'a [u8];
+
+pub trait Wire: Sized {
+    fn put(&self, out: &mut Vec<u8>);
+    fn get(input: &mut Reader) -> Option<Self>;
+}
+
+/// Implements [`Wire`] for a struct. `a - b` stores field `a` as its distance from the earlier field `b`.
+macro_rules! wire_struct {
+    ($name:ident { $($field:ident $(- $base:ident)?),* }) => {
+        impl Wire for $name {
+            #[inline]
+            fn put(&self, out: &mut Vec<u8>) {
+                $($crate::codec::wire_struct!(@put $name self out $field $($base)?);)*
+            }
+
+            fn get(input: &mut $crate::codec::Reader) -> Option<$name> {
+                $(let $field = $crate::codec::wire_struct!(@get input $($base)?);)*
+                Some($name { $($field),* })
+            }
+        }
+    };
+    (@put $name:ident $this:ident $out:ident $field:ident) => { $this.$field.put($out) };
+    (@put $name:ident $this:ident $out:ident $field:ident $base:ident) => {
+        $crate::seq::past($this.$field, $this.$base).put($out)
+    };
+    (@get $input:ident) => { Wire::get($input)? };
+    (@get $input:ident $base:ident) => { u32::wrapping_add_signed($base, Wire::get($input)?) };
+}
+pub(crate) use wire_struct;
+
+pub fn get_array<const N: usize>(input: &mut Reader) -> Option<[u8; N]> {
+    let (bytes, rest) = input.split_first_chunk()?;
+    *input = rest;
+    Some(*bytes)
+}
+
+impl Wire for u64 {
+    /// A value of up to `7 * n` bits takes `n` bytes, the first of which ends in a one and `n - 1` zeros.
+    /// One of more than 56 bits follows a zero byte.
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        let len = ((self | 1).ilog2() * 37 / 256 + 1) as usize;
+        if len > 8 {
+            out.push(0);
+            out.extend_from_slice(&self.to_le_bytes());
+            return;
+        }
+        let end = out.len() + len;
+        out.extend_from_slice(&((self << 1 | 1) << (len - 1)).to_le_bytes());
+        out.truncate(end);
+    }
+
+    fn get(input: &mut Reader) -> Option<u64> {
+        let len = input.first()?.trailing_zeros() as usize + 1;
+        let (bytes, rest) = input.split_at_checked(len)?;
+        *input = rest;
+        if len > 8 {
+            return get_array(&mut &bytes[1..]).map(u64::from_le_bytes);
+        }
+        Some(bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte)) >> len)
+    }
+}
+
+impl Wire for u32 {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        u64::from(*self).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<u32> {
+        u64::get(input)?.try_into().ok()
+    }
+}
+
+impl Wire for i32 {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        ((self << 1 ^ self >> 31) as u32).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<i32> {
+        u32::get(input).map(|zigzag| (zigzag >> 1) as i32 ^ -((zigzag & 1) as i32))
+    }
+}
+
+macro_rules! wire_fixed {
+    ($($integer:ty),*) => {$(
+        impl Wire for $integer {
+            #[inline]
+            fn put(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice(&self.to_le_bytes());
+            }
+
+            fn get(input: &mut Reader) -> Option<$integer> {
+                get_array(input).map(<$integer>::from_le_bytes)
+            }
+        }
+    )*};
+}
+wire_fixed!(u8, i8, u16);
+
+impl Wire for bool {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        out.push(u8::from(*self));
+    }
+
+    fn get(input: &mut Reader) -> Option<bool> {
+        u8::get(input).filter(|&byte| byte <= 1).map(|byte| byte == 1)
+    }
+}
+
+impl<T: Wire> Wire for Option<T> {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        self.is_some().put(out);
+        if let Some(value) = self {
+            value.put(out);
+        }
+    }
+
+    fn get(input: &mut Reader) -> Option<Option<T>> {
+        if bool::get(input)? { T::get(input).map(Some) } else { Some(None) }
+    }
+}
+
+impl<T: Wire> Wire for Box<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        T::put(self, out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Box<T>> {
+        T::get(input).map(Box::new)
+    }
+}
+
+impl<A: Wire, B: Wire> Wire for (A, B) {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+        self.1.put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<(A, B)> {
+        Some((A::get(input)?, B::get(input)?))
+    }
+}
+
+macro_rules! wire_list {
+    ($($list:ty),*) => {$(
+        impl<T: Wire> Wire for $list {
+            fn put(&self, out: &mut Vec<u8>) {
+                (self.len() as u64).put(out);
+                self.iter().for_each(|item| item.put(out));
+            }
+
+            // Room is taken item by item, so a false length cannot reserve memory.
+            fn get(input: &mut Reader) -> Option<$list> {
+                (0..u32::get(input)?).map(|_| T::get(input)).collect()
+            }
+        }
+    )*};
+}
+wire_list!(VecDeque<T>, SmallVec<[T; 2]>);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn integers_round_trip_at_every_width() {
+        for value in (0..64).flat_map(|bits| [(1u64 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
+            let mut bytes = Vec::new();
+            (value, value as i32).put(&mut bytes);
+            let mut input = &bytes[..];
+            assert_eq!(Wire::get(&mut input), Some((value, value as i32)));
+            assert!(input.is_empty());
+        }
+    }
+}

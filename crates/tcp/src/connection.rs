@@ -1,0 +1,140 @@
+//! One connection, as the tracker holds it.
+
+use crosstap_packet::{FlowKey, Segment, TapId};
+use crosstap_record::{Ending, Record};
+
+use crate::codec::Wire;
+use crate::tracked::Tracked;
+use crate::{Fit, HalfOpen, Rules};
+
+/// The state of one connection. Give it the segments that [`Connection::fit`] accepts, in the order of
+/// their capture time, and ask for its [`Connection::record`] at the end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Connection(State);
+
+/// A connection that begins like a [`HalfOpen`] is one for as long as it can be. So the records do not depend
+/// on which of the two types the tracker keeps it in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum State {
+    Opening(HalfOpen),
+    Tracked(Tracked),
+}
+
+const _: () = assert!(size_of::<Connection>() <= 208);
+
+impl Connection {
+    pub fn open(tap: TapId, segment: &Segment, rules: &Rules) -> Connection {
+        if let Some(half_open) = HalfOpen::open(tap, segment, rules) {
+            return half_open.promote(rules);
+        }
+        let mut tracked = Tracked::starting_at(segment.time_us);
+        tracked.observe(tap, segment, rules);
+        Connection(State::Tracked(tracked))
+    }
+
+    pub(crate) fn opening(half_open: HalfOpen) -> Connection {
+        Connection(State::Opening(half_open))
+    }
+
+    /// How well a segment matches. `None` means that it belongs to another connection between the same ports.
+    #[inline]
+    pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
+        match &self.0 {
+            State::Tracked(tracked) if rules.has_expired(tracked.last_us, segment.time_us) => None,
+            State::Tracked(tracked) => tracked.fit(tap, segment, rules),
+            State::Opening(half_open) => half_open.fit(tap, segment, rules),
+        }
+    }
+
+    #[inline]
+    pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        match &mut self.0 {
+            State::Tracked(tracked) => tracked.observe(tap, segment, rules),
+            State::Opening(_) => self.observe_opening(tap, segment, rules),
+        }
+    }
+
+    #[inline(never)]
+    fn observe_opening(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if let State::Opening(half_open) = &mut self.0
+            && !half_open.try_observe(tap, segment, rules)
+        {
+            let mut tracked = half_open.expand(rules);
+            tracked.observe(tap, segment, rules);
+            self.0 = State::Tracked(tracked);
+        }
+    }
+
+    #[inline]
+    pub fn first_seen_us(&self) -> u64 {
+        match &self.0 {
+            State::Tracked(tracked) => tracked.first_us,
+            State::Opening(half_open) => half_open.first_seen_us(),
+        }
+    }
+
+    #[inline]
+    pub fn last_seen_us(&self) -> u64 {
+        match &self.0 {
+            State::Tracked(tracked) => tracked.last_us,
+            State::Opening(half_open) => half_open.last_seen_us(),
+        }
+    }
+
+    /// Whether it was reset, or closed by both sides.
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        match &self.0 {
+            State::Tracked(tracked) => tracked.ending() != Ending::Idle,
+            State::Opening(half_open) => half_open.is_closed(),
+        }
+    }
+
+    /// Whether nothing but handshake segments and resets has been seen.
+    #[inline]
+    pub fn is_half_open(&self) -> bool {
+        match &self.0 {
+            State::Tracked(tracked) => tracked.is_half_open(),
+            State::Opening(_) => true,
+        }
+    }
+
+    /// The memory that it holds beyond its own size.
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            State::Tracked(tracked) => tracked.heap_bytes(),
+            State::Opening(_) => 0,
+        }
+    }
+
+    /// Appends the state, in the format of [`crate::STATE_VERSION`].
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match &self.0 {
+            State::Tracked(tracked) => {
+                true.put(out);
+                tracked.put(out);
+            }
+            State::Opening(half_open) => {
+                false.put(out);
+                half_open.encode(out);
+            }
+        }
+    }
+
+    /// Reads what [`Connection::encode`] wrote, and moves `input` past it.
+    pub fn decode(input: &mut &[u8]) -> Option<Connection> {
+        Some(Connection(match bool::get(input)? {
+            true => State::Tracked(Tracked::get(input)?),
+            false => State::Opening(HalfOpen::decode(input)?),
+        }))
+    }
+
+    /// The record if the connection ended now. Without a FIN or reset, its ending is `Idle`.
+    pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
+        match &self.0 {
+            State::Tracked(tracked) => tracked.record(key),
+            State::Opening(half_open) => half_open.record(key, rules),
+        }
+    }
+}

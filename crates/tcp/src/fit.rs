@@ -1,0 +1,211 @@
+//! Whether a segment belongs to a connection, or to another one between the same ports.
+
+use crosstap_packet::{Flags, Segment, TapId};
+
+use crate::Rules;
+use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
+use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past, within};
+use crate::tracked::Tracked;
+
+/// A number this close to where it is expected vouches for a segment whose other number is far off.
+const CLOSE: u32 = 1 << 20;
+/// The cost of a number that cannot be checked.
+const UNCHECKED: u32 = 1;
+/// A segment at most this far from the last one is in sequence: it acknowledges one merged frame or less.
+const IN_SEQUENCE: u32 = 1 << 16;
+/// Added when one of the two numbers is far off.
+const HALF_WRONG: u32 = 1 << 30;
+
+/// How long a SYN waits for the other side's SYN, or for a SYN-ACK that does not match.
+const ANSWER_US: u64 = 1_000_000;
+
+/// How well a segment matches a connection. Greater is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fit(u32);
+
+impl Fit {
+    pub(crate) const EXACT: Fit = Fit::at_cost(0);
+    const WEAKEST: Fit = Fit(0);
+
+    const fn at_cost(cost: u32) -> Fit {
+        Fit(!cost)
+    }
+
+    /// Whether the segment's numbers are so close to the expected ones that no other connection need be asked.
+    #[inline]
+    pub fn is_certain(self) -> bool {
+        self >= Fit::at_cost(IN_SEQUENCE / 8)
+    }
+}
+
+/// Where a sequence or acknowledgement number lies in the stream that it refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Place {
+    Unknown,
+    Near(u32),
+    Far,
+    /// Before the SYN or after the FIN.
+    Outside,
+}
+
+impl Tracked {
+    #[inline]
+    pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
+        let (sender, peer) = self.pair(segment.sender);
+        let acked = segment.ack.wrapping_sub(sender.ack);
+        if is_ordinary(segment)
+            && sender.has(Shown::PLAIN_ACK)
+            && segment.seq == sender.stream.next
+            && acked <= IN_SEQUENCE
+            && !(sender.shown | peer.shown).contains(Shown::FIN)
+        {
+            return Some(Fit::at_cost(acked / 8));
+        }
+        self.fit_any(tap, segment, rules)
+    }
+
+    #[inline(never)]
+    fn fit_any(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
+        self.mismatch(segment, rules)
+            .map(Fit::at_cost)
+            .or_else(|| self.tolerates(tap, segment).then_some(Fit::WEAKEST))
+    }
+
+    /// How far a segment's numbers are from the expected ones; `None` if they cannot be this connection's.
+    pub fn mismatch(&self, segment: &Segment, rules: &Rules) -> Option<u32> {
+        let (sender, peer) = self.pair(segment.sender);
+        let (resets, acks) = (segment.flags.any(Flags::RST), segment.flags.any(Flags::ACK));
+        if segment.flags.any(Flags::SYN) && !resets {
+            return self.syn_mismatch(segment, rules);
+        }
+        let only_syn = peer.has(Shown::SYN)
+            && !(sender.shown | peer.shown).intersects(Shown::PLAIN_ACK | Shown::SYN_ACK);
+        if resets && acks && (is_refusal(segment) || only_syn) {
+            // It answers one segment, so its acknowledgement is not ahead of what was sent.
+            let answers = match (peer.has(Shown::POSITION), sender.highest_ack()) {
+                (true, _) => within(segment.ack, peer.stream.start, peer.stream.next),
+                (false, ack) => ack == Some(segment.ack),
+            };
+            return answers.then(|| {
+                if peer.has(Shown::POSITION) { peer.stream.next.wrapping_sub(segment.ack) / 8 } else { 0 }
+            });
+        }
+        let end = if resets { segment.seq } else { seq::end(segment) };
+        let seq = place(segment.seq, end, sender, peer);
+        let ack = if acks { place_ack(segment.ack, peer, sender) } else { Place::Unknown };
+        match (seq, ack) {
+            (Place::Near(a), Place::Near(b)) => Some(a.saturating_add(b)),
+            (Place::Near(cost), Place::Unknown) | (Place::Unknown, Place::Near(cost)) => {
+                Some(cost + UNCHECKED)
+            }
+            (Place::Near(cost), Place::Far) | (Place::Far, Place::Near(cost)) if cost <= CLOSE => {
+                Some(HALF_WRONG + cost)
+            }
+            (Place::Near(0), Place::Outside) | (Place::Outside, Place::Near(0)) => Some(HALF_WRONG + CLOSE),
+            (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
+            _ => None,
+        }
+    }
+
+    /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.
+    fn syn_mismatch(&self, segment: &Segment, rules: &Rules) -> Option<u32> {
+        let (sender, peer) = self.pair(segment.sender);
+        let age_us = segment.time_us.saturating_sub(self.first_us);
+        let acks = segment.flags.any(Flags::ACK);
+        let answered_by = |answer: &Sender| answer.has(Shown::SYN_ACK | Shown::REFUSAL);
+        let same = if acks && answered_by(sender) && segment.ack == sender.first_ack {
+            true
+        } else if acks && peer.has(Shown::SYN) {
+            // Fast Open: the SYN-ACK may or may not acknowledge the SYN's data.
+            let most = if peer.has(Shown::SYN_DATA) { IN_SEQUENCE } else { 1 };
+            within(segment.ack, peer.stream.start, peer.stream.start.wrapping_add(most))
+                && !after(segment.ack, peer.stream.next)
+        } else if sender.has(Shown::ANY_SYN) {
+            !acks && segment.seq == sender.stream.start
+        } else if answered_by(peer) {
+            !acks && within(peer.first_ack, segment.seq, seq::end(segment))
+        } else if peer.has(Shown::SYN) && sender.sightings == 0 && !peer.has(Shown::PLAIN_ACK) {
+            // A simultaneous open.
+            return (age_us <= ANSWER_US).then_some(HALF_WRONG);
+        } else {
+            // What followed the SYN was stamped before it.
+            let first = if sender.has(Shown::POSITION) {
+                Some(sender.stream.start)
+            } else {
+                peer.highest_ack().map(|_| peer.first_ack)
+            };
+            let skipped = first?.wrapping_sub(segment.seq).wrapping_sub(1);
+            let timely = age_us <= rules.lag_us().into() && skipped <= CLOSE;
+            return (!peer.has(Shown::SYN) && (skipped == 0 || timely)).then_some(skipped);
+        };
+        same.then_some(0)
+    }
+
+    /// Segments that match nothing, yet are better counted here than in a record of their own.
+    fn tolerates(&self, tap: TapId, segment: &Segment) -> bool {
+        let (sender, peer) = self.pair(segment.sender);
+        if segment.flags.any(Flags::RST) {
+            return !segment.flags.any(Flags::ACK);
+        }
+        // At the SYN's own tap, a SYN-ACK cannot be the early answer to a SYN that is yet to come.
+        segment.flags.any(Flags::SYN)
+            && segment.flags.any(Flags::ACK)
+            && peer.shown & (Shown::SYN | Shown::PLAIN_ACK | Shown::RESET) == Shown::SYN
+            && !sender.has(Shown::POSITION | Shown::RESET)
+            && tap == peer.tap
+            && segment.time_us.saturating_sub(self.last_us) <= ANSWER_US
+    }
+}
+
+/// Places `start..end` in `sender`'s stream, which failing all else `receiver`'s acknowledgements outline.
+fn place(start: u32, end: u32, sender: &Sender, receiver: &Sender) -> Place {
+    if sender.has(Shown::RIVAL_ISNS) {
+        return Place::Unknown;
+    }
+    if !sender.has(Shown::POSITION) {
+        return place_among_acks(start, receiver);
+    }
+    if sender.has(Shown::FIN) && after(end, sender.stream.next) {
+        return Place::Outside;
+    }
+    let first = sender.is_young().then_some(sender.stream.start);
+    place_in(start, first, sender.has(Shown::ANY_SYN), sender.stream.next, sender.sighted_bytes)
+}
+
+/// Under a clock offset an acknowledgement can be far from the stream, but not from the one before it.
+fn place_ack(ack: u32, sender: &Sender, receiver: &Sender) -> Place {
+    let in_stream = match place(ack, ack, sender, receiver) {
+        Place::Near(_) if sender.has(Shown::ANY_SYN) && ack == sender.stream.start => return Place::Outside,
+        Place::Outside => return Place::Outside,
+        in_stream => in_stream,
+    };
+    match (in_stream, place_among_acks(ack, receiver)) {
+        (Place::Near(a), Place::Near(b)) => Place::Near(a.min(b)),
+        (Place::Far, near @ Place::Near(_)) => near,
+        _ => in_stream,
+    }
+}
+
+fn place_among_acks(number: u32, receiver: &Sender) -> Place {
+    if !receiver.has(Shown::ACK) {
+        return Place::Unknown;
+    }
+    let range = receiver.ack.wrapping_sub(receiver.first_ack);
+    let first =
+        (range < MAX_WINDOW && receiver.sightings < 1 << 16).then_some(receiver.first_ack.wrapping_sub(1));
+    place_in(number, first, receiver.has(Shown::SYN_ACK | Shown::REFUSAL), receiver.ack, range.into())
+}
+
+/// Places a number in a stream that runs from `first`, if that is known, to `next` and has carried `bytes`.
+/// Old numbers are cheaper than skipped ones: retransmissions and a lagging tap are full of them.
+fn place_in(number: u32, first: Option<u32>, first_is_syn: bool, next: u32, bytes: u64) -> Place {
+    let reach = bytes.clamp(MAX_JUMP.into(), (MAX_WINDOW + MAX_WINDOW / 2).into()) as u32;
+    let distance = seq::distance(number, next);
+    match first {
+        _ if distance > reach => Place::Far,
+        _ if past(number, next) >= 0 => Place::Near(distance),
+        Some(first) if after(first, number) && first_is_syn => Place::Outside,
+        Some(first) if after(first, number) => Place::Near(distance),
+        _ => Place::Near(distance.div_ceil(8)),
+    }
+}

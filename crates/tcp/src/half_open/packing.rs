@@ -1,0 +1,86 @@
+//! The bit fields that a half-open connection is packed into.
+
+/// Defines getters and setters for the fields of a `u64`, lowest bits first. Setters cut off what does not fit.
+macro_rules! bit_fields {
+    ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident, $setter:ident: $bits:expr;)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct $name(pub u64);
+
+        bit_fields!(@fields $name, 0, $($(#[$field_doc])* $field, $setter: $bits;)*);
+    };
+    (@fields $name:ident, $shift:expr,) => {
+        const _: () = assert!($shift <= 64);
+    };
+    (@fields $name:ident, $shift:expr, $(#[$doc:meta])* $field:ident, $setter:ident: $bits:expr; $($rest:tt)*) => {
+        impl $name {
+            $(#[$doc])*
+            #[inline]
+            pub fn $field(self) -> u64 {
+                self.0 >> ($shift) & ((1 << $bits) - 1)
+            }
+
+            #[inline]
+            pub fn $setter(&mut self, value: u64) {
+                let mask = ((1 << $bits) - 1) << ($shift);
+                self.0 = self.0 & !mask | value << ($shift) & mask;
+            }
+        }
+
+        bit_fields!(@fields $name, $shift + $bits, $($rest)*);
+    };
+}
+
+pub const TIME_BITS: u32 = 52;
+pub const SPAN_BITS: u32 = 28;
+pub const TAP_BITS: u32 = 10;
+pub const MAX_TAPS: u64 = 3;
+pub const MAX_PACKETS: u64 = 15;
+pub const MAX_SIGHTINGS: u64 = 63;
+/// The reply's delay has 22 bits: 4 beside the span, 6 in each leg and 6 in the head.
+pub const REPLY_BITS: u32 = 22;
+
+bit_fields! {
+    Head {
+        first_us, set_first_us: TIME_BITS;
+        client_is_high, set_client_is_high: 1;
+        /// The server's first packet was stamped before the client's.
+        server_first, set_server_first: 1;
+        server_last, set_server_last: 1;
+        /// The server's packets are resets, not SYN-ACKs.
+        refused, set_refused: 1;
+        /// The client's last packet is a reset.
+        abandoned, set_abandoned: 1;
+        reply_part, set_reply_part: 6;
+    }
+}
+
+bit_fields! {
+    /// What one side has sent: one or more rounds of the same packet, each of them seen at the same taps.
+    Leg {
+        taps, set_taps: TAP_BITS * 3;
+        tap_count, set_tap_count: 2;
+        /// One bit for each tap that has shown the latest round.
+        shown_at, set_shown_at: 3;
+        packets, set_packets: 4;
+        sightings, set_sightings: 6;
+        mss, set_mss: 4;
+        /// The TTL of the latest sighting.
+        ttl, set_ttl: 8;
+        /// A tap has shown one round twice with the same TTL.
+        mirrored, set_mirrored: 1;
+        reply_part, set_reply_part: 6;
+    }
+}
+
+impl Leg {
+    #[inline]
+    pub fn tap(self, index: u64) -> u16 {
+        (self.taps() >> (index as u32 * TAP_BITS) & ((1 << TAP_BITS) - 1)) as u16
+    }
+
+    #[inline]
+    pub fn is_shown_everywhere(self) -> bool {
+        self.shown_at() == (1 << self.tap_count()) - 1
+    }
+}

@@ -1,0 +1,41 @@
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+
+#[test]
+fn the_compact_record_and_fit_equal_those_of_the_full_state() {
+    let key = FlowKey::V4([1, 1, 1, 1, 0, 80, 2, 2, 2, 2, 9, 9]);
+    let mut rng = StdRng::seed_from_u64(7);
+    let mut longest = 0;
+    for _ in 0..5_000 {
+        let (mut time_us, refuses) = (1_700_000_000_000_000, rng.random_bool(0.3));
+        let mut half_open: Option<HalfOpen> = None;
+        let mut taken = 0;
+        for _ in 0..20 {
+            let (flags, sender, seq, ack) = match rng.random_range(0..9) {
+                0..4 => (Flags::SYN, Side::High, u32::MAX, 0),
+                4..8 if refuses => (Flags::RST | Flags::ACK, Side::Low, 0, 0),
+                4..8 => (Flags::SYN | Flags::ACK, Side::Low, 500, 0),
+                _ => (Flags::RST, Side::High, 0, 0),
+            };
+            time_us += [0, 30, 20_000, 400_000, 1_000_000, 5_000_000][rng.random_range(0..6)];
+            let (tap, ttl) = (rng.random_range(0..3), rng.random_range(63..65));
+            let segment = Segment { time_us, flags, sender, seq, ack, ttl, window: 9, ..Segment::default() };
+            let before = half_open;
+            match &mut half_open {
+                None => half_open = HalfOpen::open(tap, &segment, &RULES),
+                Some(state) => taken += usize::from(state.try_observe(tap, &segment, &RULES)),
+            }
+            let Some(state) = half_open.filter(|_| half_open != before) else { continue };
+            assert_eq!(state.record(&key, &RULES), state.expand(&RULES).record(&key), "{state:?}");
+            if let Some(before) = before {
+                assert_eq!(before.fit(tap, &segment, &RULES), Some(Fit::EXACT));
+                assert!(before.expand(&RULES).fit(tap, &segment, &RULES).is_some_and(Fit::is_certain));
+            }
+        }
+        longest = longest.max(taken);
+    }
+    assert!(longest >= 12);
+}

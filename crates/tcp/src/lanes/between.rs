@@ -1,0 +1,55 @@
+//! Loss between taps in series.
+
+use std::cmp::Reverse;
+
+use crosstap_packet::TapId;
+use smallvec::SmallVec;
+
+use super::{Lane, Lanes};
+use crate::codec::{Wire, wire_struct};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Between {
+    pub lost: u32,
+    /// The neighbouring taps with the most loss between them, upstream first.
+    pub taps: (TapId, TapId),
+    lost_at_taps: u32,
+}
+
+wire_struct!(Between { lost, taps, lost_at_taps });
+
+impl Lanes {
+    /// `None` unless the direction has crossed two taps in series.
+    pub fn between(&self) -> Option<Between> {
+        let mut total = self.settled.as_deref().copied();
+        if !self.in_series() {
+            return total;
+        }
+        // A higher TTL is upstream. Across a switch TTLs are equal, and the tap that saw more is.
+        let mut chain: SmallVec<[&Lane; 4]> = self.active().collect();
+        let ttls_known = chain.iter().all(|lane| lane.ttl != 0);
+        chain.sort_by_key(|lane| Reverse((lane.ttl * u8::from(ttls_known), lane.stream.tally().repeats)));
+        for (up, down) in chain.iter().zip(chain.iter().skip(1)).filter(|(up, down)| up.tap != down.tap) {
+            let (lost, taps) = (lost_from(up, down), (up.tap, down.tap));
+            let total = total.get_or_insert(Between { taps, ..Between::default() });
+            total.lost = total.lost.saturating_add(lost);
+            if total.taps == taps {
+                total.lost_at_taps = total.lost_at_taps.saturating_add(lost);
+            } else if lost > total.lost_at_taps {
+                (total.taps, total.lost_at_taps) = (taps, lost);
+            }
+        }
+        total
+    }
+}
+
+/// A segment that is lost between two taps and resent is a repeat upstream and no repeat downstream.
+fn lost_from(up: &Lane, down: &Lane) -> u32 {
+    let (above, below) = (up.stream.tally(), down.stream.tally());
+    let unrepeated = above.repeats.saturating_sub(below.repeats);
+    if up.stream.next == down.stream.next {
+        return unrepeated;
+    }
+    // The downstream tap left the route before the end, so only the holes that it saw filled are evidence.
+    unrepeated.min(below.refills().saturating_sub(above.refills()))
+}

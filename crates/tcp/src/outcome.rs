@@ -1,0 +1,216 @@
+//! What a connection's state proves, as a record.
+
+use crosstap_packet::{FlowKey, Side};
+use crosstap_record::{Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps};
+
+use crate::holes::Gaps;
+use crate::rtt::Samples;
+use crate::sender::{Sender, Shown};
+use crate::seq::{MAX_JUMP, after, past};
+use crate::tracked::Tracked;
+
+impl Tracked {
+    pub fn record(&self, key: &FlowKey) -> Record {
+        let known_client = self.client();
+        let side = known_client.unwrap_or_else(|| self.guess_client(key));
+        let (client, server) = self.pair(side);
+        let handshake = if known_client.is_some() { handshake(client, server) } else { Handshake::Midstream };
+        let established =
+            matches!(handshake, Handshake::Complete | Handshake::Inferred | Handshake::Midstream);
+        let (c2s, s2c) = (direction(client, server, established), direction(server, client, established));
+
+        let answered_once =
+            !server.has(Shown::SYN_ACK) || client.first_ack == server.stream.start.wrapping_add(1);
+        let handshake_rtt_us = self.rtt.handshake_us().filter(|_| {
+            established && answered_once && !(client.shown | server.shown).contains(Shown::SYN_UNTIMED)
+        });
+        let mut samples = self.rtt.samples;
+        if let Some(rtt_us) = handshake_rtt_us.or(self.rtt.sum_of_sides_us().filter(|_| samples.count == 0)) {
+            samples.add(rtt_us);
+        }
+        let Samples { sum_us, count, min_us, max_us } = samples;
+        let (server_rtt_us, client_rtt_us) = (self.rtt.side_us(side), self.rtt.side_us(side.other()));
+        let rtt_taps = server_rtt_us.or(client_rtt_us).map(|_| (client.tap, server.tap));
+
+        let mut partial_reasons = PartialReasons::default();
+        if client.has(Shown::OVERFLOW) || server.has(Shown::OVERFLOW) {
+            partial_reasons.insert(PartialReason::Overflow);
+        }
+        Record {
+            client: key.endpoint(side),
+            server: key.endpoint(side.other()),
+            roles_guessed: known_client.is_none(),
+            client_isn: known_client.map(|_| match client.has(Shown::SYN) {
+                true => client.stream.start,
+                false => server.first_ack.wrapping_sub(1),
+            }),
+            first_seen_us: self.first_us,
+            last_seen_us: self.last_us,
+            handshake,
+            ending: self.ending(),
+            path: path(&c2s.taps, &s2c.taps, client.has(Shown::ACK) || server.has(Shown::ACK)),
+            partial_reasons,
+            missing_taps: Taps::new(),
+            handshake_rtt_us,
+            rtt_min_us: (count > 0).then_some(min_us),
+            rtt_mean_us: sum_us.checked_div(count.into()).map(|mean_us| mean_us as u32),
+            rtt_max_us: (count > 0).then_some(max_us),
+            rtt_samples: count,
+            client_rtt_us,
+            server_rtt_us,
+            rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
+            rtt_taps,
+            c2s,
+            s2c,
+        }
+    }
+
+    pub fn ending(&self) -> Ending {
+        let [low, high] = &self.senders;
+        let reset = low.has(Shown::RESET) || high.has(Shown::RESET);
+        // A FIN that no tap showed is proved by its acknowledgement, and assumed of a direction that none sees.
+        let closes = |sender: &Sender, peer: &Sender| {
+            sender.has(Shown::FIN) || (!reset && (sender.sightings == 0 || hides_fin(sender, peer)))
+        };
+        if (low.has(Shown::FIN) || high.has(Shown::FIN)) && closes(low, high) && closes(high, low) {
+            Ending::Fin
+        } else if reset {
+            Ending::Reset
+        } else {
+            Ending::Idle
+        }
+    }
+
+    /// Whether nothing but handshake segments and resets has been seen.
+    pub fn is_half_open(&self) -> bool {
+        let shown = self.senders[0].shown | self.senders[1].shown;
+        shown.intersects(Shown::ANY_SYN | Shown::REFUSAL) && !shown.contains(Shown::PLAIN_ACK)
+    }
+
+    fn client(&self) -> Option<Side> {
+        let showing =
+            |what| [Side::Low, Side::High].into_iter().filter(move |&side| self.pair(side).0.has(what));
+        showing(Shown::SYN)
+            .max_by_key(|&side| self.pair(side).0.has(Shown::SPOKE_FIRST))
+            .or_else(|| showing(Shown::SYN_ACK | Shown::REFUSAL).next().map(Side::other))
+    }
+
+    /// Services have the lower port. Between equal ports, whoever spoke first is taken for the client.
+    fn guess_client(&self, key: &FlowKey) -> Side {
+        let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(Shown::SPOKE_FIRST));
+        if rank(Side::Low) > rank(Side::High) { Side::Low } else { Side::High }
+    }
+}
+
+/// `acknowledged` says that some segment acknowledged another, which proves that both directions existed.
+pub fn path(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
+    match (c2s.is_empty() || s2c.is_empty(), acknowledged) {
+        (true, true) => Path::OneWay,
+        (true, false) => Path::NoReply,
+        _ if c2s == s2c => Path::Symmetric,
+        _ => Path::Asymmetric,
+    }
+}
+
+fn handshake(client: &Sender, server: &Sender) -> Handshake {
+    let after_syn = client.stream.start.wrapping_add(1);
+    // The client's segments carry on from its SYN, or the server has acknowledged what lies between.
+    let carries_on = client.stream.holes().next().is_none_or(|hole| {
+        hole.start != after_syn || server.highest_ack().is_none_or(|ack| after(ack, after_syn))
+    });
+    let client_went_on = client.has(Shown::PLAIN_ACK) && carries_on;
+    if !server.has(Shown::SYN_ACK) {
+        let server_went_on = server.has(Shown::PLAIN_ACK);
+        return match (client_went_on || server_went_on) && !server.has(Shown::WRONG_SYN_ACK) {
+            true => Handshake::Inferred,
+            false if server.has(Shown::RESET) => Handshake::Refused,
+            false => Handshake::Unanswered,
+        };
+    }
+    let first_acked = past(client.first_ack, server.stream.start);
+    if client_went_on && first_acked == 1 {
+        return if client.has(Shown::SYN) { Handshake::Complete } else { Handshake::Inferred };
+    }
+    let server_went_on = server.has(Shown::PLAIN_ACK)
+        && (server.stream.next != server.stream.start.wrapping_add(1) || server.ack != server.first_ack);
+    if server_went_on { Handshake::Inferred } else { Handshake::HalfOpen }
+}
+
+/// Whether the stream's last sequence number was never shown although the peer, which has sent its own
+/// FIN, acknowledged it.
+fn hides_fin(sender: &Sender, peer: &Sender) -> bool {
+    let ends_in_hole = sender.stream.holes().next_back().is_some_and(|hole| hole.end == sender.stream.next);
+    peer.has(Shown::FIN)
+        && sender.has(Shown::POSITION)
+        && !sender.has(Shown::FIN)
+        && (after(peer.ack, sender.stream.next) || (peer.ack == sender.stream.next && ends_in_hole))
+}
+
+/// The ranges that the peer acknowledged and no tap showed.
+fn gaps(sender: &Sender, peer: &Sender) -> Gaps {
+    let mut gaps = sender.stream.gaps();
+    if !sender.has(Shown::ANY_SYN) && peer.has(Shown::ANY_SYN) {
+        gaps.add(
+            Some(sender.stream.start.wrapping_sub(peer.first_ack))
+                .filter(|&head| head <= MAX_JUMP)
+                .unwrap_or(0),
+        );
+    }
+    let mut open = 0;
+    let mut previous_end = None;
+    let acked_holes =
+        sender.stream.holes().filter(|hole| !hole.predates_capture && after(peer.ack, hole.start));
+    let ranges = acked_holes.map(|hole| (hole.start, crate::seq::earlier(hole.end, peer.ack)));
+    // An acknowledgement of one more than was seen answers an unseen FIN or a keep-alive.
+    let tail = (sender.stream.next, peer.ack);
+    for (start, end) in ranges.chain(after(tail.1, tail.0).then_some(tail)) {
+        if previous_end.replace(end) != Some(start) {
+            gaps.add(std::mem::take(&mut open));
+        }
+        open = end.wrapping_sub(start).wrapping_add(open);
+    }
+    let ends_unsure = hides_fin(sender, peer) || (open == 1 && previous_end == Some(peer.ack));
+    gaps.add(open.saturating_sub(ends_unsure.into()));
+    gaps
+}
+
+/// Loss is only claimed of an established connection: a SYN that goes unanswered may well have arrived.
+fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
+    let (first_seq, last_seq) = if sender.has(Shown::POSITION) {
+        (Some(sender.stream.start), Some(sender.stream.next))
+    } else {
+        let before_syn = u32::from(peer.has(Shown::ANY_SYN | Shown::REFUSAL));
+        (peer.highest_ack().map(|_| peer.first_ack.wrapping_sub(before_syn)), peer.highest_ack())
+    };
+    if sender.sightings == 0 {
+        return Direction { first_seq, last_seq, ..Direction::default() };
+    }
+    let tally = sender.stream.tally();
+    let lanes = sender.lanes.as_deref();
+    let acks_seen = established && peer.has(Shown::ACK) && sender.has(Shown::POSITION);
+    let spurious = acks_seen.then(|| tally.needless.max(peer.stream.tally().dsacks).min(tally.resent));
+    let gaps = acks_seen.then(|| gaps(sender, peer));
+    let between = lanes.and_then(|lanes| lanes.between()).filter(|_| established);
+    let explained = spurious.unwrap_or(0).saturating_add(between.map_or(0, |between| between.lost));
+    Direction {
+        sightings: sender.sightings,
+        sighted_bytes: sender.sighted_bytes,
+        packets: sender.sightings.saturating_sub(lanes.map_or(0, |lanes| lanes.copies)),
+        bytes: sender.sighted_bytes.saturating_sub(lanes.map_or(0, |lanes| lanes.copied_bytes)),
+        taps: sender.taps(),
+        retransmissions: Some(tally.resent),
+        retransmitted_bytes: Some(tally.resent_bytes),
+        spurious_retransmissions: spurious,
+        reordered: Some(tally.reordered),
+        unclassified: Some(tally.unclassified),
+        gaps: gaps.map(|gaps| gaps.count),
+        gap_bytes: gaps.map(|gaps| gaps.bytes),
+        lost_before_tap: established.then(|| tally.refills()),
+        lost_between_taps: between.map(|between| between.lost),
+        lost_after_tap: established.then(|| tally.repeats.saturating_sub(explained)),
+        lost_between: between.map(|between| between.taps),
+        zero_windows: Some(tally.zero_windows),
+        first_seq,
+        last_seq,
+    }
+}

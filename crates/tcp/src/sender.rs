@@ -1,0 +1,395 @@
+//! The state of one direction: what an endpoint has sent, over all taps.
+
+use bitflags::bitflags;
+use crosstap_packet::{Flags, Marks, Segment, TapId};
+use crosstap_record::Taps;
+
+use crate::codec::{Reader, Wire, get_array};
+use crate::lanes::Lanes;
+use crate::mirror::{self, Print};
+use crate::rtt::Probe;
+use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
+use crate::stream::{Context, Cover, Stream};
+use crate::tally::{Mss, is_zero_window};
+
+bitflags! {
+    /// What an endpoint has shown so far.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Shown: u32 {
+        /// A segment other than a reset, so the stream has a position.
+        const POSITION = 1;
+        /// An acknowledgement, so `ack` and `first_ack` are set.
+        const ACK = 1 << 1;
+        /// An acknowledgement on something other than a SYN or reset.
+        const PLAIN_ACK = 1 << 2;
+        const TIMESTAMPS = 1 << 3;
+        const SYN = 1 << 4;
+        const SYN_ACK = 1 << 5;
+        const FIN = 1 << 6;
+        const RESET = 1 << 7;
+        /// The latest segment advertised a zero window.
+        const WINDOW_SHUT = 1 << 8;
+        /// The latest acknowledgement was a duplicate.
+        const DUPLICATE_ACK = 1 << 9;
+        /// The SYN was resent or badly stamped, so it times nothing.
+        const SYN_UNTIMED = 1 << 10;
+        const SYN_DATA = 1 << 11;
+        /// This side sent the first of two SYNs that crossed, or the first segment of a connection picked up midway.
+        const SPOKE_FIRST = 1 << 12;
+        /// SYN-ACKs with different sequence numbers, none of them taken up yet.
+        const RIVAL_ISNS = 1 << 13;
+        /// A SYN-ACK that does not answer the SYN.
+        const WRONG_SYN_ACK = 1 << 14;
+        /// The reset that answers a SYN to a closed port.
+        const REFUSAL = 1 << 15;
+        /// A bounded list lost information.
+        const OVERFLOW = 1 << 16;
+        const EVER_SHUT = 1 << 17;
+
+        const ANY_SYN = Shown::SYN.bits() | Shown::SYN_ACK.bits();
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sender {
+    pub sightings: u64,
+    pub sighted_bytes: u64,
+    pub stream: Stream,
+    /// Present once the direction has shown a second tap, a second TTL or a mirror copy.
+    pub lanes: Option<Box<Lanes>>,
+    pub shown: Shown,
+    pub ack: u32,
+    pub first_ack: u32,
+    pub ts_val: u32,
+    /// The print and time of the latest packet that was not a copy.
+    pub print: Print,
+    pub last_us: u32,
+    pub probe: Probe,
+    /// The lane whose clock times this direction. A TTL of zero is not known yet.
+    pub tap: TapId,
+    pub ttl: u8,
+    /// The largest segment that this endpoint offered to receive.
+    pub mss: Mss,
+}
+
+/// What a sighting means for timing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Seen {
+    /// It is on the direction's clock.
+    pub timed: bool,
+    pub data: Data,
+    pub ack: Ack,
+    /// The direction's clock is now another tap's.
+    pub moved: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Data {
+    #[default]
+    None,
+    InOrder,
+    OutOfOrder,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Ack {
+    #[default]
+    None,
+    Advances,
+    Duplicate,
+}
+
+impl Data {
+    #[inline]
+    pub fn of(cover: &Cover) -> Data {
+        match (cover.is_old(), cover.ahead > 0) {
+            (true, _) => Data::OutOfOrder,
+            (false, true) => Data::InOrder,
+            (false, false) => Data::None,
+        }
+    }
+}
+
+impl Ack {
+    #[inline]
+    pub fn of(segment: &Segment, highest: Option<u32>) -> Ack {
+        match highest {
+            _ if !segment.flags.any(Flags::ACK) => Ack::None,
+            Some(highest) if segment.ack == highest && seq::span(segment) == 0 => Ack::Duplicate,
+            Some(highest) if !after(segment.ack, highest) => Ack::None,
+            _ => Ack::Advances,
+        }
+    }
+}
+
+/// Whether a segment has ACK and none of SYN, FIN and RST.
+#[inline]
+pub fn is_ordinary(segment: &Segment) -> bool {
+    segment.flags.0 & (Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK).0 == Flags::ACK.0
+}
+
+/// Whether a segment is the reset that answers a SYN: only that one has ACK and sequence number zero
+/// (RFC 9293, section 3.10.7.1).
+#[inline]
+pub fn is_refusal(segment: &Segment) -> bool {
+    segment.flags.any(Flags::RST) && segment.flags.any(Flags::ACK) && segment.seq == 0
+}
+
+impl Sender {
+    #[inline]
+    pub fn has(&self, any_of: Shown) -> bool {
+        self.shown.intersects(any_of)
+    }
+
+    #[inline]
+    pub fn highest_ack(&self) -> Option<u32> {
+        self.has(Shown::ACK).then_some(self.ack)
+    }
+
+    /// Whether the stream is short enough for its start to be compared with new sequence numbers.
+    #[inline]
+    pub fn is_young(&self) -> bool {
+        self.sighted_bytes < u64::from(MAX_WINDOW)
+            && self.stream.next.wrapping_sub(self.stream.start) < MAX_WINDOW
+    }
+
+    pub fn taps(&self) -> Taps {
+        match &self.lanes {
+            Some(lanes) => lanes.taps(),
+            None if self.sightings > 0 => Taps::from_slice(&[self.tap]),
+            None => Taps::new(),
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.stream.heap_bytes() + self.lanes.as_ref().map_or(0, |lanes| lanes.heap_bytes())
+    }
+
+    /// Takes in the next segment or acknowledgement of a flowing stream, and nothing else: `None` leaves the
+    /// state unchanged. It is a short cut through [`Sender::observe`].
+    #[inline(always)]
+    pub fn try_observe_ordinary(&mut self, tap: TapId, segment: &Segment) -> Option<Seen> {
+        let settled = Shown::PLAIN_ACK | Shown::WINDOW_SHUT | Shown::RIVAL_ISNS;
+        if !is_ordinary(segment)
+            || segment.marks.0 & !(Marks::TIMESTAMPS | Marks::OPTIONS_CUT).0 != 0
+            || segment.window == 0
+            || self.shown & settled != Shown::PLAIN_ACK
+        {
+            return None;
+        }
+        let seen = if self.lanes.is_some() {
+            self.try_observe_ordinary_in_series(tap, segment)?
+        } else if (tap, segment.ttl) == (self.tap, self.ttl) {
+            let seen = Seen::of_ordinary(segment, &self.stream, self.ack)?;
+            self.advance(segment, Print::of(segment));
+            seen
+        } else {
+            return None;
+        };
+        self.count_sighting(segment);
+        Some(seen)
+    }
+
+    /// Moves past a segment that [`Seen::of_ordinary`] accepted.
+    #[inline(always)]
+    pub fn advance(&mut self, segment: &Segment, print: Print) {
+        self.stream.next = segment.seq.wrapping_add(segment.len);
+        self.ack = segment.ack;
+        self.note_latest(segment, print);
+    }
+
+    /// Takes in any segment. `peer_next` is the other direction's position.
+    pub fn observe(
+        &mut self,
+        tap: TapId,
+        segment: &Segment,
+        peer_next: Option<u32>,
+        context: &Context,
+    ) -> Seen {
+        let first = self.sightings == 0;
+        if first {
+            self.tap = tap;
+        }
+        let print = Print::of(segment);
+        let since_us = seq::clock(segment).wrapping_sub(self.last_us);
+        let alone = self.lanes.is_none()
+            && tap == self.tap
+            && (self.ttl == segment.ttl || self.ttl == 0)
+            && (first || !mirror::betrays_mirror(segment, print, self.print, since_us, self.stream.next));
+        let (seen, counted) = if alone {
+            self.ttl = segment.ttl;
+            (self.observe_alone(segment, context), true)
+        } else {
+            self.observe_in_lanes(tap, segment, print, context)
+        };
+        self.count_sighting(segment);
+        self.note_flags(segment);
+        if counted {
+            self.note_ack(segment, peer_next);
+            self.note_latest(segment, print);
+            self.shown.remove(Shown::WINDOW_SHUT);
+            if is_zero_window(segment) {
+                self.shown.insert(Shown::WINDOW_SHUT | Shown::EVER_SHUT);
+            }
+        }
+        seen
+    }
+
+    /// The analysis of a segment that cannot be a copy.
+    #[inline]
+    pub fn observe_alone(&mut self, segment: &Segment, context: &Context) -> Seen {
+        let cover = self.cover(segment, false, context);
+        self.stream.count(segment, &cover, false, context);
+        Seen { timed: true, data: Data::of(&cover), ack: Ack::of(segment, self.highest_ack()), moved: false }
+    }
+
+    #[inline]
+    pub fn cover(&mut self, segment: &Segment, lagging: bool, context: &Context) -> Cover {
+        if !self.has(Shown::POSITION) && !segment.flags.any(Flags::RST) {
+            self.shown.insert(Shown::POSITION);
+            (self.stream.start, self.stream.next) = (segment.seq, segment.seq);
+        }
+        let cover = self.stream.cover(segment, self.print.ip_id, lagging, context);
+        if cover.unsure {
+            self.shown.insert(Shown::OVERFLOW);
+        }
+        cover
+    }
+
+    /// Whether a segment's acknowledgement or timestamp shows that it was sent after all that was seen.
+    pub fn is_newest(&self, segment: &Segment) -> bool {
+        Ack::of(segment, self.highest_ack()) == Ack::Advances
+            || (segment.marks.any(Marks::TIMESTAMPS)
+                && self.has(Shown::TIMESTAMPS)
+                && after(segment.ts_val, self.ts_val))
+    }
+
+    /// Settles rival SYN-ACKs in favour of the one that `next` follows.
+    pub fn adopt_isn(&mut self, next: u32) {
+        self.shown.remove(Shown::RIVAL_ISNS);
+        if seq::distance(next, self.stream.next) > MAX_JUMP >> 8 || after(self.stream.next, next) {
+            (self.stream.start, self.stream.next) = (next.wrapping_sub(1), next);
+            if let Some(lanes) = &mut self.lanes {
+                lanes.restart_at(&self.stream);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn count_sighting(&mut self, segment: &Segment) {
+        self.sightings = self.sightings.wrapping_add(1);
+        self.sighted_bytes = self.sighted_bytes.wrapping_add(segment.len.into());
+    }
+
+    #[inline(always)]
+    fn note_latest(&mut self, segment: &Segment, print: Print) {
+        self.print = print;
+        self.last_us = seq::clock(segment);
+        if segment.marks.any(Marks::TIMESTAMPS) {
+            let known = self.has(Shown::TIMESTAMPS);
+            self.ts_val = if known { seq::later(self.ts_val, segment.ts_val) } else { segment.ts_val };
+            self.shown.insert(Shown::TIMESTAMPS);
+        }
+    }
+
+    fn note_flags(&mut self, segment: &Segment) {
+        let acks = segment.flags.any(Flags::ACK);
+        if segment.flags.any(Flags::RST) {
+            self.shown.insert(Shown::RESET);
+            if is_refusal(segment) && !self.has(Shown::POSITION) {
+                self.shown.insert(Shown::REFUSAL);
+            }
+        } else if segment.flags.any(Flags::SYN) {
+            if acks && !self.has(Shown::SYN_ACK) {
+                self.first_ack = segment.ack;
+            }
+            if !self.has(Shown::ANY_SYN) {
+                self.mss = Mss::of(segment.mss);
+            }
+            self.shown.insert(if acks { Shown::SYN_ACK } else { Shown::SYN });
+            if segment.len > 0 {
+                self.shown.insert(Shown::SYN_DATA);
+            }
+        } else if acks {
+            self.shown.insert(Shown::PLAIN_ACK);
+        }
+        if segment.flags.any(Flags::FIN) && seq::end(segment) == self.stream.next {
+            self.shown.insert(Shown::FIN);
+        }
+    }
+
+    fn note_ack(&mut self, segment: &Segment, peer_next: Option<u32>) {
+        let ack = segment.ack;
+        if !segment.flags.any(Flags::ACK) {
+            return;
+        }
+        if !self.has(Shown::ACK) {
+            self.shown.insert(Shown::ACK);
+            (self.first_ack, self.ack) = (ack, ack);
+        } else if seq::distance(ack, self.ack) <= MAX_JUMP {
+            self.ack = seq::later(self.ack, ack);
+            let overtaken = !self.has(Shown::SYN_ACK) && self.sightings < 1 << 10;
+            if overtaken && self.first_ack.wrapping_sub(ack) <= MAX_JUMP {
+                self.first_ack = ack;
+            }
+        } else if peer_next.map_or(after(ack, self.ack), |next| seq::distance(ack, next) <= MAX_JUMP) {
+            self.ack = ack;
+        }
+    }
+}
+
+impl Seen {
+    /// The verdict on an ordinary segment that continues `stream` and says something new.
+    #[inline(always)]
+    pub fn of_ordinary(segment: &Segment, stream: &Stream, ack: u32) -> Option<Seen> {
+        let acked = segment.ack.wrapping_sub(ack);
+        (stream.simply_continues(segment.seq, segment.len) && acked <= MAX_JUMP && acked | segment.len != 0)
+            .then_some(Seen {
+                timed: true,
+                data: if segment.len > 0 { Data::InOrder } else { Data::None },
+                ack: if acked > 0 { Ack::Advances } else { Ack::None },
+                moved: false,
+            })
+    }
+}
+
+impl Sender {
+    /// Times are stored as distances from the connection's last one, and acknowledgements as distances from
+    /// the other direction's stream, which the caller stores.
+    #[inline]
+    pub fn put(&self, now_us: u32, peer: &Stream, out: &mut Vec<u8>) {
+        (self.sightings, self.sighted_bytes).put(out);
+        (self.shown.bits(), past(now_us, self.last_us)).put(out);
+        (past(self.first_ack, peer.start), past(self.ack, peer.next)).put(out);
+        out.extend_from_slice(&self.ts_val.to_le_bytes());
+        self.print.put(out);
+        (self.tap, (self.ttl, self.mss.0)).put(out);
+        self.probe.put(out);
+        self.lanes.put(out);
+    }
+
+    pub fn get(now_us: u32, stream: Stream, peer: (u32, u32), input: &mut Reader) -> Option<Sender> {
+        let (sightings, sighted_bytes) = Wire::get(input)?;
+        let (shown, silence_us): (u32, i32) = Wire::get(input)?;
+        let (first_ack, ack) = Wire::get(input)?;
+        let ts_val = u32::from_le_bytes(get_array(input)?);
+        let print = Wire::get(input)?;
+        let (tap, (ttl, mss)) = Wire::get(input)?;
+        Some(Sender {
+            sightings,
+            sighted_bytes,
+            stream,
+            shown: Shown::from_bits(shown)?,
+            last_us: now_us.wrapping_sub(silence_us as u32),
+            first_ack: peer.0.wrapping_add_signed(first_ack),
+            ack: peer.1.wrapping_add_signed(ack),
+            ts_val,
+            print,
+            tap,
+            ttl,
+            mss: Mss(mss),
+            probe: Wire::get(input)?,
+            lanes: Wire::get(input)?,
+        })
+    }
+}

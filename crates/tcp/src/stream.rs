@@ -1,0 +1,279 @@
+//! Which sequence numbers of one direction have been seen.
+
+use crosstap_packet::{Flags, Segment};
+
+use crate::codec::{Wire, wire_struct};
+use crate::holes::{Gaps, Hole, Holes, Opener};
+use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
+use crate::tally::{Mss, Tally};
+
+/// Holes are swept whenever the stream crosses a multiple of 2 to this power.
+const SWEEP_BITS: u32 = 18;
+
+/// With the acknowledgements unseen, a last byte that is repeated after this much silence is a keep-alive.
+const KEEP_ALIVE_SILENCE_US: u32 = 1_000_000;
+
+/// Everything in `start..next` has been seen, except for the holes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stream {
+    pub start: u32,
+    pub next: u32,
+    pub trouble: Option<Box<Trouble>>,
+}
+
+/// What only a stream with loss, reordering or stalls needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Trouble {
+    tally: Tally,
+    gaps: Gaps,
+    holes: Option<Box<Holes>>,
+}
+
+wire_struct!(Stream { start, next - start, trouble });
+wire_struct!(Trouble { tally, gaps, holes });
+
+/// What the rest of the connection knows at the moment a segment arrives.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    pub lag_us: u32,
+    pub rtt_us: Option<u32>,
+    pub mss: Mss,
+    /// The receiver's highest acknowledgement.
+    pub ack: Option<u32>,
+    /// Whether `ack` is free of answers to segments that are yet to be shown.
+    pub ack_is_timely: bool,
+    pub peer_finished: bool,
+    pub peer_window_shut: bool,
+    pub peer_ever_stalled: bool,
+    /// The stream has not come near wrapping, so its start can still be compared with.
+    pub young: bool,
+    pub silence_us: u32,
+    /// Stands in for the opener of everything below the stream's start.
+    pub origin: Opener,
+}
+
+/// How a segment's sequence range relates to what had been seen.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cover {
+    /// Sequence numbers above everything seen.
+    pub ahead: u32,
+    /// Sequence numbers in holes or below the start.
+    pub filled: u32,
+    pub repeated: u32,
+    /// Set if anything was filled.
+    pub opener: Option<Opener>,
+    /// The segment skipped sequence numbers.
+    pub jumped: bool,
+    /// What is repeated is the byte of a keep-alive or window probe.
+    pub probe: bool,
+    /// The answer may be wrong, because the list of holes was full.
+    pub unsure: bool,
+}
+
+impl Cover {
+    #[inline]
+    pub fn is_old(&self) -> bool {
+        self.repeated > 0 || self.filled > 0
+    }
+
+    #[inline]
+    pub fn has_news(&self) -> bool {
+        self.ahead > 0 || self.filled > 0
+    }
+
+    #[inline]
+    pub fn repeated_bytes(&self, segment: &Segment) -> u32 {
+        self.repeated.min(segment.len)
+    }
+}
+
+impl Stream {
+    pub fn at(seq: u32) -> Stream {
+        Stream { start: seq, next: seq, trouble: None }
+    }
+
+    /// Whether a segment of `len` bytes at `seq` needs nothing but moving `next`.
+    #[inline]
+    pub fn simply_continues(&self, seq: u32, len: u32) -> bool {
+        seq == self.next && (u64::from(seq) ^ (u64::from(seq) + u64::from(len))) >> SWEEP_BITS == 0
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.trouble.as_ref().map_or_else(Tally::default, |trouble| trouble.tally)
+    }
+
+    pub fn tally_mut(&mut self) -> &mut Tally {
+        &mut self.trouble.get_or_insert_default().tally
+    }
+
+    pub fn set_tally(&mut self, tally: Tally) {
+        if self.trouble.is_some() || tally != Tally::default() {
+            *self.tally_mut() = tally;
+        }
+    }
+
+    /// The gaps that are settled. More may be among the holes.
+    pub fn gaps(&self) -> Gaps {
+        self.trouble.as_ref().map_or_else(Gaps::default, |trouble| trouble.gaps)
+    }
+
+    pub fn holes(&self) -> impl DoubleEndedIterator<Item = &Hole> {
+        self.trouble.iter().flat_map(|trouble| &trouble.holes).flat_map(|holes| holes.iter())
+    }
+
+    #[inline]
+    pub fn has_holes(&self) -> bool {
+        self.trouble.as_ref().is_some_and(|trouble| trouble.holes.is_some())
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.trouble
+            .as_ref()
+            .map_or(0, |trouble| size_of::<Trouble>() + trouble.holes.as_ref().map_or(0, |h| h.heap_bytes()))
+    }
+
+    /// Counts a segment that [`Stream::cover`] has placed.
+    #[inline]
+    pub fn count(&mut self, segment: &Segment, cover: &Cover, in_order_here: bool, context: &Context) {
+        if Tally::concerns(segment, cover) {
+            self.tally_mut().count(segment, cover, in_order_here, context);
+        }
+    }
+
+    /// Marks a segment's range as seen. `lagging` says that it continues what its own tap has shown,
+    /// so it is believed however far behind it is. A reset never moves anything.
+    #[inline]
+    pub fn cover(
+        &mut self,
+        segment: &Segment,
+        previous_ip_id: u16,
+        lagging: bool,
+        context: &Context,
+    ) -> Cover {
+        let (span, offset) = (seq::span(segment), past(segment.seq, self.next));
+        if segment.flags.any(Flags::RST) || (span == 0 && offset <= 0) {
+            return Cover::default();
+        }
+        let before = self.next;
+        let cover = if offset == 0 {
+            self.next = seq::end(segment);
+            Cover { ahead: span, ..Cover::default() }
+        } else if offset > 0 {
+            self.cover_ahead(segment, Opener::of(segment, previous_ip_id))
+        } else {
+            self.cover_behind(segment, lagging, context)
+        };
+        if (offset != 0 || (before ^ self.next) >> SWEEP_BITS != 0) && self.has_holes() {
+            let next = self.next;
+            self.edit_holes(|holes, gaps| {
+                holes.sweep(next, context.ack, seq::clock(segment), context.lag_us, gaps)
+            });
+        }
+        cover
+    }
+
+    fn cover_ahead(&mut self, segment: &Segment, opener: Opener) -> Cover {
+        let skipped = segment.seq.wrapping_sub(self.next);
+        if skipped > MAX_JUMP {
+            return self.cover_stray(segment);
+        }
+        if skipped == 1 && self.start == self.next {
+            // The stream was picked up at a keep-alive, which stands one below the next byte.
+            self.start = segment.seq;
+        } else {
+            let hole = Hole::new(self.next, segment.seq, opener);
+            self.edit_holes(|holes, gaps| holes.insert(hole, gaps));
+        }
+        self.next = seq::end(segment);
+        Cover { ahead: seq::span(segment), jumped: true, ..Cover::default() }
+    }
+
+    fn cover_behind(&mut self, segment: &Segment, lagging: bool, context: &Context) -> Cover {
+        if self.is_probe(segment, context) {
+            return Cover { repeated: 1, probe: true, ..Cover::default() };
+        }
+        let (start, end) = (segment.seq, seq::end(segment));
+        let below_start = context.young && after(self.start, start);
+        let too_far = match below_start {
+            true => self.start.wrapping_sub(start) > MAX_JUMP,
+            false => self.next.wrapping_sub(start) > MAX_WINDOW,
+        };
+        if too_far && !lagging {
+            return self.cover_stray(segment);
+        }
+        let mut cover = Cover { ahead: past(end, self.next).max(0) as u32, ..Cover::default() };
+        if self.has_holes() {
+            (cover.filled, cover.opener, cover.unsure) = self.edit_holes(|holes, gaps| {
+                let (filled, opener) = holes.fill(start, end, gaps);
+                (filled, opener, opener.is_none() && holes.may_have_forgotten(start))
+            });
+        }
+        if below_start {
+            if after(self.start, end) {
+                let mut hole = Hole::new(end, self.start, context.origin);
+                hole.predates_capture = !segment.flags.any(Flags::SYN);
+                self.edit_holes(|holes, gaps| holes.insert(hole, gaps));
+            }
+            cover.filled = cover.filled.wrapping_add(seq::earlier(end, self.start).wrapping_sub(start));
+            cover.opener = Some(context.origin);
+            self.start = start;
+        }
+        cover.repeated = seq::span(segment).saturating_sub(cover.ahead).saturating_sub(cover.filled);
+        // When a shut window opens, the sender starts again at the byte that it probed with.
+        cover.probe = cover.repeated == 1 && cover.ahead > 0 && context.peer_ever_stalled;
+        self.next = seq::later(self.next, end);
+        cover
+    }
+
+    /// Whether a segment is a keep-alive or window probe that carries the stream's last byte.
+    fn is_probe(&self, segment: &Segment, context: &Context) -> bool {
+        segment.len == 1
+            && seq::end(segment) == self.next
+            && !segment.flags.any(Flags::SYN | Flags::FIN)
+            && self.holes().next_back().is_none_or(|hole| hole.end != self.next)
+            && match context.ack {
+                Some(ack) => context.peer_window_shut || !after(self.next, ack),
+                None => context.silence_us >= KEEP_ALIVE_SILENCE_US,
+            }
+    }
+
+    /// One segment far from the stream may be corrupt or forged. The stream moves only when a second follows.
+    #[cold]
+    fn cover_stray(&mut self, segment: &Segment) -> Cover {
+        let (next, end) = (self.next, seq::end(segment));
+        let opener = Opener::of(segment, 0);
+        let confirmed = self.edit_holes(|holes, gaps| {
+            let previous = holes.stray.replace((segment.seq, end));
+            let Some((first, first_end)) = previous.filter(|&(first, first_end)| {
+                first != segment.seq && segment.seq.wrapping_sub(first_end) <= MAX_JUMP
+            }) else {
+                return false;
+            };
+            holes.stray = None;
+            if after(first, next) {
+                holes.insert(Hole::new(next, first, opener), gaps);
+            } else {
+                holes.give_up(gaps);
+                gaps.add(first.wrapping_sub(next));
+            }
+            if first_end != segment.seq {
+                holes.insert(Hole::new(first_end, segment.seq, opener), gaps);
+            }
+            true
+        });
+        if confirmed {
+            self.next = end;
+        }
+        Cover { ahead: seq::span(segment), jumped: true, ..Cover::default() }
+    }
+
+    fn edit_holes<T>(&mut self, edit: impl FnOnce(&mut Holes, &mut Gaps) -> T) -> T {
+        let trouble = self.trouble.get_or_insert_default();
+        let holes = trouble.holes.get_or_insert_default();
+        let result = edit(holes, &mut trouble.gaps);
+        if holes.is_idle() {
+            trouble.holes = None;
+        }
+        result
+    }
+}

@@ -1,0 +1,174 @@
+//! Why a segment is out of sequence, and the counts of each cause.
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use crate::codec::{Wire, wire_struct};
+use crate::holes::Opener;
+use crate::seq::{self, after, past};
+use crate::stream::{Context, Cover};
+
+/// With no round-trip time to go by, a hole filled sooner than this was reordering...
+const SURELY_REORDERED_US: u32 = 3_000;
+/// ...and one filled later than this, Linux's shortest timeout, was loss.
+const SURELY_RESENT_US: u32 = 200_000;
+
+/// Counts of everything but ordinary segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub resent: u32,
+    /// The resent segments whose bytes had been seen before. The others filled a hole.
+    pub repeats: u32,
+    /// The repeats whose bytes had been acknowledged.
+    pub needless: u32,
+    pub reordered: u32,
+    pub unclassified: u32,
+    /// D-SACKs sent, each about a segment of the other direction.
+    pub dsacks: u32,
+    pub zero_windows: u32,
+    pub resent_bytes: u64,
+    pub repeated_bytes: u64,
+}
+
+wire_struct!(Tally {
+    resent,
+    repeats,
+    needless,
+    reordered,
+    unclassified,
+    dsacks,
+    zero_windows,
+    resent_bytes,
+    repeated_bytes
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Cause {
+    Resent,
+    Reordered,
+    Unknown,
+}
+
+/// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Mss(pub u8);
+
+impl Mss {
+    const UNIT: u16 = 100;
+
+    pub fn of(bytes: u16) -> Mss {
+        Mss(if bytes <= 15 * Mss::UNIT { bytes.div_ceil(Mss::UNIT) as u8 } else { 0 })
+    }
+
+    pub fn bytes(self) -> u16 {
+        u16::from(self.0) * Mss::UNIT
+    }
+
+    fn segments_in(self, bytes: u32) -> u32 {
+        if self.0 == 0 { 1 } else { bytes.div_ceil(self.bytes().into()).max(1) }
+    }
+}
+
+impl Tally {
+    /// Whether [`Tally::count`] might find anything to count.
+    #[inline]
+    pub fn concerns(segment: &Segment, cover: &Cover) -> bool {
+        cover.is_old() || is_zero_window(segment) || segment.marks.any(Marks::DSACK)
+    }
+
+    /// `in_order_here` says that the segment's own tap saw it in sequence, whatever other taps saw.
+    pub fn count(&mut self, segment: &Segment, cover: &Cover, in_order_here: bool, context: &Context) {
+        add(&mut self.zero_windows, is_zero_window(segment).into());
+        // A one-byte keep-alive draws a D-SACK too.
+        let reports_segment = segment.sack_end.wrapping_sub(segment.sack_start) > 1 || context.peer_finished;
+        add(&mut self.dsacks, (segment.marks.any(Marks::DSACK) && reports_segment).into());
+
+        let old_bytes = cover.repeated.saturating_add(cover.filled).min(segment.len);
+        self.repeated_bytes = self.repeated_bytes.saturating_add(cover.repeated_bytes(segment).into());
+        let cause = match cover.opener {
+            _ if cover.probe => return,
+            _ if cover.repeated > 0 => {
+                let segments = context.mss.segments_in(cover.repeated_bytes(segment));
+                add(&mut self.repeats, segments);
+                if context.ack_is_timely && context.ack.is_some_and(|ack| !after(seq::end(segment), ack)) {
+                    add(&mut self.needless, segments);
+                }
+                Cause::Resent
+            }
+            Some(opener) => match by_headers(segment, &opener) {
+                Some(Cause::Resent) => Cause::Resent,
+                // Clocks and path lengths differ between taps, so their relative order proves nothing.
+                _ if in_order_here => return,
+                Some(cause) => cause,
+                None => by_age(seq::clock(segment).wrapping_sub(opener.time_us), context.rtt_us),
+            },
+            None => return,
+        };
+        let segments = context.mss.segments_in(old_bytes);
+        match cause {
+            Cause::Resent => {
+                add(&mut self.resent, segments);
+                self.resent_bytes = self.resent_bytes.saturating_add(old_bytes.into());
+            }
+            Cause::Reordered => add(&mut self.reordered, segments),
+            Cause::Unknown => add(&mut self.unclassified, segments),
+        }
+    }
+
+    /// Resent segments whose first transmission was not seen.
+    pub fn refills(&self) -> u32 {
+        self.resent.saturating_sub(self.repeats)
+    }
+
+    /// Raises each count to `other`'s. Taps in series see the same events, so the best view wins.
+    pub fn raise_to(&mut self, other: &Tally) {
+        *self = Tally {
+            resent: self.resent.max(other.resent),
+            repeats: self.repeats.max(other.repeats),
+            needless: self.needless.max(other.needless),
+            reordered: self.reordered.max(other.reordered),
+            unclassified: self.unclassified.max(other.unclassified),
+            dsacks: self.dsacks.max(other.dsacks),
+            zero_windows: self.zero_windows.max(other.zero_windows),
+            resent_bytes: self.resent_bytes.max(other.resent_bytes),
+            repeated_bytes: self.repeated_bytes.max(other.repeated_bytes),
+        };
+    }
+}
+
+fn add(count: &mut u32, more: u32) {
+    *count = count.saturating_add(more);
+}
+
+#[inline]
+pub fn is_zero_window(segment: &Segment) -> bool {
+    segment.window == 0 && !segment.flags.any(Flags::RST)
+}
+
+/// Whether a segment that fills a hole left its sender before or after the one that opened it.
+fn by_headers(segment: &Segment, opener: &Opener) -> Option<Cause> {
+    if let Some(ts_val) = opener.ts_val
+        && segment.marks.any(Marks::TIMESTAMPS)
+        && segment.ts_val != ts_val
+    {
+        return Some(if past(segment.ts_val, ts_val) > 0 { Cause::Resent } else { Cause::Reordered });
+    }
+    // An ID below the hole's own range proves nothing: some stacks repeat the first one when they resend.
+    let rise = segment.ip_id.wrapping_sub(opener.ip_id) as i16;
+    match opener.ip_id_step {
+        0 => None,
+        _ if rise > 0 => Some(Cause::Resent),
+        step if rise < 0 && rise > -i16::from(step) => Some(Cause::Reordered),
+        _ => None,
+    }
+}
+
+/// A sender needs about one round trip to learn of a hole.
+fn by_age(age_us: u32, rtt_us: Option<u32>) -> Cause {
+    match rtt_us {
+        Some(rtt_us) if age_us < rtt_us / 4 * 3 => Cause::Reordered,
+        Some(_) => Cause::Resent,
+        None if age_us < SURELY_REORDERED_US => Cause::Reordered,
+        None if age_us > SURELY_RESENT_US => Cause::Resent,
+        None => Cause::Unknown,
+    }
+}

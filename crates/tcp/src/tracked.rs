@@ -1,0 +1,273 @@
+//! The full state of a connection: both directions, and the timing between them.
+
+use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+
+use crate::Rules;
+use crate::codec::{Reader, Wire};
+use crate::holes::Opener;
+use crate::rtt::{Awaits, Probe, Rtt};
+use crate::sender::{Ack, Data, Seen, Sender, Shown, is_ordinary, is_refusal};
+use crate::seq::{self, after};
+use crate::stream::{Context, Stream};
+
+/// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
+const TIMELY_SIDE_US: i32 = 1_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tracked {
+    pub last_us: u64,
+    pub senders: [Sender; 2],
+    pub rtt: Rtt,
+    pub first_us: u64,
+}
+
+/// A connection as one segment's sender sees it.
+struct Sides<'a> {
+    side: Side,
+    sender: &'a mut Sender,
+    peer: &'a mut Sender,
+    rtt: &'a mut Rtt,
+}
+
+impl Tracked {
+    pub fn starting_at(time_us: u64) -> Tracked {
+        Tracked { first_us: time_us, last_us: time_us, ..Tracked::default() }
+    }
+
+    /// A side's state, and the other one's.
+    #[inline]
+    pub fn pair(&self, side: Side) -> (&Sender, &Sender) {
+        (&self.senders[side as usize], &self.senders[side.other() as usize])
+    }
+
+    #[inline(always)]
+    fn sides(&mut self, side: Side) -> Sides<'_> {
+        let [low, high] = &mut self.senders;
+        let (sender, peer) = if side == Side::Low { (low, high) } else { (high, low) };
+        Sides { side, sender, peer, rtt: &mut self.rtt }
+    }
+
+    #[inline]
+    pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        self.last_us = self.last_us.max(segment.time_us);
+        let mut sides = self.sides(segment.sender);
+        match sides.sender.try_observe_ordinary(tap, segment) {
+            Some(seen) => sides.time(segment, seen, rules),
+            None => self.observe_any(tap, segment, rules),
+        }
+    }
+
+    #[inline(never)]
+    fn observe_any(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        let opens = self.senders.iter().all(|sender| sender.sightings == 0);
+        let misfits =
+            segment.flags.any(Flags::SYN | Flags::RST) && !opens && self.mismatch(segment, rules).is_none();
+        let first_us = self.first_us as u32;
+        let mut sides = self.sides(segment.sender);
+        let context = sides.context(segment, first_us, rules);
+        if misfits {
+            return sides.count_only(tap, segment, &context);
+        }
+        if opens {
+            sides.sender.shown.insert(Shown::SPOKE_FIRST);
+        }
+        let segment = &sides.follow_isn(segment);
+        let handshake_us = sides.handshake_rtt_us(segment);
+        let peer_next = sides.peer.has(Shown::POSITION).then_some(sides.peer.stream.next);
+        let mut seen = sides.sender.observe(tap, segment, peer_next, &context);
+        seen.timed &= !segment.marks.any(Marks::RESTAMPED);
+        if seen.moved {
+            sides.rtt.forget(Side::Low);
+            sides.rtt.forget(Side::High);
+            (sides.sender.probe, sides.peer.probe) = Default::default();
+        }
+        if segment.flags.any(Flags::SYN)
+            && (sides.sender.stream.tally().resent > 0 || segment.marks.any(Marks::RESTAMPED))
+        {
+            sides.sender.shown.insert(Shown::SYN_UNTIMED);
+            sides.rtt.forget(sides.side);
+            seen.data = Data::OutOfOrder;
+        }
+        if handshake_us.is_some() && seen.timed {
+            sides.rtt.set_handshake_us(handshake_us);
+        }
+        sides.time(segment, seen, rules);
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.senders.iter().map(Sender::heap_bytes).sum()
+    }
+}
+
+impl Sides<'_> {
+    #[inline]
+    fn context(&self, segment: &Segment, first_us: u32, rules: &Rules) -> Context {
+        let (sender, peer) = (&*self.sender, &*self.peer);
+        let ts_val = sender.has(Shown::TIMESTAMPS).then_some(sender.ts_val);
+        Context {
+            lag_us: rules.lag_us(),
+            rtt_us: self.rtt.floor_us(),
+            mss: peer.mss,
+            ack: peer.highest_ack(),
+            ack_is_timely: sender.tap == peer.tap || self.rtt.side_us(self.side) > Some(TIMELY_SIDE_US),
+            peer_finished: peer.has(Shown::FIN),
+            peer_window_shut: peer.has(Shown::WINDOW_SHUT),
+            peer_ever_stalled: peer.has(Shown::EVER_SHUT),
+            young: sender.is_young(),
+            silence_us: seq::clock(segment).wrapping_sub(sender.last_us),
+            origin: Opener { time_us: first_us, ts_val, ..Opener::default() },
+        }
+    }
+
+    /// Counts a SYN or reset whose numbers do not match, and believes nothing that it says.
+    #[cold]
+    fn count_only(&mut self, tap: TapId, segment: &Segment, context: &Context) {
+        let kept = self.sender.shown;
+        let inert = Segment { flags: Flags::RST, marks: Marks::default(), ..*segment };
+        self.sender.observe(tap, &inert, None, context);
+        self.sender.shown = kept | (self.sender.shown & Shown::OVERFLOW);
+        if !segment.flags.any(Flags::RST) {
+            self.sender.shown.insert(Shown::WRONG_SYN_ACK);
+        }
+    }
+
+    /// A retried SYN can draw SYN-ACKs with different sequence numbers. They count as one SYN-ACK resent,
+    /// and the first segment that takes one of them up decides where the stream starts.
+    #[inline]
+    fn follow_isn(&mut self, segment: &Segment) -> Segment {
+        let (sender, peer) = (&mut *self.sender, &mut *self.peer);
+        if segment.flags.any(Flags::RST) {
+            return *segment;
+        }
+        if !segment.flags.any(Flags::SYN) {
+            if sender.has(Shown::RIVAL_ISNS) {
+                sender.adopt_isn(segment.seq);
+            }
+            if peer.has(Shown::RIVAL_ISNS) && segment.flags.any(Flags::ACK) {
+                peer.adopt_isn(segment.ack);
+            }
+            return *segment;
+        }
+        if sender.has(Shown::SYN_ACK) && segment.seq != sender.stream.start && !sender.has(Shown::PLAIN_ACK) {
+            sender.shown.insert(Shown::RIVAL_ISNS);
+            if peer.has(Shown::PLAIN_ACK) {
+                sender.adopt_isn(peer.first_ack);
+            }
+        }
+        let seq = if sender.has(Shown::SYN_ACK) { sender.stream.start } else { segment.seq };
+        Segment { seq, ..*segment }
+    }
+
+    /// The time since the SYN, if this is the bare acknowledgement that completes the handshake.
+    #[inline]
+    fn handshake_rtt_us(&self, segment: &Segment) -> Option<u32> {
+        let sender = &*self.sender;
+        let only_syn = sender.shown & (Shown::SYN | Shown::PLAIN_ACK | Shown::RESET) == Shown::SYN;
+        (only_syn && is_ordinary(segment) && segment.len == 0 && segment.seq == sender.stream.next)
+            .then_some(seq::clock(segment).wrapping_sub(sender.last_us))
+    }
+
+    /// Starts, cancels and completes the two directions' probes.
+    #[inline(always)]
+    fn time(&mut self, segment: &Segment, seen: Seen, rules: &Rules) {
+        match (seen.data, self.sender.probe.awaits) {
+            // Karn's rule: after a retransmission, nobody knows which transmission an ACK answers.
+            (Data::OutOfOrder, _) => self.sender.probe = Probe::default(),
+            (Data::InOrder, Awaits::Nothing) => {
+                if seen.timed && self.peer.highest_ack().is_none_or(|ack| after(seq::end(segment), ack)) {
+                    self.sender.probe = Probe::of_data(segment);
+                }
+            }
+            (Data::InOrder, Awaits::Data) if !after(self.sender.probe.seq, seq::end(segment)) => {
+                self.complete_early_ack(segment, seen.timed, rules);
+            }
+            _ => {}
+        }
+        match seen.ack {
+            Ack::Advances => {
+                let usable = seen.timed && !segment.marks.any(Marks::SACK);
+                match self.peer.probe.awaits {
+                    Awaits::Ack if !after(self.peer.probe.seq, segment.ack) => self.complete(segment, usable),
+                    Awaits::Nothing if usable && self.acks_unseen(segment) => {
+                        self.peer.probe = Probe::of_ack(segment)
+                    }
+                    _ => {}
+                }
+                self.sender.shown.remove(Shown::DUPLICATE_ACK);
+            }
+            // The receiver is missing something, and the ACK that follows will have waited for it.
+            Ack::Duplicate => {
+                self.sender.shown.insert(Shown::DUPLICATE_ACK);
+                if self.peer.probe.awaits == Awaits::Ack {
+                    self.peer.probe = Probe::default();
+                }
+            }
+            Ack::None => {}
+        }
+    }
+
+    /// Whether an acknowledgement promptly answers a segment that has not been shown yet.
+    #[inline]
+    fn acks_unseen(&self, segment: &Segment) -> bool {
+        if self.peer.has(Shown::POSITION) {
+            after(segment.ack, self.peer.stream.next) && !self.sender.has(Shown::DUPLICATE_ACK)
+        } else {
+            segment.flags.any(Flags::SYN) || is_refusal(segment)
+        }
+    }
+
+    /// Ends the peer's probe with the acknowledgement that it awaited.
+    fn complete(&mut self, segment: &Segment, usable: bool) {
+        let probe = std::mem::take(&mut self.peer.probe);
+        if usable && let Some(side_us) = probe.side_us(segment) {
+            let may_have_waited = segment.len > 0 || segment.flags.any(Flags::FIN);
+            self.rtt.add_side(self.side.other(), side_us, times_syn(self.peer, &probe), may_have_waited);
+        }
+    }
+
+    /// Ends the sender's probe with the segment whose acknowledgement came first.
+    fn complete_early_ack(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
+        let probe = std::mem::take(&mut self.sender.probe);
+        let Some(side_us) = probe.side_us(segment).filter(|_| timed && after(probe.seq, segment.seq)) else {
+            return;
+        };
+        let of_handshake = times_syn(self.sender, &probe);
+        if self.sender.tap != self.peer.tap || side_us == 0 {
+            if side_us.unsigned_abs() <= rules.lag_us() {
+                self.rtt.add_side(self.side, side_us, of_handshake, false);
+            }
+        } else if of_handshake {
+            // One clock cannot see an answer before its question: the capture's stamps are not to be trusted.
+            self.sender.shown.insert(Shown::SYN_UNTIMED);
+            self.peer.probe = Probe::default();
+        }
+    }
+}
+
+fn times_syn(sender: &Sender, probe: &Probe) -> bool {
+    sender.has(Shown::ANY_SYN) && probe.seq == sender.stream.start.wrapping_add(1)
+}
+
+impl Wire for Tracked {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        let [low, high] = &self.senders;
+        (self.first_us, self.last_us.wrapping_sub(self.first_us)).put(out);
+        self.rtt.put(out);
+        low.stream.put(out);
+        high.stream.put(out);
+        low.put(self.last_us as u32, &high.stream, out);
+        high.put(self.last_us as u32, &low.stream, out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Tracked> {
+        let (first_us, span_us): (u64, u64) = Wire::get(input)?;
+        let last_us = first_us.wrapping_add(span_us);
+        let rtt = Rtt::get(input)?;
+        let (low, high): (Stream, Stream) = Wire::get(input)?;
+        let (low_ends, high_ends) = ((low.start, low.next), (high.start, high.next));
+        let low = Sender::get(last_us as u32, low, high_ends, input)?;
+        let high = Sender::get(last_us as u32, high, low_ends, input)?;
+        Some(Tracked { first_us, last_us, rtt, senders: [low, high] })
+    }
+}
