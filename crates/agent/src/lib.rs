@@ -1,1 +1,19 @@
-//! Runs a tap agent: sockets and threads around the tap's buffer.
+//! Tap agents: the threads, sockets and files around [`TapBuffer`](crosstap_cluster::tap::TapBuffer).
+//!
+//! Each tap has a [`Source`] thread that makes batches, one task per node that offers them, and a
+//! supervising thread that writes the spool and the history and decides when the tap is done. A
+//! [`Fleet`] runs any number of taps in one process.
+
+mod agent;
+mod clock;
+mod desk;
+mod fleet;
+pub mod history;
+mod link;
+mod source;
+mod spool;
+
+pub use agent::{Options, Outcome};
+pub use clock::wall_us;
+pub use fleet::Fleet;
+pub use source::{Faults, Pace, Recording, Source};

@@ -1,6 +1,7 @@
 //! The `crosstap` command line. Each command has a file under `commands/`.
 
 mod commands;
+mod feeding;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

@@ -1,6 +1,129 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap tap`: one tap agent, or several on generated traffic.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use crosstap_agent::{Faults, Pace, Recording, Source, wall_us};
+use crosstap_capture::InterfaceOptions;
+use crosstap_config::Config;
+use crosstap_traffic::{Profile, Traffic};
+
+use crate::feeding::{self, AgentArgs};
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("source").required(true)))]
+#[command(after_help = "Examples:
+  crosstap tap --config cluster/crosstap.toml --name edge-1 --interface eth1
+  tcpdump -i eth1 -s 128 -U -w - | crosstap tap --config cluster/crosstap.toml --name edge-1 --read - --live
+  crosstap tap --config cluster/crosstap.toml --name dc1-tap001..dc1-tap020 --generate carrier")]
+pub struct Args {
+    /// The cluster's configuration file, with this tap's credentials beside it
+    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = crosstap_config::FILE_NAME)]
+    config: PathBuf,
+    /// The tap's name. With --generate it may be repeated, or be a range FIRST..LAST
+    #[arg(long, required = true, value_delimiter = ',')]
+    name: Vec<String>,
+    /// Read a capture file, a named pipe, or - for standard input
+    #[arg(long, value_name = "FILE", group = "source")]
+    read: Option<PathBuf>,
+    /// Capture from a network interface
+    #[arg(long, value_name = "IF", group = "source")]
+    interface: Option<String>,
+    /// Make up this tap's share of a traffic profile
+    #[arg(long, value_name = "PROFILE", group = "source")]
+    generate: Option<Box<Profile>>,
+    /// Follow the wall clock: pace generated traffic, or take a pipe as live even if its first frame is old
+    #[arg(long)]
+    live: bool,
+    /// Deliver generated traffic this much late
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with_all = ["read", "interface"])]
+    lag: Option<Duration>,
+    /// Kernel memory for the interface's capture rings [default: 256MiB]
+    #[arg(long, value_name = "SIZE", conflicts_with_all = ["read", "generate"])]
+    ring_size: Option<ByteSize>,
+    #[command(flatten)]
+    agent: AgentArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let taps = match (&args.generate, &args.name[..]) {
+        (Some(profile), _) => args.generated(&config, profile)?,
+        (None, [name]) => vec![(name.clone(), args.captured()?)],
+        (None, _) => bail!("--name is given more than once, which only --generate allows"),
+    };
+    let is_live = taps.iter().any(|(_, source)| source.is_live());
+    let fleet = args.agent.start(&config, taps, feeding::stop_flag()?)?;
+    let outcomes = feeding::watch(fleet, !is_live, |_| Ok(()))?;
+    feeding::print_books(&outcomes);
+    feeding::check(&outcomes)
+}
+
+impl Args {
+    fn captured(&self) -> anyhow::Result<Source> {
+        let Some(path) = &self.read else {
+            let default = InterfaceOptions::default();
+            let buffer_bytes = self.ring_size.map_or(default.buffer_bytes, |size| size.0 as usize);
+            let name = self.interface.as_deref().context("no source is given")?;
+            return Source::interface(name, InterfaceOptions { buffer_bytes, ..default });
+        };
+        let source = Source::read(Recording::open(path)?, self.live);
+        ensure!(
+            source.is_live() || !self.live,
+            "{} is a file; `crosstap replay --live` paces files",
+            path.display()
+        );
+        Ok(source)
+    }
+
+    fn generated(&self, config: &Config, profile: &Profile) -> anyhow::Result<Vec<(String, Source)>> {
+        let mut names = Traffic::new(profile).tap_names();
+        if !names.iter().any(|name| self.name[0].starts_with(name)) {
+            // Taps with names of their own take the profile's shares in name order.
+            names = config.taps.iter().take(profile.taps()).map(|tap| tap.name.clone()).collect();
+        }
+        let indices = pick(&names, &self.name)?;
+        let mut profile = profile.clone();
+        if self.live && !feeding::names_its_start(&profile) {
+            ensure!(
+                indices.len() == profile.taps(),
+                "live taps must agree on when their traffic begins: give every one a profile like `{profile},start={}`",
+                wall_us() / 1_000_000 + 10
+            );
+            profile = profile.starting_at(feeding::soon_us())?;
+        }
+        ensure!(!self.live || profile.end_us() > wall_us(), "the traffic of `{profile}` is already over");
+        let (traffic, pace) = (Traffic::new(&profile), Pace::wall_clock());
+        let source = |index: usize| {
+            let recording = Recording::generated(&profile, &traffic, index);
+            let faults = Faults { lag: self.lag.unwrap_or_default(), ..Faults::default() };
+            if self.live {
+                Source::as_if_live(recording, pace, faults)
+            } else {
+                Source::recorded(recording, None, faults)
+            }
+        };
+        Ok(indices.into_iter().map(|index| (names[index].clone(), source(index))).collect())
+    }
+}
+
+/// The places in `names` of every name and range in `wanted`.
+fn pick(names: &[String], wanted: &[String]) -> anyhow::Result<std::collections::BTreeSet<usize>> {
+    let place = |name: &str| {
+        names.iter().position(|known| known == name).with_context(|| {
+            format!(
+                "--name {name} is neither a tap of the profile nor among as many taps of the configuration"
+            )
+        })
+    };
+    let mut picked = std::collections::BTreeSet::new();
+    for text in wanted {
+        let (first, last) = text.split_once("..").unwrap_or((text, text));
+        let range = place(first)?..=place(last)?;
+        ensure!(!range.is_empty(), "--name {text} runs backwards");
+        picked.extend(range);
+    }
+    Ok(picked)
 }

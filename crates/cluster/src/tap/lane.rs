@@ -15,7 +15,7 @@ pub(super) const SLICE_OVERHEAD_BYTES: u64 = 96;
 #[derive(Default)]
 pub(super) struct Lane {
     /// Slices that wait for an answer, each with the start of its step, oldest first.
-    held: VecDeque<(u64, Slice)>,
+    pub held: VecDeque<(u64, Slice)>,
     pub held_bytes: u64,
     pub gaps: Spans,
     /// The node that claims the shard, while it is connected.

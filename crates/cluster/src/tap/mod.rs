@@ -166,6 +166,11 @@ impl TapBuffer {
         self.rejection.as_deref()
     }
 
+    /// The slices that still wait for an answer, each with the start of its step.
+    pub fn unanswered(&self) -> impl Iterator<Item = &(u64, Slice)> {
+        self.lanes.iter().flat_map(|lane| &lane.held)
+    }
+
     pub fn poll_answer(&mut self) -> Option<Answer> {
         self.answers.pop_front()
     }

@@ -1,0 +1,200 @@
+//! One tap from start to end.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use crosstap_cluster::tap::TapBuffer;
+use crosstap_cluster::wire::{Books, Hello, NodeAddress};
+use crosstap_config::{Config, Identity};
+use crosstap_net::Tls;
+use crosstap_slice::Sharding;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+
+use crate::clock::wall_us;
+use crate::desk::{Desk, Paperwork, State};
+use crate::history::{Event, History};
+use crate::link;
+use crate::source::{Grid, Source};
+use crate::spool::{self, Spool};
+
+const ROUND: Duration = Duration::from_millis(100);
+/// How long a live tap that has stopped waits for its answers. A failover fits in it.
+const LAST_ANSWERS: Duration = Duration::from_secs(15);
+/// How long a recorded tap tries to reach its first node. A live one never gives up.
+const FIRST_CONTACT: Duration = Duration::from_secs(60);
+
+/// Settings that apply to each tap.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub buffer_bytes: u64,
+    pub spool_dir: PathBuf,
+    /// Zero keeps no spool.
+    pub spool_bytes: u64,
+    pub history: Option<PathBuf>,
+}
+
+/// How a tap ended.
+#[derive(Debug)]
+pub struct Outcome {
+    pub name: String,
+    pub books: Books,
+    /// Refused and dropped packets that are in the spool.
+    pub spooled_lost: u64,
+    /// Pending packets that are in the spool. The cluster may have counted them.
+    pub spooled_unanswered: u64,
+    /// The CPU time that went into making up traffic.
+    pub generator_cpu: Duration,
+    pub failure: Option<anyhow::Error>,
+}
+
+pub(crate) struct Agent {
+    pub desk: Arc<Desk>,
+    source: Source,
+    grid: Grid,
+    tls: Tls,
+    options: Options,
+}
+
+impl Agent {
+    pub fn new(config: &Config, name: &str, source: Source, options: &Options) -> anyhow::Result<Agent> {
+        let credentials = config.credentials(&Identity::Tap(name.into()));
+        let credentials = credentials.with_context(|| format!("no credentials for tap {name}"))?;
+        let grid = Grid {
+            sharding: Sharding::new(credentials.hash_key(), config.shards),
+            step_us: config.batch.as_micros() as u64,
+            max_skew_us: config.max_skew.as_micros() as u64,
+        };
+        let hello = Hello {
+            feed: source.feed(),
+            live: source.is_live(),
+            shards: config.shards,
+            step_us: grid.step_us,
+        };
+        if hello.live && options.spool_bytes > 0 {
+            spool::prepare(&options.spool_dir)?;
+        }
+        let nodes = config
+            .nodes
+            .iter()
+            .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
+        let buffer = TapBuffer::new(hello, nodes.collect(), options.buffer_bytes);
+        let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
+        let desk = Arc::new(Desk::new(name, hello, buffer, history));
+        Ok(Agent { desk, source, grid, tls: Tls::new(&credentials)?, options: options.clone() })
+    }
+
+    /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
+    /// since the cluster would keep its fellows waiting for it.
+    pub fn run(self, runtime: &Handle, stop: &AtomicBool) -> Outcome {
+        let Agent { desk, source, grid, tls, options } = self;
+        let spool =
+            |kind| Spool::new(&options.spool_dir, &desk.name, kind, desk.hello.step_us, options.spool_bytes);
+        let (mut lost, mut unanswered) = (spool("lost"), spool("unanswered"));
+        let mut file = |paperwork: Paperwork| {
+            desk.history.iter().for_each(|history| history.append(paperwork.answers.iter().cloned()));
+            lost.keep(paperwork.lost);
+        };
+        let repeatable = source.is_repeatable();
+        let source_desk = Arc::clone(&desk);
+        // This thread is never joined: it may be blocked on a pipe.
+        std::thread::spawn(move || {
+            let end = source.run(&source_desk, &grid);
+            source_desk.state.lock().source_end = Some(end);
+            source_desk.changed.notify_all();
+        });
+
+        let mut links = JoinSet::new();
+        let mut watch = Watch { began: Instant::now(), stopped: None, live: desk.hello.live };
+        let verdict = loop {
+            let mut state = desk.state.lock();
+            for node in links.len()..state.buffer.nodes().len() {
+                links.spawn_on(link::maintain(Arc::clone(&desk), tls.clone(), node), runtime);
+            }
+            if stop.load(Ordering::Relaxed) && !std::mem::replace(&mut state.closing, true) {
+                desk.changed.notify_all();
+            }
+            if let Some(verdict) = watch.verdict(&state) {
+                break verdict;
+            }
+            desk.changed.wait_for(&mut state, ROUND);
+            let paperwork = std::mem::take(&mut state.paperwork);
+            drop(state);
+            file(paperwork);
+        };
+        if verdict.is_err() && !desk.hello.live {
+            stop.store(true, Ordering::Relaxed);
+        }
+        runtime.block_on(links.shutdown());
+
+        let mut state = desk.state.lock();
+        state.closing = true;
+        desk.changed.notify_all();
+        if desk.hello.live {
+            desk.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), LAST_ANSWERS);
+        }
+        file(std::mem::take(&mut state.paperwork));
+        if !repeatable {
+            unanswered.keep(state.buffer.unanswered().cloned().collect());
+        }
+        let books = state.buffer.books().clone();
+        let mut result = verdict.and(state.source_end.take().unwrap_or(Ok(())));
+        if let Some(history) = &desk.history {
+            history.append([Event::End { books: books.clone(), wall_us: wall_us() }]);
+            result = result.and(history.check());
+        }
+        if !desk.hello.live && books.refused > 0 {
+            result = result.and(Err(anyhow!(
+                "{} packets were refused, because the cluster is already past their time",
+                books.refused
+            )));
+        }
+        Outcome {
+            name: desk.name.clone(),
+            books,
+            spooled_lost: lost.packets,
+            spooled_unanswered: unanswered.packets,
+            generator_cpu: state.generator_cpu,
+            failure: result.err(),
+        }
+    }
+}
+
+/// Decides when a tap is over.
+struct Watch {
+    began: Instant,
+    /// When a live tap stopped capturing.
+    stopped: Option<Instant>,
+    live: bool,
+}
+
+impl Watch {
+    fn verdict(&mut self, state: &State) -> Option<anyhow::Result<()>> {
+        let State { buffer, .. } = state;
+        if let Some(reason) = buffer.rejection() {
+            return Some(Err(anyhow!("the cluster turned this agent away: {reason}")));
+        }
+        if state.clock.estimate().is_none()
+            && (state.strangers.len() == buffer.nodes().len()
+                || (!self.live && self.began.elapsed() > FIRST_CONTACT))
+        {
+            let error = state.connect_error.as_deref().unwrap_or("none has answered");
+            return Some(Err(anyhow!("cannot reach any node: {error}")));
+        }
+        let source_ended = state.source_end.is_some();
+        if source_ended && state.finished && buffer.is_settled() {
+            return Some(Ok(()));
+        }
+        if !self.live {
+            return state.closing.then(|| Err(anyhow!("stopped before the cluster had all of its input")));
+        }
+        if state.closing || (source_ended && !state.finished) {
+            let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > LAST_ANSWERS;
+            return (overdue || (source_ended && buffer.books().pending == 0)).then_some(Ok(()));
+        }
+        None
+    }
+}

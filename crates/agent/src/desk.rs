@@ -1,0 +1,168 @@
+//! What a tap's threads and links share. Nothing slow is done under its lock.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crosstap_cluster::tap::{Answer, TapBuffer, Verdict};
+use crosstap_cluster::wire::{Hello, ToTap};
+use crosstap_slice::{Batch, Slice};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
+
+use crate::clock::{ClusterClock, steady_us, wall_us};
+use crate::history::{Event, History};
+
+/// Lost slices wait for the spool's disk up to this size. Further ones are only counted.
+const MAX_UNSPOOLED_BYTES: usize = 256 << 20;
+
+pub struct Desk {
+    pub name: String,
+    pub hello: Hello,
+    pub history: Option<History>,
+    pub state: Mutex<State>,
+    /// Signalled when there is news for the source or the supervisor.
+    pub changed: Condvar,
+    /// Signalled when there is news for the links.
+    pub pushed: watch::Sender<()>,
+}
+
+pub struct State {
+    pub buffer: TapBuffer,
+    pub clock: ClusterClock,
+    /// Nodes that answered with another cluster's certificate or another protocol version.
+    pub strangers: BTreeSet<usize>,
+    /// Why the latest attempt to reach a node failed.
+    pub connect_error: Option<String>,
+    /// The source is to stop.
+    pub closing: bool,
+    /// How the source ended, once it has.
+    pub source_end: Option<anyhow::Result<()>>,
+    /// The buffer has been told that the input has ended.
+    pub finished: bool,
+    pub generator_cpu: Duration,
+    pub paperwork: Paperwork,
+    /// Packets that have been read and are in no batch yet. The books show them as pending.
+    staged: u64,
+    booked_packets: u64,
+}
+
+/// What the supervisor has yet to write.
+#[derive(Default)]
+pub struct Paperwork {
+    pub answers: Vec<Event>,
+    /// Refused and dropped slices, each with the start of its step.
+    pub lost: Vec<(u64, Slice)>,
+    lost_bytes: usize,
+}
+
+/// A source's progress since its last delivery.
+#[derive(Default)]
+pub struct Delivery {
+    pub batches: Vec<Batch>,
+    /// Batches on a wrong clock, which go to the spool and not to the cluster.
+    pub strays: Vec<Batch>,
+    /// Totals since the source began.
+    pub books: crosstap_slice::Books,
+    pub capture_drops: u64,
+    /// The input has ended with these batches.
+    pub finished: bool,
+}
+
+/// The agent is stopping, and the source must return.
+pub struct Closed;
+
+impl Desk {
+    pub fn new(name: &str, hello: Hello, buffer: TapBuffer, history: Option<History>) -> Desk {
+        let state = State {
+            buffer,
+            clock: ClusterClock::default(),
+            strangers: BTreeSet::new(),
+            connect_error: None,
+            closing: false,
+            source_end: None,
+            finished: false,
+            generator_cpu: Duration::ZERO,
+            paperwork: Paperwork::default(),
+            staged: 0,
+            booked_packets: 0,
+        };
+        let (state, changed, pushed) = (Mutex::new(state), Condvar::new(), watch::Sender::new(()));
+        Desk { name: name.into(), hello, history, state, changed, pushed }
+    }
+
+    /// Blocks the source until `ready` holds.
+    pub fn wait_until(&self, ready: impl Fn(&State) -> bool) -> Result<(), Closed> {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |state| !state.closing && !ready(state));
+        if state.closing { Err(Closed) } else { Ok(()) }
+    }
+
+    /// Blocks the source for `span`.
+    pub fn sleep(&self, span: Duration) -> Result<(), Closed> {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| !state.closing, span);
+        if state.closing { Err(Closed) } else { Ok(()) }
+    }
+
+    pub fn deliver(&self, delivery: Delivery) {
+        if let Some(history) = &self.history {
+            history.append(delivery.batches.iter().map(Event::pushed));
+        }
+        let state = &mut *self.state.lock();
+        let batched: u64 = delivery.batches.iter().chain(&delivery.strays).map(Batch::packets).sum();
+        let staged = state.staged + (delivery.books.packets - state.booked_packets) - batched;
+        let books = state.buffer.books_mut();
+        (books.read, books.capture_drops) = (delivery.books.read(), delivery.capture_drops);
+        books.skipped = delivery.books.skipped;
+        books.pending = books.pending + staged - state.staged;
+        books.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
+        (state.staged, state.booked_packets) = (staged, delivery.books.packets);
+        for batch in delivery.strays {
+            let step_us = batch.step(self.hello.step_us).start;
+            batch.slices.into_iter().for_each(|slice| state.paperwork.keep_lost(step_us, slice));
+        }
+        delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch));
+        if delivery.finished {
+            state.buffer.finish();
+            state.finished = true;
+        }
+        self.collect_answers(state);
+        self.pushed.send_replace(());
+    }
+
+    pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
+        let state = &mut *self.state.lock();
+        let mut is_news = true;
+        if let ToTap::Credit(credit) = &message {
+            is_news = state.clock.estimate().is_none();
+            state.clock.handle_sample(node, credit.wall_us, steady_us(), transit_us);
+        }
+        state.buffer.handle_message(node, message);
+        self.collect_answers(state);
+        if is_news {
+            self.changed.notify_all();
+        }
+    }
+
+    fn collect_answers(&self, state: &mut State) {
+        let wall_us = wall_us();
+        while let Some(Answer { step_us, slice, verdict }) = state.buffer.poll_answer() {
+            if self.history.is_some() {
+                let Slice { shard, packets, .. } = slice;
+                state.paperwork.answers.push(Event::Answer { shard, step_us, packets, verdict, wall_us });
+            }
+            if verdict != Verdict::Counted {
+                state.paperwork.keep_lost(step_us, slice);
+            }
+        }
+    }
+}
+
+impl Paperwork {
+    fn keep_lost(&mut self, step_us: u64, slice: Slice) {
+        if self.lost_bytes < MAX_UNSPOOLED_BYTES {
+            self.lost_bytes += slice.bytes.len();
+            self.lost.push((step_us, slice));
+        }
+    }
+}

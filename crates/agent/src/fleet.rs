@@ -1,0 +1,78 @@
+//! Any number of taps in one process.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+
+use crosstap_config::Config;
+use tokio::runtime::Runtime;
+
+use crate::agent::{Agent, Options, Outcome};
+use crate::desk::Desk;
+use crate::source::Source;
+
+/// One thread encrypts a good deal more than one full tap sends.
+const TAPS_PER_NETWORK_THREAD: usize = 4;
+
+/// Running taps. Dropping it stops them.
+pub struct Fleet {
+    desks: Vec<Arc<Desk>>,
+    threads: Vec<JoinHandle<Outcome>>,
+    stop: Arc<AtomicBool>,
+    _network: Runtime,
+}
+
+impl Fleet {
+    /// Starts all the named taps, or none. Setting `stop` makes them stop capturing and wind up.
+    pub fn start(
+        config: &Config,
+        taps: Vec<(String, Source)>,
+        options: &Options,
+        stop: Arc<AtomicBool>,
+    ) -> anyhow::Result<Fleet> {
+        let agents = taps.into_iter().map(|(name, source)| Agent::new(config, &name, source, options));
+        let agents = agents.collect::<anyhow::Result<Vec<_>>>()?;
+        let workers =
+            agents.len().div_ceil(TAPS_PER_NETWORK_THREAD).clamp(1, thread::available_parallelism()?.get());
+        let network =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+        let desks = agents.iter().map(|agent| Arc::clone(&agent.desk)).collect();
+        let run = |agent: Agent| {
+            let (runtime, stop) = (network.handle().clone(), Arc::clone(&stop));
+            thread::spawn(move || agent.run(&runtime, &stop))
+        };
+        let threads = agents.into_iter().map(run).collect();
+        Ok(Fleet { desks, threads, stop, _network: network })
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.threads.iter().all(JoinHandle::is_finished)
+    }
+
+    /// The watermark of the slowest tap whose input has not ended.
+    pub fn watermark_us(&self) -> Option<u64> {
+        let states = self.desks.iter().map(|desk| desk.state.lock());
+        states.filter(|state| !state.finished).map(|state| state.buffer.captured_us()).min()
+    }
+
+    /// How many frames all taps have read, and how many packets the cluster has acknowledged.
+    pub fn read_and_counted(&self) -> (u64, u64) {
+        self.desks.iter().map(|desk| desk.state.lock()).fold((0, 0), |(read, counted), state| {
+            (read + state.buffer.books().read, counted + state.buffer.books().counted)
+        })
+    }
+
+    /// Waits for every tap to end.
+    pub fn join(mut self) -> Vec<Outcome> {
+        self.threads.drain(..).map(|thread| thread.join().expect("a tap's thread panicked")).collect()
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for thread in self.threads.drain(..) {
+            self.stop.store(true, Ordering::Relaxed);
+            _ = thread.join();
+        }
+    }
+}

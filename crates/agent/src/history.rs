@@ -1,0 +1,138 @@
+//! The history file: one JSON line for each thing that a tap pushed or was told, for fault tests to check.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use crosstap_cluster::tap::Verdict;
+use crosstap_cluster::wire::{Books, Hello};
+use crosstap_slice::Batch;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::wall_us;
+
+const VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub tap: String,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// An agent began. The tap's lines up to its next `Start` are that agent's.
+    Start {
+        version: u32,
+        feed: u64,
+        live: bool,
+        wall_us: u64,
+    },
+    /// Written before any node can see the batch. `slices` holds pairs of shard and packets.
+    Pushed {
+        from_us: u64,
+        to_us: u64,
+        lossy: bool,
+        slices: Vec<(u16, u32)>,
+        wall_us: u64,
+    },
+    /// Written a moment after `wall_us`, so an agent that is killed may leave its last answers out.
+    Answer {
+        shard: u16,
+        step_us: u64,
+        packets: u32,
+        #[serde(with = "VerdictName")]
+        verdict: Verdict,
+        wall_us: u64,
+    },
+    End {
+        books: Books,
+        wall_us: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Verdict", rename_all = "snake_case")]
+enum VerdictName {
+    Counted,
+    Refused,
+    Dropped,
+}
+
+impl Event {
+    pub(crate) fn pushed(batch: &Batch) -> Event {
+        let slices = batch.slices.iter().map(|slice| (slice.shard, slice.packets)).collect();
+        Event::Pushed {
+            from_us: batch.from_us,
+            to_us: batch.to_us,
+            lossy: batch.lossy,
+            slices,
+            wall_us: wall_us(),
+        }
+    }
+}
+
+/// Every whole line of a history file.
+pub fn read(path: &Path) -> anyhow::Result<Vec<Line>> {
+    let parse = |text: &str| {
+        let line: Line = serde_json::from_str(text)?;
+        if let Event::Start { version, .. } = line.event {
+            anyhow::ensure!(version == VERSION, "format version {version} is not version {VERSION}");
+        }
+        Ok(line)
+    };
+    let lines =
+        |text: String| text.split_inclusive('\n').filter(|line| line.ends_with('\n')).map(parse).collect();
+    std::fs::read_to_string(path)
+        .map_err(Into::into)
+        .and_then(lines)
+        .with_context(|| path.display().to_string())
+}
+
+/// One tap's handle on a history file, which other taps may append to as well.
+pub(crate) struct History {
+    tap: String,
+    path: PathBuf,
+    file: File,
+    failure: Mutex<Option<io::Error>>,
+}
+
+impl History {
+    pub fn open(path: &Path, tap: &str, hello: Hello) -> anyhow::Result<History> {
+        let file = OpenOptions::new().create(true).append(true).open(path);
+        let file = file.with_context(|| format!("history {}", path.display()))?;
+        let history = History { tap: tap.into(), path: path.into(), file, failure: Mutex::new(None) };
+        history.append([Event::Start {
+            version: VERSION,
+            feed: hello.feed,
+            live: hello.live,
+            wall_us: wall_us(),
+        }]);
+        history.check().map(|()| history)
+    }
+
+    /// Appends with one write, so that lines never mix. A failure does not stop the tap: see [`Self::check`].
+    pub fn append(&self, events: impl IntoIterator<Item = Event>) {
+        let mut text = Vec::new();
+        for event in events {
+            serde_json::to_writer(&mut text, &Line { tap: self.tap.clone(), event })
+                .expect("lines are plain data");
+            text.push(b'\n');
+        }
+        if let Err(error) = (&self.file).write_all(&text) {
+            *self.failure.lock() = Some(error);
+        }
+    }
+
+    pub fn check(&self) -> anyhow::Result<()> {
+        self.failure
+            .lock()
+            .take()
+            .map_or(Ok(()), Err)
+            .with_context(|| format!("history {}", self.path.display()))
+    }
+}

@@ -1,0 +1,148 @@
+//! Sources that follow the wall clock: interfaces, and pipes from capture tools.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crosstap_capture::{Interface, InterfaceOptions};
+use crosstap_cluster::settings::SECOND;
+use crosstap_packet::Frame;
+use parking_lot::Mutex;
+
+use super::Grid;
+use super::guard::Guard;
+use super::recording::Capture;
+use crate::clock::{Reading, wall_us};
+use crate::desk::{Closed, Desk};
+
+const PIPE_ROUND: Duration = Duration::from_millis(20);
+/// How long a capture tool may sit on a frame. libpcap hands frames over at least once a second.
+const PIPE_DELAY_US: u64 = 2 * SECOND;
+
+/// A [`Guard`] with real clocks and a desk to deliver to.
+struct LiveFeed {
+    guard: Guard,
+    desk: Arc<Desk>,
+}
+
+impl LiveFeed {
+    /// Waits for the cluster's clock: a watermark set by a wrong clock could never be taken back.
+    fn start(desk: &Arc<Desk>, grid: &Grid, began_us: u64) -> Result<LiveFeed, Closed> {
+        desk.wait_until(|state| state.clock.estimate().is_some())?;
+        let feed = LiveFeed { guard: Guard::new(grid, read_clocks(desk), began_us), desk: Arc::clone(desk) };
+        feed.report_skew(None);
+        Ok(feed)
+    }
+
+    fn check_clocks(&mut self) {
+        let earlier_skew_us = self.guard.skew_us();
+        self.guard.handle_clocks(read_clocks(&self.desk));
+        self.report_skew(earlier_skew_us);
+    }
+
+    fn report_skew(&self, earlier_skew_us: Option<i64>) {
+        let tap = &self.desk.name;
+        match (earlier_skew_us, self.guard.skew_us()) {
+            (None, Some(skew_us)) => tracing::error!(
+                tap,
+                "this host's clock is {:+.3} s off the cluster's, beyond max-skew; dropping packets until that is fixed",
+                skew_us as f64 / 1e6
+            ),
+            (Some(_), None) => tracing::info!(tap, "this host's clock agrees with the cluster's again"),
+            _ => {}
+        }
+    }
+
+    fn deliver(&mut self) {
+        if let Some(delivery) = self.guard.poll_delivery() {
+            self.desk.deliver(delivery);
+        }
+    }
+
+    fn close(mut self) {
+        self.desk.deliver(self.guard.close());
+    }
+}
+
+fn read_clocks(desk: &Desk) -> Reading {
+    let estimate = desk.state.lock().clock.estimate();
+    Reading::now(estimate.expect("a live feed starts once the cluster's clock is known"))
+}
+
+pub fn capture(
+    name: &str,
+    options: InterfaceOptions,
+    mut interface: Interface,
+    desk: &Arc<Desk>,
+    grid: &Grid,
+) -> anyhow::Result<()> {
+    let Ok(mut feed) = LiveFeed::start(desk, grid, interface.started_us()) else { return Ok(()) };
+    let (mut was_up, mut closing_us) = (true, None);
+    let mut rounds = || loop {
+        let round = interface.poll()?;
+        feed.check_clocks();
+        round.gap_until_us.into_iter().for_each(|until_us| feed.guard.declare_gap(until_us));
+        feed.guard.capture_drops += round.dropped;
+        round.frames().for_each(|(frame, restamped)| feed.guard.push(&frame, restamped));
+        feed.guard.advance(round.watermark_us);
+        feed.deliver();
+        if std::mem::replace(&mut was_up, round.is_up) != round.is_up {
+            tracing::warn!(tap = desk.name, "{name} is {}", if round.is_up { "up again" } else { "down" });
+        }
+        // What the rings held when the tap was told to stop is still read.
+        if desk.state.lock().closing && *closing_us.get_or_insert_with(wall_us) <= round.watermark_us {
+            return Ok(());
+        }
+        // The clock has been set back, and the interface's own watermark cannot follow it.
+        if round.watermark_us > wall_us() + grid.max_skew_us {
+            interface = Interface::open(name, options)?;
+            feed.guard.declare_gap(interface.started_us());
+        }
+    };
+    let end = rounds();
+    feed.close();
+    end
+}
+
+/// The pipe's end is not the tap's: traffic goes on unseen, so the feed stops and does not finish.
+pub fn read_pipe(pipe: Capture, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result<()> {
+    let (opened, began_us) = (Instant::now(), pipe.first_us().unwrap_or_else(wall_us));
+    let Ok(mut feed) = LiveFeed::start(desk, grid, began_us) else { return Ok(()) };
+    if opened.elapsed() > Duration::from_secs(1) {
+        // The tool was kept waiting, and cannot say what it dropped.
+        feed.guard.declare_gap(wall_us());
+    }
+    // The feed, until it is closed, and whether a frame has come since the last round.
+    let shared = Arc::new(Mutex::new((Some(feed), false)));
+    let reader_shared = Arc::clone(&shared);
+    let reader = std::thread::spawn(move || {
+        pipe.read(|frame, repair| {
+            let (Some(feed), is_busy) = &mut *reader_shared.lock() else { return false };
+            // The guard needs the tool's own clock, steps and all.
+            let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
+            if feed.guard.is_ahead(frame.time_us) {
+                feed.check_clocks();
+            }
+            feed.guard.push(&frame, repair.restamped);
+            *is_busy = !feed.guard.is_ahead(frame.time_us);
+            true
+        })
+    });
+    while !reader.is_finished() && desk.sleep(PIPE_ROUND).is_ok() {
+        let (Some(feed), is_busy) = &mut *shared.lock() else { break };
+        feed.check_clocks();
+        if !std::mem::take(is_busy) {
+            feed.guard.advance(wall_us() - PIPE_DELAY_US);
+        }
+        feed.deliver();
+    }
+    let ended = reader.is_finished();
+    shared.lock().0.take().into_iter().for_each(LiveFeed::close);
+    if ended {
+        tracing::warn!(
+            tap = desk.name,
+            "the live input has ended; records are partial until this tap is back or retired"
+        );
+        reader.join().expect("the pipe's reader panicked")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! Where a tap's frames come from.
+
+mod guard;
+mod live;
+mod playback;
+mod recording;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crosstap_capture::{Interface, InterfaceOptions};
+use crosstap_slice::{Feed, Sharding};
+pub use playback::{Faults, Pace};
+pub use recording::Recording;
+
+use crate::clock::wall_us;
+use crate::desk::Desk;
+use playback::Playback;
+use recording::Frames;
+
+/// A pipe whose first frame is stamped this close to the present is live.
+const LIVE_PIPE_WITHIN: Duration = Duration::from_secs(10);
+
+/// One tap's input, open and ready to run.
+pub struct Source {
+    /// The id that another agent with the same input would arrive at too.
+    lasting_feed: Option<u64>,
+    random_feed: u64,
+    kind: Kind,
+}
+
+enum Kind {
+    Played(Recording, Playback),
+    Pipe(Box<recording::Capture>),
+    Interface(String, InterfaceOptions, Interface),
+}
+
+/// How the cluster wants packets cut up, and how far it trusts their times.
+#[derive(Clone)]
+pub(crate) struct Grid {
+    pub sharding: Sharding,
+    pub step_us: u64,
+    pub max_skew_us: u64,
+}
+
+impl Grid {
+    fn feed(&self) -> Feed {
+        Feed::new(self.sharding.clone(), self.step_us)
+    }
+
+    fn floor(&self, time_us: u64) -> u64 {
+        time_us - time_us % self.step_us
+    }
+}
+
+impl Source {
+    /// Plays a recording for a cluster that waits for it: flat out, or no faster than `pace`.
+    pub fn recorded(recording: Recording, pace: Option<Pace>, faults: Faults) -> Source {
+        let lasting_feed =
+            recording.id.map(|id| recording::hash(format!("{id} {:?}", faults.outages_us).as_bytes()));
+        Source::new(lasting_feed, Kind::Played(recording, Playback { pace, live: false, faults }))
+    }
+
+    /// Plays a recording as a live tap, which the cluster may give up on.
+    pub fn as_if_live(recording: Recording, pace: Pace, faults: Faults) -> Source {
+        Source::new(None, Kind::Played(recording, Playback { pace: Some(pace), live: true, faults }))
+    }
+
+    /// Reads a file or a pipe as it comes. A pipe is live if `live` says so or its first frame is recent.
+    pub fn read(recording: Recording, live: bool) -> Source {
+        let is_recent =
+            |first_us: u64| u128::from(first_us.abs_diff(wall_us())) < LIVE_PIPE_WITHIN.as_micros();
+        let live = live || recording.first_us().is_some_and(is_recent);
+        match recording {
+            Recording { id: None, frames: Frames::Captured(pipe) } if live => {
+                Source::new(None, Kind::Pipe(pipe))
+            }
+            recording => Source::recorded(recording, None, Faults::default()),
+        }
+    }
+
+    pub fn interface(name: &str, options: InterfaceOptions) -> anyhow::Result<Source> {
+        Ok(Source::new(None, Kind::Interface(name.into(), options, Interface::open(name, options)?)))
+    }
+
+    fn new(lasting_feed: Option<u64>, kind: Kind) -> Source {
+        Source { lasting_feed, random_feed: rand::random(), kind }
+    }
+
+    /// Equal for two sources only if they make the same batches.
+    pub fn feed(&self) -> u64 {
+        self.lasting_feed.unwrap_or(self.random_feed)
+    }
+
+    pub fn is_live(&self) -> bool {
+        !matches!(self.kind, Kind::Played(_, Playback { live: false, .. }))
+    }
+
+    /// Whether a new agent could take up where this one stops.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        self.lasting_feed.is_some()
+    }
+
+    /// Delivers batches until the input ends or the desk closes.
+    pub(crate) fn run(self, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result<()> {
+        match self.kind {
+            Kind::Played(recording, playback) => playback.play(recording, desk, grid),
+            Kind::Pipe(pipe) => live::read_pipe(*pipe, desk, grid),
+            Kind::Interface(name, options, interface) => live::capture(&name, options, interface, desk, grid),
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Plays a recording into the buffer, flat out or paced, with the faults that were asked for.
+//!
+//! Batches are made exactly as `analyze` would see the frames. Pacing only decides when each is let go.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use crosstap_packet::Frame;
+use crosstap_slice::{Batch, Feed};
+use crosstap_traffic::Block;
+
+use super::Grid;
+use super::recording::{Frames, Recording};
+use crate::clock::wall_us;
+use crate::desk::{Closed, Delivery, Desk};
+
+/// Ties capture time to the present.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    origin: Instant,
+    origin_us: u64,
+    /// Whatever is stamped before the tap starts has passed it by.
+    joins_late: bool,
+}
+
+impl Pace {
+    /// Capture time is `time_us` now.
+    pub fn starting_at(time_us: u64) -> Pace {
+        Pace { origin: Instant::now(), origin_us: time_us, joins_late: false }
+    }
+
+    /// Capture time is the wall clock's. A tap that starts after its traffic has begun declares a gap.
+    pub fn wall_clock() -> Pace {
+        Pace { joins_late: true, ..Pace::starting_at(wall_us()) }
+    }
+
+    fn now_us(&self) -> u64 {
+        self.origin_us + self.origin.elapsed().as_micros() as u64
+    }
+}
+
+/// What goes wrong with a tap on request. Ranges are in capture time.
+#[derive(Clone, Debug, Default)]
+pub struct Faults {
+    /// Everything is delivered this much later.
+    pub lag: Duration,
+    /// The tap holds its batches for this time and then delivers them.
+    pub stalls_us: Vec<Range<u64>>,
+    /// The tap loses these frames and declares the gap.
+    pub outages_us: Vec<Range<u64>>,
+}
+
+pub(super) struct Playback {
+    pub pace: Option<Pace>,
+    pub live: bool,
+    pub faults: Faults,
+}
+
+struct Player<'a> {
+    playback: Playback,
+    desk: &'a Desk,
+    grid: &'a Grid,
+    feed: Feed,
+    /// Frames before this time are lost.
+    outage_end_us: u64,
+    /// When the next of `playback.faults.outages_us`, which are latest first, begins.
+    next_outage_us: u64,
+    capture_drops: u64,
+}
+
+impl Playback {
+    pub fn play(mut self, recording: Recording, desk: &Desk, grid: &Grid) -> anyhow::Result<()> {
+        self.faults.outages_us.sort_by_key(|outage| std::cmp::Reverse(outage.start));
+        if self.pace.is_none() && desk.sleep(self.faults.lag).is_err() {
+            return Ok(());
+        }
+        let first_us = recording.first_us().unwrap_or(u64::MAX);
+        let late = self.pace.filter(|pace| pace.joins_late && pace.now_us() > first_us + self.lag_us());
+        let feed = grid.feed();
+        let mut player = Player {
+            playback: self,
+            desk,
+            grid,
+            feed,
+            outage_end_us: 0,
+            next_outage_us: 0,
+            capture_drops: 0,
+        };
+        match recording.frames {
+            Frames::Captured(capture) => {
+                let mut went = Ok(());
+                let end = capture.read(|frame, repair| {
+                    went = player.push(frame, repair.restamped);
+                    went.is_ok()
+                });
+                if end.is_err() {
+                    player.feed.batcher.declare_gap(0);
+                }
+                _ = went.and_then(|()| player.finish());
+                Ok(end?)
+            }
+            Frames::Generated(mut generator) => {
+                let (mut block, mut cpu, mut late) = (Block::default(), Duration::ZERO, late);
+                let mut went = Ok(());
+                while went.is_ok() && generator.fill(&mut block, &mut cpu) {
+                    went = match late {
+                        Some(pace) => {
+                            player.feed.batcher.declare_gap(block.watermark_us() + 1);
+                            late = late
+                                .filter(|_| block.watermark_us() + player.playback.lag_us() < pace.now_us());
+                            desk.wait_until(|_| true)
+                        }
+                        None => player.push_block(&block),
+                    };
+                }
+                desk.state.lock().generator_cpu = cpu;
+                _ = went.and_then(|()| player.finish());
+                Ok(())
+            }
+        }
+    }
+
+    fn lag_us(&self) -> u64 {
+        self.faults.lag.as_micros() as u64
+    }
+
+    /// How far a paced tap may have delivered when capture time is `now_us`.
+    fn due_us(&self, now_us: u64) -> u64 {
+        let due_us = now_us.saturating_sub(self.lag_us());
+        self.faults
+            .stalls_us
+            .iter()
+            .filter(|stall| stall.contains(&due_us))
+            .fold(due_us, |us, stall| us.min(stall.start))
+    }
+}
+
+impl Player<'_> {
+    fn push_block(&mut self, block: &Block) -> Result<(), Closed> {
+        block.frames().try_for_each(|frame| self.push(&frame, false))?;
+        // A generated tap may be quiet for a long time, and the others should not have to wait for it.
+        if self.playback.live && block.watermark_us() < self.next_outage_us {
+            self.feed.batcher.advance(block.watermark_us());
+            self.release_sealed()?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn push(&mut self, frame: &Frame, restamped: bool) -> Result<(), Closed> {
+        if frame.time_us >= self.next_outage_us {
+            self.begin_outages(frame.time_us)?;
+        }
+        if frame.time_us < self.outage_end_us {
+            self.capture_drops += 1;
+            return Ok(());
+        }
+        self.feed.push(frame, restamped);
+        self.release_sealed()
+    }
+
+    #[cold]
+    fn begin_outages(&mut self, now_us: u64) -> Result<(), Closed> {
+        let outages = &mut self.playback.faults.outages_us;
+        while let Some(outage) = outages.pop_if(|outage| outage.start <= now_us) {
+            self.feed.batcher.advance(outage.start);
+            self.feed.batcher.declare_gap(outage.end);
+            self.outage_end_us = self.outage_end_us.max(outage.end);
+        }
+        self.next_outage_us = outages.last().map_or(u64::MAX, |outage| outage.start);
+        self.release_sealed()
+    }
+
+    #[inline]
+    fn release_sealed(&mut self) -> Result<(), Closed> {
+        while let Some(batch) = self.feed.batcher.poll_batch() {
+            self.release(batch, false)?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<(), Closed> {
+        let until_us = self.feed.batcher.finish();
+        let mut finished = false;
+        while let Some(batch) = self.feed.batcher.poll_batch() {
+            finished = batch.to_us == until_us;
+            self.release(batch, finished)?;
+        }
+        if !finished {
+            self.deliver(None, true);
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn release(&mut self, mut batch: Batch, finished: bool) -> Result<(), Closed> {
+        match self.playback.pace {
+            Some(pace) => self.wait_until_due(pace, &mut batch)?,
+            None => {
+                let stalls = &mut self.playback.faults.stalls_us;
+                for stall in stalls.extract_if(.., |stall| stall.start < batch.to_us) {
+                    self.desk.sleep(Duration::from_micros(stall.end - stall.start))?;
+                }
+            }
+        }
+        self.desk.wait_until(|state| self.playback.live || state.buffer.has_room())?;
+        self.deliver(Some(batch), finished);
+        Ok(())
+    }
+
+    /// Meanwhile a live tap delivers the quiet time before the batch's packets, step by step.
+    fn wait_until_due(&self, pace: Pace, batch: &mut Batch) -> Result<(), Closed> {
+        loop {
+            let due_us = self.playback.due_us(pace.now_us());
+            if due_us >= batch.to_us {
+                return Ok(());
+            }
+            let line_us = self.grid.floor(due_us);
+            if self.playback.live && line_us > batch.from_us {
+                let quiet =
+                    Batch { from_us: batch.from_us, to_us: line_us, lossy: batch.lossy, slices: Vec::new() };
+                self.deliver(Some(quiet), false);
+                batch.from_us = line_us;
+            }
+            let next_us = batch.to_us.min(line_us + self.grid.step_us);
+            self.desk.sleep(Duration::from_micros(next_us - due_us).max(Duration::from_millis(1)))?;
+        }
+    }
+
+    fn deliver(&self, batch: Option<Batch>, finished: bool) {
+        let (books, capture_drops) = (self.feed.books().clone(), self.capture_drops);
+        self.desk.deliver(Delivery {
+            batches: Vec::from_iter(batch),
+            strays: Vec::new(),
+            books,
+            capture_drops,
+            finished,
+        });
+    }
+}

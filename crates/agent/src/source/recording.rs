@@ -1,0 +1,141 @@
+//! Traffic that can be read at any speed: files, pipes and the generator.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use crosstap_capture::{CaptureError, CaptureFile};
+use crosstap_packet::Frame;
+use crosstap_traffic::{Block, Profile, TapTraffic, Traffic};
+use rustix::time::{ClockId, clock_gettime};
+use siphasher::sip::SipHasher13;
+
+/// A file is known by its length and this much of its start.
+const ID_BYTES: u64 = 1 << 20;
+
+pub struct Recording {
+    /// Equal for equal traffic. A pipe has none.
+    pub(super) id: Option<u64>,
+    pub(super) frames: Frames,
+}
+
+pub(super) enum Frames {
+    Captured(Box<Capture>),
+    Generated(Box<Generator>),
+}
+
+pub(super) fn hash(bytes: &[u8]) -> u64 {
+    SipHasher13::new().hash(bytes)
+}
+
+impl Recording {
+    /// Opens a capture file, a named pipe, or standard input for `-`, and waits for the first frame.
+    pub fn open(path: &Path) -> anyhow::Result<Recording> {
+        let (id, file) = if path == Path::new("-") {
+            (None, CaptureFile::from_reader("standard input", Box::new(io::stdin()))?)
+        } else {
+            let file = CaptureFile::open(path)?;
+            (file_id(path).with_context(|| path.display().to_string())?, file)
+        };
+        Ok(Recording { id, frames: Frames::Captured(Box::new(Capture::new(file))) })
+    }
+
+    /// One tap's share of `traffic`, which was made from `profile`.
+    pub fn generated(profile: &Profile, traffic: &Traffic, tap: usize) -> Recording {
+        // Another release may generate other frames.
+        let id = hash(format!("{} {profile} {tap}", env!("CARGO_PKG_VERSION")).as_bytes());
+        let generator =
+            Generator { traffic: traffic.clone(), tap, start_us: profile.start_us(), running: None };
+        Recording { id: Some(id), frames: Frames::Generated(Box::new(generator)) }
+    }
+
+    /// When the traffic begins, unless there is none.
+    pub fn first_us(&self) -> Option<u64> {
+        match &self.frames {
+            Frames::Captured(capture) => capture.first_us(),
+            Frames::Generated(generator) => Some(generator.start_us),
+        }
+    }
+}
+
+fn file_id(path: &Path) -> io::Result<Option<u64>> {
+    let metadata = path.metadata()?;
+    if !metadata.is_file() {
+        return Ok(None);
+    }
+    let mut bytes = metadata.len().to_le_bytes().to_vec();
+    File::open(path)?.take(ID_BYTES).read_to_end(&mut bytes)?;
+    Ok(Some(hash(&bytes)))
+}
+
+/// A capture whose first frame has been looked at.
+pub(super) struct Capture {
+    file: CaptureFile,
+    first: Result<Option<FirstFrame>, CaptureError>,
+}
+
+struct FirstFrame {
+    time_us: u64,
+    link_type: u16,
+    wire_len: u32,
+    data: Vec<u8>,
+}
+
+/// What a capture's reader did to a frame's timestamp.
+#[derive(Clone, Copy)]
+pub(super) struct Repair {
+    pub restamped: bool,
+    /// What was added to the frame before this one.
+    pub shift_us: u64,
+}
+
+impl Capture {
+    fn new(mut file: CaptureFile) -> Capture {
+        let keep = |Frame { time_us, link_type, wire_len, data }| FirstFrame {
+            time_us,
+            link_type,
+            wire_len,
+            data: data.into(),
+        };
+        let first = file.next_frame().map(|frame| frame.map(keep));
+        Capture { file, first }
+    }
+
+    pub fn first_us(&self) -> Option<u64> {
+        self.first.as_ref().ok()?.as_ref().map(|first| first.time_us)
+    }
+
+    /// Passes on every frame, until `each` returns false.
+    #[inline]
+    pub fn read(mut self, mut each: impl FnMut(&Frame, Repair) -> bool) -> Result<(), CaptureError> {
+        let Some(FirstFrame { time_us, link_type, wire_len, data }) = self.first? else { return Ok(()) };
+        let repair = Repair { restamped: self.file.restamped(), shift_us: self.file.time_shift_us() };
+        let mut goes_on = each(&Frame { time_us, link_type, wire_len, data: &data }, repair);
+        while goes_on {
+            let shift_us = self.file.time_shift_us();
+            let Some((frame, restamped)) = self.file.next_flagged()? else { break };
+            goes_on = each(&frame, Repair { restamped, shift_us });
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct Generator {
+    traffic: Traffic,
+    tap: usize,
+    start_us: u64,
+    running: Option<TapTraffic>,
+}
+
+impl Generator {
+    /// Fills `block`, or returns false at the end. The CPU time that this takes is added to `cpu`.
+    pub fn fill(&mut self, block: &mut Block, cpu: &mut Duration) -> bool {
+        let thread_cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let before = thread_cpu();
+        let filled = self.running.get_or_insert_with(|| self.traffic.tap(self.tap)).fill(block);
+        *cpu += thread_cpu() - before;
+        filled
+    }
+}
