@@ -4,7 +4,11 @@
 //! [`node::Node`] passes them to its [`owner::Worker`]s, stores what those produce on two disks, and
 //! proposes it to the [`ledger::Ledger`]. Answers and exported files follow from the ledger alone.
 
+pub mod blob;
+mod leader;
 pub mod ledger;
+pub mod node;
+pub mod owner;
 pub mod settings;
 pub mod spans;
 pub mod status;

@@ -81,9 +81,10 @@ pub struct Part {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToTap {
-    /// The feed is registered. Sent again when the list of nodes changes.
+    /// The feed is registered. Sent again when its end is committed, or the list of nodes changes.
     Welcome {
         took_over: bool,
+        ended: bool,
         nodes: Vec<NodeAddress>,
     },
     Claims(Vec<Claim>),
@@ -114,7 +115,7 @@ pub struct Credit {
     pub analysed_us: u64,
     /// How many bytes of that and later steps the tap may have waiting at the node.
     pub share_bytes: u64,
-    /// The node's wall clock, in microseconds since the Unix epoch.
+    /// The node's wall clock, in microseconds since the Unix epoch. The driver fills it in.
     pub wall_us: u64,
 }
 
@@ -154,6 +155,17 @@ pub struct Load {
     pub budget_bytes: u64,
     /// Packets analysed since the process started.
     pub packets: u64,
+}
+
+impl Load {
+    pub fn add(&mut self, other: &Load) {
+        self.half_open += other.half_open;
+        self.established += other.established;
+        self.table_bytes += other.table_bytes;
+        self.queued_bytes += other.queued_bytes;
+        self.budget_bytes += other.budget_bytes;
+        self.packets += other.packets;
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

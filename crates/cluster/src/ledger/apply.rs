@@ -12,8 +12,6 @@ use crate::settings::SECOND;
 /// analysed but not yet committed.
 const NEW_TAP_MARGIN_US: u64 = 5 * SECOND;
 
-const FENCED_FEEDS_KEPT: usize = 8;
-
 impl Ledger {
     pub fn apply(&mut self, command: &Command) {
         self.version += 1;
@@ -114,6 +112,7 @@ impl Ledger {
         member.last_commit = sequence;
         member.outbox.extend(commit.files.iter().map(|file| (file.piece.id, Arc::new(file.clone()))));
         self.totals.add(&commit.totals);
+        add_gaps(&mut self.gaps_us, commit.gaps_us.clone());
     }
 
     fn is_valid(&self, commit: &Commit) -> bool {
@@ -177,12 +176,10 @@ impl Ledger {
         if reopens {
             tap.reopen(from_us, version);
         }
-        tap.fenced.extend(tap.feed.map(|old| old.id));
-        if tap.fenced.len() > FENCED_FEEDS_KEPT {
-            tap.fenced.remove(0);
-        }
+        let took_over = tap.feed.is_some();
+        tap.fence_feed();
         tap.incarnation += 1;
-        tap.feed = Some(Feed { id: feed, live, took_over: tap.feed.is_some() });
+        tap.feed = Some(Feed { id: feed, live, took_over });
     }
 
     /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.

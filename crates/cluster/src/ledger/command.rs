@@ -1,5 +1,7 @@
 //! The entries of the Raft log. They are stored, so variants are only ever appended.
 
+use std::collections::BTreeMap;
+
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +48,7 @@ pub struct Commit {
     pub released: Vec<ShardId>,
     pub files: Vec<Outgoing>,
     pub totals: Totals,
+    pub gaps_us: BTreeMap<TapId, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

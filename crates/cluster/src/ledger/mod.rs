@@ -23,6 +23,8 @@ use crate::settings::Layout;
 pub type NodeId = u16;
 pub type ShardId = u16;
 
+const FENCED_FEEDS_KEPT: usize = 8;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     pub layout: Layout,
@@ -36,6 +38,8 @@ pub struct Ledger {
     pub taps: Arc<Vec<Tap>>,
     pub shards: Vec<Arc<Shard>>,
     pub totals: Totals,
+    /// For each tap that has had gaps, their length summed over all shards.
+    pub gaps_us: BTreeMap<TapId, u64>,
 }
 
 /// A node as the operator declares it.
@@ -126,6 +130,7 @@ pub struct Shard {
 pub struct Delta {
     pub piece: Piece,
     pub position_us: u64,
+    pub open_connections: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -161,7 +166,7 @@ pub struct Piece {
 pub struct Outgoing {
     pub piece: Piece,
     pub path: String,
-    /// Its records, counted by the grid step of their last packet, to tell how many are late.
+    /// Its records, counted by the time of their last packet, to tell how many are late.
     pub last_seen: Vec<(u64, u64)>,
 }
 
@@ -192,6 +197,13 @@ impl Totals {
     }
 }
 
+pub(crate) fn add_gaps(sums_us: &mut BTreeMap<TapId, u64>, gaps_us: impl IntoIterator<Item = (TapId, u64)>) {
+    for (tap, gap_us) in gaps_us {
+        let sum_us = sums_us.entry(tap).or_default();
+        *sum_us = sum_us.saturating_add(gap_us);
+    }
+}
+
 impl Ledger {
     /// The ledger of a cluster that has done nothing yet.
     pub fn genesis(layout: Layout, nodes: Vec<NodeSpec>, taps: Vec<TapSpec>) -> Ledger {
@@ -203,6 +215,7 @@ impl Ledger {
             taps: Arc::default(),
             shards: (0..layout.shards).map(|_| Arc::default()).collect(),
             totals: Totals::default(),
+            gaps_us: BTreeMap::new(),
         };
         nodes.into_iter().for_each(|spec| ledger.add_node(spec));
         ledger.add_taps(taps);
@@ -232,7 +245,7 @@ impl Ledger {
             .filter(|(_, m)| m.standing != Standing::Retired)
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+    pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> + Clone {
         (0..=ShardId::MAX).zip(self.shards.iter().map(|shard| &**shard))
     }
 
@@ -250,6 +263,18 @@ impl Ledger {
 
     pub fn highest_position_us(&self) -> u64 {
         self.shards.iter().map(|shard| shard.position_us).max().unwrap_or(0)
+    }
+
+    /// Whether every tap has ended, and every connection's record has reached the sink.
+    pub fn is_finished(&self) -> bool {
+        let lowest_us = self.lowest_position_us();
+        !self.taps.is_empty()
+            && self.taps.iter().all(|tap| tap.is_over(lowest_us))
+            && self
+                .shards
+                .iter()
+                .all(|shard| shard.chain.last().is_none_or(|delta| delta.open_connections == 0))
+            && self.outbox().next().is_none()
     }
 
     /// On how many disks a piece must be before it is committed.
@@ -293,7 +318,15 @@ impl Tap {
     /// Declares a tap that is over anew, with no feed yet.
     fn reopen(&mut self, from_us: u64, version: u64) {
         (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        (self.waived_us, self.feed) = (0, None);
+        self.waived_us = 0;
+        self.fence_feed();
+    }
+
+    fn fence_feed(&mut self) {
+        self.fenced.extend(self.feed.take().map(|old| old.id));
+        if self.fenced.len() > FENCED_FEEDS_KEPT {
+            self.fenced.remove(0);
+        }
     }
 
     /// Whether every shard is past the tap's end, given the lowest committed position.

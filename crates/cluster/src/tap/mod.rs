@@ -34,6 +34,8 @@ pub struct TapBuffer {
     took_over: bool,
     settled_us: u64,
     finished: bool,
+    /// Whether the ledger knows where the feed ends.
+    end_is_committed: bool,
     rejection: Option<String>,
     books: Books,
     answers: VecDeque<Answer>,
@@ -85,6 +87,7 @@ impl TapBuffer {
             took_over: false,
             settled_us: 0,
             finished: false,
+            end_is_committed: false,
             rejection: None,
             books: Books::default(),
             answers: VecDeque::new(),
@@ -158,7 +161,12 @@ impl TapBuffer {
 
     /// Whether the cluster needs nothing more of what was pushed, so that the agent may exit.
     pub fn is_settled(&self) -> bool {
-        self.committed_us() >= self.captured_us
+        self.committed_us() >= self.captured_us && (self.end_is_committed || !self.finished)
+    }
+
+    /// The slices that still wait for an answer, each with the start of its step.
+    pub fn unanswered(&self) -> impl Iterator<Item = (u64, &Slice)> {
+        self.lanes.iter().flat_map(Lane::held)
     }
 
     /// Why the cluster has turned this agent away, if it has.
@@ -189,8 +197,9 @@ impl TapBuffer {
     pub fn handle_message(&mut self, node: usize, message: ToTap) {
         let Some(link) = &mut self.links[node] else { return };
         match message {
-            ToTap::Welcome { took_over, nodes } => {
+            ToTap::Welcome { took_over, ended, nodes } => {
                 link.welcomed = true;
+                self.end_is_committed |= ended;
                 if took_over && !self.took_over {
                     self.took_over = true;
                     self.mark_takeover();

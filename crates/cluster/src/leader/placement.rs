@@ -1,0 +1,117 @@
+//! Where shards and their second copies should be.
+
+use crate::ledger::{Ledger, NodeId, Placement, Standing};
+
+/// How much a node can be trusted with, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fitness {
+    /// Down, or about to be fenced.
+    Gone,
+    /// Keeps what it has, but gets nothing.
+    Doubtful,
+    /// May take shards that have no owner.
+    Fit,
+    /// Has been fit for a while, so shards are moved to it to even out the load.
+    Steady,
+}
+
+/// At most one shard in this many is on the move, which bounds the cost of a node joining under load.
+const MOVING_ONE_IN: usize = 8;
+
+/// The changes that the shard map needs, given each member's fitness.
+pub fn plan(ledger: &Ledger, fitness: &[Fitness]) -> Vec<Placement> {
+    let level = |node: NodeId| fitness[usize::from(node)];
+    let is_active = |node: NodeId| ledger.member(node).standing == Standing::Active;
+    let at_least = |wanted| -> Vec<NodeId> {
+        ledger
+            .nodes()
+            .map(|(node, _)| node)
+            .filter(|&node| level(node) >= wanted && is_active(node))
+            .collect()
+    };
+    let (fit, steady) = (at_least(Fitness::Fit), at_least(Fitness::Steady));
+    let current = ledger.shards().map(|(shard, s)| Placement {
+        shard,
+        owner: s.owner,
+        standby: s.standby,
+        moving_to: s.moving_to,
+    });
+    let mut plan: Vec<_> = current.clone().collect();
+
+    let has_owner = |p: &Placement| p.owner.is_some_and(|node| level(node) > Fitness::Gone);
+    let mut counts = vec![0usize; ledger.members.len()];
+    for p in &mut plan {
+        p.moving_to = p.moving_to.filter(|heir| has_owner(p) && fit.contains(heir));
+        if let Some(node) = p.moving_to.or(p.owner).filter(|_| has_owner(p)) {
+            counts[usize::from(node)] += 1;
+        }
+    }
+    let lightest =
+        |among: &[NodeId], counts: &[usize]| among.iter().copied().min_by_key(|&n| counts[usize::from(n)]);
+
+    // The standby has the shard's state on its own disk, so it is the quickest heir. But when a site fails,
+    // the standbys alone could be left with far more than their share.
+    let fair_share = plan.len().div_ceil(fit.len().max(1));
+    for p in plan.iter_mut().filter(|p| !has_owner(p)) {
+        let standby = p.standby.filter(|&node| fit.contains(&node) && counts[usize::from(node)] < fair_share);
+        if let Some(heir) = standby.or_else(|| lightest(&fit, &counts)) {
+            p.owner = Some(heir);
+            counts[usize::from(heir)] += 1;
+        }
+    }
+
+    let mut moving = plan.iter().filter(|p| p.moving_to.is_some()).count();
+    let limit = plan.len().div_ceil(MOVING_ONE_IN);
+    while moving < limit
+        && let Some(heir) = lightest(&steady, &counts)
+    {
+        let weight = |node: NodeId| if is_active(node) { counts[usize::from(node)] } else { usize::MAX };
+        let settled =
+            plan.iter_mut().filter(|p| p.moving_to.is_none() && p.owner == ledger.shard(p.shard).owner);
+        let Some(p) = settled.filter(|p| has_owner(p)).max_by_key(|p| p.owner.map(weight)) else { break };
+        let Some(donor) = p.owner.filter(|&donor| weight(donor) > counts[usize::from(heir)] + 1) else {
+            break;
+        };
+        p.moving_to = Some(heir);
+        counts[usize::from(donor)] -= 1;
+        counts[usize::from(heir)] += 1;
+        moving += 1;
+    }
+
+    scatter_standbys(ledger, &mut plan, &at_least(Fitness::Doubtful));
+    plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
+}
+
+/// Deals each owner's shards round the nodes of the other sites, or round its neighbours if there is one site.
+fn scatter_standbys(ledger: &Ledger, plan: &mut [Placement], running: &[NodeId]) {
+    let site = |node: NodeId| &ledger.member(node).spec.site;
+    let mut owned: Vec<_> = ledger.members.iter().map(|_| Vec::new()).collect();
+    for p in plan {
+        if let Some(owner) = p.owner {
+            owned[usize::from(owner)].push(p);
+        }
+    }
+    let mut turn = 0;
+    for (owner, shards) in (0..).zip(owned) {
+        let mut choices: Vec<_> = running.iter().copied().filter(|&node| site(node) != site(owner)).collect();
+        if choices.is_empty() {
+            choices.extend(running.iter().filter(|&&node| node != owner));
+        }
+        // A standby that is within its share stays, since it has the shard's earlier deltas.
+        let share = shards.len().div_ceil(choices.len().max(1));
+        let mut counts = vec![0; choices.len()];
+        let mut homeless = Vec::new();
+        for p in shards {
+            match choices.iter().position(|&node| Some(node) == p.standby).filter(|&i| counts[i] < share) {
+                Some(index) => counts[index] += 1,
+                None => homeless.push(p),
+            }
+        }
+        for p in homeless {
+            turn += 1;
+            let index = (0..choices.len()).map(|i| (i + turn) % choices.len()).min_by_key(|&i| counts[i]);
+            p.standby = index.map(|index| choices[index]);
+            index.into_iter().for_each(|index| counts[index] += 1);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! One commit, from the workers' cut to its entry in the ledger. Analysis carries on meanwhile.
+
+use std::collections::BTreeMap;
+
+use crosstap_export::Chunk;
+
+use super::io::{Context, Output, RequestId};
+use super::replicate::{Replication, Shunned};
+use crate::blob::Blob;
+use crate::ledger::{Command, Commit, CommitId, Delta, Outgoing, Piece, PieceId, ShardCommit, ShardId};
+use crate::owner::{Cut, Job, ShardCut, Tally};
+use crate::settings::RETRY_US;
+
+pub(super) struct InFlight {
+    pub id: CommitId,
+    pub started_us: u64,
+    ledger_version: u64,
+    released: Vec<ShardId>,
+    pub shards: Vec<ShardCut>,
+    files: Vec<(String, PieceId)>,
+    tally: Tally,
+    phase: Phase,
+}
+
+enum Phase {
+    Cutting { awaited: usize, chunks: Vec<Chunk> },
+    Sealing,
+    Storing(Replication),
+    Proposing { commit: Commit, due_us: u64 },
+}
+
+impl InFlight {
+    pub fn start(cx: &mut Context, id: CommitId, workers: usize, released: Vec<ShardId>) -> InFlight {
+        for worker in 0..workers {
+            cx.emit(Output::ToWorker { worker, job: Job::Cut { commit: id, release: released.clone() } });
+        }
+        InFlight {
+            id,
+            started_us: cx.now_us,
+            ledger_version: cx.ledger.version,
+            released,
+            shards: Vec::new(),
+            files: Vec::new(),
+            tally: Tally::default(),
+            phase: Phase::Cutting { awaited: workers, chunks: Vec::new() },
+        }
+    }
+
+    pub fn handle_cut(&mut self, cx: &mut Context, worker: usize, cut: Cut) {
+        let Phase::Cutting { awaited, chunks } = &mut self.phase else {
+            unreachable!("each worker cuts once")
+        };
+        self.shards.extend(cut.shards);
+        self.tally.add(&cut.tally);
+        chunks.push(cut.chunk);
+        *awaited -= 1;
+        if *awaited == 0 {
+            let CommitId { node, epoch, sequence } = self.id;
+            let name = format!(
+                "{}-{:x}-{epoch}-{sequence}",
+                cx.ledger.member(node).spec.name,
+                cx.ledger.member(node).boot_nonce
+            );
+            cx.emit(Output::ToWorker {
+                worker,
+                job: Job::Seal { commit: self.id, name, chunks: std::mem::take(chunks) },
+            });
+            self.phase = Phase::Sealing;
+        }
+    }
+
+    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Blob)>) {
+        let mut blobs: Vec<_> = self.shards.iter().map(|cut| cut.delta.clone()).collect();
+        for (path, blob) in files {
+            self.files.push((path, blob.id));
+            blobs.push(blob);
+        }
+        self.shards.iter_mut().for_each(|cut| cut.delta.bytes = Default::default());
+        self.phase = Phase::Storing(Replication::new(cx, blobs));
+    }
+
+    pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
+        if let Phase::Storing(replication) = &mut self.phase {
+            replication.handle_stored(cx, request, synced);
+        }
+    }
+
+    /// `epoch_of` gives the epoch in which a shard was loaded.
+    pub fn poll(&mut self, cx: &mut Context, shunned: &mut Shunned, epoch_of: impl Fn(ShardId) -> u64) {
+        if let Phase::Storing(replication) = &mut self.phase
+            && let Some(pieces) = replication.poll(cx, shunned)
+        {
+            self.phase = Phase::Proposing { commit: self.describe(pieces, epoch_of), due_us: 0 };
+        }
+        if let Phase::Proposing { commit, due_us } = &mut self.phase
+            && cx.now_us >= *due_us
+        {
+            *due_us = cx.now_us + RETRY_US;
+            cx.emit(Output::Propose(Command::Commit(commit.clone())));
+        }
+    }
+
+    fn describe(&mut self, pieces: BTreeMap<PieceId, Piece>, epoch_of: impl Fn(ShardId) -> u64) -> Commit {
+        let mut totals = self.tally.totals;
+        totals.committed_bytes = pieces.values().map(|piece| piece.len).sum();
+        let shards = self.shards.iter().map(|cut| ShardCommit {
+            shard: cut.shard,
+            epoch: epoch_of(cut.shard),
+            delta: Delta {
+                piece: pieces[&cut.delta.id].clone(),
+                position_us: cut.position_us,
+                open_connections: cut.open_connections,
+            },
+        });
+        let files = self.files.drain(..).map(|(path, id)| Outgoing {
+            piece: pieces[&id].clone(),
+            path,
+            last_seen: std::mem::take(&mut self.tally.last_seen),
+        });
+        Commit {
+            id: self.id,
+            ledger_version: self.ledger_version,
+            shards: shards.collect(),
+            released: self.released.clone(),
+            files: files.collect(),
+            totals,
+            gaps_us: std::mem::take(&mut self.tally.gaps_us),
+        }
+    }
+}

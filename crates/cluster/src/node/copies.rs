@@ -1,0 +1,120 @@
+//! Keeps this node's disk in step with the ledger: deletes what is done with, and makes up lost copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::fetch::Fetcher;
+use super::io::{BundleId, Context, Output, RequestId};
+use crate::blob::Blob;
+use crate::ledger::{Command, Content, NodeId, Piece, PieceId, Standing};
+use crate::settings::SECOND;
+
+const SURVEY_US: u64 = SECOND;
+
+/// A holder that is down for less than this is expected back with its disk.
+const ABSENCE_US: u64 = 10 * SECOND;
+
+const REPAIRS_AT_ONCE: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Copies {
+    bundles: BTreeMap<BundleId, Vec<PieceId>>,
+    down_since_us: BTreeMap<NodeId, u64>,
+    next_survey_us: u64,
+    fetching: BTreeSet<PieceId>,
+    fetched: Vec<Blob>,
+    storing: Option<RequestId>,
+}
+
+impl Copies {
+    pub fn handle_holding(&mut self, bundle: BundleId, pieces: Vec<PieceId>) {
+        self.bundles.insert(bundle, pieces);
+    }
+
+    pub fn handle_damaged(&mut self, bundle: BundleId, piece: PieceId) {
+        self.bundles.entry(bundle).and_modify(|pieces| pieces.retain(|&other| other != piece));
+    }
+
+    pub fn handle_fetched(&mut self, blob: &Blob) {
+        if self.fetching.remove(&blob.id) {
+            self.fetched.push(blob.clone());
+        }
+    }
+
+    pub fn handle_stored(&mut self, request: RequestId) {
+        self.storing.take_if(|storing| *storing == request);
+    }
+
+    /// Needs a current ledger only to be useful; an old one does no harm.
+    pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
+        if self.storing.is_some() {
+            return;
+        }
+        if !self.fetched.is_empty() {
+            let (node, blobs) = (cx.me, std::mem::take(&mut self.fetched));
+            self.storing = Some(cx.request(|request| Output::Store { request, node, blobs }));
+        } else if cx.now_us >= self.next_survey_us {
+            self.next_survey_us = cx.now_us + SURVEY_US;
+            self.repair(cx, fetcher, budget_bytes);
+        }
+    }
+
+    pub fn collect_garbage(&mut self, cx: &mut Context) {
+        self.bundles.retain(|&bundle, pieces| {
+            let needed = !pieces.iter().all(|&piece| cx.ledger.is_garbage(piece));
+            if !needed {
+                cx.emit(Output::Delete { bundle });
+            }
+            needed
+        });
+    }
+
+    fn repair(&mut self, cx: &mut Context, fetcher: &mut Fetcher, mut budget_bytes: u64) {
+        let ledger = cx.ledger.clone();
+        self.down_since_us.retain(|&node, _| !ledger.member(node).up);
+        for (node, _) in ledger.nodes().filter(|(_, member)| !member.up) {
+            self.down_since_us.entry(node).or_insert(cx.now_us);
+        }
+        let stuck: BTreeSet<_> = fetcher.unreadable().collect();
+        self.fetching.retain(|id| stuck.contains(id));
+        let on_disk: BTreeSet<_> = self.bundles.values().flatten().collect();
+        let wanted = ledger.nodes().filter(|(_, member)| member.standing == Standing::Active).take(2).count();
+        let (mut copied, mut started) = (Vec::new(), 0);
+        for piece in ledger.pieces() {
+            let listed = piece.holders.contains(&cx.me);
+            if !listed && self.next_holder(cx, piece, wanted) != Some(cx.me) {
+                continue;
+            }
+            if on_disk.contains(&piece.id) {
+                copied.extend((!listed).then_some(piece.id));
+            } else if budget_bytes > 0 && started < REPAIRS_AT_ONCE && self.fetching.insert(piece.id) {
+                (budget_bytes, started) = (budget_bytes.saturating_sub(piece.len), started + 1);
+                fetcher.want(cx, piece.id);
+            }
+        }
+        if !copied.is_empty() {
+            cx.emit(Output::Propose(Command::Copied { holder: cx.me, pieces: copied }));
+        }
+    }
+
+    /// The node that should make another copy, if one is lacking. All nodes come to the same choice.
+    fn next_holder(&self, cx: &Context, piece: &Piece, wanted: usize) -> Option<NodeId> {
+        let counts = |&&node: &&NodeId| {
+            cx.ledger.member(node).standing == Standing::Active
+                && self.down_since_us.get(&node).is_none_or(|&since_us| cx.now_us < since_us + ABSENCE_US)
+        };
+        if piece.holders.iter().filter(counts).count() >= wanted {
+            return None;
+        }
+        let (Content::Delta(index) | Content::File(index)) = piece.id.content;
+        let turn = piece.id.commit.sequence + u64::from(index);
+        let candidates = cx.ledger.nodes().filter(|(node, member)| {
+            member.up && member.standing == Standing::Active && !piece.holders.contains(node)
+        });
+        let best = candidates.min_by_key(|&(node, member)| {
+            let shares_site =
+                piece.holders.iter().filter(counts).any(|&holder| cx.site(holder) == member.spec.site);
+            (shares_site, (u64::from(node) + turn) % cx.ledger.members.len() as u64)
+        });
+        best.map(|(node, _)| node)
+    }
+}

@@ -1,0 +1,84 @@
+//! Reads pieces from whichever holder has them intact.
+
+use std::collections::BTreeMap;
+
+use super::io::{Context, Output, RequestId};
+use crate::blob::Blob;
+use crate::ledger::{NodeId, PieceId};
+use crate::settings::HEARTBEAT_US;
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    wanted: BTreeMap<PieceId, Want>,
+    requests: BTreeMap<RequestId, PieceId>,
+}
+
+#[derive(Default)]
+struct Want {
+    /// The holders asked in this round.
+    asked: Vec<NodeId>,
+    /// When the next round starts, if this one is over.
+    due_us: Option<u64>,
+    failed_rounds: u32,
+}
+
+impl Fetcher {
+    /// Keeps trying until the piece arrives or leaves the ledger.
+    pub fn want(&mut self, cx: &mut Context, piece: PieceId) {
+        if let std::collections::btree_map::Entry::Vacant(entry) = self.wanted.entry(piece) {
+            entry.insert(Want::default());
+            self.ask(cx, piece);
+        }
+    }
+
+    /// Returns the blob if it is what the ledger names.
+    pub fn handle_fetched(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        blob: Option<Blob>,
+    ) -> Option<Blob> {
+        let id = self.requests.remove(&request)?;
+        let blob = blob.filter(|blob| cx.ledger.piece(id).is_some_and(|piece| blob.is(piece)));
+        match blob {
+            Some(_) => drop(self.wanted.remove(&id)),
+            None => self.ask(cx, id),
+        }
+        blob
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        let due =
+            self.wanted.iter().filter(|(_, want)| want.due_us.is_some_and(|due_us| cx.now_us >= due_us));
+        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.ask(cx, id);
+        }
+    }
+
+    /// The pieces for which every holder has been asked in vain, more than once.
+    pub fn unreadable(&self) -> impl Iterator<Item = PieceId> {
+        self.wanted.iter().filter(|(_, want)| want.failed_rounds > 1).map(|(&id, _)| id)
+    }
+
+    /// Asks this node first and fenced ones last: those may well be running, but are the likeliest to hang.
+    fn ask(&mut self, cx: &mut Context, id: PieceId) {
+        let (Some(piece), Some(want)) = (cx.ledger.piece(id), self.wanted.get_mut(&id)) else {
+            self.wanted.remove(&id);
+            return;
+        };
+        let unasked = piece.holders.iter().copied().filter(|node| !want.asked.contains(node));
+        match unasked.min_by_key(|&node| (node != cx.me, !cx.ledger.member(node).up)) {
+            Some(node) => {
+                want.asked.push(node);
+                want.due_us = None;
+                let len = piece.len;
+                self.requests
+                    .insert(cx.request(|request| Output::Fetch { request, node, piece: id, len }), id);
+            }
+            None => {
+                want.asked.clear();
+                (want.due_us, want.failed_rounds) = (Some(cx.now_us + HEARTBEAT_US), want.failed_rounds + 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What passes between a [`Node`](super::Node) and its driver.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::blob::Blob;
+use crate::ledger::{Command, Ledger, NodeId, PieceId};
+use crate::owner::{Done, Job};
+use crate::wire::{Report, ToNode, ToTap};
+
+/// The driver's number for one tap connection, never used twice.
+pub type LinkId = u64;
+
+/// The driver's number for some pieces that share a file on the node's disk.
+pub type BundleId = u64;
+
+/// Pairs a `Store`, `Fetch` or `Publish` with its result. The driver answers each one, in bounded time.
+pub type RequestId = u64;
+
+pub enum Input {
+    /// Due about every 50 ms.
+    Tick,
+    /// A later committed state than the last one.
+    Ledger(Arc<Ledger>),
+    Leader(Option<NodeId>),
+    /// The holder of the certificate of tap `name` has connected.
+    TapOpened {
+        link: LinkId,
+        name: String,
+    },
+    FromTap {
+        link: LinkId,
+        message: ToNode,
+    },
+    TapClosed {
+        link: LinkId,
+    },
+    Report {
+        from: NodeId,
+        report: Report,
+    },
+    FromWorker {
+        worker: usize,
+        done: Done,
+    },
+    /// This node's disk has a bundle: found at the start, or stored since for this node or another.
+    /// It comes before the sender learns of it.
+    Holding {
+        bundle: BundleId,
+        pieces: Vec<PieceId>,
+    },
+    /// A piece on this node's disk could not be read back intact.
+    Damaged {
+        bundle: BundleId,
+        piece: PieceId,
+    },
+    Stored {
+        request: RequestId,
+        synced: bool,
+    },
+    Fetched {
+        request: RequestId,
+        blob: Option<Blob>,
+    },
+    Published {
+        request: RequestId,
+        durable: bool,
+    },
+}
+
+pub enum Output {
+    ToWorker {
+        worker: usize,
+        job: Job,
+    },
+    ToTap {
+        link: LinkId,
+        message: ToTap,
+    },
+    /// Ends the link of a tap that broke the protocol.
+    CloseTap {
+        link: LinkId,
+    },
+    /// For every other voter. It may be lost.
+    Report(Report),
+    /// For the Raft log. It may be lost, repeated or overtaken.
+    Propose(Command),
+    /// Sync these to the disk of `node`, which may be this one, as one bundle.
+    Store {
+        request: RequestId,
+        node: NodeId,
+        blobs: Vec<Blob>,
+    },
+    /// Read a piece from the disk of `node`, which may be this one.
+    Fetch {
+        request: RequestId,
+        node: NodeId,
+        piece: PieceId,
+        len: u64,
+    },
+    Publish {
+        request: RequestId,
+        path: String,
+        bytes: Bytes,
+    },
+    Delete {
+        bundle: BundleId,
+    },
+}
+
+/// What the parts of a node share while they handle one input.
+pub(super) struct Context {
+    pub me: NodeId,
+    pub now_us: u64,
+    pub ledger: Arc<Ledger>,
+    pub outputs: VecDeque<Output>,
+    pub last_request: RequestId,
+}
+
+impl Context {
+    pub fn emit(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn request(&mut self, output: impl FnOnce(RequestId) -> Output) -> RequestId {
+        self.last_request += 1;
+        self.outputs.push_back(output(self.last_request));
+        self.last_request
+    }
+
+    pub fn site(&self, node: NodeId) -> &str {
+        &self.ledger.member(node).spec.site
+    }
+}

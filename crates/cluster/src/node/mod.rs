@@ -1,0 +1,381 @@
+//! A node, apart from its workers: it follows the ledger, talks to taps, and commits.
+
+mod commit;
+mod copies;
+mod fetch;
+mod io;
+mod links;
+mod outbox;
+mod pace;
+mod replicate;
+mod shards;
+mod status;
+
+use std::sync::Arc;
+
+use commit::InFlight;
+use copies::Copies;
+use crosstap_export::{Labels, PrefixGroups};
+use fetch::Fetcher;
+use io::Context;
+pub use io::{BundleId, Input, LinkId, Output, RequestId};
+use links::Links;
+use outbox::Outbox;
+use pace::Paces;
+use replicate::Shunned;
+use shards::Shards;
+
+use crate::leader::Steward;
+use crate::ledger::{Command, CommitId, Content, Ledger, NodeId, ShardId, Tap};
+use crate::owner::{Done, Job, Outcome, Progress};
+use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND, Tuning};
+use crate::wire::{Credit, Load, Report, ToNode};
+
+/// A longer break between two inputs means that the process was paused.
+const PAUSE_US: u64 = SECOND;
+
+/// After a takeover or a give-up, records are short of time: for a while, commits come this often.
+const HURRY_INTERVAL_US: u64 = SECOND / 2;
+const HURRY_US: u64 = 3 * SECOND;
+
+/// Keeps the ledger small through a sink outage. At two files a commit it lasts over an hour.
+const OUTBOX_FILES: usize = 4096;
+
+/// The driver passes everything that happens to `handle`, and then carries out all that `poll` yields.
+pub struct Node {
+    cx: Context,
+    tuning: Tuning,
+    groups: PrefixGroups,
+    labels: Arc<Labels>,
+    leader: Option<NodeId>,
+    /// Asked for in `Boot`. It also tells workers' results from those of an abandoned epoch.
+    nonce: u64,
+    /// Known once the ledger shows the nonce, which proves that the ledger is no older than this process.
+    epoch: Option<u64>,
+    has_booted: bool,
+    next_boot_us: u64,
+    next_report_us: u64,
+    next_commit_us: u64,
+    hurry_until_us: u64,
+    progress: Vec<Progress>,
+    credited_us: u64,
+    /// Each tap's part of the memory for waiting slices.
+    share_bytes: u64,
+    /// Shards that are loaded, but not yet claimed from the taps.
+    unclaimed: Vec<ShardId>,
+    commit: Option<InFlight>,
+    shunned: Shunned,
+    shards: Shards,
+    links: Links,
+    paces: Paces,
+    fetcher: Fetcher,
+    copies: Copies,
+    outbox: Outbox,
+    steward: Steward,
+}
+
+impl Node {
+    /// `nonce` must be random, and `now_us` is any monotonic clock.
+    pub fn new(
+        me: NodeId,
+        ledger: Arc<Ledger>,
+        tuning: Tuning,
+        groups: PrefixGroups,
+        nonce: u64,
+        now_us: u64,
+    ) -> Node {
+        let mut node = Node {
+            labels: labels(&ledger.taps, &groups),
+            cx: Context { me, now_us, ledger, outputs: Default::default(), last_request: 0 },
+            tuning,
+            groups,
+            leader: None,
+            nonce,
+            epoch: None,
+            has_booted: false,
+            next_boot_us: 0,
+            next_report_us: 0,
+            next_commit_us: 0,
+            hurry_until_us: 0,
+            progress: Vec::new(),
+            credited_us: 0,
+            share_bytes: 0,
+            unclaimed: Vec::new(),
+            commit: None,
+            shunned: Shunned::new(),
+            shards: Shards::new(tuning),
+            links: Links::default(),
+            paces: Paces::default(),
+            fetcher: Fetcher::default(),
+            copies: Copies::default(),
+            outbox: Outbox::default(),
+            steward: Steward::new(tuning.failure_timeout_us),
+        };
+        node.start_over();
+        node.wake();
+        node.share_taps();
+        node
+    }
+
+    pub fn ledger(&self) -> &Arc<Ledger> {
+        &self.cx.ledger
+    }
+
+    /// Whether the node has joined the cluster in this life, so that its ledger is not a stale one.
+    pub fn has_booted(&self) -> bool {
+        self.has_booted
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    pub fn handle(&mut self, now_us: u64, input: Input) {
+        if now_us - std::mem::replace(&mut self.cx.now_us, now_us) > PAUSE_US {
+            self.wake();
+        }
+        let cx = &mut self.cx;
+        match input {
+            Input::Tick => self.tick(),
+            Input::Ledger(ledger) => self.handle_ledger(ledger),
+            Input::Leader(leader) => {
+                self.leader = leader.filter(|&node| usize::from(node) < cx.ledger.members.len())
+            }
+            Input::TapOpened { link, name } => self.links.open(link, name),
+            Input::FromTap { link, message } => self.handle_tap(link, message),
+            Input::TapClosed { link } => self.links.close(link),
+            Input::Report { from, report } => self.steward.handle_report(from, report, now_us),
+            Input::FromWorker { worker, done } => self.handle_worker(worker, done),
+            Input::Holding { bundle, pieces } => self.copies.handle_holding(bundle, pieces),
+            Input::Damaged { bundle, piece } => self.copies.handle_damaged(bundle, piece),
+            Input::Stored { request, synced } => {
+                self.copies.handle_stored(request);
+                self.commit.iter_mut().for_each(|commit| commit.handle_stored(cx, request, synced));
+                self.drive_commit();
+            }
+            Input::Fetched { request, blob } => {
+                if let Some(blob) = self.fetcher.handle_fetched(cx, request, blob) {
+                    self.shards.handle_fetched(cx, &blob);
+                    self.copies.handle_fetched(&blob);
+                    self.outbox.handle_fetched(cx, blob);
+                }
+            }
+            Input::Published { request, durable } => {
+                self.outbox.handle_published(cx, request, durable, self.paces.deadline_clock_us(now_us));
+                self.outbox.poll(cx, &mut self.fetcher);
+            }
+        }
+    }
+
+    fn wake(&mut self) {
+        self.paces.wake(self.cx.now_us);
+        self.steward.wake(self.cx.now_us);
+    }
+
+    /// Drops everything that is not committed, and asks for a new epoch.
+    fn start_over(&mut self) {
+        self.nonce = self.nonce.wrapping_add(1).max(1);
+        (self.epoch, self.commit, self.next_boot_us) = (None, None, 0);
+        self.shards = Shards::new(self.tuning);
+        self.progress = vec![Progress::default(); self.tuning.workers];
+        self.unclaimed.clear();
+        for worker in 0..self.tuning.workers {
+            self.cx.emit(Output::ToWorker { worker, job: Job::Reset { generation: self.nonce } });
+        }
+    }
+
+    fn tick(&mut self) {
+        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
+        if self.epoch.is_none() && now_us >= self.next_boot_us && self.leader.is_some() {
+            self.next_boot_us = now_us + RETRY_US;
+            cx.emit(Output::Propose(Command::Boot { node: cx.me, nonce: self.nonce }));
+        }
+        self.fetcher.tick(cx);
+        if self.epoch.is_some() {
+            self.shards.start_loading(cx, &mut self.fetcher);
+            self.copies.tick(cx, &mut self.fetcher, self.tuning.commit_bytes());
+            self.outbox.poll(cx, &mut self.fetcher);
+        }
+        self.links.send_claims(cx, &self.shards, &std::mem::take(&mut self.unclaimed));
+        if now_us >= self.next_report_us {
+            self.next_report_us = now_us + HEARTBEAT_US;
+            self.copies.collect_garbage(cx);
+            self.report();
+            self.send_credit();
+        }
+        self.review_links();
+        self.drive_commit();
+        let leading = self.leader == Some(self.cx.me);
+        for command in self.steward.tick(&self.cx.ledger, leading, now_us) {
+            self.cx.emit(Output::Propose(command));
+        }
+    }
+
+    fn handle_ledger(&mut self, ledger: Arc<Ledger>) {
+        let before = std::mem::replace(&mut self.cx.ledger, ledger.clone());
+        if !Arc::ptr_eq(&before.taps, &ledger.taps) {
+            let mut pairs = before.taps.iter().zip(ledger.taps.iter());
+            if before.taps.len() != ledger.taps.len() || pairs.clone().any(|(old, new)| old.spec != new.spec)
+            {
+                self.labels = labels(&ledger.taps, &self.groups);
+            }
+            if pairs.any(|(old, new)| new.waived_us > old.waived_us + 2 * SECOND) {
+                self.hurry_until_us = self.cx.now_us + HURRY_US;
+            }
+            self.share_taps();
+            self.review_links();
+        }
+        self.outbox.sync(&self.cx);
+
+        let me = ledger.member(self.cx.me);
+        if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
+            self.epoch = Some(me.epoch);
+            if !std::mem::replace(&mut self.has_booted, true) {
+                self.paces.wake(self.cx.now_us);
+            }
+        } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
+            tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
+            self.start_over();
+        }
+        if self.epoch.is_none() {
+            return;
+        }
+        if let Some(commit) = self.commit.take_if(|commit| commit.id.sequence <= me.last_commit) {
+            let ids: Vec<_> = commit.shards.iter().map(|cut| cut.shard).collect();
+            self.shards.handle_committed(commit.shards);
+            self.links.send_claims(&mut self.cx, &self.shards, &ids);
+        }
+        if !self.shards.sync(&mut self.cx) {
+            return self.start_over();
+        }
+        self.shards.start_loading(&mut self.cx, &mut self.fetcher);
+        self.outbox.poll(&mut self.cx, &mut self.fetcher);
+        self.drive_commit();
+    }
+
+    fn share_taps(&mut self) {
+        let running = self.cx.ledger.taps.iter().filter(|tap| !tap.retired).count();
+        self.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
+        self.paces.sync(&self.cx.ledger, self.cx.now_us);
+        for worker in 0..self.tuning.workers {
+            let job = Job::Taps { taps: self.cx.ledger.taps.clone(), labels: self.labels.clone() };
+            self.cx.emit(Output::ToWorker { worker, job });
+        }
+    }
+
+    fn review_links(&mut self) {
+        let leads =
+            self.leader == Some(self.cx.me) && self.steward.hears_quorum(&self.cx.ledger, self.cx.now_us);
+        let credit = self.credit();
+        self.links.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
+    }
+
+    fn handle_tap(&mut self, link: LinkId, message: ToNode) {
+        let (credit, cx) = (self.credit(), &mut self.cx);
+        match (message, self.links.speaker(link)) {
+            (ToNode::Hello(hello), _) => self.links.handle_hello(cx, link, hello),
+            (ToNode::Heartbeat(beat), Some((tap, _))) => {
+                self.links.handle_end(link, beat.until_us);
+                self.paces.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
+            }
+            (ToNode::Offer(offer), Some((tap, incarnation))) => {
+                if self.links.admits(cx, link, &offer, credit) {
+                    self.shards.route(cx, tap, incarnation, offer);
+                }
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn handle_worker(&mut self, worker: usize, Done { generation, outcome }: Done) {
+        if generation != self.nonce {
+            return;
+        }
+        let cx = &mut self.cx;
+        match outcome {
+            Outcome::Loaded { shard, accounts } => {
+                self.shards.handle_loaded(cx, shard, worker, accounts);
+                self.unclaimed.push(shard);
+                self.hurry_until_us = cx.now_us + HURRY_US;
+                return;
+            }
+            Outcome::Progress(progress) => {
+                self.progress[worker] = progress;
+                if self.credit().analysed_us != self.credited_us {
+                    self.send_credit();
+                }
+            }
+            Outcome::Overtaken => return self.start_over(),
+            Outcome::Cut(cut) => {
+                self.commit.as_mut().expect("cuts are asked for").handle_cut(cx, worker, *cut)
+            }
+            Outcome::Sealed(files) => {
+                self.commit.as_mut().expect("seals are asked for").handle_sealed(cx, files)
+            }
+        }
+        self.drive_commit();
+    }
+
+    fn credit(&self) -> Credit {
+        Credit {
+            analysed_us: self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0),
+            share_bytes: self.share_bytes,
+            wall_us: 0,
+        }
+    }
+
+    fn send_credit(&mut self) {
+        let credit = self.credit();
+        self.credited_us = credit.analysed_us;
+        self.links.send_credit(&mut self.cx, credit);
+    }
+
+    fn drive_commit(&mut self) {
+        if let Some(commit) = &mut self.commit {
+            return commit.poll(&mut self.cx, &mut self.shunned, |shard| self.shards.epoch_of(shard));
+        }
+        let Some(epoch) = self.epoch else { return };
+        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
+        let interval_us = self.tuning.commit_interval_us;
+        let early_us =
+            if now_us < self.hurry_until_us { interval_us.saturating_sub(HURRY_INTERVAL_US) } else { 0 };
+        let due = now_us + early_us >= self.next_commit_us;
+        let leaving = self.shards.leaving(cx);
+        let wanted = !leaving.is_empty() || self.progress.iter().any(|p| p.urgent || (p.changed && due));
+        let me = cx.ledger.member(cx.me);
+        let backlog_bytes = || me.outbox.values().map(|file| file.piece.len).sum::<u64>();
+        if wanted && me.outbox.len() < OUTBOX_FILES && backlog_bytes() < self.tuning.outbox_bytes {
+            let id = CommitId { node: cx.me, epoch, sequence: me.last_commit + 1 };
+            self.shards.release(&leaving);
+            self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving));
+            self.next_commit_us = now_us + interval_us;
+        }
+    }
+
+    fn report(&mut self) {
+        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
+        let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
+        self.progress.iter().for_each(|progress| load.add(&progress.load));
+        let report = Report {
+            epoch: self.epoch,
+            shards: self.shards.len(),
+            commit_age_us: self.commit.as_ref().map_or(0, |commit| now_us - commit.started_us),
+            watching: self.has_booted && self.paces.is_watching(now_us),
+            lapses: self.paces.lapses(&cx.ledger, now_us, self.tuning.max_lag_us),
+            unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
+            unreadable_files: self
+                .fetcher
+                .unreadable()
+                .filter(|id| matches!(id.content, Content::File(_)))
+                .collect(),
+            load,
+        };
+        self.steward.handle_report(cx.me, report.clone(), now_us);
+        cx.emit(Output::Report(report));
+    }
+}
+
+fn labels(taps: &[Tap], groups: &PrefixGroups) -> Arc<Labels> {
+    let names = taps.iter().map(|tap| (tap.spec.name.clone(), tap.spec.site.clone())).collect();
+    Arc::new(Labels::new(names, groups.clone()))
+}

@@ -1,0 +1,143 @@
+//! Gets one commit's pieces onto two disks each, going around disks that are slow, full or gone.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::io::{Context, Output, RequestId};
+use crate::blob::Blob;
+use crate::ledger::{Content, NodeId, Piece, PieceId, Standing};
+use crate::settings::{HEARTBEAT_US, SECOND};
+
+/// How long a disk may take before another is tried too, and what each byte of the commit adds to that.
+const STORE_WAIT_US: u64 = SECOND;
+const STORE_BYTES_PER_US: u64 = 100;
+
+/// How long a disk that was slow or failed is the last choice.
+const SHUN_US: u64 = 20 * SECOND;
+
+/// By node, until when its disk is the last choice.
+pub(super) type Shunned = BTreeMap<NodeId, u64>;
+
+pub(super) struct Replication {
+    groups: Vec<Group>,
+    attempts: BTreeMap<RequestId, Attempt>,
+    wait_us: u64,
+}
+
+/// Pieces that go to the same disks.
+struct Group {
+    blobs: Vec<Blob>,
+    /// Files leave the disk long before deltas do, so they do not share a bundle.
+    is_files: bool,
+    standby: Option<NodeId>,
+    holders: SmallVec<[NodeId; 2]>,
+}
+
+struct Attempt {
+    node: NodeId,
+    groups: Vec<usize>,
+    since_us: u64,
+    failed: bool,
+}
+
+impl Replication {
+    pub fn new(cx: &Context, blobs: Vec<Blob>) -> Replication {
+        let bytes: u64 = blobs.iter().map(|blob| blob.bytes.len() as u64).sum();
+        let mut groups: BTreeMap<_, Vec<Blob>> = BTreeMap::new();
+        for blob in blobs {
+            let key = match blob.id.content {
+                Content::Delta(shard) => (false, cx.ledger.shard(shard).standby),
+                Content::File(_) => (true, None),
+            };
+            groups.entry(key).or_default().push(blob);
+        }
+        let group =
+            |((is_files, standby), blobs)| Group { blobs, is_files, standby, holders: SmallVec::new() };
+        Replication {
+            groups: groups.into_iter().map(group).collect(),
+            attempts: BTreeMap::new(),
+            wait_us: STORE_WAIT_US + bytes / STORE_BYTES_PER_US,
+        }
+    }
+
+    pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
+        if synced && let Some(attempt) = self.attempts.remove(&request) {
+            attempt.groups.iter().for_each(|&group| self.groups[group].holders.push(attempt.node));
+        } else if let Some(attempt) = self.attempts.get_mut(&request) {
+            (attempt.failed, attempt.since_us) = (true, cx.now_us);
+        }
+    }
+
+    /// Starts whatever copies are lacking. Returns every piece once all have enough.
+    pub fn poll(&mut self, cx: &mut Context, shunned: &mut Shunned) -> Option<BTreeMap<PieceId, Piece>> {
+        let needed = cx.ledger.copies_needed();
+        if self.groups.iter().all(|group| group.holders.len() >= needed) {
+            let pieces = self.groups.iter_mut().flat_map(|group| {
+                // The first holder that is up publishes, and this node has the bytes in its cache.
+                group.holders.sort_by_key(|&node| node != cx.me);
+                group.blobs.iter().map(|blob| (blob.id, blob.piece(group.holders.clone())))
+            });
+            return Some(pieces.collect());
+        }
+        self.attempts.retain(|_, attempt| !attempt.failed || cx.now_us < attempt.since_us + HEARTBEAT_US);
+        let is_hopeful = |attempt: &Attempt| {
+            !attempt.failed
+                && cx.now_us < attempt.since_us + self.wait_us
+                && cx.ledger.member(attempt.node).up
+        };
+        let mut hoped: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();
+        let mut tried = hoped.clone();
+        for attempt in self.attempts.values() {
+            attempt.groups.iter().for_each(|&group| tried[group].push(attempt.node));
+            if is_hopeful(attempt) {
+                attempt.groups.iter().for_each(|&group| hoped[group].push(attempt.node));
+            } else {
+                shunned.insert(attempt.node, cx.now_us + SHUN_US);
+            }
+        }
+        let mut stores: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
+        for (index, group) in self.groups.iter().enumerate() {
+            while hoped[index].len() < needed
+                && let Some(node) = group.next_holder(cx, shunned, &hoped[index], &tried[index])
+            {
+                hoped[index].push(node);
+                tried[index].push(node);
+                stores.entry((node, group.is_files)).or_default().push(index);
+            }
+        }
+        for ((node, _), groups) in stores {
+            let blobs = groups.iter().flat_map(|&group| self.groups[group].blobs.iter().cloned()).collect();
+            let request = cx.request(|request| Output::Store { request, node, blobs });
+            self.attempts.insert(request, Attempt { node, groups, since_us: cx.now_us, failed: false });
+        }
+        None
+    }
+}
+
+impl Group {
+    /// Another site comes before a quick disk, since the loss of a site must not take both copies.
+    fn next_holder(
+        &self,
+        cx: &Context,
+        shunned: &Shunned,
+        hoped: &[NodeId],
+        tried: &[NodeId],
+    ) -> Option<NodeId> {
+        let members = cx.ledger.members.len() as u64;
+        let commit = self.blobs[0].id.commit;
+        let turn = commit.sequence + u64::from(commit.node) + u64::from(self.standby.unwrap_or(0));
+        let candidates = cx.ledger.nodes().filter(|(node, member)| member.up && !tried.contains(node));
+        let best = candidates.min_by_key(|&(node, member)| {
+            (
+                hoped.iter().any(|&other| cx.site(other) == member.spec.site),
+                shunned.get(&node).is_some_and(|&until_us| cx.now_us < until_us),
+                member.standing != Standing::Active,
+                node != cx.me,
+                Some(node) != self.standby,
+                (u64::from(node) + turn) % members,
+            )
+        });
+        best.map(|(node, _)| node)
+    }
+}

@@ -1,0 +1,227 @@
+//! The shards that the ledger gives this node: loading them, and what may be said of them to taps.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use crosstap_packet::TapId;
+
+use super::fetch::Fetcher;
+use super::io::{Context, Output};
+use crate::blob::Blob;
+use crate::ledger::{Content, PieceId, ShardId};
+use crate::owner::{Account, Job, ShardCut};
+use crate::settings::Tuning;
+use crate::wire::{Claim, Offer};
+
+pub(super) struct Shards {
+    tuning: Tuning,
+    owned: BTreeMap<ShardId, Owned>,
+}
+
+struct Owned {
+    epoch: u64,
+    state: State,
+}
+
+enum State {
+    /// Waiting for its turn to load.
+    Queued,
+    Fetching {
+        deltas: BTreeMap<PieceId, Bytes>,
+    },
+    Loading {
+        worker: usize,
+    },
+    /// `accounts` are the committed ones, as of `committed_us`.
+    Serving {
+        worker: usize,
+        committed_us: u64,
+        accounts: Vec<Account>,
+    },
+    /// Handed over in the commit in flight.
+    Released,
+    /// Its deltas are intact but make no sense to this release.
+    Unreadable,
+}
+
+impl State {
+    fn worker(&self) -> Option<usize> {
+        match self {
+            State::Loading { worker } | State::Serving { worker, .. } => Some(*worker),
+            _ => None,
+        }
+    }
+}
+
+impl Shards {
+    pub fn new(tuning: Tuning) -> Shards {
+        Shards { tuning, owned: BTreeMap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.owned.len()
+    }
+
+    pub fn epoch_of(&self, shard: ShardId) -> u64 {
+        self.owned.get(&shard).map_or(0, |owned| owned.epoch)
+    }
+
+    /// Follows the shard map. Returns false if it has changed under a shard that a worker has.
+    pub fn sync(&mut self, cx: &mut Context) -> bool {
+        let before = self.owned.len();
+        let mut intact = true;
+        self.owned.retain(|&id, owned| {
+            let current =
+                cx.ledger.shard(id).owner == Some(cx.me) && cx.ledger.shard(id).epoch == owned.epoch;
+            intact &= current || owned.state.worker().is_none();
+            current
+        });
+        for (id, shard) in cx.ledger.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
+            self.owned.entry(id).or_insert(Owned { epoch: shard.epoch, state: State::Queued });
+        }
+        if self.owned.len() != before {
+            let shard_bytes = (self.tuning.table_bytes() / self.owned.len().max(1) as u64) as usize;
+            for worker in 0..self.tuning.workers {
+                cx.emit(Output::ToWorker { worker, job: Job::Budget { shard_bytes } });
+            }
+        }
+        intact
+    }
+
+    /// Starts loading as many shards as the memory for one commit has room for.
+    pub fn start_loading(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
+        let ledger = cx.ledger.clone();
+        let size = |id: ShardId| ledger.shard(id).chain.iter().map(|delta| delta.piece.len).sum::<u64>();
+        let stuck: Vec<_> = self.unreadable(fetcher).collect();
+        let (mut busy_bytes, mut queued) = (0, Vec::new());
+        for (&id, owned) in &self.owned {
+            match owned.state {
+                State::Queued => queued.push(id),
+                State::Fetching { .. } | State::Loading { .. } if !stuck.contains(&id) => {
+                    busy_bytes += size(id)
+                }
+                _ => {}
+            }
+        }
+        for id in queued {
+            if busy_bytes > self.tuning.commit_bytes() {
+                break;
+            }
+            busy_bytes += size(id);
+            ledger.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.piece.id));
+            self.set_state(id, State::Fetching { deltas: BTreeMap::new() });
+            self.load_if_fetched(cx, id);
+        }
+    }
+
+    pub fn handle_fetched(&mut self, cx: &mut Context, blob: &Blob) {
+        if let Content::Delta(id) = blob.id.content
+            && let Some(Owned { state: State::Fetching { deltas }, .. }) = self.owned.get_mut(&id)
+        {
+            deltas.insert(blob.id, blob.bytes.clone());
+            self.load_if_fetched(cx, id);
+        }
+    }
+
+    fn load_if_fetched(&mut self, cx: &mut Context, id: ShardId) {
+        let State::Fetching { deltas } = &self.owned[&id].state else { return };
+        let shard = cx.ledger.shard(id);
+        let Some(deltas) = shard.chain.iter().map(|delta| deltas.get(&delta.piece.id).cloned()).collect()
+        else {
+            return;
+        };
+        let mut counts = vec![0; self.tuning.workers];
+        self.owned.values().filter_map(|owned| owned.state.worker()).for_each(|worker| counts[worker] += 1);
+        let worker = (0..counts.len()).min_by_key(|&worker| counts[worker]).expect("there is a worker");
+        cx.emit(Output::ToWorker {
+            worker,
+            job: Job::Load { shard: id, position_us: shard.position_us, deltas },
+        });
+        self.set_state(id, State::Loading { worker });
+    }
+
+    pub fn handle_loaded(
+        &mut self,
+        cx: &Context,
+        id: ShardId,
+        worker: usize,
+        accounts: Result<Vec<Account>, String>,
+    ) {
+        let state = match accounts {
+            Ok(accounts) => {
+                State::Serving { worker, committed_us: cx.ledger.shard(id).position_us, accounts }
+            }
+            Err(reason) => {
+                tracing::error!("shard {id} has stopped: {reason}");
+                State::Unreadable
+            }
+        };
+        self.set_state(id, state);
+    }
+
+    pub fn handle_committed(&mut self, cuts: Vec<ShardCut>) {
+        for cut in cuts {
+            if let Some(Owned { state: State::Serving { committed_us, accounts, .. }, .. }) =
+                self.owned.get_mut(&cut.shard)
+            {
+                (*committed_us, *accounts) = (cut.position_us, cut.accounts);
+            }
+        }
+    }
+
+    /// The shards that the leader wants elsewhere.
+    pub fn leaving(&self, cx: &Context) -> Vec<ShardId> {
+        let serving = self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Serving { .. }));
+        serving.map(|(&id, _)| id).filter(|&id| cx.ledger.shard(id).moving_to.is_some()).collect()
+    }
+
+    pub fn release(&mut self, shards: &[ShardId]) {
+        shards.iter().for_each(|&id| self.set_state(id, State::Released));
+    }
+
+    pub fn unreadable<'a>(&'a self, fetcher: &'a Fetcher) -> impl Iterator<Item = ShardId> + 'a {
+        let mut lacking: Vec<_> = fetcher.unreadable().map(|piece| piece.content).collect();
+        lacking.sort();
+        self.owned.iter().filter_map(move |(&id, owned)| match owned.state {
+            State::Fetching { .. } => lacking.binary_search(&Content::Delta(id)).ok().map(|_| id),
+            State::Unreadable => Some(id),
+            _ => None,
+        })
+    }
+
+    /// What a feed is told of a shard that is being served.
+    pub fn claim(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<Claim> {
+        let Owned { epoch, state: State::Serving { committed_us, accounts, .. } } = self.owned.get(&shard)?
+        else {
+            return None;
+        };
+        let no_account = Account::default();
+        let refused =
+            accounts.get(usize::from(tap)).unwrap_or(&no_account).refused(incarnation, *committed_us)?;
+        Some(Claim { shard, epoch: *epoch, committed_us: *committed_us, refused })
+    }
+
+    pub fn ids(&self) -> Vec<ShardId> {
+        self.owned.keys().copied().collect()
+    }
+
+    /// Deals an offer's parts out to the workers. The tap will offer the rest again to whoever claims them.
+    pub fn route(&self, cx: &mut Context, tap: TapId, incarnation: u32, offer: Offer) {
+        let mut parts = vec![Vec::new(); self.tuning.workers];
+        for part in offer.parts {
+            if let Some(Owned { state: State::Serving { worker, .. }, .. }) = self.owned.get(&part.shard) {
+                parts[*worker].push(part);
+            }
+        }
+        for (worker, parts) in parts.into_iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
+            let offer = Offer { parts, ..offer };
+            cx.emit(Output::ToWorker { worker, job: Job::Offer { tap, incarnation, offer } });
+        }
+    }
+
+    fn set_state(&mut self, id: ShardId, state: State) {
+        if let Some(owned) = self.owned.get_mut(&id) {
+            owned.state = state;
+        }
+    }
+}

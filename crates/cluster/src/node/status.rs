@@ -1,0 +1,87 @@
+//! Describes the cluster as this node sees it.
+
+use super::Node;
+use crate::ledger::{Piece, Tap};
+use crate::settings::{PATIENCE_US, SECOND};
+use crate::status::{NodeStatus, Status, TapState, TapStatus};
+
+impl Node {
+    pub fn status(&self) -> Status {
+        let (ledger, now_us) = (&*self.cx.ledger, self.cx.now_us);
+        let (committed_us, counts) = (ledger.lowest_position_us(), ledger.shard_counts());
+        let reports = || ledger.nodes().filter_map(|(node, _)| self.steward.fresh_report(node, now_us));
+        let nodes = ledger.nodes().map(|(node, member)| NodeStatus {
+            name: member.spec.name.clone(),
+            site: member.spec.site.clone(),
+            address: member.spec.address.clone(),
+            voter: member.spec.voter,
+            up: member.up,
+            standing: member.standing,
+            drained: ledger.is_drained(node),
+            shards: counts[usize::from(node)],
+            load: self.steward.fresh_report(node, now_us).map(|report| report.load),
+        });
+        let (typical_us, highest_us) =
+            (self.paces.typical_watermark_us(ledger), ledger.highest_position_us());
+        let taps = ledger.taps.iter().enumerate().map(|(id, tap)| {
+            let pace = self.paces.of(id);
+            TapStatus {
+                name: tap.spec.name.clone(),
+                site: tap.spec.site.clone(),
+                state: tap_state(tap, self.paces.silence_us(id, now_us), pace.watermark_us(), highest_us),
+                feed: tap.feed.map(|feed| feed.id),
+                watermark_us: pace.watermark_us(),
+                lag_us: typical_us
+                    .zip(pace.watermark_us())
+                    .filter(|_| tap.until_us.is_none())
+                    .map(|(typical_us, own_us)| typical_us.saturating_sub(own_us)),
+                waived_us: (tap.waived_us > 0 && !tap.retired).then_some(tap.waived_us),
+                gap_us: ledger
+                    .gaps_us
+                    .get(&(id as u16))
+                    .map_or(0, |sum_us| sum_us / u64::from(ledger.layout.shards)),
+                books: pace.last.as_ref().map(|beat| beat.books.clone()),
+            }
+        });
+        let needed = ledger.copies_needed();
+        let is_short =
+            |piece: &&Piece| piece.holders.iter().filter(|&&node| ledger.member(node).up).count() < needed;
+        let mut unreadable_files: Vec<_> =
+            reports().flat_map(|report| report.unreadable_files.clone()).collect();
+        unreadable_files.sort();
+        unreadable_files.dedup();
+        let served = ledger.shards().all(|(_, shard)| shard.owner.is_some_and(|node| ledger.member(node).up));
+        Status {
+            node: ledger.member(self.cx.me).spec.name.clone(),
+            leader: self.leader.map(|node| ledger.member(node).spec.name.clone()),
+            ready: self.epoch.is_some() && self.leader.is_some() && served,
+            finished: self.epoch.is_some() && ledger.is_finished(),
+            shards: ledger.layout.shards,
+            committed_us,
+            totals: ledger.totals,
+            outbox_files: ledger.outbox().count(),
+            outbox_bytes: ledger.outbox().map(|file| file.piece.len).sum(),
+            pieces_short_of_copies: ledger.pieces().filter(is_short).count(),
+            unreadable_shards: reports()
+                .flat_map(|report| &report.unreadable_shards)
+                .map(|&shard| (shard, ledger.shard(shard).epoch))
+                .collect(),
+            unreadable_files,
+            nodes: nodes.collect(),
+            taps: taps.collect(),
+        }
+    }
+}
+
+fn tap_state(tap: &Tap, silence_us: u64, watermark_us: Option<u64>, position_us: u64) -> TapState {
+    let waived_lately = tap.waived_us > 0 && tap.waived_us + PATIENCE_US > position_us;
+    match tap.feed {
+        _ if tap.retired => TapState::Retired,
+        _ if tap.until_us.is_some() => TapState::Finished,
+        _ if waived_lately && tap.waived_us > watermark_us.unwrap_or(0) => TapState::Missing,
+        None => TapState::Awaited,
+        Some(_) if silence_us > SECOND => TapState::Silent,
+        Some(feed) if feed.live => TapState::Live,
+        Some(_) => TapState::File,
+    }
+}

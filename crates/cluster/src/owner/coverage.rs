@@ -1,0 +1,144 @@
+//! Which capture time each tap has covered for one shard, and so how far the shard may go.
+
+use std::ops::Range;
+
+use crosstap_packet::TapId;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Tap;
+use crate::spans::Spans;
+
+/// What a shard has done with a tap's slices. It is committed with the shard, and answers come from it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    /// The feed that the account is about.
+    incarnation: u32,
+    /// The time that the shard passed without that feed's slices.
+    uncounted: Spans,
+}
+
+impl Account {
+    /// Which time before `position_us` is refused to a feed. `None` if the feed has been replaced, since
+    /// then nobody knows any more.
+    pub fn refused(&self, incarnation: u32, position_us: u64) -> Option<Spans> {
+        match incarnation.cmp(&self.incarnation) {
+            std::cmp::Ordering::Less => None,
+            std::cmp::Ordering::Equal => Some(self.uncounted.clone()),
+            std::cmp::Ordering::Greater => Some(Spans::before(position_us)),
+        }
+    }
+}
+
+/// How far a shard may analyse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Horizon {
+    /// Every tap has covered the time before this, or was given up on.
+    Open(u64),
+    /// Every tap has ended, the last one here.
+    Ended(u64),
+}
+
+#[derive(Default)]
+pub struct Coverage {
+    /// By tap: all time before this has been received or passed.
+    received_us: Vec<u64>,
+    accounts: Vec<Account>,
+    /// Gaps that taps have declared, and the shard has not reached yet.
+    declared: Vec<(TapId, Range<u64>)>,
+    /// The tap that held the shard back when it was last asked.
+    blocker: usize,
+}
+
+impl Coverage {
+    pub fn new(accounts: Vec<Account>, position_us: u64) -> Coverage {
+        Coverage { received_us: vec![position_us; accounts.len()], accounts, ..Coverage::default() }
+    }
+
+    pub fn grow(&mut self, taps: usize, position_us: u64) {
+        self.received_us.resize(taps, position_us);
+        self.accounts.resize_with(taps, Account::default);
+    }
+
+    /// Extends a tap's coverage over `span`, and returns the part that is new.
+    /// `None` if nothing is, if it would leave a hole, or if the feed has been replaced.
+    pub fn receive(
+        &mut self,
+        tap: TapId,
+        incarnation: u32,
+        span: Range<u64>,
+        gaps: &Spans,
+    ) -> Option<Range<u64>> {
+        let (received_us, account) =
+            (&mut self.received_us[usize::from(tap)], &mut self.accounts[usize::from(tap)]);
+        if incarnation < account.incarnation || !span.contains(received_us) {
+            return None;
+        }
+        if incarnation > account.incarnation {
+            *account = Account { incarnation, uncounted: Spans::before(*received_us) };
+        }
+        let new = std::mem::replace(received_us, span.end)..span.end;
+        self.declared.extend(gaps.within(new.clone()).map(|gap| (tap, gap)));
+        Some(new)
+    }
+
+    /// Forgets refusals that the tap has taken note of.
+    pub fn settle(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
+        let account = &mut self.accounts[usize::from(tap)];
+        if account.incarnation == incarnation {
+            account.uncounted.forget_before(settled_us);
+        }
+    }
+
+    /// Whether no tap holds the shard below `time_us`. Asking after every offer costs one pass over the
+    /// taps per step, since the search goes on where it stopped.
+    pub fn reaches(&mut self, taps: &[Tap], time_us: u64) -> bool {
+        let mut order = (self.blocker..taps.len()).chain(0..self.blocker);
+        let blocker = order.find(|&tap| self.reach_us(taps, tap).is_some_and(|reach_us| reach_us < time_us));
+        self.blocker = blocker.unwrap_or(0);
+        blocker.is_none() && !taps.is_empty()
+    }
+
+    pub fn horizon(&self, taps: &[Tap]) -> Horizon {
+        match (0..taps.len()).filter_map(|tap| self.reach_us(taps, tap)).min() {
+            Some(reach_us) => Horizon::Open(reach_us),
+            None => Horizon::Ended(taps.iter().filter_map(|tap| tap.until_us).max().unwrap_or(0)),
+        }
+    }
+
+    /// `None` once the tap has nothing more to give.
+    fn reach_us(&self, taps: &[Tap], tap: usize) -> Option<u64> {
+        let Tap { from_us, until_us, waived_us, .. } = taps[tap];
+        let reach_us = self.received_us[tap].max(waived_us).max(from_us);
+        until_us.is_none_or(|until_us| reach_us < until_us).then_some(reach_us)
+    }
+
+    /// Goes on to `to_us`, with or without each tap, and names every gap on the way.
+    pub fn pass(&mut self, taps: &[Tap], to_us: u64, mut on_gap: impl FnMut(TapId, Range<u64>)) {
+        let mut report = |id: TapId, gap: Range<u64>| {
+            let tap = &taps[usize::from(id)];
+            let gap = gap.start.max(tap.from_us)..gap.end.min(to_us).min(tap.until_us.unwrap_or(u64::MAX));
+            if !gap.is_empty() {
+                on_gap(id, gap);
+            }
+        };
+        self.declared.retain_mut(|(tap, gap)| {
+            report(*tap, gap.clone());
+            gap.start = gap.start.max(to_us);
+            gap.start < gap.end
+        });
+        for (tap, received_us) in self.received_us.iter_mut().enumerate().filter(|(_, r)| **r < to_us) {
+            let missed = std::mem::replace(received_us, to_us)..to_us;
+            self.accounts[tap].uncounted.insert(missed.clone());
+            report(tap as TapId, missed);
+        }
+    }
+
+    /// The accounts as of `position_us`. What was received beyond it would not survive a failover.
+    pub fn accounts(&self, position_us: u64) -> Vec<Account> {
+        let clip = |a: &Account| Account {
+            incarnation: a.incarnation,
+            uncounted: a.uncounted.clipped(0..position_us),
+        };
+        self.accounts.iter().map(clip).collect()
+    }
+}

@@ -1,0 +1,291 @@
+//! A worker: some of a node's shards, owned outright by one thread.
+
+mod coverage;
+mod shard;
+mod tally;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use coverage::Account;
+use crosstap_export::{Chunk, Exporter, Labels};
+use crosstap_packet::TapId;
+use crosstap_track::Scratch;
+use shard::Shard;
+pub use tally::Tally;
+
+use crate::blob::Blob;
+use crate::ledger::{CommitId, Content, PieceId, ShardId, Tap};
+use crate::settings::Layout;
+use crate::wire::{Load, Offer};
+
+pub enum Job {
+    /// Forget every shard and every record that is not committed. Later results carry `generation`.
+    Reset {
+        generation: u64,
+    },
+    Taps {
+        taps: Arc<Vec<Tap>>,
+        labels: Arc<Labels>,
+    },
+    Budget {
+        shard_bytes: usize,
+    },
+    Load {
+        shard: ShardId,
+        position_us: u64,
+        deltas: Vec<Bytes>,
+    },
+    Offer {
+        tap: TapId,
+        incarnation: u32,
+        offer: Offer,
+    },
+    /// Hand in all changes and records for a commit, then let go of `release`.
+    Cut {
+        commit: CommitId,
+        release: Vec<ShardId>,
+    },
+    /// Join all workers' records into the commit's files.
+    Seal {
+        commit: CommitId,
+        name: String,
+        chunks: Vec<Chunk>,
+    },
+}
+
+pub struct Done {
+    pub generation: u64,
+    pub outcome: Outcome,
+}
+
+pub enum Outcome {
+    Loaded {
+        shard: ShardId,
+        accounts: Result<Vec<Account>, String>,
+    },
+    Progress(Progress),
+    /// A new tap starts in time that a shard has passed, so what is not committed must be done again.
+    Overtaken,
+    Cut(Box<Cut>),
+    /// Each file with its path in the sink. The record file comes first.
+    Sealed(Vec<(String, Blob)>),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// The position of the shard that is furthest behind.
+    pub analysed_us: Option<u64>,
+    pub changed: bool,
+    /// Whether nothing is gained by putting off the next commit.
+    pub urgent: bool,
+    pub load: Load,
+}
+
+pub struct Cut {
+    pub shards: Vec<ShardCut>,
+    pub chunk: Chunk,
+    pub tally: Tally,
+}
+
+pub struct ShardCut {
+    pub shard: ShardId,
+    pub position_us: u64,
+    pub open_connections: u64,
+    pub delta: Blob,
+    pub accounts: Vec<Account>,
+}
+
+/// The driver passes jobs in order to `handle`, calls `work` whenever no job waits, and passes
+/// everything from `poll` to the node, in order.
+pub struct Worker {
+    layout: Layout,
+    hash_key: [u8; 16],
+    /// Analysis pauses when changes and records that wait for a cut take this much.
+    output_budget_bytes: usize,
+    shard_budget_bytes: usize,
+    generation: u64,
+    taps: Arc<Vec<Tap>>,
+    labels: Arc<Labels>,
+    shards: BTreeMap<ShardId, Box<Shard>>,
+    /// Shards that can work, by position, so that the oldest goes first.
+    ready: BTreeSet<(u64, ShardId)>,
+    scratch: Scratch,
+    exporter: Exporter,
+    tally: Tally,
+    delta_bytes: usize,
+    /// Packets analysed before the last cut.
+    packets: u64,
+    done: VecDeque<Done>,
+}
+
+impl Worker {
+    pub fn new(layout: Layout, hash_key: [u8; 16], output_budget_bytes: usize) -> Worker {
+        let labels = Arc::new(Labels::new(Vec::new(), Default::default()));
+        Worker {
+            layout,
+            hash_key,
+            output_budget_bytes,
+            shard_budget_bytes: usize::MAX,
+            generation: 0,
+            taps: Arc::default(),
+            exporter: Exporter::new(labels.clone()),
+            labels,
+            shards: BTreeMap::new(),
+            ready: BTreeSet::new(),
+            scratch: Scratch::default(),
+            tally: Tally::default(),
+            delta_bytes: 0,
+            packets: 0,
+            done: VecDeque::new(),
+        }
+    }
+
+    pub fn handle(&mut self, job: Job) {
+        match job {
+            Job::Reset { generation } => {
+                self.shards.clear();
+                self.ready.clear();
+                self.exporter = Exporter::new(self.labels.clone());
+                (self.generation, self.tally, self.delta_bytes) = (generation, Tally::default(), 0);
+            }
+            Job::Taps { taps, labels } => self.set_taps(taps, labels),
+            Job::Budget { shard_bytes } => {
+                self.shard_budget_bytes = shard_bytes;
+                self.shards.values_mut().for_each(|shard| shard.tracker.set_budget(shard_bytes));
+            }
+            Job::Load { shard, position_us, deltas } => {
+                let accounts = self.load(shard, position_us, &deltas);
+                self.report_progress();
+                self.emit(Outcome::Loaded { shard, accounts });
+            }
+            Job::Offer { tap, incarnation, offer } => {
+                for part in offer.parts {
+                    let id = part.shard;
+                    let Some(shard) = self.shards.get_mut(&id) else { continue };
+                    shard.receive(tap, incarnation, offer.to_us, part);
+                    shard.coverage.settle(tap, incarnation, offer.settled_us);
+                    if shard.is_ready(&self.taps) {
+                        self.ready.insert((shard.position_us, id));
+                    }
+                }
+            }
+            Job::Cut { commit, release } => self.cut(commit, &release),
+            Job::Seal { commit, name, chunks } => {
+                let files = crosstap_export::seal(&name, chunks).into_iter().zip(0..).map(|(file, index)| {
+                    (file.path, Blob::new(PieceId { commit, content: Content::File(index) }, file.bytes))
+                });
+                self.emit(Outcome::Sealed(files.collect()));
+            }
+        }
+    }
+
+    /// Moves one shard on by one step. Returns false if there was nothing to do.
+    pub fn work(&mut self) -> bool {
+        if self.is_full() {
+            return false;
+        }
+        let Some((position_us, id)) = self.ready.pop_first() else { return false };
+        let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
+        self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
+        shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.tally);
+        self.delta_bytes += shard.tracker.delta_bytes_estimate();
+
+        if shard.is_ready(&self.taps) {
+            self.ready.insert((shard.position_us, id));
+        }
+        if self.is_full() || self.ready.first().is_none_or(|&(next_us, _)| next_us > position_us) {
+            self.report_progress();
+        }
+        true
+    }
+
+    pub fn poll(&mut self) -> Option<Done> {
+        self.done.pop_front()
+    }
+
+    /// A worker with nothing to commit is never full, or no cut would come to free it.
+    fn is_full(&self) -> bool {
+        self.tally.totals.packets + self.tally.totals.records > 0
+            && self.delta_bytes + self.exporter.memory_bytes() >= self.output_budget_bytes
+    }
+
+    fn emit(&mut self, outcome: Outcome) {
+        self.done.push_back(Done { generation: self.generation, outcome });
+    }
+
+    fn set_taps(&mut self, taps: Arc<Vec<Tap>>, labels: Arc<Labels>) {
+        let is_new = |&(id, tap): &(usize, &Tap)| {
+            self.taps.get(id).is_none_or(|known| known.declared_version != tap.declared_version)
+        };
+        let new_from_us = taps.iter().enumerate().filter(is_new).map(|(_, tap)| tap.from_us).min();
+        if !Arc::ptr_eq(&labels, &self.labels) {
+            self.exporter.set_labels(labels.clone());
+        }
+        (self.taps, self.labels) = (taps, labels);
+        self.ready.clear();
+        for (&id, shard) in &mut self.shards {
+            shard.coverage.grow(self.taps.len(), shard.position_us);
+            shard.ended &= new_from_us.is_none();
+            if shard.is_ready(&self.taps) {
+                self.ready.insert((shard.position_us, id));
+            }
+        }
+        if new_from_us.is_some_and(|from_us| self.shards.values().any(|shard| shard.position_us > from_us)) {
+            self.emit(Outcome::Overtaken);
+        }
+    }
+
+    fn load(&mut self, id: ShardId, position_us: u64, deltas: &[Bytes]) -> Result<Vec<Account>, String> {
+        let mut shard = Box::new(Shard::load(self.layout, self.hash_key, position_us, deltas)?);
+        shard.tracker.set_budget(self.shard_budget_bytes);
+        shard.coverage.grow(self.taps.len(), position_us);
+        if shard.is_ready(&self.taps) {
+            self.ready.insert((position_us, id));
+        }
+        let accounts = shard.coverage.accounts(position_us);
+        self.shards.insert(id, shard);
+        Ok(accounts)
+    }
+
+    fn cut(&mut self, commit: CommitId, release: &[ShardId]) {
+        let mut shards = Vec::new();
+        for (&id, shard) in self.shards.iter_mut().filter(|(_, shard)| shard.changed) {
+            let (bytes, accounts) = shard.take_delta();
+            let delta = Blob::new(PieceId { commit, content: Content::Delta(id) }, bytes);
+            shards.push(ShardCut {
+                shard: id,
+                position_us: shard.position_us,
+                open_connections: shard.open_connections(),
+                delta,
+                accounts,
+            });
+        }
+        self.shards.retain(|id, _| !release.contains(id));
+        self.ready.retain(|(_, id)| !release.contains(id));
+        self.delta_bytes = 0;
+        self.packets += self.tally.totals.packets;
+        let cut = Cut { shards, chunk: self.exporter.cut(), tally: std::mem::take(&mut self.tally) };
+        self.emit(Outcome::Cut(Box::new(cut)));
+        self.report_progress();
+    }
+
+    fn report_progress(&mut self) {
+        let mut load = Load { packets: self.packets + self.tally.totals.packets, ..Load::default() };
+        for shard in self.shards.values() {
+            let stats = shard.tracker.stats();
+            load.half_open += stats.half_open;
+            load.established += stats.established;
+            load.table_bytes += shard.tracker.memory_bytes() as u64;
+            load.queued_bytes += shard.queued_bytes;
+        }
+        let changed = self.shards.values().any(|shard| shard.changed);
+        self.emit(Outcome::Progress(Progress {
+            analysed_us: self.shards.values().map(|shard| shard.position_us).min(),
+            changed,
+            urgent: changed && (self.is_full() || self.shards.values().all(|shard| shard.ended)),
+            load,
+        }));
+    }
+}

@@ -1,0 +1,157 @@
+//! One shard at its owner: slices wait here until every tap has covered their step.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use crosstap_export::Exporter;
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+use crosstap_track::{Scratch, Tracker};
+
+use super::coverage::{Account, Coverage, Horizon};
+use super::tally::Tally;
+use crate::ledger::{Tap, add_gaps};
+use crate::settings::Layout;
+use crate::wire::Part;
+
+/// A delta is this byte, the accounts in postcard encoding, and the tracker's changes.
+const DELTA_FORMAT: u8 = 1;
+
+pub struct Shard {
+    layout: Layout,
+    pub tracker: Tracker,
+    pub coverage: Coverage,
+    /// By the start of their step.
+    queue: BTreeMap<u64, Step>,
+    pub queued_bytes: u64,
+    /// All time before this has been analysed. It is on the grid.
+    pub position_us: u64,
+    /// Whether the end of all feeds has closed every connection.
+    pub ended: bool,
+    /// Whether it has moved since its last delta.
+    pub changed: bool,
+}
+
+#[derive(Default)]
+struct Step {
+    slices: Vec<(TapId, Bytes)>,
+    packets: u64,
+}
+
+impl Shard {
+    /// Rebuilds a shard from its committed deltas, oldest first.
+    pub fn load(
+        layout: Layout,
+        hash_key: [u8; 16],
+        position_us: u64,
+        deltas: &[Bytes],
+    ) -> Result<Shard, String> {
+        let (mut accounts, mut changes) = (Vec::new(), Vec::new());
+        for delta in deltas {
+            let Some((&DELTA_FORMAT, body)) = delta.split_first() else {
+                return Err("its state is in a format that this release does not know".into());
+            };
+            let rest;
+            (accounts, rest) = postcard::take_from_bytes(body).map_err(|error| error.to_string())?;
+            changes.push(rest);
+        }
+        let mut tracker =
+            Tracker::restore(layout.rules(), hash_key, &changes).map_err(|error| error.to_string())?;
+        if deltas.is_empty() && position_us > 0 {
+            tracker.declare_state_lost(position_us - 1..position_us);
+        }
+        Ok(Shard {
+            layout,
+            tracker,
+            coverage: Coverage::new(accounts, position_us),
+            queue: BTreeMap::new(),
+            queued_bytes: 0,
+            position_us,
+            ended: false,
+            changed: false,
+        })
+    }
+
+    /// Queues what is new in a tap's part of an offer that ends at `to_us`.
+    pub fn receive(&mut self, tap: TapId, incarnation: u32, to_us: u64, part: Part) {
+        let Some(new) = self.coverage.receive(tap, incarnation, to_us - part.covers_us..to_us, &part.gaps)
+        else {
+            return;
+        };
+        let step_us = self.layout.floor(to_us - 1);
+        if part.packets > 0 && step_us >= new.start {
+            self.queued_bytes += part.slice.len() as u64;
+            let step = self.queue.entry(step_us).or_default();
+            step.packets += u64::from(part.packets);
+            step.slices.push((tap, part.slice));
+        }
+    }
+
+    /// Whether [`work`](Self::work) has anything to do.
+    pub fn is_ready(&mut self, taps: &[Tap]) -> bool {
+        !(self.ended && self.queue.is_empty())
+            && self.coverage.reaches(taps, self.position_us + self.layout.step_us)
+    }
+
+    /// Analyses the next step that has packets, or else goes on to the horizon.
+    pub fn work(&mut self, taps: &[Tap], scratch: &mut Scratch, exporter: &mut Exporter, tally: &mut Tally) {
+        let horizon = self.coverage.horizon(taps);
+        let (limit_us, quiet_us) = match horizon {
+            Horizon::Open(reach_us) => (self.layout.floor(reach_us), self.layout.floor(reach_us)),
+            Horizon::Ended(end_us) => (u64::MAX, self.layout.ceil(end_us).max(self.position_us)),
+        };
+        let next = self
+            .queue
+            .first_entry()
+            .filter(|entry| *entry.key() < limit_us)
+            .map(|entry| entry.remove_entry());
+        let to_us = next.as_ref().map_or(quiet_us, |(step_us, _)| step_us + self.layout.step_us);
+        self.coverage.pass(taps, to_us, |tap, gap| {
+            // The time before a tap's first start reaches back to 1970, and is no outage.
+            add_gaps(&mut tally.gaps_us, (gap.start > 0).then_some((tap, gap.end - gap.start)));
+            self.tracker.declare_gap(tap, gap);
+        });
+        tally.totals.packets += next.as_ref().map_or(0, |(_, step)| step.packets);
+        let out = &mut |record: &Record| {
+            tally.count(record);
+            exporter.push(record);
+        };
+
+        let mut analysed_us = self.position_us;
+        if let Some((step_us, mut step)) = next {
+            step.slices.sort_by_key(|&(tap, _)| tap);
+            let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice[..])).collect();
+            self.tracker.analyse(scratch, step_us..to_us, &slices, out);
+            self.queued_bytes -= slices.iter().map(|(_, slice)| slice.len() as u64).sum::<u64>();
+            analysed_us = step_us;
+        }
+        // The last step and the end go together, or a commit between them would move the end to the grid.
+        if let Horizon::Ended(end_us) = horizon
+            && self.queue.is_empty()
+            && to_us >= end_us
+        {
+            self.changed |= self.open_connections() > 0;
+            self.tracker.finish(if end_us > analysed_us { end_us } else { to_us }, out);
+            self.ended = true;
+        }
+        self.tracker.advance(to_us, out);
+        self.changed |= to_us > self.position_us;
+        self.position_us = to_us;
+    }
+
+    pub fn open_connections(&self) -> u64 {
+        let stats = self.tracker.stats();
+        stats.half_open + stats.established
+    }
+
+    /// What has changed since the last delta, with the accounts that it commits.
+    pub fn take_delta(&mut self) -> (Bytes, Vec<Account>) {
+        let accounts = self.coverage.accounts(self.position_us);
+        let mut delta = Vec::with_capacity(self.tracker.delta_bytes_estimate() + 4 * accounts.len());
+        delta.push(DELTA_FORMAT);
+        let mut delta = postcard::to_extend(&accounts, delta).expect("accounts have no unserialisable parts");
+        self.tracker.take_delta(&mut delta);
+        self.changed = false;
+        (delta.into(), accounts)
+    }
+}
