@@ -4,6 +4,7 @@
 //! queue, where later frames tell a stray timestamp from a real silence, then in a sorter.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crosstap_packet::Frame;
 
@@ -108,7 +109,7 @@ impl Timeline {
         let now_us = stamp_us.unwrap_or(self.taken_us);
         self.calm_needed = if now_us.abs_diff(self.taken_us) > JUMP_US {
             self.calm_needed.max(CALM_AFTER_JUMP)
-        } else if now_us < self.taken_us {
+        } else if now_us < self.taken_us && self.patience.sorts() {
             CALM_AFTER_DISORDER
         } else {
             self.calm_needed.saturating_sub(1)
@@ -161,6 +162,7 @@ impl Timeline {
     fn judge_next(&mut self, draining: bool) -> bool {
         let Some(front) = self.unjudged.front() else { return false };
         let doubted = match self.clock_us {
+            Some(clock_us) if front.time_us + JUMP_US < clock_us => self.patience.sorts(),
             Some(clock_us) => front.time_us > clock_us + self.patience.doubted_jump_us,
             None => self.patience.sorts(),
         };
@@ -184,12 +186,16 @@ impl Timeline {
         next.filter(|frame| !frame.restamped).map(|frame| frame.time_us)
     }
 
-    /// Whether the following frames mostly go back to where the clock was, and do not go on from `stamp_us`.
+    /// Whether the following frames mostly return to where the clock was, and do not go on from `stamp_us`.
     fn is_outvoted(&self, stamp_us: u64) -> bool {
-        let earliest_us = self.clock_us.unwrap_or(0).saturating_sub(JUMP_US);
-        let agree = self.witnesses().filter(|&us| us + JUMP_US >= stamp_us).count();
-        let go_back = self.witnesses().filter(|&us| us + JUMP_US < stamp_us && us >= earliest_us).count();
-        go_back > agree
+        let near_clock_us = self.clock_us.unwrap_or(0).saturating_sub(JUMP_US);
+        let votes = |range: Range<u64>| self.witnesses().filter(|us| range.contains(us)).count();
+        if stamp_us < near_clock_us {
+            votes(near_clock_us..u64::MAX) > votes(0..near_clock_us)
+        } else {
+            let near_stamp_us = stamp_us.saturating_sub(JUMP_US);
+            votes(near_clock_us..near_stamp_us) > votes(near_stamp_us..u64::MAX)
+        }
     }
 
     /// Moves the clock to a believed timestamp. Returns whether that changed the shift.

@@ -1,0 +1,176 @@
+//! File formats, pipes, and what is wrong with them.
+
+use std::io::{self, Read};
+use std::path::Path;
+
+use crosstap_capture::{CaptureFile, Fault};
+
+use crate::build::*;
+
+const START_S: u64 = START_US / SECOND_US;
+
+fn seen(after_us: u64, link_type: u16, data: &[u8]) -> Seen {
+    Seen { time_us: START_US + after_us, link_type, data: data.to_vec(), restamped: false }
+}
+
+fn times(count: u64) -> Vec<u64> {
+    (0..count).map(|index| START_US + index * 10).collect()
+}
+
+#[test]
+fn pcap_in_both_byte_orders_and_resolutions() {
+    let larger_than_the_buffer = vec![7; 300_000];
+    for (writer, nanoseconds) in [(LITTLE, false), (LITTLE, true), (BIG, false), (BIG, true)] {
+        let fraction = if nanoseconds { 123_456_789 } else { 123_456 };
+        let with_fcs_bits = 0x2400_0000 | 113;
+        let records = [&b"abc"[..], b"", &larger_than_the_buffer];
+        let mut bytes = writer.pcap_header(nanoseconds, with_fcs_bits);
+        bytes.extend(records.iter().flat_map(|data| writer.pcap_record(START_S, fraction, data)));
+        assert!(whole(read_file(&bytes)) == records.map(|data| seen(123_456, 113, data)));
+    }
+}
+
+#[test]
+fn pcapng_with_several_sections_interfaces_and_clocks() {
+    let first = [
+        LITTLE.section(),
+        LITTLE.interface(1, 6, 0),
+        LITTLE.interface(113, 9, -100),
+        LITTLE.packet(0, START_US + 1, b"a"),
+        LITTLE.block(0x0bad, b"a block of another program"),
+        LITTLE.packet(1, (START_US + 100 * SECOND_US + 2) * 1000, b"bb"),
+    ];
+    let obsolete_header = BIG.fields(&[(2, 2), (0, 2), (0, 4), (700, 4), (5, 4), (1500, 4)]);
+    let second = [
+        BIG.section(),
+        BIG.interface(101, 0x80 | 32, 0),
+        BIG.interface(276, 12, START_S as i64),
+        BIG.interface(1, 3, START_S as i64),
+        BIG.packet(0, START_S << 32 | 1 << 31, b"ccc"),
+        BIG.packet(1, 600_000_000_000, b"dddd"),
+        BIG.block(2, &[&obsolete_header, &b"eeeee"[..]].concat()),
+        BIG.block(3, &[BIG.fields(&[(1500, 4)]), vec![6; 1500]].concat()),
+    ];
+    let expected = [
+        seen(1, 1, b"a"),
+        seen(2, 113, b"bb"),
+        seen(500_000, 101, b"ccc"),
+        seen(600_000, 276, b"dddd"),
+        seen(700_000, 1, b"eeeee"),
+        Seen { restamped: true, ..seen(700_000, 101, &[6; 1500]) },
+    ];
+    assert_eq!(whole(read_file(&[first.concat(), second.concat()].concat())), expected);
+}
+
+#[test]
+fn gzip_members_may_end_anywhere() {
+    let bytes = LITTLE.pcap(&times(20_000));
+    let members: Vec<u8> = bytes.chunks(70_001).flat_map(gzip).collect();
+    assert_eq!(whole(read_file(&members)), whole(read_file(&bytes)));
+    assert_eq!(whole(read_file(&members)).len(), 20_000);
+}
+
+#[test]
+fn files_joined_with_cat_read_as_one() {
+    let pcapng =
+        [LITTLE.section(), LITTLE.interface(228, 6, 0), LITTLE.packet(0, START_US + 2, b"c")].concat();
+    let pcap = |writer: Writer, link_type, us, data| {
+        [writer.pcap_header(false, link_type), writer.pcap_record(START_S, us, data)].concat()
+    };
+    let joined =
+        [pcap(LITTLE, 1, 0, b"a"), pcap(BIG, 113, 1, b"b"), pcapng, pcap(LITTLE, 1, 3, b"d")].concat();
+    assert_eq!(
+        whole(read_file(&joined)),
+        [seen(0, 1, b"a"), seen(1, 113, b"b"), seen(2, 228, b"c"), seen(3, 1, b"d")]
+    );
+}
+
+#[test]
+fn a_cut_anywhere_gives_the_whole_frames_and_then_says_so() {
+    let pcap = [LITTLE.pcap_header(false, 1), LITTLE.pcap_record(START_S, 0, b"abc")];
+    let pcapng = [[BIG.section(), BIG.interface(1, 6, 0)].concat(), BIG.packet(0, START_US, b"abc")];
+    for [header, record] in [pcap, pcapng] {
+        let bytes = [header.clone(), record.repeat(3)].concat();
+        for cut in (4..24).chain(header.len()..=bytes.len()) {
+            let (frames, error) = read_file(&bytes[..cut]);
+            let body = cut.checked_sub(header.len());
+            assert_eq!(frames.len(), body.unwrap_or(0) / record.len());
+            match error.map(|error| error.fault) {
+                Some(Fault::Truncated { frames: count }) => assert_eq!(count, frames.len() as u64),
+                other => assert!(other.is_none() && body.unwrap() % record.len() == 0),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cut_or_damaged_gzip_stream_gives_what_it_can() {
+    let mut bytes = gzip(&LITTLE.pcap(&times(20_000)));
+    let (frames, error) = read_pipe(&bytes[..bytes.len() / 2]);
+    assert!(frames.len() > 5000);
+    assert_eq!(error.unwrap().to_string(), format!("pipe: is truncated after {} whole frames", frames.len()));
+
+    let checksum_at = bytes.len() - 8;
+    bytes[checksum_at] ^= 1;
+    let (frames, error) = read_pipe(&bytes);
+    assert!(frames.len() == 20_000 && matches!(error.unwrap().fault, Fault::Damaged { .. }));
+}
+
+#[test]
+fn errors_name_the_file_and_the_cause() {
+    let message = |bytes: &[u8]| read_pipe(bytes).1.unwrap().to_string();
+    assert_eq!(message(b""), "pipe: is empty");
+    assert_eq!(message(&gzip(b"")), "pipe: is empty");
+    assert_eq!(message(b"time,source\n"), "pipe: is not a pcap or pcapng capture");
+    assert!(message(&[0x28, 0xb5, 0x2f, 0xfd, 0]).contains("compressed with zstd"));
+    assert!(
+        message(&[LITTLE.section(), LITTLE.packet(0, 0, b"")].concat())
+            .contains("interface that is not described")
+    );
+    let mut future = LITTLE.pcap(&[]);
+    future[4] = 3;
+    assert!(message(&future).contains("version"));
+
+    let open = |path: &str| CaptureFile::open(Path::new(path)).err().unwrap().to_string();
+    assert!(open("no-such.pcap").starts_with("no-such.pcap: No such file"));
+    assert!(open("src").starts_with("src: Is a directory"));
+}
+
+/// Gives its bytes a few at a time. Where a real pipe would make the reader wait, it panics.
+struct Trickle(io::Cursor<Vec<u8>>);
+
+impl Read for Trickle {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = (&mut self.0).take(7).read(buffer)?;
+        assert!(len > 0, "the reader waited for bytes that it did not need");
+        Ok(len)
+    }
+}
+
+fn trickle(bytes: Vec<u8>) -> CaptureFile {
+    CaptureFile::from_reader("pipe", Box::new(Trickle(io::Cursor::new(bytes)))).unwrap()
+}
+
+#[test]
+fn a_pipe_gives_each_frame_without_waiting_for_the_next() {
+    let times_us = [START_US, START_US + 5, START_US + 3, START_US + 600 * SECOND_US];
+    for count in 1..=times_us.len() {
+        let bytes = LITTLE.pcap(&times_us[..count]);
+        for mut pipe in [trickle(gzip(&bytes)), trickle(bytes)] {
+            (0..count).for_each(|_| assert!(pipe.next_frame().unwrap().is_some()));
+        }
+    }
+}
+
+#[test]
+fn a_bogus_length_is_refused_without_reading_on() {
+    let pcap = [LITTLE.pcap(&[START_US]), LITTLE.fields(&[(START_S, 4), (0, 4), (1 << 30, 4), (60, 4)])];
+    let start = [LITTLE.section(), LITTLE.interface(1, 6, 0), LITTLE.packet(0, START_US, b"a")].concat();
+    let block = |len| [start.clone(), LITTLE.fields(&[(6, 4), (len, 4), (0, 4)])];
+    for parts in [pcap, block(1 << 30), block(0), block(12)] {
+        let mut pipe = trickle(parts.concat());
+        assert!(pipe.next_frame().unwrap().is_some());
+        assert!(matches!(pipe.next_frame().unwrap_err().fault, Fault::Damaged { frames: 1, .. }));
+        assert!(pipe.next_frame().unwrap().is_none());
+    }
+}

@@ -1,0 +1,216 @@
+//! IP and TCP headers, their lengths and their options.
+
+use std::net::{IpAddr, SocketAddr};
+
+use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Skip, SkipCounts};
+use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TcpOptionElement, TransportSlice, VlanId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::build::*;
+
+fn random_frame(rng: &mut StdRng) -> Vec<u8> {
+    let link = PacketBuilder::ethernet2(rng.random(), rng.random());
+    // Few distinct addresses and ports, so that ties between the endpoints occur.
+    let mut v6 = || std::array::from_fn(|at| if at % 5 == 0 { rng.random_range(0..2) } else { 9 });
+    let (source, destination): ([u8; 16], [u8; 16]) = (v6(), v6());
+    let v4 = |address: [u8; 16]| [address[0], 9, 9, address[5]];
+    let vlan = VlanId::try_new(5).unwrap();
+    let ip = match rng.random_range(0..4) {
+        0 => link.ipv4(v4(source), v4(destination), rng.random()),
+        1 => link.ipv6(source, destination, rng.random()),
+        2 => link.single_vlan(vlan).ipv4(v4(source), v4(destination), rng.random()),
+        _ => link.double_vlan(vlan, vlan).ipv6(source, destination, rng.random()),
+    };
+    let tcp = ip.tcp(rng.random_range(254..258), rng.random_range(254..258), rng.random(), rng.random());
+    let timestamps = TcpOptionElement::Timestamp(rng.random(), rng.random());
+    let sack = TcpOptionElement::SelectiveAcknowledgement((900, 950), [None; 3]);
+    let (nop, mss) = (TcpOptionElement::Noop, TcpOptionElement::MaximumSegmentSize(rng.random()));
+    let tcp = match rng.random_range(0..4) {
+        0 => Ok(tcp.ack(rng.random()).fin()),
+        1 => tcp.ack(rng.random()).options(&[nop.clone(), nop, timestamps]),
+        2 => tcp.ack(800).options(&[sack, timestamps]),
+        _ => tcp.syn().ece().options(&[mss, TcpOptionElement::WindowScale(7), timestamps]),
+    };
+    let mut bytes = Vec::new();
+    tcp.unwrap().write(&mut bytes, &vec![0; rng.random_range(0..100)]).unwrap();
+    bytes
+}
+
+fn by_etherparse(bytes: &[u8]) -> Packet {
+    let sliced = SlicedPacket::from_ethernet(bytes).unwrap();
+    let (source, destination, ttl, ip_id): (IpAddr, IpAddr, _, _) = match sliced.net.unwrap() {
+        NetSlice::Ipv4(ip) => {
+            let ip = ip.header();
+            (ip.source().into(), ip.destination().into(), ip.ttl(), ip.identification())
+        }
+        NetSlice::Ipv6(ip) => {
+            (ip.header().source().into(), ip.header().destination().into(), ip.header().hop_limit(), 0)
+        }
+        _ => panic!("not IP"),
+    };
+    let Some(TransportSlice::Tcp(tcp)) = sliced.transport else { panic!("not TCP") };
+    let ends =
+        (SocketAddr::new(source, tcp.source_port()), SocketAddr::new(destination, tcp.destination_port()));
+    let (key, sender) = FlowKey::of(ends.0, ends.1).unwrap();
+    let flags = [tcp.fin(), tcp.syn(), tcp.rst(), tcp.psh(), tcp.ack(), tcp.urg(), tcp.ece(), tcp.cwr()];
+    let mut segment = Segment {
+        seq: tcp.sequence_number(),
+        ack: tcp.acknowledgment_number(),
+        len: tcp.payload().len() as u32,
+        window: tcp.window_size(),
+        flags: Flags(flags.iter().rfold(0, |bits, &set| bits << 1 | u8::from(set))),
+        ttl,
+        ip_id,
+        sender,
+        ..Segment::default()
+    };
+    for option in tcp.options_iterator() {
+        match option.unwrap() {
+            TcpOptionElement::MaximumSegmentSize(mss) => segment.mss = mss,
+            TcpOptionElement::Timestamp(value, echo) => {
+                (segment.ts_val, segment.ts_ecr, segment.marks) =
+                    (value, echo, segment.marks | Marks::TIMESTAMPS);
+            }
+            TcpOptionElement::SelectiveAcknowledgement((start, end), _) => {
+                (segment.sack_start, segment.sack_end, segment.marks) =
+                    (start, end, segment.marks | Marks::SACK);
+            }
+            _ => {}
+        }
+    }
+    Packet { key, segment }
+}
+
+#[test]
+fn agrees_with_etherparse_on_random_frames() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..20_000 {
+        let bytes = random_frame(&mut rng);
+        assert_eq!(parse(&bytes), Ok(by_etherparse(&bytes)), "{bytes:02x?}");
+    }
+}
+
+#[test]
+fn ipv4_options_and_ipv6_extensions_are_stepped_over() {
+    let segment = tcp(&TIMESTAMPS, 30);
+    let mut with_options = ipv4(TCP, &join(&[1; 40], &segment));
+    with_options[0] = 0x4f;
+    let hop_by_hop = [60, 0, 1, 4, 0, 0, 0, 0];
+    let destination_options = join(&[44, 1, 1, 12], &[0; 12]);
+    let atomic_fragment = [51, 0, 0, 0, 0, 0, 0, 1];
+    let authentication = join(&[TCP, 4], &[0; 22]);
+    let chain = [&hop_by_hop[..], &destination_options, &atomic_fragment, &authentication, &segment].concat();
+    for bytes in [ethernet(IPV4, &with_options), ethernet(IPV6, &ipv6(0, &chain))] {
+        assert_eq!(parse(&bytes), Ok(by_etherparse(&bytes)));
+        assert_eq!(parse(&bytes).unwrap().segment.len, 30);
+    }
+}
+
+#[test]
+fn a_routing_header_names_the_final_destination() {
+    let destination = |kind: u8, segments_left: u8| {
+        let routing =
+            [&[TCP, 4, kind, segments_left, 1, 0, 0, 0][..], &[7; 16], &[8; 16], &tcp(&[], 0)].concat();
+        let packet = parse_ip(&ipv6(43, &routing)).unwrap();
+        packet.key.endpoint(packet.segment.sender.other()).ip()
+    };
+    assert_eq!(destination(4, 1), IpAddr::from([7; 16]));
+    assert_eq!(destination(0, 2), IpAddr::from([8; 16]));
+    assert_eq!(destination(0, 0), IpAddr::from([2; 16]));
+}
+
+#[test]
+fn padding_is_not_payload() {
+    assert_eq!(parse(&join(&ethernet(IPV4, &ipv4(TCP, &tcp(&[], 1))), &[0; 9])).unwrap().segment.len, 1);
+}
+
+#[test]
+fn a_zero_ip_length_means_the_wire_length() {
+    for (ether_type, mut packet, length_at) in
+        [(IPV4, ipv4(TCP, &tcp(&[], 0)), 2), (IPV6, ipv6(TCP, &tcp(&[], 0)), 4)]
+    {
+        packet[length_at..][..2].fill(0);
+        let merged = ethernet(ether_type, &join(&packet, &vec![0; 100_000]));
+        assert_eq!(parse_first(96, &merged).unwrap().segment.len, 100_000);
+    }
+}
+
+#[test]
+fn the_pppoe_length_overrules_the_ip_length_and_the_wire_length_does_not() {
+    let packet = ipv4(TCP, &tcp(&[], 6));
+    let pppoe = join(&[0x11, 0, 0, 1, 0, 42, 0x00, 0x21], &packet);
+    assert_eq!(parse(&ethernet(0x8864, &pppoe)).unwrap().segment.len, 0);
+    assert_eq!(parse(&ethernet(IPV4, &packet[..40])).unwrap().segment.len, 6);
+}
+
+fn sack(blocks: &[(u32, u32)]) -> Vec<u8> {
+    let edges = blocks.iter().flat_map(|&(start, end)| [start, end]).flat_map(u32::to_be_bytes);
+    [1, 1, 5, 2 + 8 * blocks.len() as u8].into_iter().chain(edges).collect()
+}
+
+#[test]
+fn a_block_below_the_ack_or_inside_the_next_is_a_dsack() {
+    let is_dsack = |blocks: &[(u32, u32)]| {
+        let segment = parse_ip(&ipv4(TCP, &tcp(&sack(blocks), 0))).unwrap().segment;
+        assert!(segment.marks.any(Marks::SACK) && (segment.sack_start, segment.sack_end) == blocks[0]);
+        segment.marks.any(Marks::DSACK)
+    };
+    assert!(is_dsack(&[(ACK - 500, ACK)]));
+    assert!(is_dsack(&[(u32::MAX - 10, 100)]));
+    assert!(is_dsack(&[(7000, 7500), (6000, 7500), (9000, 9500)]));
+    assert!(!is_dsack(&[(6000, 6500)]));
+    assert!(!is_dsack(&[(7000, 7500), (6000, 6500)]));
+}
+
+#[test]
+fn a_short_snap_length_keeps_the_counts_and_marks_the_options_unknown() {
+    let options = join(&TIMESTAMPS, &sack(&[(6000, 6500), (7000, 7500)]));
+    let bytes = ethernet(IPV4, &ipv4(TCP, &tcp(&options, 1400)));
+    for snap_len in 0..100 {
+        let marks = match snap_len {
+            ..50 => None,
+            50..66 => Some(Marks::OPTIONS_CUT),
+            66..78 => Some(Marks::OPTIONS_CUT | Marks::TIMESTAMPS),
+            78..86 => Some(Marks::OPTIONS_CUT | Marks::TIMESTAMPS | Marks::SACK),
+            _ => Some(Marks::TIMESTAMPS | Marks::SACK),
+        };
+        let seen = parse_first(snap_len, &bytes).map(|packet| (packet.segment.len, packet.segment.marks));
+        assert_eq!(seen, marks.map(|marks| (1400, marks)).ok_or(Skip::Truncated), "{snap_len}");
+    }
+}
+
+#[test]
+fn a_malformed_option_costs_only_the_options_after_it() {
+    for bad in [[9, 0, 1, 1], [9, 1, 1, 1], [9, 200, 1, 1], [0, 1, 1, 1]] {
+        let options = [&TIMESTAMPS[..], &bad, &sack(&[(6000, 6500)])].concat();
+        let segment = parse_ip(&ipv4(TCP, &tcp(&options, 5))).unwrap().segment;
+        assert_eq!((segment.len, segment.ts_val, segment.marks), (5, 11, Marks::TIMESTAMPS));
+    }
+}
+
+#[test]
+fn what_is_skipped_is_counted_by_reason() {
+    let plain = ethernet(IPV4, &ipv4(TCP, &tcp(&[], 0)));
+    let changed = |at: usize, byte: u8| [&plain[..at], &[byte], &plain[at + 1..]].concat();
+    let icmp_error = join(&[3, 4, 0, 0, 0, 0, 5, 0], &plain[14..]);
+    let cases = [
+        (ethernet(0x0806, &[0; 28]), Skip::NotIp),
+        (ethernet(IPV4, &ipv4(1, &icmp_error)), Skip::NotTcp),
+        (ethernet(IPV4, &ipv4(UDP, &udp(53, 53, &plain))), Skip::NotTcp),
+        (changed(14, 0x44), Skip::Malformed),
+        (changed(17, 10), Skip::Malformed),
+        (changed(46, 0x40), Skip::Malformed),
+        (changed(46, 0x60), Skip::Malformed),
+        (ethernet(IPV4, &(0..100).fold(plain[14..].to_vec(), |inner, _| ipv4(4, &inner))), Skip::Malformed),
+    ];
+    let mut counts = SkipCounts::default();
+    for (bytes, skip) in cases {
+        assert_eq!(parse(&bytes), Err(skip), "{bytes:02x?}");
+        counts.add(skip);
+    }
+    counts.merge(&counts.clone());
+    let seen: Vec<_> =
+        counts.iter().filter(|&(_, count)| count > 0).map(|(skip, count)| (skip.as_str(), count)).collect();
+    assert_eq!((seen, counts.total()), (vec![("not_ip", 2), ("not_tcp", 4), ("malformed", 10)], 16));
+}

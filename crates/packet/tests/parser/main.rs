@@ -1,0 +1,4 @@
+mod build;
+mod fragments;
+mod headers;
+mod wrappings;

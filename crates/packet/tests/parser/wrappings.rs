@@ -1,0 +1,193 @@
+//! Link types, tags and tunnels change nothing about the packet inside.
+
+use crosstap_packet::{Frame, Parser, Skip, link_type};
+
+use crate::build::*;
+
+const PAYLOAD_LEN: usize = 100;
+
+/// Each case's name, the number that announces its first header, and its bytes.
+type Cases<Number> = Vec<(&'static str, Number, Vec<u8>)>;
+
+/// An IP packet with the numbers by which other headers announce it.
+struct Inner {
+    ip: Vec<u8>,
+    ether_type: u16,
+    protocol: u8,
+    ppp: u8,
+}
+
+/// Checks each wrapping of an IPv4 and an IPv6 packet, whole and at every snap length.
+fn check(wrappings: fn(&Inner) -> Cases<u16>) {
+    let segment = tcp(&[], PAYLOAD_LEN);
+    let mut v4 = ipv4_fragment(TCP, 4242, 0, &segment);
+    (v4[8], v4[12]) = (50, 10);
+    let v4 = Inner { ip: v4, ether_type: IPV4, protocol: 4, ppp: 0x21 };
+    let mut v6 = Inner { ip: ipv6(TCP, &segment), ether_type: IPV6, protocol: 41, ppp: 0x57 };
+    (v6.ip[7], v6.ip[8]) = (50, 0x20);
+    for inner in [v4, v6] {
+        let expected = parse_ip(&inner.ip).unwrap();
+        for (name, link, bytes) in wrappings(&inner) {
+            for snap_len in 0..=bytes.len() {
+                let seen =
+                    Parser::default().parse(&Frame { data: &bytes[..snap_len], ..frame(link, &bytes) });
+                let reaches_window = snap_len + PAYLOAD_LEN + 4 >= bytes.len();
+                assert_eq!(
+                    seen.ok(),
+                    reaches_window.then_some(expected),
+                    "{name}, {snap_len} bytes: {seen:?}"
+                );
+            }
+        }
+    }
+}
+
+fn on_ethernet(cases: Cases<u16>) -> Cases<u16> {
+    cases.into_iter().map(|(name, kind, bytes)| (name, link_type::ETHERNET, ethernet(kind, &bytes))).collect()
+}
+
+/// Each case over IPv4 and over IPv6.
+fn over_ip(cases: Cases<u8>) -> Cases<u16> {
+    let both = |(name, protocol, bytes): (_, u8, Vec<u8>)| {
+        [(name, IPV4, ipv4(protocol, &bytes)), (name, IPV6, ipv6(protocol, &bytes))]
+    };
+    on_ethernet(cases.into_iter().flat_map(both).collect())
+}
+
+impl Inner {
+    fn after(&self, header: &[u8]) -> Vec<u8> {
+        join(header, &self.ip)
+    }
+
+    /// After a header that ends in the EtherType.
+    fn typed(&self, header: &[u8]) -> Vec<u8> {
+        self.after(&join(header, &self.ether_type.to_be_bytes()))
+    }
+
+    fn bridged(&self, header: &[u8]) -> Vec<u8> {
+        join(header, &ethernet(self.ether_type, &self.ip))
+    }
+
+    fn pppoe(&self) -> Vec<u8> {
+        self.after(&[0x11, 0, 0, 1, 0, self.ip.len() as u8 + 2, 0, self.ppp])
+    }
+}
+
+#[test]
+fn link_types() {
+    check(|inner| {
+        vec![
+            ("SLL", link_type::LINUX_SLL, inner.typed(&[0; 14])),
+            ("SLL with a tag", link_type::LINUX_SLL, inner.typed(&join(&[0; 14], &[0x81, 0, 0, 5]))),
+            ("SLL2", link_type::LINUX_SLL2, inner.after(&join(&inner.ether_type.to_be_bytes(), &[0; 18]))),
+            ("little-endian loopback", link_type::NULL, inner.after(&[2, 0, 0, 0])),
+            ("big-endian loopback", link_type::LOOP, inner.after(&[0, 0, 0, 24])),
+            ("raw", link_type::RAW, inner.after(&[])),
+            ("old raw", link_type::OLD_RAW, inner.after(&[])),
+            (
+                "one version",
+                if inner.protocol == 4 { link_type::IPV4 } else { link_type::IPV6 },
+                inner.after(&[]),
+            ),
+            ("PPP", link_type::PPP_HDLC, inner.after(&[0xff, 3, 0, inner.ppp])),
+            ("compressed PPP", link_type::PPP, inner.after(&[inner.ppp])),
+            ("PPPoE", link_type::PPP_ETHER, inner.pppoe()),
+            ("Cisco HDLC", link_type::CISCO_HDLC, inner.typed(&[0x0f, 0])),
+        ]
+    });
+    assert_eq!(Parser::default().parse(&frame(127, &[0; 100])), Err(Skip::UnknownLink));
+}
+
+#[test]
+fn tags_and_labels() {
+    check(|inner| {
+        let labels = [0, 1, 0, 64, 0, 2, 1, 64];
+        let pseudowire = |first_byte: u8| inner.typed(&[&labels[..], &[first_byte], &[0x77; 11]].concat());
+        on_ethernet(vec![
+            ("VLAN", 0x8100, inner.typed(&[0, 5])),
+            ("802.1ad", 0x88a8, inner.typed(&[0, 5, 0x81, 0, 0, 6])),
+            ("three tags", 0x9100, inner.typed(&[0, 5, 0x81, 0, 0, 6, 0x81, 0, 0, 7])),
+            ("VN-Tag", 0x8926, inner.typed(&[0; 4])),
+            ("802.1ah", 0x88e7, inner.bridged(&[0; 4])),
+            ("SNAP", 200, inner.typed(&[0xaa, 0xaa, 3, 0, 0, 0])),
+            ("PPPoE in a tag", 0x8100, join(&[0, 5, 0x88, 0x64], &inner.pppoe())),
+            ("MPLS", 0x8847, inner.after(&labels)),
+            ("pseudowire with a control word", 0x8847, inner.bridged(&join(&labels, &[0; 4]))),
+            ("pseudowire to a MAC like a control word", 0x8847, pseudowire(0x00)),
+            ("pseudowire to a MAC like IPv4", 0x8847, pseudowire(0x44)),
+            ("pseudowire to a MAC like IPv6", 0x8847, pseudowire(0x60)),
+            ("pseudowire", 0x8847, pseudowire(0xa0)),
+        ])
+    });
+}
+
+#[test]
+fn gre_erspan_and_ip_in_ip() {
+    check(|inner| {
+        let [high, low] = inner.ether_type.to_be_bytes();
+        let erspan_iii =
+            |last: [u8; 2]| [&[0x10, 0, 0x22, 0xeb, 0, 0, 0, 1, 0x20][..], &[0; 9], &last].concat();
+        over_ip(vec![
+            ("IP in IP", inner.protocol, inner.after(&[])),
+            ("EtherIP", 97, inner.bridged(&[0x30, 0])),
+            ("Ethernet in IP", 143, inner.bridged(&[])),
+            ("MPLS in IP", 137, inner.after(&[0, 2, 1, 64])),
+            ("GRE", 47, inner.typed(&[0, 0])),
+            ("GRE with every field", 47, inner.after(&join(&[0xb0, 0, high, low], &[9; 12]))),
+            ("NVGRE", 47, inner.bridged(&[0x20, 0, 0x65, 0x58, 0, 0, 1, 0])),
+            ("PPTP", 47, inner.after(&[&[0x30, 0x81, 0x88, 0x0b][..], &[9; 12], &[inner.ppp]].concat())),
+            ("ERSPAN I", 47, inner.bridged(&[0, 0, 0x88, 0xbe])),
+            ("ERSPAN II", 47, inner.bridged(&[0x10, 0, 0x88, 0xbe, 0, 0, 0, 1, 0x10, 0, 0, 1, 0, 0, 0, 0])),
+            ("ERSPAN III", 47, inner.bridged(&erspan_iii([0, 0]))),
+            ("ERSPAN III with a platform header", 47, inner.bridged(&join(&erspan_iii([0, 1]), &[9; 8]))),
+            ("ERSPAN III of IP", 47, inner.after(&erspan_iii([2 << 2, 0]))),
+        ])
+    });
+}
+
+#[test]
+fn tunnels_over_udp() {
+    check(|inner| {
+        let [high, low] = inner.ether_type.to_be_bytes();
+        let to = |port, bytes: Vec<u8>| udp(50_000, port, &bytes);
+        let vxlan = |bytes: &[u8]| to(4789, join(&[8, 0, 0, 0, 0, 0, 1, 0], bytes));
+        let gtp = |flags: u8, more: &[u8]| inner.after(&join(&[flags, 0xff, 0, 0, 0, 0, 0, 1], more));
+        let gpe = [0x0c, 0, 0, if inner.protocol == 4 { 1 } else { 2 }, 0, 0, 1, 0];
+        let l2tp = [0x4a, 2, 0, 0, 0, 1, 0, 1, 0, 0, 0, 0, 0, 1, 9, 0xff, 3, 0, inner.ppp];
+        over_ip(vec![
+            ("VXLAN", UDP, vxlan(&inner.bridged(&[]))),
+            ("VXLAN-GPE", UDP, to(4790, inner.after(&gpe))),
+            ("Geneve", UDP, to(6081, inner.bridged(&join(&[63, 0, 0x65, 0x58, 0, 0, 1, 0], &[9; 252])))),
+            ("Geneve of IP", UDP, to(6081, inner.after(&[0, 0, high, low, 0, 0, 1, 0]))),
+            ("GTP-U", UDP, to(2152, gtp(0x30, &[]))),
+            ("GTP-U from its port", UDP, udp(2152, 50_000, &gtp(0x32, &[0, 1, 0, 0x85]))),
+            (
+                "GTP-U with extensions",
+                UDP,
+                to(2152, gtp(0x34, &[0, 0, 0, 0x85, 1, 0, 9, 0x40, 2, 9, 9, 9, 9, 9, 9, 0])),
+            ),
+            ("L2TP", UDP, to(1701, inner.after(&[0, 2, 0, 1, 0, 1, 0, inner.ppp]))),
+            ("L2TP with every field", UDP, to(1701, inner.after(&l2tp))),
+            ("MPLS in UDP", UDP, to(6635, inner.after(&[0, 2, 1, 64]))),
+            ("GRE in UDP", UDP, to(4754, inner.typed(&[0, 0]))),
+            ("GTP-U in VXLAN", UDP, vxlan(&ethernet(IPV4, &ipv4(UDP, &to(2152, gtp(0x30, &[])))))),
+        ])
+    });
+}
+
+#[test]
+fn a_mirror_session_that_cuts_frames_keeps_their_lengths() {
+    let mirrored = ethernet(IPV4, &ipv4(TCP, &tcp(&[], 1400)));
+    let erspan = ipv4(47, &join(&[0, 0, 0x88, 0xbe], &mirrored[..128]));
+    assert_eq!(parse_ip(&erspan).unwrap().segment.len, 1400);
+}
+
+#[test]
+fn tunnels_own_messages_are_not_tcp() {
+    let packet = ipv4(TCP, &tcp(&[], 0));
+    let gtp_error_indication = udp(2152, 2152, &join(&[0x30, 26, 0, 0, 0, 0, 0, 0], &packet));
+    let l2tp_control = udp(1701, 1701, &join(&[0xc8, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x21], &packet));
+    for message in [gtp_error_indication, l2tp_control] {
+        assert_eq!(parse_ip(&ipv4(UDP, &message)), Err(Skip::NotTcp));
+    }
+}

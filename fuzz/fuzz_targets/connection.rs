@@ -1,0 +1,33 @@
+//! A connection's state survives encoding exactly. Damaged state is refused, or else works without a panic.
+
+#![no_main]
+
+use crosstap_fuzz::{RULES, Script};
+use crosstap_tcp::Connection;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    Connection::decode(&mut &input[..]);
+
+    let script = Script::new(input);
+    let Some(((tap, first), others)) = script.packets.split_first() else { return };
+    let (before, after) = others.split_at(others.len() * 3 / 4);
+    let play = |connection: &mut Connection, packets: &[(_, crosstap_packet::Packet)]| {
+        for (tap, packet) in packets {
+            let in_order = packet.segment.time_us >= connection.last_seen_us();
+            if in_order && connection.fit(*tap, &packet.segment, &RULES).is_some() {
+                connection.observe(*tap, &packet.segment, &RULES);
+            }
+        }
+        connection.record(&first.key, &RULES);
+    };
+    let mut connection = Connection::open(*tap, &first.segment, &RULES);
+    play(&mut connection, before);
+    let mut bytes = Vec::new();
+    connection.encode(&mut bytes);
+    assert_eq!(Connection::decode(&mut &bytes[..]), Some(connection));
+
+    script.damage(&mut bytes);
+    if let Some(mut damaged) = Connection::decode(&mut &bytes[..]) {
+        play(&mut damaged, after);
+    }
+});
