@@ -2,15 +2,24 @@
 
 use std::collections::VecDeque;
 
+/// Slots are made of equal chunks. None is ever copied to grow, and the next to be filled is
+/// the last that was emptied, which is still in the processor's cache.
 pub struct Calendar<T> {
-    slots: VecDeque<Vec<T>>,
+    slots: VecDeque<Slot<T>>,
     /// The number of the slot at the front.
     next: i64,
+    chunk_len: usize,
+    spare: Vec<Vec<T>>,
+}
+
+struct Slot<T> {
+    filling: Vec<T>,
+    full: Vec<Vec<T>>,
 }
 
 impl<T> Calendar<T> {
-    pub fn starting_at(slot: i64) -> Calendar<T> {
-        Calendar { slots: VecDeque::new(), next: slot }
+    pub fn new(first_slot: i64, chunk_len: usize) -> Calendar<T> {
+        Calendar { slots: VecDeque::new(), next: first_slot, chunk_len, spare: Vec::new() }
     }
 
     /// The slot that `pop` empties next.
@@ -18,17 +27,61 @@ impl<T> Calendar<T> {
         self.next
     }
 
+    /// The item is made once there is room, so that it is written straight to its place.
     #[inline(always)]
-    pub fn push(&mut self, slot: i64, item: T) {
+    pub fn push(&mut self, slot: i64, item: impl FnOnce() -> T) {
         let ahead = usize::try_from(slot - self.next).expect("nothing is scheduled in the past");
-        if ahead >= self.slots.len() {
-            self.slots.resize_with(ahead + 1, Vec::new);
+        loop {
+            match self.slots.get_mut(ahead) {
+                Some(Slot { filling, .. }) if filling.len() < filling.capacity() => {
+                    filling.push(item());
+                    return prefetch(filling.as_ptr_range().end, 1);
+                }
+                _ => self.make_room(ahead),
+            }
         }
-        self.slots[ahead].push(item);
     }
 
-    pub fn pop(&mut self) -> Vec<T> {
+    #[cold]
+    fn make_room(&mut self, ahead: usize) {
+        if ahead >= self.slots.len() {
+            self.slots.resize_with(ahead + 1, || Slot { filling: Vec::new(), full: Vec::new() });
+        }
+        let fresh = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(self.chunk_len));
+        let slot = &mut self.slots[ahead];
+        let full = std::mem::replace(&mut slot.filling, fresh);
+        if !full.is_empty() {
+            slot.full.push(full);
+        }
+    }
+
+    /// The next slot's items in the order of their pushing, in chunks to be given back to `recycle`.
+    pub fn pop(&mut self) -> Vec<Vec<T>> {
         self.next += 1;
-        self.slots.pop_front().unwrap_or_default()
+        let Some(Slot { filling, mut full }) = self.slots.pop_front() else { return Vec::new() };
+        if !filling.is_empty() {
+            full.push(filling);
+        }
+        full
+    }
+
+    pub fn recycle(&mut self, mut chunk: Vec<T>) {
+        chunk.clear();
+        self.spare.push(chunk);
+    }
+}
+
+/// Starts loading the memory of `count` items.
+#[inline(always)]
+fn prefetch<T>(items: *const T, count: usize) {
+    for offset in (0..count * size_of::<T>() + 63).step_by(64) {
+        crosstap_slice::prefetch(items.cast::<u8>().wrapping_add(offset));
+    }
+}
+
+/// Starts loading the chunk after the one at `index`, which was filled too long ago to be in the cache.
+pub fn prefetch_next<T>(chunks: &[Vec<T>], index: usize) {
+    if let Some(next) = chunks.get(index + 1) {
+        prefetch(next.as_ptr(), next.len());
     }
 }

@@ -4,6 +4,7 @@ use crosstap_packet::Flags;
 
 use crate::address::Ends;
 use crate::mix::{Arrival, CHAIN_LENGTHS, IDLE_PERCENT, Kind, Mix, WARM_UP_NS};
+use crate::profile::ELEPHANT_SEGMENT_BYTES;
 use crate::random::{Chance, Random};
 use crate::routes::Route;
 use crate::transfer::{Flight, Habits, Scratch, Window};
@@ -65,6 +66,8 @@ struct Pace {
     packets_per_s: f32,
     period_s: f32,
     uploads: bool,
+    /// After the first exchange it sends little and often, unasked.
+    steady: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -174,8 +177,13 @@ impl Connection {
         pace.close_ns = close_ns;
         if !random.percent(IDLE_PERCENT) {
             let packets_per_s = mix.lasting_pps * random.pareto();
-            let period_s = (1.0 + 9.0 * random.unit()).clamp(6.0 / packets_per_s, 600.0 / packets_per_s);
-            let period_s = period_s.clamp(0.5, 1e6);
+            pace.steady = random.unit() < mix.settings.steady;
+            let period_s = if pace.steady {
+                (0.05 + 0.45 * random.unit()).max(2.5 / packets_per_s)
+            } else {
+                (1.0 + 9.0 * random.unit()).clamp(6.0 / packets_per_s, 600.0 / packets_per_s).max(0.5)
+            };
+            let period_s = period_s.min(1e6);
             (pace.packets_per_s, pace.period_s) = (packets_per_s as f32, period_s as f32);
             pace.exchange_ns = from_ns + (random.unit() * period_s * 1e9) as i64;
             pace.earned_ns = pace.exchange_ns - (period_s * 1e9) as i64;
@@ -203,7 +211,7 @@ impl Connection {
         for host in &mut wire.hosts {
             (host.access_ns, host.window) = (ELEPHANT_ONE_WAY_NS / 6, 40_000);
         }
-        let spacing_ns = 1514.0 * 8e9 / mix.settings.elephant_bps;
+        let spacing_ns = ELEPHANT_SEGMENT_BYTES * 8e9 / mix.settings.elephant_bps;
         self.habits = Habits { spacing_ns: spacing_ns as u32, ack_every: 2, ..Habits::default() };
         self.pace.credit = f32::INFINITY;
         self.pace.uploads = false;
@@ -226,6 +234,10 @@ impl Connection {
         let mut next =
             Connection::new(self.ends, self.route, self.wake_ns + gap_ns, Phase::Handshake, random, mix);
         next.successors = successors;
+        // Another subscriber reaches the same server.
+        let server_ns = self.wire.hosts[SERVER].access_ns;
+        next.wire.one_way_ns += server_ns;
+        next.wire.one_way_ns -= std::mem::replace(&mut next.wire.hosts[SERVER].access_ns, server_ns);
         if nearby {
             // Both hosts take their ISNs from a clock that ticks every 4 µs, just above the old sequence space.
             for (host, old) in next.wire.hosts.iter_mut().zip(&self.wire.hosts) {
@@ -272,7 +284,7 @@ impl Connection {
                 pace.earned_ns = now_ns;
                 pace.exchange_ns =
                     now_ns + (f64::from(pace.period_s) * (0.5 + wire.random.unit()) * 1e9) as i64;
-                self.begin_exchange();
+                self.begin_exchange(!self.pace.steady);
             }
             Phase::Sending => self.send_window(mix, route, scratch, observer),
             Phase::KeepAlive => {
@@ -311,24 +323,27 @@ impl Connection {
         wire.hosts.iter_mut().for_each(|host| host.next_seq = host.next_seq.wrapping_add(1));
         wire.deliver(CLIENT, answered_ns, wire.bare(CLIENT, Flags::ACK), route, observer);
         self.wake_ns = answered_ns + wire.random.octaves(50 * US, 6);
-        self.begin_exchange();
+        self.begin_exchange(true);
     }
 
-    /// Sizes a request and its response to use up the credit.
-    fn begin_exchange(&mut self) {
+    /// Sizes a request and its response, or one message by itself, to use up the credit.
+    fn begin_exchange(&mut self, two_way: bool) {
         self.pace.credit -= std::mem::take(&mut self.wire.packets) as f32;
         let packets_per_segment = 1.04 + 1.0 / f32::from(self.habits.ack_every);
         let bulk = (((self.pace.credit - 1.0) / packets_per_segment) as u32).max(1);
-        let (request, reply) = if self.pace.uploads { (bulk, 1) } else { (1, bulk) };
+        let (sender, segments_left, reply_segments) = match (self.pace.uploads, two_way) {
+            (true, _) => (CLIENT as u8, bulk, two_way.into()),
+            (false, true) => (CLIENT as u8, 1, bulk),
+            (false, false) => (SERVER as u8, bulk, 0),
+        };
         // Larger transfers get larger windows, as if on better paths, so that each ends within seconds.
         let (least_window, most_window) = if self.pace.credit.is_infinite() {
-            let filling = (self.wire.rtt_ns() / i64::from(self.habits.spacing_ns)) as u16;
+            let filling = (self.wire.longest_burst_ns() / i64::from(self.habits.spacing_ns)) as u16;
             (filling, filling)
         } else {
             let least = (bulk / 16).clamp(4, 400) as u16;
             (least, (2 * least).max(self.wire.random.octaves(12, 3) as u16))
         };
-        let (segments_left, reply_segments, sender) = (request, reply, CLIENT as u8);
         self.message =
             Message { segments_left, reply_segments, window: 10, least_window, most_window, sender };
         self.phase = Phase::Sending;

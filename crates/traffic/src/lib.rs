@@ -74,7 +74,8 @@ impl Traffic {
     pub fn tap(&self, index: usize) -> TapTraffic {
         let (routes, share) = &self.taps[index];
         let settings = &self.mix.settings;
-        let peak_pps = (settings.pps + settings.burst) * share;
+        let elephant_pps = if routes.contains(&mix::ELEPHANT_ROUTE) { settings.elephant_pps() } else { 0.0 };
+        let peak_pps = (settings.pps + settings.burst) * share + elephant_pps;
         TapTraffic::new(Arc::clone(&self.mix), index as TapId, routes, peak_pps)
     }
 
@@ -82,9 +83,8 @@ impl Traffic {
     pub fn estimated_frames(&self) -> u64 {
         let settings = &self.mix.settings;
         let [seen, _] = self.mix.network.sightings_per_packet();
-        let elephant_pps = 1.5 * settings.elephant_bps / (8.0 * 1514.0);
         let burst = settings.burst_syns() * seen * (1.0 + settings.burst_answered);
-        ((settings.pps + elephant_pps) * settings.duration.as_secs_f64() + burst) as u64
+        ((settings.pps + settings.elephant_pps()) * settings.duration.as_secs_f64() + burst) as u64
     }
 
     /// About how many connections they see.

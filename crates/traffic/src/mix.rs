@@ -9,6 +9,8 @@ use crate::{SECOND, address};
 pub const WARM_UP_NS: i64 = 2 * SECOND;
 /// The share of lasting connections that send only keep-alives after their first exchange.
 pub const IDLE_PERCENT: i64 = 30;
+/// A route that is asymmetric within one site.
+pub const ELEPHANT_ROUTE: u32 = 1;
 /// How many connections use one NAT port in turn.
 pub const CHAIN_LENGTHS: [u8; 5] = [2, 3, 4, 5, 6];
 const MEAN_CHAIN_LENGTH: f64 = 4.0;
@@ -166,8 +168,7 @@ impl Mix {
                     add(kind, index, from_ns, until_ns, SECOND as f64 / (rate * share));
                 }
             }
-            // Route 1 is asymmetric within one site.
-            if index == 1 && settings.elephant_bps > 0.0 {
+            if index == ELEPHANT_ROUTE as usize && settings.elephant_bps > 0.0 {
                 add(Kind::Elephant, index, 0, 1, 1.0);
             }
         }

@@ -9,9 +9,12 @@ use crate::mix::Mix;
 /// Established connections per sighting a second, at full load.
 const ESTABLISHED_PER_PPS: f64 = 40e6 / 875e6;
 
+/// A full frame and half of an ACK.
+pub(crate) const ELEPHANT_SEGMENT_BYTES: f64 = 1514.0 + 33.0;
+
 /// Each preset is these settings, then its own.
 const DEFAULTS: &str = "seed=1,taps=140,pps=1M,packets=300,data=9%,duration=60s,start=2026-01-01T00:00:00Z,\
-    skew=1,ipv6=35%,loss=1%,pair-loss=4%,reorder=0.3%,reuse=10%,keepalive=15s,clock-skew=0s,addresses=carrier,\
+    steady=60%,skew=1,ipv6=35%,loss=1%,pair-loss=4%,reorder=0.3%,reuse=10%,keepalive=15s,clock-skew=0s,addresses=carrier,\
     syns=mixed,burst=0,burst-at=30s,burst-for=60s,burst-answered=0%,elephant=0";
 
 const PRESETS: &[(&str, &str)] = &[
@@ -45,6 +48,7 @@ pub(crate) struct Settings {
     scale: Option<f64>,
     pub duration: Duration,
     pub start: Duration,
+    pub steady: f64,
     pub skew: f64,
     pub ipv6: f64,
     pub loss: f64,
@@ -168,6 +172,7 @@ impl Settings {
             "scale" => self.scale = Some(number(value, 1e-9, 10.0)?),
             "duration" => self.duration = span(value, "1ms", "30days")?,
             "start" => self.start = instant(value)?,
+            "steady" => self.steady = share(value, 100.0)?,
             "skew" => self.skew = number(value, 0.0, 3.0)?,
             "ipv6" => self.ipv6 = share(value, 100.0)?,
             "loss" => self.loss = share(value, 10.0)?,
@@ -198,6 +203,11 @@ impl Settings {
             }
         }
         Ok(())
+    }
+
+    /// The elephant's segments a second, and half as many ACKs.
+    pub fn elephant_pps(&self) -> f64 {
+        1.5 * self.elephant_bps / (8.0 * ELEPHANT_SEGMENT_BYTES)
     }
 
     /// How many SYNs of the burst fall within the run.

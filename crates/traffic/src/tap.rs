@@ -6,7 +6,7 @@ use crosstap_packet::TapId;
 
 use crate::US;
 use crate::address::Ends;
-use crate::calendar::Calendar;
+use crate::calendar::{Calendar, prefetch_next};
 use crate::connection::Connection;
 use crate::frame::{Block, Sighting};
 use crate::mix::Mix;
@@ -30,7 +30,6 @@ pub struct TapTraffic {
     /// A block is `1 << block_shift` microseconds long.
     block_shift: u32,
     scratch: Scratch,
-    order: [Vec<u32>; 2],
 }
 
 /// The next arrival of a stream whose route crosses the tap.
@@ -56,11 +55,10 @@ impl TapTraffic {
             mix,
             tap,
             cursors,
-            sleeping: Calendar::starting_at(-1),
-            pending: Calendar::starting_at(0),
+            sleeping: Calendar::new(-1, (peak_pps as usize / 200_000).clamp(1, 16)),
+            pending: Calendar::new(0, (peak_pps as usize / 2_000).clamp(4, 64)),
             block_shift: ((BLOCK_FRAMES * 1e6 / peak_pps) as u64).max(1).ilog2().clamp(8, 15),
             scratch: Scratch::default(),
-            order: Default::default(),
         }
     }
 
@@ -74,20 +72,23 @@ impl TapTraffic {
         while self.sleeping.next_slot() << WAKE_SHIFT < until_us * US {
             self.wake_next_slot();
         }
-        let sightings = self.pending.pop();
-        let order = time_order(&sightings, &mut self.order);
+        let chunks = self.pending.pop();
         let span_us = start_us + from_us as u64..start_us + until_us as u64;
-        block.render(span_us, order.iter().map(|&index| &sightings[index as usize]));
+        block.render(span_us, in_time_order(&chunks, self.block_shift));
+        chunks.into_iter().for_each(|chunk| self.pending.recycle(chunk));
         from_us < end_us
     }
 
     /// Sends every packet that is due in the next slot. The first slot holds all that precedes the start.
     fn wake_next_slot(&mut self) {
-        let due = self.sleeping.pop();
+        let mut due = self.sleeping.pop();
         let until_ns = self.sleeping.next_slot() << WAKE_SHIFT;
         let mix = Arc::clone(&self.mix);
-        for connection in due {
-            self.run(connection, until_ns, &mix);
+        for index in 0..due.len() {
+            prefetch_next(&due, index);
+            let mut chunk = std::mem::take(&mut due[index]);
+            chunk.drain(..).for_each(|connection| self.run(connection, until_ns, &mix));
+            self.sleeping.recycle(chunk);
         }
         for at in 0..self.cursors.len() {
             while self.cursors[at].due_ns < until_ns {
@@ -133,7 +134,7 @@ impl TapTraffic {
             }
         }
         if connection.wake_ns < mix.end_ns {
-            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, connection);
+            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || connection);
         }
     }
 }
@@ -161,31 +162,35 @@ impl Observer for Mirror<'_> {
             let offset_us = (stamp_us & ((1 << self.block_shift) - 1)) as u16;
             let mut header = sent.header;
             header.ttl -= leg.routers_before(place);
-            let sighting = Sighting { ends: self.ends[sent.sender], header, offset_us };
+            let sighting = || Sighting { ends: self.ends[sent.sender], header, offset_us };
             self.pending.push((stamp_us >> self.block_shift) as i64, sighting);
         }
     }
 }
 
-/// The indices of `sightings` in time order. Those of one microsecond stay in the order in which they were sent.
-fn time_order<'a>(sightings: &[Sighting], [order, spare]: &'a mut [Vec<u32>; 2]) -> &'a [u32] {
-    order.clear();
-    order.extend(0..sightings.len() as u32);
-    spare.resize(sightings.len(), 0);
-    for shift in [0, 8].into_iter().take_while(|_| sightings.len() > 1) {
-        let digit = |index: u32| usize::from((sightings[index as usize].offset_us >> shift) as u8);
-        let mut starts = [0u32; 256];
-        order.iter().for_each(|&index| starts[digit(index)] += 1);
+/// A radix sort by offsets of `bits` bits. Sightings of one microsecond stay in the order of their sending.
+fn in_time_order(chunks: &[Vec<Sighting>], bits: u32) -> impl ExactSizeIterator<Item = &Sighting> {
+    let mut order = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
+    for (index, chunk) in chunks.iter().enumerate() {
+        prefetch_next(chunks, index);
+        order.extend(chunk.iter().map(|sighting| (sighting.offset_us, sighting)));
+    }
+    let digit_bits = if bits <= 10 { bits } else { bits.div_ceil(2) };
+    let mut spare = order.clone();
+    for shift in (0..bits).step_by(digit_bits as usize).take_while(|_| !chunks.is_empty()) {
+        let digit = |offset_us: u16| usize::from(offset_us >> shift) & ((1 << digit_bits) - 1);
+        let mut starts = vec![0u32; 1 << digit_bits];
+        order.iter().for_each(|&(offset_us, _)| starts[digit(offset_us)] += 1);
         let mut total = 0;
         for start in &mut starts {
             total += std::mem::replace(start, total);
         }
-        for &index in order.iter() {
-            let start = &mut starts[digit(index)];
-            spare[*start as usize] = index;
+        for &item in &order {
+            let start = &mut starts[digit(item.0)];
+            spare[*start as usize] = item;
             *start += 1;
         }
-        std::mem::swap(order, spare);
+        std::mem::swap(&mut order, &mut spare);
     }
-    order
+    order.into_iter().map(|(_, sighting)| sighting)
 }

@@ -134,7 +134,8 @@ impl<'a, O: Observer> Flight<'a, O> {
     fn burst(&mut self) -> bool {
         let Window { sender, segments, last, .. } = self.window;
         let full = self.wire.mss - if self.wire.timestamps { 12 } else { 0 };
-        let spacing_ns = i64::from(self.habits.spacing_ns).min(self.wire.rtt_ns() / i64::from(segments));
+        let spacing_ns =
+            i64::from(self.habits.spacing_ns).min(self.wire.longest_burst_ns() / i64::from(segments));
         let mut at_ns = self.window.at_ns.max(self.wire.hosts[sender].sent_ns);
         let mut reordered = false;
         self.scratch.pieces.clear();

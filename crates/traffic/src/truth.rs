@@ -161,6 +161,7 @@ impl<'a> Tally<'a> {
             ([false, false], _) => Handshake::Midstream,
             (_, [true, _] | [_, true]) => Handshake::Inferred,
             ([_, true], _) => Handshake::HalfOpen,
+            _ if self.reset[CLIENT] => Handshake::HalfOpen,
             _ if self.reset[1 - CLIENT] => Handshake::Refused,
             _ => Handshake::Unanswered,
         };

@@ -139,6 +139,11 @@ impl Wire {
         2 * i64::from(self.one_way_ns)
     }
 
+    /// A window is sent within a round trip, its queues included.
+    pub fn longest_burst_ns(&self) -> i64 {
+        self.rtt_ns() * 21 / 16
+    }
+
     pub fn rto_ns(&self) -> i64 {
         200 * MS + self.rtt_ns()
     }
