@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use crosstap_capture::{CaptureError, CaptureFile};
-use crosstap_packet::{Frame, Parser};
+use crosstap_packet::{Frame, Packet, Parser};
 
 const RUNS: usize = 7;
 
@@ -16,13 +16,12 @@ fn main() -> Result<(), CaptureError> {
             black_box(frame.time_us + frame.data.len() as u64);
         })?;
         // Packets are queued, as a tap queues them for encoding.
-        let (mut parser, mut queue) = (Parser::default(), Vec::new());
+        let (mut parser, mut queue, mut queued) = (Parser::default(), [Packet::default(); 128], 0);
         let both_ns = best_ns_per_frame(&path, |frame| {
-            if let Ok(packet) = parser.parse(frame) {
-                queue.push(packet);
-            }
-            if queue.len() == 128 {
-                black_box(&mut queue).clear();
+            queued += usize::from(parser.parse_into(frame, &mut queue[queued]).is_ok());
+            if queued == queue.len() {
+                black_box(&mut queue);
+                queued = 0;
             }
         })?;
         println!("{}: {read_ns:.1} ns to read a frame, {both_ns:.1} ns to read and parse it", path.display());

@@ -9,6 +9,13 @@ pub enum FlowKey {
     V6([u8; 36]),
 }
 
+impl Default for FlowKey {
+    #[inline]
+    fn default() -> FlowKey {
+        FlowKey::V4([0; 12])
+    }
+}
+
 /// One of a key's two endpoints. It says nothing about which one is the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Side {

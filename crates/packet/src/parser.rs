@@ -19,6 +19,15 @@ impl Parser {
     /// Gives exactly one packet or one reason for every frame.
     #[inline]
     pub fn parse(&mut self, frame: &Frame<'_>) -> Result<Packet, Skip> {
+        let mut packet = Packet::default();
+        self.parse_into(frame, &mut packet)?;
+        Ok(packet)
+    }
+
+    /// [`Parser::parse`] straight into the packet's place in a queue. Copying a packet that was just
+    /// written field by field stalls the CPU. After a skip, `out` is unchanged.
+    #[inline(always)]
+    pub fn parse_into(&mut self, frame: &Frame<'_>, out: &mut Packet) -> Result<(), Skip> {
         // The common frame is parsed in line, once for each IP version, so that nothing goes through memory.
         if frame.link_type == link_type::ETHERNET {
             let (mut layer, mut rest) = link::ethernet(whole(frame.data, frame.wire_len))?;
@@ -28,17 +37,18 @@ impl Parser {
             if layer == Layer::Typed(ether_type::IPV4) {
                 let datagram = ip::v4(rest)?;
                 if datagram.protocol == protocol::TCP && datagram.fragment.is_none() {
-                    return tcp::packet(&datagram, frame.time_us);
+                    return tcp::read(&datagram, frame.time_us, out);
                 }
             } else if layer == Layer::Typed(ether_type::IPV6) {
                 let datagram = ip::v6(rest)?;
                 if datagram.protocol == protocol::TCP {
-                    return tcp::packet(&datagram, frame.time_us);
+                    return tcp::read(&datagram, frame.time_us, out);
                 }
             }
         }
         // Passing the fields one by one lets the caller keep the frame in registers.
-        self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us)
+        *out = self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us)?;
+        Ok(())
     }
 
     #[inline(never)]
@@ -90,7 +100,8 @@ impl Walk<'_> {
             return self.fragment(datagram, fragment);
         }
         if datagram.protocol == protocol::TCP {
-            return tcp::packet(datagram, self.time_us);
+            let mut packet = Packet::default();
+            return tcp::read(datagram, self.time_us, &mut packet).map(|()| packet);
         }
         let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)?;
         self.layer(layer, rest)

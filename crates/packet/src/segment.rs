@@ -5,7 +5,7 @@ use crate::{FlowKey, Side};
 /// A tap's index in the cluster's list of taps. Taps declared together are numbered in name order.
 pub type TapId = u16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Packet {
     pub key: FlowKey,
     pub segment: Segment,

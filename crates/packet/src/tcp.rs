@@ -18,7 +18,7 @@ mod option {
 
 /// Summarises the TCP segment that is the payload of `datagram`.
 #[inline(always)]
-pub(crate) fn packet(datagram: &Datagram<'_>, time_us: u64) -> Result<Packet, Skip> {
+pub(crate) fn read(datagram: &Datagram<'_>, time_us: u64, out: &mut Packet) -> Result<(), Skip> {
     let rest = datagram.payload;
     let len = rest.len.ok_or(Skip::Truncated)?;
     if len < FIXED_LEN as u32 {
@@ -30,43 +30,34 @@ pub(crate) fn packet(datagram: &Datagram<'_>, time_us: u64) -> Result<Packet, Sk
     if header_len < FIXED_LEN || header_len as u32 > len {
         return Err(Skip::Malformed);
     }
-    let (key, sender) = key(datagram.addresses, be16(header, 0), be16(header, 2));
-    let (ack, flags) = (be32(header, 8), Flags(header[13]));
-    let options = match rest.data.get(FIXED_LEN..header_len) {
-        Some([]) => Options::default(),
-        // Nearly every segment with options has the layout of RFC 7323, appendix A.
-        Some(&[option::NOP, option::NOP, option::TIMESTAMPS, 10, a, b, c, d, e, f, g, h]) => Options {
-            ts_val: u32::from_be_bytes([a, b, c, d]),
-            ts_ecr: u32::from_be_bytes([e, f, g, h]),
-            marks: Marks::TIMESTAMPS,
-            ..Options::default()
-        },
-        _ => Options::read(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, flags, ack),
-    };
-    let Options { ts_val, ts_ecr, sack_start, sack_end, mss, marks } = options;
-    let segment = Segment {
+    let sender = set_key(&mut out.key, datagram.addresses, be16(header, 0), be16(header, 2));
+    let segment = &mut out.segment;
+    *segment = Segment {
         time_us,
         seq: be32(header, 4),
-        ack,
+        ack: be32(header, 8),
         len: len - header_len as u32,
-        ts_val,
-        ts_ecr,
-        sack_start,
-        sack_end,
         window: be16(header, 14),
         ip_id: datagram.id,
-        mss,
         ttl: datagram.ttl,
-        flags,
-        marks,
+        flags: Flags(header[13]),
         sender,
+        ..Segment::default()
     };
-    Ok(Packet { key, segment })
+    match rest.data.get(FIXED_LEN..header_len) {
+        Some([]) => {}
+        // Nearly every segment with options has the layout of RFC 7323, appendix A.
+        Some(&[option::NOP, option::NOP, option::TIMESTAMPS, 10, ref value @ ..]) if value.len() == 8 => {
+            read_timestamps(value, segment);
+        }
+        _ => read_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, segment),
+    }
+    Ok(())
 }
 
 /// [`FlowKey::of`] without branches on the direction, which no predictor can guess.
 #[inline(always)]
-fn key(addresses: Addresses, source_port: u16, destination_port: u16) -> (FlowKey, Side) {
+fn set_key(out: &mut FlowKey, addresses: Addresses, source_port: u16, destination_port: u16) -> Side {
     let side = |swapped| select_unpredictable(swapped, Side::High, Side::Low);
     match addresses {
         Addresses::V4(source, destination) => {
@@ -76,7 +67,8 @@ fn key(addresses: Addresses, source_port: u16, destination_port: u16) -> (FlowKe
             let mut key = [0; 12];
             key[..8].copy_from_slice(&(low << 16 | high >> 32).to_be_bytes());
             key[8..].copy_from_slice(&(high as u32).to_be_bytes());
-            (FlowKey::V4(key), side(source > destination))
+            *out = FlowKey::V4(key);
+            side(source > destination)
         }
         Addresses::V6(source, destination) => {
             let swapped =
@@ -89,71 +81,58 @@ fn key(addresses: Addresses, source_port: u16, destination_port: u16) -> (FlowKe
             key[16..18].copy_from_slice(&ports[..2]);
             key[18..34].copy_from_slice(&(source ^ destination ^ low).to_be_bytes());
             key[34..].copy_from_slice(&ports[2..]);
-            (FlowKey::V6(key), side(swapped))
+            *out = FlowKey::V6(key);
+            side(swapped)
         }
     }
 }
 
-#[derive(Default)]
-struct Options {
-    ts_val: u32,
-    ts_ecr: u32,
-    sack_start: u32,
-    sack_end: u32,
-    mss: u16,
-    marks: Marks,
-}
-
-impl Options {
-    /// Reads what was captured of `len` bytes of options. A malformed option ends the list.
-    fn read(captured: &[u8], len: usize, flags: Flags, ack: u32) -> Options {
-        let mut options = Options::default();
-        if captured.len() < len {
-            options.marks = Marks::OPTIONS_CUT;
-        }
-        let mut bytes = &captured[..len.min(captured.len())];
-        loop {
-            let (kind, option_len) = match *bytes {
-                [option::NOP, ref after @ ..] => {
-                    bytes = after;
-                    continue;
-                }
-                [kind, option_len @ 2..=u8::MAX, ..] if kind != option::END => {
-                    (kind, usize::from(option_len))
-                }
-                _ => return options,
-            };
-            let (whole, after) = bytes.split_at(option_len.min(bytes.len()));
-            bytes = after;
-            match (kind, option_len, &whole[2..]) {
-                (option::MSS, 4, &[high, low]) if flags.any(Flags::SYN) => {
-                    options.mss = u16::from_be_bytes([high, low]);
-                }
-                (option::TIMESTAMPS, 10, value) => options.read_timestamps(value),
-                (option::SACK, 10 | 18 | 26 | 34, value) => options.read_sack(value, flags, ack),
-                _ => {}
+/// Reads what was captured of `len` bytes of options. A malformed option ends the list.
+fn read_options(captured: &[u8], len: usize, segment: &mut Segment) {
+    if captured.len() < len {
+        segment.marks = Marks::OPTIONS_CUT;
+    }
+    let mut bytes = &captured[..len.min(captured.len())];
+    loop {
+        let (kind, option_len) = match *bytes {
+            [option::NOP, ref after @ ..] => {
+                bytes = after;
+                continue;
             }
+            [kind, option_len @ 2..=u8::MAX, ..] if kind != option::END => (kind, usize::from(option_len)),
+            _ => return,
+        };
+        let (whole, after) = bytes.split_at(option_len.min(bytes.len()));
+        bytes = after;
+        match (kind, option_len, &whole[2..]) {
+            (option::MSS, 4, &[high, low]) if segment.flags.any(Flags::SYN) => {
+                segment.mss = u16::from_be_bytes([high, low]);
+            }
+            (option::TIMESTAMPS, 10, value) => read_timestamps(value, segment),
+            (option::SACK, 10 | 18 | 26 | 34, value) => read_sack(value, segment),
+            _ => {}
         }
     }
+}
 
-    fn read_timestamps(&mut self, value: &[u8]) {
-        if let Some(value) = value.first_chunk::<8>() {
-            (self.ts_val, self.ts_ecr) = (be32(value, 0), be32(value, 4));
-            self.marks = self.marks | Marks::TIMESTAMPS;
-        }
+#[inline(always)]
+fn read_timestamps(value: &[u8], segment: &mut Segment) {
+    if let Some(value) = value.first_chunk::<8>() {
+        (segment.ts_val, segment.ts_ecr) = (be32(value, 0), be32(value, 4));
+        segment.marks = segment.marks | Marks::TIMESTAMPS;
     }
+}
 
-    /// The first block is a D-SACK if it starts below the ACK or lies within the second (RFC 2883, 5).
-    fn read_sack(&mut self, value: &[u8], flags: Flags, ack: u32) {
-        let Some((first, others)) = value.split_first_chunk::<8>() else { return };
-        let (start, end) = (be32(first, 0), be32(first, 4));
-        let before = |a: u32, b: u32| (a.wrapping_sub(b) as i32) < 0;
-        let below_ack = flags.any(Flags::ACK) && before(start, ack);
-        let within_second = others
-            .first_chunk::<8>()
-            .is_some_and(|second| !before(start, be32(second, 0)) && !before(be32(second, 4), end));
-        (self.sack_start, self.sack_end) = (start, end);
-        self.marks =
-            self.marks | if below_ack || within_second { Marks::SACK | Marks::DSACK } else { Marks::SACK };
-    }
+/// The first block is a D-SACK if it starts below the ACK or lies within the second (RFC 2883, 5).
+fn read_sack(value: &[u8], segment: &mut Segment) {
+    let Some((first, others)) = value.split_first_chunk::<8>() else { return };
+    let (start, end) = (be32(first, 0), be32(first, 4));
+    let before = |a: u32, b: u32| (a.wrapping_sub(b) as i32) < 0;
+    let below_ack = segment.flags.any(Flags::ACK) && before(start, segment.ack);
+    let within_second = others
+        .first_chunk::<8>()
+        .is_some_and(|second| !before(start, be32(second, 0)) && !before(be32(second, 4), end));
+    (segment.sack_start, segment.sack_end) = (start, end);
+    segment.marks =
+        segment.marks | if below_ack || within_second { Marks::SACK | Marks::DSACK } else { Marks::SACK };
 }
