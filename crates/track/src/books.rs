@@ -41,13 +41,8 @@ impl Books {
         last_seen_us.saturating_add(self.rules.idle_timeout_us)
     }
 
-    /// The first instant at which a packet could have joined a connection exposed since `since_us`.
-    #[inline]
-    pub fn exposure_start_us(&self, since_us: u64) -> u64 {
-        self.silent_before_us(since_us)
-    }
-
-    /// At `now_us`, the connections last seen before the returned time are over.
+    /// At `now_us`, the connections last seen before the returned time are over. So it is also the
+    /// first instant at which a packet could have joined one that began at `now_us`.
     #[inline]
     pub fn silent_before_us(&self, now_us: u64) -> u64 {
         now_us.checked_sub(self.rules.idle_timeout_us).map_or(0, |last_due_us| last_due_us.saturating_add(1))
@@ -85,7 +80,7 @@ impl Books {
         if deadline_us > self.horizon_us && cause != Cause::EndOfFeed {
             self.removals.note(entry);
         }
-        let exposed = self.exposure_start_us(entry.state.exposed_since_us())..closed_us;
+        let exposed = self.silent_before_us(entry.state.exposed_since_us())..closed_us;
         self.gaps.export(&mut record, exposed, out);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | part | content |
 //! |---|---|
-//! | version | one byte |
+//! | versions | one byte for this layout, one for the connections' own |
 //! | header | horizon, clock, evictions so far, and the times before which earlier deltas' entries are void |
 //! | gaps | all of them |
 //! | filter | the generations that changed |
@@ -13,7 +13,7 @@
 //! this module only promises not to panic on it.
 
 use crosstap_record::PartialReasons;
-use crosstap_tcp::{Connection, HalfOpen, Rules};
+use crosstap_tcp::{Connection, HalfOpen, Rules, STATE_VERSION};
 
 use crate::Tracker;
 use crate::books::Books;
@@ -34,6 +34,10 @@ const _: () = assert!(LANES == HAS_MARKS as usize);
 pub enum RestoreError {
     #[error("a tracker delta has format version {0}, and this release reads only version {VERSION}")]
     UnknownVersion(u8),
+    #[error(
+        "a tracker delta has connection state of version {0}, and this release reads only version {STATE_VERSION}"
+    )]
+    UnknownStateVersion(u8),
     #[error("a tracker delta is damaged")]
     Damaged,
     #[error("the tracker deltas are not in the order in which they were taken")]
@@ -116,7 +120,7 @@ impl Tracker {
             std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
         let [compact_before_us, full_before_us] =
             if removals.everything { [u64::MAX; 2] } else { [removals.compact_before_us, 0] };
-        out.push(VERSION);
+        out.extend([VERSION, STATE_VERSION]);
         put(out, [*horizon_us, *clock_us, *evicted, compact_before_us, full_before_us]);
 
         put(out, [gaps.all().len() as u64]);
@@ -225,6 +229,10 @@ impl Header<'_> {
         match *input.split_off_first().ok_or(RestoreError::Damaged)? {
             VERSION => {}
             other => return Err(RestoreError::UnknownVersion(other)),
+        }
+        match *input.split_off_first().ok_or(RestoreError::Damaged)? {
+            STATE_VERSION => {}
+            other => return Err(RestoreError::UnknownStateVersion(other)),
         }
         let [horizon_us, clock_us, evicted, compact_us, full_us] =
             take(&mut input).ok_or(RestoreError::Damaged)?;

@@ -53,7 +53,7 @@ impl State for Compact {
 
     #[inline]
     fn first_seen_us(&self) -> u64 {
-        { self.0 }.promote(&Rules { idle_timeout_us: u64::MAX, max_skew_us: 0 }).first_seen_us()
+        { self.0 }.first_seen_us()
     }
 
     #[inline]
@@ -115,7 +115,7 @@ impl State for Full {
 
     #[inline]
     fn rank(&self) -> Rank {
-        if self.connection.last_seen_us() == u64::MAX {
+        if self.connection.is_half_open() {
             Rank::HalfOpen
         } else if self.connection.is_closed() {
             Rank::Closed

@@ -5,10 +5,14 @@ use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Connection, Fit, HalfOpen};
 
 use crate::books::{Books, Cause, Sink};
-use crate::entry::{Compact, Entry, Full, LANES, State, only};
+use crate::entry::{Compact, Entry, Full, LANES, State, flow_key, only};
 use crate::store::{Moved, Store, in_table, is_compact};
 
 pub(crate) type Sighting<'a> = (TapId, &'a Segment);
+
+/// A certain fit ends the search, but not before this many of the newest connections have been asked:
+/// hosts give successive connections on the same ports nearby sequence numbers.
+const ALWAYS_ASKED: usize = 3;
 
 /// The connections that stand side by side on one key. Nearly always there is one, or none.
 pub(crate) struct Family<'a, 'b, const N: usize> {
@@ -104,33 +108,41 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     /// The general case, for one segment.
     fn place(&mut self, tap: TapId, segment: &Segment) {
         let mut best: Option<(Fit, usize)> = None;
-        let mut member = 0;
-        while member < self.slots.len() {
-            if segment.time_us >= self.books.deadline_us(self.last_seen_us(member)) {
-                self.close(member, Cause::Idle);
-            } else {
-                best = best.max(self.fit(member, tap, segment).map(|fit| (fit, member)));
-                member += 1;
+        let open = (0..self.slots.len()).rev().filter(|&member| !self.is_over(member, segment.time_us));
+        for (asked, member) in open.enumerate() {
+            if asked >= ALWAYS_ASKED && best.is_some_and(|(fit, _)| fit.is_certain()) {
+                break;
             }
+            best = best.max(self.fit(member, tap, segment).map(|fit| (fit, member)));
         }
-        match best {
-            Some((_, member)) => {
-                self.observe(member, tap, segment);
-                // A connection in doubt may have taken a segment that was another's.
-                if self.slots.len() > 1
-                    && let Some(doubt) = self.doubt(member, segment.time_us)
+        let Some((fit, member)) = best else { return self.open_beside(tap, segment) };
+        if self.slots.len() > 1 {
+            self.share_doubt(member, fit, tap, segment);
+        }
+        self.observe(member, tap, segment);
+    }
+
+    /// A connection in doubt may be taking a segment that is another's, or may be losing one of its own.
+    fn share_doubt(&mut self, taker: usize, fit: Fit, tap: TapId, segment: &Segment) {
+        let now_us = segment.time_us;
+        if !fit.is_certain() {
+            for rival in 0..self.slots.len() {
+                if let Some(doubt) = self.doubt(rival, now_us)
+                    && self.fit(rival, tap, segment).is_some()
                 {
-                    (0..self.slots.len()).for_each(|sibling| self.cast(doubt, sibling));
+                    self.cast(doubt, taker, now_us);
                 }
             }
-            None => self.open_beside(tap, segment),
+        }
+        if let Some(doubt) = self.doubt(taker, now_us) {
+            (0..self.slots.len()).for_each(|sibling| self.cast(doubt, sibling, now_us));
         }
     }
 
     fn fit(&self, member: usize, tap: TapId, segment: &Segment) -> Option<Fit> {
         let (slot, rules) = (self.slots[member], &self.books.rules);
         if is_compact(slot) {
-            { self.store.tables.compact.get(slot).state.0 }.promote(rules).fit(tap, segment, rules)
+            { self.store.tables.compact.get(slot).state.0 }.fit(tap, segment, rules)
         } else {
             self.store.tables.full.get(slot).state.connection.fit(tap, segment, rules)
         }
@@ -148,19 +160,26 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     }
 
     fn open_beside(&mut self, tap: TapId, segment: &Segment) {
-        let overflowed = self.slots.len() >= LANES && self.displace(segment.time_us);
+        let now_us = segment.time_us;
+        for member in (0..self.slots.len()).rev() {
+            if self.is_over(member, now_us) {
+                self.close(member, Cause::Idle);
+            }
+        }
+        let overflowed = self.slots.len() >= LANES && self.displace(now_us);
         self.open(tap, segment);
         let new = self.slots.len() - 1;
         if overflowed {
             self.store.mark(self.slots[new], only(PartialReason::Overflow));
         }
-        // A SYN starts afresh, which is what ends doubt on a key that is reused for ever. Anything else
-        // may have been turned away only because the others' state is incomplete.
-        if !segment.flags.any(Flags::SYN) {
-            for sibling in 0..new {
-                if let Some(doubt) = self.doubt(sibling, segment.time_us) {
-                    self.cast(doubt, new);
-                }
+        // The others may have turned the segment away only because their state is incomplete. But one that
+        // saw its own start knows a foreign SYN for certain, which ends doubt on a key that is reused for ever.
+        for sibling in 0..new {
+            if let Some(doubt) = self.doubt(sibling, now_us)
+                && self.adds_to(doubt, new, now_us)
+                && !(segment.flags.any(Flags::SYN) && self.saw_its_start(sibling))
+            {
+                self.cast(doubt, new, now_us);
             }
         }
         if new > 0 && self.birth(self.slots[new - 1]) > self.birth(self.slots[new]) {
@@ -200,7 +219,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         let overflowed = now_us.saturating_sub(self.last_seen_us(member)) <= self.books.rules.max_skew_us;
         if overflowed {
             let doubt = Doubt { marks: only(PartialReason::Overflow), exposed_since_us: None };
-            (0..self.slots.len()).for_each(|member| self.cast(doubt, member));
+            (0..self.slots.len()).for_each(|member| self.cast(doubt, member, now_us));
         }
         self.close(member, Cause::Displaced(now_us));
         overflowed
@@ -208,21 +227,44 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
 
     fn doubt(&mut self, member: usize, now_us: u64) -> Option<Doubt> {
         let (marks, since_us) = self.standing(member);
-        let touched = self.books.gaps.overlap(self.books.exposure_start_us(since_us)..now_us + 1);
-        (touched || !marks.is_empty())
+        let touched = self.books.gaps.overlap(self.books.silent_before_us(since_us)..now_us + 1);
+        ((touched || !marks.is_empty()) && !self.is_over(member, now_us))
             .then_some(Doubt { marks, exposed_since_us: touched.then_some(since_us) })
     }
 
-    fn cast(&mut self, doubt: Doubt, member: usize) {
-        let (marks, own_since_us) = self.standing(member);
-        if doubt.marks.0 & !marks.0 != 0 {
-            self.store.mark(self.slots[member], doubt.marks);
+    fn adds_to(&mut self, doubt: Doubt, member: usize, now_us: u64) -> bool {
+        match self.doubt(member, now_us) {
+            Some(own) => {
+                doubt.marks.0 & !own.marks.0 != 0
+                    || doubt.exposed_since_us.is_some() && own.exposed_since_us.is_none()
+            }
+            None => !self.is_over(member, now_us),
         }
-        if let Some(since_us) = doubt.exposed_since_us.filter(|&since_us| since_us < own_since_us) {
+    }
+
+    fn cast(&mut self, doubt: Doubt, member: usize, now_us: u64) {
+        if !self.adds_to(doubt, member, now_us) {
+            return;
+        }
+        self.store.mark(self.slots[member], doubt.marks);
+        if let Some(since_us) = doubt.exposed_since_us.filter(|&since_us| since_us < self.standing(member).1)
+        {
             let slot = self.promote(member);
             self.store.tables.full.update(slot, |entry| entry.state.exposed_since_us = since_us);
             self.books.gaps.note_exposure(since_us);
         }
+    }
+
+    fn saw_its_start(&self, member: usize) -> bool {
+        let (slot, key) = (self.slots[member], &flow_key(self.key));
+        in_table!(&self.store.tables, slot, |table| table.get(slot).state.record(key, &self.books.rules))
+            .client_isn
+            .is_some()
+    }
+
+    /// Whether a member only waits to be closed. When that happens must make no difference.
+    fn is_over(&self, member: usize, now_us: u64) -> bool {
+        now_us >= self.books.deadline_us(self.last_seen_us(member))
     }
 
     /// Makes sure that a member has full state, and returns its slot.

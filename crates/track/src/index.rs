@@ -3,6 +3,8 @@
 //! It stores no keys: callers check candidates against their tables, and lend their hashes when it
 //! resizes. It is cut into parts that resize one by one, so no insert ever moves more than one part.
 
+use wide::u8x16;
+
 use crate::cpu::{prefetch, set_bits};
 use crate::hash::scale;
 
@@ -205,10 +207,10 @@ struct Bucket {
 impl Bucket {
     #[inline]
     fn ways_tagged(&self, tag: u8) -> impl Iterator<Item = usize> + use<> {
-        let mut ways = 0u32;
-        for (way, &byte) in self.tags.iter().chain(&self.passed).enumerate() {
-            ways |= u32::from(byte == tag) << way;
-        }
+        let mut head = [0; 16];
+        head[..WAYS].copy_from_slice(&self.tags);
+        head[WAYS..].copy_from_slice(&self.passed);
+        let ways = u8x16::from_array(head).simd_eq(u8x16::splat(tag)).to_bitmask();
         set_bits(u64::from(ways) & ((1 << WAYS) - 1))
     }
 
