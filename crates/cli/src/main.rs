@@ -2,6 +2,7 @@
 
 mod commands;
 mod feeding;
+mod prefix_list;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

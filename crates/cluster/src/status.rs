@@ -94,3 +94,17 @@ pub enum TapState {
     Finished,
     Retired,
 }
+
+impl TapState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            TapState::Awaited => "awaited",
+            TapState::Live => "live",
+            TapState::File => "file",
+            TapState::Silent => "silent",
+            TapState::Missing => "missing",
+            TapState::Finished => "finished",
+            TapState::Retired => "retired",
+        }
+    }
+}

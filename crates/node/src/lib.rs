@@ -1,1 +1,127 @@
 //! Runs a node: sockets, disks and threads around the cluster logic.
+
+mod admin;
+mod bundle;
+mod copies;
+mod driver;
+mod handle;
+mod listener;
+mod replica;
+mod reports;
+mod setup;
+mod sink;
+mod store;
+mod workers;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+pub use admin::AdminClient;
+use anyhow::Context;
+use copies::Peers;
+use crosstap_cluster::node::Node;
+use crosstap_cluster::owner::Worker;
+use crosstap_config::Config;
+use crosstap_consensus::{Consensus, Machine};
+use crosstap_export::{PrefixGroups, Sink};
+use crosstap_net::{Identity, Tls};
+use driver::Driver;
+use handle::Handle;
+use listener::Services;
+use replica::Replica;
+use reports::Reporter;
+pub use setup::node_spec;
+use store::Store;
+use tokio::net::TcpListener;
+
+pub struct NodeOptions {
+    pub config: Config,
+    pub groups: PrefixGroups,
+    pub name: String,
+    pub data_dir: PathBuf,
+    /// Where to listen, if not on the node's address in the configuration.
+    pub listen: Option<String>,
+    pub memory_bytes: Option<u64>,
+    pub workers: Option<NonZeroUsize>,
+    /// Vote without waiting for a voter that will never return.
+    pub force_vote: bool,
+}
+
+/// Runs until `stop` completes or the node is retired. Stopping needs no care, as a crash loses nothing.
+pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let NodeOptions { config, name, data_dir, .. } = &options;
+    let entry = config.node(name).with_context(|| format!("the configuration has no node named {name}"))?;
+    let credentials = config.credentials(&Identity::Node(name.clone()))?;
+    let tls = Tls::new(&credentials)?;
+    let in_data_dir = || format!("cannot use the data directory {}", data_dir.display());
+    let _lock = setup::lock_data_dir(data_dir).with_context(in_data_dir)?;
+    let tuning = setup::tuning(&options)?;
+    let sink = Sink::open(&config.sink)?;
+    let address = options.listen.as_ref().unwrap_or(&entry.address);
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+
+    let (node, mut events) = Handle::new();
+    let to_node = node.clone();
+    let store =
+        Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
+    let genesis = Replica(Arc::new(setup::genesis(config)));
+    let consensus = Consensus::start(crosstap_consensus::Options {
+        dir: data_dir.join("raft"),
+        name: name.clone(),
+        tls: tls.clone(),
+        seeds: genesis.peers(),
+        genesis: genesis.clone(),
+        force_vote: options.force_vote,
+    })
+    .await?;
+    let services =
+        Services { tls: tls.clone(), node, consensus: consensus.clone(), store: Arc::new(store), sink };
+    tokio::spawn(listener::accept(listener, services.clone()));
+    tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);
+
+    let serve = async {
+        let mut peers = Peers::new(tls.clone());
+        let others =
+            genesis.0.nodes().map(|(_, member)| member.spec.clone()).filter(|spec| spec.name != *name);
+        sink::check_shared(&services.sink, name, &others.collect::<Vec<_>>(), &mut peers).await?;
+
+        let held = driver::await_log(&consensus, &mut events).await;
+        let ledger = consensus.state().borrow().0.clone();
+        setup::check_layout(genesis.0.layout, ledger.layout)?;
+        let me =
+            ledger.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
+
+        let workers = (0..tuning.workers).map(|index| {
+            let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
+            workers::spawn(
+                index,
+                Worker::new(ledger.layout, credentials.hash_key(), budget_bytes),
+                services.node.clone(),
+            )
+        });
+        tokio::spawn(sink::keep_up(services.sink.clone(), services.node.clone()));
+        let driver = Driver {
+            me,
+            workers: workers.collect::<Result<_, _>>()?,
+            node: Node::new(me, ledger, tuning, options.groups.clone(), rand::random(), 0),
+            started: Instant::now(),
+            services,
+            peers,
+            reporter: Reporter::new(tls),
+            taps: Default::default(),
+            sink_is_down: Default::default(),
+        };
+        driver.run(held, events).await;
+        tracing::info!("node {name} is retired");
+        Ok(())
+    };
+    let result = tokio::select! {
+        result = serve => result,
+        error = consensus.failed() => Err(error.into()),
+        () = stop => Ok(()),
+    };
+    consensus.shutdown().await;
+    result
+}

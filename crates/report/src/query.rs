@@ -81,7 +81,9 @@ impl Query {
             (By::Pair, _, _, false) => Scope::Pair,
             (By::Site, true, _, false) => return refuse("--tap cannot narrow a site's row; use --by tap"),
             _ => {
-                return refuse("summaries do not split prefix groups by tap or site; ask the records instead");
+                return refuse(
+                    "summaries do not split prefix groups by tap or site; ask the records instead",
+                );
             }
         };
         Ok((by, scope))

@@ -1,6 +1,115 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap admin`: changes a running cluster's nodes and taps.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use crosstap_cluster::ledger::{Admin, TapSpec};
+use crosstap_config::{Config, FILE_NAME};
+use crosstap_node::AdminClient;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's configuration file, with the admin credentials beside it
+    #[arg(long, global = true, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
+    config: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Add a node as the configuration describes it, or apply a change to its site, address or vote
+    AddNode { name: String },
+    /// Move a node's shards and copies to the others, and wait until that is done
+    DrainNode {
+        name: String,
+        /// Return at once
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Remove a node that is drained or gone, for good
+    RetireNode { name: String },
+    /// Declare taps. From now on, records are partial while one of them is missing
+    AddTap {
+        #[arg(required = true)]
+        names: Vec<String>,
+        /// Their site [default: the configuration's]
+        #[arg(long)]
+        site: Option<String>,
+    },
+    /// Stop waiting for a tap, so that its absence no longer makes records partial
+    RetireTap { name: String },
+    /// Give up the shard state and unpublished records of which no copy can be read
+    Abandon {
+        /// Confirm that the nodes that held them will not come back with their disks
+        #[arg(long)]
+        lose_data: bool,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let client = AdminClient::new(&config)?;
+    match args.action {
+        Action::AddNode { name } => {
+            let node = config
+                .node(&name)
+                .with_context(|| format!("add node {name} to {} first", args.config.display()))?;
+            client.change(Admin::AddNode(crosstap_node::node_spec(node))).await?;
+            println!("Node {name} is a member.");
+        }
+        Action::DrainNode { name, no_wait } => {
+            client.change(Admin::DrainNode(name.clone())).await?;
+            println!("Node {name} is draining.");
+            if !no_wait {
+                while !client.status().await?.nodes.iter().all(|node| node.name != name || node.drained) {
+                    tokio::time::sleep(Duration::from_millis(500)).await;
+                }
+                println!("Node {name} is drained. Retire it, or bring it back with `admin add-node`.");
+            }
+        }
+        Action::RetireNode { name } => {
+            client.change(Admin::RetireNode(name.clone())).await?;
+            println!("Node {name} is retired. Remove it from the configuration.");
+        }
+        Action::AddTap { names, site } => {
+            let taps = names.iter().map(|name| tap_spec(&config, name, site.as_deref()));
+            client.change(Admin::AddTaps(taps.collect::<Result<_, _>>()?)).await?;
+            println!("Declared {}.", names.join(", "));
+        }
+        Action::RetireTap { name } => {
+            client.change(Admin::RetireTap(name.clone())).await?;
+            println!("Tap {name} is retired.");
+        }
+        Action::Abandon { lose_data } => abandon(&client, lose_data).await?,
+    }
+    Ok(())
+}
+
+fn tap_spec(config: &Config, name: &str, site: Option<&str>) -> anyhow::Result<TapSpec> {
+    let listed = config.taps.iter().find(|tap| tap.name == name).map(|tap| tap.site.as_str());
+    let site = site
+        .or(listed)
+        .with_context(|| format!("tap {name} is not in the configuration; add it there, or give --site"))?;
+    for text in [name, site] {
+        crosstap_config::check_name(text).map_err(anyhow::Error::msg)?;
+    }
+    Ok(TapSpec { name: name.into(), site: site.into() })
+}
+
+async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {
+    let status = client.status().await?;
+    let (shards, files) = (status.unreadable_shards, status.unreadable_files);
+    let loss =
+        format!("the open connections of {} shards, and {} unpublished files", shards.len(), files.len());
+    if shards.is_empty() && files.is_empty() {
+        println!("Everything has a readable copy, so nothing was abandoned.");
+        return Ok(());
+    }
+    ensure!(confirmed, "this would lose {loss}; add --lose-data to go ahead");
+    client.change(Admin::Abandon { shards, files }).await?;
+    println!("Abandoned {loss}.");
+    Ok(())
 }

@@ -1,6 +1,72 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap node`: runs one node until it is stopped or retired.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use crosstap_config::{Config, FILE_NAME};
+use crosstap_node::NodeOptions;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Threads for TLS and Raft. Analysis has its own.
+const NETWORK_THREADS: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's configuration file, with this node's credentials beside it
+    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
+    config: PathBuf,
+    /// This node's name in the configuration
+    #[arg(long)]
+    name: String,
+    /// Where the node keeps its state [default: data/NAME beside the configuration]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The node's memory budget, such as 16GiB [default: the configuration's, or half of the machine's]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Analysis threads [default: one per core, up to 16]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+    /// Listen here instead of on the node's address, such as 0.0.0.0:7400
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<String>,
+    /// Vote without waiting for a voter that will never return. Only for disaster recovery
+    #[arg(long)]
+    force_vote: bool,
+    /// Stop when standard input closes
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let options = NodeOptions {
+        groups: crate::prefix_list::load(config.prefix_groups.as_deref())?,
+        data_dir: args.data.unwrap_or_else(|| config.dir.join("data").join(&args.name)),
+        name: args.name,
+        listen: args.listen,
+        memory_bytes: args.memory.map(|size| size.0),
+        workers: args.workers,
+        force_vote: args.force_vote,
+        config,
+    };
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(NETWORK_THREADS).enable_all().build()?;
+    let result = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (mut input, mut nowhere) = (tokio::io::stdin(), tokio::io::sink());
+        let stop = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                _ = tokio::io::copy(&mut input, &mut nowhere), if args.exit_with_parent => {}
+            }
+        };
+        crosstap_node::run(options, stop).await
+    });
+    // A read of standard input, or a sync of a stuck disk, must not hold up the exit.
+    runtime.shutdown_background();
+    result
 }

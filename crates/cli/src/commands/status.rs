@@ -1,6 +1,134 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap status`: the cluster as its leader sees it.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use bytesize::ByteSize;
+use crosstap_cluster::ledger::Standing;
+use crosstap_cluster::status::{NodeStatus, Status, TapStatus};
+use crosstap_config::{Config, FILE_NAME};
+use crosstap_export::text::{Format, RowPrinter, Value};
+use crosstap_node::AdminClient;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's configuration file, with the admin credentials beside it
+    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
+    config: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let status = AdminClient::new(&Config::load(&args.config)?)?.status().await?;
+    let mut out = io::stdout().lock();
+    if args.json {
+        writeln!(out, "{}", serde_json::to_string(&status)?)?;
+        return Ok(());
+    }
+    print_summary(&mut out, &status)?;
+    let columns = "node site address role state shards half_open established tables budget";
+    print_table(&mut out, columns, status.nodes.iter().map(|node| node_row(node, &status)))?;
+    let columns = "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops";
+    Ok(print_table(&mut out, columns, status.taps.iter().map(tap_row))?)
+}
+
+fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Status { totals, .. } = status;
+    let state = if status.ready { "ready" } else { "NOT READY" };
+    let leader = status.leader.as_deref().unwrap_or("none");
+    writeln!(
+        out,
+        "cluster    {state}; leader {leader}; {} shards; as node {} sees it",
+        status.shards, status.node
+    )?;
+    if status.committed_us > 0 {
+        let time = humantime::format_rfc3339_millis(
+            SystemTime::UNIX_EPOCH + Duration::from_micros(status.committed_us),
+        );
+        writeln!(out, "committed  {} packets, up to {time}", totals.packets)?;
+    }
+    writeln!(
+        out,
+        "records    {}: {} partial, {} evicted, {} late; worst delay {:.1} s",
+        totals.records,
+        totals.partial_records,
+        totals.evicted_records,
+        totals.late_records,
+        totals.worst_delay_us as f64 / 1e6
+    )?;
+    writeln!(out, "outbox     {} files, {}", status.outbox_files, ByteSize(status.outbox_bytes))?;
+    if status.pieces_short_of_copies > 0 {
+        writeln!(
+            out,
+            "copies     {} pieces are on fewer than two running nodes",
+            status.pieces_short_of_copies
+        )?;
+    }
+    if !(status.unreadable_shards.is_empty() && status.unreadable_files.is_empty()) {
+        writeln!(
+            out,
+            "STOPPED    no copy can be read of {} shards and {} unpublished files.\n           \
+             Bring back a node that is down, or see `crosstap admin abandon`.",
+            status.unreadable_shards.len(),
+            status.unreadable_files.len()
+        )?;
+    }
+    Ok(())
+}
+
+fn print_table(
+    out: &mut impl Write,
+    columns: &str,
+    rows: impl Iterator<Item = Vec<Value>>,
+) -> io::Result<()> {
+    writeln!(out)?;
+    let mut table = RowPrinter::new(out, Format::Table, columns.split(' ').map(String::from).collect())?;
+    for row in rows {
+        table.print(&row)?;
+    }
+    table.finish()
+}
+
+fn node_row(node: &NodeStatus, status: &Status) -> Vec<Value> {
+    let role = match node.voter {
+        _ if status.leader.as_ref() == Some(&node.name) => "leader",
+        true => "voter",
+        false => "member",
+    };
+    let state = match node.standing {
+        _ if node.drained => "drained",
+        _ if !node.up => "down",
+        Standing::Draining => "draining",
+        _ => "up",
+    };
+    let mut row = Vec::from([&*node.name, &node.site, &node.address, role, state].map(text));
+    let load = node.load.as_ref();
+    row.extend(
+        [Some(node.shards as u64), load.map(|l| l.half_open), load.map(|l| l.established)].map(number),
+    );
+    let sizes = [load.map(|l| l.table_bytes), load.map(|l| l.budget_bytes)];
+    row.extend(sizes.map(|bytes| bytes.map_or(Value::Null, |bytes| text(&ByteSize(bytes).to_string()))));
+    row
+}
+
+fn tap_row(tap: &TapStatus) -> Vec<Value> {
+    let mut row = Vec::from([&*tap.name, &tap.site, tap.state.as_str()].map(text));
+    row.extend([tap.lag_us, Some(tap.gap_us)].map(|us| number(us.map(|us| us / 1000))));
+    let books = tap.books.as_ref().map_or([None; 7], |b| {
+        [b.read, b.skipped.total(), b.counted, b.refused, b.dropped, b.pending, b.capture_drops].map(Some)
+    });
+    row.extend(books.map(number));
+    row
+}
+
+fn text(text: &str) -> Value {
+    Value::Text(text.into())
+}
+
+fn number(number: Option<u64>) -> Value {
+    number.map_or(Value::Null, |number| Value::Number(number as i64))
 }

@@ -121,11 +121,6 @@ impl Node {
         &self.cx.ledger
     }
 
-    /// Whether the node has joined the cluster in this life, so that its ledger is not a stale one.
-    pub fn has_booted(&self) -> bool {
-        self.has_booted
-    }
-
     pub fn poll(&mut self) -> Option<Output> {
         self.cx.outputs.pop_front()
     }

@@ -39,10 +39,6 @@ impl Lane {
         self.held.push_back((step_us, slice));
     }
 
-    pub fn held(&self) -> impl Iterator<Item = (u64, &Slice)> {
-        self.held.iter().map(|(step_us, slice)| (*step_us, slice))
-    }
-
     pub fn oldest_us(&self) -> Option<u64> {
         self.held.front().map(|&(step_us, _)| step_us)
     }

@@ -164,11 +164,6 @@ impl TapBuffer {
         self.committed_us() >= self.captured_us && (self.end_is_committed || !self.finished)
     }
 
-    /// The slices that still wait for an answer, each with the start of its step.
-    pub fn unanswered(&self) -> impl Iterator<Item = (u64, &Slice)> {
-        self.lanes.iter().flat_map(Lane::held)
-    }
-
     /// Why the cluster has turned this agent away, if it has.
     pub fn rejection(&self) -> Option<&str> {
         self.rejection.as_deref()

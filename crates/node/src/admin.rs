@@ -1,0 +1,154 @@
+//! The `Admin` service and its client: status, and changes to nodes and taps.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use crosstap_cluster::ledger::{Admin, Command};
+use crosstap_cluster::status::{AdminReply, AdminRequest, Status};
+use crosstap_cluster::wire;
+use crosstap_config::{Config, NodeEntry};
+use crosstap_consensus::{Consensus, Standing};
+use crosstap_net::{Identity, Link, Service, Tls};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::handle::Handle;
+use crate::replica::Replica;
+
+const MAX_FRAME_BYTES: usize = 64 << 20;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Long enough to outlast an election.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) -> anyhow::Result<()> {
+    let (mut reader, mut writer) = link.split();
+    while let Some(frame) = reader.recv(MAX_FRAME_BYTES).await? {
+        let Some(status) = node.status().await else {
+            let reason = match consensus.standing().borrow().clone() {
+                Standing::Waiting(reason) => reason,
+                _ => "it is starting".into(),
+            };
+            writer.send(&[wire::encode(&AdminReply::Unavailable(reason))]).await?;
+            continue;
+        };
+        let reply = match wire::decode(&frame)? {
+            AdminRequest::Status => AdminReply::Status(Box::new(status)),
+            // Only the leader's ledger is new enough to object by.
+            AdminRequest::Change(_) if status.leader != Some(status.node) => {
+                AdminReply::Unavailable("it does not lead".into())
+            }
+            AdminRequest::Change(change) => make_change(change, consensus).await,
+        };
+        writer.send(&[wire::encode(&reply)]).await?;
+    }
+    Ok(())
+}
+
+async fn make_change(change: Admin, consensus: &Consensus<Replica>) -> AdminReply {
+    let objection = consensus.state().borrow().0.objection(&change);
+    if let Some(objection) = objection {
+        return AdminReply::Refused(objection);
+    }
+    match consensus.propose(Command::Admin(change)).await {
+        Ok(()) => AdminReply::Done,
+        Err(error) => AdminReply::Unavailable(error.to_string()),
+    }
+}
+
+#[derive(Clone)]
+pub struct AdminClient {
+    tls: Tls,
+    nodes: Vec<NodeEntry>,
+}
+
+impl AdminClient {
+    pub fn new(config: &Config) -> anyhow::Result<AdminClient> {
+        Ok(AdminClient {
+            tls: Tls::new(&config.credentials(&Identity::Admin)?)?,
+            nodes: config.nodes.clone(),
+        })
+    }
+
+    /// The leader's view, or else that of whichever node answers.
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        let attempts = self.nodes.iter().map(|node| async move {
+            // Voters know more, and asking them first spares a large cluster a crowd of connections.
+            if !node.voter {
+                sleep(STATUS_TIMEOUT / 6).await;
+            }
+            self.status_of(&node.name, &node.address).await
+        });
+        let mut attempts: FuturesUnordered<_> = attempts.collect();
+        let mut failures = Vec::new();
+        let status = loop {
+            match attempts.next().await {
+                Some(Ok(status)) => break status,
+                Some(Err(error)) => failures.push(format!("{error:#}")),
+                None => bail!(
+                    "no node can give the cluster's status:\n  {}",
+                    failures[..failures.len().min(7)].join("\n  ")
+                ),
+            }
+        };
+        let leader = status
+            .nodes
+            .iter()
+            .find(|node| status.leader.as_ref() == Some(&node.name) && node.name != status.node);
+        let leaders_view = match leader {
+            Some(leader) => {
+                timeout(STATUS_TIMEOUT / 3, self.status_of(&leader.name, &leader.address)).await.ok()
+            }
+            None => None,
+        };
+        Ok(leaders_view.and_then(Result::ok).unwrap_or(status))
+    }
+
+    /// One node's own view.
+    pub async fn status_of(&self, name: &str, address: &str) -> anyhow::Result<Status> {
+        match self.ask(name, address, &AdminRequest::Status, STATUS_TIMEOUT).await? {
+            AdminReply::Status(status) => Ok(*status),
+            AdminReply::Unavailable(reason) => bail!("node {name} has not joined: {reason}"),
+            other => bail!("node {name} answered {other:?}"),
+        }
+    }
+
+    /// Returns once the change is committed.
+    pub async fn change(&self, change: Admin) -> anyhow::Result<()> {
+        let (request, deadline) = (AdminRequest::Change(change), Instant::now() + CHANGE_TIMEOUT);
+        loop {
+            let status = self.status().await?;
+            let reply = match status.nodes.iter().find(|node| status.leader.as_ref() == Some(&node.name)) {
+                Some(leader) => self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await,
+                None => Ok(AdminReply::Unavailable("there is no leader".into())),
+            };
+            let reason = match reply {
+                Ok(AdminReply::Done) => return Ok(()),
+                Ok(AdminReply::Refused(objection)) => bail!(objection),
+                Ok(AdminReply::Unavailable(reason)) => reason,
+                Ok(AdminReply::Status(_)) => bail!("the leader answered with its status"),
+                Err(error) => format!("{error:#}"),
+            };
+            if Instant::now() > deadline {
+                bail!("the change was not confirmed, though it may yet take effect: {reason}");
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    async fn ask(
+        &self,
+        name: &str,
+        address: &str,
+        request: &AdminRequest,
+        patience: Duration,
+    ) -> anyhow::Result<AdminReply> {
+        let exchange = async {
+            let (mut reader, mut writer) = self.tls.connect(address, name, Service::Admin).await?.split();
+            writer.send(&[wire::encode(request)]).await?;
+            Ok(wire::decode(&reader.recv(MAX_FRAME_BYTES).await?.context("it closed the link")?)?)
+        };
+        let reply = timeout(patience, exchange).await.unwrap_or_else(|_| bail!("no answer"));
+        reply.with_context(|| format!("node {name} at {address}"))
+    }
+}

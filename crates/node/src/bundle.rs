@@ -1,0 +1,92 @@
+//! Pieces packed together, the same on disk and between nodes.
+//!
+//! A bundle is a fixed header (magic, format, and the index's length and CRC-32, little-endian), the index
+//! in postcard encoding, and then the pieces' bytes in the index's order.
+
+use anyhow::{Context, ensure};
+use bytes::{Buf, BufMut, Bytes};
+use crosstap_cluster::blob::Blob;
+use crosstap_cluster::ledger::PieceId;
+use crosstap_cluster::wire;
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8; 8] = b"XTAPBNDL";
+const FORMAT: u32 = 1;
+pub const HEADER_BYTES: usize = 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: PieceId,
+    pub len: u64,
+    pub checksum: u32,
+}
+
+impl Entry {
+    pub fn of(blob: &Blob) -> Entry {
+        Entry { id: blob.id, len: blob.bytes.len() as u64, checksum: blob.checksum }
+    }
+}
+
+pub struct Header {
+    format: u32,
+    pub index_bytes: usize,
+    index_checksum: u32,
+}
+
+impl Header {
+    pub fn parse(mut bytes: &[u8]) -> anyhow::Result<Header> {
+        ensure!(bytes.len() >= HEADER_BYTES && bytes.starts_with(MAGIC), "not a bundle");
+        bytes.advance(MAGIC.len());
+        Ok(Header {
+            format: bytes.get_u32_le(),
+            index_bytes: bytes.get_u32_le() as usize,
+            index_checksum: bytes.get_u32_le(),
+        })
+    }
+
+    /// Whether `index` is what this header was written for, which shows that the header is intact too.
+    pub fn matches(&self, index: &[u8]) -> bool {
+        index_checksum(self.format, index) == self.index_checksum
+    }
+
+    pub fn entries(&self, index: &[u8]) -> anyhow::Result<Vec<Entry>> {
+        ensure!(self.matches(index), "its index is damaged");
+        ensure!(
+            self.format == FORMAT,
+            "it has format {}, and this release reads format {FORMAT}",
+            self.format
+        );
+        Ok(wire::decode(index)?)
+    }
+}
+
+fn index_checksum(format: u32, index: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(format);
+    hasher.update(index);
+    hasher.finalize()
+}
+
+/// The header with the index, and then each piece.
+pub fn pack(blobs: &[Blob]) -> Vec<Bytes> {
+    let index = wire::encode(&blobs.iter().map(Entry::of).collect::<Vec<_>>());
+    let mut head = MAGIC.to_vec();
+    head.put_u32_le(FORMAT);
+    head.put_u32_le(index.len() as u32);
+    head.put_u32_le(index_checksum(FORMAT, &index));
+    head.put(index);
+    std::iter::once(head.into()).chain(blobs.iter().map(|blob| blob.bytes.clone())).collect()
+}
+
+/// Checks every piece against its checksum, so that a node never vouches for damaged bytes.
+pub fn unpack(mut bytes: Bytes) -> anyhow::Result<Vec<Blob>> {
+    let header = Header::parse(&bytes)?;
+    bytes.advance(HEADER_BYTES);
+    let mut take = |len: usize| (len <= bytes.len()).then(|| bytes.split_to(len)).context("it is cut short");
+    let entries = header.entries(&take(header.index_bytes)?)?;
+    let blobs = entries.into_iter().map(|entry| {
+        let blob = Blob::new(entry.id, take(entry.len as usize)?);
+        ensure!(blob.checksum == entry.checksum, "a piece is damaged");
+        Ok(blob)
+    });
+    blobs.collect()
+}

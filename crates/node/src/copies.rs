@@ -1,0 +1,194 @@
+//! The `Copies` service: nodes store pieces on each other's disks and read them back.
+//!
+//! A request is a frame with a [`Request`], and for a store a second frame with the bundle. Requests are
+//! pipelined and answered in order, each by one frame: a bundle for yes, and an empty frame for no.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use crosstap_cluster::blob::Blob;
+use crosstap_cluster::ledger::{NodeSpec, PieceId};
+use crosstap_cluster::wire;
+use crosstap_export::{Sink, off_thread};
+use crosstap_net::{Link, Service, Tls};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::store::Store;
+use crate::{bundle, sink};
+
+const MAX_REQUEST_BYTES: usize = 1 << 10;
+const MAX_BUNDLE_BYTES: usize = u32::MAX as usize;
+
+/// How many of one peer's requests are worked on at once.
+const SERVED_AT_ONCE: usize = 8;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Store,
+    Fetch(PieceId),
+    /// Whether the sink holds this mark of the asking node.
+    FindMark(u64),
+}
+
+pub async fn serve(peer: &str, link: Link, store: Arc<Store>, sink: Sink) -> anyhow::Result<()> {
+    let (mut reader, mut writer) = link.split();
+    let (started, mut replies) = mpsc::channel(SERVED_AT_ONCE);
+    let read = async move {
+        while let Some(frame) = reader.recv(MAX_REQUEST_BYTES).await? {
+            let (store, sink, peer) = (store.clone(), sink.clone(), peer.to_owned());
+            let reply = match wire::decode(&frame)? {
+                Request::Store => {
+                    let frame = reader.recv(MAX_BUNDLE_BYTES).await?.context("a bundle is missing")?;
+                    tokio::task::spawn_blocking(move || {
+                        let stored = bundle::unpack(frame).and_then(|blobs| Ok(store.write(&blobs)?));
+                        stored
+                            .inspect_err(|error| tracing::warn!("cannot store a copy for {peer}: {error}"))
+                            .ok()?;
+                        Some(Vec::new())
+                    })
+                }
+                Request::Fetch(piece) => tokio::task::spawn_blocking(move || Some(vec![store.read(piece)?])),
+                Request::FindMark(mark) => {
+                    tokio::spawn(async move { sink::may_have_mark(&sink, &peer, mark).await.then(Vec::new) })
+                }
+            };
+            started.send(reply).await?;
+        }
+        anyhow::Ok(())
+    };
+    let write = async move {
+        while let Some(reply) = replies.recv().await {
+            writer.send(&reply.await?.map(|blobs| bundle::pack(&blobs)).unwrap_or_default()).await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::try_join!(read, write).map(drop)
+}
+
+/// The asking side. Stores have their own link to each peer, so that a repair cannot hold up a commit.
+pub struct Peers {
+    tls: Tls,
+    lines: HashMap<(String, String, bool), mpsc::UnboundedSender<Call>>,
+}
+
+struct Call {
+    frames: Vec<Vec<Bytes>>,
+    /// How long the peer may take once the earlier calls are answered.
+    patience: Duration,
+    reply: oneshot::Sender<Bytes>,
+}
+
+impl Peers {
+    pub fn new(tls: Tls) -> Peers {
+        Peers { tls, lines: HashMap::new() }
+    }
+
+    pub fn store(&mut self, node: &NodeSpec, blobs: &[Blob]) -> impl Future<Output = bool> + use<> {
+        let len = blobs.iter().map(|blob| blob.bytes.len() as u64).sum();
+        let reply = self.call(node, Request::Store, Some(bundle::pack(blobs)), allowance(10, len));
+        async { reply.await.is_ok_and(|frame| !frame.is_empty()) }
+    }
+
+    pub fn fetch(
+        &mut self,
+        node: &NodeSpec,
+        piece: PieceId,
+        len: u64,
+    ) -> impl Future<Output = Option<Blob>> + use<> {
+        let reply = self.call(node, Request::Fetch(piece), None, allowance(2, len));
+        async {
+            let frame = reply.await.ok()?;
+            off_thread(|| bundle::unpack(frame)).await.ok()?.pop()
+        }
+    }
+
+    /// `None` if the peer does not answer.
+    pub fn find_mark(&mut self, node: &NodeSpec, mark: u64) -> impl Future<Output = Option<bool>> + use<> {
+        let reply = self.call(node, Request::FindMark(mark), None, allowance(2, 0));
+        async { reply.await.ok().map(|frame| !frame.is_empty()) }
+    }
+
+    fn call(
+        &mut self,
+        node: &NodeSpec,
+        request: Request,
+        body: Option<Vec<Bytes>>,
+        patience: Duration,
+    ) -> oneshot::Receiver<Bytes> {
+        let line = self
+            .lines
+            .entry((node.name.clone(), node.address.clone(), body.is_some()))
+            .or_insert_with(|| {
+                let (line, calls) = mpsc::unbounded_channel();
+                tokio::spawn(keep_line(self.tls.clone(), node.clone(), calls));
+                line
+            });
+        let (reply, answer) = oneshot::channel();
+        let _ = line.send(Call {
+            frames: [vec![wire::encode(&request)]].into_iter().chain(body).collect(),
+            patience,
+            reply,
+        });
+        answer
+    }
+}
+
+/// Some seconds, and time to move `len` bytes at 10 MB/s.
+fn allowance(seconds: u64, len: u64) -> Duration {
+    Duration::from_secs(seconds) + Duration::from_micros(len / 10)
+}
+
+/// Connects when there is a call. When the link fails, so does every call that waits for it.
+async fn keep_line(tls: Tls, node: NodeSpec, mut calls: mpsc::UnboundedReceiver<Call>) {
+    while let Some(first) = calls.recv().await {
+        if let Err(error) = converse(&tls, &node, first, &mut calls).await {
+            tracing::debug!("copies link to {}: {error}", node.name);
+            while calls.try_recv().is_ok() {}
+        }
+    }
+}
+
+async fn converse(
+    tls: &Tls,
+    node: &NodeSpec,
+    first: Call,
+    calls: &mut mpsc::UnboundedReceiver<Call>,
+) -> anyhow::Result<()> {
+    let link = timeout(CONNECT_TIMEOUT, tls.connect(&node.address, &node.name, Service::Copies)).await??;
+    let (mut reader, mut writer) = link.split();
+    let (sent, mut awaited) = mpsc::unbounded_channel();
+    let write = async {
+        let mut next = Some(first);
+        while let Some(Call { frames, patience, reply }) = next {
+            sent.send((patience, reply))?;
+            for frame in frames {
+                writer.send(&frame).await?;
+            }
+            next = calls.recv().await;
+        }
+        anyhow::Ok(())
+    };
+    let read = async {
+        loop {
+            // Listening while idle notices a peer that has gone, before a call is lost to it.
+            let (patience, reply) = tokio::select! {
+                biased;
+                Some(call) = awaited.recv() => call,
+                _ = reader.recv(0) => anyhow::bail!("the peer closed the link"),
+            };
+            let frame = timeout(patience, reader.recv(MAX_BUNDLE_BYTES)).await??;
+            let _ = reply.send(frame.context("the peer closed the link")?);
+        }
+    };
+    tokio::select! {
+        result = write => result,
+        result = read => result,
+    }
+}

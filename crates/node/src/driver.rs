@@ -1,0 +1,193 @@
+//! Feeds the node's logic and carries out what it asks for.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use crosstap_cluster::ledger::{Ledger, NodeId, Standing};
+use crosstap_cluster::node::{Input, LinkId, Node, Output};
+use crosstap_cluster::owner::Job;
+use crosstap_cluster::wire::ToTap;
+use crosstap_consensus::Consensus;
+use crosstap_export::off_thread;
+use futures::FutureExt;
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+
+use crate::copies::Peers;
+use crate::handle::Event;
+use crate::listener::Services;
+use crate::replica::Replica;
+use crate::reports::Reporter;
+
+const TICK: Duration = Duration::from_millis(50);
+
+pub struct Driver {
+    pub me: NodeId,
+    pub node: Node,
+    pub started: Instant,
+    pub services: Services,
+    pub workers: Vec<std::sync::mpsc::Sender<Job>>,
+    pub peers: Peers,
+    pub reporter: Reporter,
+    pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
+    pub sink_is_down: Arc<AtomicBool>,
+}
+
+/// Waits until the ledger is no older than this process, and returns what the store said meanwhile.
+/// Taps that connect are turned away, and try again.
+pub async fn await_log(
+    consensus: &Consensus<Replica>,
+    events: &mut mpsc::UnboundedReceiver<Event>,
+) -> Vec<Input> {
+    let (mut standing, mut held) = (consensus.standing(), Vec::new());
+    loop {
+        tokio::select! {
+        biased;
+        Ok(_) = standing.wait_for(|standing| *standing == crosstap_consensus::Standing::Ready) => return held,
+        Some(event) = events.recv() => if let Event::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {
+        held.push(input);
+        },
+        }
+    }
+}
+
+impl Driver {
+    /// Runs until the node is retired.
+    pub async fn run(mut self, held: Vec<Input>, mut events: mpsc::UnboundedReceiver<Event>) {
+        held.into_iter().for_each(|input| self.handle(input));
+        let (mut states, mut leaders) = (self.services.consensus.state(), self.services.consensus.leader());
+        states.mark_changed();
+        leaders.mark_changed();
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while self.node.ledger().member(self.me).standing != Standing::Retired {
+            tokio::select! {
+                Some(event) = events.recv() => self.handle_event(event),
+                _ = ticks.tick() => self.handle(Input::Tick),
+                Ok(()) = states.changed() => {
+                    let ledger = states.borrow_and_update().0.clone();
+                    if ledger.version > self.node.ledger().version {
+                        if ledger.members.len() != self.node.ledger().members.len() {
+                            leaders.mark_changed();
+                        }
+                        log_changes(self.node.ledger(), &ledger, self.me);
+                        self.handle(Input::Ledger(ledger));
+                    }
+                }
+                Ok(()) = leaders.changed() => {
+                    let leader = leaders.borrow_and_update().clone();
+                    leader.iter().for_each(|leader| tracing::info!("the leader is {leader}"));
+                    self.handle(Input::Leader(leader.and_then(|name| self.node.ledger().node_named(&name))));
+                }
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Input(input) => {
+                if let Input::TapClosed { link } = input {
+                    self.taps.remove(&link);
+                }
+                self.handle(input);
+            }
+            Event::TapOpened { link, name, outbound } => {
+                self.taps.insert(link, outbound);
+                self.handle(Input::TapOpened { link, name });
+            }
+            Event::Report { from, report } => {
+                if let Some(from) = self.node.ledger().node_named(&from) {
+                    self.handle(Input::Report { from, report });
+                }
+            }
+            Event::Status(reply) => drop(reply.send(self.node.status())),
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.node.handle(self.started.elapsed().as_micros() as u64, input);
+        let mut garbage = Vec::new();
+        while let Some(output) = self.node.poll() {
+            let Services { consensus, store, sink, .. } = &self.services;
+            match output {
+                Output::ToWorker { worker, job } => {
+                    self.workers[worker].send(job).expect("workers outlive the driver")
+                }
+                Output::ToTap { link, message } => {
+                    if self.taps.get(&link).is_some_and(|tap| tap.try_send(message).is_err()) {
+                        self.taps.remove(&link);
+                    }
+                }
+                Output::CloseTap { link } => drop(self.taps.remove(&link)),
+                Output::Report(report) => self.reporter.send(self.node.ledger(), self.me, &report),
+                Output::Propose(command) => {
+                    let consensus = consensus.clone();
+                    tokio::spawn(async move { consensus.propose(command).await.is_ok() });
+                }
+                Output::Store { request, node, blobs } => {
+                    let synced = if node == self.me {
+                        let store = store.clone();
+                        let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
+                        off_thread(move || store.write(&blobs).inspect_err(warn).is_ok()).boxed()
+                    } else {
+                        self.peers.store(&self.node.ledger().member(node).spec, &blobs).boxed()
+                    };
+                    self.answer(synced.map(move |synced| Input::Stored { request, synced }));
+                }
+                Output::Fetch { request, node, piece, len } => {
+                    let blob = if node == self.me {
+                        let store = store.clone();
+                        off_thread(move || store.read(piece)).boxed()
+                    } else {
+                        self.peers.fetch(&self.node.ledger().member(node).spec, piece, len).boxed()
+                    };
+                    self.answer(blob.map(move |blob| Input::Fetched { request, blob }));
+                }
+                Output::Publish { request, path, bytes } => {
+                    let (sink, is_down) = (sink.clone(), self.sink_is_down.clone());
+                    self.answer(async move {
+                        let result = sink.put(&path, bytes).await;
+                        match (&result, is_down.swap(result.is_err(), Ordering::Relaxed)) {
+                            (Err(error), false) => tracing::warn!("records wait in the outbox: {error}"),
+                            (Ok(()), true) => tracing::info!("the sink takes records again"),
+                            _ => {}
+                        }
+                        Input::Published { request, durable: result.is_ok() }
+                    });
+                }
+                Output::Delete { bundle } => garbage.push(bundle),
+            }
+        }
+        if !garbage.is_empty() {
+            let store = self.services.store.clone();
+            tokio::task::spawn_blocking(move || store.delete(&garbage));
+        }
+    }
+
+    fn answer(&self, input: impl Future<Output = Input> + Send + 'static) {
+        let node = self.services.node.clone();
+        tokio::spawn(async move { node.input(input.await) });
+    }
+}
+
+fn log_changes(old: &Ledger, new: &Ledger, me: NodeId) {
+    if old.placed_version != new.placed_version {
+        for (was, is) in old.members.iter().zip(&new.members).filter(|(was, is)| was.up != is.up) {
+            tracing::info!("node {} is {}", is.spec.name, if was.up { "down" } else { "up" });
+        }
+        let [before, after] = [old, new].map(|ledger| ledger.shard_counts()[usize::from(me)]);
+        if before != after {
+            tracing::info!("this node owns {after} shards");
+        }
+    }
+    for (was, is) in old.taps.iter().zip(new.taps.iter()) {
+        if is.waived_us > was.waived_us + crosstap_cluster::settings::PATIENCE_US && !is.retired {
+            tracing::warn!(
+                "going on without tap {}; records are partial until it is back or retired",
+                is.spec.name
+            );
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Accepts connections and serves each according to who is calling.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use crosstap_cluster::node::{Input, LinkId};
+use crosstap_cluster::wire::{self, MAX_FEED_FRAME_BYTES, ToNode, ToTap};
+use crosstap_consensus::Consensus;
+use crosstap_export::Sink;
+use crosstap_net::{Identity, Link, Service, Tls};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+use crate::handle::{Event, Handle};
+use crate::replica::Replica;
+use crate::store::Store;
+use crate::{admin, copies, reports};
+
+/// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
+const TAP_BACKLOG: usize = 1024;
+
+#[derive(Clone)]
+pub struct Services {
+    pub tls: Tls,
+    pub node: Handle,
+    pub consensus: Consensus<Replica>,
+    pub store: Arc<Store>,
+    pub sink: Sink,
+}
+
+pub async fn accept(listener: TcpListener, services: Services) {
+    for link in 0.. {
+        match listener.accept().await {
+            Ok((socket, _)) => drop(tokio::spawn(serve(socket, link, services.clone()))),
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve(socket: TcpStream, id: LinkId, services: Services) {
+    let Services { tls, node, consensus, store, sink } = services;
+    let address = socket.peer_addr();
+    let (identity, service, link) = match tls.accept(socket).await {
+        Ok(accepted) => accepted,
+        Err(error) => return tracing::debug!("turned {address:?} away: {error}"),
+    };
+    let served = match (&identity, service) {
+        (Identity::Tap(name), Service::Feed) => serve_tap(name, id, link, &node).await,
+        (Identity::Node(name), Service::Raft) => {
+            consensus.serve(name.clone(), link).await;
+            Ok(())
+        }
+        (Identity::Node(name), Service::Control) => reports::serve(name, link, &node).await,
+        (Identity::Node(name), Service::Copies) => copies::serve(name, link, store, sink).await,
+        (Identity::Admin, Service::Admin) => admin::serve(link, &node, &consensus).await,
+        _ => Err(anyhow::anyhow!("may not use {service:?}")),
+    };
+    match served {
+        Err(error)
+            if error
+                .downcast_ref::<std::io::Error>()
+                .is_none_or(|e| e.kind() == std::io::ErrorKind::InvalidData) =>
+        {
+            tracing::warn!("dropped a link from {identity}: {error:#}");
+        }
+        Err(error) => tracing::debug!("lost a link from {identity}: {error:#}"),
+        Ok(()) => {}
+    }
+}
+
+async fn serve_tap(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow::Result<()> {
+    let (mut reader, mut writer) = link.split();
+    let (outbound, mut messages) = mpsc::channel(TAP_BACKLOG);
+    node.send(Event::TapOpened { link: id, name: name.into(), outbound });
+    let read = async {
+        while let Some(frame) = reader.recv(MAX_FEED_FRAME_BYTES).await? {
+            node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
+        }
+        anyhow::Ok(())
+    };
+    let write = async {
+        while let Some(mut message) = messages.recv().await {
+            if let ToTap::Credit(credit) = &mut message {
+                credit.wall_us =
+                    SystemTime::UNIX_EPOCH.elapsed().context("the clock is before 1970")?.as_micros() as u64;
+            }
+            writer.send(&[wire::encode(&message)]).await?;
+        }
+        anyhow::Ok(())
+    };
+    let result = tokio::select! {
+        result = read => result,
+        result = write => result,
+    };
+    node.input(Input::TapClosed { link: id });
+    result
+}

@@ -1,0 +1,99 @@
+//! From the configuration and the machine to the numbers that the logic runs by.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use crosstap_cluster::ledger::{Ledger, NodeSpec, TapSpec};
+use crosstap_cluster::settings::{Layout, Tuning};
+use crosstap_config::{Config, NodeEntry};
+
+use crate::NodeOptions;
+
+const MIN_MEMORY_BYTES: u64 = 32 << 20;
+
+/// Each worker has buffers of its own, so a small budget affords few.
+const MEMORY_BYTES_PER_WORKER: u64 = 64 << 20;
+
+/// More workers than this would each have too few shards to even out.
+const DEFAULT_MAX_WORKERS: usize = 16;
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros() as u64
+}
+
+pub fn node_spec(node: &NodeEntry) -> NodeSpec {
+    NodeSpec {
+        name: node.name.clone(),
+        site: node.site.clone(),
+        address: node.address.clone(),
+        voter: node.voter,
+    }
+}
+
+pub fn genesis(config: &Config) -> Ledger {
+    let layout = Layout {
+        shards: config.shards,
+        step_us: micros(config.batch),
+        idle_timeout_us: micros(config.idle_timeout),
+        max_skew_us: micros(config.max_skew),
+    };
+    let nodes = config.nodes.iter().map(node_spec);
+    let taps = config.taps.iter().map(|tap| TapSpec { name: tap.name.clone(), site: tap.site.clone() });
+    Ledger::genesis(layout, nodes.collect(), taps.collect())
+}
+
+pub fn check_layout(configured: Layout, actual: Layout) -> anyhow::Result<()> {
+    let settings = |l: Layout| {
+        let time = |us| format!("{:?}", Duration::from_micros(us));
+        [
+            ("shards", l.shards.to_string()),
+            ("batch", time(l.step_us)),
+            ("idle-timeout", time(l.idle_timeout_us)),
+            ("max-skew", time(l.max_skew_us)),
+        ]
+    };
+    for ((name, here), (_, there)) in settings(configured).into_iter().zip(settings(actual)) {
+        ensure!(
+            here == there,
+            "{name} is {here} in the configuration, but the cluster was created with {there}"
+        );
+    }
+    Ok(())
+}
+
+pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
+    let config = &options.config;
+    let memory_bytes = match options.memory_bytes.or(config.memory) {
+        Some(bytes) => bytes,
+        None => crosstap_memory::default_budget_bytes()
+            .context("cannot tell how much memory there is; set --memory")?,
+    };
+    ensure!(memory_bytes >= MIN_MEMORY_BYTES, "memory: a node needs at least 32 MiB");
+    let affordable = (memory_bytes / MEMORY_BYTES_PER_WORKER).max(1) as usize;
+    let cores = std::thread::available_parallelism()?.get();
+    let disk = rustix::fs::statvfs(&options.data_dir)?;
+    Ok(Tuning {
+        max_lag_us: micros(config.max_lag),
+        commit_interval_us: micros(config.commit_interval),
+        failure_timeout_us: micros(config.failure_timeout),
+        workers: options
+            .workers
+            .map_or(cores.min(DEFAULT_MAX_WORKERS).min(affordable), |workers| workers.get()),
+        memory_bytes,
+        // The disk holds as much again for other nodes, and the shards' state beside that.
+        outbox_bytes: (disk.f_bavail * disk.f_frsize / 4).max(1 << 20),
+    })
+}
+
+/// Creates the data directory, and keeps other processes out of it while the returned file is open.
+pub fn lock_data_dir(dir: &Path) -> anyhow::Result<File> {
+    fs::create_dir_all(dir.join("pieces"))?;
+    let lock = File::create(dir.join("lock"))?;
+    lock.try_lock().context("another node is using it")?;
+    for dir in fs::canonicalize(dir)?.ancestors().take(3) {
+        File::open(dir)?.sync_all()?;
+    }
+    Ok(lock)
+}

@@ -1,0 +1,183 @@
+//! The pieces on this node's disk. Every call blocks.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Context;
+use crosstap_cluster::blob::Blob;
+use crosstap_cluster::ledger::PieceId;
+use crosstap_cluster::node::{BundleId, Input};
+
+use crate::bundle::{self, Entry, HEADER_BYTES, Header};
+
+pub struct Store {
+    dir: PathBuf,
+    next_bundle: AtomicU64,
+    /// A piece can be in several bundles, after a retry or a repair.
+    places: Mutex<BTreeMap<PieceId, Vec<Place>>>,
+    notify: Box<dyn Fn(Input) + Send + Sync>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    bundle: BundleId,
+    offset: u64,
+    entry: Entry,
+}
+
+impl Store {
+    /// `notify` hears of every bundle that is found or stored, and every piece that proves damaged.
+    pub fn open(dir: &Path, notify: impl Fn(Input) + Send + Sync + 'static) -> anyhow::Result<Store> {
+        fs::create_dir_all(dir)?;
+        let store = Store {
+            dir: dir.into(),
+            next_bundle: 0.into(),
+            places: Mutex::default(),
+            notify: Box::new(notify),
+        };
+        for file in fs::read_dir(dir)? {
+            let path = file?.path();
+            let Some(bundle) = path.file_stem().and_then(|stem| stem.to_str()?.parse::<BundleId>().ok())
+            else {
+                continue;
+            };
+            store.next_bundle.fetch_max(bundle + 1, Ordering::Relaxed);
+            match read_index(&path).ok().filter(|_| path == store.path(bundle)) {
+                Some((header, index)) => {
+                    let entries =
+                        header.entries(&index).with_context(|| format!("cannot use {}", path.display()))?;
+                    store.register(bundle, HEADER_BYTES + index.len(), entries);
+                }
+                None => {
+                    tracing::warn!("removing {}, which is unfinished or damaged", path.display());
+                    fs::remove_file(&path)?;
+                }
+            }
+        }
+        Ok(store)
+    }
+
+    /// Returns once the pieces would survive a power cut.
+    pub fn write(&self, blobs: &[Blob]) -> io::Result<()> {
+        let bundle = self.next_bundle.fetch_add(1, Ordering::Relaxed);
+        let (path, parts) = (self.path(bundle), bundle::pack(blobs));
+        let unfinished = path.with_extension("part");
+        let written = (|| {
+            let mut file = BufWriter::with_capacity(128 << 10, File::create(&unfinished)?);
+            parts.iter().try_for_each(|part| file.write_all(part))?;
+            file.into_inner()?.sync_data()?;
+            fs::rename(&unfinished, &path)?;
+            File::open(&self.dir)?.sync_all()
+        })();
+        if written.is_err() {
+            let _ = fs::remove_file(&unfinished).or_else(|_| fs::remove_file(&path));
+        }
+        written?;
+        self.register(bundle, parts[0].len(), blobs.iter().map(Entry::of).collect());
+        Ok(())
+    }
+
+    pub fn read(&self, piece: PieceId) -> Option<Blob> {
+        let places = self.places.lock().expect("no panic under the lock").get(&piece)?.clone();
+        places.into_iter().find_map(|Place { bundle, offset, entry }| {
+            let mut bytes = vec![0; entry.len as usize];
+            let read = File::open(self.path(bundle)).and_then(|file| file.read_exact_at(&mut bytes, offset));
+            let blob = read
+                .ok()
+                .map(|()| Blob::new(piece, bytes.into()))
+                .filter(|blob| blob.checksum == entry.checksum);
+            if blob.is_none() {
+                tracing::warn!(
+                    "a piece in {} cannot be read back; it will be fetched afresh",
+                    self.path(bundle).display()
+                );
+                self.forget(|place| (place.bundle, place.entry.id) == (bundle, piece));
+                (self.notify)(Input::Damaged { bundle, piece });
+            }
+            blob
+        })
+    }
+
+    pub fn delete(&self, bundles: &[BundleId]) {
+        self.forget(|place| bundles.contains(&place.bundle));
+        for path in bundles.iter().map(|&bundle| self.path(bundle)) {
+            if let Err(error) = fs::remove_file(&path) {
+                tracing::warn!("cannot remove {}: {error}", path.display());
+            }
+        }
+    }
+
+    fn path(&self, bundle: BundleId) -> PathBuf {
+        self.dir.join(format!("{bundle}.bundle"))
+    }
+
+    fn register(&self, bundle: BundleId, head_bytes: usize, entries: Vec<Entry>) {
+        let mut places = self.places.lock().expect("no panic under the lock");
+        let mut offset = head_bytes as u64;
+        for &entry in &entries {
+            places.entry(entry.id).or_default().push(Place { bundle, offset, entry });
+            offset += entry.len;
+        }
+        (self.notify)(Input::Holding { bundle, pieces: entries.iter().map(|entry| entry.id).collect() });
+    }
+
+    fn forget(&self, is_gone: impl Fn(&Place) -> bool) {
+        self.places.lock().expect("no panic under the lock").retain(|_, places| {
+            places.retain(|place| !is_gone(place));
+            !places.is_empty()
+        });
+    }
+}
+
+fn read_index(path: &Path) -> anyhow::Result<(Header, Vec<u8>)> {
+    let mut file = File::open(path)?;
+    let mut header = [0; HEADER_BYTES];
+    file.read_exact(&mut header)?;
+    let header = Header::parse(&header)?;
+    let mut index = Vec::new();
+    file.take(header.index_bytes as u64).read_to_end(&mut index)?;
+    anyhow::ensure!(header.matches(&index));
+    Ok((header, index))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use crosstap_cluster::ledger::{CommitId, Content};
+
+    use super::*;
+
+    fn blob(shard: u16) -> Blob {
+        let id =
+            PieceId { commit: CommitId { node: 1, epoch: 2, sequence: 3 }, content: Content::Delta(shard) };
+        Blob::new(id, vec![shard as u8; 1000].into())
+    }
+
+    #[test]
+    fn a_reopened_store_serves_intact_pieces_and_reports_a_damaged_one() {
+        let dir = tempfile::tempdir().unwrap();
+        Store::open(dir.path(), drop).unwrap().write(&[blob(1), blob(2)]).unwrap();
+        let path = dir.path().join("0.bundle");
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&path, &bytes).unwrap();
+        fs::write(dir.path().join("1.part"), &bytes).unwrap();
+
+        let (sender, inputs) = mpsc::channel();
+        let store = Store::open(dir.path(), move |input| sender.send(input).unwrap()).unwrap();
+        assert_eq!(store.read(blob(1).id).unwrap().bytes, blob(1).bytes);
+        assert!(store.read(blob(2).id).is_none());
+        let inputs: Vec<_> = inputs.try_iter().collect();
+        assert!(
+            matches!(inputs[..], [Input::Holding { bundle: 0, .. }, Input::Damaged { bundle: 0, piece }] if piece == blob(2).id)
+        );
+        assert!(!dir.path().join("1.part").exists());
+        assert!(bundle::unpack(bytes.into()).is_err());
+    }
+}
