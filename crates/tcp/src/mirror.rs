@@ -6,6 +6,7 @@ use crosstap_packet::{Flags, Segment};
 
 use crate::codec::{Wire, wire_struct};
 use crate::seq;
+use crate::stream::Stream;
 
 /// Identical headers this close together are one packet.
 pub const COPY_US: u32 = 1_000;
@@ -65,7 +66,13 @@ pub fn is_distinctive(segment: &Segment) -> bool {
 
 /// Whether a segment shows that its tap delivers copies, given the tap's previous packet and the time since.
 #[inline]
-pub fn betrays_mirror(segment: &Segment, print: Print, previous: Print, since_us: u32, next: u32) -> bool {
+pub fn betrays_mirror(
+    segment: &Segment,
+    print: Print,
+    previous: Print,
+    since_us: u32,
+    stream: &Stream,
+) -> bool {
     if print == previous {
         return since_us <= print.patience_us() && is_distinctive(segment);
     }
@@ -76,7 +83,10 @@ pub fn betrays_mirror(segment: &Segment, print: Print, previous: Print, since_us
         && since_us <= COPY_US
         && segment.len > 0
         && !segment.flags.any(Flags::SYN)
-        && u64::from(next.wrapping_sub(seq::end(segment))) == u64::from(behind) * u64::from(segment.len)
+        && u64::from(stream.next.wrapping_sub(seq::end(segment)))
+            == u64::from(behind) * u64::from(segment.len)
+        && !stream.has_holes()
+        && !seq::after(stream.start, segment.seq)
 }
 
 impl Mirror {

@@ -215,7 +215,7 @@ impl Sender {
         let alone = self.lanes.is_none()
             && tap == self.tap
             && (self.ttl == segment.ttl || self.ttl == 0)
-            && (first || !mirror::betrays_mirror(segment, print, self.print, since_us, self.stream.next));
+            && (first || !mirror::betrays_mirror(segment, print, self.print, since_us, &self.stream));
         let (seen, counted) = if alone {
             self.ttl = segment.ttl;
             (self.observe_alone(segment, context), true)

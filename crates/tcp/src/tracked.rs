@@ -173,10 +173,10 @@ impl Sides<'_> {
         match (seen.data, self.sender.probe.awaits) {
             // Karn's rule: after a retransmission, nobody knows which transmission an ACK answers.
             (Data::OutOfOrder, _) => self.sender.probe = Probe::default(),
-            (Data::InOrder, Awaits::Nothing) => {
-                if seen.timed && self.peer.highest_ack().is_none_or(|ack| after(seq::end(segment), ack)) {
-                    self.sender.probe = Probe::of_data(segment);
-                }
+            (Data::InOrder, Awaits::Nothing)
+                if seen.timed && self.peer.highest_ack().is_none_or(|ack| after(seq::end(segment), ack)) =>
+            {
+                self.sender.probe = Probe::of_data(segment);
             }
             (Data::InOrder, Awaits::Data) if !after(self.sender.probe.seq, seq::end(segment)) => {
                 self.complete_early_ack(segment, seen.timed, rules);

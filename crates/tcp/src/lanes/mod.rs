@@ -167,10 +167,11 @@ impl Lanes {
         Some(self.list.len() - 1)
     }
 
-    fn is_mirror_copy(&mut self, at: usize, segment: &Segment, print: Print, next: u32) -> bool {
+    fn is_mirror_copy(&mut self, at: usize, segment: &Segment, print: Print, shared: &Stream) -> bool {
         let lane = &self.list[at];
+        let stream = if self.in_series() && self.active().count() > 1 { &lane.stream } else { shared };
         let since_us = seq::clock(segment).wrapping_sub(lane.since_us);
-        let betrayed = lane.active && mirror::betrays_mirror(segment, print, lane.print, since_us, next);
+        let betrayed = lane.active && mirror::betrays_mirror(segment, print, lane.print, since_us, stream);
         if betrayed && self.mirror.is_none() {
             self.mirror = Some(Box::new(Mirror::starting_with(lane.print, lane.since_us, at as u8)));
         }
@@ -277,7 +278,7 @@ impl Sender {
     ) -> (Seen, bool) {
         let mut lanes = self.lanes.take().unwrap_or_else(|| Box::new(Lanes::of(self)));
         let outcome = match lanes.find(tap, segment.ttl) {
-            Some(at) if lanes.is_mirror_copy(at, segment, print, self.stream.next) => {
+            Some(at) if lanes.is_mirror_copy(at, segment, print, &self.stream) => {
                 lanes.count_copy(true, segment.len);
                 (Seen::default(), false)
             }
