@@ -33,7 +33,7 @@ pub struct Args {
     interface: Option<String>,
     /// Make up this tap's share of a traffic profile
     #[arg(long, value_name = "PROFILE", group = "source")]
-    generate: Option<Box<Profile>>,
+    generate: Option<Profile>,
     /// Follow the wall clock: pace generated traffic, or take a pipe as live even if its first frame is old
     #[arg(long)]
     live: bool,
