@@ -235,9 +235,11 @@ impl Connection {
             Connection::new(self.ends, self.route, self.wake_ns + gap_ns, Phase::Handshake, random, mix);
         next.successors = successors;
         // Another subscriber reaches the same server.
-        let server_ns = self.wire.hosts[SERVER].access_ns;
-        next.wire.one_way_ns += server_ns;
-        next.wire.one_way_ns -= std::mem::replace(&mut next.wire.hosts[SERVER].access_ns, server_ns);
+        let (server, drawn) = (&self.wire.hosts[SERVER], &mut next.wire.hosts[SERVER]);
+        next.wire.one_way_ns = next.wire.one_way_ns + server.access_ns - drawn.access_ns;
+        let isn = drawn.next_seq;
+        *drawn = server.clone();
+        drawn.next_seq = isn;
         if nearby {
             // Both hosts take their ISNs from a clock that ticks every 4 µs, just above the old sequence space.
             for (host, old) in next.wire.hosts.iter_mut().zip(&self.wire.hosts) {

@@ -69,6 +69,9 @@ pub struct DirectionTruth {
     pub bytes: u64,
     /// Sighted SYN, data and FIN segments that the sender had sent before.
     pub retransmissions: u32,
+    /// Those of them that lie below a sequence number that some tap had seen. The others look like new
+    /// segments: nothing followed the lost original, or it was sent before the start.
+    pub evident_retransmissions: u32,
     /// Sighted data segments that were held up while later ones passed.
     pub reordered: u32,
     /// SYN, data and FIN segments that the path lost.
@@ -141,16 +144,31 @@ struct Tally<'a> {
     ways: [DirectionTruth; 2],
     seen_ns: Option<(i64, i64)>,
     longest_silence_ns: i64,
-    /// For each direction, whether a tap saw a SYN, a RST, and any other packet.
+    /// For each direction, whether a tap saw a SYN, and a packet that is neither SYN nor RST.
     syn: [bool; 2],
-    reset: [bool; 2],
     later: [bool; 2],
+    /// Whether a tap saw the RST that answers a SYN.
+    refusal: bool,
+    client_reset: bool,
+    /// For each direction, the end of the highest segment seen.
+    edges: [Option<u32>; 2],
 }
 
 impl<'a> Tally<'a> {
     fn new(route: &'a Route, end_ns: i64) -> Tally<'a> {
         let (ways, no) = (Default::default(), [false; 2]);
-        Tally { route, end_ns, ways, seen_ns: None, longest_silence_ns: 0, syn: no, reset: no, later: no }
+        Tally {
+            route,
+            end_ns,
+            ways,
+            seen_ns: None,
+            longest_silence_ns: 0,
+            syn: no,
+            client_reset: false,
+            later: no,
+            refusal: false,
+            edges: [None; 2],
+        }
     }
 
     fn finish(self, key: FlowKey, connection: &Connection, mix: &Mix) -> Option<Truth> {
@@ -158,11 +176,11 @@ impl<'a> Tally<'a> {
         let start_us = mix.settings.start.as_micros() as u64;
         let handshake = match (self.syn, self.later) {
             ([true, true], [true, _]) => Handshake::Complete,
+            _ if self.refusal => Handshake::Refused,
             ([false, false], _) => Handshake::Midstream,
             (_, [true, _] | [_, true]) => Handshake::Inferred,
             ([_, true], _) => Handshake::HalfOpen,
-            _ if self.reset[CLIENT] => Handshake::HalfOpen,
-            _ if self.reset[1 - CLIENT] => Handshake::Refused,
+            _ if self.client_reset => Handshake::HalfOpen,
             _ => Handshake::Unanswered,
         };
         let [c2s, s2c] = self.ways;
@@ -205,12 +223,20 @@ impl Observer for Tally<'_> {
             way.bytes += len;
             way.retransmissions += u32::from(sent.resent);
             way.reordered += u32::from(sent.overtaken);
-            let class = match () {
-                _ if flags.any(Flags::SYN) => &mut self.syn,
-                _ if flags.any(Flags::RST) => &mut self.reset,
-                _ => &mut self.later,
-            };
-            class[sent.sender] = true;
+            let (seq, edge) = (sent.header.seq, &mut self.edges[sent.sender]);
+            let below =
+                |seq: u32, edge: Option<u32>| edge.is_some_and(|edge| (seq.wrapping_sub(edge) as i32) < 0);
+            way.evident_retransmissions += u32::from(sent.resent && below(seq, *edge));
+            let end = seq.wrapping_add(len as u32 + u32::from(flags.any(Flags::SYN | Flags::FIN)));
+            if !below(end, *edge) {
+                *edge = Some(end);
+            }
+            match () {
+                _ if flags.any(Flags::SYN) => self.syn[sent.sender] = true,
+                _ if !flags.any(Flags::RST) => self.later[sent.sender] = true,
+                _ if sent.sender == CLIENT => self.client_reset = true,
+                _ => self.refusal = seq == 0,
+            }
         }
         let in_sequence = len > 0 || flags.any(Flags::SYN | Flags::FIN);
         if sent.lost && in_sequence && leg.hops() > 0 && (0..self.end_ns).contains(&sent.at_ns) {

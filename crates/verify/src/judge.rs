@@ -104,6 +104,11 @@ fn measure(truth: &Truth, entry: &Entry, report: &mut Report) {
             (Measure::Packets, expected.packets, Some(way.packets)),
             (Measure::Bytes, expected.bytes, Some(way.bytes)),
             (Measure::Retransmissions, expected.retransmissions.into(), known(way.retransmissions)),
+            (
+                Measure::EvidentRetransmissions,
+                expected.evident_retransmissions.into(),
+                known(way.retransmissions),
+            ),
             (Measure::Reordered, expected.reordered.into(), known(way.reordered)),
             (Measure::Gaps, 0, known(way.gaps)),
             (Measure::LostBeforeTap, expected.lost_before_tap.into(), known(way.lost_before_tap)),

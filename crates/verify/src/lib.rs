@@ -11,9 +11,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use compare::{Difference, Unmatched, compare_sinks};
+use crosstap_analyze::Tap;
 use crosstap_export::{Exporter, Labels, PrefixGroups, Sink, SinkError, seal};
 use crosstap_record::Record;
-use crosstap_traffic::{Sample, Traffic, key_hash};
+use crosstap_traffic::{Block, Sample, Traffic, key_hash};
 use entry::Entry;
 use rayon::prelude::*;
 pub use report::{Agreement, Fault, Measure, Report, Totals};
@@ -38,6 +39,19 @@ impl Default for Options {
 /// The labels under which the tap ids of records are the traffic's tap indices.
 pub fn labels(traffic: &Traffic) -> Labels {
     Labels::new(traffic.tap_names().into_iter().zip(traffic.tap_sites()).collect(), PrefixGroups::default())
+}
+
+/// The traffic as input for an [`Analysis`](crosstap_analyze::Analysis), with no capture files in between.
+pub fn taps(traffic: &Traffic) -> Vec<Tap> {
+    let taps = traffic.tap_names().into_iter().enumerate().map(|(index, name)| {
+        let (mut tap, mut block) = (traffic.tap(index), Block::default());
+        Tap::new(name, move |inlet| {
+            let more = tap.fill(&mut block);
+            block.frames().for_each(|frame| inlet.frame(&frame, false));
+            more
+        })
+    });
+    taps.collect()
 }
 
 /// Checks every record of a sink, on all cores. It keeps about 200 bytes for each sampled record.

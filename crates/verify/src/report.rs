@@ -33,6 +33,8 @@ pub enum Measure {
     Packets,
     Bytes,
     Retransmissions,
+    /// The same column, against only the retransmissions that sequence numbers give away.
+    EvidentRetransmissions,
     Reordered,
     Gaps,
     LostBeforeTap,
@@ -40,10 +42,11 @@ pub enum Measure {
     LostAfterTap,
 }
 
-const MEASURES: [&str; 8] = [
+const MEASURES: [&str; 9] = [
     "packets",
     "bytes",
     "retransmissions",
+    "  against evident",
     "reordered",
     "gaps",
     "lost_before_tap",

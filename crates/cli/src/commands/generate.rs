@@ -87,8 +87,8 @@ fn write_capture(mut tap: TapTraffic, path: &Path) -> anyhow::Result<u64> {
 
 /// No value holds a comma or a quote.
 fn write_truth(traffic: &Traffic, names: &[String], path: &Path) -> std::io::Result<u64> {
-    const DIRECTION_COLUMNS: &str = "taps,sightings,sighted_bytes,packets,bytes,retransmissions,reordered,\
-        lost_before_tap,lost_between_taps,lost_after_tap";
+    const DIRECTION_COLUMNS: &str = "taps,sightings,sighted_bytes,packets,bytes,retransmissions,\
+        evident_retransmissions,reordered,lost_before_tap,lost_between_taps,lost_after_tap";
     let mut out = create(path)?;
     write!(
         out,
@@ -106,8 +106,10 @@ fn write_truth(traffic: &Traffic, names: &[String], path: &Path) -> std::io::Res
         for way in [&truth.c2s, &truth.s2c] {
             let taps: Vec<_> = way.taps().iter().map(|&tap| names[usize::from(tap)].as_str()).collect();
             write!(out, ",{},{},{}", taps.join(" "), way.sightings(), way.sighted_bytes())?;
-            let DirectionTruth { packets, bytes, retransmissions, reordered, .. } = way;
-            write!(out, ",{packets},{bytes},{retransmissions},{reordered}")?;
+            let DirectionTruth {
+                packets, bytes, retransmissions, evident_retransmissions, reordered, ..
+            } = way;
+            write!(out, ",{packets},{bytes},{retransmissions},{evident_retransmissions},{reordered}")?;
             write!(out, ",{},{},{}", way.lost_before_tap, way.lost_between_taps, way.lost_after_tap)?;
         }
         writeln!(out)?;

@@ -2,6 +2,7 @@
 
 mod faults;
 mod sinks;
+mod tracker;
 
 use crosstap_record::{Direction, Ending, PartialReasons, Path, Record};
 use crosstap_traffic::{DirectionTruth, Sample, Traffic};

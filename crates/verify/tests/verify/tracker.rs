@@ -1,0 +1,44 @@
+//! The real tracker on generated traffic.
+
+use crosstap_analyze::{Analysis, Rules, Settings};
+use crosstap_record::Record;
+use crosstap_traffic::Traffic;
+use crosstap_verify::{Options, Report, check_records, taps};
+
+fn analyse(profile: &str) -> Report {
+    let traffic = Traffic::new(&profile.parse().unwrap());
+    let rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+    let analysis =
+        Analysis::new(taps(&traffic), Settings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
+    let mut records = Vec::new();
+    let keep = |record: &Record| {
+        records.push(record.clone());
+        Ok(())
+    };
+    analysis.for_each(keep).unwrap();
+    check_records(&records, &traffic, Options::default())
+}
+
+#[test]
+fn every_preset_gives_one_whole_record_a_connection() {
+    for profile in [
+        "demo,scale=0.1",
+        "full,scale=0.00001,duration=40s",
+        "syn-burst,scale=0.00001,burst=100M,burst-at=2s,duration=10s",
+        "syn-burst-answered,scale=0.00001,burst=100M,burst-at=2s,duration=10s",
+        "lone-syns,scale=0.002",
+        "nat,scale=0.02,duration=10s",
+        "elephant,scale=0.001,duration=80ms",
+        "collide,scale=0.005",
+    ] {
+        let report = analyse(profile);
+        assert!(report.passed() && report.exact == report.connections, "{profile}\n{report}");
+        assert!(report.connections > 0 && report.all.partial == 0, "{profile}\n{report}");
+    }
+}
+
+#[test]
+fn the_pieces_of_long_silent_connections_add_up() {
+    let report = analyse("demo,pps=2k,packets=300,established=500,keepalive=25s,duration=80s");
+    assert!(report.passed() && report.in_pieces > 50, "{report}");
+}
