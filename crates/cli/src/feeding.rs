@@ -191,3 +191,8 @@ pub fn check(outcomes: &[Outcome]) -> anyhow::Result<()> {
     ensure!(failures.is_empty(), "{}", failures.iter().map(line).collect::<Vec<_>>().join("\ncrosstap: "));
     Ok(())
 }
+
+/// `text` as one word of a shell command.
+pub fn quoted(text: &str) -> std::borrow::Cow<'_, str> {
+    shlex::try_quote(text).unwrap_or(text.into())
+}

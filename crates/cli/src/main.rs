@@ -1,6 +1,7 @@
 //! The `crosstap` command line. Each command has a file under `commands/`.
 
 mod commands;
+mod declaring;
 mod feeding;
 mod prefix_list;
 
@@ -33,7 +34,7 @@ enum Command {
     /// Analyse capture files in one process, one file per tap
     Analyze(analyze::Args),
     /// Start a local cluster, feed it files or generated traffic, and print what it found
-    Demo(demo::Args),
+    Demo(Box<demo::Args>),
     /// Start a local cluster and keep it running
     Up(up::Args),
     /// Create a cluster's configuration and credentials
@@ -43,9 +44,9 @@ enum Command {
     /// Run one node
     Node(node::Args),
     /// Run one tap agent
-    Tap(tap::Args),
+    Tap(Box<tap::Args>),
     /// Feed many capture files to a cluster on one clock
-    Replay(replay::Args),
+    Replay(Box<replay::Args>),
     /// Write generated traffic as one capture file per tap, with its truth
     Gen(generate::Args),
     /// Check exported records against generated traffic, or against another sink
@@ -61,7 +62,7 @@ enum Command {
     /// Serve the web console
     Console(console::Args),
     /// Measure a real cluster and check every answer
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -82,13 +83,13 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Analyze(args) => analyze::run(args),
-        Command::Demo(args) => demo::run(args),
+        Command::Demo(args) => demo::run(*args),
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),
         Command::Check(args) => check::run(args),
         Command::Node(args) => node::run(args),
-        Command::Tap(args) => tap::run(args),
-        Command::Replay(args) => replay::run(args),
+        Command::Tap(args) => tap::run(*args),
+        Command::Replay(args) => replay::run(*args),
         Command::Gen(args) => generate::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
@@ -96,7 +97,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Records(args) => records::run(args),
         Command::Report(args) => report::run(args),
         Command::Console(args) => console::run(args),
-        Command::Bench(args) => bench::run(args),
+        Command::Bench(args) => bench::run(*args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "crosstap", &mut std::io::stdout());
             Ok(())

@@ -131,3 +131,109 @@ impl Guard {
         self.clocks.cluster_us() + self.clocks.cluster.transit_us + self.grid.max_skew_us
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crosstap_cluster::settings::SECOND;
+    use crosstap_packet::link_type;
+    use crosstap_slice::Sharding;
+
+    use super::*;
+    use crate::clock::Estimate;
+
+    const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+    const ROUND_US: u64 = 50 * MILLISECOND;
+    const SYN: [u8; 40] = [
+        0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, //
+        4, 0, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0,
+    ];
+
+    /// What became of a run, with times in milliseconds of the cluster's clock.
+    #[derive(Debug, Default, PartialEq)]
+    struct Run {
+        sent: u64,
+        strays: u64,
+        gaps_ms: Vec<(u64, u64)>,
+    }
+
+    /// Ten seconds with a frame in every round. The closures give the errors of the host's clock and of
+    /// the stamps, in milliseconds, by the second.
+    fn run(host_ms: impl Fn(u64) -> i64, stamp_ms: impl Fn(u64) -> i64) -> Run {
+        let grid = Grid { sharding: Sharding::new([0; 16], 4), step_us: 250_000, max_skew_us: 250_000 };
+        let off =
+            |steady_us: u64, error_ms: i64| (EPOCH_US + steady_us).saturating_add_signed(error_ms * 1000);
+        let cluster = Estimate { offset_us: EPOCH_US as i64, transit_us: 1000 };
+        let clocks =
+            |steady_us| Reading { steady_us, wall_us: off(steady_us, host_ms(steady_us / SECOND)), cluster };
+        let (mut guard, mut deliveries) = (Guard::new(&grid, clocks(0), clocks(0).wall_us), Vec::new());
+        for steady_us in (0..10 * SECOND).step_by(ROUND_US as usize) {
+            guard.handle_clocks(clocks(steady_us));
+            let time_us = off(steady_us, stamp_ms(steady_us / SECOND));
+            guard.push(&Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN }, false);
+            guard.advance(clocks(steady_us).wall_us);
+            deliveries.extend(guard.poll_delivery());
+            let watermark_us = deliveries.last().map_or(0, |delivery| delivery.batches.last().unwrap().to_us);
+            assert!(watermark_us.abs_diff(EPOCH_US + steady_us) <= 500 * MILLISECOND, "at {steady_us} us");
+        }
+        deliveries.push(guard.close());
+        assert_eq!(deliveries.last().unwrap().books.read(), 200);
+
+        let mut run = Run::default();
+        for delivery in deliveries {
+            run.strays += delivery.strays.iter().map(Batch::packets).sum::<u64>();
+            for batch in delivery.batches {
+                run.sent += batch.packets();
+                let [from_ms, to_ms] =
+                    [batch.from_us, batch.to_us].map(|us| us.saturating_sub(EPOCH_US) / 1000);
+                match run.gaps_ms.last_mut() {
+                    Some(gap) if batch.lossy && gap.1 == from_ms => gap.1 = to_ms,
+                    _ if batch.lossy => run.gaps_ms.push((from_ms, to_ms)),
+                    _ => {}
+                }
+            }
+        }
+        run
+    }
+
+    fn during(seconds: std::ops::Range<u64>, error_ms: i64) -> impl Fn(u64) -> i64 + Clone {
+        move |second| if seconds.contains(&second) { error_ms } else { 0 }
+    }
+
+    #[test]
+    fn a_true_clock_leaves_gaps_only_before_the_start_and_at_the_stop() {
+        let run = run(|_| 0, |_| 0);
+        assert_eq!(run, Run { sent: 200, strays: 0, gaps_ms: vec![(0, 0), (9750, 10_000)] });
+    }
+
+    #[test]
+    fn a_clock_that_steps_away_and_back_costs_that_time_and_no_more() {
+        for error_ms in [3_600_000, -3_600_000, 400, -400] {
+            let run = run(during(3..6, error_ms), during(3..6, error_ms));
+            assert_eq!(
+                run,
+                Run { sent: 140, strays: 60, gaps_ms: vec![(0, 0), (2750, 6500), (9750, 10_000)] }
+            );
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_wrong_from_the_start_never_sets_the_watermark() {
+        for error_ms in [3_600_000, -3_600_000] {
+            let run = run(during(0..4, error_ms), during(0..4, error_ms));
+            assert_eq!(run, Run { sent: 120, strays: 80, gaps_ms: vec![(0, 4500), (9750, 10_000)] });
+        }
+    }
+
+    #[test]
+    fn a_step_within_the_allowed_skew_is_a_short_gap_and_drops_nothing() {
+        let run = run(during(3..10, -100), during(3..10, -100));
+        assert_eq!(run, Run { sent: 200, strays: 0, gaps_ms: vec![(0, 0), (2750, 3500), (9750, 10_000)] });
+    }
+
+    #[test]
+    fn frames_from_the_future_are_dropped_and_late_ones_counted_and_both_leave_a_gap() {
+        let (ahead, late) = (run(|_| 0, during(3..4, 60_000)), run(|_| 0, during(3..4, -2000)));
+        assert_eq!((ahead.sent, ahead.strays, ahead.gaps_ms[1]), (180, 20, (2750, 4000)));
+        assert_eq!((late.sent, late.strays, late.gaps_ms[1]), (200, 0, (2750, 4000)));
+    }
+}

@@ -5,10 +5,11 @@ mod live;
 mod playback;
 mod recording;
 
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crosstap_capture::{Interface, InterfaceOptions};
+use crosstap_cluster::settings::SECOND;
 use crosstap_slice::{Feed, Sharding};
 pub use playback::{Faults, Pace};
 pub use recording::Recording;
@@ -16,10 +17,10 @@ pub use recording::Recording;
 use crate::clock::wall_us;
 use crate::desk::Desk;
 use playback::Playback;
-use recording::Frames;
+use recording::{Capture, Frames};
 
 /// A pipe whose first frame is stamped this close to the present is live.
-const LIVE_PIPE_WITHIN: Duration = Duration::from_secs(10);
+const LIVE_PIPE_WITHIN_US: u64 = 10 * SECOND;
 
 /// One tap's input, open and ready to run.
 pub struct Source {
@@ -31,7 +32,7 @@ pub struct Source {
 
 enum Kind {
     Played(Recording, Playback),
-    Pipe(Box<recording::Capture>),
+    Pipe(Box<Capture>),
     Interface(String, InterfaceOptions, Interface),
 }
 
@@ -66,17 +67,23 @@ impl Source {
         Source::new(None, Kind::Played(recording, Playback { pace: Some(pace), live: true, faults }))
     }
 
-    /// Reads a file or a pipe as it comes. A pipe is live if `live` says so or its first frame is recent.
-    pub fn read(recording: Recording, live: bool) -> Source {
-        let is_recent =
-            |first_us: u64| u128::from(first_us.abs_diff(wall_us())) < LIVE_PIPE_WITHIN.as_micros();
-        let live = live || recording.first_us().is_some_and(is_recent);
+    /// Reads a file or a pipe as it comes. A pipe is live if its first frame is recent.
+    pub fn read(recording: Recording) -> Source {
+        let live =
+            recording.first_us().is_some_and(|first_us| first_us.abs_diff(wall_us()) < LIVE_PIPE_WITHIN_US);
         match recording {
             Recording { id: None, frames: Frames::Captured(pipe) } if live => {
                 Source::new(None, Kind::Pipe(pipe))
             }
             recording => Source::recorded(recording, None, Faults::default()),
         }
+    }
+
+    /// Reads a pipe as live, without waiting for its first frame.
+    pub fn live_pipe(path: &Path) -> anyhow::Result<Source> {
+        let (id, pipe) = Capture::open(path)?;
+        anyhow::ensure!(id.is_none(), "{} is a file; `crosstap replay --live` paces files", path.display());
+        Ok(Source::new(None, Kind::Pipe(Box::new(pipe))))
     }
 
     pub fn interface(name: &str, options: InterfaceOptions) -> anyhow::Result<Source> {

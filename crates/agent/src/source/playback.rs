@@ -110,7 +110,7 @@ impl Playback {
                                 .filter(|_| block.watermark_us() + player.playback.lag_us() < pace.now_us());
                             desk.wait_until(|_| true)
                         }
-                        None => player.push_block(&block),
+                        None => player.push_block(&block, generator.span_us.end),
                     };
                 }
                 desk.state.lock().generator_cpu = cpu;
@@ -136,11 +136,11 @@ impl Playback {
 }
 
 impl Player<'_> {
-    fn push_block(&mut self, block: &Block) -> Result<(), Closed> {
+    fn push_block(&mut self, block: &Block, end_us: u64) -> Result<(), Closed> {
         block.frames().try_for_each(|frame| self.push(&frame, false))?;
         // A generated tap may be quiet for a long time, and the others should not have to wait for it.
         if self.playback.live && block.watermark_us() < self.next_outage_us {
-            self.feed.batcher.advance(block.watermark_us());
+            self.feed.batcher.advance(block.watermark_us().min(end_us - 1));
             self.release_sealed()?;
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -33,21 +34,21 @@ pub(super) fn hash(bytes: &[u8]) -> u64 {
 impl Recording {
     /// Opens a capture file, a named pipe, or standard input for `-`, and waits for the first frame.
     pub fn open(path: &Path) -> anyhow::Result<Recording> {
-        let (id, file) = if path == Path::new("-") {
-            (None, CaptureFile::from_reader("standard input", Box::new(io::stdin()))?)
-        } else {
-            let file = CaptureFile::open(path)?;
-            (file_id(path).with_context(|| path.display().to_string())?, file)
-        };
-        Ok(Recording { id, frames: Frames::Captured(Box::new(Capture::new(file))) })
+        let (id, mut capture) = Capture::open(path)?;
+        capture.peek();
+        Ok(Recording { id, frames: Frames::Captured(Box::new(capture)) })
     }
 
     /// One tap's share of `traffic`, which was made from `profile`.
     pub fn generated(profile: &Profile, traffic: &Traffic, tap: usize) -> Recording {
         // Another release may generate other frames.
         let id = hash(format!("{} {profile} {tap}", env!("CARGO_PKG_VERSION")).as_bytes());
-        let generator =
-            Generator { traffic: traffic.clone(), tap, start_us: profile.start_us(), running: None };
+        let generator = Generator {
+            traffic: traffic.clone(),
+            tap,
+            span_us: profile.start_us()..profile.end_us(),
+            running: None,
+        };
         Recording { id: Some(id), frames: Frames::Generated(Box::new(generator)) }
     }
 
@@ -55,7 +56,7 @@ impl Recording {
     pub fn first_us(&self) -> Option<u64> {
         match &self.frames {
             Frames::Captured(capture) => capture.first_us(),
-            Frames::Generated(generator) => Some(generator.start_us),
+            Frames::Generated(generator) => Some(generator.span_us.start),
         }
     }
 }
@@ -70,7 +71,7 @@ fn file_id(path: &Path) -> io::Result<Option<u64>> {
     Ok(Some(hash(&bytes)))
 }
 
-/// A capture whose first frame has been looked at.
+/// A capture whose first frame may have been looked at.
 pub(super) struct Capture {
     file: CaptureFile,
     first: Result<Option<FirstFrame>, CaptureError>,
@@ -92,15 +93,24 @@ pub(super) struct Repair {
 }
 
 impl Capture {
-    fn new(mut file: CaptureFile) -> Capture {
+    /// Waits for the capture's header. The id is that of [`Recording`].
+    pub fn open(path: &Path) -> anyhow::Result<(Option<u64>, Capture)> {
+        let (file, id) = if path == Path::new("-") {
+            (CaptureFile::from_reader("standard input", Box::new(io::stdin()))?, None)
+        } else {
+            (CaptureFile::open(path)?, file_id(path).with_context(|| path.display().to_string())?)
+        };
+        Ok((id, Capture { file, first: Ok(None) }))
+    }
+
+    fn peek(&mut self) {
         let keep = |Frame { time_us, link_type, wire_len, data }| FirstFrame {
             time_us,
             link_type,
             wire_len,
             data: data.into(),
         };
-        let first = file.next_frame().map(|frame| frame.map(keep));
-        Capture { file, first }
+        self.first = self.file.next_frame().map(|frame| frame.map(keep));
     }
 
     pub fn first_us(&self) -> Option<u64> {
@@ -110,9 +120,10 @@ impl Capture {
     /// Passes on every frame, until `each` returns false.
     #[inline]
     pub fn read(mut self, mut each: impl FnMut(&Frame, Repair) -> bool) -> Result<(), CaptureError> {
-        let Some(FirstFrame { time_us, link_type, wire_len, data }) = self.first? else { return Ok(()) };
         let repair = Repair { restamped: self.file.restamped(), shift_us: self.file.time_shift_us() };
-        let mut goes_on = each(&Frame { time_us, link_type, wire_len, data: &data }, repair);
+        let mut goes_on = self.first?.is_none_or(|FirstFrame { time_us, link_type, wire_len, data }| {
+            each(&Frame { time_us, link_type, wire_len, data: &data }, repair)
+        });
         while goes_on {
             let shift_us = self.file.time_shift_us();
             let Some((frame, restamped)) = self.file.next_flagged()? else { break };
@@ -125,7 +136,7 @@ impl Capture {
 pub(super) struct Generator {
     traffic: Traffic,
     tap: usize,
-    start_us: u64,
+    pub span_us: Range<u64>,
     running: Option<TapTraffic>,
 }
 

@@ -1,6 +1,125 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap demo`: the whole system on loopback, from packets to reports.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::ffi::OsString;
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use crosstap_agent::{Faults, Source};
+use crosstap_config::Config;
+use crosstap_export::Sink;
+use crosstap_export::text::Format;
+use crosstap_local::{DEFAULT_SHARDS, Launch, LocalCluster};
+use crosstap_report::{By, Kind, Query};
+use crosstap_traffic::Profile;
+
+use crate::feeding::{self, AgentArgs};
+
+const ROWS_SHOWN: usize = 8;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  crosstap demo
+  crosstap demo --dir run-1 --nodes 5 east.pcap west.pcap.gz")]
+pub struct Args {
+    /// Captures. Each is a tap, named by its file name up to the first dot
+    #[arg(value_name = "[NAME=]FILE")]
+    files: Vec<OsString>,
+    /// The traffic to generate when there are no files
+    #[arg(long, value_name = "PROFILE", default_value = "demo", conflicts_with = "files")]
+    generate: Profile,
+    /// A new or empty directory for the cluster and its records [default: a new temporary one]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// How many node processes to start
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    nodes: usize,
+    /// Each node's memory budget, such as 4GiB [default: the nodes share half of the machine]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// A record closes after this much silence [default: 18s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    idle_timeout: Option<Duration>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let began = Instant::now();
+    let recordings = if args.files.is_empty() {
+        feeding::generate(&args.generate)
+    } else {
+        feeding::open_files(&args.files)?
+    };
+    let default = Config::default();
+    let settings = Config {
+        shards: DEFAULT_SHARDS,
+        idle_timeout: args.idle_timeout.unwrap_or(default.idle_timeout),
+        taps: recordings.iter().map(|(tap, _)| tap.clone()).collect(),
+        ..default
+    };
+    let dir = match args.dir {
+        Some(dir) => dir,
+        None => tempfile::TempDir::with_prefix("crosstap-demo-")
+            .context("no temporary directory; give --dir")?
+            .keep(),
+    };
+    let launch =
+        Launch { memory_bytes: args.memory.map(|size| size.0), ..Launch::new(std::env::current_exe()?) };
+    let mut cluster = LocalCluster::create(&dir, args.nodes, settings, &launch)?;
+    eprintln!(
+        "Started {} node processes in {}. Feeding them from {} taps.",
+        args.nodes,
+        dir.display(),
+        recordings.len()
+    );
+
+    let taps = recordings
+        .into_iter()
+        .map(|(tap, recording)| (tap.name, Source::recorded(recording, None, Faults::default())));
+    let stop = feeding::stop_flag()?;
+    let fleet = AgentArgs::default().start(&cluster.config, taps.collect(), stop.clone())?;
+    let outcomes = feeding::watch(fleet, true, |_| cluster.check_nodes())?;
+    if stop.load(std::sync::atomic::Ordering::Relaxed) {
+        feeding::check(&outcomes)?;
+    }
+    let totals = cluster.wait_until_finished()?.totals;
+    let records = cluster.config.sink.clone();
+    cluster.stop()?;
+
+    feeding::print_books(&outcomes);
+    println!(
+        "\n{} connections from {} packets, {} of them partial, in {:.1} s.",
+        totals.records,
+        totals.packets,
+        totals.partial_records,
+        began.elapsed().as_secs_f64()
+    );
+    if totals.evicted_records > 0 {
+        println!("{} were evicted for want of memory; raise --memory.", totals.evicted_records);
+    }
+    if totals.records > 0 {
+        tokio::runtime::Runtime::new()?.block_on(print_reports(&Sink::open_existing(&records)?))?;
+    }
+    println!("\nThe records are Parquet files under {records}. Look further with:");
+    println!(
+        "  crosstap records {0}\n  crosstap report loss {0}\n  crosstap console {0}",
+        feeding::quoted(&records)
+    );
+    feeding::check(&outcomes)
+}
+
+async fn print_reports(sink: &Sink) -> anyhow::Result<()> {
+    let reports = [
+        ("Handshakes", Kind::Handshakes, Some(By::Total)),
+        ("Asymmetry between taps", Kind::Asymmetry, None),
+        ("Loss", Kind::Loss, None),
+        ("RTT", Kind::Rtt, None),
+    ];
+    for (title, kind, by) in reports {
+        writeln!(stdout(), "\n{title}")?;
+        let query = Query { by, limit: Some(ROWS_SHOWN), ..Query::default() };
+        crosstap_report::report(sink, kind, &query).await?.print(stdout(), Format::Table)?;
+    }
+    Ok(())
 }

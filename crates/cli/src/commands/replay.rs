@@ -1,6 +1,112 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap replay`: many recorded taps on one clock.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::ffi::OsString;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use crosstap_agent::{Faults, Pace, Recording, Source};
+use crosstap_config::{Config, TapEntry};
+use crosstap_traffic::Profile;
+use humantime::parse_duration;
+
+use crate::feeding::{self, AgentArgs};
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  crosstap replay --config cluster/crosstap.toml east.pcap west.pcap.gz
+  crosstap replay --config cluster/crosstap.toml --live --lag west=3s --outage east=10s+2s east.pcap west.pcap.gz
+  crosstap replay --config cluster/crosstap.toml --live --generate demo,duration=10m")]
+pub struct Args {
+    /// Captures. Each is a tap, named by its file name up to the first dot
+    #[arg(value_name = "[NAME=]FILE", required_unless_present = "generate")]
+    files: Vec<OsString>,
+    /// Play all taps of a traffic profile instead
+    #[arg(long, value_name = "PROFILE", conflicts_with = "files")]
+    generate: Option<Profile>,
+    /// The cluster's configuration file
+    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = crosstap_config::FILE_NAME)]
+    config: PathBuf,
+    /// Play at the speed of capture, as live taps that the cluster may give up on. Timestamps are kept
+    #[arg(long)]
+    live: bool,
+    /// Deliver a tap's packets late
+    #[arg(long, value_name = "NAME=DURATION", value_parser = parse_lag)]
+    lag: Vec<(String, Duration)>,
+    /// Hold a tap's packets for a while and then deliver them. AT counts from the start of the traffic
+    #[arg(long, value_name = "NAME=AT+FOR", value_parser = parse_window)]
+    stall: Vec<(String, Range<u64>)>,
+    /// Lose a tap's packets for a while, and declare the gap
+    #[arg(long, value_name = "NAME=AT+FOR", value_parser = parse_window)]
+    outage: Vec<(String, Range<u64>)>,
+    #[command(flatten)]
+    agent: AgentArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let recordings = match args.generate.as_ref() {
+        Some(profile) if args.live && !feeding::names_its_start(profile) => {
+            feeding::generate(&profile.starting_at(crosstap_agent::wall_us())?)
+        }
+        Some(profile) => feeding::generate(profile),
+        None => feeding::open_files(&args.files)?,
+    };
+    let taps = args.sources(recordings)?;
+    crate::declaring::declare_replayed(&config, &taps)?;
+    let taps = taps.into_iter().map(|(tap, source)| (tap.name, source)).collect();
+    let fleet = args.agent.start(&config, taps, feeding::stop_flag()?)?;
+    let outcomes = feeding::watch(fleet, true, |_| Ok(()))?;
+    feeding::print_books(&outcomes);
+    feeding::check(&outcomes)
+}
+
+impl Args {
+    fn sources(&self, recordings: Vec<(TapEntry, Recording)>) -> anyhow::Result<Vec<(TapEntry, Source)>> {
+        let windows = self.stall.iter().chain(&self.outage).map(|(name, _)| name);
+        for name in windows.chain(self.lag.iter().map(|(name, _)| name)) {
+            let is_known = recordings.iter().any(|(tap, _)| tap.name == *name);
+            ensure!(is_known, "--lag, --stall or --outage names tap {name}, which is not being replayed");
+        }
+        let origin_us =
+            recordings.iter().filter_map(|(_, recording)| recording.first_us()).min().unwrap_or(0);
+        let pace = Pace::starting_at(origin_us);
+        let source = |(tap, recording): (TapEntry, Recording)| {
+            let windows = |all: &[(String, Range<u64>)]| {
+                let own = all.iter().filter(|(name, _)| *name == tap.name);
+                own.map(|(_, window)| origin_us + window.start..origin_us + window.end).collect()
+            };
+            let lag =
+                self.lag.iter().rfind(|(name, _)| *name == tap.name).map_or(Duration::ZERO, |(_, lag)| *lag);
+            let faults = Faults { lag, stalls_us: windows(&self.stall), outages_us: windows(&self.outage) };
+            let source = if self.live {
+                Source::as_if_live(recording, pace, faults)
+            } else {
+                Source::recorded(recording, None, faults)
+            };
+            (tap, source)
+        };
+        Ok(recordings.into_iter().map(source).collect())
+    }
+}
+
+fn parse_lag(text: &str) -> anyhow::Result<(String, Duration)> {
+    let (name, lag) = text.split_once('=').context("expected NAME=DURATION, such as west=3s")?;
+    Ok((name.into(), parse_span(lag)?))
+}
+
+/// The window in microseconds from the start of the traffic.
+fn parse_window(text: &str) -> anyhow::Result<(String, Range<u64>)> {
+    let parts = text.split_once('=').and_then(|(name, window)| Some((name, window.split_once('+')?)));
+    let (name, (at, length)) = parts.context("expected NAME=AT+FOR, such as west=10s+2s")?;
+    let (at, length) = (parse_span(at)?, parse_span(length)?);
+    ensure!(!length.is_zero(), "FOR must be more than zero");
+    Ok((name.into(), at.as_micros() as u64..(at + length).as_micros() as u64))
+}
+
+fn parse_span(text: &str) -> anyhow::Result<Duration> {
+    let span = parse_duration(text)?;
+    ensure!(span <= Duration::from_secs(365 * 86_400), "{text} is more than a year");
+    Ok(span)
 }

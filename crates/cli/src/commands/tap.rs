@@ -34,7 +34,7 @@ pub struct Args {
     /// Make up this tap's share of a traffic profile
     #[arg(long, value_name = "PROFILE", group = "source")]
     generate: Option<Profile>,
-    /// Follow the wall clock: pace generated traffic, or take a pipe as live even if its first frame is old
+    /// Follow the wall clock: pace generated traffic, or take a pipe as live before its first frame shows that it is
     #[arg(long)]
     live: bool,
     /// Deliver generated traffic this much late
@@ -69,13 +69,7 @@ impl Args {
             let name = self.interface.as_deref().context("no source is given")?;
             return Source::interface(name, InterfaceOptions { buffer_bytes, ..default });
         };
-        let source = Source::read(Recording::open(path)?, self.live);
-        ensure!(
-            source.is_live() || !self.live,
-            "{} is a file; `crosstap replay --live` paces files",
-            path.display()
-        );
-        Ok(source)
+        if self.live { Source::live_pipe(path) } else { Ok(Source::read(Recording::open(path)?)) }
     }
 
     fn generated(&self, config: &Config, profile: &Profile) -> anyhow::Result<Vec<(String, Source)>> {

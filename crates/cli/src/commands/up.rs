@@ -1,6 +1,123 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap up`: a local cluster that keeps running.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use crosstap_cluster::ledger::Admin;
+use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
+use crosstap_local::{DEFAULT_SHARDS, Launch, LocalCluster};
+
+use crate::{declaring, feeding};
+
+const DEFAULT_NODES: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster keeps its files and records. One that is already there is resumed
+    #[arg(long, default_value = "crosstap-local")]
+    dir: PathBuf,
+    /// How many node processes to start [default: 3]
+    #[arg(long, value_name = "N")]
+    nodes: Option<usize>,
+    /// Taps to declare for `crosstap tap`. Records wait for every declared tap. `replay` declares its own
+    #[arg(long, alias = "tap", value_name = "NAME[@SITE]", value_delimiter = ',')]
+    taps: Vec<String>,
+    /// Each node's memory budget, such as 4GiB [default: the nodes share half of the machine]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// A record closes after this much silence [default: 18s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    idle_timeout: Option<Duration>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let launch =
+        Launch { memory_bytes: args.memory.map(|size| size.0), ..Launch::new(std::env::current_exe()?) };
+    let mut cluster =
+        if LocalCluster::exists(&args.dir) { args.resume(&launch)? } else { args.create(&launch)? };
+    let stop = feeding::stop_flag()?;
+    print_guide(&cluster, &args.tap_entries());
+    let mut ended = vec![false; cluster.nodes.len()];
+    while !stop.load(Ordering::Relaxed) {
+        // The others carry on, as in a real cluster, so that a failure can be tried out.
+        for (node, ended) in cluster.nodes.iter_mut().zip(&mut ended) {
+            if let Err(error) = node.check() {
+                eprintln!("crosstap: {error:#}");
+                node.kill()?;
+                *ended = true;
+            }
+        }
+        ensure!(ended.contains(&false), "every node has ended");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    cluster.stop()
+}
+
+impl Args {
+    fn tap_entries(&self) -> Vec<TapEntry> {
+        let entry = |text: &String| {
+            let (name, site) = text.rsplit_once('@').unwrap_or((text, DEFAULT_SITE));
+            TapEntry { name: name.into(), site: site.into() }
+        };
+        self.taps.iter().map(entry).collect()
+    }
+
+    fn create(&self, launch: &Launch) -> anyhow::Result<LocalCluster> {
+        let default = Config::default();
+        let idle_timeout = self.idle_timeout.unwrap_or(default.idle_timeout);
+        let settings = Config { shards: DEFAULT_SHARDS, idle_timeout, taps: self.tap_entries(), ..default };
+        LocalCluster::create(&self.dir, self.nodes.unwrap_or(DEFAULT_NODES), settings, launch)
+    }
+
+    fn resume(&self, launch: &Launch) -> anyhow::Result<LocalCluster> {
+        let (config, dir) = (Config::load(&self.dir)?, self.dir.display());
+        let (nodes, idle_timeout) = (config.nodes.len(), config.idle_timeout);
+        ensure!(
+            self.nodes.is_none_or(|wanted| wanted == nodes),
+            "the cluster in {dir} has {nodes} nodes; leave out --nodes, or choose another --dir"
+        );
+        ensure!(
+            self.idle_timeout.is_none_or(|wanted| wanted == idle_timeout),
+            "the cluster in {dir} has an idle timeout of {idle_timeout:?}; leave out --idle-timeout, or choose another --dir"
+        );
+        let cluster = LocalCluster::resume(&self.dir, launch)?;
+        let (known, mut wanted) = (cluster.status()?.taps, self.tap_entries());
+        wanted.retain(|tap| known.iter().all(|known| known.name != tap.name));
+        if !wanted.is_empty() {
+            let specs =
+                wanted.iter().map(|tap| declaring::introduce(&config, tap)).collect::<Result<_, _>>()?;
+            cluster.change(Admin::AddTaps(specs))?;
+        }
+        Ok(cluster)
+    }
+}
+
+fn print_guide(cluster: &LocalCluster, taps: &[TapEntry]) {
+    let config_path = cluster.config_path().display().to_string();
+    let (config, records) = (feeding::quoted(&config_path), feeding::quoted(&cluster.config.sink));
+    println!("The cluster is ready. Ctrl-C stops it, and the same command resumes it.");
+    for (node, entry) in cluster.nodes.iter().zip(&cluster.config.nodes) {
+        println!(
+            "  {} at {}, pid {}, log {}",
+            node.name,
+            entry.address,
+            node.pid().unwrap_or(0),
+            node.log.display()
+        );
+    }
+    println!("\nIn another terminal, feed it:");
+    if taps.is_empty() {
+        println!("  crosstap replay --config {config} --live --generate demo,duration=10m");
+        println!("  crosstap replay --config {config} FILE...");
+    }
+    for tap in taps {
+        println!("  crosstap tap --config {config} --name {} --interface IF", tap.name);
+    }
+    println!("and look at it:");
+    println!("  crosstap status --config {config}");
+    println!("  crosstap report asymmetry {records}");
+    println!("  crosstap records {records}");
 }

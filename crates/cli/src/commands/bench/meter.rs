@@ -1,0 +1,143 @@
+//! What the benchmark measures, and how.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use crosstap_agent::{Fleet, wall_us};
+use crosstap_export::{Labels, Sink, decode_records, layout};
+use crosstap_local::LocalCluster;
+use rustix::time::{ClockId, clock_gettime};
+
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Meter {
+    began: Instant,
+    own_cpu: Duration,
+    node_cpu: Duration,
+    idle_resident_bytes: u64,
+    last_status: Instant,
+    watermarks: Vec<Watermark>,
+    peak: Peak,
+}
+
+/// At `wall_us`, the slowest tap had not passed `capture_us`.
+struct Watermark {
+    wall_us: u64,
+    capture_us: u64,
+}
+
+/// The nodes' memory when they held the most connections.
+#[derive(Default)]
+pub struct Peak {
+    half_open: u64,
+    established: u64,
+    table_bytes: u64,
+    /// Beyond that of idle nodes.
+    resident_bytes: u64,
+}
+
+pub struct Run {
+    pub elapsed: Duration,
+    /// All of this process except the generator.
+    pub agent_cpu: Duration,
+    pub node_cpu: Duration,
+    pub generator_cpu: Duration,
+    pub peak: Peak,
+    watermarks: Vec<Watermark>,
+}
+
+fn own_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// The CPU time and resident bytes of all nodes.
+fn node_usage(cluster: &LocalCluster) -> anyhow::Result<(Duration, u64)> {
+    cluster.nodes.iter().try_fold((Duration::ZERO, 0), |(cpu, bytes), node| {
+        node.usage().map(|usage| (cpu + usage.cpu, bytes + usage.resident_bytes))
+    })
+}
+
+impl Meter {
+    pub fn start(cluster: &LocalCluster) -> anyhow::Result<Meter> {
+        let (node_cpu, idle_resident_bytes) = node_usage(cluster)?;
+        Ok(Meter {
+            began: Instant::now(),
+            own_cpu: own_cpu(),
+            node_cpu,
+            idle_resident_bytes,
+            last_status: Instant::now(),
+            watermarks: vec![Watermark { wall_us: wall_us(), capture_us: 0 }],
+            peak: Peak::default(),
+        })
+    }
+
+    pub fn sample(&mut self, fleet: &Fleet, cluster: &mut LocalCluster) -> anyhow::Result<()> {
+        let wall_us = wall_us();
+        self.watermarks.extend(fleet.watermark_us().map(|capture_us| Watermark { wall_us, capture_us }));
+        if self.last_status.elapsed() < STATUS_INTERVAL {
+            return Ok(());
+        }
+        self.last_status = Instant::now();
+        cluster.check_nodes()?;
+        let resident_bytes = node_usage(cluster)?.1.saturating_sub(self.idle_resident_bytes);
+        let mut now = Peak { resident_bytes, ..Peak::default() };
+        for load in cluster.status()?.nodes.iter().filter_map(|node| node.load) {
+            now.half_open += load.half_open;
+            now.established += load.established;
+            now.table_bytes += load.table_bytes;
+        }
+        if now.connections() > self.peak.connections() {
+            self.peak = now;
+        }
+        Ok(())
+    }
+
+    pub fn stop(self, cluster: &LocalCluster, generator_cpu: Duration) -> anyhow::Result<Run> {
+        Ok(Run {
+            elapsed: self.began.elapsed(),
+            agent_cpu: (own_cpu() - self.own_cpu).saturating_sub(generator_cpu),
+            node_cpu: node_usage(cluster)?.0 - self.node_cpu,
+            generator_cpu,
+            peak: self.peak,
+            watermarks: self.watermarks,
+        })
+    }
+}
+
+impl Peak {
+    fn connections(&self) -> u64 {
+        self.half_open + self.established
+    }
+
+    pub fn describe(&self) -> String {
+        let Peak { half_open, established, table_bytes, resident_bytes } = self;
+        match self.connections() {
+            0 => "not sampled".into(),
+            all => format!(
+                "{} B resident, {} B in tables, with {established} established and {half_open} half-open",
+                resident_bytes / all,
+                table_bytes / all
+            ),
+        }
+    }
+}
+
+impl Run {
+    /// The longest time from the slowest tap's watermark passing a record's last packet to the moment
+    /// that the record's file got its name in the sink, which must be a directory.
+    pub async fn worst_delay(&self, sink: &Sink) -> anyhow::Result<Duration> {
+        let (mut labels, mut worst_us) = (Labels::default(), 0);
+        for path in sink.list(layout::RECORDS).await? {
+            let mut oldest_us = u64::MAX;
+            decode_records(sink.get(&path).await?, &mut labels, |record| {
+                oldest_us = oldest_us.min(record.last_seen_us)
+            })?;
+            let file = Path::new(sink.address()).join(path).metadata()?;
+            let published_us = file.ctime() as u64 * 1_000_000 + file.ctime_nsec() as u64 / 1000;
+            let last_behind = self.watermarks.partition_point(|mark| mark.capture_us <= oldest_us) - 1;
+            worst_us = worst_us.max(published_us.saturating_sub(self.watermarks[last_behind].wall_us));
+        }
+        Ok(Duration::from_micros(worst_us))
+    }
+}

@@ -1,0 +1,52 @@
+//! Declares taps that a command is about to feed, so that nobody has to do it by hand.
+
+use crosstap_agent::Source;
+use crosstap_cluster::ledger::{Admin, TapSpec};
+use crosstap_cluster::status::{TapState, TapStatus};
+use crosstap_config::{Config, Identity, TapEntry};
+use crosstap_node::AdminClient;
+
+/// Declares, at one instant, the taps that are unknown or that finished with other traffic.
+/// Without the administrator's credentials it does nothing, and the cluster judges each tap as it is.
+pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow::Result<()> {
+    if !config.credentials_path(&Identity::Admin).exists() {
+        return Ok(());
+    }
+    let (runtime, admin) = (tokio::runtime::Runtime::new()?, AdminClient::new(config)?);
+    let known = runtime.block_on(admin.status())?.taps;
+    let mut specs = Vec::new();
+    for (tap, source) in taps {
+        match known.iter().find(|known| known.name == tap.name) {
+            None => specs.push(introduce(config, tap)?),
+            Some(TapStatus { state: TapState::Finished, feed, name, site, .. })
+                if *feed != Some(source.feed()) =>
+            {
+                specs.push(TapSpec { name: name.clone(), site: site.clone() });
+            }
+            Some(_) => {}
+        }
+    }
+    let is_absent = |known: &&TapStatus| {
+        known.state == TapState::Awaited && taps.iter().all(|(tap, _)| tap.name != known.name)
+    };
+    let absent: Vec<_> = known.iter().filter(is_absent).map(|tap| tap.name.as_str()).collect();
+    if !absent.is_empty() {
+        tracing::warn!(
+            "the cluster also waits for {}; feed them, or retire them with `crosstap admin`",
+            absent.join(", ")
+        );
+    }
+    if !specs.is_empty() {
+        runtime.block_on(admin.change(Admin::AddTaps(specs)))?;
+    }
+    Ok(())
+}
+
+/// Issues a new tap's credentials unless they exist, and returns what declares it.
+pub fn introduce(config: &Config, tap: &TapEntry) -> anyhow::Result<TapSpec> {
+    let identity = Identity::Tap(tap.name.clone());
+    if !config.credentials_path(&identity).exists() {
+        crosstap_config::issue(&config.dir, &identity)?;
+    }
+    Ok(TapSpec { name: tap.name.clone(), site: tap.site.clone() })
+}

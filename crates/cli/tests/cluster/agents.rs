@@ -1,0 +1,117 @@
+//! What an agent does when its input, or its place in the cluster, is not as it should be.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use crosstap_agent::history::{self, Event};
+use crosstap_cluster::tap::Verdict;
+use crosstap_export::Labels;
+
+use crate::harness::*;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const PCAP_HEADER_BYTES: usize = 24;
+
+/// Writes `a.pcap` and `b.pcap` in the rig's directory.
+fn two_files(rig: &Rig, settings: &str) -> [PathBuf; 2] {
+    let out = tempfile::tempdir_in(&rig.dir).unwrap();
+    let profile = format!("demo,taps=2,pps=4k,packets=20,established=50,keepalive=1s,duration=8s,{settings}");
+    succeed(crosstap(&format!("gen {profile} --out")).arg(out.path()));
+    let files = ["a.pcap", "b.pcap"].map(|name| rig.dir.path().join(name));
+    captures(out.path()).iter().zip(&files).for_each(|(from, to)| fs::rename(from, to).unwrap());
+    files
+}
+
+fn analyse(rig: &Rig, inputs: &str) -> (Job, PathBuf) {
+    let job = Job::start(
+        crosstap(&format!("analyze --idle-timeout 2s --out analysed {inputs}")).current_dir(&rig.dir),
+    );
+    (job, rig.dir.path().join("analysed"))
+}
+
+#[test]
+fn a_killed_file_tap_resumes_and_a_repeated_one_counts_nothing_twice() {
+    let mut rig = Rig::start(3, &["a", "b"], IDLE_TIMEOUT);
+    let [_, b] = two_files(&rig, "seed=1");
+    let piped =
+        Job::start(rig.command("tap --name b --read -").stdin(Stdio::from(fs::File::open(b).unwrap())));
+    let mut killed = Job::start(&mut rig.command("replay a.pcap --stall a=4s+1h"));
+    rig.cluster.wait_for("export", LIMIT, |status| status.totals.records > 0).unwrap();
+    killed.child.kill().unwrap();
+
+    let resumed = succeed(&mut rig.command("tap --name a --read a.pcap --history history"));
+    piped.succeeds();
+    rig.cluster.wait_until_finished().unwrap();
+    let repeated = succeed(&mut rig.command("tap --name a --read a.pcap"));
+    assert_eq!([&resumed, &repeated].map(|text| booked(text, "counted")), [booked(&resumed, "read"); 2]);
+    let (analysis, analysed) = analyse(&rig, "a.pcap b.pcap");
+    analysis.succeeds();
+    assert_same_records(&rig.sink(), &analysed);
+
+    let (mut pushed, mut counted) = (0, 0);
+    for line in history::read(&rig.dir.path().join("history")).unwrap() {
+        match line.event {
+            Event::Pushed { slices, .. } => {
+                pushed += slices.iter().map(|&(_, packets)| u64::from(packets)).sum::<u64>()
+            }
+            Event::Answer { packets, verdict: Verdict::Counted, .. } => counted += u64::from(packets),
+            _ => {}
+        }
+    }
+    assert_eq!([pushed, counted], [booked(&resumed, "read"); 2]);
+}
+
+#[test]
+fn a_truncated_file_is_counted_and_reported_and_an_empty_one_holds_nobody_up() {
+    let mut rig = Rig::start(1, &["a", "b", "c"], IDLE_TIMEOUT);
+    let [a, _] = two_files(&rig, "seed=2");
+    let bytes = fs::read(&a).unwrap();
+    fs::write(&a, &bytes[..(bytes.len() / 2) | 1]).unwrap();
+    fs::write(rig.dir.path().join("c.pcap"), &bytes[..PCAP_HEADER_BYTES]).unwrap();
+    assert_eq!(booked(&succeed(&mut rig.command("tap --name c --read c.pcap")), "read"), 0);
+    fail_with(&mut rig.command("replay a.pcap b.pcap"), "a.pcap: is truncated");
+    rig.cluster.wait_until_finished().unwrap();
+    let (analysis, analysed) = analyse(&rig, "a.pcap b.pcap c.pcap");
+    analysis.fails();
+    assert_same_records(&rig.sink(), &analysed);
+}
+
+#[test]
+fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    two_files(&rig, "seed=3");
+    let books = succeed(&mut rig.command("replay a.pcap b.pcap --outage a=1s+500ms"));
+    rig.cluster.wait_until_finished().unwrap();
+    let records = read(&rig.sink(), &mut Labels::default());
+    assert!(booked(&books, "lost") > 0 && booked(&books, "counted") == sightings(&records));
+    let outage_us = records.iter().map(|record| record.first_seen_us).min().unwrap() + 1_250_000;
+    let (early, late): (Vec<_>, Vec<_>) =
+        records.iter().partition(|record| record.first_seen_us < outage_us + 3_000_000);
+    let touched = early.iter().filter(|record| record.first_seen_us < outage_us);
+    assert!(touched.clone().count() > 0 && touched.clone().all(|record| !record.partial_reasons.is_empty()));
+    assert!(!late.is_empty() && late.iter().all(|record| record.partial_reasons.is_empty()));
+
+    two_files(&rig, "seed=4,start=1700000000");
+    let books = fail_with(&mut rig.command("replay a.pcap --spool spool"), "packets were refused");
+    assert_eq!(booked(&books, "refused"), booked(&books, "read"));
+    let spool = rig.dir.path().join("spool").read_dir().unwrap().next().unwrap().unwrap().file_name();
+    let (analysis, analysed) = analyse(&rig, &format!("spool/{}", spool.display()));
+    analysis.succeeds();
+    assert_eq!(sightings(&read(&analysed, &mut Labels::default())), booked(&books, "read"));
+    assert_eq!(read(&rig.sink(), &mut Labels::default()).len(), records.len());
+}
+
+#[test]
+fn a_tap_that_does_not_belong_is_told_why() {
+    let rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    two_files(&rig, "seed=5");
+    fail_with(&mut rig.command("tap --name b --read b.pcap"), "no credentials for tap b");
+    succeed(crosstap("init cluster --issue-tap b").current_dir(&rig.dir));
+    fail_with(&mut rig.command("tap --name b --read b.pcap"), "tap b is not declared");
+
+    let address = &rig.cluster.config.nodes[0].address;
+    succeed(crosstap(&format!("init other --node n1={address} --tap a")).current_dir(&rig.dir));
+    fail_with(crosstap("tap --config other --name a --read a.pcap").current_dir(&rig.dir), "another cluster");
+}

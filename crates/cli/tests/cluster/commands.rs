@@ -1,0 +1,110 @@
+//! `demo`, `up` and `bench` as a user runs them.
+
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use crosstap_config::Config;
+use crosstap_export::Labels;
+use crosstap_node::AdminClient;
+
+use crate::harness::*;
+
+const SMALL: &str = "demo,taps=4,pps=5k,established=100,duration=3s";
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < LIMIT, "never: {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+fn wait_for_status(dir: &Path, wanted: impl Fn(&crosstap_cluster::status::Status) -> bool) {
+    let status = || block_on(AdminClient::new(&Config::load(dir).ok()?).ok()?.status()).ok();
+    eventually("the wanted status", || status().is_some_and(|status| wanted(&status)));
+}
+
+#[test]
+fn the_plain_demo_reports_and_a_second_one_leaves_its_directory_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let text = succeed(crosstap("demo --dir").arg(dir.path()));
+    let records = read(&dir.path().join("records"), &mut Labels::default());
+    assert!(
+        text.contains(&format!("\n{} connections from {} packets", records.len(), sightings(&records))),
+        "{text}"
+    );
+    for title in ["Asymmetry between taps", "Loss", "RTT"] {
+        let table = text.split_once(&format!("\n{title}\n")).unwrap().1.split("\n\n").next().unwrap();
+        assert!(table.contains("-tap"), "{text}");
+    }
+    fail_with(crosstap("demo --dir").arg(dir.path()), "is not empty");
+    assert_eq!(read(&dir.path().join("records"), &mut Labels::default()), records);
+}
+
+#[test]
+fn bad_input_is_named_before_anything_is_created() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("notes.txt"), "These are no packets, whatever the name may say.").unwrap();
+    for (words, expected) in [
+        ("demo --dir run absent.pcap", "absent.pcap"),
+        ("demo --dir run notes.txt", "notes.txt: is not a pcap"),
+        ("demo --dir run --nodes 0", "--nodes"),
+        ("demo --dir run --idle-timeout 0s", "idle"),
+        ("demo --dir notes.txt/run", "notes.txt/run"),
+        ("up --dir run --taps a/b", "a/b"),
+        ("bench --dir run --packets 0", "packets=0"),
+        ("tap --config run --name a --read notes.txt", "run"),
+    ] {
+        fail_with(crosstap(words).current_dir(&dir), expected);
+        assert!(!dir.path().join("run").exists(), "{words}");
+    }
+}
+
+#[test]
+fn up_takes_replays_resumes_and_leaves_no_node_behind() {
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path().join("crosstap-local");
+    let command = |words: &str| {
+        let mut command = crosstap(words);
+        command.current_dir(&scratch);
+        command
+    };
+    let replay = |start: u64| {
+        let books = succeed(&mut command(&format!(
+            "replay --config crosstap-local --generate {SMALL},start={start}"
+        )));
+        wait_for_status(&dir, |status| status.finished);
+        booked(&books, "counted")
+    };
+    let up = Job::start(&mut command("up --nodes 1"));
+    wait_for_status(&dir, |status| status.ready);
+    let first = replay(1_800_000_000);
+    fail_with(&mut command("up"), "already running");
+    up.terminate();
+    assert!(up.succeeds().contains("crosstap replay --config"));
+
+    let address = Config::load(&dir).unwrap().nodes[0].address.clone();
+    let squatter = TcpListener::bind(&address).unwrap();
+    fail_with(&mut command("up"), &address);
+    drop(squatter);
+    fail_with(&mut command("up --nodes 3"), "has 1 nodes");
+
+    let mut up = Job::start(&mut command("up"));
+    wait_for_status(&dir, |status| status.ready);
+    let second = replay(1_800_001_000);
+    assert_eq!(sightings(&read(&dir.join("records"), &mut Labels::default())), first + second);
+    up.child.kill().unwrap();
+    eventually("the node has stopped", || TcpStream::connect(&address).is_err());
+}
+
+#[test]
+fn bench_checks_its_answers_and_ends_with_its_figure() {
+    let text = succeed(&mut crosstap(&format!("bench --shards 12 --profile {SMALL}")));
+    assert!(
+        text.contains("connections against the truth") && text.contains("worst record's delay"),
+        "{text}"
+    );
+    let figure = text.lines().last().unwrap().strip_suffix(" packets per CPU-second").unwrap();
+    assert!(figure.parse::<u64>().unwrap() > 0);
+}

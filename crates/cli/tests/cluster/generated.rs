@@ -1,0 +1,77 @@
+//! 140 generated taps: the cluster's records equal `analyze`'s and the truth, whatever happens on the way.
+
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use crosstap_traffic::Traffic;
+use crosstap_verify::Options;
+
+use crate::harness::*;
+
+const PROFILE: &str =
+    "carrier,seed=11,pps=30k,packets=30,established=500,keepalive=3s,duration=10s,start=1800000000";
+/// Short, so that most records close in mid-run.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+
+static TRAFFIC: LazyLock<Traffic> = LazyLock::new(|| Traffic::new(&PROFILE.parse().unwrap()));
+
+/// What `analyze` makes of the traffic as `gen` writes it.
+static ANALYSED: LazyLock<PathBuf> = LazyLock::new(|| {
+    let (files, sink) =
+        (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_TARGET_TMPDIR")).join("analysed"));
+    _ = std::fs::remove_dir_all(&sink);
+    succeed(crosstap(&format!("gen {PROFILE} --out")).arg(files.path()));
+    succeed(crosstap("analyze --threads 2 --idle-timeout 4s --out").arg(&sink).args(captures(files.path())));
+    sink
+});
+
+fn start(nodes: usize, options: &str) -> (Rig, Job) {
+    LazyLock::force(&ANALYSED);
+    let rig = Rig::start(nodes, &TRAFFIC.tap_names(), IDLE_TIMEOUT);
+    let replay = Job::start(&mut rig.command(&format!("replay --generate {PROFILE} {options}")));
+    (rig, replay)
+}
+
+fn check((mut rig, replay): (Rig, Job)) {
+    let books = replay.succeeds();
+    rig.cluster.wait_until_finished().unwrap();
+    assert_same_records(&rig.sink(), &ANALYSED);
+    let options = Options { idle_timeout: IDLE_TIMEOUT, ..Options::default() };
+    let report = block_on(crosstap_verify::check_sink(&open(&rig.sink()), &TRAFFIC, options)).unwrap();
+    assert!(report.passed() && report.connections > 5000 && report.all.partial == 0, "{report}");
+    assert_eq!([booked(&books, "read"), booked(&books, "counted")], [report.true_sightings; 2]);
+}
+
+#[test]
+fn one_node() {
+    check(start(1, ""));
+}
+
+#[test]
+fn three_nodes_with_small_tap_buffers() {
+    check(start(3, "--buffer 256KiB"));
+}
+
+#[test]
+fn seven_nodes() {
+    check(start(7, ""));
+}
+
+#[test]
+fn a_live_tap_three_seconds_late() {
+    check(start(3, &format!("--live --lag {}=3s", TRAFFIC.tap_names()[0])));
+}
+
+#[test]
+fn the_leader_killed_in_mid_run() {
+    let (mut rig, mut replay) = start(3, &format!("--stall {}=6s+8s", TRAFFIC.tap_names()[0]));
+    let status = rig
+        .cluster
+        .wait_for("export", LIMIT, |status| status.totals.records > 0 && status.leader.is_some())
+        .unwrap();
+    let leader = rig.cluster.nodes.iter_mut().find(|node| Some(&node.name) == status.leader.as_ref());
+    leader.unwrap().kill().unwrap();
+    assert!(replay.is_running() && !status.finished);
+    check((rig, replay));
+}

@@ -1,0 +1,191 @@
+//! Runs the binary, and reads what it left in a sink.
+
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use crosstap_config::{Config, TapEntry};
+use crosstap_export::{Labels, Sink};
+use crosstap_local::{Launch, LocalCluster};
+use crosstap_record::Record;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_crosstap");
+/// Only a hang takes this long.
+pub const LIMIT: Duration = Duration::from_secs(150);
+
+/// The binary with the given words as arguments.
+pub fn crosstap(words: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(words.split_whitespace()).stdin(Stdio::null());
+    command
+}
+
+/// A running command, which is killed if the test fails first.
+pub struct Job {
+    pub child: Child,
+    output: File,
+}
+
+impl Job {
+    pub fn start(command: &mut Command) -> Job {
+        let output = tempfile::tempfile().unwrap();
+        let child =
+            command.stdout(output.try_clone().unwrap()).stderr(output.try_clone().unwrap()).spawn().unwrap();
+        Job { child, output }
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    pub fn terminate(&self) {
+        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+    }
+
+    /// Waits for a clean exit, and returns all that was printed.
+    #[track_caller]
+    pub fn succeeds(self) -> String {
+        let (success, text) = self.end();
+        assert!(success, "{text}");
+        text
+    }
+
+    #[track_caller]
+    pub fn fails(self) -> String {
+        let (success, text) = self.end();
+        assert!(!success, "{text}");
+        text
+    }
+
+    #[track_caller]
+    fn end(mut self) -> (bool, String) {
+        let (began, mut text) = (Instant::now(), String::new());
+        while self.is_running() && began.elapsed() < LIMIT {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        self.output.rewind().and_then(|()| self.output.read_to_string(&mut text)).unwrap();
+        (self.child.try_wait().unwrap().unwrap_or_else(|| panic!("it hangs:\n{text}")).success(), text)
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}
+
+#[track_caller]
+pub fn succeed(command: &mut Command) -> String {
+    Job::start(command).succeeds()
+}
+
+#[track_caller]
+pub fn fail_with(command: &mut Command, expected: &str) -> String {
+    let text = Job::start(command).fails();
+    assert!(text.contains(expected), "no {expected:?} in:\n{text}");
+    text
+}
+
+/// A cluster in a directory of its own. A failing test prints the nodes' logs.
+pub struct Rig {
+    pub cluster: LocalCluster,
+    pub dir: TempDir,
+}
+
+impl Rig {
+    pub fn start(nodes: usize, taps: &[impl ToString], idle_timeout: Duration) -> Rig {
+        let taps = taps.iter().map(|name| TapEntry { name: name.to_string(), site: "lab".into() }).collect();
+        let commit_interval = Duration::from_millis(500);
+        let settings = Config { shards: 24, idle_timeout, commit_interval, taps, ..Config::default() };
+        let launch = Launch { memory_bytes: Some(512 << 20), workers: Some(2), ..Launch::new(PROGRAM) };
+        let dir = TempDir::new().unwrap();
+        Rig {
+            cluster: LocalCluster::create(&dir.path().join("cluster"), nodes, settings, &launch).unwrap(),
+            dir,
+        }
+    }
+
+    /// A command that talks to this cluster, and runs in its scratch directory.
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = crosstap(words);
+        command.arg("--config").arg(self.cluster.config_path()).current_dir(&self.dir);
+        command
+    }
+
+    pub fn sink(&self) -> PathBuf {
+        self.cluster.config.sink.clone().into()
+    }
+
+    /// Waits until the sink holds records of `packets` packets.
+    pub fn wait_for_export(&mut self, packets: u64) -> Vec<Record> {
+        let (began, sink) = (Instant::now(), self.sink());
+        loop {
+            let records = read(&sink, &mut Labels::default());
+            if sightings(&records) >= packets {
+                return records;
+            }
+            assert!(
+                began.elapsed() < LIMIT,
+                "only {} of {packets} packets were exported",
+                sightings(&records)
+            );
+            self.cluster.check_nodes().unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        for node in self.cluster.nodes.iter().filter(|_| std::thread::panicking()) {
+            eprintln!("--- {}\n{}", node.name, std::fs::read_to_string(&node.log).unwrap_or_default());
+        }
+    }
+}
+
+pub fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Runtime::new().unwrap().block_on(work)
+}
+
+pub fn open(sink: &Path) -> Sink {
+    Sink::open_existing(sink.to_str().unwrap()).unwrap()
+}
+
+pub fn read(sink: &Path, labels: &mut Labels) -> Vec<Record> {
+    let mut records = Vec::new();
+    block_on(crosstap_export::read_records(&open(sink), labels, |record| records.push(record))).unwrap();
+    records
+}
+
+pub fn sightings(records: &[Record]) -> u64 {
+    records.iter().map(|record| record.c2s.sightings + record.s2c.sightings).sum()
+}
+
+/// Both sinks hold the same records, in every column, and not none.
+#[track_caller]
+pub fn assert_same_records(first: &Path, second: &Path) {
+    let difference = block_on(crosstap_verify::compare_sinks(&open(first), &open(second))).unwrap();
+    assert!(difference.is_empty() && difference.first.all.records > 0, "{difference}");
+}
+
+/// The number that follows `word` in the last books that `text` shows.
+#[track_caller]
+pub fn booked(text: &str, word: &str) -> u64 {
+    let books =
+        text.lines().rfind(|line| line.contains(": read ")).unwrap_or_else(|| panic!("no books in {text}"));
+    let rest = books.split_once(&format!("{word} ")).unwrap_or_else(|| panic!("no {word} in {books}")).1;
+    rest.split(|c: char| !c.is_ascii_digit()).next().unwrap().parse().unwrap()
+}
+
+/// The capture files in `dir`, in name order.
+pub fn captures(dir: &Path) -> Vec<PathBuf> {
+    let paths = dir.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|path| path.to_string_lossy().contains(".pcap")).collect();
+    paths.sort();
+    paths
+}

@@ -1,0 +1,154 @@
+//! Taps on the wall clock: a pipe, and real kernel TCP in network namespaces of the test's own.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use crosstap_agent::wall_us;
+use crosstap_cluster::status::{Status, TapState};
+use crosstap_export::Labels;
+use crosstap_record::{Ending, Handshake, Path};
+
+use crate::harness::*;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Waits until a record that begins now cannot be touched by the time before the taps' start.
+fn wait_past_lead_in(rig: &mut Rig) {
+    let all_live = |status: &Status| status.taps.iter().all(|tap| tap.state == TapState::Live);
+    rig.cluster.wait_for("hear its taps", LIMIT, all_live).unwrap();
+    thread::sleep(IDLE_TIMEOUT + Duration::from_secs(2));
+}
+
+/// A pcap header for raw IP.
+const PCAP_HEADER: [u32; 6] = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 101];
+
+fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
+    let head =
+        [(time_us / 1_000_000) as u32, (time_us % 1_000_000) as u32, 40, 40].map(u32::to_le_bytes).concat();
+    let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+    let tcp = [4, port, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
+    [&head[..], &ip, &tcp].concat()
+}
+
+#[test]
+fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let mut tap = Job::start(rig.command("tap --name a --read - --spool spool").stdin(Stdio::piped()));
+    let mut pipe = tap.child.stdin.take().unwrap();
+    pipe.write_all(&[PCAP_HEADER.map(u32::to_le_bytes).concat(), pcap_syn(wall_us(), 1)].concat()).unwrap();
+    wait_past_lead_in(&mut rig);
+    pipe.write_all(&pcap_syn(wall_us(), 2)).unwrap();
+    let mut records = rig.wait_for_export(2);
+    records.sort_by_key(|record| record.first_seen_us);
+    let is_whole: Vec<_> = records.iter().map(|record| record.partial_reasons.is_empty()).collect();
+    assert_eq!(is_whole, [false, true]);
+
+    pipe.write_all(&pcap_syn(wall_us() + 600_000_000, 3)).unwrap();
+    let dropped = |status: &Status| status.taps[0].books.as_ref().is_some_and(|books| books.dropped == 1);
+    rig.cluster.wait_for("hear of the drop", LIMIT, dropped).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    pipe.write_all(&pcap_syn(wall_us(), 4)).unwrap();
+    drop(pipe);
+    let books = tap.succeeds();
+    assert_eq!(["read", "counted", "dropped", "pending"].map(|word| booked(&books, word)), [4, 2, 1, 1]);
+    for (kind, port) in [("lost", 1027), ("unanswered", 1028)] {
+        let files = rig.dir.path().join("spool").read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let files = files.filter(|file| file.to_string_lossy().ends_with(&format!(".{kind}.spool")));
+        let sink = rig.dir.path().join(kind);
+        succeed(crosstap("analyze --out").arg(&sink).args(files));
+        let ports: Vec<_> =
+            read(&sink, &mut Labels::default()).iter().map(|record| record.client.port()).collect();
+        assert_eq!(ports, [port]);
+    }
+}
+
+/// Moves the calling thread, and whatever it starts, to a new namespace that ends with them.
+fn enter_namespace() -> bool {
+    // SAFETY: the call takes no pointers.
+    let entered = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
+    if !entered || crosstap_testkit::find_program("ip").is_none() {
+        eprintln!("skipped: this test needs root and iproute2");
+        return false;
+    }
+    for scope in ["all", "default"] {
+        std::fs::write(format!("/proc/sys/net/ipv4/conf/{scope}/rp_filter"), "0").unwrap();
+    }
+    ip("link set lo up");
+    true
+}
+
+fn ip(commands: &str) {
+    for command in commands.split(';') {
+        succeed(Command::new("ip").args(command.split_whitespace()));
+    }
+}
+
+/// A server at 10.9.9.2 in a second namespace. Packets reach it over `out` and return over `back`.
+fn far_listener() -> TcpListener {
+    let near = rustix::thread::gettid().as_raw_nonzero();
+    let listen = || {
+        assert!(enter_namespace());
+        for (link, net) in [("out", 1), ("back", 2)] {
+            ip(&format!("link add name {link} type veth peer name {link} netns {near}"));
+            ip(&format!("addr add 10.9.{net}.2/24 dev {link}; link set {link} up"));
+        }
+        ip("addr add 10.9.9.2/32 dev lo; route add 10.9.9.1 via 10.9.2.1");
+        TcpListener::bind("10.9.9.2:0").unwrap()
+    };
+    let listener = thread::scope(|scope| scope.spawn(listen).join().unwrap());
+    ip("addr add 10.9.1.1/24 dev out; link set out up; addr add 10.9.2.1/24 dev back; link set back up");
+    ip("addr add 10.9.9.1/32 dev lo; route add 10.9.9.2 via 10.9.1.2 src 10.9.9.1");
+    listener
+}
+
+#[test]
+fn two_interfaces_on_asymmetric_routes_give_one_whole_record_per_connection() {
+    const CONNECTIONS: usize = 20;
+    const REQUEST_BYTES: usize = 50_000;
+    const REPLY_BYTES: usize = 200_000;
+    if !enter_namespace() {
+        return;
+    }
+    let listener = far_listener();
+    let mut rig = Rig::start(3, &["back", "out"], IDLE_TIMEOUT);
+    let taps = ["back", "out"].map(|tap| {
+        Job::start(&mut rig.command(&format!("tap --name {tap} --interface {tap} --ring-size 64MiB")))
+    });
+    wait_past_lead_in(&mut rig);
+    thread::scope(|scope| {
+        for _ in 0..CONNECTIONS {
+            scope.spawn(|| {
+                let mut server = listener.accept().unwrap().0;
+                server
+                    .read_exact(&mut [0; REQUEST_BYTES])
+                    .and_then(|()| server.write_all(&[7; REPLY_BYTES]))
+                    .unwrap();
+            });
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(&[7; REQUEST_BYTES]).unwrap();
+            assert_eq!(client.read_to_end(&mut Vec::new()).unwrap(), REPLY_BYTES);
+        }
+    });
+    let exported = |status: &Status| status.totals.records >= CONNECTIONS as u64;
+    rig.cluster.wait_for("close the connections", LIMIT, exported).unwrap();
+    taps.iter().for_each(Job::terminate);
+    let counted = taps.map(|tap| booked(&tap.succeeds(), "counted")).iter().sum();
+    assert_eq!(sightings(&rig.wait_for_export(counted)), counted);
+
+    let mut labels = Labels::default();
+    let records = read(&rig.sink(), &mut labels);
+    assert_eq!(records.len(), CONNECTIONS);
+    for record in records {
+        let summary = (record.handshake, record.ending, record.path, record.partial_reasons.is_empty());
+        assert_eq!(summary, (Handshake::Complete, Ending::Fin, Path::Asymmetric, true), "{record:?}");
+        for (direction, tap, bytes) in
+            [(&record.c2s, "out", REQUEST_BYTES), (&record.s2c, "back", REPLY_BYTES)]
+        {
+            assert_eq!(direction.taps[..], [labels.tap_id(tap).unwrap()]);
+            assert_eq!(direction.bytes - direction.retransmitted_bytes.unwrap(), bytes as u64, "{record:?}");
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! The real binary, end to end: node processes on loopback, fed by real agents.
+
+mod agents;
+mod commands;
+mod generated;
+mod harness;
+mod lab;
+mod live;

@@ -1,0 +1,200 @@
+//! A cluster of real `crosstap node` processes on loopback, for `demo`, `up`, `bench` and tests.
+//!
+//! Every call blocks, so none may be made from async code. No node outlives its [`LocalCluster`] or the
+//! process that holds it, however that ends.
+
+mod node;
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use crosstap_cluster::ledger::Admin;
+use crosstap_cluster::status::Status;
+use crosstap_config::{Config, FILE_NAME, NodeEntry};
+use crosstap_node::AdminClient;
+pub use node::{Node, Usage};
+use tokio::net::TcpSocket;
+use tokio::runtime::Runtime;
+
+/// Enough for a few dozen workers. Every shard costs every tap a little, even when it is idle.
+pub const DEFAULT_SHARDS: u16 = 96;
+const MAX_NODES: usize = 200;
+/// Marks a directory as a local cluster's, and is locked while that runs.
+const LOCK_FILE: &str = "local.lock";
+const POLL: Duration = Duration::from_millis(100);
+const STARTUP: Duration = Duration::from_secs(60);
+
+/// How the nodes are run.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// The `crosstap` binary.
+    pub program: PathBuf,
+    /// Per node. By default the nodes share half of the machine.
+    pub memory_bytes: Option<u64>,
+    /// Per node. By default the nodes share the machine's cores.
+    pub workers: Option<usize>,
+}
+
+impl Launch {
+    pub fn new(program: impl Into<PathBuf>) -> Launch {
+        Launch { program: program.into(), memory_bytes: None, workers: None }
+    }
+}
+
+pub struct LocalCluster {
+    pub config: Config,
+    /// In the order of `config.nodes`.
+    pub nodes: Vec<Node>,
+    admin: AdminClient,
+    runtime: Runtime,
+    _ports: Vec<TcpSocket>,
+    _lock: File,
+}
+
+impl LocalCluster {
+    /// Creates a cluster of `nodes` nodes, each in a site of its own, and waits until it serves.
+    /// `dir` must be new or empty. `settings` gives everything except the nodes.
+    pub fn create(
+        dir: &Path,
+        nodes: usize,
+        mut settings: Config,
+        launch: &Launch,
+    ) -> anyhow::Result<LocalCluster> {
+        ensure!((1..=MAX_NODES).contains(&nodes), "--nodes {nodes} is not from 1 to {MAX_NODES}");
+        let is_used = fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(
+            !is_used,
+            "{} is not empty, and nothing is ever mixed or overwritten: choose another --dir",
+            dir.display()
+        );
+        let ports =
+            (0..nodes).map(|_| reserve_port()).collect::<Result<Vec<_>, _>>().context("no free port")?;
+        for (number, port) in (1..).zip(&ports) {
+            let (name, site, address) =
+                (format!("n{number}"), format!("site{number}"), port.local_addr()?.to_string());
+            settings.nodes.push(NodeEntry { name, site, address, voter: false, metrics: None });
+        }
+        settings.choose_voters();
+        crosstap_config::create(dir, &settings)?;
+        LocalCluster::start(dir, launch, ports)
+    }
+
+    /// Whether `dir` holds a cluster that [`create`](Self::create) made.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(LOCK_FILE).exists()
+    }
+
+    /// Starts the cluster in `dir` again, and waits until it serves.
+    pub fn resume(dir: &Path, launch: &Launch) -> anyhow::Result<LocalCluster> {
+        ensure!(LocalCluster::exists(dir), "{} holds no local cluster", dir.display());
+        LocalCluster::start(dir, launch, Vec::new())
+    }
+
+    fn start(dir: &Path, launch: &Launch, ports: Vec<TcpSocket>) -> anyhow::Result<LocalCluster> {
+        let config = Config::load(dir)?;
+        let lock = File::create(dir.join(LOCK_FILE)).with_context(|| dir.display().to_string())?;
+        lock.try_lock().with_context(|| format!("the cluster in {} is already running", dir.display()))?;
+        let count = config.nodes.len();
+        let memory_bytes = match launch.memory_bytes.or(config.memory) {
+            Some(bytes) => bytes,
+            None => crosstap_memory::default_budget_bytes()? / count as u64,
+        };
+        let workers = launch.workers.unwrap_or(std::thread::available_parallelism()?.get().div_ceil(count));
+        let node =
+            |entry: &NodeEntry| Node::new(&launch.program, &config.dir, &entry.name, memory_bytes, workers);
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let mut cluster = LocalCluster {
+            nodes: config.nodes.iter().map(node).collect(),
+            admin: AdminClient::new(&config)?,
+            config,
+            runtime,
+            _ports: ports,
+            _lock: lock,
+        };
+        cluster.nodes.iter_mut().try_for_each(Node::start)?;
+        let serves = |status: &Status| status.ready && status.nodes.iter().all(|node| node.up);
+        cluster.wait_for("start serving", STARTUP, serves)?;
+        Ok(cluster)
+    }
+
+    /// What `--config` takes.
+    pub fn config_path(&self) -> PathBuf {
+        self.config.dir.join(FILE_NAME)
+    }
+
+    /// Runs async work, such as reading the sink.
+    pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        self.runtime.block_on(work)
+    }
+
+    pub fn status(&self) -> anyhow::Result<Status> {
+        self.block_on(self.admin.status())
+    }
+
+    pub fn change(&self, change: Admin) -> anyhow::Result<()> {
+        self.block_on(self.admin.change(change))
+    }
+
+    /// Fails if a node has exited without being told to.
+    pub fn check_nodes(&mut self) -> anyhow::Result<()> {
+        self.nodes.iter_mut().try_for_each(Node::check)
+    }
+
+    /// Polls until the status is `wanted`. `what` completes "the cluster did not" in the error.
+    pub fn wait_for(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut wanted: impl FnMut(&Status) -> bool,
+    ) -> anyhow::Result<Status> {
+        let began = Instant::now();
+        loop {
+            let LocalCluster { nodes, admin, runtime, .. } = self;
+            let failure = async {
+                while nodes.iter_mut().all(|node| node.check().is_ok()) {
+                    tokio::time::sleep(POLL).await;
+                }
+            };
+            let status = runtime.block_on(async {
+                tokio::select! {
+                    status = admin.status() => status.ok(),
+                    () = failure => None,
+                }
+            });
+            self.check_nodes()?;
+            if let Some(status) = status.filter(&mut wanted) {
+                return Ok(status);
+            }
+            if began.elapsed() > limit {
+                bail!(
+                    "the cluster did not {what} within {limit:?}; its logs are in {}",
+                    self.config.dir.display()
+                );
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// Waits until every tap has ended and every record is in the sink.
+    pub fn wait_until_finished(&mut self) -> anyhow::Result<Status> {
+        self.wait_for("export its last records", Duration::from_secs(300), |status| status.finished)
+    }
+
+    /// Stops every node cleanly. Dropping the cluster kills them instead.
+    pub fn stop(mut self) -> anyhow::Result<()> {
+        self.nodes.iter().filter(|node| node.pid().is_some()).try_for_each(Node::ask_to_stop)?;
+        self.nodes.iter_mut().try_for_each(Node::wait_for_exit)
+    }
+}
+
+/// A socket that is bound but does not listen keeps the kernel from giving its port to anyone else, while
+/// a node that asks for that port can still have it, also after a restart.
+fn reserve_port() -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
+    Ok(socket)
+}
