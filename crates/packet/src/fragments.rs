@@ -10,7 +10,7 @@ pub(crate) const HEAD_LEN: usize = 256;
 /// A datagram waits for its other fragments for one to two generations. Fragments travel back to
 /// back, and a long wait would let a reused IP ID join two datagrams.
 const GENERATION_US: u64 = 1_000_000;
-/// A generation also ends at this size, which bounds the table at about 13 MB.
+/// A generation also ends at this size, which keeps the table under 25 MB.
 const GENERATION_DATAGRAMS: usize = 14_000;
 
 type Key = (Addresses, u8, u32);

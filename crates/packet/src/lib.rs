@@ -6,6 +6,7 @@ mod key;
 mod layer;
 mod link;
 mod parser;
+mod prefetch;
 mod segment;
 mod skip;
 mod tcp;
@@ -14,6 +15,7 @@ mod tunnel;
 pub use key::{FlowKey, Side};
 pub use link::link_type;
 pub use parser::Parser;
+pub use prefetch::prefetch;
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
 

@@ -17,6 +17,7 @@ use crate::{CaptureError, Fault};
 const ROUND: Duration = Duration::from_millis(5);
 /// How long a frame may take from its timestamp to its ring, and still be put in order.
 const IN_FLIGHT_NS: u64 = 20_000_000;
+const PREFETCH_FRAMES: usize = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InterfaceOptions {
@@ -89,7 +90,11 @@ impl<'a> Round<'a> {
     #[inline]
     pub fn frames(&self) -> impl Iterator<Item = (Frame<'a>, bool)> + use<'a> {
         let Interface { rings, link_type, .. } = self.interface;
-        self.frames.iter().map(|waiting| {
+        let frames = self.frames;
+        frames.iter().enumerate().map(move |(index, waiting)| {
+            if let Some(later) = frames.get(index + PREFETCH_FRAMES) {
+                rings[usize::from(later.ring)].prefetch(later.offset);
+            }
             // SAFETY: a block is released only by a `poll` after the one that gave out its last frame.
             let (data, wire_len) = unsafe { rings[usize::from(waiting.ring)].frame(waiting.offset) };
             (

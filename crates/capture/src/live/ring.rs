@@ -5,6 +5,7 @@ use std::io;
 use std::mem::offset_of;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use crosstap_packet::prefetch;
 use libc::{tpacket_block_desc, tpacket_hdr_v1, tpacket3_hdr};
 
 use super::socket::Socket;
@@ -12,6 +13,8 @@ use super::socket::Socket;
 const BLOCK_BYTES: usize = 128 << 10;
 /// The kernel hands over a block that is not full after about this long.
 const RETIRE_MS: u32 = 20;
+
+const PREFETCH_BYTES: usize = 2048;
 
 const BLOCK_HEADER: usize = offset_of!(tpacket_block_desc, hdr);
 const STATUS: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, block_status);
@@ -92,8 +95,13 @@ impl Ring {
             }
             let mut offset =
                 (block * BLOCK_BYTES) as u32 + self.block_field(block, FIRST_FRAME).load(Ordering::Relaxed);
-            let mut latest_ns = 0;
+            let (mut latest_ns, mut fetched) = (0, offset as usize);
             for _ in 0..frames {
+                // Another CPU wrote the frames, and each header must be read to find the next.
+                while fetched < offset as usize + PREFETCH_BYTES {
+                    prefetch(self.memory.wrapping_add(fetched));
+                    fetched += 64;
+                }
                 // SAFETY: the status says that the block is ours, and the kernel chained its frames.
                 let header = unsafe { self.header(offset) };
                 let stamp_ns = u64::from(header.tp_sec) * 1_000_000_000 + u64::from(header.tp_nsec);
@@ -115,6 +123,14 @@ impl Ring {
             self.block_field(self.oldest_block, FRAME_COUNT).store(0, Ordering::Relaxed);
             self.block_field(self.oldest_block, STATUS).store(libc::TP_STATUS_KERNEL, Ordering::Release);
             self.oldest_block = (self.oldest_block + 1) % self.blocks;
+        }
+    }
+
+    /// Starts loading the ring's header of a frame, and the frame's first bytes after it.
+    #[inline]
+    pub fn prefetch(&self, offset: u32) {
+        for line in 0..3 {
+            prefetch(self.memory.wrapping_add(offset as usize + line * 64));
         }
     }
 

@@ -1,0 +1,40 @@
+//! Times the reader of a live interface, parsing included, for five seconds of whatever arrives:
+//! `cargo run --release -p crosstap-capture --example live_speed INTERFACE`
+
+#[cfg(target_os = "linux")]
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    use crosstap_capture::{Interface, InterfaceOptions};
+    use crosstap_packet::{Packet, Parser};
+
+    fn cpu_ns() -> Result<u64, Box<dyn std::error::Error>> {
+        let statistics = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+        Ok(statistics.split(' ').next().unwrap_or_default().parse()?)
+    }
+
+    let name = std::env::args().nth(1).ok_or("name an interface")?;
+    let mut interface = Interface::open(&name, InterfaceOptions::default())?;
+    let (mut parser, mut packet) = (Parser::default(), Packet::default());
+    let (mut frames, mut packets, mut stand_ins, mut dropped) = (0u64, 0, 0, 0);
+    let (start_ns, end_us) = (cpu_ns()?, interface.started_us() + 5_000_000);
+    loop {
+        let round = interface.poll()?;
+        dropped += round.dropped;
+        for (frame, restamped) in round.frames() {
+            frames += 1;
+            packets += u64::from(parser.parse_into(&frame, std::hint::black_box(&mut packet)).is_ok());
+            stand_ins += u64::from(restamped);
+        }
+        if round.watermark_us >= end_us {
+            break;
+        }
+    }
+    let spent_ns = cpu_ns()? - start_ns;
+    println!("{frames} frames, {packets} TCP, {stand_ins} restamped, {dropped} dropped");
+    println!("{} ms of CPU, {} ns a frame", spent_ns / 1_000_000, spent_ns / frames.max(1));
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn main() {
+    eprintln!("live capture needs Linux");
+}

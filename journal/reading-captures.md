@@ -1,0 +1,44 @@
+# Reading and parsing captures
+
+## Problem
+A tap has 83 ns a packet for everything. The aim for reading and parsing was 15 ns. The first version took 76.
+
+Method: `cargo run --release -p crosstap-capture --example read_speed FILE`, best of seven runs, file in the page
+cache, one core of a shared Xeon virtual machine under other load. Repeats differ by 10%, and by more for pcapng.
+"Generated" is `crosstap gen carrier,taps=1,pps=1500k,duration=2s,seed=91` (3.0 M frames of 88 bytes with their record
+headers), first used after the tuning. "Random" is 3 M frames that draw IPv6 (30%), timestamps (75%), SYN and SACK (3%
+each) independently, so no branch is predictable.
+
+## pcap-file against our own framing
+Nanoseconds a frame, read / read and parse. The library version is commit ee73df1. The second figure also includes the
+parser's changes below.
+
+| | random pcap | random pcapng | generated pcap | generated pcapng |
+|---|---|---|---|---|
+| pcap-file 3.0, raw records on our buffer | 42 / 74 | 71 / 103 | 42-44 / 76-80 | 85-88 / 116-117 |
+| own framing, first version | 25 / 48 | 27 / 50 | | |
+| own framing, frame kept in registers | 20 / 39 | 20 / 41 | 20-21 / 37-41 | 35-37 / 53-68 |
+
+About 13 ns of every read figure is the kernel's copy out of the page cache (perf). So the library's path cost four
+times ours in user space on pcap: a call that is not inlined, returning a large `Result` through memory, and on pcapng a
+128-bit division for each timestamp. Its source also showed that it refuses files which other tools read: resolutions
+finer than a nanosecond, names that are not UTF-8, and, in its checked API, a wire length below the captured length. Its
+own reader takes 8 MB for each file, 1.1 GB for 140 taps. Our framing is about 400 lines and is fuzzed.
+
+## What else was tried
+- **Returning the frame from the slow path.** Both paths then met in one stack slot, written in fields and read back
+  in wide loads, and that stall was half of the reader's user time. The slow path now returns a flag.
+- **`parse` returning a `Packet`** has the same stall when the caller queues it. `parse_into` writes in place: 43 to
+  39 ns on the random file, in alternating runs.
+- **Hiding the slow path's result behind `black_box`**, to keep the fast path's packet in registers: no change.
+- **Not tried:** `mmap`, which would save part of the 13 ns. A file cut while mapped kills the process, and pipes and
+  gzip need the buffer anyway.
+
+## Result
+The 15 ns were missed: about 7 ns to read, 17 to 19 to parse, and 13 in the kernel for a file. The parser's profile is
+now flat. gzip costs about 250 ns a frame with zlib-rs on these nearly incompressible headers, so fast work needs plain
+files.
+
+The 150 wrapped frames of the parser's tests were also given to tshark 4.0, which found the same segment in 133. It does
+not decode IP in ERSPAN III (4) or pseudowires without a control word (8). The other five come from the test data: a
+port pair that it had already seen carrying L2TP, and an IPv6 family number before IPv4.
