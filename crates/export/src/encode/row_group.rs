@@ -4,6 +4,8 @@ use bytes::Bytes;
 use crosstap_record::Record;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::writer::TrackedWrite;
+use zstd::bulk::Compressor;
+use zstd::zstd_safe::{CParameter, ParamSwitch};
 
 use super::column::{ColumnBuilder, NULL, VARYING};
 use super::file::{IN_MEMORY, SCHEMA};
@@ -125,19 +127,28 @@ fn stage_by_name(column: &mut ColumnBuilder, taps: &[u16], labels: &Labels) {
 pub struct Scratch {
     pub(super) levels: Vec<u16>,
     pub(super) repetitions: Vec<u16>,
-    zstd: Option<zstd::bulk::Compressor<'static>>,
+    zstd: Option<Compressor<'static>>,
 }
 
 impl Scratch {
     pub(super) fn compress(&mut self, body: &[u8]) -> Vec<u8> {
-        let zstd = self.zstd.get_or_insert_with(|| zstd::bulk::Compressor::new(1).expect(IN_MEMORY));
+        let zstd = self.zstd.get_or_insert_with(address_compressor);
         zstd.compress(body).expect(IN_MEMORY)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        /// What zstd needs at level 1 for a page of long addresses.
+        /// What zstd needs for a page of long addresses.
         const ZSTD_BYTES: usize = 400_000;
         self.zstd.as_ref().map_or(0, |_| ZSTD_BYTES)
             + 2 * (self.levels.capacity() + self.repetitions.capacity())
     }
+}
+
+/// Addresses have few distinct characters and only short repeats, so Huffman coding gains much for little
+/// time, and searching for matches little for much.
+fn address_compressor() -> Compressor<'static> {
+    const HARDLY_SEARCH: i32 = -50;
+    let mut compressor = Compressor::new(HARDLY_SEARCH).expect(IN_MEMORY);
+    compressor.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable)).expect(IN_MEMORY);
+    compressor
 }

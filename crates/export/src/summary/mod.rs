@@ -74,6 +74,11 @@ impl Tables {
         &self.tallies[scope as usize]
     }
 
+    #[inline]
+    fn row(&mut self, scope: Scope, key: Key) -> &mut Tally {
+        self.tallies[scope as usize].row(key)
+    }
+
     fn memory_bytes(&self) -> usize {
         self.tallies.iter().map(Table::memory_bytes).sum::<usize>() + self.links.memory_bytes()
     }

@@ -99,22 +99,14 @@ impl Flow {
     ];
 
     #[inline(always)]
-    pub(super) fn of(direction: &Direction) -> Flow {
-        let wide = |count: Option<u32>| count.map(u64::from);
-        let terms = [
-            Some(direction.packets),
-            Some(direction.bytes),
-            wide(direction.retransmissions),
-            wide(direction.spurious_retransmissions),
-            wide(direction.reordered),
-            wide(direction.gaps),
-            direction.gap_bytes,
-            wide(direction.lost_before_tap),
-            wide(direction.lost_between_taps),
-            wide(direction.lost_after_tap),
-        ];
-        let known = terms.iter().rev().fold(0, |known, term| known << 1 | u16::from(term.is_some()));
-        Flow { sums: std::array::from_fn(|index| terms[index].unwrap_or(0)), known }
+    pub(super) fn add(&mut self, terms: &Terms) {
+        self.known |= terms.known;
+        self.sums[0] = self.sums[0].wrapping_add(terms.packets);
+        if let Some(direction) = terms.eventful {
+            for (sum, term) in self.sums.iter_mut().zip(columns_of(direction)).skip(1) {
+                *sum = sum.wrapping_add(term.unwrap_or(0));
+            }
+        }
     }
 
     /// The sum of one of [`Flow::COLUMNS`].
@@ -124,8 +116,49 @@ impl Flow {
     }
 }
 
-impl Merge for Flow {
+/// What one direction adds to a [`Flow`], worked out once for all the rows that it is in.
+#[derive(Default)]
+pub(super) struct Terms<'a> {
+    known: u16,
+    packets: u64,
+    /// Unless it has nothing to add but packets, as most have not.
+    eventful: Option<&'a Direction>,
+}
+
+impl Terms<'_> {
     #[inline(always)]
+    pub(super) fn of(direction: &Direction) -> Terms<'_> {
+        let columns = columns_of(direction);
+        let known = columns.iter().rev().fold(0, |known, term| known << 1 | u16::from(term.is_some()));
+        let any = columns[1..].iter().fold(0, |any, term| any | term.unwrap_or(0));
+        Terms { known, packets: direction.packets, eventful: (any != 0).then_some(direction) }
+    }
+
+    /// Whether it adds nothing to a flow that has had any other direction added.
+    pub(super) fn is_nothing(&self) -> bool {
+        const ALWAYS_KNOWN: u16 = 0b11;
+        self.known <= ALWAYS_KNOWN && self.packets == 0 && self.eventful.is_none()
+    }
+}
+
+#[inline(always)]
+fn columns_of(direction: &Direction) -> [Option<u64>; Flow::COLUMNS.len()] {
+    let wide = |count: Option<u32>| count.map(u64::from);
+    [
+        Some(direction.packets),
+        Some(direction.bytes),
+        wide(direction.retransmissions),
+        wide(direction.spurious_retransmissions),
+        wide(direction.reordered),
+        wide(direction.gaps),
+        direction.gap_bytes,
+        wide(direction.lost_before_tap),
+        wide(direction.lost_between_taps),
+        wide(direction.lost_after_tap),
+    ]
+}
+
+impl Merge for Flow {
     fn merge(&mut self, other: &Flow) {
         add(&mut self.sums, &other.sums);
         self.known |= other.known;

@@ -6,7 +6,8 @@ use crosstap_packet::TapId;
 use crosstap_record::{Direction, Record};
 use smallvec::SmallVec;
 
-use super::{Flow, Link, Merge, NO_NAME, NameId, Scope, Table, Tables, Tally, file};
+use super::rows::Terms;
+use super::{Link, Merge, NO_NAME, NameId, Scope, Table, Tables, Tally, file};
 use crate::Labels;
 
 /// Tables larger than this are encoded, which makes them ten times smaller, and started afresh.
@@ -16,7 +17,7 @@ const RECORDS_BETWEEN_CHECKS: u32 = 256;
 /// Keys are ids in [`Labels::names`].
 #[derive(Default)]
 pub struct Summariser {
-    minutes: BTreeMap<u64, Tables>,
+    minutes: BTreeMap<u64, Minute>,
     /// A minute, and a summary file for it.
     encoded: Vec<(u64, Vec<u8>)>,
     encoded_bytes: usize,
@@ -26,9 +27,9 @@ pub struct Summariser {
 
 impl Summariser {
     pub fn push(&mut self, minute: u64, record: &Record, labels: &Labels) {
-        add_record(self.minutes.entry(minute).or_default(), record, labels);
+        self.minutes.entry(minute).or_default().add(record, labels);
         if self.records.is_multiple_of(RECORDS_BETWEEN_CHECKS) {
-            self.table_bytes = self.minutes.values().map(Tables::memory_bytes).sum();
+            self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
             if self.table_bytes > TABLE_BYTES {
                 self.encode(labels);
             }
@@ -49,7 +50,7 @@ impl Summariser {
     fn encode(&mut self, labels: &Labels) {
         for (minute, tables) in std::mem::take(&mut self.minutes) {
             let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).1);
-            let file = file::encode(&tables, labels.names(), site_of, &[]);
+            let file = file::encode(&tables.finish(labels), labels.names(), site_of, &[]);
             self.encoded_bytes += file.capacity();
             self.encoded.push((minute, file));
         }
@@ -57,39 +58,71 @@ impl Summariser {
     }
 }
 
-fn add_record(tables: &mut Tables, record: &Record, labels: &Labels) {
-    let whole = record.partial_reasons.is_empty();
-    let flow_of = |direction| if whole { Flow::of(direction) } else { Flow::default() };
-    let (c2s, s2c) = (flow_of(&record.c2s), flow_of(&record.s2c));
-    let mut both = c2s.clone();
-    both.merge(&s2c);
-    let tap_name = |tap: TapId| labels.name_ids(tap).0;
-    let site_name = |tap: TapId| labels.name_ids(tap).1;
+/// One minute's tables.
+#[derive(Default)]
+struct Minute {
+    tables: Tables,
+    /// By tap: the whole records of which that tap alone saw the client's packets, and none the server's.
+    /// They are most records, and add the same to four tables, so that is done once for all of them.
+    unanswered: Vec<Tally>,
+}
 
-    let mut add_whole = |scope: Scope, key| {
-        let tally = tables.tallies[scope as usize].row(key);
-        tally.add_connection(record);
-        tally.flow.merge(&both);
-    };
-    add_whole(Scope::Total, (NO_NAME, NO_NAME));
-    let name_at =
-        |direction: &Direction, index| direction.taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
-    for out in 0..record.c2s.taps.len().max(1) {
-        for back in 0..record.s2c.taps.len().max(1) {
-            add_whole(Scope::Pair, (name_at(&record.c2s, out), name_at(&record.s2c, back)));
+impl Minute {
+    fn add(&mut self, record: &Record, labels: &Labels) {
+        let tables = &mut self.tables;
+        let whole = record.partial_reasons.is_empty();
+        let terms = if whole { [Terms::of(&record.c2s), Terms::of(&record.s2c)] } else { Default::default() };
+        let add_to = |tally: &mut Tally| {
+            tally.add_connection(record);
+            tally.flow.add(&terms[0]);
+            tally.flow.add(&terms[1]);
+        };
+        if !labels.groups().names().is_empty() {
+            let [client, server] =
+                [record.client, record.server].map(|end| labels.groups().group_of(end.ip()));
+            for group in client.into_iter().chain(server.filter(|_| server != client)) {
+                add_to(tables.row(Scope::Group, (group.into(), NO_NAME)));
+            }
         }
-    }
-    if !labels.groups().names().is_empty() {
-        let [client, server] = [record.client, record.server].map(|end| labels.groups().group_of(end.ip()));
-        for group in client.into_iter().chain(server.filter(|_| server != client)) {
-            add_whole(Scope::Group, (group.into(), NO_NAME));
+        let tap_name = |tap: TapId| labels.name_ids(tap).0;
+        if whole {
+            add_links(&mut tables.links, record, tap_name);
         }
+        if let ([tap], [], []) = (&record.c2s.taps[..], &record.s2c.taps[..], &record.missing_taps[..])
+            && terms[1].is_nothing()
+        {
+            let tap = usize::from(*tap);
+            if tap >= self.unanswered.len() {
+                self.unanswered.resize(tap + 1, Tally::default());
+            }
+            return add_to(&mut self.unanswered[tap]);
+        }
+        add_to(tables.row(Scope::Total, (NO_NAME, NO_NAME)));
+        let name_at =
+            |direction: &Direction, index| direction.taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
+        for out in 0..record.c2s.taps.len().max(1) {
+            for back in 0..record.s2c.taps.len().max(1) {
+                add_to(tables.row(Scope::Pair, (name_at(&record.c2s, out), name_at(&record.s2c, back))));
+            }
+        }
+        add_places(&mut tables.tallies[Scope::Tap as usize], record, &terms, tap_name);
+        add_places(&mut tables.tallies[Scope::Site as usize], record, &terms, |tap| labels.name_ids(tap).1);
     }
 
-    add_places(&mut tables.tallies[Scope::Tap as usize], record, [&c2s, &s2c], tap_name);
-    add_places(&mut tables.tallies[Scope::Site as usize], record, [&c2s, &s2c], site_name);
-    if whole {
-        add_links(&mut tables.links, record, tap_name);
+    fn memory_bytes(&self) -> usize {
+        self.tables.memory_bytes() + self.unanswered.capacity() * size_of::<Tally>()
+    }
+
+    fn finish(mut self, labels: &Labels) -> Tables {
+        for (tally, tap) in self.unanswered.iter().zip(0..).filter(|(tally, _)| **tally != Tally::default()) {
+            let (name, site) = labels.name_ids(tap);
+            for (scope, name) in
+                [(Scope::Total, NO_NAME), (Scope::Pair, name), (Scope::Tap, name), (Scope::Site, site)]
+            {
+                self.tables.row(scope, (name, NO_NAME)).merge(tally);
+            }
+        }
+        self.tables
     }
 }
 
@@ -98,18 +131,18 @@ fn add_record(tables: &mut Tables, record: &Record, labels: &Labels) {
 fn add_places(
     table: &mut Table<Tally>,
     record: &Record,
-    flows: [&Flow; 2],
+    terms: &[Terms; 2],
     place_of: impl Fn(TapId) -> NameId,
 ) {
     let is_among = |taps: &[TapId], place| taps.iter().any(|&tap| place_of(tap) == place);
-    for (taps, earlier, flow) in
-        [(&record.c2s.taps[..], &[][..], flows[0]), (&record.s2c.taps, &record.c2s.taps, flows[1])]
+    for (taps, earlier, terms) in
+        [(&record.c2s.taps[..], &[][..], &terms[0]), (&record.s2c.taps, &record.c2s.taps, &terms[1])]
     {
         for (index, &tap) in taps.iter().enumerate() {
             let place = place_of(tap);
             if !is_among(&taps[..index], place) {
                 let tally = table.row((place, NO_NAME));
-                tally.flow.merge(flow);
+                tally.flow.add(terms);
                 if !is_among(earlier, place) {
                     tally.add_connection(record);
                 }
