@@ -1,2 +1,3 @@
+mod prefixes;
 mod records;
 mod sink;

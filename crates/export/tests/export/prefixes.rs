@@ -1,0 +1,56 @@
+use std::net::{IpAddr, Ipv4Addr};
+
+use crosstap_export::PrefixGroups;
+use rand::{Rng, SeedableRng};
+
+fn group<'a>(groups: &'a PrefixGroups, address: &str) -> Option<&'a str> {
+    groups.group_of(address.parse().unwrap()).map(|group| &*groups.names()[usize::from(group)])
+}
+
+#[test]
+fn a_list_may_be_typed_or_saved_from_a_spreadsheet() {
+    let text = "\u{feff}Prefix;Group\r\n# comment\r\n\r\n10.0.0.0/8  mobile north # remark\r\n;\r\n\
+                \"10.1.0.0/16\",\"core\",\r\n10.1.2.3\tDNS\r\n::/0;v6\r\n";
+    let groups = PrefixGroups::parse(text).unwrap();
+    let found =
+        ["10.0.0.0", "10.1.2.2", "10.1.2.3", "10.2.0.0", "11.0.0.0", "ffff::1"].map(|a| group(&groups, a));
+    assert_eq!(
+        found,
+        [Some("mobile north"), Some("core"), Some("DNS"), Some("mobile north"), None, Some("v6")]
+    );
+}
+
+#[test]
+fn a_doubtful_line_is_refused_by_number() {
+    for (line, cause) in [
+        ("10.0.0.1/8 a", "did you mean 10.0.0.0/8"),
+        ("010.0.0.0/8 a", "not an address"),
+        ("10.0.0.0/33 a", "not an address"),
+        ("10.0.0.0/8", "a group's name"),
+        ("10.0.0.0/8,a,b", "one name"),
+        ("192.0.2.0/24 other", "line 1 already puts"),
+    ] {
+        let error = PrefixGroups::parse(&format!("192.0.2.0/24 first\n{line}")).unwrap_err().to_string();
+        assert!(error.starts_with("line 2: ") && error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn the_longest_prefix_wins_as_in_a_plain_search() {
+    let mut rng = rand::rngs::SmallRng::seed_from_u64(1);
+    for _ in 0..100 {
+        // Within the last 256 addresses, so that prefixes nest and reach the end of the space.
+        let prefix = |_| (rng.random_range(0..=8), rng.random::<u32>() | !255);
+        let prefixes: Vec<(u32, u32)> =
+            (0..12).map(prefix).map(|(free, bits)| (free, bits >> free << free)).collect();
+        let name = |&(free, first): &(u32, u32)| format!("{}/{}", Ipv4Addr::from_bits(first), 32 - free);
+        let groups =
+            PrefixGroups::parse(&prefixes.iter().map(|p| format!("{0} {0}\n", name(p))).collect::<String>());
+        let groups = groups.unwrap();
+        for address in !511..=u32::MAX {
+            let expected =
+                prefixes.iter().filter(|&&(free, first)| address >> free << free == first).min().map(name);
+            assert_eq!(group(&groups, &IpAddr::from(address.to_be_bytes()).to_string()), expected.as_deref());
+        }
+    }
+}

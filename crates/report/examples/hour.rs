@@ -1,0 +1,80 @@
+//! Times a roll-up and reports over an hour at full load: 21 nodes, 140 taps, a commit every 2 s.
+//!
+//!     cargo run --release -p crosstap-report --example hour -- EMPTY_DIRECTORY    # or s3, for SeaweedFS
+//!
+//! One minute is written in full and rolled up. The other 59 get a copy of its roll-up, and empty files in
+//! place of the 630 that it covers, which a report lists but never opens. Ten seconds of commits follow that
+//! no roll-up covers yet.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use clap::ValueEnum;
+use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, Sink, roll_up, seal};
+use crosstap_report::{By, Kind, Query, report};
+use crosstap_testkit::{RecordMaker, S3Server, cpu_seconds};
+use futures::{StreamExt, stream};
+
+const NODES: usize = 21;
+const RECORDS_PER_COMMIT: usize = 3_000_000 * 2 / NODES;
+
+#[tokio::main]
+async fn main() {
+    let address = std::env::args().nth(1).expect("a directory, or s3");
+    let server = (address == "s3").then(|| S3Server::start().expect("weed is on PATH"));
+    let sink = match &server {
+        Some(server) => Sink::open_s3(&format!("s3://{}", S3Server::BUCKET), server.settings()).unwrap(),
+        None => Sink::open(&address).unwrap(),
+    };
+    let commits: Vec<_> = (0..NODES).map(commit_summary).collect();
+    let file = |minute: usize, number: usize, full: bool| ExportFile {
+        path: format!("summaries/2027-01-15/08/{minute:02}/n{}-1-{}.summary", number % NODES, number / NODES),
+        bytes: if full { commits[number % NODES].bytes.clone() } else { Default::default() },
+    };
+    put_all(&sink, (0..30 * NODES).map(|number| file(0, number, true))).await;
+    timed("roll-up of 630 files", async || roll_up(&sink).await.unwrap()).await;
+    let path =
+        sink.list("summaries").await.unwrap().into_iter().find(|path| path.ends_with(".rollup")).unwrap();
+    let bytes = sink.get(&path).await.unwrap();
+    println!("a commit's summary has {} bytes, a minute's roll-up {}", commits[0].bytes.len(), bytes.len());
+    for minute in 1..60 {
+        let copy =
+            ExportFile { path: path.replace("/08/00/", &format!("/08/{minute:02}/")), bytes: bytes.clone() };
+        put_all(&sink, (0..30 * NODES).map(|number| file(minute, number, false)).chain([copy])).await;
+    }
+    put_all(&sink, (30 * NODES..35 * NODES).map(|number| file(59, number, true))).await;
+
+    let by_minute = [(Kind::Loss, Some(By::Minute))];
+    for (kind, by) in Kind::value_variants().iter().map(|&kind| (kind, None)).chain(by_minute) {
+        let query = Query { by, ..Query::default() };
+        for _ in 0..3 {
+            timed(&format!("{kind:?} {by:?}"), async || {
+                report(&sink, kind, &query).await.unwrap().rows.len()
+            })
+            .await;
+        }
+    }
+    timed("roll-up of 105 more", async || roll_up(&sink).await.unwrap()).await;
+}
+
+fn commit_summary(node: usize) -> ExportFile {
+    let mut maker = RecordMaker::new(node as u64, 140);
+    maker.spacing_us = 1;
+    let mut exporter =
+        Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
+    maker.take(RECORDS_PER_COMMIT).for_each(|record| exporter.push(&record));
+    seal("", vec![exporter.cut()]).remove(1)
+}
+
+async fn put_all(sink: &Sink, files: impl Iterator<Item = ExportFile>) {
+    stream::iter(files)
+        .for_each_concurrent(8, async |file| sink.put(&file.path, file.bytes).await.unwrap())
+        .await;
+}
+
+async fn timed(name: &str, work: impl AsyncFnOnce() -> usize) {
+    let (start, start_cpu) = (Instant::now(), cpu_seconds());
+    let results = work().await;
+    let (seconds, cpu) = (start.elapsed().as_secs_f64(), cpu_seconds() - start_cpu);
+    println!("{name:24} {seconds:5.2} s, {cpu:5.2} CPU-s, {results} results");
+}

@@ -1,0 +1,73 @@
+//! A sink as three nodes would fill it from 2027-01-15 08:00 to 08:06.
+
+use std::sync::Arc;
+
+use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, Sink, seal};
+use crosstap_record::Record;
+use crosstap_report::{Format, Kind, Query, report};
+use crosstap_testkit::RecordMaker;
+use tempfile::TempDir;
+
+pub const TAPS: u16 = 12;
+
+const GROUPS: &str =
+    "100.64.0.0/10 subscribers\n100.64.0.0/12 business\n2001:db8::/32 subscribers\n128.0.0.0/1 =upper()";
+
+pub struct Fixture {
+    pub dir: TempDir,
+    pub sink: Sink,
+    pub records: Vec<Record>,
+    pub labels: Arc<Labels>,
+}
+
+impl Fixture {
+    pub fn empty() -> Fixture {
+        let mut maker = RecordMaker::new(3, TAPS);
+        (maker.spacing_us, maker.unanswered, maker.with_data, maker.partial) = (40_000, 0.4, 0.6, 0.05);
+        let labels = Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::parse(GROUPS).unwrap()));
+        let dir = tempfile::tempdir().unwrap();
+        let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+        Fixture { dir, sink, records: maker.take(8400).collect(), labels }
+    }
+
+    pub async fn full() -> Fixture {
+        let fixture = Fixture::empty();
+        fixture.publish(&fixture.commits().concat()).await;
+        fixture
+    }
+
+    /// Commits of half a minute from two workers each, and one that spans all the minutes.
+    pub fn commits(&self) -> Vec<Vec<ExportFile>> {
+        let (spread, rest): (Vec<&Record>, Vec<_>) =
+            self.records.iter().partition(|r| r.client.port() % 10 == 0);
+        let commit = |(number, records): (usize, &[&Record])| {
+            let mut exporters = [(); 2].map(|()| Exporter::new(self.labels.clone()));
+            records.iter().enumerate().for_each(|(index, record)| exporters[index % 2].push(record));
+            seal(&format!("n{}-0-{number}", number % 3), exporters.iter_mut().map(Exporter::cut).collect())
+        };
+        rest.chunks(700).chain([&spread[..]]).enumerate().map(commit).collect()
+    }
+
+    pub async fn publish(&self, files: &[ExportFile]) {
+        for file in files {
+            self.sink.put(&file.path, file.bytes.clone()).await.unwrap();
+        }
+    }
+
+    pub fn glob(&self) -> String {
+        format!("{}/**/*.parquet", self.dir.path().display())
+    }
+
+    /// The report's rows, as it prints them in JSON.
+    pub async fn report(&self, kind: Kind, query: &Query) -> Vec<serde_json::Value> {
+        let mut text = Vec::new();
+        report(&self.sink, kind, query).await.unwrap().print(&mut text, Format::Jsonl).unwrap();
+        serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect()
+    }
+}
+
+/// Reads options as the command line does.
+pub fn options<T: clap::Args + clap::FromArgMatches>(line: &str) -> T {
+    let command = T::augment_args(clap::Command::new("test").no_binary_name(true));
+    T::from_arg_matches(&command.try_get_matches_from(line.split_whitespace()).unwrap()).unwrap()
+}

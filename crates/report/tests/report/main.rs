@@ -1,0 +1,6 @@
+mod fixture;
+mod lookup;
+mod queries;
+mod reports;
+mod roll_ups;
+mod taps;

@@ -1,0 +1,211 @@
+//! Every report equals the same question asked of the raw records in DuckDB.
+
+use crosstap_export::roll_up;
+use crosstap_report::{Format, Kind, Query, report};
+use crosstap_testkit::DuckDb;
+use serde_json::Value;
+
+use crate::fixture::{Fixture, options};
+
+/// The measures of one report over rows with `whole`, and `c` and `s` saying which directions count.
+fn measures(kind: Kind) -> String {
+    let sum = |column: &str| {
+        let side = |prefix, counts| format!("sum({prefix}_{column}) FILTER (whole AND {counts})");
+        let (c2s, s2c) = (side("c2s", "c"), side("s2c", "s"));
+        format!("coalesce({c2s} + {s2c}, {c2s}, {s2c})::BIGINT")
+    };
+    let sums = |columns: &[(&str, &str)]| -> Vec<String> {
+        columns.iter().map(|(column, name)| format!("{} AS {name}", sum(column))).collect()
+    };
+    let count = |condition: &str| format!("count(*) FILTER (whole AND {condition})");
+    let counts = |column: &str, values: &[&str]| -> Vec<String> {
+        values
+            .iter()
+            .map(|value| format!("{} AS \"{value}\"", count(&format!("{column} = '{value}'"))))
+            .collect()
+    };
+    let percent =
+        |part: String, whole: String, name: &str| format!("100.0 * {part} / nullif({whole}, 0) AS {name}");
+    let mean = |column: &str, name: &str| format!("floor(avg(r.{column}) FILTER (whole))::BIGINT AS {name}");
+    let mut columns = match kind {
+        Kind::Asymmetry => [
+            counts("path", &["symmetric", "asymmetric", "one_way", "no_reply"]),
+            vec![percent(count("path = 'asymmetric'"), count("path != 'no_reply'"), "asymmetric_pct")],
+            sums(&[("bytes", "bytes")]),
+        ]
+        .concat(),
+        Kind::Loss => [
+            sums(&["packets", "retransmissions", "reordered"].map(|name| (name, name))),
+            sums(&["lost_before_tap", "lost_between_taps", "lost_after_tap"].map(|name| (name, name))),
+            sums(&[
+                ("spurious_retransmissions", "spurious"),
+                ("gaps", "capture_gaps"),
+                ("gap_bytes", "capture_gap_bytes"),
+            ]),
+            vec![percent(sum("retransmissions"), sum("packets"), "retransmitted_pct")],
+        ]
+        .concat(),
+        Kind::Rtt => vec![
+            format!("{} AS measured", count("r.rtt_min_us IS NOT NULL")),
+            "min(r.rtt_min_us) FILTER (whole) AS rtt_min_us, max(r.rtt_max_us) FILTER (whole) AS rtt_max_us"
+                .into(),
+            mean("rtt_min_us", "rtt_base_us"),
+            mean("rtt_mean_us", "rtt_mean_us"),
+            mean("handshake_rtt_us", "handshake_rtt_us"),
+        ],
+        Kind::Handshakes => {
+            let attempts = count("handshake != 'midstream'");
+            let established = count("handshake IN ('complete', 'inferred')");
+            let ends = counts(
+                "handshake",
+                &["complete", "inferred", "refused", "unanswered", "half_open", "midstream"],
+            );
+            [ends, vec![format!("{attempts} AS attempts"), percent(established, attempts, "established_pct")]]
+                .concat()
+        }
+        Kind::Taps => sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")]),
+    };
+    columns.push("count(*) FILTER (whole) AS connections, count(*) FILTER (NOT whole) AS partial".into());
+    columns.join(", ")
+}
+
+const BOTH: &str = "SELECT *, true AS c, true AS s";
+const BY_TAP: &str = "SELECT *, list_contains(c2s_taps, tap) AS c, list_contains(s2c_taps, tap) AS s
+    FROM (SELECT *, unnest(list_distinct(c2s_taps || s2c_taps)) AS tap FROM records)";
+const BY_SITE: &str =
+    "SELECT *, list_contains(sites(c2s_taps), site) AS c, list_contains(sites(s2c_taps), site) AS s
+    FROM (SELECT *, unnest(list_distinct(sites(c2s_taps || s2c_taps))) AS site FROM records)";
+const BY_PAIR: &str = "SELECT *, true AS c, true AS s, unnest(or_none(s2c_taps)) AS s2c_tap
+    FROM (SELECT *, unnest(or_none(c2s_taps)) AS c2s_tap FROM records)";
+const BY_GROUP: &str = "SELECT *, true AS c, true AS s,
+    unnest(list_distinct([group_of(client_ip), group_of(server_ip)])) AS \"group\" FROM records";
+
+fn preamble(fixture: &Fixture) -> String {
+    format!(
+        "CREATE MACRO sites(taps) AS list_transform(taps, lambda tap: split_part(tap, '-', 1));
+         CREATE MACRO or_none(taps) AS if(len(taps) = 0, [NULL], taps);
+         CREATE MACRO octet(ip, n) AS try_cast(split_part(ip, '.', n) AS INT);
+         CREATE MACRO group_of(ip) AS CASE WHEN ip LIKE '2001:db8:%' THEN 'subscribers'
+             WHEN octet(ip, 1) = 100 AND octet(ip, 2) BETWEEN 64 AND 79 THEN 'business'
+             WHEN octet(ip, 1) = 100 AND octet(ip, 2) BETWEEN 80 AND 127 THEN 'subscribers'
+             WHEN octet(ip, 1) >= 128 THEN '=upper()' END;
+         CREATE TABLE records AS SELECT *, NOT partial AS whole, epoch_us(last_seen) AS last_us,
+             strftime(make_timestamp(epoch_us(last_seen)), '%Y-%m-%dT%H:%M:00.000000Z') AS minute FROM '{}';",
+        fixture.glob()
+    )
+}
+
+/// Compares the columns that `expected` has, and ignores the order of rows.
+fn assert_same(question: &str, actual: Vec<Value>, expected: &[Value], unchecked: usize) {
+    assert!(!expected.is_empty(), "{question}");
+    let columns: Vec<&String> = expected[0].as_object().unwrap().keys().collect();
+    assert_eq!(actual[0].as_object().unwrap().len(), columns.len() + unchecked, "{question}");
+    let show = |rows: &[Value]| {
+        let cell = |value: &Value| {
+            if value.is_f64() { format!("{:.6}", value.as_f64().unwrap()) } else { value.to_string() }
+        };
+        let row = |row: &Value| columns.iter().map(|&name| format!("{name}={} ", cell(&row[name]))).collect();
+        let mut rows: Vec<String> = rows.iter().map(row).collect();
+        rows.sort();
+        rows
+    };
+    assert_eq!(show(&actual), show(expected), "{question}");
+}
+
+#[tokio::test]
+async fn every_report_equals_duckdb_on_the_records() {
+    let Some(duckdb) = DuckDb::find() else { return };
+    let fixture = Fixture::empty();
+    let commits = fixture.commits();
+    // Some minutes end up rolled up, some not, and some with late files beside their roll-up.
+    fixture.publish(&commits[..8].concat()).await;
+    assert!(roll_up(&fixture.sink).await.unwrap() > 0);
+    fixture.publish(&commits[5..].concat()).await;
+
+    let all = format!("{BOTH} FROM records");
+    let in_range = "minute >= '2027-01-15T08:01' AND minute < '2027-01-15T08:04'";
+    let questions = [
+        ("--by total", &*all, "", "true"),
+        ("--by minute", &all, "minute,", "true"),
+        ("--by total --from 2027-01-15T08:01 --to 2027-01-15T08:03:20", &all, "", in_range),
+        ("--by tap", BY_TAP, "tap,", "true"),
+        ("--by tap --site dc2", BY_TAP, "tap,", "tap LIKE 'dc2-%'"),
+        ("--by minute --tap dc3-tap01", BY_TAP, "minute,", "tap = 'dc3-tap01'"),
+        ("--by site", BY_SITE, "site,", "true"),
+        ("--by minute --site dc1", BY_SITE, "minute,", "site = 'dc1'"),
+        ("--by pair", BY_PAIR, "c2s_tap, s2c_tap,", "true"),
+        ("--by pair --tap dc2-tap02", BY_PAIR, "c2s_tap, s2c_tap,", "'dc2-tap02' IN (c2s_tap, s2c_tap)"),
+        ("--by group", BY_GROUP, "\"group\",", "true"),
+        ("--by minute --group business", BY_GROUP, "minute,", "\"group\" = 'business'"),
+    ];
+    let kinds = [Kind::Asymmetry, Kind::Loss, Kind::Rtt, Kind::Handshakes];
+    let asked: Vec<_> =
+        kinds.iter().flat_map(|&kind| questions.iter().map(move |question| (kind, question))).collect();
+    let select = |&(kind, (_, rows, keys, condition)): &(Kind, &(&str, &str, &str, &str))| {
+        let select =
+            format!("SELECT {keys} {} FROM ({rows}) r WHERE {condition} GROUP BY ALL", measures(kind));
+        format!("SELECT list(answer) AS rows FROM ({select}) answer;")
+    };
+    let answers = duckdb.query(&(preamble(&fixture) + &asked.iter().map(select).collect::<String>()));
+    assert_eq!(answers.len(), asked.len());
+    for ((kind, (line, ..)), answer) in asked.into_iter().zip(answers) {
+        let actual = fixture.report(kind, &options(line)).await;
+        let lossy_links = usize::from(actual[0].get("lossy_links").is_some());
+        assert_same(&format!("{kind:?} {line}"), actual, answer["rows"].as_array().unwrap(), lossy_links);
+    }
+
+    let links = duckdb.query(&(preamble(&fixture)
+        + "SELECT link[1] AS upstream_tap, link[2] AS downstream_tap, sum(lost)::BIGINT AS lost_between_taps,
+               count(*) AS directions
+           FROM (SELECT c2s_lost_between AS link, c2s_lost_between_taps AS lost FROM records WHERE whole UNION ALL
+                 SELECT s2c_lost_between, s2c_lost_between_taps FROM records WHERE whole)
+           WHERE lost > 0 GROUP BY ALL ORDER BY 3 DESC, 1, 2"));
+    assert_eq!(fixture.report(Kind::Loss, &options("--by link")).await, links);
+    let worst = links[..3]
+        .iter()
+        .map(|link| format!("{}>{}", link["upstream_tap"], link["downstream_tap"]).replace('"', ""));
+    assert_eq!(
+        fixture.report(Kind::Loss, &options("--by total")).await[0]["lossy_links"],
+        Value::from_iter(worst)
+    );
+
+    let taps = duckdb.query(&format!(
+        "{} SELECT *, split_part(tap, '-', 1) AS site,
+                (SELECT count(*) FROM records WHERE list_contains(missing_taps, tap)) AS made_partial
+            FROM (SELECT tap, {} FROM ({BY_TAP}) r GROUP BY ALL)",
+        preamble(&fixture),
+        measures(Kind::Taps),
+    ));
+    let health_and_clock = 6;
+    assert_same("taps", fixture.report(Kind::Taps, &Query::default()).await, &taps, health_and_clock);
+}
+
+#[tokio::test]
+async fn names_stay_text_in_csv() {
+    let fixture = Fixture::full().await;
+    let mut text = Vec::new();
+    report(&fixture.sink, Kind::Rtt, &options("--group =upper()"))
+        .await
+        .unwrap()
+        .print(&mut text, Format::Csv)
+        .unwrap();
+    let text = String::from_utf8(text).unwrap();
+    assert!(text.starts_with("group,connections,") && text.contains("\n'=upper(),"), "{text}");
+}
+
+#[tokio::test]
+async fn a_question_that_summaries_cannot_answer_is_refused() {
+    let fixture = Fixture::empty();
+    for (kind, line) in [
+        (Kind::Loss, "--by tap --group business"),
+        (Kind::Loss, "--group business --site dc1"),
+        (Kind::Loss, "--by site --tap dc1-tap01"),
+        (Kind::Rtt, "--by link"),
+        (Kind::Taps, "--by pair"),
+        (Kind::Rtt, "--from 2027-01-02 --to 2027-01-01"),
+    ] {
+        assert!(report(&fixture.sink, kind, &options(line)).await.is_err(), "{line}");
+    }
+    let table = report(&fixture.sink, Kind::Taps, &Query::default()).await.unwrap();
+    assert!(table.rows.is_empty() && table.columns.contains(&"clock_offset_us"));
+}

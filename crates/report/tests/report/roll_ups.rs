@@ -1,0 +1,70 @@
+use crosstap_export::{Sink, roll_up};
+use crosstap_report::{Kind, Query, report};
+use crosstap_testkit::S3Server;
+
+use crate::fixture::{Fixture, options};
+
+async fn counted(fixture: &Fixture) -> u64 {
+    let total = &fixture.report(Kind::Handshakes, &options("--by total")).await[0];
+    total["connections"].as_u64().unwrap() + total["partial"].as_u64().unwrap()
+}
+
+async fn paths_ending(sink: &Sink, suffix: &str) -> Vec<String> {
+    sink.list("summaries").await.unwrap().into_iter().filter(|path| path.ends_with(suffix)).collect()
+}
+
+async fn counts_each_commit_once(fixture: Fixture) {
+    let (commits, sink) = (fixture.commits(), &fixture.sink);
+    for commit in &commits {
+        // Two nodes that both believe they lead, a reader, and a node that publishes twice.
+        let publish = async { [fixture.publish(commit).await, fixture.publish(commit).await] };
+        let query = Query::default();
+        let (first, second, read, _) =
+            tokio::join!(roll_up(sink), roll_up(sink), report(sink, Kind::Rtt, &query), publish);
+        assert!(first.is_ok() && second.is_ok() && read.is_ok());
+    }
+    assert_eq!(counted(&fixture).await, fixture.records.len() as u64);
+    let before = fixture.report(Kind::Loss, &options("--by pair")).await;
+    tokio::spawn({
+        let sink = sink.clone();
+        async move { roll_up(&sink).await }
+    })
+    .await
+    .unwrap()
+    .unwrap();
+    assert_eq!(roll_up(sink).await.unwrap(), 0);
+
+    // The roll-ups alone give the same answer.
+    for path in paths_ending(sink, ".summary").await {
+        sink.delete(&path).await.unwrap();
+    }
+    assert_eq!(fixture.report(Kind::Loss, &options("--by pair")).await, before);
+}
+
+#[tokio::test]
+async fn late_repeated_and_racing_files_are_counted_once_in_a_directory() {
+    counts_each_commit_once(Fixture::empty()).await;
+}
+
+#[tokio::test]
+async fn late_repeated_and_racing_files_are_counted_once_in_s3() {
+    let Some(server) = S3Server::start() else { return };
+    let sink = Sink::open_s3(&format!("s3://{}/sink", S3Server::BUCKET), server.settings()).unwrap();
+    counts_each_commit_once(Fixture { sink, ..Fixture::empty() }).await;
+}
+
+#[tokio::test]
+async fn a_damaged_or_newer_summary_is_named_and_never_skipped() {
+    let fixture = Fixture::full().await;
+    let path = paths_ending(&fixture.sink, ".summary").await.remove(0);
+    let intact = fixture.sink.get(&path).await.unwrap();
+    for (at, problem) in [(100, "checksum"), (16, "version 3"), (0, "not a summary")] {
+        let mut damaged = intact.to_vec();
+        damaged[at] ^= 2;
+        fixture.sink.put(&path, damaged.into()).await.unwrap();
+        let error = report(&fixture.sink, Kind::Rtt, &Query::default()).await.unwrap_err().to_string();
+        assert!(error.contains(&path) && error.contains(problem), "{error}");
+    }
+    assert!(roll_up(&fixture.sink).await.is_err());
+    assert_eq!(paths_ending(&fixture.sink, ".rollup").await.len(), 5, "the other minutes are rolled up");
+}

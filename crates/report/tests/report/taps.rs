@@ -1,0 +1,72 @@
+use crosstap_export::{TapHealth, health_file, roll_up};
+use crosstap_report::{Kind, Query, parse_time};
+use crosstap_testkit::RecordMaker;
+use serde_json::json;
+
+use crate::fixture::{Fixture, TAPS, options};
+
+#[tokio::test]
+async fn a_wrong_clock_stands_out_from_its_peers() {
+    let fixture = Fixture::full().await;
+    let rows = fixture.report(Kind::Taps, &Query::default()).await;
+    for tap in 0..TAPS {
+        let row = rows.iter().find(|row| row["tap"] == fixture.labels.tap_name(tap)).unwrap();
+        let miss =
+            (row["clock_offset_us"].as_i64().unwrap() - i64::from(RecordMaker::clock_offset_us(tap))).abs();
+        assert!(miss <= row["clock_error_us"].as_i64().unwrap() && miss < 1000, "{row}");
+    }
+}
+
+#[tokio::test]
+async fn feed_health_is_what_the_totals_gained_within_the_range() {
+    let fixture = Fixture::empty();
+    // The agent restarts before the fourth sample.
+    let samples = [
+        ("08:00:10", 5, 100),
+        ("08:00:50", 7, 3000),
+        ("08:01:10", 17, 200),
+        ("08:01:20", 2, 400),
+        ("08:02:00", 6, 0),
+    ];
+    for (number, (time, dropped, lag_ms)) in samples.into_iter().enumerate() {
+        let (tap, site) = ("quiet".to_owned(), "dc1".to_owned());
+        let health =
+            TapHealth { tap, site, lag_us: lag_ms * 1000, gap_us: dropped * 2000, refused: 0, dropped };
+        let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
+        fixture.publish(&[health_file(&format!("n1-{number}"), time_us, &[health])]).await;
+    }
+    roll_up(&fixture.sink).await.unwrap();
+    for (line, expected) in [
+        ("", json!([3000, 46, 0, 23])),
+        ("--from 2027-01-15T08:01 --to 2027-01-15T08:02", json!([400, 24, 0, 12])),
+        ("--from 2027-01-15T08:02", json!([0, 8, 0, 4])),
+    ] {
+        let row = &fixture.report(Kind::Taps, &options(line)).await[0];
+        assert_eq!(
+            json!([row["max_lag_ms"], row["feed_gap_ms"], row["refused"], row["dropped"]]),
+            expected,
+            "{line}"
+        );
+        assert_eq!(json!([row["site"], row["connections"], row["clock_offset_us"]]), json!(["dc1", 0, null]));
+    }
+}
+
+#[test]
+fn times_are_read_in_their_usual_forms() {
+    let noon_us = 1_800_014_400_000_000;
+    for text in [
+        "2027-01-15T12:00:00Z",
+        "2027-01-15 12:00",
+        "2027-01-15T12:00Z",
+        "2027-01-15 13:00:00+01",
+        "2027-01-15T13:00+01:00",
+    ] {
+        assert_eq!(parse_time(text), Ok(noon_us), "{text}");
+    }
+    assert_eq!(parse_time("2027-01-15T12:00:00.25Z"), Ok(noon_us + 250_000));
+    assert_eq!(parse_time("2027-01-15"), Ok(noon_us - 12 * 3_600_000_000));
+    assert!(parse_time("2h").unwrap() < parse_time("15m").unwrap());
+    for text in ["15/01/2027", "1800014400", "1969-12-31", ""] {
+        assert!(parse_time(text).is_err(), "{text}");
+    }
+}
