@@ -35,10 +35,11 @@ impl Index {
         self.buckets * size_of::<Bucket>() + self.parts.capacity() * size_of::<Part>()
     }
 
+    /// Starts loading the two buckets in which nearly every search for `hash` ends.
     #[inline]
     pub fn prefetch(&self, hash: u64) {
         if let Some(part) = self.parts.get(self.part_of(hash)) {
-            prefetch(&part.buckets[scale(hash, part.buckets.len())]);
+            probe(hash, part.buckets.len()).take(2).for_each(|at| prefetch(&part.buckets[at]));
         }
     }
 
@@ -64,7 +65,7 @@ impl Index {
         if self.parts[at].len >= self.parts[at].buckets.len() * GROW_AT {
             self.resize(at, hashes);
         }
-        self.parts[at].insert(hash, slot);
+        self.parts[at].insert(hash, slot, |_, bucket| bucket.ways_tagged(FREE).next());
         self.len += 1;
     }
 
@@ -131,7 +132,15 @@ impl Index {
         self.buckets -= std::mem::take(part).buckets.len();
         part.buckets = vec![Bucket::default(); next_prime(entries.len() / RESIZE_TO + 1)].into();
         self.buckets += part.buckets.len();
-        entries.iter().for_each(|&(hash, slot)| part.insert(hash, slot));
+        // Counting spares reading back tags that were just written, which stalls the processor.
+        let mut filled = vec![0u8; part.buckets.len()];
+        for &(hash, slot) in entries {
+            part.insert(hash, slot, |at, _| {
+                let way = usize::from(filled[at]);
+                filled[at] += u8::from(way < WAYS);
+                (way < WAYS).then_some(way)
+            });
+        }
     }
 }
 
@@ -144,11 +153,11 @@ struct Part {
 
 impl Part {
     #[inline]
-    fn insert(&mut self, hash: u64, slot: u32) {
+    fn insert(&mut self, hash: u64, slot: u32, mut free_way: impl FnMut(usize, &Bucket) -> Option<usize>) {
         self.len += 1;
         for at in probe(hash, self.buckets.len()) {
             let bucket = &mut self.buckets[at];
-            if let Some(way) = bucket.ways_tagged(FREE).next() {
+            if let Some(way) = free_way(at, bucket) {
                 (bucket.tags[way], bucket.slots[way]) = (tag(hash), slot);
                 return;
             }

@@ -1,6 +1,7 @@
 //! Speed and commit traffic on generated traffic. Figures cover the time after `--warm-up`.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ pub struct Args {
     /// Per shard.
     #[arg(long)]
     budget: Option<ByteSize>,
+    /// Writes the first shard's last deltas into this directory.
+    #[arg(long)]
+    dump: Option<PathBuf>,
     /// Threads that generate and encode the traffic. Their time is not counted.
     #[arg(long, default_value_t = 4)]
     threads: usize,
@@ -64,6 +68,11 @@ pub fn run(args: &Args) {
     );
     for mut node in nodes {
         node.report((packets - warm_packets) as f64, seconds);
+        if let Some(dir) = &args.dump {
+            for (taken_us, delta) in &node.shards[0].deltas {
+                std::fs::write(dir.join(format!("{}ms-{taken_us}", node.commit_us / 1000)), delta).unwrap();
+            }
+        }
         for shard in &mut node.shards {
             shard.tracker.finish(u64::MAX, &mut |record| node.sightings += sightings(record));
         }
