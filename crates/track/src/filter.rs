@@ -69,7 +69,7 @@ impl EvictionFilter {
         if let Some(blocks) = self.blocks_for_new_generation() {
             let blocks = vec![Block::default(); blocks].into();
             let begun_us = self.allowance.now_us;
-            self.put(Generation { id: self.next_id, begun_us, until_us, keys: 0, blocks, changed: true });
+            self.add(Generation { id: self.next_id, begun_us, until_us, keys: 0, blocks, changed: true });
             self.next_id += 1;
         }
         let generation = self.generations.last_mut().expect("a generation was just begun");
@@ -80,11 +80,12 @@ impl EvictionFilter {
         generation.changed = true;
     }
 
-    /// Adds a generation, in place of any with its id.
-    pub fn put(&mut self, new: Generation) {
-        self.generations.retain(|generation| generation.id != new.id);
-        self.generations.insert(self.generations.partition_point(|generation| generation.id < new.id), new);
-        self.recount();
+    /// Adds a generation, unless there is one with its id.
+    pub fn add(&mut self, new: Generation) {
+        if let Err(at) = self.generations.binary_search_by_key(&new.id, |generation| generation.id) {
+            self.generations.insert(at, new);
+            self.recount();
+        }
     }
 
     /// Sets the filter's share of memory, and halves generations until they are within it.

@@ -86,6 +86,11 @@ impl<const N: usize> Store<N> {
         self.index.candidates(hash, |slot| in_table!(&self.tables, slot, |table| prefetch(table.get(slot))));
     }
 
+    /// The second stage of a look-up that reads no state.
+    pub fn prefetch_keys(&self, hash: u64) {
+        self.index.candidates(hash, |slot| prefetch(self.tables.key(slot)));
+    }
+
     /// Visits the slot of every connection on `key`.
     #[inline]
     pub fn find(&self, key: &[u8; N], hash: u64, mut visit: impl FnMut(u32)) {
@@ -134,7 +139,7 @@ impl<const N: usize> Store<N> {
     }
 
     #[inline]
-    pub fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> Moved {
+    fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> Moved {
         self.index.remove(hash, slot);
         if is_compact(slot) {
             self.vacate::<Compact>(slot, hasher).1

@@ -1,0 +1,114 @@
+//! Entries and numbers as bytes.
+
+use crosstap_record::PartialReasons;
+use crosstap_tcp::{Connection, HalfOpen};
+
+use crate::entry::{Compact, Entry, Full, LANES};
+use crate::store::Stored;
+
+/// An entry starts with its lane and these flags, which announce optional fields in its body.
+const HAS_MARKS: u8 = 0x40;
+const HAS_EXPOSURE: u8 = 0x80;
+const _: () = assert!(LANES == HAS_MARKS as usize);
+/// In place of a body's length, says that a number holds it.
+const LONG: u8 = u8::MAX;
+
+pub(super) trait Coded: Stored {
+    const TYPICAL_BYTES: usize;
+
+    fn encode(&self, out: &mut Vec<u8>);
+    fn decode(input: &mut &[u8], exposed_since_us: Option<u64>) -> Option<Self>;
+}
+
+impl Coded for Compact {
+    const TYPICAL_BYTES: usize = 26;
+
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        { self.0 }.encode(out);
+    }
+
+    fn decode(input: &mut &[u8], exposed_since_us: Option<u64>) -> Option<Compact> {
+        HalfOpen::decode(input).filter(|_| exposed_since_us.is_none()).map(Compact)
+    }
+}
+
+impl Coded for Full {
+    const TYPICAL_BYTES: usize = 140;
+
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.connection.encode(out);
+    }
+
+    fn decode(input: &mut &[u8], exposed_since_us: Option<u64>) -> Option<Full> {
+        let connection = Connection::decode(input)?;
+        Some(Full { exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()), connection })
+    }
+}
+
+/// Writes lane and flags, key, length, and then the body.
+#[inline]
+pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, out: &mut Vec<u8>) {
+    let has_marks = !entry.marks.is_empty();
+    let has_exposure = entry.state.exposed_since_us() != entry.state.first_seen_us();
+    out.push(entry.lane | (u8::from(has_marks) * HAS_MARKS) | (u8::from(has_exposure) * HAS_EXPOSURE));
+    out.extend_from_slice(&entry.key);
+    out.push(LONG);
+    let body = out.len();
+    if has_marks {
+        out.push(entry.marks.0);
+    }
+    if has_exposure {
+        put(out, [entry.state.exposed_since_us()]);
+    }
+    entry.state.encode(out);
+    match out.len() - body {
+        len if len < usize::from(LONG) => out[body - 1] = len as u8,
+        len => drop(out.splice(body..body, (len as u64).to_le_bytes())),
+    }
+}
+
+/// An entry whose body is still coded: a restore skips most of them.
+pub(super) struct CodedEntry<'a, const N: usize> {
+    pub key: [u8; N],
+    head: u8,
+    body: &'a [u8],
+}
+
+impl<'a, const N: usize> CodedEntry<'a, N> {
+    pub fn take(input: &mut &'a [u8]) -> Option<Self> {
+        let head = *input.split_off_first()?;
+        let key = take_key(input)?;
+        let len = match *input.split_off_first()? {
+            LONG => take::<1>(input)?[0].try_into().ok()?,
+            len => usize::from(len),
+        };
+        Some(CodedEntry { key, head, body: input.split_off(..len)? })
+    }
+
+    pub fn lane(&self) -> u8 {
+        self.head % LANES as u8
+    }
+
+    pub fn decode<S: Coded>(&self) -> Option<Entry<N, S>> {
+        let body = &mut &*self.body;
+        let marks = PartialReasons(if self.head & HAS_MARKS != 0 { *body.split_off_first()? } else { 0 });
+        let exposed_since_us = if self.head & HAS_EXPOSURE != 0 { Some(take::<1>(body)?[0]) } else { None };
+        let state = S::decode(body, exposed_since_us)?;
+        body.is_empty().then_some(Entry { key: self.key, lane: self.lane(), marks, state })
+    }
+}
+
+pub(super) fn take_key<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+    input.split_off(..N)?.try_into().ok()
+}
+
+pub(super) fn put<const COUNT: usize>(out: &mut Vec<u8>, numbers: [u64; COUNT]) {
+    out.extend_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
+}
+
+pub(super) fn take<const COUNT: usize>(input: &mut &[u8]) -> Option<[u64; COUNT]> {
+    let numbers = input.split_off(..8 * COUNT)?.as_chunks().0;
+    Some(std::array::from_fn(|at| u64::from_le_bytes(numbers[at])))
+}

@@ -1,0 +1,108 @@
+//! The stored form of a tracker: what changed between two commits.
+//!
+//! | part | content |
+//! |---|---|
+//! | versions | one byte for this layout, one for the connections' own |
+//! | header | horizon, clock, evictions so far, and the times before which earlier deltas' entries are void |
+//! | gaps | all of them |
+//! | filter | the generations that changed |
+//! | IPv4 | the changed compact and full entries, whole; then key and lane of those that left early |
+//! | IPv6 | the same |
+//!
+//! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
+//! this module only promises not to panic on it.
+
+mod coding;
+mod removals;
+mod restore;
+
+use crosstap_tcp::STATE_VERSION;
+
+use self::coding::{Coded, put, put_entry};
+pub(crate) use self::removals::Removals;
+pub use self::restore::RestoreError;
+use crate::Tracker;
+use crate::books::Books;
+use crate::entry::{Entry, State};
+use crate::filter::Generation;
+use crate::store::Store;
+use crate::table::Table;
+
+const VERSION: u8 = 1;
+
+impl Tracker {
+    /// Switches on the change tracking that [`Tracker::take_delta`] needs. Call it before the first delta.
+    pub fn keep_deltas(&mut self) {
+        self.keeps_deltas = true;
+    }
+
+    /// Roughly what [`Tracker::take_delta`] would append now.
+    pub fn delta_bytes_estimate(&self) -> usize {
+        fn entries<const N: usize, S: Coded>(table: &Table<N, S>) -> usize {
+            table.changed() * (2 + N + S::TYPICAL_BYTES)
+        }
+        let Books { gaps, filter, removals, .. } = &self.books;
+        let changed = filter.generations.iter().filter(|generation| generation.changed);
+        128 + size_of_val(gaps.all())
+            + changed.map(|generation| size_of_val(&*generation.blocks)).sum::<usize>()
+            + removals.memory_bytes()
+            + entries(&self.v4.tables.compact)
+            + entries(&self.v4.tables.full)
+            + entries(&self.v6.tables.compact)
+            + entries(&self.v6.tables.full)
+    }
+
+    /// Appends what changed since the last call. Call it right after `advance` or `finish`.
+    ///
+    /// A delta is needed until the horizon of the newest one is an idle timeout past its own.
+    pub fn take_delta(&mut self, out: &mut Vec<u8>) {
+        assert!(self.keeps_deltas, "keep_deltas comes first");
+        out.reserve(self.delta_bytes_estimate());
+        let deleted_us = self.books.deadline_us(self.books.horizon_us);
+        let Books { horizon_us, clock_us, gaps, filter, removals, evicted, .. } = &mut self.books;
+        let removals =
+            std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
+        let [compact_before_us, full_before_us] =
+            if removals.everything { [u64::MAX; 2] } else { [removals.compact_before_us, 0] };
+        out.extend([VERSION, STATE_VERSION]);
+        put(out, [*horizon_us, *clock_us, *evicted, compact_before_us, full_before_us]);
+
+        put(out, [gaps.all().len() as u64]);
+        for gap in gaps.all() {
+            put(out, [gap.tap.map_or(u64::MAX, u64::from), gap.start_us, gap.end_us]);
+        }
+        let changed = filter.generations.iter().filter(|generation| generation.changed).count();
+        put(out, [filter.next_id, changed as u64]);
+        for generation in &mut filter.generations {
+            if generation.changed {
+                generation.changed = generation.outlives(deleted_us);
+                let Generation { id, begun_us, until_us, keys, ref blocks, .. } = *generation;
+                put(out, [id, begun_us, until_us, keys, blocks.len() as u64]);
+                blocks.iter().for_each(|&block| put(out, block));
+            }
+        }
+        put_store(&mut self.v4, &removals.named[0], *horizon_us, out);
+        put_store(&mut self.v6, &removals.named[1], *horizon_us, out);
+    }
+}
+
+fn put_store<const N: usize>(store: &mut Store<N>, removed: &[u8], horizon_us: u64, out: &mut Vec<u8>) {
+    put_table(&mut store.tables.compact, horizon_us, out);
+    put_table(&mut store.tables.full, horizon_us, out);
+    put(out, [removed.len() as u64]);
+    out.extend_from_slice(removed);
+}
+
+fn put_table<const N: usize, S: Coded>(table: &mut Table<N, S>, horizon_us: u64, out: &mut Vec<u8>) {
+    put(out, [table.changed() as u64]);
+    table.take_changed(|entry| {
+        put_entry(entry, out);
+        outlives_delta(entry, horizon_us)
+    });
+}
+
+/// Whether an entry can still be open when a delta taken at `horizon_us` is deleted, so that the next
+/// must hold it too. That takes a packet beyond the horizon.
+fn outlives_delta<const N: usize, S: State>(entry: &Entry<N, S>, horizon_us: u64) -> bool {
+    entry.state.last_seen_us() > horizon_us
+}

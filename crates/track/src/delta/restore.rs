@@ -1,0 +1,191 @@
+//! Rebuilds a tracker from its deltas.
+//!
+//! It reads the newest delta first, so it decodes each connection once and never holds one that is gone.
+
+use std::collections::BTreeSet;
+
+use crosstap_tcp::{Rules, STATE_VERSION};
+
+use super::coding::{Coded, CodedEntry, take, take_key};
+use super::{VERSION, outlives_delta};
+use crate::Tracker;
+use crate::books::Books;
+use crate::entry::{Compact, Full};
+use crate::filter::{Block, Generation};
+use crate::gaps::Gap;
+use crate::store::{Store, in_table};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    #[error("a tracker delta has format version {0}, and this release reads only version {VERSION}")]
+    UnknownVersion(u8),
+    #[error(
+        "a tracker delta has connection state of version {0}, and this release reads only version {STATE_VERSION}"
+    )]
+    UnknownStateVersion(u8),
+    #[error("a tracker delta is damaged")]
+    Damaged,
+    #[error("the tracker deltas are not in the order in which they were taken")]
+    OutOfOrder,
+}
+
+impl Tracker {
+    /// Rebuilds a tracker from the deltas that are still needed, oldest first. Its own deltas continue
+    /// the series. It has no budget until it is given one.
+    pub fn restore(rules: Rules, hash_key: [u8; 16], deltas: &[&[u8]]) -> Result<Tracker, RestoreError> {
+        let mut tracker = Tracker::new(rules, hash_key);
+        tracker.keep_deltas();
+        let headers = deltas.iter().map(|delta| Header::read(delta)).collect::<Result<Vec<_>, _>>()?;
+        let Some(newest) = headers.last() else { return Ok(tracker) };
+        if !headers.is_sorted_by_key(|header| header.horizon_us) {
+            return Err(RestoreError::OutOfOrder);
+        }
+        let books = &mut tracker.books;
+        (books.horizon_us, books.clock_us, books.evicted) =
+            (newest.horizon_us, newest.clock_us, newest.evicted);
+        books.removals.stored_before_us = newest.clock_us;
+        books.gaps.begin_round(newest.clock_us);
+
+        let overdue_before_us = books.silent_before_us(newest.horizon_us);
+        let mut gone = (Gone::before(overdue_before_us), Gone::before(overdue_before_us));
+        for (age, header) in headers.iter().rev().enumerate() {
+            tracker.load(header, age == 0, &mut gone).ok_or(RestoreError::Damaged)?;
+        }
+        tracker.v4.settle(&tracker.books);
+        tracker.v6.settle(&tracker.books);
+        Ok(tracker)
+    }
+
+    fn load(&mut self, header: &Header, is_newest: bool, gone: &mut (Gone<12>, Gone<36>)) -> Option<()> {
+        let (input, books) = (&mut &*header.body, &mut self.books);
+        for _ in 0..take::<1>(input)?[0] {
+            let [tap, start_us, end_us] = take(input)?;
+            if is_newest {
+                books.gaps.declare(Gap { tap: tap.try_into().ok(), start_us, end_us }, books.horizon_us);
+            }
+        }
+        let [next_id, generations] = take(input)?;
+        books.filter.next_id = books.filter.next_id.max(next_id);
+        for _ in 0..generations {
+            let [id, begun_us, until_us, keys, blocks] = take(input)?;
+            let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
+            if !blocks.len().is_power_of_two() {
+                return None;
+            }
+            let mut generation = Generation { id, begun_us, until_us, keys, blocks, changed: false };
+            generation.changed = generation.outlives(books.deadline_us(books.horizon_us));
+            if generation.outlives(books.horizon_us) {
+                books.filter.add(generation);
+            }
+        }
+        self.v4.load(input, header, &mut gone.0, books)?;
+        self.v6.load(input, header, &mut gone.1, books)?;
+        input.is_empty().then_some(())
+    }
+}
+
+struct Header<'a> {
+    horizon_us: u64,
+    clock_us: u64,
+    evicted: u64,
+    /// Earlier deltas' compact and full entries are void if they were last seen before these times.
+    voids_before_us: [u64; 2],
+    body: &'a [u8],
+}
+
+impl Header<'_> {
+    fn read(mut input: &[u8]) -> Result<Header<'_>, RestoreError> {
+        match *input.split_off_first().ok_or(RestoreError::Damaged)? {
+            VERSION => {}
+            other => return Err(RestoreError::UnknownVersion(other)),
+        }
+        match *input.split_off_first().ok_or(RestoreError::Damaged)? {
+            STATE_VERSION => {}
+            other => return Err(RestoreError::UnknownStateVersion(other)),
+        }
+        let [horizon_us, clock_us, evicted, compact_us, full_us] =
+            take(&mut input).ok_or(RestoreError::Damaged)?;
+        Ok(Header { horizon_us, clock_us, evicted, voids_before_us: [compact_us, full_us], body: input })
+    }
+}
+
+/// The entries that the deltas read so far have made void in all earlier ones.
+struct Gone<const N: usize> {
+    /// For compact and full entries: those last seen before these times.
+    before_us: [u64; 2],
+    named: BTreeSet<([u8; N], u8)>,
+}
+
+impl<const N: usize> Gone<N> {
+    fn before(time_us: u64) -> Self {
+        Gone { before_us: [time_us; 2], named: BTreeSet::new() }
+    }
+}
+
+impl<const N: usize> Store<N> {
+    fn load(
+        &mut self,
+        input: &mut &[u8],
+        header: &Header,
+        gone: &mut Gone<N>,
+        books: &mut Books,
+    ) -> Option<()> {
+        self.load_entries::<Compact>(input, gone.before_us[0], &gone.named, books)?;
+        self.load_entries::<Full>(input, gone.before_us[1], &gone.named, books)?;
+        let [bytes] = take(input)?;
+        let mut named = input.split_off(..usize::try_from(bytes).ok()?)?;
+        while !named.is_empty() {
+            gone.named.insert((take_key(&mut named)?, *named.split_off_first()?));
+        }
+        gone.before_us = [0, 1].map(|form| gone.before_us[form].max(header.voids_before_us[form]));
+        Some(())
+    }
+
+    fn load_entries<S: Coded>(
+        &mut self,
+        input: &mut &[u8],
+        void_before_us: u64,
+        void: &BTreeSet<([u8; N], u8)>,
+        books: &mut Books,
+    ) -> Option<()> {
+        /// Entries whose look-ups overlap.
+        const BATCH: u64 = 32;
+        let [mut left] = take(input)?;
+        let mut batch = Vec::new();
+        while left > 0 {
+            for _ in 0..left.min(BATCH) {
+                let coded = CodedEntry::<N>::take(input)?;
+                let hash = books.hasher.hash(&coded.key);
+                self.prefetch_index(hash);
+                batch.push((hash, coded));
+                left -= 1;
+            }
+            batch.iter().for_each(|&(hash, _)| self.prefetch_keys(hash));
+            for (hash, coded) in batch.drain(..) {
+                if self.holds(&coded.key, hash, coded.lane()) || void.contains(&(coded.key, coded.lane())) {
+                    continue;
+                }
+                let entry = coded.decode::<S>()?;
+                if entry.state.last_seen_us() >= void_before_us {
+                    books.gaps.note_exposure(entry.state.exposed_since_us());
+                    self.insert(hash, entry, &books.hasher);
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn holds(&self, key: &[u8; N], hash: u64, lane: u8) -> bool {
+        let mut holds = false;
+        self.find(key, hash, |slot| {
+            holds |= in_table!(&self.tables, slot, |table| table.get(slot).lane) == lane
+        });
+        holds
+    }
+
+    /// Ends a restore: what was loaded is stored already.
+    fn settle(&mut self, books: &Books) {
+        self.tables.compact.take_changed(|entry| outlives_delta(entry, books.horizon_us));
+        self.tables.full.take_changed(|entry| outlives_delta(entry, books.horizon_us));
+    }
+}
