@@ -1,6 +1,8 @@
 //! What a node does before it takes part in Raft: it asks its peers until the rule gives it a floor.
 
 mod founding;
+#[cfg(test)]
+mod model;
 mod rule;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -105,6 +105,14 @@ async fn another_clusters_peer_is_turned_away() {
 }
 
 #[tokio::test]
+async fn credentials_issued_later_are_accepted() {
+    let cluster = Cluster::new();
+    crosstap_config::issue(&cluster.config.dir, &tap("late")).unwrap();
+    let (_, far) = meet(&cluster.tls(&tap("late")), &cluster.tls(&node("n1")), Service::Feed).await;
+    assert_eq!(far.unwrap().0, tap("late"));
+}
+
+#[tokio::test]
 async fn plain_text_is_turned_away() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
