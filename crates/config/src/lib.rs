@@ -113,7 +113,7 @@ impl Config {
         dir.pop();
         parse::parse(&text, dir).map_err(|fault| match fault.offset {
             Some(offset) => {
-                let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+                let line = parse::line_number(&text, offset);
                 ConfigError::Line { path, line, message: fault.message }
             }
             None => ConfigError::File { path, message: fault.message },

@@ -1,6 +1,6 @@
 //! From the file's text to a checked [`Config`].
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use crate::{Config, DEFAULT_SITE, NodeEntry, TapEntry};
 pub(crate) const VERSION: i64 = 1;
 const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
+const EXCERPT_CHARS: usize = 60;
 const MIN_MEMORY: ByteSize = ByteSize::mib(1);
 
 pub(crate) struct Fault {
@@ -80,9 +81,13 @@ struct Tap {
 
 /// Parses a file that lies in `dir`.
 pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
-    let syntax = |error: toml::de::Error| Fault {
-        offset: error.span().map(|span| span.start),
-        message: error.message().to_owned(),
+    let syntax = |error: toml::de::Error| {
+        let offset = error.span().map(|span| span.start);
+        let line = offset.and_then(|offset| text.lines().nth(line_number(text, offset) - 1));
+        // Quoting shows up invisible characters.
+        let excerpt =
+            line.map(|line| format!(", in {:?}", line.chars().take(EXCERPT_CHARS).collect::<String>()));
+        Fault { offset, message: format!("{}{}", error.message(), excerpt.unwrap_or_default()) }
     };
     // The version comes first, because a later version's keys are unknown here.
     let versioned: Versioned = toml::from_str(text).map_err(syntax)?;
@@ -127,6 +132,9 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
         dir,
     };
 
+    one_spelling(
+        file.node.iter().map(|node| &node.site).chain(file.tap.iter().map(|tap| &tap.site)).flatten(),
+    )?;
     let max_lag = ("max-lag", &file.max_lag, config.max_lag);
     let max_skew = ("max-skew", &file.max_skew, config.max_skew);
     shorter(("batch", &file.batch, config.batch), max_lag, "every tap would count as late")?;
@@ -137,6 +145,29 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
         "skew would split connections",
     )?;
     Ok(config)
+}
+
+pub(crate) fn line_number(text: &str, offset: usize) -> usize {
+    1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
+}
+
+/// A site spelled two ways would pass for two, and could then hold both copies of a commit.
+fn one_spelling<'a>(sites: impl Iterator<Item = &'a Text>) -> Result<(), Fault> {
+    let mut spellings = HashMap::new();
+    for site in sites {
+        let spelling = site.get_ref();
+        let first = *spellings
+            .entry(spelling.trim_end_matches('.').replace('_', "-").to_lowercase())
+            .or_insert(spelling);
+        if first != spelling {
+            return Err(Fault::at(
+                site,
+                "site",
+                format!("{spelling:?} is also spelled {first:?}: choose one"),
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn shards(value: &Spanned<i64>) -> Result<u16, Fault> {

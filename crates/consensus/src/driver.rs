@@ -25,6 +25,7 @@ const ELECTION_MAX_MS: u64 = 550;
 const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const POLLS_BEFORE_WARNING: u64 = 10;
 
 /// What the replica's tasks and handles share.
 pub struct Local<M: Machine> {
@@ -142,7 +143,7 @@ fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
         enable_pre_vote: Some(true),
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),
-        // A leader that can send but not hear falls silent, so that its followers may elect another.
+        // A leader without a quorum falls silent, so that the followers it still reaches may vote.
         quorum_loss_probe_interval: Some(3 * ELECTION_MAX_MS),
         // The leader sends a peer what it has lost. The boot rule is what makes that safe.
         allow_log_reversion: Some(true),
@@ -157,8 +158,13 @@ fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
 /// Returns once this node's own log has reached its floor.
 async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boot<'_, M>) {
     let lower = async {
-        loop {
+        for round in 1u64.. {
             sleep(POLL_AGAIN_AFTER).await;
+            if round == POLLS_BEFORE_WARNING {
+                tracing::warn!(
+                    "no leader has sent this node what it lacks: is it a member, and can the voters reach it?"
+                );
+            }
             if let Some(floor) = boot.poll_again().await {
                 local.gate.lower_to(floor.log);
             }

@@ -3,10 +3,10 @@
 use std::io::{self, ErrorKind, IoSlice};
 
 use bytes::{BufMut, Bytes};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 
-pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
 /// A connection to an authenticated peer. It closes when both halves are dropped.
 #[derive(Debug)]

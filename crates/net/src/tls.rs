@@ -15,7 +15,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -28,8 +28,6 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// rustls asks for 4 KiB at a time, which would cost a system call each.
-const READ_BUFFER_BYTES: usize = 64 << 10;
 /// In TLS 1.3 the client finishes before the server has judged it, so the server says what it decided.
 const ADMITTED: u8 = 1;
 const REFUSED: u8 = 0;
@@ -145,14 +143,14 @@ async fn dial(address: &str) -> io::Result<TcpStream> {
     }
 }
 
-fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
     options.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
     )?;
     options.set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT))?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+    Ok(socket)
 }
 
 /// Bounds a handshake, and words the two failures that an operator can mend.

@@ -79,6 +79,7 @@ fn a_fault_is_named_with_its_line() {
         ("sink = 'http://host/x'", "neither a directory nor s3://"),
         ("sink = ''", "neither a directory nor s3://"),
         ("sink = s3", "quoted"),
+        ("shards =\u{a0}8", "in \"shards =\\u{a0}8\""),
     ];
     let members = [
         ("[[node]]\naddress = 'b:1'\nname = 'n1'", "\"n1\" is given twice"),
@@ -86,6 +87,7 @@ fn a_fault_is_named_with_its_line() {
         ("[[node]]\nname = 'n2'\naddress = 'b'", "is not HOST:PORT"),
         ("[[node]]\nvoter = true\nname = 'n2'\naddress = 'b:1'", "1, 3 or 5 nodes must be voters, but 2 are"),
         ("[[tap]]\nsite = 'a'\nname = '../x'", "not a valid name"),
+        ("site = 'east'\n[[tap]]\nsite = 'East'\nname = 't'", "\"East\" is also spelled \"east\""),
         ("[[tap]]\nname = 't'\nsink = 'x'", "unknown field `sink`"),
     ];
     let settings = settings.map(|(text, message)| (format!("# one\n{text}\n{NODE}"), ":2: ", message));

@@ -115,6 +115,11 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        // News that the promised candidate has won is no new promise, and it reaches the disk with that
+        // leader's first entry. Waiting for it would delay the first heartbeat into the next election.
+        if self.image().vote.as_ref().is_some_and(|promised| promised.leader_id == vote.leader_id) {
+            return self.write(Record::Vote(vote.clone()), None);
+        }
         self.write_durably(Record::Vote(vote.clone())).await
     }
 

@@ -51,6 +51,16 @@ fn a_follower_that_cannot_hear_the_leader_does_not_stop_the_others() {
 }
 
 #[test]
+fn a_leader_that_reaches_one_follower_does_not_keep_it_from_voting() {
+    let mut cluster = Cluster::running(5, 0);
+    let (leader, followers) = cluster.roles(5);
+    cluster.kill([followers[0]]);
+    cluster.cut(followers[2..].iter().flat_map(|&far| [(leader, far), (far, leader)]));
+    cluster.add(followers[3]);
+    cluster.converge(followers[1..].iter().copied());
+}
+
+#[test]
 fn rolling_restarts_lose_nothing() {
     let mut cluster = Cluster::running(3, 1);
     for (round, node) in (0..4).cycle().take(8).enumerate() {
