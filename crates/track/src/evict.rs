@@ -1,9 +1,11 @@
 //! Keeps a tracker within its budget.
 
+use std::ops::Range;
+
 use crate::Tracker;
 use crate::books::{Cause, Sink};
 use crate::entry::{Compact, Full, Rank};
-use crate::store::Store;
+use crate::store::{Store, in_table};
 use crate::table::{Due, Table};
 
 /// Each round frees this share of the budget more than it must, which pays for finding the oldest.
@@ -56,7 +58,7 @@ impl Tracker {
         if rank == Rank::HalfOpen {
             self.books.removals.half_open_gone_before(newest_us);
         }
-        victims.sort_unstable_by_key(|&(due, is_v6)| (is_v6, std::cmp::Reverse(due.slot)));
+        victims.sort_unstable_by_key(|&(due, is_v6)| u64::from(is_v6) << 32 | u64::from(!due.slot));
         let v4_count = victims.partition_point(|&(_, is_v6)| !is_v6);
         let due: Vec<Due> = victims.into_iter().map(|(due, _)| due).collect();
         self.v4.close_all(&due[..v4_count], Cause::Evicted, &mut self.books, out);
@@ -68,25 +70,33 @@ impl Tracker {
     fn oldest(&mut self, rank: Rank, wanted: usize) -> Vec<(Due, bool)> {
         let mut found = Vec::new();
         let mut bounds_us = Vec::new();
-        // Pages hold entries of like age, so few pages often hold all that are wanted.
-        let mut pages = wanted.div_ceil(8);
-        loop {
+        let mut listed_before_us = 0;
+        // A page holds anything from one to dozens of the wanted, so the guess corrects itself.
+        let mut pages = wanted.div_ceil(16);
+        while found.len() < wanted && listed_before_us < u64::MAX {
             bounds_us.clear();
             bounds_us.extend(self.v4.bounds_us(rank).chain(self.v6.bounds_us(rank)));
-            let reads_all = pages >= bounds_us.len();
-            let limit_us = if reads_all { u64::MAX - 1 } else { *bounds_us.select_nth_unstable(pages).1 };
-            found.clear();
-            self.v4.list_silent(rank, limit_us, |due| found.push((due, false)));
-            self.v6.list_silent(rank, limit_us, |due| found.push((due, true)));
-            if found.len() > wanted {
-                found.select_nth_unstable(wanted);
-                found.truncate(wanted);
-            }
-            if reads_all || found.len() == wanted {
-                return found;
-            }
-            pages *= 3;
+            let end_us =
+                if pages < bounds_us.len() { *bounds_us.select_nth_unstable(pages).1 + 1 } else { u64::MAX };
+            let before = found.len();
+            self.v4.list_silent(rank, listed_before_us..end_us, |due| found.push((due, false)));
+            self.v6.list_silent(rank, listed_before_us..end_us, |due| found.push((due, true)));
+            listed_before_us = end_us;
+            pages = (wanted.saturating_sub(found.len()) * pages)
+                .div_ceil((found.len() - before).max(1))
+                .min(4 * pages)
+                + 1;
         }
+        if found.len() > wanted {
+            found.select_nth_unstable(wanted);
+            for (Due { slot, .. }, is_v6) in found.drain(wanted..) {
+                match is_v6 {
+                    false => in_table!(&mut self.v4.tables, slot, |table| table.spare(slot)),
+                    true => in_table!(&mut self.v6.tables, slot, |table| table.spare(slot)),
+                }
+            }
+        }
+        found
     }
 }
 
@@ -95,8 +105,8 @@ impl<const N: usize> Store<N> {
         self.tables.compact.bounds_us(rank).chain(self.tables.full.bounds_us(rank))
     }
 
-    fn list_silent(&mut self, rank: Rank, limit_us: u64, mut list: impl FnMut(Due)) {
-        self.tables.compact.list_silent(rank, limit_us, &mut list);
-        self.tables.full.list_silent(rank, limit_us, &mut list);
+    fn list_silent(&mut self, rank: Rank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
+        self.tables.compact.list_silent(rank, times_us.clone(), &mut list);
+        self.tables.full.list_silent(rank, times_us, &mut list);
     }
 }

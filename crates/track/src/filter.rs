@@ -57,11 +57,15 @@ impl EvictionFilter {
 
     #[inline]
     pub fn contains(&self, hash: u64, time_us: u64) -> bool {
-        self.generations.iter().any(|generation| {
+        if self.generations.is_empty() {
+            return false;
+        }
+        // No early exit, so that the generations' cache misses overlap.
+        let pattern = pattern(hash);
+        self.generations.iter().fold(false, |found, generation| {
             let block = &generation.blocks[scale(hash, generation.blocks.len())];
-            let missing =
-                block.iter().zip(pattern(hash)).fold(0, |missing, (word, bit)| missing | bit & !word);
-            missing == 0 && generation.outlives(time_us)
+            let missing = block.iter().zip(pattern).fold(0, |missing, (word, bit)| missing | bit & !word);
+            found | (missing == 0) & generation.outlives(time_us)
         })
     }
 

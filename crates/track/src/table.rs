@@ -4,6 +4,8 @@
 //! nothing is ever copied to grow. There are no timers or LRU links: each page knows a lower bound of
 //! its entries' last packet times, and expiry and eviction read only the pages that can be due.
 
+use std::ops::Range;
+
 use crate::cpu::{prefetch, set_bits};
 use crate::entry::{Entry, Rank, State, allocated_bytes};
 
@@ -148,15 +150,10 @@ impl<const N: usize, S: State> Table<N, S> {
             }
             let page = &mut self.pages[*pages];
             if page.earliest_us() < cutoff_us {
-                page.earliest_us = [u64::MAX; 3];
-                for at in (0..page.entries.len()).rev() {
-                    match page.entries[at].state.last_seen_us() {
-                        last_seen_us if last_seen_us < cutoff_us => {
-                            due.push(Due { last_seen_us, slot: Self::slot(*pages, at) });
-                        }
-                        _ => page.cover(at),
-                    }
-                }
+                page.sift(
+                    |last_seen_us, _| last_seen_us < cutoff_us,
+                    |last_seen_us, at| due.push(Due { last_seen_us, slot: Self::slot(*pages, at) }),
+                );
             }
             self.earliest_us = self.earliest_us.min(page.earliest_us());
         }
@@ -167,20 +164,27 @@ impl<const N: usize, S: State> Table<N, S> {
         self.pages.iter().map(move |page| page.earliest_us[rank as usize]).filter(|&bound| bound != u64::MAX)
     }
 
-    /// Lists the entries of `rank` last seen up to `limit_us`, and tightens the bounds of the pages it reads.
-    pub fn list_silent(&mut self, rank: Rank, limit_us: u64, mut list: impl FnMut(Due)) {
+    /// Lists the entries of `rank` last seen during `times_us`; any seen earlier have been listed before.
+    /// The caller removes each, or hands it to `spare`.
+    pub fn list_silent(&mut self, rank: Rank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
         for (number, page) in self.pages.iter_mut().enumerate() {
-            if page.earliest_us[rank as usize] <= limit_us {
-                page.earliest_us = [u64::MAX; 3];
-                for at in 0..page.entries.len() {
-                    page.cover(at);
-                    let state = &page.entries[at].state;
-                    if state.last_seen_us() <= limit_us && state.rank() == rank {
-                        list(Due { last_seen_us: state.last_seen_us(), slot: Self::slot(number, at) });
-                    }
-                }
+            if page.earliest_us[rank as usize] < times_us.end {
+                page.sift(
+                    |last_seen_us, own_rank| last_seen_us < times_us.end && own_rank == rank,
+                    |last_seen_us, at| {
+                        if last_seen_us >= times_us.start {
+                            list(Due { last_seen_us, slot: Self::slot(number, at) });
+                        }
+                    },
+                );
             }
         }
+    }
+
+    /// Keeps an entry that `list_silent` listed.
+    pub fn spare(&mut self, slot: u32) {
+        let (page, at) = Self::locate(slot);
+        self.pages[page].cover(at);
     }
 
     /// Visits the changed entries. Each counts as unchanged from now on, unless `visit` returns true.
@@ -236,6 +240,21 @@ impl<const N: usize, S: State> Page<N, S> {
     #[inline]
     fn earliest_us(&self) -> u64 {
         self.earliest_us[0].min(self.earliest_us[1]).min(self.earliest_us[2])
+    }
+
+    /// Lists the entries that `leave`, last first, and makes the bounds exact for the rest.
+    #[inline]
+    fn sift(&mut self, leave: impl Fn(u64, Rank) -> bool, mut list: impl FnMut(u64, usize)) {
+        let mut earliest_us = [u64::MAX; 3];
+        for (at, Entry { state, .. }) in self.entries.iter().enumerate().rev() {
+            let (last_seen_us, rank) = (state.last_seen_us(), state.rank());
+            if leave(last_seen_us, rank) {
+                list(last_seen_us, at);
+            } else {
+                earliest_us[rank as usize] = earliest_us[rank as usize].min(last_seen_us);
+            }
+        }
+        self.earliest_us = earliest_us;
     }
 
     /// Makes the bounds hold for the entry at `at`.
