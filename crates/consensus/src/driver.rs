@@ -196,7 +196,9 @@ async fn follow_leader<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Error {
         }
         let contact =
             if metrics.state.is_leader() { &metrics.last_quorum_acked } else { &metrics.last_leader_contact };
-        let in_touch = contact.as_ref().is_some_and(|at| at.elapsed() < LEADER_SILENCE);
+        // A sole voter is its own quorum, and nothing refreshes its time of contact.
+        let is_alone = metrics.state.is_leader() && metrics.membership_config.voter_ids().count() == 1;
+        let in_touch = is_alone || contact.as_ref().is_some_and(|at| at.elapsed() < LEADER_SILENCE);
         let leader = metrics.current_leader.as_ref().filter(|_| in_touch).map(Name::to_string);
         if publish(&local.leader, leader.clone()) {
             tracing::info!(leader = leader.as_deref().unwrap_or("none"), "the leader changed");
