@@ -24,6 +24,8 @@ use crate::spool::{self, Spool};
 const ROUND: Duration = Duration::from_millis(100);
 /// How long a live tap that has stopped waits for its answers. A failover fits in it.
 const LAST_ANSWERS: Duration = Duration::from_secs(15);
+/// Long enough for one more heartbeat to every node, which leaves the final books in the cluster's status.
+const LAST_HEARTBEAT: Duration = Duration::from_millis(400);
 /// How long a recorded tap tries to reach its first node. A live one never gives up.
 const FIRST_CONTACT: Duration = Duration::from_secs(60);
 
@@ -127,6 +129,9 @@ impl Agent {
         };
         if verdict.is_err() && !desk.hello.live {
             stop.store(true, Ordering::Relaxed);
+        }
+        if verdict.is_ok() {
+            std::thread::sleep(LAST_HEARTBEAT);
         }
         runtime.block_on(links.shutdown());
 

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_crosstap");
 /// Only a hang takes this long.
-pub const LIMIT: Duration = Duration::from_secs(150);
+pub const LIMIT: Duration = Duration::from_secs(90);
 
 /// The binary with the given words as arguments.
 pub fn crosstap(words: &str) -> Command {
