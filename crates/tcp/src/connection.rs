@@ -20,7 +20,7 @@ enum State {
     Tracked(Tracked),
 }
 
-const _: () = assert!(size_of::<Connection>() <= 208);
+const _: () = assert!(size_of::<Connection>() <= 224);
 
 impl Connection {
     pub fn open(tap: TapId, segment: &Segment, rules: &Rules) -> Connection {
@@ -105,6 +105,18 @@ impl Connection {
         match &self.0 {
             State::Tracked(tracked) => tracked.heap_bytes(),
             State::Opening(_) => 0,
+        }
+    }
+
+    /// Gives the address and size of each box that it points to, without reading them, so that they can be
+    /// prefetched.
+    #[inline]
+    pub fn heap_blocks(&self, mut visit: impl FnMut(*const u8, usize)) {
+        if let State::Tracked(tracked) = &self.0 {
+            for sender in &tracked.senders {
+                let blocks = [sender.stream.heap_block(), sender.lanes.as_deref().map(crate::block_of)];
+                blocks.into_iter().flatten().for_each(|(address, size)| visit(address, size));
+            }
         }
     }
 

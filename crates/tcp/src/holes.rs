@@ -92,12 +92,16 @@ impl Holes {
         self.list.iter()
     }
 
+    pub fn contains(&self, seq: u32) -> bool {
+        self.list.get(self.first_ending_after(seq)).is_some_and(|hole| !after(hole.start, seq))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.list.is_empty() && self.forgotten.is_none() && self.stray.is_none()
     }
 
     pub fn heap_bytes(&self) -> usize {
-        size_of::<Holes>() + self.list.capacity() * size_of::<Hole>()
+        self.list.capacity() * size_of::<Hole>()
     }
 
     /// Whether `seq` may lie in a hole that the list had no room for.

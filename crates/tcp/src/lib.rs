@@ -23,11 +23,13 @@ mod lanes;
 mod mirror;
 mod outcome;
 mod rtt;
+mod seen;
 mod sender;
 mod seq;
 mod stream;
 mod tally;
 mod tracked;
+mod trouble;
 
 pub use connection::Connection;
 pub use fit::Fit;
@@ -39,6 +41,12 @@ pub const STATE_VERSION: u8 = 1;
 
 /// The longest that a packet takes from one tap to the next.
 const MAX_TAP_DISTANCE_US: u64 = 100_000;
+
+/// The address and size of a value, found without reading it.
+#[inline]
+fn block_of<T>(value: &T) -> (*const u8, usize) {
+    (std::ptr::from_ref(value).cast(), size_of::<T>())
+}
 
 /// The settings that the inference depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,9 +13,20 @@ use crate::seq::{self, past};
 /// acknowledgement, a bare one must have been missed.
 const MAX_ACK_DELAY_US: i32 = 200_000;
 
+const ONLY_A_BOUND: u32 = 1 << 31;
+
+/// What is known so far of the shortest round trip.
+#[derive(Clone, Copy, Debug)]
+pub enum Estimate {
+    Unknown,
+    AtMost(u32),
+    About(u32),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rtt {
     pub samples: Samples,
+    /// With [`ONLY_A_BOUND`] set, the server's view of the handshake, which includes the client's pause.
     handshake_us: u32,
     /// By sender: the shortest time from one of its segments to the acknowledgement.
     side_us: [i32; 2],
@@ -70,11 +81,11 @@ impl Samples {
 
 impl Rtt {
     pub fn handshake_us(&self) -> Option<u32> {
-        (self.handshake_us != u32::MAX).then_some(self.handshake_us)
+        (self.handshake_us < ONLY_A_BOUND).then_some(self.handshake_us)
     }
 
-    pub fn set_handshake_us(&mut self, rtt_us: Option<u32>) {
-        self.handshake_us = rtt_us.unwrap_or(u32::MAX);
+    pub fn note_handshake(&mut self, rtt_us: u32, at_client: bool) {
+        self.handshake_us = self.handshake_us.min(if at_client { rtt_us } else { rtt_us | ONLY_A_BOUND });
     }
 
     #[inline]
@@ -86,11 +97,14 @@ impl Rtt {
         u32::try_from(i64::from(self.side_us(Side::Low)?) + i64::from(self.side_us(Side::High)?)).ok()
     }
 
-    /// The shortest round trip known so far.
     #[inline]
-    pub fn floor_us(&self) -> Option<u32> {
-        let sampled = if self.samples.count > 0 { self.samples.min_us } else { u32::MAX };
-        Some(sampled.min(self.handshake_us)).filter(|&us| us != u32::MAX)
+    pub fn estimate(&self) -> Estimate {
+        let sampled_us = if self.samples.count > 0 { self.samples.min_us } else { u32::MAX };
+        match sampled_us.min(self.handshake_us) {
+            u32::MAX => Estimate::Unknown,
+            rtt_us @ ..ONLY_A_BOUND => Estimate::About(rtt_us),
+            bound => Estimate::AtMost(bound - ONLY_A_BOUND),
+        }
     }
 
     pub fn forget(&mut self, sender: Side) {
@@ -129,6 +143,13 @@ impl Probe {
     fn new(awaits: Awaits, seq: u32, stamp: u32, segment: &Segment) -> Probe {
         let stamped = segment.marks.any(Marks::TIMESTAMPS);
         Probe { awaits, seq, time_us: seq::clock(segment), stamp: stamp as u16, stamped }
+    }
+
+    /// How long ago the timed segment came, if `segment` ends where it did.
+    #[inline]
+    pub fn age_of(&self, segment: &Segment) -> Option<u32> {
+        (self.awaits == Awaits::Ack && self.seq == seq::end(segment))
+            .then(|| seq::clock(segment).wrapping_sub(self.time_us))
     }
 
     /// The time from the data to its acknowledgement, `segment` being whichever of them was awaited.

@@ -4,10 +4,12 @@ use bitflags::bitflags;
 use crosstap_packet::{Flags, Marks, Segment, TapId};
 use crosstap_record::Taps;
 
+use crate::Rules;
 use crate::codec::{Reader, Wire, get_array};
 use crate::lanes::Lanes;
-use crate::mirror::{self, Print};
+use crate::mirror::{Latest, Print};
 use crate::rtt::Probe;
+use crate::seen::{Ack, Data, Seen};
 use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
 use crate::stream::{Context, Cover, Stream};
 use crate::tally::{Mss, is_zero_window};
@@ -27,8 +29,7 @@ bitflags! {
         const SYN_ACK = 1 << 5;
         const FIN = 1 << 6;
         const RESET = 1 << 7;
-        /// The latest segment advertised a zero window.
-        const WINDOW_SHUT = 1 << 8;
+        const ZERO_WINDOW = 1 << 8;
         /// The latest acknowledgement was a duplicate.
         const DUPLICATE_ACK = 1 << 9;
         /// The SYN was resent or badly stamped, so it times nothing.
@@ -44,7 +45,6 @@ bitflags! {
         const REFUSAL = 1 << 15;
         /// A bounded list lost information.
         const OVERFLOW = 1 << 16;
-        const EVER_SHUT = 1 << 17;
 
         const ANY_SYN = Shown::SYN.bits() | Shown::SYN_ACK.bits();
     }
@@ -70,56 +70,6 @@ pub struct Sender {
     pub ttl: u8,
     /// The largest segment that this endpoint offered to receive.
     pub mss: Mss,
-}
-
-/// What a sighting means for timing.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Seen {
-    /// It is on the direction's clock.
-    pub timed: bool,
-    pub data: Data,
-    pub ack: Ack,
-    /// The direction's clock is now another tap's.
-    pub moved: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Data {
-    #[default]
-    None,
-    InOrder,
-    OutOfOrder,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Ack {
-    #[default]
-    None,
-    Advances,
-    Duplicate,
-}
-
-impl Data {
-    #[inline]
-    pub fn of(cover: &Cover) -> Data {
-        match (cover.is_old(), cover.ahead > 0) {
-            (true, _) => Data::OutOfOrder,
-            (false, true) => Data::InOrder,
-            (false, false) => Data::None,
-        }
-    }
-}
-
-impl Ack {
-    #[inline]
-    pub fn of(segment: &Segment, highest: Option<u32>) -> Ack {
-        match highest {
-            _ if !segment.flags.any(Flags::ACK) => Ack::None,
-            Some(highest) if segment.ack == highest && seq::span(segment) == 0 => Ack::Duplicate,
-            Some(highest) if !after(segment.ack, highest) => Ack::None,
-            _ => Ack::Advances,
-        }
-    }
 }
 
 /// Whether a segment has ACK and none of SYN, FIN and RST.
@@ -168,8 +118,8 @@ impl Sender {
     /// Takes in the next segment or acknowledgement of a flowing stream, and nothing else: `None` leaves the
     /// state unchanged. It is a short cut through [`Sender::observe`].
     #[inline(always)]
-    pub fn try_observe_ordinary(&mut self, tap: TapId, segment: &Segment) -> Option<Seen> {
-        let settled = Shown::PLAIN_ACK | Shown::WINDOW_SHUT | Shown::RIVAL_ISNS;
+    pub fn try_observe_ordinary(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Seen> {
+        let settled = Shown::PLAIN_ACK | Shown::RIVAL_ISNS;
         if !is_ordinary(segment)
             || segment.marks.0 & !(Marks::TIMESTAMPS | Marks::OPTIONS_CUT).0 != 0
             || segment.window == 0
@@ -178,7 +128,7 @@ impl Sender {
             return None;
         }
         let seen = if self.lanes.is_some() {
-            self.try_observe_ordinary_in_series(tap, segment)?
+            self.try_observe_ordinary_in_series(tap, segment, rules)?
         } else if (tap, segment.ttl) == (self.tap, self.ttl) {
             let seen = Seen::of_ordinary(segment, &self.stream, self.ack)?;
             self.advance(segment, Print::of(segment));
@@ -211,11 +161,12 @@ impl Sender {
             self.tap = tap;
         }
         let print = Print::of(segment);
-        let since_us = seq::clock(segment).wrapping_sub(self.last_us);
+        let latest =
+            Latest { print: self.print, time_us: self.last_us, stream: &self.stream, probe: &self.probe };
         let alone = self.lanes.is_none()
             && tap == self.tap
             && (self.ttl == segment.ttl || self.ttl == 0)
-            && (first || !mirror::betrays_mirror(segment, print, self.print, since_us, &self.stream));
+            && (first || !latest.is_copied_by(segment, print));
         let (seen, counted) = if alone {
             self.ttl = segment.ttl;
             (self.observe_alone(segment, context), true)
@@ -227,10 +178,6 @@ impl Sender {
         if counted {
             self.note_ack(segment, peer_next);
             self.note_latest(segment, print);
-            self.shown.remove(Shown::WINDOW_SHUT);
-            if is_zero_window(segment) {
-                self.shown.insert(Shown::WINDOW_SHUT | Shown::EVER_SHUT);
-            }
         }
         seen
     }
@@ -257,7 +204,7 @@ impl Sender {
     }
 
     /// Whether a segment's acknowledgement or timestamp shows that it was sent after all that was seen.
-    pub fn is_newest(&self, segment: &Segment) -> bool {
+    pub fn has_older_numbers_than(&self, segment: &Segment) -> bool {
         Ack::of(segment, self.highest_ack()) == Ack::Advances
             || (segment.marks.any(Marks::TIMESTAMPS)
                 && self.has(Shown::TIMESTAMPS)
@@ -313,6 +260,9 @@ impl Sender {
         } else if acks {
             self.shown.insert(Shown::PLAIN_ACK);
         }
+        if is_zero_window(segment) {
+            self.shown.insert(Shown::ZERO_WINDOW);
+        }
         if segment.flags.any(Flags::FIN) && seq::end(segment) == self.stream.next {
             self.shown.insert(Shown::FIN);
         }
@@ -328,7 +278,7 @@ impl Sender {
             (self.first_ack, self.ack) = (ack, ack);
         } else if seq::distance(ack, self.ack) <= MAX_JUMP {
             self.ack = seq::later(self.ack, ack);
-            let overtaken = !self.has(Shown::SYN_ACK) && self.sightings < 1 << 10;
+            let overtaken = self.shown & Shown::ANY_SYN == Shown::SYN && self.sightings < 1 << 10;
             if overtaken && self.first_ack.wrapping_sub(ack) <= MAX_JUMP {
                 self.first_ack = ack;
             }
@@ -336,24 +286,7 @@ impl Sender {
             self.ack = ack;
         }
     }
-}
 
-impl Seen {
-    /// The verdict on an ordinary segment that continues `stream` and says something new.
-    #[inline(always)]
-    pub fn of_ordinary(segment: &Segment, stream: &Stream, ack: u32) -> Option<Seen> {
-        let acked = segment.ack.wrapping_sub(ack);
-        (stream.simply_continues(segment.seq, segment.len) && acked <= MAX_JUMP && acked | segment.len != 0)
-            .then_some(Seen {
-                timed: true,
-                data: if segment.len > 0 { Data::InOrder } else { Data::None },
-                ack: if acked > 0 { Ack::Advances } else { Ack::None },
-                moved: false,
-            })
-    }
-}
-
-impl Sender {
     /// Times are stored as distances from the connection's last one, and acknowledgements as distances from
     /// the other direction's stream, which the caller stores.
     #[inline]

@@ -3,9 +3,11 @@
 use crosstap_packet::{Flags, Segment};
 
 use crate::codec::{Wire, wire_struct};
-use crate::holes::{Gaps, Hole, Holes, Opener};
+use crate::holes::{Gaps, Hole, Opener};
+use crate::rtt::Estimate;
 use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
 use crate::tally::{Mss, Tally};
+use crate::trouble::Trouble;
 
 /// Holes are swept whenever the stream crosses a multiple of 2 to this power.
 const SWEEP_BITS: u32 = 18;
@@ -18,32 +20,22 @@ const KEEP_ALIVE_SILENCE_US: u32 = 1_000_000;
 pub struct Stream {
     pub start: u32,
     pub next: u32,
-    pub trouble: Option<Box<Trouble>>,
-}
-
-/// What only a stream with loss, reordering or stalls needs.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Trouble {
-    tally: Tally,
-    gaps: Gaps,
-    holes: Option<Box<Holes>>,
+    trouble: Trouble,
 }
 
 wire_struct!(Stream { start, next - start, trouble });
-wire_struct!(Trouble { tally, gaps, holes });
 
 /// What the rest of the connection knows at the moment a segment arrives.
 #[derive(Clone, Copy, Debug)]
 pub struct Context {
     pub lag_us: u32,
-    pub rtt_us: Option<u32>,
+    pub rtt: Estimate,
     pub mss: Mss,
     /// The receiver's highest acknowledgement.
     pub ack: Option<u32>,
     /// Whether `ack` is free of answers to segments that are yet to be shown.
     pub ack_is_timely: bool,
     pub peer_finished: bool,
-    pub peer_window_shut: bool,
     pub peer_ever_stalled: bool,
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub young: bool,
@@ -89,7 +81,7 @@ impl Cover {
 
 impl Stream {
     pub fn at(seq: u32) -> Stream {
-        Stream { start: seq, next: seq, trouble: None }
+        Stream { start: seq, next: seq, trouble: Trouble::default() }
     }
 
     /// Whether a segment of `len` bytes at `seq` needs nothing but moving `next`.
@@ -98,45 +90,52 @@ impl Stream {
         seq == self.next && (u64::from(seq) ^ (u64::from(seq) + u64::from(len))) >> SWEEP_BITS == 0
     }
 
+    #[inline]
     pub fn tally(&self) -> Tally {
-        self.trouble.as_ref().map_or_else(Tally::default, |trouble| trouble.tally)
+        self.trouble.tally()
     }
 
-    pub fn tally_mut(&mut self) -> &mut Tally {
-        &mut self.trouble.get_or_insert_default().tally
-    }
-
-    pub fn set_tally(&mut self, tally: Tally) {
-        if self.trouble.is_some() || tally != Tally::default() {
-            *self.tally_mut() = tally;
-        }
+    #[inline]
+    pub fn edit_tally(&mut self, edit: impl FnOnce(&mut Tally)) {
+        self.trouble.edit_tally(edit);
     }
 
     /// The gaps that are settled. More may be among the holes.
     pub fn gaps(&self) -> Gaps {
-        self.trouble.as_ref().map_or_else(Gaps::default, |trouble| trouble.gaps)
+        self.trouble.boxed().map_or_else(Gaps::default, |boxed| boxed.gaps)
     }
 
     pub fn holes(&self) -> impl DoubleEndedIterator<Item = &Hole> {
-        self.trouble.iter().flat_map(|trouble| &trouble.holes).flat_map(|holes| holes.iter())
+        self.trouble.boxed().into_iter().flat_map(|boxed| boxed.holes.iter())
+    }
+
+    /// Whether a segment lies below the edge and does not start in a hole.
+    #[inline]
+    pub fn holds(&self, segment: &Segment) -> bool {
+        !after(seq::end(segment), self.next)
+            && !self.trouble.boxed().is_some_and(|boxed| boxed.holes.contains(segment.seq))
     }
 
     #[inline]
     pub fn has_holes(&self) -> bool {
-        self.trouble.as_ref().is_some_and(|trouble| trouble.holes.is_some())
+        self.trouble.boxed().is_some_and(|boxed| !boxed.holes.is_idle())
     }
 
+    #[inline]
     pub fn heap_bytes(&self) -> usize {
-        self.trouble
-            .as_ref()
-            .map_or(0, |trouble| size_of::<Trouble>() + trouble.holes.as_ref().map_or(0, |h| h.heap_bytes()))
+        self.trouble.boxed().map_or(0, |boxed| size_of_val(boxed) + boxed.holes.heap_bytes())
+    }
+
+    #[inline]
+    pub fn heap_block(&self) -> Option<(*const u8, usize)> {
+        self.trouble.boxed().map(crate::block_of)
     }
 
     /// Counts a segment that [`Stream::cover`] has placed.
     #[inline]
     pub fn count(&mut self, segment: &Segment, cover: &Cover, in_order_here: bool, context: &Context) {
         if Tally::concerns(segment, cover) {
-            self.tally_mut().count(segment, cover, in_order_here, context);
+            self.edit_tally(|tally| tally.count(segment, cover, in_order_here, context));
         }
     }
 
@@ -165,7 +164,7 @@ impl Stream {
         };
         if (offset != 0 || (before ^ self.next) >> SWEEP_BITS != 0) && self.has_holes() {
             let next = self.next;
-            self.edit_holes(|holes, gaps| {
+            self.trouble.edit_holes(|holes, gaps| {
                 holes.sweep(next, context.ack, seq::clock(segment), context.lag_us, gaps)
             });
         }
@@ -182,7 +181,7 @@ impl Stream {
             self.start = segment.seq;
         } else {
             let hole = Hole::new(self.next, segment.seq, opener);
-            self.edit_holes(|holes, gaps| holes.insert(hole, gaps));
+            self.trouble.edit_holes(|holes, gaps| holes.insert(hole, gaps));
         }
         self.next = seq::end(segment);
         Cover { ahead: seq::span(segment), jumped: true, ..Cover::default() }
@@ -203,7 +202,7 @@ impl Stream {
         }
         let mut cover = Cover { ahead: past(end, self.next).max(0) as u32, ..Cover::default() };
         if self.has_holes() {
-            (cover.filled, cover.opener, cover.unsure) = self.edit_holes(|holes, gaps| {
+            (cover.filled, cover.opener, cover.unsure) = self.trouble.edit_holes(|holes, gaps| {
                 let (filled, opener) = holes.fill(start, end, gaps);
                 (filled, opener, opener.is_none() && holes.may_have_forgotten(start))
             });
@@ -212,7 +211,7 @@ impl Stream {
             if after(self.start, end) {
                 let mut hole = Hole::new(end, self.start, context.origin);
                 hole.predates_capture = !segment.flags.any(Flags::SYN);
-                self.edit_holes(|holes, gaps| holes.insert(hole, gaps));
+                self.trouble.edit_holes(|holes, gaps| holes.insert(hole, gaps));
             }
             cover.filled = cover.filled.wrapping_add(seq::earlier(end, self.start).wrapping_sub(start));
             cover.opener = Some(context.origin);
@@ -232,7 +231,7 @@ impl Stream {
             && !segment.flags.any(Flags::SYN | Flags::FIN)
             && self.holes().next_back().is_none_or(|hole| hole.end != self.next)
             && match context.ack {
-                Some(ack) => context.peer_window_shut || !after(self.next, ack),
+                Some(ack) => context.peer_ever_stalled || !after(self.next, ack),
                 None => context.silence_us >= KEEP_ALIVE_SILENCE_US,
             }
     }
@@ -242,7 +241,7 @@ impl Stream {
     fn cover_stray(&mut self, segment: &Segment) -> Cover {
         let (next, end) = (self.next, seq::end(segment));
         let opener = Opener::of(segment, 0);
-        let confirmed = self.edit_holes(|holes, gaps| {
+        let confirmed = self.trouble.edit_holes(|holes, gaps| {
             let previous = holes.stray.replace((segment.seq, end));
             let Some((first, first_end)) = previous.filter(|&(first, first_end)| {
                 first != segment.seq && segment.seq.wrapping_sub(first_end) <= MAX_JUMP
@@ -265,15 +264,5 @@ impl Stream {
             self.next = end;
         }
         Cover { ahead: seq::span(segment), jumped: true, ..Cover::default() }
-    }
-
-    fn edit_holes<T>(&mut self, edit: impl FnOnce(&mut Holes, &mut Gaps) -> T) -> T {
-        let trouble = self.trouble.get_or_insert_default();
-        let holes = trouble.holes.get_or_insert_default();
-        let result = edit(holes, &mut trouble.gaps);
-        if holes.is_idle() {
-            trouble.holes = None;
-        }
-        result
     }
 }

@@ -4,6 +4,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 
 use crate::codec::{Wire, wire_struct};
 use crate::holes::Opener;
+use crate::rtt::Estimate;
 use crate::seq::{self, after, past};
 use crate::stream::{Context, Cover};
 
@@ -99,7 +100,7 @@ impl Tally {
                 // Clocks and path lengths differ between taps, so their relative order proves nothing.
                 _ if in_order_here => return,
                 Some(cause) => cause,
-                None => by_age(seq::clock(segment).wrapping_sub(opener.time_us), context.rtt_us),
+                None => by_age(seq::clock(segment).wrapping_sub(opener.time_us), context.rtt),
             },
             None => return,
         };
@@ -163,12 +164,20 @@ fn by_headers(segment: &Segment, opener: &Opener) -> Option<Cause> {
 }
 
 /// A sender needs about one round trip to learn of a hole.
-fn by_age(age_us: u32, rtt_us: Option<u32>) -> Cause {
-    match rtt_us {
-        Some(rtt_us) if age_us < rtt_us / 4 * 3 => Cause::Reordered,
-        Some(_) => Cause::Resent,
-        None if age_us < SURELY_REORDERED_US => Cause::Reordered,
-        None if age_us > SURELY_RESENT_US => Cause::Resent,
-        None => Cause::Unknown,
+fn by_age(age_us: u32, rtt: Estimate) -> Cause {
+    let (reordered_us, resent_us) = match rtt {
+        Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
+        Estimate::AtMost(bound_us) => (
+            (bound_us / 4).clamp(SURELY_REORDERED_US, SURELY_REORDERED_US * 3),
+            (bound_us / 4 * 3).min(SURELY_RESENT_US),
+        ),
+        Estimate::Unknown => (SURELY_REORDERED_US, SURELY_RESENT_US),
+    };
+    if age_us >= resent_us {
+        Cause::Resent
+    } else if age_us < reordered_us {
+        Cause::Reordered
+    } else {
+        Cause::Unknown
     }
 }

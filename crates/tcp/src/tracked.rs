@@ -6,9 +6,11 @@ use crate::Rules;
 use crate::codec::{Reader, Wire};
 use crate::holes::Opener;
 use crate::rtt::{Awaits, Probe, Rtt};
-use crate::sender::{Ack, Data, Seen, Sender, Shown, is_ordinary, is_refusal};
+use crate::seen::{Ack, Data, Seen};
+use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
 use crate::seq::{self, after};
 use crate::stream::{Context, Stream};
+use crate::tally::Mss;
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
@@ -51,7 +53,7 @@ impl Tracked {
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         self.last_us = self.last_us.max(segment.time_us);
         let mut sides = self.sides(segment.sender);
-        match sides.sender.try_observe_ordinary(tap, segment) {
+        match sides.sender.try_observe_ordinary(tap, segment, rules) {
             Some(seen) => sides.time(segment, seen, rules),
             None => self.observe_any(tap, segment, rules),
         }
@@ -74,6 +76,7 @@ impl Tracked {
         let segment = &sides.follow_isn(segment);
         let handshake_us = sides.handshake_rtt_us(segment);
         let peer_next = sides.peer.has(Shown::POSITION).then_some(sides.peer.stream.next);
+        let resent_before = segment.flags.any(Flags::SYN).then(|| sides.sender.stream.tally().resent);
         let mut seen = sides.sender.observe(tap, segment, peer_next, &context);
         seen.timed &= !segment.marks.any(Marks::RESTAMPED);
         if seen.moved {
@@ -81,15 +84,15 @@ impl Tracked {
             sides.rtt.forget(Side::High);
             (sides.sender.probe, sides.peer.probe) = Default::default();
         }
-        if segment.flags.any(Flags::SYN)
-            && (sides.sender.stream.tally().resent > 0 || segment.marks.any(Marks::RESTAMPED))
-        {
+        if resent_before.is_some_and(|before| {
+            sides.sender.stream.tally().resent > before || segment.marks.any(Marks::RESTAMPED)
+        }) {
             sides.sender.shown.insert(Shown::SYN_UNTIMED);
             sides.rtt.forget(sides.side);
             seen.data = Data::OutOfOrder;
         }
-        if handshake_us.is_some() && seen.timed {
-            sides.rtt.set_handshake_us(handshake_us);
+        if let Some(handshake_us) = handshake_us.filter(|_| seen.timed) {
+            sides.rtt.note_handshake(handshake_us, sides.sender.has(Shown::SYN));
         }
         sides.time(segment, seen, rules);
     }
@@ -106,13 +109,12 @@ impl Sides<'_> {
         let ts_val = sender.has(Shown::TIMESTAMPS).then_some(sender.ts_val);
         Context {
             lag_us: rules.lag_us(),
-            rtt_us: self.rtt.floor_us(),
-            mss: peer.mss,
+            rtt: self.rtt.estimate(),
+            mss: if peer.mss == Mss::default() { sender.mss } else { peer.mss },
             ack: peer.highest_ack(),
             ack_is_timely: sender.tap == peer.tap || self.rtt.side_us(self.side) > Some(TIMELY_SIDE_US),
             peer_finished: peer.has(Shown::FIN),
-            peer_window_shut: peer.has(Shown::WINDOW_SHUT),
-            peer_ever_stalled: peer.has(Shown::EVER_SHUT),
+            peer_ever_stalled: peer.has(Shown::ZERO_WINDOW),
             young: sender.is_young(),
             silence_us: seq::clock(segment).wrapping_sub(sender.last_us),
             origin: Opener { time_us: first_us, ts_val, ..Opener::default() },
@@ -158,13 +160,17 @@ impl Sides<'_> {
         Segment { seq, ..*segment }
     }
 
-    /// The time since the SYN, if this is the bare acknowledgement that completes the handshake.
+    /// The time since the sender's SYN, if this segment shows that the answer to it has arrived: the client's
+    /// bare acknowledgement, or whatever the server sends next.
     #[inline]
     fn handshake_rtt_us(&self, segment: &Segment) -> Option<u32> {
         let sender = &*self.sender;
-        let only_syn = sender.shown & (Shown::SYN | Shown::PLAIN_ACK | Shown::RESET) == Shown::SYN;
-        (only_syn && is_ordinary(segment) && segment.len == 0 && segment.seq == sender.stream.next)
-            .then_some(seq::clock(segment).wrapping_sub(sender.last_us))
+        let answered = match sender.shown & (Shown::ANY_SYN | Shown::PLAIN_ACK | Shown::RESET) {
+            Shown::SYN => segment.len == 0 && segment.seq == sender.stream.next,
+            Shown::SYN_ACK => true,
+            _ => false,
+        };
+        (answered && is_ordinary(segment)).then_some(seq::clock(segment).wrapping_sub(sender.last_us))
     }
 
     /// Starts, cancels and completes the two directions' probes.

@@ -9,26 +9,27 @@
 //! kept per packet: whether lanes are in series is judged from whether they keep showing the same bytes.
 
 mod between;
+mod evidence;
+mod observe;
+mod short_cut;
 
-use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_packet::{Segment, TapId};
 use crosstap_record::Taps;
 use smallvec::{SmallVec, smallvec};
 
 use self::between::Between;
+use self::evidence::Evidence;
 use crate::codec::{Wire, wire_struct};
-use crate::mirror::{self, Mirror, Print};
-use crate::sender::{Ack, Data, Seen, Sender, Shown};
-use crate::seq::{self, after};
-use crate::stream::{Context, Cover, Stream};
+use crate::mirror::{Latest, Mirror, Print};
+use crate::seen::Ack;
+use crate::sender::{Sender, Shown};
+use crate::seq;
+use crate::stream::Stream;
 use crate::tally::Tally;
 
 const MAX_LANES: usize = 250;
 /// Further TTLs at a tap share its last lane.
 const MAX_LANES_PER_TAP: usize = 4;
-
-/// The evidence at which lanes count as in series for good. Above zero they do for now.
-const PROVEN: i8 = 24;
-const LEAST_EVIDENCE: i8 = -32;
 
 /// A lane in series that has missed fewer packets than this may just be behind a lossy link.
 const MISSES_TO_RETIRE: u8 = 8;
@@ -41,7 +42,7 @@ pub struct Lanes {
     mirror: Option<Box<Mirror>>,
     /// Loss between lanes of which one has retired since.
     settled: Option<Box<Between>>,
-    evidence: i8,
+    evidence: Evidence,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,32 +58,28 @@ struct Lane {
     ttl: u8,
     /// Packets counted at other lanes since its latest one.
     missed: u8,
+    /// In parallel, how far its stamps trail the leading lane's, in units of 4 ms.
+    lag: u8,
     active: bool,
     has_position: bool,
     has_ack: bool,
 }
 
 wire_struct!(Lanes { copies, copied_bytes, list, mirror, settled, evidence });
-wire_struct!(Lane { stream, ack, print, since_us, owed, tap, ttl, missed, active, has_position, has_ack });
-
-/// A sighting's place among all that the direction's lanes have shown.
-struct Standing {
-    cover: Cover,
-    /// It was sent after everything seen so far.
-    newest: bool,
-    /// Its own lane has shown nothing that follows it in sequence.
-    in_order_here: bool,
-    /// It comes soon enough after the latest packet to be a copy.
-    timely: bool,
-    /// Its lane has shown nothing before.
-    joins: bool,
-}
-
-impl Standing {
-    fn is_new(&self) -> bool {
-        self.newest || self.cover.has_news()
-    }
-}
+wire_struct!(Lane {
+    stream,
+    ack,
+    print,
+    since_us,
+    owed,
+    tap,
+    ttl,
+    missed,
+    lag,
+    active,
+    has_position,
+    has_ack
+});
 
 impl Lane {
     fn highest_ack(&self) -> Option<u32> {
@@ -105,6 +102,12 @@ impl Lane {
     }
 
     #[inline]
+    fn is_gone(&self, evidence: Evidence, now_us: u32, lag_us: u32) -> bool {
+        let patience = if evidence.says_series() { MISSES_TO_RETIRE } else { 1 };
+        self.active && self.missed >= patience && now_us.wrapping_sub(self.since_us) > lag_us
+    }
+
+    #[inline]
     fn miss(&mut self, now_us: u32) {
         if self.missed == 0 {
             self.since_us = now_us;
@@ -115,12 +118,6 @@ impl Lane {
 }
 
 impl Lanes {
-    fn of(sender: &Sender) -> Lanes {
-        let (tap, ttl, print, since_us) = (sender.tap, sender.ttl, sender.print, sender.last_us);
-        let first = Lane { tap, ttl, print, since_us, active: true, ..Lane::default() };
-        Lanes { list: smallvec![first], ..Lanes::default() }
-    }
-
     pub fn taps(&self) -> Taps {
         let mut taps: Taps = self.list.iter().map(|lane| lane.tap).collect();
         taps.sort_unstable();
@@ -143,7 +140,7 @@ impl Lanes {
     }
 
     fn in_series(&self) -> bool {
-        self.evidence > 0
+        self.evidence.says_series()
     }
 
     fn active(&self) -> impl Iterator<Item = &Lane> {
@@ -167,15 +164,20 @@ impl Lanes {
         Some(self.list.len() - 1)
     }
 
-    fn is_mirror_copy(&mut self, at: usize, segment: &Segment, print: Print, shared: &Stream) -> bool {
+    fn is_mirror_copy(&mut self, at: usize, segment: &Segment, print: Print, sender: &Sender) -> bool {
         let lane = &self.list[at];
-        let stream = if self.in_series() && self.active().count() > 1 { &lane.stream } else { shared };
-        let since_us = seq::clock(segment).wrapping_sub(lane.since_us);
-        let betrayed = lane.active && mirror::betrays_mirror(segment, print, lane.print, since_us, stream);
-        if betrayed && self.mirror.is_none() {
-            self.mirror = Some(Box::new(Mirror::starting_with(lane.print, lane.since_us, at as u8)));
+        let stream = if self.active().count() > 1 { &lane.stream } else { &sender.stream };
+        let latest = Latest { print: lane.print, time_us: lane.since_us, stream, probe: &sender.probe };
+        let obvious = lane.active && latest.is_copied_by(segment, print);
+        if obvious && self.mirror.is_none() {
+            self.mirror = Some(Box::new(Mirror::found_by(segment)));
         }
-        self.mirror.as_mut().is_some_and(|mirror| mirror.is_copy(segment, print, at as u8)) || betrayed
+        // Only a lane in series knows its own holes, and a new lane has shown nothing.
+        let stream = if lane.active && self.evidence.says_series() { stream } else { &sender.stream };
+        let active = lane.active;
+        self.mirror
+            .as_mut()
+            .is_some_and(|mirror| mirror.is_copy(segment, at as u8, stream, obvious) && active)
     }
 
     fn count_copy(&mut self, is_copy: bool, bytes: u32) {
@@ -185,15 +187,16 @@ impl Lanes {
 
     /// Makes every lane's counts the direction's, so that only later events tell them apart.
     fn level(&mut self, tally: Tally) {
-        self.list.iter_mut().filter(|lane| lane.active).for_each(|lane| lane.stream.set_tally(tally));
+        self.list
+            .iter_mut()
+            .filter(|lane| lane.active)
+            .for_each(|lane| lane.stream.edit_tally(|own| *own = tally));
     }
 
     /// Owes a counted packet to the other lanes, and retires those that have fallen silent.
     fn pass_over_others(&mut self, at: usize, now_us: u32, lag_us: u32, sender: &Sender) {
-        let patience = if self.in_series() { MISSES_TO_RETIRE } else { 1 };
-        let is_gone = |lane: &Lane| {
-            lane.active && lane.missed >= patience && now_us.wrapping_sub(lane.since_us) > lag_us
-        };
+        let evidence = self.evidence;
+        let is_gone = |lane: &Lane| lane.is_gone(evidence, now_us, lag_us);
         for (_, lane) in self.list.iter_mut().enumerate().filter(|(other, lane)| *other != at && lane.active)
         {
             lane.miss(now_us);
@@ -216,51 +219,11 @@ impl Lanes {
 }
 
 impl Sender {
-    /// The short cut for two lanes in series: the leader brings the next segment, or the follower its copy.
-    #[inline]
-    pub fn try_observe_ordinary_in_series(&mut self, tap: TapId, segment: &Segment) -> Option<Seen> {
-        let lanes = self.lanes.as_deref_mut()?;
-        let [a, b] = &mut lanes.list[..] else { return None };
-        let (lane, other) = if (a.tap, a.ttl) == (tap, segment.ttl) { (a, b) } else { (b, a) };
-        if (lane.tap, lane.ttl) != (tap, segment.ttl)
-            || !(lane.active && other.active && lane.has_position && lane.has_ack)
-            || lanes.evidence < PROVEN
-            || lanes.mirror.is_some()
-        {
-            return None;
-        }
-        let seen = Seen::of_ordinary(segment, &lane.stream, lane.ack)?;
-        let (print, end) = (Print::of(segment), segment.seq.wrapping_add(segment.len));
-        let leads = segment.seq == self.stream.next && lane.ack == self.ack;
-        let follows = lane.owed > 0
-            && !after(end, self.stream.next)
-            && !after(segment.ack, self.ack)
-            && !after(segment.ts_val, self.ts_val)
-            && (segment.len == 0 || !self.stream.has_holes());
-        if leads && other.missed < MISSES_TO_RETIRE - 1 {
-            lane.owed = 0;
-            other.miss(seq::clock(segment));
-        } else if follows {
-            lane.owed -= 1;
-            lanes.copies = lanes.copies.wrapping_add(1);
-            lanes.copied_bytes = lanes.copied_bytes.wrapping_add(segment.len.into());
-        } else {
-            return None;
-        }
-        lane.stream.next = end;
-        lane.note_latest(segment, print);
-        if leads {
-            self.advance(segment, print);
-        }
-        Some(if (tap, segment.ttl) == (self.tap, self.ttl) { seen } else { Seen::default() })
-    }
-
     /// Adds sightings that were copies at their own tap. `same_ttl` says that more such copies will come.
     pub fn add_mirror_copies(&mut self, copies: u64, same_ttl: bool) {
-        let mut lanes = self.lanes.take().unwrap_or_else(|| Box::new(Lanes::of(self)));
+        let mut lanes = self.take_lanes();
         if same_ttl {
-            let packets = self.sightings.max(1);
-            let fold = u8::try_from(copies.div_ceil(packets) + 1).unwrap_or(u8::MAX);
+            let fold = u8::try_from(copies.div_ceil(self.sightings.max(1)) + 1).unwrap_or(u8::MAX);
             lanes.mirror = Some(Box::new(Mirror::folding(fold)));
         }
         lanes.copies = lanes.copies.wrapping_add(copies);
@@ -268,220 +231,11 @@ impl Sender {
         self.lanes = Some(lanes);
     }
 
-    /// The analysis of a segment that may be a copy. Also returns whether it counts as a packet.
-    pub fn observe_in_lanes(
-        &mut self,
-        tap: TapId,
-        segment: &Segment,
-        print: Print,
-        context: &Context,
-    ) -> (Seen, bool) {
-        let mut lanes = self.lanes.take().unwrap_or_else(|| Box::new(Lanes::of(self)));
-        let outcome = match lanes.find(tap, segment.ttl) {
-            Some(at) if lanes.is_mirror_copy(at, segment, print, &self.stream) => {
-                lanes.count_copy(true, segment.len);
-                (Seen::default(), false)
-            }
-            Some(at) => self.observe_in_lane(&mut lanes, at, segment, print, context),
-            None => {
-                self.shown.insert(Shown::OVERFLOW);
-                (Seen { timed: false, ..self.observe_alone(segment, context) }, true)
-            }
-        };
-        self.lanes = Some(lanes);
-        outcome
-    }
-
-    fn observe_in_lane(
-        &mut self,
-        lanes: &mut Lanes,
-        at: usize,
-        segment: &Segment,
-        print: Print,
-        context: &Context,
-    ) -> (Seen, bool) {
-        let (tap, ttl, joins) = (lanes.list[at].tap, lanes.list[at].ttl, !lanes.list[at].active);
-        if (self.tap, self.ttl) == (tap, 0) {
-            self.ttl = ttl;
-        }
-        if lanes.active().count() == 1 {
-            if !joins {
-                lanes.list[at].note_latest(segment, print);
-                return (self.observe_alone(segment, context), true);
-            }
-            lanes.list.iter_mut().filter(|lane| lane.active).for_each(|lane| lane.inherit(self));
-        }
-        let was_behind = (lanes.list[at].stream.next, lanes.list[at].ack) != (self.stream.next, self.ack);
-        let in_order_here = lanes.active().all(|lane| {
-            lane.tap != tap
-                || (lane.ttl != ttl && lanes.in_series())
-                || !lane.has_position
-                || !after(lane.stream.next, segment.seq)
-        });
-        let in_order_here = in_order_here || joins;
-        let newest = self.is_newest(segment);
-        let cover = self.cover(segment, in_order_here && !joins, context);
-        let standing = Standing {
-            cover,
-            newest: newest || cover.ahead > 0 || cover.jumped,
-            in_order_here,
-            timely: seq::clock(segment).wrapping_sub(self.last_us) <= context.lag_us,
-            joins,
-        };
-        if lanes.evidence < PROVEN {
-            let echoes =
-                !newest && standing.timely && self.echoes(lanes, at, segment, print, &standing, context);
-            let was_in_series = lanes.in_series();
-            lanes.evidence = match lanes.evidence {
-                _ if echoes && joins && segment.flags.any(Flags::SYN) => PROVEN,
-                evidence if echoes && evidence < 0 => evidence / 2 + 4,
-                evidence if echoes => evidence + 4,
-                evidence if standing.is_new() && was_behind && !joins => {
-                    evidence.saturating_sub(1).max(LEAST_EVIDENCE)
-                }
-                evidence => evidence,
-            };
-            if lanes.in_series() && !was_in_series {
-                lanes.level(self.stream.tally());
-            }
-        }
-        let (mut seen, counted) = if lanes.in_series() && !(joins && standing.newest && cover.repeated == 0) {
-            self.observe_in_series(lanes, at, segment, &standing, context)
-        } else {
-            (self.observe_in_parallel(&mut lanes.list[at], segment, &standing, context), true)
-        };
-        lanes.list[at].active = true;
-        lanes.list[at].note_latest(segment, print);
-        if counted {
-            lanes.pass_over_others(at, seq::clock(segment), context.lag_us, self);
-            if !lanes.active().any(|lane| (lane.tap, lane.ttl) == (self.tap, self.ttl)) {
-                seen.moved = tap != self.tap;
-                (self.tap, self.ttl) = (tap, ttl);
-            }
-        }
-        (seen, counted)
-    }
-
-    /// Whether a sighting looks like the copy of one at another lane.
-    fn echoes(
-        &self,
-        lanes: &Lanes,
-        at: usize,
-        segment: &Segment,
-        print: Print,
-        standing: &Standing,
-        context: &Context,
-    ) -> bool {
-        let lane = &lanes.list[at];
-        let repeats_print = lanes
-            .list
-            .iter()
-            .enumerate()
-            .any(|(other, lane)| other != at && lane.active && lane.print == print);
-        if seq::span(segment) > 0 {
-            let maybe_original = lanes.evidence < 0 && self.may_be_late_original(segment);
-            return standing.cover.repeated > 0
-                && !maybe_original
-                && (standing.in_order_here || repeats_print);
-        }
-        // Picked up midway, a stream of bare acknowledgements offers nothing better than a second lane
-        // that appears at once and says nothing new.
-        let appears_at_once = standing.joins
-            && !self.has(Shown::ANY_SYN)
-            && seq::clock(segment).wrapping_sub(context.origin.time_us) <= context.lag_us;
-        let distinctive =
-            mirror::is_distinctive(segment) || Ack::of(segment, lane.highest_ack()) == Ack::Advances;
-        !standing.is_new() && (appears_at_once || (repeats_print && (distinctive || standing.joins)))
-    }
-
-    /// Whether a segment may be the first transmission of bytes whose retransmission a faster clock showed first.
-    fn may_be_late_original(&self, segment: &Segment) -> bool {
-        self.stream.tally().refills() > 0 && seq::end(segment) != self.stream.next
-    }
-
-    fn observe_in_parallel(
-        &mut self,
-        lane: &mut Lane,
-        segment: &Segment,
-        standing: &Standing,
-        context: &Context,
-    ) -> Seen {
-        let Standing { cover, in_order_here, .. } = standing;
-        if cover.repeated > 0
-            && *in_order_here
-            && standing.timely
-            && !standing.newest
-            && self.may_be_late_original(segment)
-        {
-            let tally = self.stream.tally_mut();
-            tally.repeats = tally.repeats.saturating_add(1);
-        } else {
-            self.stream.count(segment, cover, *in_order_here, context);
-        }
-        let ack = Ack::of(segment, lane.highest_ack());
-        if standing.joins && standing.newest {
-            lane.inherit(self);
-        } else if !segment.flags.any(Flags::RST) {
-            if !lane.has_position {
-                (lane.stream, lane.has_position) = (Stream::at(segment.seq), true);
-            }
-            lane.stream.next = seq::later(lane.stream.next, seq::end(segment));
-        }
-        lane.owed = match (standing.newest, standing.joins) {
-            (true, _) => 0,
-            (false, true) => u32::MAX / 2,
-            (false, false) => lane.owed,
-        };
-        let data = if *in_order_here && cover.has_news() && cover.repeated == 0 {
-            Data::InOrder
-        } else {
-            Data::of(cover)
-        };
-        Seen { timed: lane.tap == self.tap, data, ack, moved: false }
-    }
-
-    fn observe_in_series(
-        &mut self,
-        lanes: &mut Lanes,
-        at: usize,
-        segment: &Segment,
-        standing: &Standing,
-        context: &Context,
-    ) -> (Seen, bool) {
-        let lane = &mut lanes.list[at];
-        if standing.joins {
-            // A follower that is there from the start will show all that was counted; a later one, an unknown part.
-            let from_start = segment.flags.any(Flags::SYN)
-                || seq::clock(segment).wrapping_sub(context.origin.time_us) <= context.lag_us;
-            lane.stream.set_tally(if from_start { Tally::default() } else { self.stream.tally() });
-            lane.owed = u32::try_from(self.sightings.wrapping_sub(lanes.copies)).unwrap_or(u32::MAX);
-        }
-        if !lane.has_position && !segment.flags.any(Flags::RST) {
-            (lane.stream.start, lane.stream.next, lane.has_position) = (segment.seq, segment.seq, true);
-        }
-        let timed = (lane.tap, lane.ttl) == (self.tap, self.ttl);
-        let context = Context { ack_is_timely: context.ack_is_timely && timed, ..*context };
-        let own = lane.stream.cover(segment, lane.print.ip_id, false, &context);
-        let mut new_bytes = segment.len - standing.cover.repeated_bytes(segment);
-        if Tally::concerns(segment, &own) {
-            lane.stream.count(segment, &own, false, &context);
-            let tally = self.stream.tally_mut();
-            let repeated_before = tally.repeated_bytes;
-            tally.raise_to(&lane.stream.tally());
-            new_bytes = new_bytes.saturating_add((tally.repeated_bytes - repeated_before) as u32);
-        }
-        // What a lane has passed without showing, it never will show.
-        if !standing.timely || (standing.newest && !own.jumped) {
-            lane.owed = 0;
-        }
-        let counted = standing.is_new() || lane.owed == 0;
-        lane.owed -= u32::from(!counted);
-        if segment.flags.any(Flags::RST) && !counted {
-            new_bytes = 0;
-        }
-        let seen =
-            Seen { timed, data: Data::of(&own), ack: Ack::of(segment, lane.highest_ack()), moved: false };
-        lanes.count_copy(!counted, segment.len.saturating_sub(new_bytes));
-        (if timed { seen } else { Seen::default() }, counted)
+    fn take_lanes(&mut self) -> Box<Lanes> {
+        self.lanes.take().unwrap_or_else(|| {
+            let (tap, ttl, print, since_us) = (self.tap, self.ttl, self.print, self.last_us);
+            let first = Lane { tap, ttl, print, since_us, active: true, ..Lane::default() };
+            Box::new(Lanes { list: smallvec![first], ..Lanes::default() })
+        })
     }
 }

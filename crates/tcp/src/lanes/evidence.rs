@@ -1,0 +1,99 @@
+//! Whether a direction's lanes are in series or in parallel.
+
+use crosstap_packet::Flags;
+
+use super::Lanes;
+use super::observe::Sighting;
+use crate::codec::{Reader, Wire};
+use crate::mirror;
+use crate::seen::Ack;
+use crate::sender::{Sender, Shown};
+use crate::seq;
+
+/// A packet that echoes one at another lane adds this much. One that a lane brings from behind takes one off.
+const ECHO: i8 = 4;
+/// A lane that joins after the SYN has this much against it.
+const MISSED_SYN: i8 = 2;
+const PROOF: i8 = 24;
+const LEAST: i8 = -16;
+
+/// An IP ID this little above the latest one was counted up from it.
+const MAX_IP_ID_RISE: u16 = 16;
+
+/// Above zero the lanes count as in series for now, and from [`PROOF`] for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Evidence(i8);
+
+impl Evidence {
+    #[inline]
+    pub fn says_series(self) -> bool {
+        self.0 > 0
+    }
+
+    #[inline]
+    pub fn is_proof(self) -> bool {
+        self.0 >= PROOF
+    }
+}
+
+impl Wire for Evidence {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Evidence> {
+        i8::get(input).map(Evidence)
+    }
+}
+
+impl Lanes {
+    pub(super) fn weigh(&mut self, sighting: &Sighting, sender: &Sender) {
+        if self.evidence.is_proof() {
+            return;
+        }
+        let Sighting { segment, joins, .. } = *sighting;
+        let (is_syn, before) = (segment.flags.any(Flags::SYN), self.evidence.0);
+        let mut evidence = before;
+        if joins && !is_syn && sender.has(Shown::ANY_SYN) && before <= 0 {
+            evidence = evidence.saturating_sub(MISSED_SYN);
+        }
+        match self.echo(sighting, sender) {
+            // A SYN is not resent as soon as a copy of it would come. Each lane replays it, so none needs levelling.
+            ECHO if is_syn => return self.evidence = Evidence(PROOF),
+            0 if sighting.is_new() && sighting.was_behind && !joins => evidence = evidence.saturating_sub(1),
+            echo => evidence += echo,
+        }
+        self.evidence = Evidence(evidence.max(LEAST));
+        if self.in_series() && before <= 0 {
+            self.level(sender.stream.tally());
+        }
+    }
+
+    /// How strongly a sighting looks like the copy of one at another lane.
+    fn echo(&self, sighting: &Sighting, sender: &Sender) -> i8 {
+        let Sighting { segment, at, print, cover, in_order_here, joins, .. } = *sighting;
+        if sighting.has_newer_numbers || !sighting.timely {
+            return 0;
+        }
+        let own = &self.list[at];
+        let mut others = self.list.iter().enumerate().filter(|(other, lane)| *other != at && lane.active);
+        let repeats_print = others.any(|(_, lane)| lane.print == print);
+        if seq::span(segment) > 0 {
+            let resent_later = (1..=MAX_IP_ID_RISE).contains(&print.ip_id.wrapping_sub(sender.print.ip_id))
+                && sender.print.ip_id != 0;
+            let maybe_original = self.evidence.0 < -MISSED_SYN && sighting.may_be_late_original(sender);
+            let follows = in_order_here || repeats_print || (segment.flags.any(Flags::SYN) && own.missed > 0);
+            return if cover.repeated > 0 && follows && !resent_later && !maybe_original { ECHO } else { 0 };
+        }
+        let advances = Ack::of(segment, own.highest_ack()) == Ack::Advances;
+        // Picked up midway, a stream of bare acknowledgements has no SYN to echo, but it has its first packet.
+        let repeats_first = advances && !sender.has(Shown::ANY_SYN) && segment.ack == sender.first_ack;
+        match () {
+            _ if sighting.is_new() => 0,
+            _ if repeats_print && (joins || mirror::is_distinctive(segment)) => ECHO,
+            _ if repeats_first => ECHO,
+            // Without an IP ID, it may as well be a duplicate ACK.
+            _ => (repeats_print && advances).into(),
+        }
+    }
+}
