@@ -1,0 +1,233 @@
+//! A tap agent and its connections, which behave like TCP: in order, held up by a cut, and dead after 5 s of one.
+
+use std::collections::VecDeque;
+
+use crosstap_cluster::node::{Input, LinkId};
+use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use crosstap_cluster::tap::{Answer, TapBuffer};
+use crosstap_cluster::wire::{self, Hello, NodeAddress, ToNode, ToTap};
+use crosstap_slice::Batch;
+use rand::Rng;
+
+use crate::network::Party;
+use crate::world::World;
+
+const LINK_TIMEOUT_US: u64 = 5 * SECOND;
+const RECONNECT_US: u64 = 200 * MILLISECOND;
+
+pub struct Agent {
+    pub tap: usize,
+    /// `None` once the agent has exited or was killed.
+    pub buffer: Option<TapBuffer>,
+    /// The index of the tap's next batch.
+    next_batch: usize,
+    finished: bool,
+    pub stalled_until_us: u64,
+    /// Batches before this time lose their packets to the capture.
+    pub losing_until_us: u64,
+    /// By the buffer's index of the node.
+    lines: Vec<Line>,
+    pub pushed: Vec<Batch>,
+    pub answers: Vec<Answer>,
+}
+
+enum Line {
+    Down { retry_us: u64 },
+    Up(Connection),
+}
+
+struct Connection {
+    link: LinkId,
+    node: (usize, u64),
+    heard_us: u64,
+    to_node: VecDeque<(u64, ToNode)>,
+    to_tap: VecDeque<(u64, ToTap)>,
+}
+
+impl World<'_> {
+    pub fn start_agent(&mut self, tap: usize) {
+        let (layout, live) = (self.scenario.layout, self.scenario.live);
+        let hello = Hello {
+            feed: if live { self.rng.random() } else { 1 },
+            live,
+            shards: layout.shards,
+            step_us: layout.step_us,
+        };
+        let nodes = (0..self.scenario.nodes)
+            .map(|node| NodeAddress { name: node.to_string(), address: String::new() });
+        let capacity_bytes = if live { 1 << 30 } else { 20_000 };
+        let mut buffer = TapBuffer::new(hello, nodes.collect(), capacity_bytes);
+        let (batches, mut next_batch) = (&self.workload.batches[tap], 0);
+        let clock_us = self.capture_clock_us(tap);
+        if live && self.agents.iter().any(|agent| agent.tap == tap) {
+            next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
+            buffer.push(Batch {
+                from_us: 0,
+                to_us: batches[next_batch - 1].to_us,
+                lossy: true,
+                slices: Vec::new(),
+            });
+        }
+        self.agents.push(Agent {
+            tap,
+            buffer: Some(buffer),
+            next_batch,
+            finished: false,
+            stalled_until_us: 0,
+            losing_until_us: 0,
+            lines: Vec::new(),
+            pushed: Vec::new(),
+            answers: Vec::new(),
+        });
+    }
+
+    pub fn stop_agent(&mut self, index: usize) {
+        let agent = &mut self.agents[index];
+        if let Some(buffer) = agent.buffer.take() {
+            let books = buffer.books();
+            let pushed: u64 = agent.pushed.iter().map(Batch::packets).sum();
+            assert_eq!(
+                pushed,
+                books.counted + books.refused + books.dropped + books.pending,
+                "the books must balance"
+            );
+        }
+        for line in std::mem::take(&mut agent.lines) {
+            if let Line::Up(connection) = line {
+                self.close(&connection);
+            }
+        }
+    }
+
+    /// Capture time as the tap has it now.
+    fn capture_clock_us(&self, tap: usize) -> u64 {
+        (self.capture_time_us(self.now_us)).saturating_sub(self.tap_lag_us[tap])
+    }
+
+    pub fn send_to_tap(&mut self, link: LinkId, message: ToTap) {
+        let Some(&(agent, line)) = self.links.get(&link) else { return };
+        let agent = &mut self.agents[agent];
+        if let Line::Up(connection) = &mut agent.lines[line] {
+            self.figures.tap_messages += 1;
+            let delay_us = self.network.delay_us(Party::Node(connection.node.0), Party::Tap(agent.tap));
+            connection.to_tap.push_back((self.now_us + delay_us, message));
+        }
+    }
+
+    fn close(&mut self, connection: &Connection) {
+        self.links.remove(&connection.link);
+        self.post(connection.node, 0, Input::TapClosed { link: connection.link });
+    }
+
+    pub fn step_agent(&mut self, index: usize) {
+        if self.agents[index].buffer.is_none() || self.now_us < self.agents[index].stalled_until_us {
+            return;
+        }
+        self.capture(index);
+        let agent = &mut self.agents[index];
+        let mut buffer = agent.buffer.take().expect("it is running");
+        let mut lines = std::mem::take(&mut agent.lines);
+        lines.resize_with(buffer.nodes().len(), || Line::Down { retry_us: 0 });
+        for (slot, line) in lines.iter_mut().enumerate() {
+            match line {
+                Line::Down { retry_us } if self.now_us >= *retry_us => {
+                    *line = self.connect(index, slot, &mut buffer)
+                }
+                Line::Down { .. } => {}
+                Line::Up(connection) => {
+                    if !self.exchange(index, slot, connection, &mut buffer) {
+                        self.close(connection);
+                        buffer.handle_disconnected(slot);
+                        *line = Line::Down { retry_us: self.now_us };
+                    }
+                }
+            }
+        }
+        let agent = &mut self.agents[index];
+        agent.answers.extend(std::iter::from_fn(|| buffer.poll_answer()));
+        let exits = buffer.rejection().is_some() || (agent.finished && buffer.is_settled());
+        (agent.buffer, agent.lines) = (Some(buffer), lines);
+        if exits {
+            self.trace(format_args!("an agent of tap {} exits", self.agents[index].tap));
+            self.stop_agent(index);
+        }
+    }
+
+    fn capture(&mut self, index: usize) {
+        let (clock_us, live) = (self.capture_clock_us(self.agents[index].tap), self.scenario.live);
+        let agent = &mut self.agents[index];
+        let (buffer, batches) =
+            (agent.buffer.as_mut().expect("it is running"), &self.workload.batches[agent.tap]);
+        while let Some(batch) = batches.get(agent.next_batch)
+            && if live { batch.to_us <= clock_us } else { buffer.has_room() }
+        {
+            let lost = live && batch.to_us < agent.losing_until_us;
+            let batch =
+                if lost { Batch { lossy: true, slices: Vec::new(), ..*batch } } else { batch.clone() };
+            agent.pushed.push(batch.clone());
+            buffer.push(batch);
+            agent.next_batch += 1;
+        }
+        if agent.next_batch == batches.len() && !std::mem::replace(&mut agent.finished, true) {
+            buffer.finish();
+        }
+    }
+
+    fn connect(&mut self, index: usize, slot: usize, buffer: &mut TapBuffer) -> Line {
+        let (tap, node) =
+            (self.agents[index].tap, buffer.nodes()[slot].name.parse().expect("nodes are numbered"));
+        let host: &crate::host::Host = &self.hosts[node];
+        if host.process.is_none()
+            || self.now_us < host.paused_until_us
+            || !self.network.connects(Party::Tap(tap), Party::Node(node))
+        {
+            return Line::Down { retry_us: self.now_us + RECONNECT_US };
+        }
+        self.last_link += 1;
+        let (link, node) = (self.last_link, (node, host.life));
+        self.links.insert(link, (index, slot));
+        self.post(node, 0, Input::TapOpened { link, name: self.workload.tap_names[tap].clone() });
+        buffer.handle_connected(slot);
+        Line::Up(Connection {
+            link,
+            node,
+            heard_us: self.now_us,
+            to_node: VecDeque::new(),
+            to_tap: VecDeque::new(),
+        })
+    }
+
+    /// Returns false when the connection has died.
+    fn exchange(
+        &mut self,
+        index: usize,
+        slot: usize,
+        connection: &mut Connection,
+        buffer: &mut TapBuffer,
+    ) -> bool {
+        let (tap, node, now_us) =
+            (Party::Tap(self.agents[index].tap), Party::Node(connection.node.0), self.now_us);
+        let (outward, inward) = (self.network.reaches(tap, node), self.network.reaches(node, tap));
+        while inward && let Some((_, message)) = connection.to_tap.pop_front_if(|(at_us, _)| *at_us <= now_us)
+        {
+            connection.heard_us = now_us;
+            buffer.handle_message(slot, message);
+        }
+        while connection.to_node.len() < 64
+            && let Some(message) = buffer.poll_transmit(slot, now_us)
+        {
+            self.figures.tap_messages += 1;
+            connection.to_node.push_back((now_us + self.network.delay_us(tap, node), message));
+        }
+        while outward
+            && let Some((_, message)) = connection.to_node.pop_front_if(|(at_us, _)| *at_us <= now_us)
+        {
+            let frame = wire::encode(&message);
+            self.figures.tap_bytes += frame.len() as u64;
+            let message = ToNode::decode(&frame).expect("a tap's messages are well formed");
+            self.post(connection.node, 0, Input::FromTap { link: connection.link, message });
+        }
+        let was_reset = inward && self.hosts[connection.node.0].life != connection.node.1;
+        !was_reset && now_us < connection.heard_us + LINK_TIMEOUT_US
+    }
+}

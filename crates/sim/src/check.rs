@@ -1,0 +1,207 @@
+//! One checker for each promise, on what the taps were told and what reached the sink.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::tap::Verdict;
+use crosstap_export::{Labels, decode_records};
+use crosstap_packet::FlowKey;
+use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_slice::runs;
+
+use crate::scenario::Kind;
+use crate::world::World;
+
+const DEADLINE_US: u64 = 30 * SECOND;
+
+#[derive(Debug)]
+pub enum Violation {
+    /// A connection's records lack packets that were acknowledged, or hold some that were not.
+    Miscounted(String),
+    Duplicate(String),
+    Late(String),
+    /// A record that is not partial differs from the run without faults.
+    SilentlyWrong(String),
+    /// A record is partial although nothing was missing.
+    NeedlesslyPartial(String),
+    UncountedEviction(String),
+    Stuck(String),
+}
+
+/// The records of each key, with the time at which each reached the sink.
+type Exported = BTreeMap<FlowKey, Vec<(Record, u64)>>;
+
+pub fn promises(world: &mut World) -> Result<(), Violation> {
+    let taps = world.workload.tap_names.iter().map(|name| (name.clone(), String::new()));
+    let mut labels = Labels::new(taps.collect(), Default::default());
+    let mut exported = Exported::new();
+    for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        let keep = |record| exported.entry(key_of(&record)).or_default().push((record, *arrived_us));
+        decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
+    }
+    let records = || exported.values().flatten().map(|(record, _)| record);
+    world.figures.records = records().count();
+    world.figures.partial_records = records().filter(|record| !record.partial_reasons.is_empty()).count();
+
+    one_record_each(&exported)?;
+    acknowledged_packets_count_once(world, &exported)?;
+    whole_records_are_right(world, &exported)?;
+    partial_records_have_a_cause(world, &exported)?;
+    evictions_are_counted(world, &exported)?;
+    world.figures.worst_delay_us = records_are_on_time(world, &exported)?;
+    Ok(())
+}
+
+fn key_of(record: &Record) -> FlowKey {
+    FlowKey::of(record.client, record.server).expect("both endpoints are of one family").0
+}
+
+fn one_record_each(exported: &Exported) -> Result<(), Violation> {
+    let mut seen = BTreeSet::new();
+    let identity = |r: &Record| (r.client, r.server, r.client_isn, r.first_seen_us, r.last_seen_us);
+    match exported.values().flatten().find(|(record, _)| !seen.insert(identity(record))) {
+        Some((record, _)) => Err(Violation::Duplicate(format!("{record:?}"))),
+        None => Ok(()),
+    }
+}
+
+/// A slice that was never answered, because its agent died, may be counted or not.
+fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result<(), Violation> {
+    let layout = world.scenario.layout;
+    // By tap, step and shard: the slice, whether it must be counted, and whether it may be.
+    let mut slices = BTreeMap::new();
+    let mut acknowledged = BTreeSet::new();
+    for agent in &world.agents {
+        let verdicts: BTreeMap<_, _> =
+            agent.answers.iter().map(|a| ((a.step_us, a.slice.shard), a.verdict)).collect();
+        for (batch, slice) in
+            agent.pushed.iter().flat_map(|batch| batch.slices.iter().map(move |s| (batch, s)))
+        {
+            let step_us = layout.floor(batch.to_us - 1);
+            let (verdict, id) = (verdicts.get(&(step_us, slice.shard)), (agent.tap, step_us, slice.shard));
+            let (_, must, may) = slices.entry(id).or_insert((slice, false, false));
+            *must |= verdict == Some(&Verdict::Counted);
+            *may |= verdict.is_none_or(|&verdict| verdict == Verdict::Counted);
+            if verdict == Some(&Verdict::Counted) && world.scenario.live && !acknowledged.insert(id) {
+                return Err(Violation::Miscounted(format!("two agents were told that {id:?} was counted")));
+            }
+        }
+    }
+    let mut bounds: BTreeMap<FlowKey, (u64, u64)> = exported.keys().map(|&key| (key, (0, 0))).collect();
+    for ((_, step_us, _), (slice, must, may)) in slices {
+        for run in runs(&slice.bytes, step_us..step_us + layout.step_us) {
+            let (least, most) = bounds.entry(run.key).or_default();
+            *least += u64::from(run.packets) * u64::from(must);
+            *most += u64::from(run.packets) * u64::from(may);
+        }
+    }
+    for (key, (least, most)) in bounds {
+        let counted: u64 =
+            exported.get(&key).into_iter().flatten().map(|(r, _)| r.c2s.sightings + r.s2c.sightings).sum();
+        if !(least..=most).contains(&counted) {
+            return Err(Violation::Miscounted(format!(
+                "{key:?} has {counted} sightings, not {least} to {most}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn whole_records_are_right(world: &World, exported: &Exported) -> Result<(), Violation> {
+    let mut reference: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    world
+        .workload
+        .reference
+        .iter()
+        .for_each(|record| reference.entry(key_of(record)).or_default().push(record));
+    for (key, records) in exported {
+        let right = reference.get(key).map_or(&[][..], Vec::as_slice);
+        let mut whole =
+            records.iter().map(|(record, _)| record).filter(|record| record.partial_reasons.is_empty());
+        if let Some(record) = whole.find(|record| !right.contains(record)) {
+            return Err(Violation::SilentlyWrong(format!("{record:?}\nis none of\n{right:?}")));
+        }
+    }
+    Ok(())
+}
+
+/// The capture time in which the scenario may have made a gap.
+fn possible_gaps(world: &World) -> Vec<Range<u64>> {
+    let scenario = world.scenario;
+    let gaps = scenario.faults.iter().filter(|_| scenario.live).filter_map(|fault| {
+        // With other faults beside it, a few cut links can be most of the cluster's.
+        let is_cut =
+            matches!(fault.kind, Kind::CutFromTaps | Kind::CutFromOneTap | Kind::Isolate | Kind::OneWay);
+        let is_harmless = fault.kind == Kind::TapStall && fault.for_us < 4 * SECOND && !scenario.storm;
+        if is_harmless || !(fault.kind.can_make_a_gap() || (scenario.storm && is_cut)) {
+            return None;
+        }
+        // Slices that were not yet committed may be lost with the tap, and it may have been late.
+        let lag_us = world.tap_lag_us.iter().max().copied().unwrap_or(0);
+        let from_us =
+            if scenario.storm { 0 } else { world.capture_time_us(fault.at_us) - lag_us - 4 * SECOND };
+        let for_us = if fault.kind == Kind::TapVeryLate { 23 * SECOND } else { fault.for_us };
+        Some(from_us..world.capture_time_us(fault.at_us + for_us) + 2 * SECOND)
+    });
+    gaps.collect()
+}
+
+/// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
+fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
+    let (gaps, idle_us) = (possible_gaps(world), world.scenario.layout.idle_timeout_us);
+    let is_near_gap = |(r, _): &(Record, u64)| {
+        gaps.iter().any(|gap| gap.start < r.last_seen_us + idle_us && r.first_seen_us < gap.end + idle_us)
+    };
+    for records in exported.values() {
+        let lacks_cause = |reason| match reason {
+            PartialReason::TapGap => !records.iter().any(is_near_gap),
+            PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
+            PartialReason::Overflow => false,
+            _ => true,
+        };
+        if let Some((record, _)) =
+            records.iter().find(|(record, _)| record.partial_reasons.iter().any(lacks_cause))
+        {
+            return Err(Violation::NeedlesslyPartial(format!("{record:?}")));
+        }
+    }
+    Ok(())
+}
+
+fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Violation> {
+    let evicted: Vec<_> =
+        exported.values().flatten().filter(|(record, _)| record.ending == Ending::Evicted).collect();
+    let counted = world.raft.ledger.totals.evicted_records;
+    if evicted.len() as u64 != counted
+        || evicted.iter().any(|(r, _)| !r.partial_reasons.contains(PartialReason::Evicted))
+    {
+        return Err(Violation::UncountedEviction(format!(
+            "{} records were evicted and {counted} counted",
+            evicted.len()
+        )));
+    }
+    Ok(())
+}
+
+/// Stricter than the promise: a tap that is stalled or dead extends no deadline; only a late one does.
+fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violation> {
+    let scenario = world.scenario;
+    if !scenario.live || scenario.storm {
+        return Ok(0);
+    }
+    let (lag_us, mut worst_us) = (world.tap_lag_us.iter().max().copied().unwrap_or(0), 0);
+    for (record, arrived_us) in exported.values().flatten() {
+        let arrived_us = world.capture_time_us(*arrived_us);
+        let was_held = scenario.faults.iter().filter(|fault| fault.kind.stops_export()).any(|fault| {
+            let from_us = world.capture_time_us(fault.at_us);
+            (from_us..from_us + fault.for_us + 10 * SECOND).contains(&arrived_us)
+        });
+        let delay_us = if was_held { 0 } else { arrived_us.saturating_sub(record.last_seen_us + lag_us) };
+        if delay_us > DEADLINE_US {
+            return Err(Violation::Late(format!("{delay_us} us after its last packet: {record:?}")));
+        }
+        worst_us = worst_us.max(delay_us);
+    }
+    Ok(worst_us)
+}

@@ -1,0 +1,109 @@
+//! What each kind of fault does, and how it ends.
+
+use crosstap_cluster::ledger::{Admin, Command};
+use crosstap_cluster::settings::SECOND;
+use rand::Rng;
+
+use crate::network::{Cut, Party};
+use crate::scenario::{Fault, Kind};
+use crate::world::{Event, World};
+
+impl World<'_> {
+    pub fn begin(&mut self, mut fault: Fault) {
+        let node = *fault.node.get_or_insert(self.raft.leader.unwrap_or(0));
+        let until_us = self.now_us + fault.for_us;
+        let agent =
+            self.agents.iter().rposition(|agent| agent.tap == fault.tap).expect("every tap has had an agent");
+        let was_running = self.agents[agent].buffer.is_some();
+        self.trace(format_args!("begins: {fault:?}"));
+        self.network.cuts.extend(self.cut(fault, node));
+        match fault.kind {
+            Kind::Kill => self.kill(node),
+            Kind::Pause => self.hosts[node].paused_until_us = until_us,
+            Kind::SlowDisk => self.hosts[node].disk.delay_us = self.rng.random_range(SECOND / 2..4 * SECOND),
+            Kind::FullDisk => self.hosts[node].disk.full = true,
+            Kind::EmptyDisk => {
+                self.kill(node);
+                self.hosts[node].disk.bundles.clear();
+            }
+            Kind::RolledBackDisk => {
+                self.kill(node);
+                self.hosts[node].disk.bundles = self.hosts[node].backups.front().cloned().unwrap_or_default();
+            }
+            Kind::DamagedDisk => {
+                for blob in self.hosts[node].disk.bundles.values_mut().flatten() {
+                    blob.bytes = blob.bytes.slice(usize::from(self.rng.random_bool(0.5))..);
+                }
+            }
+            Kind::PowerCut => (0..self.hosts.len()).for_each(|node| self.kill(node)),
+            Kind::SinkOutage => self.sink_down_until_us = self.sink_down_until_us.max(until_us),
+            Kind::TapLate => self.tap_lag_us[fault.tap] = 3 * SECOND,
+            Kind::TapVeryLate => self.tap_lag_us[fault.tap] = 8 * SECOND,
+            Kind::TapStall => self.agents[agent].stalled_until_us = until_us,
+            Kind::TapLosesPackets => self.agents[agent].losing_until_us = self.capture_time_us(until_us),
+            Kind::TapUsurped if was_running => self.start_agent(fault.tap),
+            Kind::TapRestart | Kind::TapAndNodeDie => {
+                if fault.kind == Kind::TapAndNodeDie {
+                    self.kill(node);
+                }
+                self.stop_agent(agent);
+                if was_running {
+                    self.schedule(fault.for_us, Event::StartAgent(fault.tap));
+                }
+            }
+            Kind::Join => {
+                self.hosts[self.scenario.nodes].powered = true;
+                self.orders.push(Admin::AddNode(self.spec(self.scenario.nodes)));
+            }
+            Kind::Drain => {
+                let name = (self.scenario.nodes - 1).to_string();
+                self.orders.extend([Admin::DrainNode(name.clone()), Admin::RetireNode(name)]);
+            }
+            _ => {}
+        }
+        self.schedule(fault.for_us, Event::End(fault));
+    }
+
+    pub fn end(&mut self, fault: Fault) {
+        let node = fault.node.expect("it was chosen when the fault began");
+        self.trace(format_args!("ends: {:?}", fault.kind));
+        if let Some(index) =
+            self.cut(fault, node).and_then(|cut| self.network.cuts.iter().position(|&c| c == cut))
+        {
+            self.network.cuts.remove(index);
+        }
+        match fault.kind {
+            Kind::Kill | Kind::EmptyDisk | Kind::RolledBackDisk | Kind::TapAndNodeDie => {
+                self.hosts[node].powered = true
+            }
+            Kind::SlowDisk => self.hosts[node].disk.delay_us = 0,
+            Kind::FullDisk => self.hosts[node].disk.full = false,
+            Kind::PowerCut => self.hosts.iter_mut().for_each(|host| host.powered = true),
+            _ => {}
+        }
+    }
+
+    fn cut(&self, fault: Fault, node: usize) -> Option<Cut> {
+        match fault.kind {
+            Kind::Isolate => Some(Cut::Node(node)),
+            Kind::OneWay => Some(Cut::Towards(node)),
+            Kind::CutFromTaps => Some(Cut::NodeFromTaps(node)),
+            Kind::CutFromOneTap => Some(Cut::NodeFromTap(node, fault.tap)),
+            Kind::CutSite => Some(Cut::Site(self.network.site(Party::Node(node)))),
+            _ => None,
+        }
+    }
+
+    /// The operator's next order goes in when it can. A node is retired only once it is drained.
+    pub fn step_operator(&mut self) {
+        let ledger = self.raft.ledger.clone();
+        let ready = self.orders.first().is_some_and(|order| match order {
+            Admin::RetireNode(name) => ledger.node_named(name).is_some_and(|node| ledger.is_drained(node)),
+            _ => true,
+        });
+        if ready && self.raft.leader.is_some_and(|leader| self.leader_for(leader).is_some()) {
+            let order = self.orders.remove(0);
+            self.append(&Command::Admin(order));
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! A machine that runs a node: the process, its workers and its disk.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crosstap_cluster::blob::Blob;
+use crosstap_cluster::ledger::{PieceId, Standing};
+use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
+use crosstap_cluster::owner::{Job, Worker};
+use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use rand::Rng;
+
+use crate::network::Party;
+use crate::workload::HASH_KEY;
+use crate::world::{Event, World};
+
+const TICK_US: u64 = 50 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Host {
+    pub powered: bool,
+    pub paused_until_us: u64,
+    /// Counts the processes, so that nothing meant for one reaches the next.
+    pub life: u64,
+    pub process: Option<Process>,
+    pub disk: Disk,
+    /// The disk as it was some time ago.
+    pub backups: VecDeque<BTreeMap<BundleId, Vec<Blob>>>,
+}
+
+/// Holds only what is synced. A write that is under way dies with its process.
+#[derive(Default)]
+pub struct Disk {
+    pub bundles: BTreeMap<BundleId, Vec<Blob>>,
+    pub delay_us: u64,
+    pub full: bool,
+}
+
+pub struct Process {
+    node: Node,
+    workers: Vec<(Worker, VecDeque<Job>)>,
+    inbox: BTreeMap<(u64, u64), Input>,
+    posted: u64,
+    next_tick_us: u64,
+    next_bundle: BundleId,
+    pub ledger_version: u64,
+    pub ledger_due_us: u64,
+    pub leader: Option<usize>,
+    pub leader_heard_us: u64,
+}
+
+impl Process {
+    pub fn post(&mut self, at_us: u64, input: Input) {
+        self.posted += 1;
+        self.inbox.insert((at_us, self.posted), input);
+    }
+}
+
+/// A `Store` or `Fetch` on its way.
+#[derive(Clone, Copy)]
+pub struct Call {
+    request: RequestId,
+    /// Each as the node and its life.
+    from: (usize, u64),
+    to: (usize, u64),
+}
+
+impl World<'_> {
+    pub fn kill(&mut self, node: usize) {
+        let host = &mut self.hosts[node];
+        (host.powered, host.process, host.life, host.paused_until_us) = (false, None, host.life + 1, 0);
+    }
+
+    pub fn step_host(&mut self, node: usize) {
+        let now_us = self.now_us;
+        if !self.hosts[node].powered || now_us < self.hosts[node].paused_until_us {
+            return;
+        }
+        if self.hosts[node].process.is_none() && self.leader_for(node).is_some() {
+            self.boot(node);
+        }
+        let Some(process) = &mut self.hosts[node].process else { return };
+        if now_us >= process.next_tick_us {
+            process.next_tick_us = now_us + TICK_US;
+            process.post(now_us, Input::Tick);
+        }
+        while let Some(entry) = process.inbox.first_entry().filter(|entry| entry.key().0 <= now_us) {
+            process.node.handle(now_us, entry.remove());
+        }
+        let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
+        outputs.into_iter().for_each(|output| self.carry_out(node, output));
+
+        let process = self.hosts[node].process.as_mut().expect("outputs do not kill");
+        let mut results = Vec::new();
+        // Workers get an uneven share of time, so that cuts find them at any point.
+        for (index, (worker, jobs)) in process.workers.iter_mut().enumerate() {
+            for _ in 0..self.rng.random_range(0..8) * (1 + self.scenario.taps / 4) {
+                match jobs.pop_front() {
+                    Some(job) => worker.handle(job),
+                    None if worker.work() => {}
+                    None => break,
+                }
+            }
+            results.extend(
+                std::iter::from_fn(|| worker.poll()).map(|done| Input::FromWorker { worker: index, done }),
+            );
+        }
+        results.into_iter().for_each(|input| process.post(now_us, input));
+        if process.node.ledger().member(node as u16).standing == Standing::Retired {
+            self.kill(node);
+        }
+    }
+
+    fn boot(&mut self, node: usize) {
+        let (ledger, tuning, now_us) = (self.raft.ledger.clone(), self.scenario.tuning, self.now_us);
+        if !ledger.nodes().any(|(member, _)| usize::from(member) == node) {
+            return;
+        }
+        let host = &mut self.hosts[node];
+        let worker = || Worker::new(ledger.layout, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
+        let mut process = Process {
+            workers: (0..tuning.workers).map(|_| (worker(), VecDeque::new())).collect(),
+            ledger_version: ledger.version,
+            node: Node::new(
+                node as u16,
+                ledger.clone(),
+                tuning,
+                Default::default(),
+                self.rng.random(),
+                now_us,
+            ),
+            inbox: BTreeMap::new(),
+            posted: 0,
+            next_tick_us: 0,
+            next_bundle: host.disk.bundles.last_key_value().map_or(0, |(bundle, _)| bundle + 1),
+            ledger_due_us: now_us,
+            leader: None,
+            leader_heard_us: 0,
+        };
+        for (&bundle, blobs) in &host.disk.bundles {
+            process
+                .post(now_us, Input::Holding { bundle, pieces: blobs.iter().map(|blob| blob.id).collect() });
+        }
+        host.process = Some(process);
+    }
+
+    fn carry_out(&mut self, node: usize, output: Output) {
+        let (me, life) = (Party::Node(node), self.hosts[node].life);
+        let call = |request, to: u16| Call {
+            request,
+            from: (node, life),
+            to: (to.into(), self.hosts[usize::from(to)].life),
+        };
+        match output {
+            Output::ToWorker { worker, job } => {
+                self.hosts[node].process.as_mut().expect("it is running").workers[worker].1.push_back(job);
+            }
+            Output::ToTap { link, message } => self.send_to_tap(link, message),
+            Output::CloseTap { link } => {
+                panic!("node {node} closed link {link} of a tap that kept the rules")
+            }
+            Output::Report(report) => {
+                for voter in (0..self.scenario.voters()).filter(|&voter| voter != node) {
+                    if self.network.reaches(me, Party::Node(voter)) {
+                        self.figures.reports += 1;
+                        let to = (voter, self.hosts[voter].life);
+                        let input = Input::Report { from: node as u16, report: report.clone() };
+                        self.post(to, self.network.delay_us(me, Party::Node(voter)), input);
+                    }
+                }
+            }
+            Output::Propose(command) => self.propose(node, command),
+            Output::Store { request, node: to, blobs } => {
+                let call = call(request, to);
+                let delay_us = self.hosts[call.to.0].disk.delay_us
+                    + self.rng.random_range(20 * MILLISECOND..80 * MILLISECOND);
+                self.schedule(delay_us, Event::Sync(call, blobs));
+            }
+            Output::Fetch { request, node: to, piece, .. } => {
+                let call = call(request, to);
+                self.schedule(self.network.delay_us(me, Party::Node(call.to.0)), Event::Read(call, piece));
+            }
+            Output::Publish { request, path, bytes } => {
+                let delay_us = self.rng.random_range(0..200 * MILLISECOND);
+                self.schedule(delay_us, Event::Upload { from: (node, life), request, path, bytes });
+            }
+            Output::Delete { bundle } => drop(self.hosts[node].disk.bundles.remove(&bundle)),
+        }
+    }
+
+    pub fn post(&mut self, (node, life): (usize, u64), delay_us: u64, input: Input) {
+        let host = &mut self.hosts[node];
+        if let Some(process) = host.process.as_mut().filter(|_| host.life == life) {
+            process.post(self.now_us + delay_us, input);
+        }
+    }
+
+    /// How long the caller waits for its failure, if the call cannot be served.
+    fn obstacle_us(&self, call: Call, timeout_us: u64) -> Option<u64> {
+        let host = &self.hosts[call.to.0];
+        if !self.network.reaches(Party::Node(call.from.0), Party::Node(call.to.0))
+            || self.now_us < host.paused_until_us
+        {
+            return Some(timeout_us);
+        }
+        (!host.powered || host.life != call.to.1).then_some(0)
+    }
+
+    fn reply(&mut self, call: Call, success: Input, failure: Input, timeout_us: u64) {
+        let (from, to) = (Party::Node(call.to.0), Party::Node(call.from.0));
+        if self.network.reaches(from, to) {
+            self.post(call.from, self.network.delay_us(from, to), success);
+        } else {
+            self.post(call.from, timeout_us, failure);
+        }
+    }
+
+    pub fn sync(&mut self, call: Call, blobs: Vec<Blob>) {
+        let (request, timeout_us) = (call.request, 5 * SECOND);
+        let failure = Input::Stored { request, synced: false };
+        let full = self.hosts[call.to.0].disk.full;
+        if let Some(wait_us) = self.obstacle_us(call, timeout_us).or(full.then_some(0)) {
+            return self.post(call.from, wait_us, failure);
+        }
+        let host = &mut self.hosts[call.to.0];
+        let bundle = match &mut host.process {
+            Some(process) => {
+                process.next_bundle += 1;
+                let pieces = blobs.iter().map(|blob| blob.id).collect();
+                process.post(self.now_us, Input::Holding { bundle: process.next_bundle - 1, pieces });
+                process.next_bundle - 1
+            }
+            None => host.disk.bundles.last_key_value().map_or(0, |(bundle, _)| bundle + 1),
+        };
+        host.disk.bundles.insert(bundle, blobs);
+        self.reply(call, Input::Stored { request, synced: true }, failure, timeout_us);
+    }
+
+    pub fn read(&mut self, call: Call, piece: PieceId) {
+        let (request, timeout_us) = (call.request, 2 * SECOND);
+        let failure = Input::Fetched { request, blob: None };
+        if let Some(wait_us) = self.obstacle_us(call, timeout_us) {
+            return self.post(call.from, wait_us, failure);
+        }
+        let (mut blob, mut damaged) = (None, Vec::new());
+        for (&bundle, blobs) in &self.hosts[call.to.0].disk.bundles {
+            match blobs.iter().find(|blob| blob.id == piece) {
+                Some(found) if Blob::new(piece, found.bytes.clone()).checksum == found.checksum => {
+                    blob = Some(found.clone())
+                }
+                Some(_) => damaged.push(bundle),
+                None => {}
+            }
+        }
+        damaged.into_iter().for_each(|bundle| self.post(call.to, 0, Input::Damaged { bundle, piece }));
+        self.reply(call, Input::Fetched { request, blob }, failure, timeout_us);
+    }
+}

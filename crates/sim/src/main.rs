@@ -1,0 +1,57 @@
+//! Runs a range of seeds on all cores, replays one, or runs one large cluster.
+
+use std::panic::catch_unwind;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use clap::Parser;
+use crosstap_sim::{Scenario, run};
+
+#[derive(Parser)]
+enum Command {
+    /// Check COUNT seeds, starting at FIRST
+    Seeds { first: u64, count: u64 },
+    /// Print what happens in one seed
+    Replay { seed: u64 },
+    /// Kill the leader of a large cluster at light load, and print the control traffic
+    Large { nodes: usize, taps: usize },
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Seeds { first, count } => return seeds(first, count),
+        Command::Replay { seed } => run(&dbg!(Scenario::from_seed(seed)), true),
+        Command::Large { nodes, taps } => run(&Scenario::large(nodes, taps), false),
+    };
+    println!("{outcome:#?}");
+    ExitCode::from(u8::from(outcome.is_err()))
+}
+
+fn seeds(first: u64, count: u64) -> ExitCode {
+    let [taken, failed, worst_delay_us] = [0; 3].map(AtomicU64::new);
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let offset = taken.fetch_add(1, Relaxed)
+                    && offset < count
+                {
+                    let seed = first + offset;
+                    let failure = match catch_unwind(|| run(&Scenario::from_seed(seed), false)) {
+                        Ok(Ok(figures)) => {
+                            worst_delay_us.fetch_max(figures.worst_delay_us, Relaxed);
+                            continue;
+                        }
+                        Ok(Err(violation)) => format!("{violation:?}"),
+                        Err(_) => "Panic".into(),
+                    };
+                    failed.fetch_add(1, Relaxed);
+                    println!("seed {seed}: {failure:.200}");
+                }
+            });
+        }
+    });
+    let failed = failed.into_inner();
+    println!("the worst record's delay was {:.1} s", worst_delay_us.into_inner() as f64 / 1e6);
+    println!("{} passed, {failed} failed", count - failed);
+    ExitCode::from(u8::from(failed > 0))
+}

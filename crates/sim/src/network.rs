@@ -1,0 +1,52 @@
+//! Who can reach whom, and how soon.
+
+use crosstap_cluster::settings::MILLISECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Party {
+    Node(usize),
+    Tap(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    Node(usize),
+    Towards(usize),
+    NodeFromTaps(usize),
+    NodeFromTap(usize, usize),
+    Site(usize),
+}
+
+pub struct Network {
+    pub sites: usize,
+    pub cuts: Vec<Cut>,
+}
+
+impl Network {
+    pub fn site(&self, party: Party) -> usize {
+        let (Party::Node(index) | Party::Tap(index)) = party;
+        index % self.sites
+    }
+
+    pub fn delay_us(&self, from: Party, to: Party) -> u64 {
+        if self.site(from) == self.site(to) { MILLISECOND / 5 } else { 20 * MILLISECOND }
+    }
+
+    pub fn reaches(&self, from: Party, to: Party) -> bool {
+        let between = |a: Party, b: Party| (from, to) == (a, b) || (from, to) == (b, a);
+        from == to
+            || !self.cuts.iter().any(|&cut| match cut {
+                Cut::Node(node) => from == Party::Node(node) || to == Party::Node(node),
+                Cut::Towards(node) => to == Party::Node(node),
+                Cut::NodeFromTaps(node) => [from, to]
+                    .iter()
+                    .any(|&tap| matches!(tap, Party::Tap(_)) && between(tap, Party::Node(node))),
+                Cut::NodeFromTap(node, tap) => between(Party::Node(node), Party::Tap(tap)),
+                Cut::Site(site) => (self.site(from) == site) != (self.site(to) == site),
+            })
+    }
+
+    pub fn connects(&self, a: Party, b: Party) -> bool {
+        self.reaches(a, b) && self.reaches(b, a)
+    }
+}

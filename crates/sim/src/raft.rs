@@ -1,0 +1,114 @@
+//! What Raft offers the nodes: one log, which grows while a leader has a majority.
+//!
+//! Proposals are lost, repeated and overtaken, each node's view lags, and a deposed leader goes on
+//! believing in itself for a while. That Raft keeps its own promises is tested with the consensus crate.
+
+use std::sync::Arc;
+
+use crosstap_cluster::ledger::{Command, Ledger};
+use crosstap_cluster::node::Input;
+use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::network::Party;
+use crate::world::{Event, World};
+
+/// A node goes on naming a leader for this long after it last heard from it.
+const LEADER_MEMORY_US: u64 = 1100 * MILLISECOND;
+
+pub struct Raft {
+    pub ledger: Arc<Ledger>,
+    pub leader: Option<usize>,
+    /// When the next leader is elected, while this one lacks a majority.
+    election_us: Option<u64>,
+}
+
+impl Raft {
+    pub fn new(genesis: Ledger) -> Raft {
+        Raft { ledger: Arc::new(genesis), leader: None, election_us: None }
+    }
+}
+
+impl World<'_> {
+    fn is_awake(&self, node: usize) -> bool {
+        self.hosts[node].powered && self.now_us >= self.hosts[node].paused_until_us
+    }
+
+    fn hears(&self, a: usize, b: usize) -> bool {
+        self.is_awake(a) && self.is_awake(b) && self.network.connects(Party::Node(a), Party::Node(b))
+    }
+
+    fn has_majority(&self, node: usize) -> bool {
+        let voters = self.scenario.voters();
+        (0..voters).filter(|&voter| self.hears(node, voter)).count() * 2 > voters
+    }
+
+    /// The leader, if it can commit and `node` can hear it.
+    pub fn leader_for(&self, node: usize) -> Option<usize> {
+        self.raft.leader.filter(|&leader| self.raft.election_us.is_none() && self.hears(node, leader))
+    }
+
+    pub fn step_raft(&mut self) {
+        if self.raft.leader.is_some_and(|leader| self.has_majority(leader)) {
+            self.raft.election_us = None;
+        } else if self.now_us
+            >= *self.raft.election_us.get_or_insert(self.now_us + self.rng.random_range(SECOND..2 * SECOND))
+        {
+            let candidates: Vec<_> =
+                (0..self.scenario.voters()).filter(|&node| self.has_majority(node)).collect();
+            self.raft.leader = candidates.choose(&mut self.rng).copied();
+            self.raft.election_us = self.raft.leader.is_none().then_some(self.now_us + SECOND / 2);
+            self.trace(format_args!("the leader is {:?}", self.raft.leader));
+        }
+        for node in 0..self.hosts.len() {
+            let (leader, now_us, ledger) = (self.leader_for(node), self.now_us, self.raft.ledger.clone());
+            let delay_us =
+                leader.map_or(0, |leader| self.network.delay_us(Party::Node(leader), Party::Node(node)));
+            let host = &mut self.hosts[node];
+            let Some(process) = &mut host.process else { continue };
+            if leader.is_some() {
+                process.leader_heard_us = now_us;
+                if ledger.version > std::mem::replace(&mut process.ledger_version, ledger.version) {
+                    process.ledger_due_us =
+                        process.ledger_due_us.max(now_us + 2 * delay_us + host.disk.delay_us / 4);
+                    process.post(process.ledger_due_us, Input::Ledger(ledger));
+                }
+            }
+            let named =
+                leader.or(process.leader.filter(|_| now_us < process.leader_heard_us + LEADER_MEMORY_US));
+            if named != std::mem::replace(&mut process.leader, named) {
+                process.post(process.ledger_due_us.max(now_us), Input::Leader(named.map(|node| node as u16)));
+            }
+        }
+    }
+
+    pub fn propose(&mut self, node: usize, command: Command) {
+        let Some(leader) = self.leader_for(node) else { return };
+        let delay_us = self.network.delay_us(Party::Node(node), Party::Node(leader))
+            + self.rng.random_range(0..50 * MILLISECOND);
+        if self.rng.random_bool(0.03) {
+            let much_later_us = self.rng.random_range(0..5 * SECOND);
+            self.schedule(much_later_us, Event::Append(command.clone()));
+        }
+        if self.rng.random_bool(0.99) {
+            self.schedule(delay_us, Event::Append(command));
+        }
+    }
+
+    pub fn append(&mut self, command: &Command) {
+        if self.raft.election_us.is_some() {
+            return;
+        }
+        match command {
+            Command::Commit(commit) => {
+                self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))
+            }
+            Command::Published { .. } | Command::Copied { .. } => {}
+            _ => self.trace(format_args!("{command:?}")),
+        }
+        self.figures.log_entries += 1;
+        self.figures.log_bytes += crosstap_cluster::wire::encode(command).len() as u64;
+        Arc::make_mut(&mut self.raft.ledger).apply(command);
+    }
+}

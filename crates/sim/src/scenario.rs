@@ -1,0 +1,226 @@
+//! What a seed stands for: a cluster, its traffic, and what goes wrong when.
+
+use crosstap_cluster::settings::{Layout, MILLISECOND, SECOND, Tuning};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub nodes: usize,
+    pub sites: usize,
+    pub taps: usize,
+    pub layout: Layout,
+    pub tuning: Tuning,
+    pub profile: String,
+    /// Whether the taps follow the clock, or read recorded traffic.
+    pub live: bool,
+    /// Whether memory is too short for the traffic.
+    pub cramped: bool,
+    /// Faults that overlap may delay records past their deadline, but never make one wrong.
+    pub storm: bool,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub at_us: u64,
+    pub for_us: u64,
+    pub kind: Kind,
+    /// `None` is whichever node leads at the time.
+    pub node: Option<usize>,
+    pub tap: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Kill,
+    Pause,
+    Isolate,
+    /// The node can send, but nothing reaches it.
+    OneWay,
+    CutFromTaps,
+    CutFromOneTap,
+    SlowDisk,
+    FullDisk,
+    EmptyDisk,
+    RolledBackDisk,
+    DamagedDisk,
+    CutSite,
+    PowerCut,
+    SinkOutage,
+    /// Three seconds late, from then on.
+    TapLate,
+    /// Eight seconds late at a stroke, from then on.
+    TapVeryLate,
+    TapStall,
+    TapRestart,
+    /// A second agent starts while the first still runs.
+    TapUsurped,
+    TapAndNodeDie,
+    TapLosesPackets,
+    Join,
+    Drain,
+}
+
+impl Kind {
+    const ALL: &[Kind] = {
+        use Kind::*;
+        &[
+            Kill,
+            Kill,
+            Kill,
+            Pause,
+            Pause,
+            Isolate,
+            OneWay,
+            CutFromTaps,
+            CutFromOneTap,
+            SlowDisk,
+            FullDisk,
+            EmptyDisk,
+            RolledBackDisk,
+            DamagedDisk,
+            CutSite,
+            PowerCut,
+            SinkOutage,
+            TapLate,
+            TapVeryLate,
+            TapStall,
+            TapRestart,
+            TapUsurped,
+            TapAndNodeDie,
+            TapLosesPackets,
+            Join,
+            Drain,
+        ]
+    };
+
+    /// Whether a live tap may really miss something.
+    pub fn can_make_a_gap(self) -> bool {
+        use Kind::*;
+        matches!(
+            self,
+            CutSite | TapVeryLate | TapStall | TapRestart | TapUsurped | TapAndNodeDie | TapLosesPackets
+        )
+    }
+
+    /// Whether nothing can reach the sink while it lasts.
+    pub fn stops_export(self) -> bool {
+        matches!(self, Kind::PowerCut | Kind::SinkOutage)
+    }
+
+    fn loses_a_disk(self) -> bool {
+        matches!(self, Kind::EmptyDisk | Kind::RolledBackDisk | Kind::DamagedDisk)
+    }
+}
+
+impl Scenario {
+    pub fn from_seed(seed: u64) -> Scenario {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let nodes = *[1, 3, 3, 3, 4, 5, 6, 7].choose(rng).expect("there are sizes");
+        let taps = rng.random_range(3..=6);
+        let (storm, cramped) = (nodes == 1 || rng.random_bool(0.5), rng.random_bool(0.1));
+        let preset = if rng.random_bool(0.2) { "nat" } else { "carrier,packets=20,data=30%" };
+        let mut scenario = Scenario {
+            sites: if nodes >= 3 && rng.random_bool(0.7) { 3 } else { 1 },
+            profile: format!("{preset},seed={seed},taps={taps},pps=150,duration=80s"),
+            live: rng.random_bool(0.85),
+            cramped,
+            storm,
+            ..Scenario::calm(seed, nodes, taps, rng.random_range(4..=16))
+        };
+        scenario.tuning.workers = rng.random_range(1..=3);
+        if cramped {
+            scenario.tuning.memory_bytes = rng.random_range(40_000..200_000);
+        }
+        let mut at_us = rng.random_range(8 * SECOND..25 * SECOND);
+        while at_us < 75 * SECOND {
+            let kind = *Kind::ALL.choose(rng).expect("there are kinds");
+            let for_us = match rng.random_range(0..4) {
+                0 => rng.random_range(50 * MILLISECOND..SECOND),
+                1 => rng.random_range(SECOND..4 * SECOND),
+                _ => rng.random_range(4 * SECOND..if storm { 12 * SECOND } else { 30 * SECOND }),
+            };
+            let fault = Fault {
+                at_us,
+                for_us,
+                kind,
+                node: rng.random_bool(0.6).then(|| rng.random_range(0..nodes)),
+                tap: rng.random_range(0..taps),
+            };
+            if scenario.allows(kind) {
+                scenario.faults.push(fault);
+                at_us += if storm {
+                    rng.random_range(0..8 * SECOND)
+                } else {
+                    for_us + rng.random_range(12 * SECOND..30 * SECOND)
+                };
+            }
+        }
+        scenario
+    }
+
+    /// A large cluster in seven sites at light load, whose leader is killed.
+    pub fn large(nodes: usize, taps: usize) -> Scenario {
+        let kill = Fault { at_us: 14 * SECOND, for_us: 8 * SECOND, kind: Kind::Kill, node: None, tap: 0 };
+        Scenario {
+            sites: 7,
+            profile: format!("carrier,packets=20,data=30%,taps={taps},pps=20k,duration=25s"),
+            faults: vec![kill],
+            ..Scenario::calm(0, nodes, taps, 1024)
+        }
+    }
+
+    fn calm(seed: u64, nodes: usize, taps: usize, shards: u16) -> Scenario {
+        Scenario {
+            seed,
+            nodes,
+            sites: 1,
+            taps,
+            layout: Layout {
+                shards,
+                step_us: 250 * MILLISECOND,
+                idle_timeout_us: 18 * SECOND,
+                max_skew_us: 250 * MILLISECOND,
+            },
+            tuning: Tuning {
+                max_lag_us: 10 * SECOND,
+                commit_interval_us: 2 * SECOND,
+                failure_timeout_us: 1500 * MILLISECOND,
+                workers: 1,
+                memory_bytes: 1 << 30,
+                outbox_bytes: 200_000,
+            },
+            profile: String::new(),
+            live: true,
+            cramped: false,
+            storm: false,
+            faults: Vec::new(),
+        }
+    }
+
+    pub fn voters(&self) -> usize {
+        match self.nodes {
+            0..3 => 1,
+            3..7 => 3,
+            _ => 5,
+        }
+    }
+
+    /// Leaves out what is outside the promises: both copies lost, or a cluster without a majority for good.
+    fn allows(&self, kind: Kind) -> bool {
+        let earlier = |test: fn(Kind) -> bool| self.faults.iter().any(|fault| test(fault.kind));
+        match kind {
+            _ if kind.loses_a_disk() => self.nodes > 1 && !earlier(Kind::loses_a_disk),
+            Kind::CutSite => self.sites > 1,
+            Kind::Join => self.nodes > 1 && !earlier(|kind| kind == Kind::Join),
+            Kind::Drain => self.nodes > self.voters() && !earlier(|kind| kind == Kind::Drain),
+            Kind::TapLate | Kind::TapVeryLate => {
+                !earlier(|kind| matches!(kind, Kind::TapLate | Kind::TapVeryLate))
+            }
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Everything that is simulated, and the clock that moves it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use crosstap_cluster::blob::Blob;
+use crosstap_cluster::ledger::{Admin, Command, Ledger, NodeSpec, PieceId, TapSpec};
+use crosstap_cluster::node::{Input, LinkId, RequestId};
+use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::Violation;
+use crate::agent::Agent;
+use crate::host::{Call, Host};
+use crate::network::{Network, Party};
+use crate::raft::Raft;
+use crate::scenario::{Fault, Scenario};
+use crate::workload::Workload;
+
+const QUANTUM_US: u64 = 10 * MILLISECOND;
+
+/// The traffic starts once the cluster has had time to form.
+const TRAFFIC_STARTS_US: u64 = 6 * SECOND;
+
+/// Every fault is over long before this.
+const GIVE_UP_US: u64 = 300 * SECOND;
+
+pub struct World<'a> {
+    pub scenario: &'a Scenario,
+    pub workload: &'a Workload,
+    tracing: bool,
+    pub rng: StdRng,
+    pub now_us: u64,
+    events: BTreeMap<(u64, u64), Event>,
+    scheduled: u64,
+    pub network: Network,
+    pub raft: Raft,
+    /// One more than the scenario starts with, which may join.
+    pub hosts: Vec<Host>,
+    /// Every agent that has run.
+    pub agents: Vec<Agent>,
+    pub tap_lag_us: Vec<u64>,
+    /// The agent and the line of each open link.
+    pub links: BTreeMap<LinkId, (usize, usize)>,
+    pub last_link: LinkId,
+    pub orders: Vec<Admin>,
+    /// Each file, with the time at which it first arrived.
+    pub sink: BTreeMap<String, (Bytes, u64)>,
+    pub sink_down_until_us: u64,
+    pub figures: Figures,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Figures {
+    pub simulated_us: u64,
+    pub records: usize,
+    pub partial_records: usize,
+    pub worst_delay_us: u64,
+    /// The longest time for which some shard had no running owner.
+    pub longest_failover_us: u64,
+    pub log_entries: u64,
+    pub log_bytes: u64,
+    pub reports: u64,
+    /// In both directions.
+    pub tap_messages: u64,
+    pub tap_bytes: u64,
+}
+
+pub enum Event {
+    Begin(Fault),
+    End(Fault),
+    StartAgent(usize),
+    Append(Command),
+    Sync(Call, Vec<Blob>),
+    Read(Call, PieceId),
+    Upload { from: (usize, u64), request: RequestId, path: String, bytes: Bytes },
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario, workload: &'a Workload, tracing: bool) -> World<'a> {
+        let mut world = World {
+            scenario,
+            workload,
+            tracing,
+            rng: StdRng::seed_from_u64(!scenario.seed),
+            now_us: 0,
+            events: BTreeMap::new(),
+            scheduled: 0,
+            network: Network { sites: scenario.sites, cuts: Vec::new() },
+            raft: Raft::new(Ledger::genesis(scenario.layout, Vec::new(), Vec::new())),
+            hosts: (0..=scenario.nodes)
+                .map(|node| Host { powered: node < scenario.nodes, ..Host::default() })
+                .collect(),
+            agents: Vec::new(),
+            tap_lag_us: vec![0; scenario.taps],
+            links: BTreeMap::new(),
+            last_link: 0,
+            orders: Vec::new(),
+            sink: BTreeMap::new(),
+            sink_down_until_us: 0,
+            figures: Figures::default(),
+        };
+        let taps = workload.tap_names.iter().map(|name| TapSpec { name: name.clone(), site: String::new() });
+        let nodes = (0..scenario.nodes).map(|node| world.spec(node));
+        world.raft = Raft::new(Ledger::genesis(scenario.layout, nodes.collect(), taps.collect()));
+        for tap in 0..scenario.taps {
+            let start_us = world.rng.random_range(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
+            world.schedule(start_us, Event::StartAgent(tap));
+        }
+        scenario.faults.iter().for_each(|&fault| world.schedule(fault.at_us, Event::Begin(fault)));
+        world
+    }
+
+    pub fn spec(&self, node: usize) -> NodeSpec {
+        NodeSpec {
+            name: node.to_string(),
+            site: self.network.site(Party::Node(node)).to_string(),
+            address: node.to_string(),
+            voter: node < self.scenario.voters(),
+        }
+    }
+
+    pub fn capture_time_us(&self, now_us: u64) -> u64 {
+        self.workload.start_us + now_us - TRAFFIC_STARTS_US
+    }
+
+    pub fn schedule(&mut self, delay_us: u64, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now_us + delay_us, self.scheduled), event);
+    }
+
+    pub fn trace(&self, what: fmt::Arguments) {
+        if self.tracing {
+            println!("{:8.3} {what}", self.now_us as f64 / 1e6);
+        }
+    }
+
+    /// Runs until every agent has exited and the cluster has exported everything.
+    pub fn run(&mut self) -> Result<(), Violation> {
+        let mut owned_us = None;
+        while !self.is_finished() {
+            if self.now_us > GIVE_UP_US {
+                let ledger = &self.raft.ledger;
+                self.trace(format_args!("{ledger:#?}"));
+                return Err(Violation::Stuck(format!("committed up to {}", ledger.lowest_position_us())));
+            }
+            self.now_us += QUANTUM_US;
+            self.step_raft();
+            while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now_us) {
+                let event = entry.remove();
+                self.happen(event)?;
+            }
+            self.step_operator();
+            (0..self.agents.len()).for_each(|agent| self.step_agent(agent));
+            (0..self.hosts.len()).for_each(|node| self.step_host(node));
+            if self.now_us.is_multiple_of(4 * SECOND) {
+                for host in &mut self.hosts {
+                    host.backups.push_back(host.disk.bundles.clone());
+                    host.backups.drain(..host.backups.len().saturating_sub(2));
+                }
+            }
+            let is_running = |node: u16| self.hosts[usize::from(node)].process.is_some();
+            if self.raft.ledger.shards().all(|(_, shard)| shard.owner.is_some_and(is_running)) {
+                let unowned_us = self.now_us - owned_us.replace(self.now_us).unwrap_or(self.now_us);
+                self.figures.longest_failover_us = self.figures.longest_failover_us.max(unowned_us);
+            }
+        }
+        self.figures.simulated_us = self.now_us;
+        Ok(())
+    }
+
+    fn is_finished(&self) -> bool {
+        self.agents.len() >= self.scenario.taps
+            && self.agents.iter().all(|agent| agent.buffer.is_none())
+            && self.raft.ledger.is_finished()
+    }
+
+    fn happen(&mut self, event: Event) -> Result<(), Violation> {
+        match event {
+            Event::Begin(fault) => self.begin(fault),
+            Event::End(fault) => self.end(fault),
+            Event::StartAgent(tap) => self.start_agent(tap),
+            Event::Append(command) => self.append(&command),
+            Event::Sync(call, blobs) => self.sync(call, blobs),
+            Event::Read(call, piece) => self.read(call, piece),
+            Event::Upload { from, request, path, bytes } => {
+                let cut_off = (0..self.scenario.voters()).all(|other| {
+                    other == from.0 || !self.network.connects(Party::Node(from.0), Party::Node(other))
+                });
+                let arrives = self.now_us >= self.sink_down_until_us && !(cut_off && self.scenario.nodes > 1);
+                if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes
+                {
+                    return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
+                }
+                // An upload can succeed without its sender learning of it.
+                let durable = arrives && self.rng.random_bool(0.98);
+                self.post(from, 0, Input::Published { request, durable });
+            }
+        }
+        Ok(())
+    }
+}
