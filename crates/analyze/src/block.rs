@@ -3,15 +3,23 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_packet::Packet;
-use crosstap_slice::Sharding;
+use crosstap_packet::{FlowKey, Packet};
 
 /// Fixed, so that neither evictions nor the order of records depend on the number of threads.
 pub const SHARDS: usize = 64;
 
-/// The key is no secret, for the same reason. It guards no table: those have random keys of their own.
-pub fn sharding() -> Sharding {
-    Sharding::new([0; 16], SHARDS as u16)
+/// Not keyed, for the same reason. It guards no table: those have random keys of their own.
+#[inline]
+fn shard_of(key: &FlowKey) -> u8 {
+    fn mix<const N: usize>(key: &[u8; N]) -> u64 {
+        let words = key.as_chunks::<4>().0.iter().map(|&word| u64::from(u32::from_le_bytes(word)));
+        words.fold(0, |hash, word| (hash.rotate_left(26) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+    let hash = match key {
+        FlowKey::V4(key) => mix(key),
+        FlowKey::V6(key) => mix(key),
+    };
+    (hash >> (u64::BITS - SHARDS.ilog2())) as u8
 }
 
 pub struct Block {
@@ -23,18 +31,18 @@ pub struct Block {
 }
 
 impl Block {
-    /// `shards` has each packet's shard.
-    pub fn new(mut packets: Vec<Packet>, shards: &[u8]) -> Block {
+    pub fn new(mut packets: Vec<Packet>) -> Block {
+        let shards: Vec<_> = packets.iter().map(|packet| shard_of(&packet.key)).collect();
         packets.shrink_to_fit();
         let mut starts = [0; SHARDS + 1];
-        for &shard in shards {
+        for &shard in &shards {
             starts[usize::from(shard) + 1] += 1;
         }
         for shard in 0..SHARDS {
             starts[shard + 1] += starts[shard];
         }
         let (mut by_shard, mut next) = (vec![0; shards.len()], starts);
-        for (index, &shard) in (0..).zip(shards) {
+        for (index, shard) in (0..).zip(shards) {
             by_shard[usize::from(next[usize::from(shard)])] = index;
             next[usize::from(shard)] += 1;
         }
@@ -55,6 +63,11 @@ impl Piece {
 
     pub fn len(&self) -> usize {
         self.range.len()
+    }
+
+    pub fn span_us(&self) -> Range<u64> {
+        let time_us = |index: usize| self.block.packets[index].segment.time_us;
+        time_us(self.range.start)..time_us(self.range.end - 1) + 1
     }
 
     /// Splits off the packets stamped before `end_us`, if there are any.

@@ -72,12 +72,10 @@ impl Captures {
             return self.open_next(inlet);
         };
         while !inlet.is_full() {
-            match file.next_frame() {
-                Ok(Some(frame)) => {
+            match file.next_flagged() {
+                Ok(Some((frame, restamped))) => {
                     self.time_us = frame.time_us;
-                    if let Some(packet) = inlet.intake.admit(&frame) {
-                        inlet.enqueue(packet, file.restamped());
-                    }
+                    inlet.frame(&frame, restamped);
                 }
                 Err(error) => inlet.fault(error.into()),
                 Ok(None) => {

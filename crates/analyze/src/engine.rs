@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering;
 use anyhow::Context;
 use crosstap_record::Record;
 use crosstap_slice::Books;
+use crosstap_track::PacketScratch;
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
 use crate::round::Round;
-use crate::shard::{Shard, Workbench};
+use crate::shard::Shard;
 use crate::{Analysis, Outcome, Progress, Tap};
 
 /// Takes the records of some consecutive shards. Within a round, lanes are started in order, so a
@@ -37,7 +38,7 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
     let Analysis { mut taps, settings, mut progress, stop } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(settings.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", settings.threads))?;
-    let benches: Vec<Mutex<Workbench>> = (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
+    let scratches: Vec<Mutex<PacketScratch>> = (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
     let mut shards: Vec<_> =
         (0..SHARDS).map(|index| Shard::new(index, settings.rules, budget.table_bytes / SHARDS)).collect();
     let shards_per_lane = SHARDS / lanes.len();
@@ -54,9 +55,9 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
                 .chain(analyses.map(|(shards, lane)| Task::Analyse(shards, lane))),
         );
         pool.broadcast(|thread| {
-            let bench = &mut *benches[thread.index()].lock().unwrap();
+            let scratch = &mut *scratches[thread.index()].lock().unwrap();
             std::iter::from_fn(|| tasks.lock().unwrap().next())
-                .for_each(|task| task.run(&round, bench, &tally));
+                .for_each(|task| task.run(&round, scratch, &tally));
         });
         drop(tasks);
 
@@ -86,13 +87,13 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
 }
 
 impl<L: Lane> Task<'_, L> {
-    fn run(self, round: &Round, bench: &mut Workbench, tally: &Mutex<Tally>) {
+    fn run(self, round: &Round, scratch: &mut PacketScratch, tally: &Mutex<Tally>) {
         match self {
             Task::Read(tap, packets) => tap.read(packets),
             Task::Analyse(shards, lane) => {
                 let mut records = 0;
                 for shard in shards {
-                    shard.run(round, bench, &mut |record| {
+                    shard.run(round, scratch, &mut |record| {
                         records += 1;
                         lane.push(record);
                     });

@@ -15,6 +15,8 @@ pub const MIN_READ_PACKETS: usize = 128;
 pub struct Round {
     /// The taps that have packets in it, in order.
     pub packets: Vec<(TapId, Vec<Piece>)>,
+    /// From the first packet's time to just after the last one's.
+    pub span_us: Range<u64>,
     pub gaps: Vec<(TapId, Range<u64>)>,
     /// No later round has a packet before this time. In the last round, the end of the feeds.
     pub horizon_us: u64,
@@ -36,6 +38,8 @@ impl Round {
             }
             round.gaps.extend(tap.inlet.gaps.drain(..).map(|gap| (id, gap)));
         }
+        let spans = round.packets.iter().flat_map(|(_, pieces)| pieces).map(Piece::span_us);
+        round.span_us = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
         round
     }
 

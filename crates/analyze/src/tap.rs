@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::{Frame, Marks, Packet};
-use crosstap_slice::{Books, Intake, Sharding};
+use crosstap_slice::{Books, Intake};
 
-use crate::block::{Block, Piece, sharding};
+use crate::block::{Block, Piece};
 
 /// The most packets in one block.
 const BLOCK_PACKETS: usize = 4096;
@@ -70,11 +70,9 @@ impl Tap {
 
 /// Where a source puts what it reads.
 pub struct Inlet {
-    pub(crate) intake: Intake,
-    sharding: Sharding,
+    intake: Intake,
     wanted: usize,
     filling: Vec<Packet>,
-    shards: Vec<u8>,
     queue: VecDeque<Piece>,
     time_us: u64,
     lost_since_us: Option<u64>,
@@ -88,10 +86,8 @@ impl Inlet {
     fn new() -> Inlet {
         Inlet {
             intake: Intake::default(),
-            sharding: sharding(),
             wanted: 0,
             filling: Vec::new(),
-            shards: Vec::new(),
             queue: VecDeque::new(),
             time_us: 0,
             lost_since_us: None,
@@ -109,15 +105,20 @@ impl Inlet {
     /// `restamped` says that the frame's time is a stand-in.
     #[inline]
     pub fn frame(&mut self, frame: &Frame, restamped: bool) {
-        if let Some(packet) = self.intake.admit(frame) {
-            self.enqueue(packet, restamped);
+        self.push(Packet::default());
+        if self.intake.admit(frame, restamped, self.filling.last_mut().expect("just pushed")) {
+            self.accept();
+        } else {
+            self.filling.pop();
         }
     }
 
     /// Adds a packet that was parsed elsewhere.
     pub fn packet(&mut self, packet: Packet) {
         self.intake.books.packets += 1;
-        self.enqueue(packet, packet.segment.marks.any(Marks::RESTAMPED));
+        self.intake.books.restamped += u64::from(packet.segment.marks.any(Marks::RESTAMPED));
+        self.push(packet);
+        self.accept();
     }
 
     /// Reports that something could not be read. The time from the last packet to the next is a gap.
@@ -147,36 +148,36 @@ impl Inlet {
         taken
     }
 
-    #[inline]
-    pub(crate) fn enqueue(&mut self, mut packet: Packet, restamped: bool) {
-        if restamped || packet.segment.time_us < self.time_us {
-            self.intake.mark_restamped(&mut packet);
+    #[inline(always)]
+    fn push(&mut self, packet: Packet) {
+        if self.filling.len() == self.filling.capacity() {
+            self.seal();
+            self.filling.reserve_exact(if self.is_full() { BLOCK_PACKETS } else { self.wanted.min(BLOCK_PACKETS) });
         }
-        self.time_us = self.time_us.max(packet.segment.time_us).min(u64::MAX - 1);
+        self.filling.push(packet);
+    }
+
+    /// Takes in the packet that was pushed last.
+    #[inline(always)]
+    fn accept(&mut self) {
+        let segment = &mut self.filling.last_mut().expect("just pushed").segment;
+        if !(self.time_us..u64::MAX).contains(&segment.time_us) {
+            self.intake.books.restamped += u64::from(!segment.marks.any(Marks::RESTAMPED));
+            (segment.time_us, segment.marks) = (self.time_us, segment.marks | Marks::RESTAMPED);
+        }
+        self.time_us = segment.time_us;
         self.until_us = self.time_us + 1;
-        packet.segment.time_us = self.time_us;
+        self.wanted = self.wanted.saturating_sub(1);
         if let Some(from_us) = self.lost_since_us {
             self.lost_since_us = None;
             self.gaps.push(from_us..self.until_us);
         }
-        if self.filling.len() == self.filling.capacity() {
-            self.seal();
-            self.filling.reserve_exact(if self.is_full() {
-                BLOCK_PACKETS
-            } else {
-                self.wanted.min(BLOCK_PACKETS)
-            });
-        }
-        self.shards.push(self.sharding.shard_of(&packet.key) as u8);
-        self.filling.push(packet);
-        self.wanted = self.wanted.saturating_sub(1);
     }
 
     fn seal(&mut self) {
         if !self.filling.is_empty() {
-            let block = Block::new(std::mem::take(&mut self.filling), &self.shards);
+            let block = Block::new(std::mem::take(&mut self.filling));
             self.queue.push_back(Piece::whole(Arc::new(block)));
-            self.shards.clear();
         }
     }
 }

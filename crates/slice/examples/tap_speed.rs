@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use cpu_time::ThreadTime;
+use crosstap_packet::Segment;
 use crosstap_slice::{Batch, Feed, Sharding, check, runs};
 use crosstap_traffic::{Block, Traffic};
 
@@ -61,11 +62,14 @@ fn receive(batch: &Batch, step_us: u64, totals: &mut Totals) -> anyhow::Result<(
         timed(&mut totals.check, || slices.iter().map(|slice| check(&slice.bytes)).sum());
     let before = totals.packets;
     timed(&mut totals.decode, || {
-        for run in slices.iter().flat_map(|slice| runs(&slice.bytes, batch.step(step_us))) {
-            totals.runs += 1;
-            for segment in run.segments() {
-                totals.packets += 1;
-                black_box(&segment);
+        let mut row = [Segment::default(); 64];
+        for slice in slices {
+            for run in runs(&slice.bytes, batch.step(step_us)) {
+                totals.runs += 1;
+                let mut segments = run.segments();
+                while segments.len() > 0 {
+                    totals.packets += segments.fill(black_box(&mut row)) as u64;
+                }
             }
         }
     });

@@ -54,8 +54,9 @@ pub struct Batcher {
     gap_until_us: u64,
     /// One past the newest packet's time.
     end_us: u64,
-    /// Packets that wait to be encoded as a group.
-    pending: Vec<Packet>,
+    /// Its first `pending` packets wait to be encoded together.
+    group: Box<[Packet; GROUP_PACKETS]>,
+    pending: usize,
     /// The open step's runs, by their numbers in the encoder, and how many there are.
     runs_by_shard: Vec<Vec<u32>>,
     runs: usize,
@@ -72,7 +73,8 @@ impl Batcher {
             runs: 0,
             runs_by_shard: vec![Vec::new(); sharding.shards().into()],
             sharding,
-            pending: Vec::new(),
+            group: Box::new([Packet::default(); GROUP_PACKETS]),
+            pending: 0,
             step_us,
             from_us: 0,
             gap_until_us: 0,
@@ -86,19 +88,32 @@ impl Batcher {
     /// before the open step is moved up to there and marked [`Marks::RESTAMPED`].
     #[inline]
     pub fn push(&mut self, packet: &Packet) {
-        let mut packet = *packet;
+        *self.next_place() = *packet;
+        self.accept();
+    }
+
+    /// Where to put a packet for [`accept`](Self::accept).
+    #[inline]
+    pub(crate) fn next_place(&mut self) -> &mut Packet {
+        &mut self.group[self.pending]
+    }
+
+    #[inline]
+    pub(crate) fn accept(&mut self) {
+        let segment = &mut self.group[self.pending].segment;
         let earliest_us = self.end_us.saturating_sub(1).max(self.from_us);
-        if packet.segment.time_us < earliest_us {
-            packet.segment.time_us = earliest_us;
-            packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
+        if segment.time_us < earliest_us {
+            (segment.time_us, segment.marks) = (earliest_us, segment.marks | Marks::RESTAMPED);
         }
-        let time_us = packet.segment.time_us;
+        let time_us = segment.time_us;
         if time_us - self.from_us >= self.step_us {
+            let packet = *self.next_place();
             self.advance(time_us);
+            *self.next_place() = packet;
         }
         self.end_us = time_us.saturating_add(1);
-        self.pending.push(packet);
-        if self.pending.len() == GROUP_PACKETS {
+        self.pending += 1;
+        if self.pending == GROUP_PACKETS {
             self.encode_pending();
         }
     }
@@ -143,8 +158,7 @@ impl Batcher {
     }
 
     fn encode_pending(&mut self) {
-        self.encoder.add(&self.pending);
-        self.pending.clear();
+        self.encoder.add(&self.group[..std::mem::take(&mut self.pending)]);
         // While the new runs are still in the cache.
         for (run, key) in self.encoder.keys_from(self.runs) {
             self.runs_by_shard[usize::from(self.sharding.shard_of(key))].push(run as u32);

@@ -35,32 +35,27 @@ pub struct Intake {
 }
 
 impl Intake {
-    /// The frame's packet, or `None` if it was booked as skipped.
+    /// Parses the frame into `packet`, or books it as skipped and returns false. `restamped` says that
+    /// the frame's time is a stand-in. Pass the place where the packet is to stay: copying a packet
+    /// that has just been parsed stalls the CPU for as long as the parsing took.
     #[inline]
-    pub fn admit(&mut self, frame: &Frame) -> Option<Packet> {
-        match self.parser.parse(frame) {
-            Ok(packet) => {
-                self.books.packets += 1;
-                Some(packet)
-            }
-            Err(skip) => {
-                self.books.skipped.add(skip);
-                None
-            }
+    pub fn admit(&mut self, frame: &Frame, restamped: bool, packet: &mut Packet) -> bool {
+        if let Err(skip) = self.parser.parse_into(frame, packet) {
+            self.books.skipped.add(skip);
+            return false;
         }
-    }
-
-    /// Marks and books a packet whose time is a stand-in.
-    #[inline]
-    pub fn mark_restamped(&mut self, packet: &mut Packet) {
-        self.books.restamped += 1;
-        packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
+        self.books.packets += 1;
+        if restamped {
+            self.books.restamped += 1;
+            packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
+        }
+        true
     }
 }
 
 /// Turns one tap's frames into batches. Push frames here; advance, finish and poll on `batcher`.
 pub struct Feed {
-    pub intake: Intake,
+    intake: Intake,
     pub batcher: Batcher,
 }
 
@@ -72,11 +67,8 @@ impl Feed {
     /// `restamped` says that the frame's time is a stand-in.
     #[inline]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
-        if let Some(mut packet) = self.intake.admit(frame) {
-            if restamped {
-                self.intake.mark_restamped(&mut packet);
-            }
-            self.batcher.push(&packet);
+        if self.intake.admit(frame, restamped, self.batcher.next_place()) {
+            self.batcher.accept();
         }
     }
 

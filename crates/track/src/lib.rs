@@ -6,6 +6,7 @@
 mod books;
 mod cpu;
 mod delta;
+mod direct;
 mod entry;
 mod evict;
 mod family;
@@ -26,6 +27,7 @@ pub use crosstap_tcp::Rules;
 
 use books::{Books, Cause, Sink};
 pub use delta::RestoreError;
+pub use direct::PacketScratch;
 use gaps::Gap;
 pub use merge::Scratch;
 use store::Store;

@@ -7,6 +7,7 @@ use crosstap_packet::{FlowKey, Segment};
 use super::bits::take_varint;
 use super::model::{MIN_SEGMENT_BYTES, Model, Step};
 use super::{HEADER_BYTES, VERSION};
+use crate::cpu::with_bit_instructions;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SliceError {
@@ -109,13 +110,32 @@ pub struct Segments<'a> {
     step: Step,
 }
 
+impl Segments<'_> {
+    /// Decodes into `out` until either ends, and returns how many. It is much faster than `next`.
+    pub fn fill(&mut self, out: &mut [Segment]) -> usize {
+        let count = out.len().min(self.left as usize);
+        self.left -= count as u32;
+        let (model, coded, step, mut bit) = (&mut self.model, self.coded, self.step, self.bit);
+        self.bit = with_bit_instructions(
+            #[inline(always)]
+            move || {
+                for place in &mut out[..count] {
+                    *place = model.read(coded, &mut bit, step);
+                }
+                bit
+            },
+        );
+        count
+    }
+}
+
 impl Iterator for Segments<'_> {
     type Item = Segment;
 
     #[inline]
     fn next(&mut self) -> Option<Segment> {
-        self.left = self.left.checked_sub(1)?;
-        Some(self.model.read(self.coded, &mut self.bit, self.step))
+        let mut place = [Segment::default()];
+        (self.fill(&mut place) == 1).then_some(place[0])
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -11,7 +11,7 @@ use super::bits::{BitWriter, WRITE_BYTES, put_varint};
 use super::index::Index;
 use super::model::Model;
 use super::{HEADER_BYTES, VERSION};
-use crate::prefetch;
+use crate::cpu::{prefetch, with_bit_instructions};
 
 /// Packets go through each stage so many at a time, while memory is fetched for the next stage.
 pub const GROUP_PACKETS: usize = 64;
@@ -102,9 +102,14 @@ impl Encoder {
         for ((run, hash), packet) in found.iter_mut().zip(hashes).zip(packets.clone()) {
             *run = self.find_or_open(hash, &packet.key);
         }
-        for (run, packet) in found.into_iter().zip(packets) {
-            self.append(run, packet);
-        }
+        with_bit_instructions(
+            #[inline(always)]
+            || {
+                for (&run, packet) in found.iter().zip(packets) {
+                    self.append(run, packet);
+                }
+            },
+        );
     }
 
     #[inline(always)]
