@@ -38,7 +38,8 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
     let Analysis { mut taps, settings, mut progress, stop } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(settings.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", settings.threads))?;
-    let scratches: Vec<Mutex<PacketScratch>> = (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
+    let scratches: Vec<Mutex<PacketScratch>> =
+        (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
     let mut shards: Vec<_> =
         (0..SHARDS).map(|index| Shard::new(index, settings.rules, budget.table_bytes / SHARDS)).collect();
     let shards_per_lane = SHARDS / lanes.len();

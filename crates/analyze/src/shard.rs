@@ -40,7 +40,8 @@ impl Shard {
             packets.sort_by_cached_key(step_of);
             for packets in packets.chunk_by(|a, b| step_of(a) == step_of(b)) {
                 let start_us = step_of(&packets[0]) * self.step_us;
-                let step = start_us.max(span_us.start)..start_us.saturating_add(self.step_us).min(span_us.end);
+                let step =
+                    start_us.max(span_us.start)..start_us.saturating_add(self.step_us).min(span_us.end);
                 self.tracker.analyse_packets(scratch, step, packets, out);
             }
         } else if !packets.is_empty() {

@@ -152,7 +152,11 @@ impl Inlet {
     fn push(&mut self, packet: Packet) {
         if self.filling.len() == self.filling.capacity() {
             self.seal();
-            self.filling.reserve_exact(if self.is_full() { BLOCK_PACKETS } else { self.wanted.min(BLOCK_PACKETS) });
+            self.filling.reserve_exact(if self.is_full() {
+                BLOCK_PACKETS
+            } else {
+                self.wanted.min(BLOCK_PACKETS)
+            });
         }
         self.filling.push(packet);
     }

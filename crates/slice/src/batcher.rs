@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use crosstap_packet::{Marks, Packet};
 
-use crate::codec::GROUP_PACKETS;
-use crate::{Encoder, MAX_STEP_US, Sharding};
+use crate::codec::{GROUP_PACKETS, StepEncoder};
+use crate::{MAX_STEP_US, Sharding};
 
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +46,6 @@ impl Batch {
 /// Feed it with [`push`](Self::push) and [`advance`](Self::advance), end with [`finish`](Self::finish),
 /// and collect with [`poll_batch`](Self::poll_batch). The same calls always give the same bytes.
 pub struct Batcher {
-    sharding: Sharding,
     step_us: u64,
     /// The open step starts here, where the last sealed batch ended.
     from_us: u64,
@@ -57,10 +56,7 @@ pub struct Batcher {
     /// Its first `pending` packets wait to be encoded together.
     group: Box<[Packet; GROUP_PACKETS]>,
     pending: usize,
-    /// The open step's runs, by their numbers in the encoder, and how many there are.
-    runs_by_shard: Vec<Vec<u32>>,
-    runs: usize,
-    encoder: Encoder,
+    encoder: StepEncoder,
     sealed: VecDeque<Batch>,
 }
 
@@ -70,16 +66,13 @@ impl Batcher {
     pub fn new(sharding: Sharding, step_us: u64) -> Batcher {
         assert!((1..=MAX_STEP_US).contains(&step_us), "a step of {step_us} us is out of range");
         Batcher {
-            runs: 0,
-            runs_by_shard: vec![Vec::new(); sharding.shards().into()],
-            sharding,
             group: Box::new([Packet::default(); GROUP_PACKETS]),
             pending: 0,
             step_us,
             from_us: 0,
             gap_until_us: 0,
             end_us: 0,
-            encoder: Encoder::default(),
+            encoder: StepEncoder::new(sharding),
             sealed: VecDeque::new(),
         }
     }
@@ -158,25 +151,12 @@ impl Batcher {
     }
 
     fn encode_pending(&mut self) {
-        self.encoder.add(&self.group[..std::mem::take(&mut self.pending)]);
-        // While the new runs are still in the cache.
-        for (run, key) in self.encoder.keys_from(self.runs) {
-            self.runs_by_shard[usize::from(self.sharding.shard_of(key))].push(run as u32);
-            self.runs += 1;
-        }
+        self.encoder.add(&self.group[..std::mem::take(&mut self.pending)], self.from_us);
     }
 
     fn seal(&mut self, to_us: u64) {
         self.encode_pending();
-        let mut slices = Vec::new();
-        for (shard, runs) in (0..=u16::MAX).zip(&mut self.runs_by_shard).filter(|(_, runs)| !runs.is_empty())
-        {
-            let (bytes, packets) = self.encoder.slice(runs.len(), |position| runs[position] as usize);
-            slices.push(Slice { shard, packets, bytes: Bytes::copy_from_slice(bytes) });
-            runs.clear();
-        }
-        self.encoder.shrink();
-        self.encoder.begin(to_us, std::mem::take(&mut self.runs));
+        let slices = self.encoder.seal();
         let lossy = self.gap_until_us > self.from_us;
         self.sealed.push_back(Batch { from_us: self.from_us, to_us, lossy, slices });
         self.from_us = to_us;

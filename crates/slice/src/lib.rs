@@ -7,13 +7,13 @@
 mod batcher;
 mod codec;
 mod feed;
-mod cpu;
+mod prefetch;
 mod sharding;
 mod spool;
 
 pub use batcher::{Batch, Batcher, Slice};
 pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
 pub use feed::{Books, Feed, Intake};
-pub use cpu::prefetch;
+pub use prefetch::prefetch;
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};

@@ -77,7 +77,11 @@ impl Tracker {
     }
 
     /// A counting sort, which keeps each key's packets in order.
-    fn sort_by_key<'a>(&self, packets: &[(TapId, &'a Packet)], scratch: &mut PacketScratch) -> Vec<Sighting<'a>> {
+    fn sort_by_key<'a>(
+        &self,
+        packets: &[(TapId, &'a Packet)],
+        scratch: &mut PacketScratch,
+    ) -> Vec<Sighting<'a>> {
         let PacketScratch { keys, by_hash, key_of, .. } = scratch;
         key_of.clear();
         key_of.extend(packets.iter().enumerate().map(|(at, (_, packet))| {
@@ -105,7 +109,9 @@ impl Tracker {
                         by_hash[at] = keys.len() as u32;
                         break keys.push(Key { hash, first_packet, end: 1 });
                     }
-                    Some(key) if key.hash == hash && packets[key.first_packet as usize].1.key == packet.key => {
+                    Some(key)
+                        if key.hash == hash && packets[key.first_packet as usize].1.key == packet.key =>
+                    {
                         break key.end += 1;
                     }
                     Some(_) => at = (at + 1) & mask,

@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use crosstap_packet::{FlowKey, Segment};
 
-use super::bits::take_varint;
+use super::directory::{Directory, Entry};
 use super::model::{MIN_SEGMENT_BYTES, Model, Step};
 use super::{HEADER_BYTES, VERSION};
-use crate::cpu::with_bit_instructions;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SliceError {
@@ -22,7 +21,7 @@ pub enum SliceError {
 pub fn check(bytes: &[u8]) -> Result<u32, SliceError> {
     let mut runs = open(bytes, 0..1)?;
     let packets = runs.by_ref().map(|run| u64::from(run.packets)).sum::<u64>();
-    if !runs.directory.is_empty() || runs.unclaimed != 0 {
+    if runs.entry_at != runs.entries.len() || runs.unclaimed != 0 {
         return Err(SliceError::Malformed);
     }
     packets.try_into().map_err(|_| SliceError::Malformed)
@@ -44,13 +43,15 @@ fn open(bytes: &[u8], step: Range<u64>) -> Result<Runs<'_>, SliceError> {
     }
     let unclaimed =
         (u32::from_le_bytes(*offset) as usize).checked_sub(HEADER_BYTES).ok_or(SliceError::Malformed)?;
-    let directory = coded.get(unclaimed..).ok_or(SliceError::Malformed)?;
-    Ok(Runs { directory, coded, unclaimed, step: step.into() })
+    let entries = coded.get(unclaimed..).ok_or(SliceError::Malformed)?;
+    Ok(Runs { entries, coded, unclaimed, step: step.into(), ..Runs::default() })
 }
 
 #[derive(Clone, Default)]
 pub struct Runs<'a> {
-    directory: &'a [u8],
+    directory: Directory,
+    entries: &'a [u8],
+    entry_at: usize,
     /// From the next run's segments to the end of the slice.
     coded: &'a [u8],
     /// How many bytes of `coded` precede the directory.
@@ -63,20 +64,14 @@ impl<'a> Iterator for Runs<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Run<'a>> {
-        let mut entry = self.directory;
-        let head = take_varint(&mut entry)?;
-        let bytes = take_varint(&mut entry)? as usize;
-        let packets = head >> 1;
+        let mut at = self.entry_at;
+        let Entry { packets, bytes, key } = self.directory.read(self.entries, &mut at)?;
+        let bytes = bytes as usize;
         if packets == 0 || bytes > self.unclaimed || packets as usize > bytes / MIN_SEGMENT_BYTES {
             return None;
         }
-        let (key, rest) = if head & 1 == 0 {
-            entry.split_first_chunk().map(|(key, rest)| (FlowKey::V4(*key), rest))?
-        } else {
-            entry.split_first_chunk().map(|(key, rest)| (FlowKey::V6(*key), rest))?
-        };
         let run = Run { key, packets, coded: self.coded, step: self.step };
-        self.directory = rest;
+        self.entry_at = at;
         self.coded = &self.coded[bytes..];
         self.unclaimed -= bytes;
         Some(run)
@@ -95,9 +90,15 @@ pub struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
+    /// Starts with the run's coded bytes, for a reader that fetches them ahead.
+    #[inline]
+    pub fn bytes(&self) -> &'a [u8] {
+        self.coded
+    }
+
     #[inline]
     pub fn segments(&self) -> Segments<'a> {
-        Segments { model: Model::new(), coded: self.coded, bit: 0, left: self.packets, step: self.step }
+        Segments { model: Model::default(), coded: self.coded, at: 0, left: self.packets, step: self.step }
     }
 }
 
@@ -105,7 +106,8 @@ impl<'a> Run<'a> {
 pub struct Segments<'a> {
     model: Model,
     coded: &'a [u8],
-    bit: usize,
+    /// Zero until the run's opening has been read.
+    at: usize,
     left: u32,
     step: Step,
 }
@@ -115,16 +117,14 @@ impl Segments<'_> {
     pub fn fill(&mut self, out: &mut [Segment]) -> usize {
         let count = out.len().min(self.left as usize);
         self.left -= count as u32;
-        let (model, coded, step, mut bit) = (&mut self.model, self.coded, self.step, self.bit);
-        self.bit = with_bit_instructions(
-            #[inline(always)]
-            move || {
-                for place in &mut out[..count] {
-                    *place = model.read(coded, &mut bit, step);
-                }
-                bit
-            },
-        );
+        let (coded, step, mut at) = (self.coded, self.step, self.at);
+        if at == 0 {
+            self.model.read_opening(coded, &mut at);
+        }
+        for segment in &mut out[..count] {
+            self.model.read(coded, &mut at, step, segment);
+        }
+        self.at = at;
         count
     }
 }

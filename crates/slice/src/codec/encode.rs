@@ -1,194 +1,263 @@
 //! Writes slices.
 //!
-//! Each packet is coded as it arrives, onto the end of its key's run, so a step costs memory by its
-//! connections and its coded bytes and no packet is kept.
-
-use std::borrow::Borrow;
+//! Each packet is coded as it arrives, into a small buffer beside its run's state. Full buffers go to
+//! one log, and are put in their places when the step is sealed. So no packet is kept, and each
+//! touches one place in memory besides the index.
 
 use crosstap_packet::{FlowKey, Packet};
 
-use super::bits::{BitWriter, WRITE_BYTES, put_varint};
+use super::bytes::Output;
+use super::directory::Directory;
 use super::index::Index;
 use super::model::Model;
 use super::{HEADER_BYTES, VERSION};
-use crate::cpu::{prefetch, with_bit_instructions};
+use crate::{Sharding, Slice, prefetch};
 
 /// Packets go through each stage so many at a time, while memory is fetched for the next stage.
 pub const GROUP_PACKETS: usize = 64;
-/// How many runs ahead a slice's writer fetches.
-const LOOK_AHEAD: usize = 8;
+/// How many runs or pieces ahead memory is fetched while sealing.
+const LOOK_AHEAD: usize = 12;
+const PIECE_BYTES: usize = 55;
 
-/// Holds the runs of one step. It can be used for one step after another.
-#[derive(Default)]
+/// Encodes single slices, for callers that do their own batching.
 pub struct Encoder {
-    step_start_us: u64,
-    index: Index,
-    runs: Vec<OpenRun>,
-    /// The runs' coded segments. A run that outgrows its space moves to the end.
-    arena: Vec<u8>,
-    arena_used: usize,
-    directory: Vec<u8>,
-    slice: Vec<u8>,
+    step: StepEncoder,
+    slice: Option<Slice>,
 }
 
-#[repr(align(64))]
-struct OpenRun {
-    model: Model,
-    key: FlowKey,
-    packets: u32,
-    start: usize,
-    /// What has been written: whole bytes, and the bits after them.
-    bytes: u32,
-    bits: u8,
-    /// The run owns this power of two of bytes. Zero while it owns only its first segment's.
-    space_log2: u8,
-}
-
-const _: () = assert!(size_of::<OpenRun>() == 128, "a run fills two cache lines");
-
-impl OpenRun {
-    fn coded<'a>(&self, arena: &'a [u8]) -> &'a [u8] {
-        &arena[self.start..][..self.bytes as usize + usize::from(self.bits > 0)]
+impl Default for Encoder {
+    fn default() -> Encoder {
+        Encoder { step: StepEncoder::new(Sharding::new([0; 16], 1)), slice: None }
     }
 }
 
 impl Encoder {
     /// The slice of `packets`, which must be in time order and in the step that starts at `step_start_us`.
-    pub fn encode(&mut self, packets: &[impl Borrow<Packet>], step_start_us: u64) -> &[u8] {
-        self.begin(step_start_us, packets.len().min(self.runs.len()));
-        packets.chunks(GROUP_PACKETS).for_each(|group| self.add(group));
-        self.slice(self.runs.len(), |position| position).0
+    pub fn encode(&mut self, packets: &[Packet], step_start_us: u64) -> &[u8] {
+        packets.chunks(GROUP_PACKETS).for_each(|group| self.step.add(group, step_start_us));
+        self.slice = self.step.seal().pop();
+        self.slice.as_ref().map_or(&[VERSION, HEADER_BYTES as u8, 0, 0, 0], |slice| &slice.bytes)
     }
+}
 
-    /// Forgets all runs.
-    pub(crate) fn begin(&mut self, step_start_us: u64, expected_runs: usize) {
-        self.step_start_us = step_start_us;
-        self.index.reset(expected_runs);
-        self.runs.clear();
-        self.arena_used = 0;
-    }
+/// Holds the runs of one step after another.
+pub struct StepEncoder {
+    sharding: Sharding,
+    index: Index,
+    runs: Vec<OpenRun>,
+    /// Positions in `runs`.
+    by_shard: Vec<Vec<u32>>,
+    log: Vec<Piece>,
+    /// While sealing: each run's place, and one slice's directory.
+    places: Vec<Place>,
+    directory: Buffer,
+}
 
-    /// Gives back memory if the present step needed far less than an earlier one, as after a burst.
-    pub(crate) fn shrink(&mut self) {
-        if self.runs.capacity() > 8 * self.runs.len().max(1024) {
-            self.runs.shrink_to(self.runs.capacity() / 2);
-            self.index.shrink();
+/// Three cache lines. Sealing reads only the last two.
+#[repr(C, align(64))]
+struct OpenRun {
+    model: Model,
+    packets: u32,
+    key: FlowKey,
+    tail: Piece,
+}
+
+/// Some of a run's coded bytes.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct Piece {
+    bytes: [u8; PIECE_BYTES],
+    len: u8,
+    run: u32,
+    /// How many of the run's bytes precede these.
+    offset: u32,
+}
+
+const _: () = assert!(size_of::<OpenRun>() == 192 && size_of::<Piece>() == 64);
+
+/// Where a run starts.
+#[derive(Clone, Copy, Default)]
+struct Place {
+    slice: u32,
+    offset: u32,
+}
+
+impl StepEncoder {
+    pub fn new(sharding: Sharding) -> StepEncoder {
+        StepEncoder {
+            by_shard: vec![Vec::new(); sharding.shards().into()],
+            sharding,
+            index: Index::default(),
+            runs: Vec::new(),
+            log: Vec::new(),
+            places: Vec::new(),
+            directory: Buffer::default(),
         }
-        if self.arena.len() > 8 * self.arena_used.max(1 << 16) {
-            self.arena.truncate(self.arena.len() / 2);
-            self.arena.shrink_to_fit();
-            self.slice = Vec::new();
-        }
-    }
-
-    /// The numbers and keys of the runs from number `first` on. Runs are numbered as they are opened.
-    pub(crate) fn keys_from(&self, first: usize) -> impl Iterator<Item = (usize, &FlowKey)> {
-        (first..).zip(self.runs[first..].iter().map(|run| &run.key))
     }
 
     /// Takes at most [`GROUP_PACKETS`] packets, in time order.
-    pub(crate) fn add<P: Borrow<Packet>>(&mut self, packets: &[P]) {
-        let packets = packets.iter().map(P::borrow);
-        let mut hashes = [0; GROUP_PACKETS];
-        for (hash, packet) in hashes.iter_mut().zip(packets.clone()) {
+    pub fn add(&mut self, packets: &[Packet], step_start_us: u64) {
+        let hashes = &mut [0; GROUP_PACKETS][..packets.len()];
+        for (hash, packet) in hashes.iter_mut().zip(packets) {
             *hash = self.index.hash(&packet.key);
         }
-        for (&hash, _) in hashes.iter().zip(packets.clone()) {
-            let run = self.runs.as_ptr().wrapping_add(self.index.guess(hash));
-            prefetch(run);
-            prefetch(run.wrapping_byte_add(64));
+        let guesses = &mut [0; GROUP_PACKETS][..packets.len()];
+        for (guess, &hash) in guesses.iter_mut().zip(&*hashes) {
+            *guess = self.index.guess(hash);
         }
-        let mut found = [0; GROUP_PACKETS];
-        for ((run, hash), packet) in found.iter_mut().zip(hashes).zip(packets.clone()) {
-            *run = self.find_or_open(hash, &packet.key);
+        let fetch = |runs: &[OpenRun], number: usize| {
+            let run = runs.as_ptr().wrapping_add(number);
+            [0, 64, 128].into_iter().for_each(|line| prefetch(run.wrapping_byte_add(line)));
+        };
+        guesses.iter().take(LOOK_AHEAD).for_each(|&guess| fetch(&self.runs, guess));
+        for (at, (packet, &hash)) in packets.iter().zip(&*hashes).enumerate() {
+            if let Some(&guess) = guesses.get(at + LOOK_AHEAD) {
+                fetch(&self.runs, guess);
+            }
+            let number = self.index.find_or_add(hash, |run| self.runs[run].key == packet.key);
+            if number == self.runs.len() {
+                fetch(&self.runs, number + LOOK_AHEAD);
+                self.open(packet, step_start_us);
+            }
+            let run = &mut self.runs[number];
+            run.packets += 1;
+            run.model.write(
+                &packet.segment,
+                step_start_us,
+                &mut Tail { piece: &mut run.tail, log: &mut self.log },
+            );
         }
-        with_bit_instructions(
-            #[inline(always)]
-            || {
-                for (&run, packet) in found.iter().zip(packets) {
-                    self.append(run, packet);
-                }
-            },
+    }
+
+    #[inline(always)]
+    fn open(&mut self, first: &Packet, step_start_us: u64) {
+        let number = self.runs.len() as u32;
+        self.by_shard[usize::from(self.sharding.shard_of(&first.key))].push(number);
+        let tail = Piece { bytes: [0; PIECE_BYTES], len: 0, run: number, offset: 0 };
+        self.runs.push(OpenRun { model: Model::default(), packets: 0, key: first.key, tail });
+        let run = &mut self.runs[number as usize];
+        run.model.write_opening(
+            &first.segment,
+            step_start_us,
+            &mut Tail { piece: &mut run.tail, log: &mut self.log },
         );
     }
 
-    #[inline(always)]
-    fn find_or_open(&mut self, hash: u32, key: &FlowKey) -> usize {
-        let number = self.index.find_or_add(hash, |run| self.runs[run].key == *key);
-        if let Some(run) = self.runs.get(number) {
-            let end = self.arena.as_ptr().wrapping_add(run.start + run.bytes as usize);
-            prefetch(end);
-            prefetch(end.wrapping_add(16));
-        } else {
-            let model = Model::new();
-            self.runs.push(OpenRun {
-                model,
-                key: *key,
-                packets: 0,
-                start: 0,
-                bytes: 0,
-                bits: 0,
-                space_log2: 0,
-            });
+    /// The slices of the shards that have packets. Afterwards it is ready for the next step.
+    pub fn seal(&mut self) -> Vec<Slice> {
+        self.places.resize(self.runs.len(), Place::default());
+        let mut slices = Vec::new();
+        for shard in 0..self.by_shard.len() {
+            if !self.by_shard[shard].is_empty() {
+                slices.push((shard as u16, self.lay_out(shard, slices.len() as u32)));
+            }
         }
-        number
+        for (at, piece) in self.log.iter().enumerate() {
+            if let Some(ahead) = self.log.get(at + LOOK_AHEAD) {
+                let place = self.places[ahead.run as usize];
+                let start = slices[place.slice as usize].1.0.as_ptr();
+                let start = start.wrapping_add(place.offset as usize + ahead.offset as usize);
+                prefetch(start);
+                prefetch(start.wrapping_add(PIECE_BYTES));
+            }
+            let place = self.places[piece.run as usize];
+            let bytes = &mut slices[place.slice as usize].1.0[(place.offset + piece.offset) as usize..];
+            bytes[..piece.len.into()].copy_from_slice(&piece.bytes[..piece.len.into()]);
+        }
+        self.index.reset(self.runs.len());
+        recycle(&mut self.runs);
+        recycle(&mut self.log);
+        recycle(&mut self.places);
+        slices
+            .into_iter()
+            .map(|(shard, (bytes, packets))| Slice { shard, packets, bytes: bytes.into() })
+            .collect()
     }
 
-    #[inline(always)]
-    fn append(&mut self, run: usize, packet: &Packet) {
-        let run = &mut self.runs[run];
-        if run.bytes as usize + WRITE_BYTES > 1 << run.space_log2 {
-            // Most runs never get a second segment, so the first is given no room to spare.
-            let space_log2 = if run.packets == 0 { 0 } else { (run.space_log2 + 1).max(8) };
-            assert!(space_log2 < 32, "one connection's packets in one step must fit in 2 GiB");
-            let needed = self.arena_used + (1 << space_log2) + WRITE_BYTES;
-            if self.arena.len() < needed {
-                self.arena.resize(needed + (1 << 12), 0);
+    /// A shard's slice, with holes for the pieces in the log, and its number of packets.
+    fn lay_out(&mut self, shard: usize, slice: u32) -> (Vec<u8>, u32) {
+        let numbers = &mut self.by_shard[shard];
+        let (mut directory, mut offset, mut packets) = (Directory::default(), HEADER_BYTES as u32, 0);
+        self.directory.len = 0;
+        for (at, &number) in numbers.iter().enumerate() {
+            if let Some(&ahead) = numbers.get(at + LOOK_AHEAD) {
+                let ahead = &self.runs[ahead as usize];
+                prefetch(&ahead.packets);
+                prefetch(&ahead.tail);
             }
-            prefetch(self.arena.as_ptr().wrapping_add(needed + 256));
-            if run.packets > 0 {
-                self.arena.copy_within(run.start..=run.start + run.bytes as usize, self.arena_used);
+            let run = &self.runs[number as usize];
+            let bytes = run.tail.offset + u32::from(run.tail.len);
+            directory.write(run.packets, bytes, &run.key, &mut self.directory);
+            if run.tail.offset > 0 {
+                self.places[number as usize] = Place { slice, offset };
             }
-            (run.start, run.space_log2) = (self.arena_used, space_log2);
-            self.arena_used += 1 << space_log2;
-        }
-        let space = self.arena[run.start + run.bytes as usize..].first_chunk_mut().expect("room was made");
-        let mut writer = BitWriter::resume(space, run.bits);
-        run.model.write(&packet.segment, self.step_start_us, &mut writer);
-        let (bytes, bits) = writer.position();
-        (run.bytes, run.bits) = (run.bytes + bytes as u32, bits);
-        self.arena_used += if run.packets == 0 { bytes } else { 0 };
-        run.packets += 1;
-    }
-
-    /// The slice of `count` runs, which `run_at` names by position, and its number of packets.
-    pub(crate) fn slice(&mut self, count: usize, run_at: impl Fn(usize) -> usize) -> (&[u8], u32) {
-        self.directory.clear();
-        let (mut offset, mut packets) = (HEADER_BYTES, 0);
-        for position in 0..count {
-            let ahead = self.runs.as_ptr().wrapping_add(run_at((position + LOOK_AHEAD).min(count - 1)));
-            prefetch(ahead);
-            prefetch(ahead.wrapping_byte_add(64));
-            let run = &self.runs[run_at(position)];
-            let coded = run.coded(&self.arena);
-            prefetch(coded.as_ptr());
-            prefetch(coded.as_ptr_range().end);
-            put_varint(&mut self.directory, run.packets << 1 | u32::from(matches!(run.key, FlowKey::V6(_))));
-            put_varint(&mut self.directory, coded.len() as u32);
-            match &run.key {
-                FlowKey::V4(key) => self.directory.extend_from_slice(key),
-                FlowKey::V6(key) => self.directory.extend_from_slice(key),
-            }
-            offset += coded.len();
+            offset = offset.checked_add(bytes).expect(TOO_LARGE);
             packets += run.packets;
         }
-        let slice = &mut self.slice;
-        slice.clear();
-        slice.push(VERSION);
-        slice.extend(u32::try_from(offset).expect("a slice is under 4 GiB").to_le_bytes());
-        (0..count)
-            .for_each(|position| slice.extend_from_slice(self.runs[run_at(position)].coded(&self.arena)));
-        slice.extend_from_slice(&self.directory);
-        (slice, packets)
+        let mut bytes = Vec::with_capacity(offset as usize + self.directory.len + PIECE_BYTES);
+        bytes.push(VERSION);
+        bytes.extend(offset.to_le_bytes());
+        for &number in &*numbers {
+            let tail = &self.runs[number as usize].tail;
+            let start = bytes.len() + tail.offset as usize;
+            bytes.resize(start, 0);
+            bytes.extend_from_slice(&tail.bytes);
+            bytes.truncate(start + usize::from(tail.len));
+        }
+        bytes.extend_from_slice(&self.directory.bytes[..self.directory.len]);
+        recycle(numbers);
+        (bytes, packets)
+    }
+}
+
+const TOO_LARGE: &str = "one shard's packets in one step must fit in 4 GiB";
+
+/// Empties a list. It gives memory back if an earlier step needed far more, as in a burst.
+fn recycle<T>(list: &mut Vec<T>) {
+    let used = list.len();
+    list.clear();
+    if list.capacity() > 4 * used.max(64) {
+        list.shrink_to(list.capacity() / 2);
+    }
+}
+
+/// The end of a run.
+struct Tail<'a> {
+    piece: &'a mut Piece,
+    log: &'a mut Vec<Piece>,
+}
+
+impl Output for Tail<'_> {
+    #[inline(always)]
+    fn write<const N: usize>(&mut self, write: impl FnOnce(&mut [u8; N]) -> usize) {
+        if usize::from(self.piece.len) > PIECE_BYTES - N {
+            spill(self.piece, self.log);
+        }
+        let room = self.piece.bytes[self.piece.len.into()..].first_chunk_mut().expect("room was made");
+        self.piece.len += write(room) as u8;
+    }
+}
+
+#[inline(never)]
+fn spill(piece: &mut Piece, log: &mut Vec<Piece>) {
+    log.push(*piece);
+    prefetch(log.as_ptr().wrapping_add(log.len() + LOOK_AHEAD));
+    piece.offset = piece.offset.checked_add(std::mem::take(&mut piece.len).into()).expect(TOO_LARGE);
+}
+
+/// The first `len` of its bytes count.
+#[derive(Default)]
+struct Buffer {
+    bytes: Vec<u8>,
+    len: usize,
+}
+
+impl Output for Buffer {
+    #[inline(always)]
+    fn write<const N: usize>(&mut self, write: impl FnOnce(&mut [u8; N]) -> usize) {
+        if self.bytes.len() < self.len + N {
+            self.bytes.resize(2 * (self.len + N), 0);
+        }
+        self.len += write(self.bytes[self.len..].first_chunk_mut().expect("room was made"));
     }
 }

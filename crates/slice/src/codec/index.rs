@@ -35,6 +35,7 @@ impl Index {
     pub fn reset(&mut self, expected: usize) {
         let slots = (2 * expected).next_power_of_two().max(MIN_SLOTS);
         self.slots.clear();
+        self.slots.shrink_to(4 * slots);
         self.slots.resize(slots, Slot::default());
         self.len = 0;
     }
@@ -92,9 +93,5 @@ impl Index {
             }
             self.slots[at] = slot;
         }
-    }
-
-    pub fn shrink(&mut self) {
-        self.slots.shrink_to_fit();
     }
 }

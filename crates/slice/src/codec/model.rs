@@ -1,106 +1,70 @@
 //! Codes each segment of a run as its difference from what the earlier ones predict.
 //!
-//! A segment is a control word and then its fields. The control word gives each field one of a few
-//! bit widths, so neither direction has a branch that depends on the traffic, apart from one for
-//! fields that seldom change.
+//! The differences that are common fit in a control byte and a few short fields, which are handled
+//! without a branch. The others follow as varints. docs/slice-format.md has the layout.
 
-use std::hint::select_unpredictable as select;
+use std::ops::Range;
 
 use crosstap_packet::{Flags, Marks, Segment, Side};
 
-use super::bits::{BitWriter, peek};
+use super::bytes::{FieldReader, Fields, Output, read_varint};
 
 /// No segment takes fewer bytes than this.
-pub const MIN_SEGMENT_BYTES: usize = CONTROL_BITS as usize / 8;
+pub const MIN_SEGMENT_BYTES: usize = 2;
 
-/// A field's code in the control word and the `N` widths that the code chooses from.
-struct Field<const N: usize> {
-    shift: u32,
-    widths: [u8; N],
-    masks: [u32; N],
-    /// By a value's bit length: the first code that holds it, in place, above its width in the low byte.
-    narrowest: [u32; 33],
+/// The bits of the control byte that opens a run.
+mod opening {
+    pub const HIGH_SIDE: u8 = 0x01;
+    pub const ACK: u8 = 0x02;
+    pub const TIMESTAMPS: u8 = 0x04;
+    /// The other five bits are those of the time above the 16 that a short segment holds.
+    pub const TIME_SHIFT: u32 = 3;
+    pub const BYTES: usize = 18;
 }
 
-impl<const N: usize> Field<N> {
-    const fn new(shift: u32, widths: [u8; N]) -> Self {
-        let mut field = Field { shift, widths, masks: [0; N], narrowest: [0; 33] };
-        let mut code = N;
-        while code > 0 {
-            code -= 1;
-            field.masks[code] = ((1u64 << widths[code]) - 1) as u32;
-            let mut length = 0;
-            while length <= widths[code] as usize {
-                field.narrowest[length] = (code as u32) << (shift + 8) | widths[code] as u32;
-                length += 1;
-            }
-        }
-        field
-    }
-
-    /// The value's bits and their number. Its code is added to `control`.
-    #[inline(always)]
-    fn pack(&self, value: u32, control: &mut u32) -> (u64, u32) {
-        let entry = self.narrowest[(u64::from(value) << 1 | 1).ilog2() as usize];
-        *control |= entry >> 8;
-        (value.into(), entry & 0xff)
-    }
-
-    /// As `pack`, but if `guessed`, no bits and the code [`GUESSED`].
-    #[inline(always)]
-    fn pack_unless(&self, guessed: bool, value: u32, control: &mut u32) -> (u64, u32) {
-        *control |= u32::from(guessed) << self.shift;
-        self.pack(select(guessed, 0, value), control)
-    }
-
-    #[inline(always)]
-    fn code(&self, control: u32) -> usize {
-        (control >> self.shift) as usize % N
-    }
-
-    /// Takes the field from the low end of `word`, and moves `bit` past it.
-    #[inline(always)]
-    fn unpack(&self, control: u32, word: &mut u64, bit: &mut usize) -> u32 {
-        let code = self.code(control);
-        let value = *word as u32 & self.masks[code];
-        *word >>= self.widths[code];
-        *bit += usize::from(self.widths[code]);
-        value
-    }
+/// The bits of a segment's control byte.
+mod short {
+    pub const HIGH_SIDE: u8 = 0x01;
+    pub const TIME: u8 = 0x02;
+    pub const ACK: u8 = 0x04;
+    pub const LEN_FLAGS: u8 = 0x08;
+    pub const TIMESTAMPS: u8 = 0x10;
+    pub const IP_ID: u8 = 0x20;
+    pub const WINDOW: u8 = 0x40;
+    pub const MORE: u8 = 0x80;
+    pub const BYTES: usize = 13;
 }
 
-/// In `ACK` and `LEN`, the second code of width zero: the value is the field's second guess.
-const GUESSED: usize = 1;
+/// The bits of the byte that lists a segment's varints.
+mod more {
+    pub const TIME: u8 = 0x01;
+    pub const SEQ: u8 = 0x02;
+    pub const ACK: u8 = 0x04;
+    pub const LEN: u8 = 0x08;
+    pub const TTL_MARKS_FLAGS: u8 = 0x10;
+    pub const MSS: u8 = 0x20;
+    pub const TIMESTAMPS: u8 = 0x40;
+    pub const SACK: u8 = 0x80;
+}
 
-const SENDER_BIT: u32 = 1;
-const SELDOM_BIT: u32 = 2;
-const TIME: Field<8> = Field::new(2, [0, 3, 6, 9, 12, 15, 18, 32]);
-const SEQ: Field<2> = Field::new(5, [0, 32]);
-const WINDOW: Field<2> = Field::new(6, [0, 16]);
-const ACK: Field<4> = Field::new(7, [0, 0, 16, 32]);
-const IP_ID: Field<4> = Field::new(9, [0, 1, 5, 16]);
-const LEN: Field<4> = Field::new(11, [0, 0, 11, 32]);
-const FLAGS: Field<2> = Field::new(13, [0, 5]);
-const TS_VAL: Field<4> = Field::new(14, [0, 3, 8, 32]);
-const TS_ECR: Field<4> = Field::new(16, [0, 3, 8, 32]);
-const CONTROL_BITS: u32 = 18;
-
-/// The flags that `FLAGS` carries. URG, ECE and CWR go with the fields that seldom change.
-const COMMON_FLAGS: u8 = 0x1f;
+/// The short field for both holds the low bits of the length, and above them FIN, SYN, RST, PSH and ACK.
+const LEN_BITS: u32 = 11;
+const FLAG_BITS: u32 = 5;
 
 /// What one endpoint's next segment is expected to hold.
 #[derive(Clone, Copy, Default)]
 struct Expected {
     seq: u32,
+    /// These two are the last segment's: the ACK is expected to advance as it did then.
     ack: u32,
-    /// The last non-zero advance of `ack`.
-    ack_step: u32,
-    /// The last non-zero length.
+    ack_step: u16,
     len: u32,
     ts_val: u32,
     ts_ecr: u32,
     window: u16,
     ip_id: u16,
+    /// One if the last segment changed the ID, else zero.
+    ip_id_step: u8,
     flags: u8,
     ttl: u8,
     marks: u8,
@@ -113,175 +77,256 @@ pub struct Step {
     last_elapsed_us: u32,
 }
 
-impl From<std::ops::Range<u64>> for Step {
+impl From<Range<u64>> for Step {
     #[inline]
-    fn from(step: std::ops::Range<u64>) -> Step {
+    fn from(step: Range<u64>) -> Step {
         let last_elapsed_us = step.end.saturating_sub(step.start).saturating_sub(1);
         Step { start_us: step.start, last_elapsed_us: last_elapsed_us.try_into().unwrap_or(u32::MAX) }
     }
 }
 
 /// The state of one run, kept alike by its writer and its reader.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Model {
     /// From the start of the step to the last segment.
     elapsed_us: u32,
     sides: [Expected; 2],
-    started: bool,
 }
 
 impl Model {
-    #[inline]
-    pub fn new() -> Model {
-        let expected = Expected { flags: Flags::ACK.0, ..Expected::default() };
-        Model { elapsed_us: 0, sides: [expected; 2], started: false }
+    /// Begins a run with the parts of its `first` segment that nothing predicts.
+    #[inline(always)]
+    pub fn write_opening(&mut self, first: &Segment, step_start_us: u64, out: &mut impl Output) {
+        let time = ((first.time_us - step_start_us) >> 16).min(0xff >> opening::TIME_SHIFT) as u8;
+        let control = (first.sender as u8 * opening::HIGH_SIDE) | time << opening::TIME_SHIFT;
+        let timestamps = u64::from(first.ts_val) | u64::from(first.ts_ecr) << 32;
+        out.write::<{ opening::BYTES }>(|room| {
+            let mut fields = Fields::new(room, control);
+            fields.always([first.ttl]);
+            fields.always(first.seq.to_le_bytes());
+            fields.optional(opening::ACK, first.ack != 0, first.ack.to_le_bytes());
+            fields.optional(opening::TIMESTAMPS, timestamps != 0, timestamps.to_le_bytes());
+            fields.finish()
+        });
+        self.open(control, first.ttl, first.seq, first.ack, timestamps);
     }
 
     #[inline(always)]
-    pub fn write(&mut self, segment: &Segment, step_start_us: u64, out: &mut BitWriter) {
+    pub fn read_opening(&mut self, bytes: &[u8], at: &mut usize) {
+        let spare = &mut [0; opening::BYTES];
+        let mut fields = FieldReader::new(bytes, *at, spare);
+        let ([ttl], seq) = (fields.always(), u32::from_le_bytes(fields.always()));
+        let (ack, timestamps) =
+            (fields.optional::<4>(opening::ACK), fields.optional::<8>(opening::TIMESTAMPS));
+        *at += fields.len;
+        self.open(fields.control, ttl, seq, ack as u32, timestamps);
+    }
+
+    /// The opening also shows roughly where the other endpoint stands.
+    #[inline(always)]
+    fn open(&mut self, control: u8, ttl: u8, seq: u32, ack: u32, timestamps: u64) {
+        let (ts_val, ts_ecr) = (timestamps as u32, (timestamps >> 32) as u32);
+        let marks = Marks::TIMESTAMPS.0 * u8::from(timestamps != 0);
+        let both = Expected { flags: Flags::ACK.0, ttl, marks, ..Expected::default() };
+        let sender = usize::from(control & opening::HIGH_SIDE);
+        self.elapsed_us = u32::from(control >> opening::TIME_SHIFT) << 16;
+        self.sides[sender] = Expected { seq, ack, ts_val, ts_ecr, ..both };
+        self.sides[sender ^ 1] = Expected { seq: ack, ack: seq, ts_val: ts_ecr, ts_ecr: ts_val, ..both };
+    }
+
+    #[inline(always)]
+    pub fn write(&mut self, segment: &Segment, step_start_us: u64, out: &mut impl Output) {
+        let expected = &mut self.sides[segment.sender as usize];
         let elapsed_us = (segment.time_us - step_start_us) as u32;
-        let expected = &self.sides[segment.sender as usize];
-        let flag_changes = segment.flags.0 ^ expected.flags;
-        let seldom = (segment.ttl ^ expected.ttl
-            | segment.marks.0 ^ expected.marks
-            | flag_changes & !COMMON_FLAGS) as u32
-            | u32::from(segment.mss)
-            | segment.sack_start
-            | segment.sack_end
-            != 0;
-        let mut control = (segment.sender as u32 * SENDER_BIT) | (u32::from(seldom) * SELDOM_BIT);
-        let c = &mut control;
-        let ack_step = segment.ack.wrapping_sub(expected.ack);
-        let time = TIME.pack(elapsed_us - std::mem::replace(&mut self.elapsed_us, elapsed_us), c);
-        let seq = SEQ.pack(segment.seq.wrapping_sub(expected.seq), c);
-        let window = WINDOW.pack((segment.window ^ expected.window).into(), c);
-        let ack = ACK.pack_unless(ack_step == expected.ack_step, ack_step, c);
-        let ip_id = IP_ID.pack(segment.ip_id.wrapping_sub(expected.ip_id).into(), c);
-        let len = LEN.pack_unless(segment.len == expected.len, segment.len, c);
-        let flags = FLAGS.pack((flag_changes & COMMON_FLAGS).into(), c);
-        let ts_val = TS_VAL.pack(segment.ts_val.wrapping_sub(expected.ts_val), c);
-        let ts_ecr = TS_ECR.pack(segment.ts_ecr.wrapping_sub(expected.ts_ecr), c);
+        let time = elapsed_us - std::mem::replace(&mut self.elapsed_us, elapsed_us);
+        let seq = segment.seq.wrapping_sub(expected.seq);
+        let ack = segment.ack.wrapping_sub(expected.ack) ^ u32::from(expected.ack_step);
+        let len = segment.len ^ expected.len;
+        let flags = segment.flags.0 ^ expected.flags;
+        let ts_val = segment.ts_val.wrapping_sub(expected.ts_val);
+        let ts_ecr = segment.ts_ecr.wrapping_sub(expected.ts_ecr);
+        let ip_id = segment.ip_id.wrapping_sub(expected.ip_id).wrapping_sub(expected.ip_id_step.into());
+        let window = segment.window ^ expected.window;
+        let (ttl, marks) = (segment.ttl ^ expected.ttl, segment.marks.0 ^ expected.marks);
+        expected.learn(segment);
 
-        let mut put = |low: (u64, u32), high: (u64, u32)| out.put(low.0 | high.0 << low.1, low.1 + high.1);
-        put((control.into(), CONTROL_BITS), time);
-        put(seq, window);
-        put(ack, ip_id);
-        put(len, flags);
-        put(ts_val, (0, 0));
-        put(ts_ecr, (0, 0));
-        if seldom {
-            write_seldom(segment, out);
+        let seldom = u32::from(ttl | marks | flags >> FLAG_BITS);
+        let sack = segment.sack_start | segment.sack_end;
+        let high = (time | ack) >> 16 | len >> LEN_BITS | (ts_val | ts_ecr) >> 8;
+        let has_more = high | seq | seldom | u32::from(segment.mss) | sack != 0;
+        out.write::<{ short::BYTES }>(|room| {
+            let control = (segment.sender as u8 * short::HIGH_SIDE) | (u8::from(has_more) * short::MORE);
+            let mut fields = Fields::new(room, control);
+            fields.always([time as u8]);
+            fields.optional(short::TIME, (time >> 8) as u8 != 0, [(time >> 8) as u8]);
+            let mut pair = |bit, value: u16| fields.optional(bit, value != 0, value.to_le_bytes());
+            pair(short::ACK, ack as u16);
+            pair(short::LEN_FLAGS, (len % (1 << LEN_BITS)) as u16 | u16::from(flags) << LEN_BITS);
+            pair(short::TIMESTAMPS, u16::from_le_bytes([ts_val as u8, ts_ecr as u8]));
+            pair(short::IP_ID, ip_id);
+            pair(short::WINDOW, window);
+            fields.finish()
+        });
+        if has_more {
+            let seldom = u32::from_le_bytes([ttl, marks, flags >> FLAG_BITS, 0]);
+            let rest = More { time, seq, ack, len, ts_val, ts_ecr, seldom };
+            rest.write(segment, out);
         }
-        self.learn(segment);
     }
 
-    /// Any bits give some segment, stamped inside the step and not before its predecessor.
+    /// Any bytes give some segment, stamped inside the step and not before its predecessor.
     #[inline(always)]
-    pub fn read(&mut self, bytes: &[u8], bit: &mut usize, step: Step) -> Segment {
-        let word = &mut peek(bytes, *bit);
-        let control = *word as u32;
-        *word >>= CONTROL_BITS;
-        *bit += CONTROL_BITS as usize;
-        let sender = if control & SENDER_BIT == 0 { Side::Low } else { Side::High };
-        let expected = &self.sides[sender as usize];
+    pub fn read(&mut self, bytes: &[u8], at: &mut usize, step: Step, segment: &mut Segment) {
+        let spare = &mut [0; short::BYTES];
+        let mut fields = FieldReader::new(bytes, *at, spare);
+        let [time] = fields.always();
+        let mut time = u32::from(time) | (fields.optional::<1>(short::TIME) as u32) << 8;
+        let mut pair = |bit| fields.optional::<2>(bit) as u32;
+        let (mut ack, len_flags, timestamps) =
+            (pair(short::ACK), pair(short::LEN_FLAGS), pair(short::TIMESTAMPS));
+        let (ip_id, window) = (pair(short::IP_ID) as u16, pair(short::WINDOW) as u16);
+        *at += fields.len;
+        let control = fields.control;
 
-        self.elapsed_us =
-            self.elapsed_us.saturating_add(TIME.unpack(control, word, bit)).min(step.last_elapsed_us);
-        let word = &mut peek(bytes, *bit);
-        let seq = expected.seq.wrapping_add(SEQ.unpack(control, word, bit));
-        let window = expected.window ^ WINDOW.unpack(control, word, bit) as u16;
-        let word = &mut peek(bytes, *bit);
-        let ack_step =
-            select(ACK.code(control) == GUESSED, expected.ack_step, ACK.unpack(control, word, bit));
-        let ip_id = expected.ip_id.wrapping_add(IP_ID.unpack(control, word, bit) as u16);
-        let word = &mut peek(bytes, *bit);
-        let len = select(LEN.code(control) == GUESSED, expected.len, LEN.unpack(control, word, bit));
-        let flags = Flags(expected.flags ^ FLAGS.unpack(control, word, bit) as u8);
-        let ts_val = expected.ts_val.wrapping_add(TS_VAL.unpack(control, &mut peek(bytes, *bit), bit));
-        let ts_ecr = expected.ts_ecr.wrapping_add(TS_ECR.unpack(control, &mut peek(bytes, *bit), bit));
-
-        let mut segment = Segment {
+        let sender = if control & short::HIGH_SIDE == 0 { Side::Low } else { Side::High };
+        let expected = &mut self.sides[sender as usize];
+        let mut sack = None;
+        let mut mss = 0;
+        if control & short::MORE != 0 {
+            let rest;
+            (rest, mss, sack) = More::read(bytes, at);
+            (time, ack) = (time | rest.time, ack | rest.ack);
+            expected.correct(&rest);
+        }
+        self.elapsed_us = self.elapsed_us.saturating_add(time).min(step.last_elapsed_us);
+        let ack = expected.ack.wrapping_add(ack ^ u32::from(expected.ack_step));
+        let (sack_start, sack_end) = sack.map_or((0, 0), |(ahead, len): (u32, u32)| {
+            (ack.wrapping_add(ahead), ack.wrapping_add(ahead).wrapping_add(len))
+        });
+        let decoded = Segment {
             time_us: step.start_us + u64::from(self.elapsed_us),
-            seq,
-            ack: expected.ack.wrapping_add(ack_step),
-            len,
-            ts_val,
-            ts_ecr,
-            sack_start: 0,
-            sack_end: 0,
-            window,
-            ip_id,
-            mss: 0,
+            seq: expected.seq,
+            ack,
+            len: expected.len ^ (len_flags % (1 << LEN_BITS)),
+            ts_val: expected.ts_val.wrapping_add(timestamps & 0xff),
+            ts_ecr: expected.ts_ecr.wrapping_add(timestamps >> 8),
+            sack_start,
+            sack_end,
+            window: expected.window ^ window,
+            ip_id: expected.ip_id.wrapping_add(expected.ip_id_step.into()).wrapping_add(ip_id),
+            mss,
             ttl: expected.ttl,
-            flags,
+            flags: Flags(expected.flags ^ (len_flags >> LEN_BITS) as u8),
             marks: Marks(expected.marks),
             sender,
         };
-        if control & SELDOM_BIT != 0 {
-            read_seldom(&mut segment, bytes, bit);
-        }
-        self.learn(&segment);
-        segment
+        expected.learn(&decoded);
+        *segment = decoded;
     }
+}
 
+impl Expected {
     #[inline(always)]
     fn learn(&mut self, segment: &Segment) {
-        let next_seq = (segment.seq.wrapping_add(segment.len))
-            .wrapping_add(segment.flags.any(Flags::SYN | Flags::FIN).into());
-        let marks = segment.marks.0 & !(Marks::SACK | Marks::DSACK).0;
-        let expected = &mut self.sides[segment.sender as usize];
-        let ack_step = segment.ack.wrapping_sub(expected.ack);
-        *expected = Expected {
-            seq: next_seq,
+        let occupied = segment.len.wrapping_add(segment.flags.any(Flags::SYN | Flags::FIN).into());
+        *self = Expected {
+            seq: segment.seq.wrapping_add(occupied),
             ack: segment.ack,
-            ack_step: select(ack_step == 0, expected.ack_step, ack_step),
-            len: select(segment.len == 0, expected.len, segment.len),
+            ack_step: segment.ack.wrapping_sub(self.ack) as u16,
+            len: segment.len,
             ts_val: segment.ts_val,
             ts_ecr: segment.ts_ecr,
             window: segment.window,
             ip_id: segment.ip_id,
-            flags: segment.flags.0 & !COMMON_FLAGS | Flags::ACK.0,
+            ip_id_step: (segment.ip_id != self.ip_id).into(),
+            flags: segment.flags.0,
             ttl: segment.ttl,
-            marks,
+            marks: segment.marks.0,
         };
-        if !self.started {
-            // The first segment also shows roughly where the other endpoint stands.
-            self.started = true;
-            let other = &mut self.sides[segment.sender.other() as usize];
-            (other.seq, other.ack) = (segment.ack, next_seq);
-            (other.ts_val, other.ts_ecr) = (segment.ts_ecr, segment.ts_val);
+    }
+
+    #[inline(always)]
+    fn correct(&mut self, by: &More) {
+        let [ttl, marks, flags, _] = by.seldom.to_le_bytes();
+        self.seq = self.seq.wrapping_add(by.seq);
+        self.len ^= by.len;
+        self.ts_val = self.ts_val.wrapping_add(by.ts_val);
+        self.ts_ecr = self.ts_ecr.wrapping_add(by.ts_ecr);
+        self.ttl ^= ttl;
+        self.marks ^= marks;
+        self.flags ^= flags << FLAG_BITS;
+    }
+}
+
+/// The differences that a short segment has no room for. The bits that it does hold are not
+/// written here, and are zero when read.
+struct More {
+    time: u32,
+    seq: u32,
+    ack: u32,
+    len: u32,
+    ts_val: u32,
+    ts_ecr: u32,
+    /// A byte each for the TTL, the marks, and URG, ECE and CWR.
+    seldom: u32,
+}
+
+impl More {
+    #[inline(always)]
+    fn write(&self, segment: &Segment, out: &mut impl Output) {
+        let (ts_val, ts_ecr) = (zigzag(self.ts_val, 8), zigzag(self.ts_ecr, 8));
+        let sack_ahead = zigzag(segment.sack_start.wrapping_sub(segment.ack), 0);
+        let single = [
+            (more::TIME, self.time >> 16),
+            (more::SEQ, zigzag(self.seq, 0)),
+            (more::ACK, zigzag(self.ack, 16)),
+            (more::LEN, self.len >> LEN_BITS),
+            (more::TTL_MARKS_FLAGS, self.seldom),
+            (more::MSS, segment.mss.into()),
+        ];
+        let mut listed = single.iter().fold(0, |listed, &(bit, value)| listed | (bit * u8::from(value != 0)));
+        listed |= more::TIMESTAMPS * u8::from(ts_val | ts_ecr != 0);
+        listed |= more::SACK * u8::from(segment.sack_start | segment.sack_end != 0);
+        out.write::<1>(|room| Fields::new(room, listed).finish());
+        for (_, value) in single {
+            if value != 0 {
+                out.varint(value);
+            }
+        }
+        if listed & more::TIMESTAMPS != 0 {
+            out.varint(ts_val);
+            out.varint(ts_ecr);
+        }
+        if listed & more::SACK != 0 {
+            out.varint(sack_ahead);
+            out.varint(segment.sack_end.wrapping_sub(segment.sack_start));
         }
     }
-}
 
-#[inline(always)]
-fn write_seldom(segment: &Segment, out: &mut BitWriter) {
-    let sack = segment.sack_start | segment.sack_end != 0;
-    let mss = segment.mss != 0;
-    let fixed = u64::from(segment.ttl)
-        | u64::from(segment.marks.0) << 8
-        | u64::from(segment.flags.0 >> 5) << 16
-        | u64::from(sack) << 19
-        | u64::from(mss) << 20;
-    out.put(fixed | u64::from(segment.mss) << 21, 21 + 16 * u32::from(mss));
-    if sack {
-        out.put(segment.sack_start.into(), 32);
-        out.put(segment.sack_end.into(), 32);
+    /// Also the MSS, and the SACK block's distance from the ACK and its length.
+    #[inline(always)]
+    fn read(bytes: &[u8], at: &mut usize) -> (More, u16, Option<(u32, u32)>) {
+        let listed = bytes.get(*at).copied().unwrap_or(0);
+        *at += 1;
+        let mut next = |bit| if listed & bit == 0 { 0 } else { read_varint(bytes, at) };
+        let (time, seq, ack) =
+            (next(more::TIME) << 16, unzigzag(next(more::SEQ), 0), unzigzag(next(more::ACK), 16));
+        let (len, seldom, mss) =
+            (next(more::LEN) << LEN_BITS, next(more::TTL_MARKS_FLAGS), next(more::MSS) as u16);
+        let (ts_val, ts_ecr) = (unzigzag(next(more::TIMESTAMPS), 8), unzigzag(next(more::TIMESTAMPS), 8));
+        let sack = (listed & more::SACK != 0).then(|| (unzigzag(next(more::SACK), 0), next(more::SACK)));
+        (More { time, seq, ack, len, ts_val, ts_ecr, seldom }, mss, sack)
     }
 }
 
+/// Drops the `low_bits` of a signed difference, and makes it small if it is near zero.
 #[inline(always)]
-fn read_seldom(segment: &mut Segment, bytes: &[u8], bit: &mut usize) {
-    let word = peek(bytes, *bit);
-    let (sack, mss) = (word >> 19 & 1 != 0, word >> 20 & 1 != 0);
-    segment.ttl = word as u8;
-    segment.marks = Marks((word >> 8) as u8);
-    segment.flags = Flags(segment.flags.0 & COMMON_FLAGS | ((word >> 16) as u8) << 5);
-    segment.mss = select(mss, (word >> 21) as u16, 0);
-    *bit += 21 + 16 * usize::from(mss);
-    if sack {
-        segment.sack_start = peek(bytes, *bit) as u32;
-        segment.sack_end = peek(bytes, *bit + 32) as u32;
-        *bit += 64;
-    }
+fn zigzag(difference: u32, low_bits: u32) -> u32 {
+    let high = difference as i32 >> low_bits;
+    (high << 1 ^ high >> 31) as u32
+}
+
+#[inline(always)]
+fn unzigzag(value: u32, low_bits: u32) -> u32 {
+    (value >> 1 ^ (value & 1).wrapping_neg()) << low_bits
 }
