@@ -34,8 +34,7 @@ impl Budget {
             needed.div_ceil(MIB),
         );
         let rest = memory_bytes - reader_bytes;
-        let round_packets = (rest / 8 / BYTES_PER_ROUND_PACKET)
-            .min(std::env::var("RP").map_or(MAX_ROUND_PACKETS, |v| v.parse().unwrap()));
+        let round_packets = (rest / 8 / BYTES_PER_ROUND_PACKET).min(MAX_ROUND_PACKETS);
         let output_bytes = (rest / 8).min(MAX_OUTPUT_BYTES);
         let rest = rest - PROGRAM_BYTES.min(rest / 4) - round_packets * BYTES_PER_ROUND_PACKET - output_bytes;
         // The allocator keeps some of what the tables give back.

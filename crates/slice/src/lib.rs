@@ -7,13 +7,12 @@
 mod batcher;
 mod codec;
 mod feed;
-mod prefetch;
 mod sharding;
 mod spool;
 
 pub use batcher::{Batch, Batcher, Slice};
 pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
+pub use crosstap_packet::prefetch;
 pub use feed::{Books, Feed, Intake};
-pub use prefetch::prefetch;
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};

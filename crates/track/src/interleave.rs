@@ -99,7 +99,7 @@ impl Interleaver {
         }
         let len = rest.len().min(ROW - 1);
         let (segments, turns) = (&mut self.segments[first..][..len], &mut self.turns[first..][..len + 1]);
-        segments.iter_mut().zip(&mut *rest).for_each(|(place, segment)| *place = segment);
+        rest.fill(segments);
         for (at, (turn, segment)) in turns.iter_mut().zip(&*segments).enumerate() {
             *turn = (segment.time_us - start_us) << 32 | (first + at) as u64;
         }

@@ -4,14 +4,14 @@
 //! one log, and are put in their places when the step is sealed. So no packet is kept, and each
 //! touches one place in memory besides the index.
 
-use crosstap_packet::{FlowKey, Packet};
+use crosstap_packet::{FlowKey, Packet, prefetch};
 
 use super::bytes::Output;
 use super::directory::Directory;
 use super::index::Index;
 use super::model::Model;
 use super::{HEADER_BYTES, VERSION};
-use crate::{Sharding, Slice, prefetch};
+use crate::{Sharding, Slice};
 
 /// Packets go through each stage so many at a time, while memory is fetched for the next stage.
 pub const GROUP_PACKETS: usize = 64;

@@ -2,10 +2,8 @@
 
 use std::hash::{BuildHasher, Hasher};
 
-use crosstap_packet::FlowKey;
+use crosstap_packet::{FlowKey, prefetch};
 use foldhash::quality::RandomState;
-
-use crate::prefetch;
 
 const MIN_SLOTS: usize = 64;
 

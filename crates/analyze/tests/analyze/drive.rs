@@ -1,0 +1,86 @@
+//! Two ways from frames to records: the analysis, and batches through bare trackers as in a cluster.
+
+use std::collections::BTreeMap;
+
+use crosstap_analyze::{Analysis, Outcome, Rules, Settings, Tap};
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+use crosstap_slice::{Batch, Feed, Sharding};
+use crosstap_track::{Scratch, Tracker};
+use crosstap_traffic::{Block, Traffic};
+
+/// Short, so that short traffic has connections that close, and some that resume.
+pub const RULES: Rules = Rules { idle_timeout_us: 1_500_000, max_skew_us: 250_000 };
+pub const AMPLE_BYTES: usize = 1 << 30;
+
+pub fn traffic(profile: &str) -> Traffic {
+    Traffic::new(&profile.parse().unwrap())
+}
+
+pub fn taps(traffic: &Traffic) -> Vec<Tap> {
+    let tap = |(index, name): (usize, String)| {
+        let (mut tap, mut block) = (traffic.tap(index), Block::default());
+        Tap::new(name, move |inlet| {
+            let more = tap.fill(&mut block);
+            block.frames().for_each(|frame| inlet.frame(&frame, false));
+            more
+        })
+    };
+    traffic.tap_names().into_iter().enumerate().map(tap).collect()
+}
+
+/// The records in the order in which they came.
+pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Record>, Outcome) {
+    let mut records = Vec::new();
+    let analysis = Analysis::new(taps, Settings { rules: RULES, threads, memory_bytes }).unwrap();
+    let outcome = analysis.for_each(|record| {
+        records.push(record.clone());
+        Ok(())
+    });
+    let outcome = outcome.unwrap();
+    assert_eq!(records.iter().map(|r| r.c2s.sightings + r.s2c.sightings).sum::<u64>(), outcome.books.packets);
+    assert_eq!(records.len() as u64, outcome.records);
+    (records, outcome)
+}
+
+pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step_us: u64) -> Vec<Batch> {
+    let mut feed = Feed::new(Sharding::new([7; 16], shards), step_us);
+    let (mut tap, mut block, mut more) = (traffic.tap(tap), Block::default(), true);
+    while more {
+        more = tap.fill(&mut block);
+        block.frames().for_each(|frame| feed.push(&frame, false));
+    }
+    feed.batcher.finish();
+    std::iter::from_fn(|| feed.batcher.poll_batch()).collect()
+}
+
+pub fn through_slices(traffic: &Traffic, shards: u16, step_us: u64) -> Vec<Record> {
+    let feeds: Vec<_> =
+        (0..traffic.tap_names().len()).map(|tap| batches(traffic, tap, shards, step_us)).collect();
+    let mut work = BTreeMap::<(u16, u64), Vec<(TapId, &[u8])>>::new();
+    for (tap, batch) in (0..).zip(&feeds).flat_map(|(tap, feed)| feed.iter().map(move |batch| (tap, batch))) {
+        for slice in &batch.slices {
+            work.entry((slice.shard, batch.step(step_us).start)).or_default().push((tap, &slice.bytes));
+        }
+    }
+    let end_us = feeds.iter().flatten().map(|batch| batch.to_us).max().unwrap();
+    let (mut records, mut scratch) = (Vec::new(), Scratch::default());
+    let out = &mut |record: &Record| records.push(record.clone());
+    for shard in 0..shards {
+        let mut tracker = Tracker::new(RULES, [9; 16]);
+        for (&(_, start_us), slices) in work.range((shard, 0)..(shard + 1, 0)) {
+            tracker.analyse(&mut scratch, start_us..start_us + step_us, slices, out);
+        }
+        tracker.finish(end_us, out);
+    }
+    records
+}
+
+#[track_caller]
+pub fn assert_same_records(mut left: Vec<Record>, mut right: Vec<Record>) {
+    for records in [&mut left, &mut right] {
+        records.sort_by_key(|r| (r.first_seen_us, r.client, r.server, r.client_isn, r.last_seen_us));
+    }
+    left.iter().zip(&right).for_each(|(left, right)| assert_eq!(left, right));
+    assert_eq!(left.len(), right.len());
+}

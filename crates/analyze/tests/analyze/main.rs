@@ -1,0 +1,6 @@
+//! The analysis against the cluster's way of doing the same, on generated and awkward input.
+
+mod awkward;
+mod drive;
+mod independence;
+mod spools;

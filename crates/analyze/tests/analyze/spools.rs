@@ -1,0 +1,58 @@
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use crosstap_analyze::{Outcome, TapFiles};
+use crosstap_record::Record;
+use crosstap_slice::{Batch, SpoolWriter};
+use crosstap_traffic::Traffic;
+use rand::prelude::*;
+
+use crate::drive::{AMPLE_BYTES, analyse, assert_same_records, batches, taps, traffic};
+
+const STEP_US: u64 = 250_000;
+
+fn feed() -> (Traffic, Vec<Batch>) {
+    let traffic = traffic("carrier,taps=1,pps=2k,packets=20,duration=10s");
+    let batches = batches(&traffic, 0, 16, STEP_US);
+    (traffic, batches)
+}
+
+fn write(path: &Path, batches: &[Batch]) -> PathBuf {
+    let mut writer = SpoolWriter::new(File::create(path).unwrap(), STEP_US).unwrap();
+    batches.iter().for_each(|batch| _ = writer.append(batch).unwrap());
+    path.into()
+}
+
+fn read(paths: Vec<PathBuf>) -> (Vec<Record>, Outcome) {
+    analyse(vec![TapFiles { name: "a".into(), paths }.open().unwrap()], 2, AMPLE_BYTES)
+}
+
+#[test]
+fn a_whole_feed_spooled_in_any_order_and_partly_twice_gives_the_same_records() {
+    let (dir, (traffic, mut batches)) = (tempfile::tempdir().unwrap(), feed());
+    batches.shuffle(&mut StdRng::seed_from_u64(1));
+    let paths =
+        vec![write(&dir.path().join("1"), &batches[..25]), write(&dir.path().join("2"), &batches[20..])];
+    assert_same_records(read(paths).0, analyse(taps(&traffic), 1, AMPLE_BYTES).0);
+}
+
+#[test]
+fn records_near_what_a_spool_lacks_are_partial_and_the_others_are_right() {
+    let (dir, (traffic, mut batches)) = (tempfile::tempdir().unwrap(), feed());
+    batches.remove(20);
+    let (records, _) = read(vec![write(&dir.path().join("1"), &batches)]);
+    let (whole, partial): (Vec<_>, Vec<_>) = records.iter().partition(|r| r.partial_reasons.is_empty());
+    let expected = analyse(taps(&traffic), 1, AMPLE_BYTES).0;
+    assert!(!partial.is_empty() && !whole.is_empty() && whole.iter().all(|record| expected.contains(record)));
+}
+
+#[test]
+fn a_torn_spool_gives_its_whole_batches_and_a_fault_that_names_it() {
+    let (dir, (_, batches)) = (tempfile::tempdir().unwrap(), feed());
+    let path = write(&dir.path().join("torn.spool"), &batches);
+    let file = File::options().write(true).open(&path).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    let (_, outcome) = read(vec![path]);
+    assert_eq!(outcome.books.packets, batches[..batches.len() - 1].iter().map(Batch::packets).sum::<u64>());
+    assert!(format!("{:#}", outcome.faults[0]).contains("torn.spool: the spool is truncated"));
+}
