@@ -42,3 +42,14 @@ files.
 The 150 wrapped frames of the parser's tests were also given to tshark 4.0, which found the same segment in 133. It does
 not decode IP in ERSPAN III (4) or pseudowires without a control word (8). The other five come from the test data: a
 port pair that it had already seen carrying L2TP, and an IPv6 family number before IPv4.
+
+## Fuzzing
+Ten minutes for each target, on one core of a loaded machine, with AddressSanitizer and debug assertions. None failed.
+
+| target | inputs |
+|---|---|
+| `frames` | 24.9 M, and 12.4 M in five more minutes after `parse_into` |
+| `capture_file` | 0.72 M |
+| `slice` | 3.2 M, and 1.6 M in five more minutes after changes to the codec |
+| `connection` | 2.9 M, on commit 44afdd7's inference |
+| `delta` | 0.36 M, likewise. It is slow and deserves a longer run |
