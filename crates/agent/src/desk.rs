@@ -56,7 +56,6 @@ pub struct Paperwork {
 }
 
 /// A source's progress since its last delivery.
-#[derive(Default)]
 pub struct Delivery {
     pub batches: Vec<Batch>,
     /// Batches on a wrong clock, which go to the spool and not to the cluster.
@@ -64,8 +63,15 @@ pub struct Delivery {
     /// Totals since the source began.
     pub books: crosstap_slice::Books,
     pub capture_drops: u64,
-    /// The input has ended with these batches.
-    pub finished: bool,
+    /// Set if the input has ended with these batches.
+    pub end: Option<End>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Clean,
+    /// The rest of the input could not be read.
+    Broken,
 }
 
 /// The agent is stopping, and the source must return.
@@ -122,7 +128,7 @@ impl Desk {
             batch.slices.into_iter().for_each(|slice| state.paperwork.keep_lost(step_us, slice));
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch));
-        if delivery.finished {
+        if delivery.end.is_some() {
             state.buffer.finish();
             state.finished = true;
         }

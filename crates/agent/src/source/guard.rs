@@ -117,7 +117,7 @@ impl Guard {
         self.earlier_stray_books.merge(std::mem::replace(&mut self.strays, self.grid.feed()).books());
         let mut books = self.feed.books().clone();
         books.merge(&self.earlier_stray_books);
-        Delivery { batches, strays, books, capture_drops: self.capture_drops, finished: false }
+        Delivery { batches, strays, books, capture_drops: self.capture_drops, end: None }
     }
 
     fn move_watermark(&mut self, time_us: u64) {

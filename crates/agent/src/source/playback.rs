@@ -5,14 +5,15 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use crosstap_capture::CaptureError;
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Feed};
+use crosstap_slice::{Batch, Books, Feed};
 use crosstap_traffic::Block;
 
 use super::Grid;
-use super::recording::{Frames, Recording};
+use super::recording::{Capture, Frames, Generator, Recording};
 use crate::clock::wall_us;
-use crate::desk::{Closed, Delivery, Desk};
+use crate::desk::{Closed, Delivery, Desk, End};
 
 /// Ties capture time to the present.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +66,7 @@ struct Player<'a> {
     outage_end_us: u64,
     /// When the next of `playback.faults.outages_us`, which are latest first, begins.
     next_outage_us: u64,
+    delivered_packets: u64,
     capture_drops: u64,
 }
 
@@ -74,59 +76,26 @@ impl Playback {
         if self.pace.is_none() && desk.sleep(self.faults.lag).is_err() {
             return Ok(());
         }
-        let first_us = recording.first_us().unwrap_or(u64::MAX);
-        let late = self.pace.filter(|pace| pace.joins_late && pace.now_us() > first_us + self.lag_us());
-        let feed = grid.feed();
         let mut player = Player {
             playback: self,
             desk,
             grid,
-            feed,
+            feed: grid.feed(),
             outage_end_us: 0,
             next_outage_us: 0,
+            delivered_packets: 0,
             capture_drops: 0,
         };
         match recording.frames {
-            Frames::Captured(capture) => {
-                let mut went = Ok(());
-                let end = capture.read(|frame, repair| {
-                    went = player.push(frame, repair.restamped);
-                    went.is_ok()
-                });
-                if end.is_err() {
-                    player.feed.batcher.declare_gap(0);
-                }
-                _ = went.and_then(|()| player.finish());
-                Ok(end?)
-            }
-            Frames::Generated(mut generator) => {
-                let (mut block, mut cpu, mut late) = (Block::default(), Duration::ZERO, late);
-                let mut went = Ok(());
-                while went.is_ok() && generator.fill(&mut block, &mut cpu) {
-                    went = match late {
-                        Some(pace) => {
-                            player.feed.batcher.declare_gap(block.watermark_us() + 1);
-                            late = late
-                                .filter(|_| block.watermark_us() + player.playback.lag_us() < pace.now_us());
-                            desk.wait_until(|_| true)
-                        }
-                        None => player.push_block(&block, generator.span_us.end),
-                    };
-                }
-                desk.state.lock().generator_cpu = cpu;
-                _ = went.and_then(|()| player.finish());
-                Ok(())
-            }
+            Frames::Captured(capture) => return Ok(player.play_capture(*capture)?),
+            Frames::Generated(generator) => _ = player.play_generated(*generator),
         }
-    }
-
-    fn lag_us(&self) -> u64 {
-        self.faults.lag.as_micros() as u64
+        Ok(())
     }
 
     /// How far a paced tap may have delivered when capture time is `now_us`.
     fn due_us(&self, now_us: u64) -> u64 {
-        let due_us = now_us.saturating_sub(self.lag_us());
+        let due_us = now_us.saturating_sub(self.faults.lag.as_micros() as u64);
         self.faults
             .stalls_us
             .iter()
@@ -136,14 +105,41 @@ impl Playback {
 }
 
 impl Player<'_> {
-    fn push_block(&mut self, block: &Block, end_us: u64) -> Result<(), Closed> {
-        block.frames().try_for_each(|frame| self.push(&frame, false))?;
-        // A generated tap may be quiet for a long time, and the others should not have to wait for it.
-        if self.playback.live && block.watermark_us() < self.next_outage_us {
-            self.feed.batcher.advance(block.watermark_us().min(end_us - 1));
-            self.release_sealed()?;
+    fn play_capture(&mut self, capture: Capture) -> Result<(), CaptureError> {
+        let mut is_open = true;
+        let read = capture.read(|frame, repair| {
+            is_open = self.push(frame, repair.restamped).is_ok();
+            is_open
+        });
+        if read.is_err() {
+            self.feed.batcher.declare_gap(0);
         }
-        Ok(())
+        if is_open {
+            _ = self.finish(if read.is_ok() { End::Clean } else { End::Broken });
+        }
+        read
+    }
+
+    fn play_generated(&mut self, mut generator: Generator) -> Result<(), Closed> {
+        let (mut block, mut cpu, mut reached_us) =
+            (Block::default(), Duration::ZERO, generator.span_us.start);
+        if let Some(pace) = self.playback.pace.filter(|pace| pace.joins_late) {
+            while reached_us < self.playback.due_us(pace.now_us()) && generator.fill(&mut block, &mut cpu) {
+                reached_us = block.watermark_us();
+                self.feed.batcher.declare_gap(reached_us + 1);
+                self.desk.wait_until(|_| true)?;
+            }
+        }
+        while generator.fill(&mut block, &mut cpu) {
+            block.frames().try_for_each(|frame| self.push(&frame, false))?;
+            // A live tap's watermark moves while it is quiet, but not to the end, which its last packet sets.
+            if self.playback.live && block.watermark_us() < self.next_outage_us {
+                self.feed.batcher.advance(block.watermark_us().min(generator.span_us.end - 1));
+                self.release_sealed()?;
+            }
+        }
+        self.desk.state.lock().generator_cpu = cpu;
+        self.finish(End::Clean)
     }
 
     #[inline]
@@ -174,26 +170,26 @@ impl Player<'_> {
     #[inline]
     fn release_sealed(&mut self) -> Result<(), Closed> {
         while let Some(batch) = self.feed.batcher.poll_batch() {
-            self.release(batch, false)?;
+            self.release(batch, None)?;
         }
         Ok(())
     }
 
-    fn finish(&mut self) -> Result<(), Closed> {
+    /// The end goes with the last batch, which may be off the grid.
+    fn finish(&mut self, end: End) -> Result<(), Closed> {
         let until_us = self.feed.batcher.finish();
-        let mut finished = false;
         while let Some(batch) = self.feed.batcher.poll_batch() {
-            finished = batch.to_us == until_us;
-            self.release(batch, finished)?;
+            if batch.to_us == until_us {
+                return self.release(batch, Some(end));
+            }
+            self.release(batch, None)?;
         }
-        if !finished {
-            self.deliver(None, true);
-        }
+        self.deliver(None, Some(end));
         Ok(())
     }
 
     #[cold]
-    fn release(&mut self, mut batch: Batch, finished: bool) -> Result<(), Closed> {
+    fn release(&mut self, mut batch: Batch, end: Option<End>) -> Result<(), Closed> {
         match self.playback.pace {
             Some(pace) => self.wait_until_due(pace, &mut batch)?,
             None => {
@@ -204,12 +200,12 @@ impl Player<'_> {
             }
         }
         self.desk.wait_until(|state| self.playback.live || state.buffer.has_room())?;
-        self.deliver(Some(batch), finished);
+        self.deliver(Some(batch), end);
         Ok(())
     }
 
     /// Meanwhile a live tap delivers the quiet time before the batch's packets, step by step.
-    fn wait_until_due(&self, pace: Pace, batch: &mut Batch) -> Result<(), Closed> {
+    fn wait_until_due(&mut self, pace: Pace, batch: &mut Batch) -> Result<(), Closed> {
         loop {
             let due_us = self.playback.due_us(pace.now_us());
             if due_us >= batch.to_us {
@@ -219,7 +215,7 @@ impl Player<'_> {
             if self.playback.live && line_us > batch.from_us {
                 let quiet =
                     Batch { from_us: batch.from_us, to_us: line_us, lossy: batch.lossy, slices: Vec::new() };
-                self.deliver(Some(quiet), false);
+                self.deliver(Some(quiet), None);
                 batch.from_us = line_us;
             }
             let next_us = batch.to_us.min(line_us + self.grid.step_us);
@@ -227,14 +223,11 @@ impl Player<'_> {
         }
     }
 
-    fn deliver(&self, batch: Option<Batch>, finished: bool) {
-        let (books, capture_drops) = (self.feed.books().clone(), self.capture_drops);
-        self.desk.deliver(Delivery {
-            batches: Vec::from_iter(batch),
-            strays: Vec::new(),
-            books,
-            capture_drops,
-            finished,
-        });
+    /// Packets that were read ahead stay out of the books: for a live tap they have not happened yet.
+    fn deliver(&mut self, batch: Option<Batch>, end: Option<End>) {
+        self.delivered_packets += batch.as_ref().map_or(0, Batch::packets);
+        let books = Books { packets: self.delivered_packets, ..self.feed.books().clone() };
+        let (batches, capture_drops) = (Vec::from_iter(batch), self.capture_drops);
+        self.desk.deliver(Delivery { batches, strays: Vec::new(), books, capture_drops, end });
     }
 }

@@ -74,21 +74,32 @@ fn file_id(path: &Path) -> io::Result<Option<u64>> {
 /// A capture whose first frame may have been looked at.
 pub(super) struct Capture {
     file: CaptureFile,
-    first: Result<Option<FirstFrame>, CaptureError>,
+    first: Result<Option<OwnedFrame>, CaptureError>,
 }
 
-struct FirstFrame {
+struct OwnedFrame {
     time_us: u64,
     link_type: u16,
     wire_len: u32,
     data: Vec<u8>,
 }
 
+impl From<Frame<'_>> for OwnedFrame {
+    fn from(Frame { time_us, link_type, wire_len, data }: Frame) -> OwnedFrame {
+        OwnedFrame { time_us, link_type, wire_len, data: data.into() }
+    }
+}
+
+impl OwnedFrame {
+    fn borrowed(&self) -> Frame<'_> {
+        Frame { time_us: self.time_us, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
+    }
+}
+
 /// What a capture's reader did to a frame's timestamp.
 #[derive(Clone, Copy)]
 pub(super) struct Repair {
     pub restamped: bool,
-    /// What was added to the frame before this one.
     pub shift_us: u64,
 }
 
@@ -104,13 +115,11 @@ impl Capture {
     }
 
     fn peek(&mut self) {
-        let keep = |Frame { time_us, link_type, wire_len, data }| FirstFrame {
-            time_us,
-            link_type,
-            wire_len,
-            data: data.into(),
-        };
-        self.first = self.file.next_frame().map(|frame| frame.map(keep));
+        self.first = self.file.next_frame().map(|frame| frame.map(OwnedFrame::from));
+    }
+
+    fn repair(&self) -> Repair {
+        Repair { restamped: self.file.restamped(), shift_us: self.file.time_shift_us() }
     }
 
     pub fn first_us(&self) -> Option<u64> {
@@ -120,14 +129,19 @@ impl Capture {
     /// Passes on every frame, until `each` returns false.
     #[inline]
     pub fn read(mut self, mut each: impl FnMut(&Frame, Repair) -> bool) -> Result<(), CaptureError> {
-        let repair = Repair { restamped: self.file.restamped(), shift_us: self.file.time_shift_us() };
-        let mut goes_on = self.first?.is_none_or(|FirstFrame { time_us, link_type, wire_len, data }| {
-            each(&Frame { time_us, link_type, wire_len, data: &data }, repair)
-        });
+        let first = std::mem::replace(&mut self.first, Ok(None))?;
+        let mut goes_on = first.is_none_or(|frame| each(&frame.borrowed(), self.repair()));
         while goes_on {
             let shift_us = self.file.time_shift_us();
-            let Some((frame, restamped)) = self.file.next_flagged()? else { break };
-            goes_on = each(&frame, Repair { restamped, shift_us });
+            goes_on = match self.file.next_flagged()? {
+                None => false,
+                Some((frame, false)) => each(&frame, Repair { restamped: false, shift_us }),
+                // The shift changes only with a restamped frame, and cannot be read while that is borrowed.
+                Some((frame, true)) => {
+                    let frame = OwnedFrame::from(frame);
+                    each(&frame.borrowed(), self.repair())
+                }
+            };
         }
         Ok(())
     }
