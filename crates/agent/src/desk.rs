@@ -129,7 +129,7 @@ impl Desk {
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch));
         if delivery.end.is_some() {
-            state.buffer.finish();
+            state.buffer.finish(delivery.end == Some(End::Broken));
             state.finished = true;
         }
         self.collect_answers(state);

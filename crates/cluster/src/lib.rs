@@ -14,3 +14,10 @@ pub mod spans;
 pub mod status;
 pub mod tap;
 pub mod wire;
+
+/// The higher one, where two are in the middle.
+fn median(values: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut values: Vec<_> = values.collect();
+    let middle = values.len() / 2;
+    (!values.is_empty()).then(|| *values.select_nth_unstable(middle).1)
+}

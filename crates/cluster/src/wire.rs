@@ -7,7 +7,7 @@ use crosstap_packet::{SkipCounts, TapId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{PieceId, ShardId};
+use crate::ledger::{FeedEnd, PieceId, ShardId};
 use crate::spans::Spans;
 
 /// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
@@ -37,7 +37,7 @@ pub struct Heartbeat {
     /// How far the tap could have delivered, had the cluster not held it back.
     pub watermark_us: u64,
     /// Where the input ended, once it has.
-    pub until_us: Option<u64>,
+    pub end: Option<FeedEnd>,
     pub books: Books,
 }
 
@@ -194,7 +194,7 @@ impl ToNode {
         let mut message = decode(frame)?;
         let latest_us = match &mut message {
             ToNode::Hello(_) => 0,
-            ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.until_us.unwrap_or(0)),
+            ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.end.map_or(0, |end| end.until_us)),
             ToNode::Offer(offer) => {
                 for part in &mut offer.parts {
                     if part.covers_us == 0 || part.covers_us > offer.to_us {

@@ -78,7 +78,7 @@ impl Driver {
                 }
                 Ok(()) = leaders.changed() => {
                     let leader = leaders.borrow_and_update().clone();
-                    leader.iter().for_each(|leader| tracing::info!("the leader is {leader}"));
+
                     self.handle(Input::Leader(leader.and_then(|name| self.node.ledger().node_named(&name))));
                 }
             }

@@ -169,7 +169,7 @@ impl World<'_> {
             agent.next_batch += 1;
         }
         if agent.next_batch == batches.len() && !std::mem::replace(&mut agent.finished, true) {
-            buffer.finish();
+            buffer.finish(false);
         }
     }
 

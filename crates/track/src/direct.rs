@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
+use crosstap_packet::prefetch;
 use crosstap_packet::{FlowKey, Packet, TapId};
 use crosstap_record::Record;
-use crosstap_packet::prefetch;
 
 use crate::Tracker;
 use crate::family::{Family, Sighting};

@@ -2,15 +2,17 @@
 //!
 //! Every voter collects all nodes' reports, so a new leader can act as soon as it is elected.
 
+mod handicap;
 mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
+use handicap::Handicaps;
 use placement::Fitness;
 
 use crate::ledger::{Command, Ledger, NodeId, Standing, TapChange};
-use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND};
+use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND, Tuning};
 use crate::wire::{Lapse, Report};
 
 /// How long a node must be deaf to a tap, beyond the failure timeout, while most others hear it.
@@ -34,6 +36,7 @@ pub struct Steward {
     /// The `placed_version` of the last placement proposed, and when it may be proposed again.
     placing: (u64, u64),
     next_waiver_us: u64,
+    handicaps: Handicaps,
 }
 
 #[derive(Default)]
@@ -45,9 +48,10 @@ struct Watched {
 }
 
 impl Steward {
-    pub fn new(failure_timeout_us: u64) -> Steward {
+    pub fn new(tuning: &Tuning) -> Steward {
         Steward {
-            failure_timeout_us,
+            failure_timeout_us: tuning.failure_timeout_us,
+            handicaps: Handicaps::new(tuning.commit_interval_us),
             awake_us: 0,
             leading_since_us: None,
             nodes: BTreeMap::new(),
@@ -107,7 +111,7 @@ impl Steward {
                 .nodes()
                 .filter(|&(node, member)| member.up && fitness[usize::from(node)] == Fitness::Gone);
             let fence: Vec<_> = failed.map(|(node, _)| node).collect();
-            let shards = placement::plan(ledger, &fitness);
+            let shards = placement::plan(ledger, &fitness, self.handicaps.update(ledger, now_us));
             if !(fence.is_empty() && shards.is_empty()) {
                 self.placing = (ledger.placed_version, now_us + RETRY_US);
                 commands.push(Command::Place { placed_version: ledger.placed_version, fence, shards });

@@ -18,8 +18,9 @@ pub enum Fitness {
 /// At most one shard in this many is on the move, which bounds the cost of a node joining under load.
 const MOVING_ONE_IN: usize = 8;
 
-/// The changes that the shard map needs, given each member's fitness.
-pub fn plan(ledger: &Ledger, fitness: &[Fitness]) -> Vec<Placement> {
+/// The changes that the shard map needs, given each member's fitness, and how many shards fewer than the
+/// others it should have.
+pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize]) -> Vec<Placement> {
     let level = |node: NodeId| fitness[usize::from(node)];
     let is_active = |node: NodeId| ledger.member(node).standing == Standing::Active;
     let at_least = |wanted| -> Vec<NodeId> {
@@ -39,7 +40,7 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness]) -> Vec<Placement> {
     let mut plan: Vec<_> = current.clone().collect();
 
     let has_owner = |p: &Placement| p.owner.is_some_and(|node| level(node) > Fitness::Gone);
-    let mut counts = vec![0usize; ledger.members.len()];
+    let mut counts = handicaps.to_vec();
     for p in &mut plan {
         p.moving_to = p.moving_to.filter(|heir| has_owner(p) && fit.contains(heir));
         if let Some(node) = p.moving_to.or(p.owner).filter(|_| has_owner(p)) {
@@ -51,7 +52,7 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness]) -> Vec<Placement> {
 
     // The standby has the shard's state on its own disk, so it is the quickest heir. But when a site fails,
     // the standbys alone could be left with far more than their share.
-    let fair_share = plan.len().div_ceil(fit.len().max(1));
+    let fair_share = (plan.len() + handicaps.iter().sum::<usize>()).div_ceil(fit.len().max(1));
     for p in plan.iter_mut().filter(|p| !has_owner(p)) {
         let standby = p.standby.filter(|&node| fit.contains(&node) && counts[usize::from(node)] < fair_share);
         if let Some(heir) = standby.or_else(|| lightest(&fit, &counts)) {

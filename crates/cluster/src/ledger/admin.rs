@@ -153,6 +153,7 @@ impl Ledger {
                     until_us: None,
                     declared_version,
                     waived_us: 0,
+                    broken: false,
                     retired: false,
                     feed: None,
                     incarnation: 0,
@@ -167,6 +168,6 @@ impl Ledger {
         let highest_us = self.highest_position_us();
         let tap = self.tap_mut(id);
         let until_us = tap.until_us.map_or(highest_us, |until_us| until_us.min(highest_us));
-        (tap.retired, tap.until_us, tap.waived_us) = (true, Some(until_us), until_us);
+        (tap.retired, tap.broken, tap.until_us, tap.waived_us) = (true, false, Some(until_us), until_us);
     }
 }

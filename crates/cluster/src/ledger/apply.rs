@@ -148,9 +148,10 @@ impl Ledger {
         let tap = &self.taps[usize::from(id)];
         match change {
             TapChange::Register { feed, live } => self.register(id, feed, live),
-            TapChange::Finish { feed, until_us } => {
+            TapChange::Finish { feed, end } => {
                 if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
-                    self.tap_mut(id).until_us = Some(until_us);
+                    let tap = self.tap_mut(id);
+                    (tap.until_us, tap.broken) = (Some(end.until_us), end.broken);
                 }
             }
             TapChange::Waive { before_us } => {

@@ -72,7 +72,14 @@ pub enum TapChange {
     /// A new feed takes the tap over.
     Register { feed: u64, live: bool },
     /// A feed has reached the end of its input.
-    Finish { feed: u64, until_us: u64 },
+    Finish { feed: u64, end: FeedEnd },
     /// The leader gives up waiting for a tap's slices before this time.
     Waive { before_us: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FeedEnd {
+    pub until_us: u64,
+    /// Whether the input was cut short, as a truncated file is, so that what came after is missing.
+    pub broken: bool,
 }

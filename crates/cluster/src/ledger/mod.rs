@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use admin::Admin;
-pub use command::{Command, Commit, Placement, ShardCommit, TapChange};
+pub use command::{Command, Commit, FeedEnd, Placement, ShardCommit, TapChange};
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -91,6 +91,8 @@ pub struct Tap {
     pub declared_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap.
     pub waived_us: u64,
+    /// Whether its input broke off, so that it counts as missing after `until_us`.
+    pub broken: bool,
     pub retired: bool,
     /// The agent that speaks for the tap now.
     pub feed: Option<Feed>,
@@ -318,7 +320,7 @@ impl Tap {
     /// Declares a tap that is over anew, with no feed yet.
     fn reopen(&mut self, from_us: u64, version: u64) {
         (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        self.waived_us = 0;
+        (self.waived_us, self.broken) = (0, false);
         self.fence_feed();
     }
 

@@ -6,7 +6,7 @@ use crosstap_packet::TapId;
 
 use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
-use crate::ledger::{Command, ShardId, TapChange};
+use crate::ledger::{Command, FeedEnd, ShardId, TapChange};
 use crate::settings::{RETRY_US, SECOND};
 use crate::wire::{Credit, Hello, NodeAddress, Offer, ToTap};
 
@@ -28,7 +28,7 @@ struct Link {
     /// The tap and incarnation that it speaks for, once the ledger says so.
     speaker: Option<(TapId, u32)>,
     /// Where its input ends, until the ledger has that.
-    until_us: Option<u64>,
+    end: Option<FeedEnd>,
     /// Since when it has waited for the ledger, and when the next proposal is due.
     waiting: Option<(u64, u64)>,
     told_of_end: bool,
@@ -88,8 +88,8 @@ impl Links {
         true
     }
 
-    pub fn handle_end(&mut self, link: LinkId, until_us: Option<u64>) {
-        self.links.entry(link).and_modify(|link| link.until_us = until_us);
+    pub fn handle_end(&mut self, link: LinkId, end: Option<FeedEnd>) {
+        self.links.entry(link).and_modify(|link| link.end = end);
     }
 
     /// Holds every link against the ledger. `leads` says that the ledger is known to be current, without
@@ -141,8 +141,8 @@ impl Links {
                         cx.emit(Output::ToTap { link: id, message: ToTap::Credit(credit) });
                         link.send_claims(cx, id, shards, &shards.ids());
                     }
-                    let end = link.until_us.filter(|_| tap.until_us.is_none());
-                    end.map(|until_us| TapChange::Finish { feed: feed.id, until_us })
+                    let end = link.end.filter(|_| tap.until_us.is_none());
+                    end.map(|end| TapChange::Finish { feed: feed.id, end })
                 }
             };
             link.waiting = change.and(link.waiting.or(Some((cx.now_us, 0))));

@@ -109,7 +109,7 @@ impl Node {
             fetcher: Fetcher::default(),
             copies: Copies::default(),
             outbox: Outbox::default(),
-            steward: Steward::new(tuning.failure_timeout_us),
+            steward: Steward::new(&tuning),
         };
         node.start_over();
         node.wake();
@@ -270,7 +270,7 @@ impl Node {
         match (message, self.links.speaker(link)) {
             (ToNode::Hello(hello), _) => self.links.handle_hello(cx, link, hello),
             (ToNode::Heartbeat(beat), Some((tap, _))) => {
-                self.links.handle_end(link, beat.until_us);
+                self.links.handle_end(link, beat.end);
                 self.paces.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
             }
             (ToNode::Offer(offer), Some((tap, incarnation))) => {

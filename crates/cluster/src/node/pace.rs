@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use crosstap_packet::TapId;
 
 use crate::ledger::{Ledger, Tap};
+use crate::median;
 use crate::settings::{HEARTBEAT_US, PATIENCE_US};
 use crate::wire::{Heartbeat, Lapse};
 
@@ -46,7 +47,7 @@ impl Pace {
     }
 
     fn has_ended(&self) -> bool {
-        self.last.as_ref().is_some_and(|beat| beat.until_us == Some(beat.watermark_us))
+        self.last.as_ref().is_some_and(|beat| beat.end.is_some_and(|end| end.until_us == beat.watermark_us))
     }
 }
 
@@ -108,18 +109,18 @@ impl Paces {
     /// The watermark of the rest: a median, so that a few wrong clocks cannot drag it along.
     pub fn typical_watermark_us(&self, ledger: &Ledger) -> Option<u64> {
         let running = self.taps.iter().zip(ledger.taps.iter()).filter(|(_, tap)| tap.until_us.is_none());
-        upper_median(running.filter_map(|(pace, _)| pace.watermark_us()))
+        median(running.filter_map(|(pace, _)| pace.watermark_us()))
     }
 
     pub fn lapses(&mut self, ledger: &Ledger, now_us: u64, max_lag_us: u64) -> Vec<Lapse> {
         let lowest_us = ledger.lowest_position_us();
         let open: Vec<_> = (0..self.taps.len()).filter(|&id| !ledger.taps[id].is_over(lowest_us)).collect();
-        let typical_clock_us = upper_median(open.iter().filter_map(|&id| self.taps[id].clock_us(now_us)));
+        let typical_clock_us = median(open.iter().filter_map(|&id| self.taps[id].clock_us(now_us)));
         let live = open
             .iter()
             .map(|&id| &self.taps[id])
             .filter(|pace| !pace.advances.is_empty() && !pace.has_ended());
-        let rest_us = upper_median(live.filter_map(Pace::watermark_us)).unwrap_or(0);
+        let rest_us = median(live.filter_map(Pace::watermark_us)).unwrap_or(0);
         self.anchor = match (typical_clock_us, ledger.highest_position_us()) {
             (Some(_), _) | (_, 0) => None,
             (None, position_us) => self.anchor.or(Some((position_us, now_us))),
@@ -157,10 +158,4 @@ impl Paces {
         }
         lapses
     }
-}
-
-fn upper_median(values: impl Iterator<Item = u64>) -> Option<u64> {
-    let mut values: Vec<_> = values.collect();
-    let middle = values.len() / 2;
-    (!values.is_empty()).then(|| *values.select_nth_unstable(middle).1)
 }

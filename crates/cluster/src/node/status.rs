@@ -77,6 +77,7 @@ fn tap_state(tap: &Tap, silence_us: u64, watermark_us: Option<u64>, position_us:
     let waived_lately = tap.waived_us > 0 && tap.waived_us + PATIENCE_US > position_us;
     match tap.feed {
         _ if tap.retired => TapState::Retired,
+        _ if tap.broken => TapState::Missing,
         _ if tap.until_us.is_some() => TapState::Finished,
         _ if waived_lately && tap.waived_us > watermark_us.unwrap_or(0) => TapState::Missing,
         None => TapState::Awaited,

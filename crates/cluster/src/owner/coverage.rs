@@ -116,7 +116,8 @@ impl Coverage {
     pub fn pass(&mut self, taps: &[Tap], to_us: u64, mut on_gap: impl FnMut(TapId, Range<u64>)) {
         let mut report = |id: TapId, gap: Range<u64>| {
             let tap = &taps[usize::from(id)];
-            let gap = gap.start.max(tap.from_us)..gap.end.min(to_us).min(tap.until_us.unwrap_or(u64::MAX));
+            let gap = gap.start.max(tap.from_us)
+                ..gap.end.min(to_us).min(tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX));
             if !gap.is_empty() {
                 on_gap(id, gap);
             }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use crosstap_slice::{Batch, Slice};
 use lane::{Lane, cost_bytes};
 
-use crate::ledger::ShardId;
+use crate::ledger::{FeedEnd, ShardId};
 use crate::settings::HEARTBEAT_US;
 use crate::wire::{Books, Credit, Heartbeat, Hello, NodeAddress, Offer, ToNode, ToTap};
 
@@ -33,7 +33,7 @@ pub struct TapBuffer {
     lead_in_us: Option<u64>,
     took_over: bool,
     settled_us: u64,
-    finished: bool,
+    end: Option<FeedEnd>,
     /// Whether the ledger knows where the feed ends.
     end_is_committed: bool,
     rejection: Option<String>,
@@ -86,7 +86,7 @@ impl TapBuffer {
             lead_in_us: None,
             took_over: false,
             settled_us: 0,
-            finished: false,
+            end: None,
             end_is_committed: false,
             rejection: None,
             books: Books::default(),
@@ -136,8 +136,9 @@ impl TapBuffer {
     }
 
     /// Declares that the input has ended with the last batch. A live tap that merely stops does not call this.
-    pub fn finish(&mut self) {
-        self.finished = true;
+    /// `broken` says that it was cut short, and the tap is missing from then on.
+    pub fn finish(&mut self, broken: bool) {
+        self.end = Some(FeedEnd { until_us: self.captured_us, broken });
         self.send_heartbeats();
     }
 
@@ -161,7 +162,7 @@ impl TapBuffer {
 
     /// Whether the cluster needs nothing more of what was pushed, so that the agent may exit.
     pub fn is_settled(&self) -> bool {
-        self.committed_us() >= self.captured_us && (self.end_is_committed || !self.finished)
+        self.committed_us() >= self.captured_us && (self.end_is_committed || self.end.is_none())
     }
 
     /// Why the cluster has turned this agent away, if it has.
@@ -250,11 +251,7 @@ impl TapBuffer {
         link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
         // The newest batch has had no chance to leave yet.
         let owed_us = (backlog_us - excused_us).saturating_sub(self.hello.step_us);
-        Some(Heartbeat {
-            watermark_us: self.captured_us - owed_us,
-            until_us: self.finished.then_some(self.captured_us),
-            books: self.books.clone(),
-        })
+        Some(Heartbeat { watermark_us: self.captured_us - owed_us, end: self.end, books: self.books.clone() })
     }
 
     /// Offers the oldest step that any of the node's shards lacks, so resends go first.
