@@ -75,7 +75,7 @@ impl<T> Calendar<T> {
 #[inline(always)]
 fn prefetch<T>(items: *const T, count: usize) {
     for offset in (0..count * size_of::<T>() + 63).step_by(64) {
-        crosstap_slice::prefetch(items.cast::<u8>().wrapping_add(offset));
+        crosstap_packet::prefetch(items.cast::<u8>().wrapping_add(offset));
     }
 }
 

@@ -54,7 +54,7 @@ pub fn taps(traffic: &Traffic) -> Vec<Tap> {
     taps.collect()
 }
 
-/// Checks every record of a sink, on all cores. It keeps about 200 bytes for each sampled record.
+/// Checks every record of a sink, on all cores. It needs up to 400 bytes for each sampled record.
 pub async fn check_sink(sink: &Sink, traffic: &Traffic, options: Options) -> Result<Report, SinkError> {
     let pick = move |record: Record| Entry::sampled(&record, options.sample);
     let (entries, all) = Scanner::new(labels(traffic)).collect(sink, pick).await?;
@@ -96,14 +96,21 @@ pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, S
 
 fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Options) -> Report {
     entries.par_sort_unstable_by_key(|entry| (entry.hash, entry.key, entry.first_seen_us));
-    let hashes: Vec<u64> = entries.par_iter().map(|entry| entry.hash).collect();
-    let claimed: Vec<AtomicBool> = hashes.iter().map(|_| AtomicBool::new(false)).collect();
+    // The entries of each range of hashes start at a known place, so a key is found without a search.
+    let range_of = |hash: u64| {
+        ((u128::from(hash.saturating_mul(options.sample.0.get())) * entries.len() as u128) >> 64) as usize
+    };
+    let mut starts = Vec::with_capacity(entries.len());
+    for (index, entry) in entries.iter().enumerate() {
+        starts.resize(range_of(entry.hash) + 1, index);
+    }
+    let claimed: Vec<AtomicBool> = entries.iter().map(|_| AtomicBool::new(false)).collect();
 
     let judge_part = |mut report: Report, part: crosstap_traffic::TruthPart<'_>| {
         for truths in part.keys(options.sample) {
             let (key, hash) = (Some(truths[0].key), key_hash(&truths[0].key));
-            let from = hashes.partition_point(|&other| other < hash);
-            let from = from + entries[from..].iter().take_while(|e| e.hash == hash && e.key != key).count();
+            let from = starts.get(range_of(hash)).copied().unwrap_or(entries.len());
+            let from = from + entries[from..].iter().take_while(|e| (e.hash, e.key) < (hash, key)).count();
             let until = from + entries[from..].iter().take_while(|entry| entry.key == key).count();
             claimed[from..until].iter().for_each(|claimed| claimed.store(true, Ordering::Relaxed));
             judge::key(&truths, &entries[from..until], options, &mut report);

@@ -2,12 +2,16 @@
 
 use std::sync::{Arc, Mutex};
 
-use crosstap_export::{FormatError, Labels, PrefixGroups, Sink, SinkError, decode_records, layout};
+use crosstap_export::{FormatError, Labels, PrefixGroups, RecordFile, Sink, SinkError, layout};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use futures::{StreamExt, stream};
+use rayon::prelude::*;
 
 use crate::Totals;
+
+/// Row groups are decoded on all cores. Several files are needed only to hide the time of fetching.
+const FILES_AT_ONCE: usize = 8;
 
 /// Runs work that would block the async runtime.
 pub async fn off_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -32,7 +36,7 @@ impl Scanner {
     pub async fn collect<T: Send + 'static>(
         &self,
         sink: &Sink,
-        pick: impl Fn(Record) -> Option<T> + Clone + Send + 'static,
+        pick: impl Fn(Record) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<(Vec<T>, Totals), SinkError> {
         let mut paths = sink.list(layout::RECORDS).await?;
         paths.retain(|path| path.ends_with(".parquet"));
@@ -40,31 +44,38 @@ impl Scanner {
             let (scanner, pick) = (self.clone(), pick.clone());
             async move {
                 let file = sink.get(&path).await?;
-                let decoded = off_runtime(move || scanner.decode(&file, pick)).await;
+                let decoded = off_runtime(move || {
+                    let file = RecordFile::open(file)?;
+                    let row_groups = (0..file.row_groups()).into_par_iter();
+                    row_groups.map(|index| scanner.decode(&file, index, &pick)).collect::<Result<Vec<_>, _>>()
+                });
+                let decoded = decoded.await;
                 decoded.map_err(|error| sink.unreadable(&path, error))
             }
         });
-        let mut files = files.buffer_unordered(rayon::current_num_threads());
+        let mut files = files.buffer_unordered(FILES_AT_ONCE);
         let (mut picked, mut all) = (Vec::new(), Totals::default());
         while let Some(file) = files.next().await {
-            let (more, totals) = file?;
-            picked.extend(more);
-            all += totals;
+            for (more, totals) in file? {
+                picked.extend(more);
+                all += totals;
+            }
         }
         Ok((picked, all))
     }
 
-    /// A file that names new taps is decoded again, once they have ids that all files share.
+    /// A row group that names new taps is decoded again, once they have ids that all files share.
     fn decode<T>(
         &self,
-        file: &bytes::Bytes,
+        file: &RecordFile,
+        row_group: usize,
         pick: impl Fn(Record) -> Option<T>,
     ) -> Result<(Vec<T>, Totals), FormatError> {
         loop {
             let mut labels = self.labels();
             let known = labels.tap_count();
             let (mut picked, mut all) = (Vec::new(), Totals::default());
-            decode_records(file.clone(), &mut labels, |record| {
+            file.decode(row_group, &mut labels, |record, _| {
                 all += Totals::of(&record);
                 picked.extend(pick(record));
             })?;

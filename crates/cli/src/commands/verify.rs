@@ -23,7 +23,7 @@ pub struct Args {
     /// Check nothing, and copy the sampled records to this sink, where several machines' can be gathered
     #[arg(long, group = "job", value_name = "SINK", requires = "sample")]
     extract: Option<String>,
-    /// Take one key in N. A check needs about 200 bytes of memory for each record taken
+    /// Take one key in N. A check needs up to 400 bytes of memory for each record taken
     #[arg(long, value_name = "N", conflicts_with = "equals")]
     sample: Option<NonZeroU64>,
     /// The run's idle timeout: a silence this long may split a connection [default: 18s]

@@ -1,0 +1,63 @@
+# A generator whose taps never talk
+
+## The problem
+Tests, the demo, the benchmark and the full-load run all need traffic with a known answer. At full load 140 agents on
+different machines must each make 6.25 M frames a second, agree with each other on every packet, and start with 40 M
+connections already open. The truth of a billion connections must be checkable without simulating them all.
+
+## The design
+A connection is a pure function of the seed and a serial number. A route names the taps of each direction, and has one
+stream of arrivals for each kind of connection. A tap walks the streams of the routes that cross it, simulates both
+endpoints, and keeps the packets that pass it. The truth runs the same simulation with a tally in place of the tap.
+
+| choice | why | what it costs |
+|---|---|---|
+| One arrival at a random instant in each interval, instead of a Poisson process | arrival *n* can be computed without the ones before it, so the truth splits over threads and skips unsampled keys | one route's arrivals are smoother than real ones; a tap adds up about a hundred streams |
+| Keys are a permutation of the serial number | no accidental collision, and no table to rule one out | serial numbers depend on the duration, so a longer run is not an extension of a shorter one |
+| Connections earn packets at a Pareto rate and spend them in exchanges | the total rate is right by construction, with no calibration run | loss slows a transfer but does not shrink it |
+| Lasting connections that began long ago skip to 2 s before the start | simulating from birth would mean half an hour of traffic before the first frame | under a second of start-up per tap at full load |
+| One step simulates a whole window with its ACKs and repairs | no event per packet, and no sender state between windows | a sender never mixes new data with repairs |
+
+These were reasoned, not built both ways. The two below were measured.
+
+Measured on `full,scale=0.001,duration=60s,taps=14`, from `truth.csv`: 40,102 established at 20 s and 40,085 at 40 s
+(40,000 asked), 2,886 new connections a second (2,917 asked; a SYN on a route without a tap is never seen), 90.9% without
+data, 34.8% IPv6. Four taps of `full,scale=0.2,duration=40s`, with different seeds, made 0.98 to 1.02 of their rate. A
+full-load tap carries about 36 Gb/s in frames of 740 B.
+
+## The first traffic flattered the codec
+In the first version (42b3458) every lasting connection sent a burst every 1 to 10 s. The totals were right, and I took
+that to mean the traffic was. Counting packets per connection in a 250 ms batch (`examples/shape.rs`) showed otherwise:
+that figure decides both the wire bytes and the table look-ups per packet. Connections that send little and often were
+added (5cc6246). No carrier's trace was at hand to fit, so the share is a setting, and its default leans to the hard side.
+
+| `steady` | packets a run | packets in runs of at most 10 | in runs of over 100 |
+|---|---|---|---|
+| 0% (the first version) | 28.0 | 6% | 49% |
+| **60%** | 8.2 | 28% | 34% |
+| 100% | 5.5 | 43% | 25% |
+
+Two more faults came from reading traces beside the tracker's errors. A reused NAT port led to a server with a new TTL and
+clock, a free clue that real traffic lacks. And 8% of the demo's retransmissions seemed missed, but nearly all of those
+leave no trace, because nothing followed the lost original or it was sent before the start. Against the evident ones the
+error was 0.3%, so the truth now has both counts.
+
+## Speed
+`examples/speed.rs` on one full-load tap, on a shared Xeon virtual machine that other builds kept busy. Each step was run
+beside the one before it; figures of different rows differ by that noise too.
+
+| step | ns a frame, before and after |
+|---|---|
+| a growing vector per time slot (42b3458), then reused chunks and a sort of compact keys | 100-103 to 88-99; memory 210 to 115 MB |
+| steady senders, which wake more connections | 104 to 148 |
+| prefetch the next place in a slot, and the next chunk of connections | 126-144 to 92-95 |
+| blocks four times as long, and connections woken four times as often | 92-95 to 96-99; dropped |
+| aligning the queued frame | 90-96 to 91-96; dropped |
+
+I expected the TCP simulation to be the cost, since a tap also simulates packets that pass elsewhere. The profile showed
+cache misses instead: a frame is written a round trip before it is read, into one of hundreds of open slots. One connection
+alone, which stays in the cache, takes 45 ns a frame.
+
+The aim was 80 ns. The result is 91 to 108 ns, depending on the machine's load, and 144 MB: about two thirds of a core per
+full-load tap. At 10 packets per connection it is 134 ns and 360 MB. Queuing a reference to the addresses in place of a
+copy would halve the queued bytes, and is the next thing to try.
