@@ -54,6 +54,18 @@ impl Connection {
         }
     }
 
+    /// [`Connection::observe`] if [`Connection::fit`] is `Some`, faster than the two calls. If not, nothing changes.
+    #[inline]
+    pub fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        match &mut self.0 {
+            State::Tracked(tracked) => tracked.try_observe(tap, segment, rules),
+            State::Opening(half_open) => half_open
+                .fit(tap, segment, rules)
+                .map(|_| self.observe_opening(tap, segment, rules))
+                .is_some(),
+        }
+    }
+
     #[inline(never)]
     fn observe_opening(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         if let State::Opening(half_open) = &mut self.0

@@ -1,6 +1,6 @@
 //! Whether a segment belongs to a connection, or to another one between the same ports.
 
-use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_packet::{Flags, Marks, Segment, TapId};
 
 use crate::Rules;
 use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
@@ -15,6 +15,10 @@ const UNCHECKED: u32 = 1;
 const IN_SEQUENCE: u32 = 1 << 16;
 /// Added when one of the two numbers is far off.
 const HALF_WRONG: u32 = 1 << 30;
+
+/// Added when the TCP timestamp is more than `SAME_CLOCK` ticks from the sender's last one.
+const OTHER_CLOCK: u32 = 1 << 29;
+const SAME_CLOCK: u32 = 1 << 26;
 
 /// How long a SYN waits for the other side's SYN, or for a SYN-ACK that does not match.
 const ANSWER_US: u64 = 1_000_000;
@@ -91,9 +95,19 @@ impl Tracked {
             });
         }
         let end = if resets { segment.seq } else { seq::end(segment) };
-        let seq = place(segment.seq, end, sender, peer);
+        let seq = match place(segment.seq, end, sender, peer) {
+            Place::Outside if sender.has(Shown::FIN) && after(end, sender.stream.next) => Place::Outside,
+            _ if sender.lane_positions().any(|(next, _)| next == segment.seq) => Place::Near(0),
+            // Only a forged reset is followed by new data from the same side.
+            Place::Near(_)
+                if sender.has(Shown::RESET) && !resets && after(segment.seq, sender.stream.next) =>
+            {
+                Place::Far
+            }
+            place => place,
+        };
         let ack = if acks { place_ack(segment.ack, peer, sender) } else { Place::Unknown };
-        match (seq, ack) {
+        let cost = match (seq, ack) {
             (Place::Near(a), Place::Near(b)) => Some(a.saturating_add(b)),
             (Place::Near(cost), Place::Unknown) | (Place::Unknown, Place::Near(cost)) => {
                 Some(cost + UNCHECKED)
@@ -104,7 +118,11 @@ impl Tracked {
             (Place::Near(0), Place::Outside) | (Place::Outside, Place::Near(0)) => Some(HALF_WRONG + CLOSE),
             (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
             _ => None,
-        }
+        }?;
+        let other_clock = segment.marks.any(Marks::TIMESTAMPS)
+            && sender.has(Shown::TIMESTAMPS)
+            && seq::distance(segment.ts_val, sender.ts_val) > SAME_CLOCK;
+        Some(cost.saturating_add(if other_clock { OTHER_CLOCK } else { 0 }))
     }
 
     /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.
@@ -124,6 +142,10 @@ impl Tracked {
             !acks && segment.seq == sender.stream.start
         } else if answered_by(peer) {
             !acks && within(peer.first_ack, segment.seq, seq::end(segment))
+        } else if !(sender.shown | peer.shown).intersects(Shown::POSITION | Shown::ACK) {
+            // Only a client's reset has been seen, which follows its SYN.
+            let (client, after_syn) = if acks { (peer, segment.ack) } else { (sender, seq::end(segment)) };
+            client.has(Shown::RESET) && client.stream.next == after_syn
         } else if peer.has(Shown::SYN) && sender.sightings == 0 && !peer.has(Shown::PLAIN_ACK) {
             // A simultaneous open.
             return (age_us <= ANSWER_US).then_some(HALF_WRONG);
@@ -179,6 +201,15 @@ fn place_ack(ack: u32, sender: &Sender, receiver: &Sender) -> Place {
         Place::Outside => return Place::Outside,
         in_stream => in_stream,
     };
+    let previous = receiver.lane_positions().map(|(_, previous)| previous);
+    let first = (sender.has(Shown::ANY_SYN) && !receiver.has(Shown::ACK))
+        .then_some(sender.stream.start.wrapping_add(1));
+    if let Some(rise) = previous.chain(first).map(|previous| ack.wrapping_sub(previous)).min()
+        && rise <= IN_SEQUENCE
+        && !after(ack, sender.stream.next)
+    {
+        return Place::Near(rise / 8);
+    }
     match (in_stream, place_among_acks(ack, receiver)) {
         (Place::Near(a), Place::Near(b)) => Place::Near(a.min(b)),
         (Place::Far, near @ Place::Near(_)) => near,

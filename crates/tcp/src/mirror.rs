@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::Segment;
 
 use crate::codec::{Wire, wire_struct};
 use crate::rtt::Probe;
@@ -55,6 +55,12 @@ impl Print {
     pub fn of(segment: &Segment) -> Print {
         Print { ip_id: segment.ip_id, hash: (hash(segment) >> 48) as u16 }
     }
+
+    /// Whether the IP IDs show that this packet was sent shortly after `earlier`.
+    #[inline]
+    pub fn counts_up_from(self, earlier: Print) -> bool {
+        earlier.ip_id != 0 && (1..=16).contains(&self.ip_id.wrapping_sub(earlier.ip_id))
+    }
 }
 
 #[inline]
@@ -100,7 +106,9 @@ impl Latest<'_> {
             return time_us.wrapping_sub(self.time_us) <= patience_us(segment) && is_distinctive(segment);
         }
         // Copies that interleave: the segment being timed, usually the first of its burst, comes again at once.
-        segment.len > 0 && self.probe.age_of(segment).is_some_and(|age_us| age_us <= BURST_COPY_US)
+        segment.len > 0
+            && !print.counts_up_from(self.print)
+            && self.probe.age_of(segment).is_some_and(|age_us| age_us <= BURST_COPY_US)
     }
 }
 

@@ -145,10 +145,10 @@ impl Probe {
         Probe { awaits, seq, time_us: seq::clock(segment), stamp: stamp as u16, stamped }
     }
 
-    /// How long ago the timed segment came, if `segment` ends where it did.
+    /// How long ago the timed segment came, if `segment` has its end and its timestamp.
     #[inline]
     pub fn age_of(&self, segment: &Segment) -> Option<u32> {
-        (self.awaits == Awaits::Ack && self.seq == seq::end(segment))
+        (self.awaits == Awaits::Ack && self.seq == seq::end(segment) && self.stamp == segment.ts_val as u16)
             .then(|| seq::clock(segment).wrapping_sub(self.time_us))
     }
 

@@ -18,7 +18,7 @@ bitflags! {
     /// What an endpoint has shown so far.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Shown: u32 {
-        /// A segment other than a reset, so the stream has a position.
+        /// A segment other than a reset, so the stream has a position. Until then it stands at the last reset.
         const POSITION = 1;
         /// An acknowledgement, so `ack` and `first_ack` are set.
         const ACK = 1 << 1;
@@ -124,6 +124,7 @@ impl Sender {
             || segment.marks.0 & !(Marks::TIMESTAMPS | Marks::OPTIONS_CUT).0 != 0
             || segment.window == 0
             || self.shown & settled != Shown::PLAIN_ACK
+            || (self.has(Shown::FIN) && after(seq::end(segment), self.stream.next))
         {
             return None;
         }
@@ -192,8 +193,8 @@ impl Sender {
 
     #[inline]
     pub fn cover(&mut self, segment: &Segment, lagging: bool, context: &Context) -> Cover {
-        if !self.has(Shown::POSITION) && !segment.flags.any(Flags::RST) {
-            self.shown.insert(Shown::POSITION);
+        if !self.has(Shown::POSITION) {
+            self.shown.set(Shown::POSITION, !segment.flags.any(Flags::RST));
             (self.stream.start, self.stream.next) = (segment.seq, segment.seq);
         }
         let cover = self.stream.cover(segment, self.print.ip_id, lagging, context);

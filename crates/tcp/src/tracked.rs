@@ -51,12 +51,30 @@ impl Tracked {
 
     #[inline]
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        self.last_us = self.last_us.max(segment.time_us);
-        let mut sides = self.sides(segment.sender);
-        match sides.sender.try_observe_ordinary(tap, segment, rules) {
-            Some(seen) => sides.time(segment, seen, rules),
-            None => self.observe_any(tap, segment, rules),
+        if !self.try_observe_ordinary(tap, segment, rules) {
+            self.observe_any(tap, segment, rules);
         }
+    }
+
+    /// Takes in a segment if it fits. One that simply continues its stream does, without being asked.
+    #[inline]
+    pub fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        !rules.has_expired(self.last_us, segment.time_us)
+            && (self.try_observe_ordinary(tap, segment, rules) || self.try_observe_any(tap, segment, rules))
+    }
+
+    #[inline(always)]
+    fn try_observe_ordinary(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        let mut sides = self.sides(segment.sender);
+        let Some(seen) = sides.sender.try_observe_ordinary(tap, segment, rules) else { return false };
+        sides.time(segment, seen, rules);
+        self.last_us = self.last_us.max(segment.time_us);
+        true
+    }
+
+    #[inline(never)]
+    fn try_observe_any(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        self.fit(tap, segment, rules).map(|_| self.observe_any(tap, segment, rules)).is_some()
     }
 
     #[inline(never)]
@@ -64,6 +82,7 @@ impl Tracked {
         let opens = self.senders.iter().all(|sender| sender.sightings == 0);
         let misfits =
             segment.flags.any(Flags::SYN | Flags::RST) && !opens && self.mismatch(segment, rules).is_none();
+        self.last_us = self.last_us.max(segment.time_us);
         let first_us = self.first_us as u32;
         let mut sides = self.sides(segment.sender);
         let context = sides.context(segment, first_us, rules);

@@ -1,6 +1,6 @@
 //! Whether a direction's lanes are in series or in parallel.
 
-use crosstap_packet::Flags;
+use crosstap_packet::{Flags, Marks};
 
 use super::Lanes;
 use super::observe::Sighting;
@@ -16,9 +16,6 @@ const ECHO: i8 = 4;
 const MISSED_SYN: i8 = 2;
 const PROOF: i8 = 24;
 const LEAST: i8 = -16;
-
-/// An IP ID this little above the latest one was counted up from it.
-const MAX_IP_ID_RISE: u16 = 16;
 
 /// Above zero the lanes count as in series for now, and from [`PROOF`] for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,16 +54,39 @@ impl Lanes {
         if joins && !is_syn && sender.has(Shown::ANY_SYN) && before <= 0 {
             evidence = evidence.saturating_sub(MISSED_SYN);
         }
-        match self.echo(sighting, sender) {
-            // A SYN is not resent as soon as a copy of it would come. Each lane replays it, so none needs levelling.
-            ECHO if is_syn => return self.evidence = Evidence(PROOF),
-            0 if sighting.is_new() && sighting.was_behind && !joins => evidence = evidence.saturating_sub(1),
-            echo => evidence += echo,
+        let echo = self.echo(sighting, sender);
+        self.evidence = Evidence(match echo {
+            // A SYN is not resent as soon as a copy of it would come.
+            ECHO if is_syn => PROOF,
+            _ if self.meets_witness(sighting) => evidence.max(0) + 2 * ECHO,
+            0 if sighting.is_new() && sighting.was_behind && !joins => evidence.saturating_sub(1).max(LEAST),
+            _ => (evidence + echo).max(LEAST),
+        });
+        if joins && sighting.is_newest() {
+            self.witness = Some(sighting.print);
         }
-        self.evidence = Evidence(evidence.max(LEAST));
         if self.in_series() && before <= 0 {
-            self.level(sender.stream.tally());
+            // In parallel the lanes kept neither holes nor counts. One that shows the SYN will replay everything.
+            for (at, lane) in self.list.iter_mut().enumerate().filter(|(_, lane)| lane.active) {
+                if at != sighting.at && lane.missed == 0 && lane.stream.next == sender.stream.next {
+                    lane.stream = sender.stream.clone();
+                } else if !is_syn {
+                    lane.stream.edit_tally(|tally| *tally = sender.stream.tally());
+                }
+            }
         }
+    }
+
+    /// Whether a lane has reached the packet with which another one joined ahead of it.
+    fn meets_witness(&self, sighting: &Sighting) -> bool {
+        let segment = sighting.segment;
+        self.witness == Some(sighting.print)
+            && sighting.was_behind
+            && !sighting.is_new()
+            && self.list[sighting.at].print != sighting.print
+            && (segment.ip_id != 0
+                || segment.marks.any(Marks::TIMESTAMPS)
+                || self.list[sighting.at].missed > 1)
     }
 
     /// How strongly a sighting looks like the copy of one at another lane.
@@ -76,11 +96,13 @@ impl Lanes {
             return 0;
         }
         let own = &self.list[at];
-        let mut others = self.list.iter().enumerate().filter(|(other, lane)| *other != at && lane.active);
-        let repeats_print = others.any(|(_, lane)| lane.print == print);
+        let others = || self.list.iter().enumerate().filter(|(other, lane)| *other != at && lane.active);
+        let repeats_print = others().any(|(_, lane)| lane.print == print);
         if seq::span(segment) > 0 {
-            let resent_later = (1..=MAX_IP_ID_RISE).contains(&print.ip_id.wrapping_sub(sender.print.ip_id))
-                && sender.print.ip_id != 0;
+            let resent_later = segment.len > 0
+                && others().all(|(_, lane)| {
+                    lane.stream.next == seq::end(segment) && print.counts_up_from(lane.print)
+                });
             let maybe_original = self.evidence.0 < -MISSED_SYN && sighting.may_be_late_original(sender);
             let follows = in_order_here || repeats_print || (segment.flags.any(Flags::SYN) && own.missed > 0);
             return if cover.repeated > 0 && follows && !resent_later && !maybe_original { ECHO } else { 0 };

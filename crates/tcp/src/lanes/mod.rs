@@ -43,6 +43,8 @@ pub struct Lanes {
     /// Loss between lanes of which one has retired since.
     settled: Option<Box<Between>>,
     evidence: Evidence,
+    /// The first packet of a lane that joined ahead of the others. If they are in series, they will show it too.
+    witness: Option<Print>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,7 +67,7 @@ struct Lane {
     has_ack: bool,
 }
 
-wire_struct!(Lanes { copies, copied_bytes, list, mirror, settled, evidence });
+wire_struct!(Lanes { copies, copied_bytes, list, mirror, settled, evidence, witness });
 wire_struct!(Lane {
     stream,
     ack,
@@ -219,6 +221,12 @@ impl Lanes {
 }
 
 impl Sender {
+    /// The next sequence number and the highest acknowledgement at each lane, which may lag the direction's.
+    pub fn lane_positions(&self) -> impl Iterator<Item = (u32, u32)> {
+        let lanes = self.lanes.iter().flat_map(|lanes| lanes.active());
+        lanes.filter(|lane| lane.has_position).map(|lane| (lane.stream.next, lane.ack))
+    }
+
     /// Adds sightings that were copies at their own tap. `same_ttl` says that more such copies will come.
     pub fn add_mirror_copies(&mut self, copies: u64, same_ttl: bool) {
         let mut lanes = self.take_lanes();

@@ -36,7 +36,7 @@ pub(super) struct Sighting<'a> {
 
 impl Sighting<'_> {
     /// Whether it was sent after everything seen so far.
-    fn is_newest(&self) -> bool {
+    pub fn is_newest(&self) -> bool {
         self.has_newer_numbers || self.cover.ahead > 0 || self.cover.jumped
     }
 
@@ -207,7 +207,9 @@ impl Sender {
             (lane.stream.start, lane.stream.next, lane.has_position) = (segment.seq, segment.seq, true);
         }
         let timed = (lane.tap, lane.ttl) == (self.tap, self.ttl);
-        let context = Context { ack_is_timely: context.ack_is_timely && timed, ..*context };
+        // The direction's silence was broken by the leader, which has judged any keep-alive by it.
+        let silence_us = if lane.missed > 0 { u32::MAX } else { context.silence_us };
+        let context = Context { ack_is_timely: context.ack_is_timely && timed, silence_us, ..*context };
         let own = lane.stream.cover(segment, lane.print.ip_id, false, &context);
         let mut new_bytes = segment.len - sighting.cover.repeated_bytes(segment);
         if Tally::concerns(segment, &own) {
