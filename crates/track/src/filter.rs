@@ -5,6 +5,9 @@ use crate::hash::{mix, scale};
 
 /// At 21 bits a key, a full generation is wrong about once in 5,000 times.
 const KEYS_PER_BLOCK: u64 = 24;
+/// Generations per idle timeout. One more is being filled, and one more's worth is kept for the small
+/// ones with which a burst starts.
+const SPANS: u64 = 4;
 /// Beyond this many, only age starts a generation. Each costs a look-up one cache line.
 const GENERATIONS: usize = 8;
 
@@ -34,7 +37,7 @@ pub(crate) struct Generation {
     /// No packet from this time on could have joined any of its connections.
     pub until_us: u64,
     pub keys: u64,
-    /// A power of two of them.
+    /// At least one.
     pub blocks: Box<[Block]>,
     pub changed: bool,
 }
@@ -94,14 +97,13 @@ impl EvictionFilter {
 
     /// Sets the filter's share of memory, and halves generations until they are within it.
     pub fn allow(&mut self, bytes: usize, now_us: u64, idle_timeout_us: u64) {
-        self.allowance = Allowance { bytes, now_us, span_us: idle_timeout_us / 4 };
+        self.allowance = Allowance { bytes, now_us, span_us: idle_timeout_us / SPANS };
         while self.block_bytes > bytes
             && let Some(largest) =
                 self.generations.iter_mut().max_by_key(|generation| generation.blocks.len())
             && largest.blocks.len() > 1
         {
-            let pairs = largest.blocks.as_chunks::<2>().0.iter();
-            largest.blocks = pairs.map(|[a, b]| std::array::from_fn(|word| a[word] | b[word])).collect();
+            largest.blocks = halved(&largest.blocks);
             largest.changed = true;
             self.recount();
         }
@@ -124,23 +126,61 @@ impl EvictionFilter {
     #[inline]
     fn blocks_for_new_generation(&self) -> Option<usize> {
         let Allowance { bytes, now_us, span_us } = self.allowance;
-        let largest = 1 << (bytes / 5 / size_of::<Block>()).max(1).ilog2();
-        let Some(last) = self.generations.last() else { return Some((largest / 16).max(1)) };
+        let largest = (bytes / (SPANS as usize + 2) / size_of::<Block>()).max(1);
+        let Some(last) = self.generations.last() else { return Some(halvable(largest / 16)) };
         let age_us = now_us.saturating_sub(last.begun_us);
-        if age_us <= span_us && last.keys < last.blocks.len() as u64 * KEYS_PER_BLOCK {
-            return None;
-        }
-        // Enough for a whole span at the rate seen so far.
-        let keys = u128::from(last.keys) * u128::from(span_us) / u128::from(age_us.max(span_us / 8).max(1));
-        let blocks = ((keys / u128::from(KEYS_PER_BLOCK)).min(largest as u128) as usize).next_power_of_two();
-        let has_room =
-            self.generations.len() < GENERATIONS && self.block_bytes + blocks * size_of::<Block>() <= bytes;
-        (age_us > span_us || has_room).then_some(blocks)
+        // One that is about as large as it may be goes on when full: more of them would not fit.
+        let outgrown = last.keys >= last.blocks.len() as u64 * KEYS_PER_BLOCK
+            && last.blocks.len() <= largest * 2 / 3
+            && self.generations.len() < GENERATIONS;
+        (age_us > span_us || outgrown).then(|| {
+            // Enough for a whole span at the rate seen so far, and a quarter to spare.
+            let keys =
+                u128::from(last.keys) * u128::from(span_us) / u128::from(age_us.max(span_us / 16).max(1));
+            halvable((keys * 5 / 4 / u128::from(KEYS_PER_BLOCK)).min(largest as u128) as usize)
+        })
     }
+}
+
+/// Rounds down to four significant bits, so that halving is exact until little is left.
+fn halvable(blocks: usize) -> usize {
+    let low_bits = blocks.max(1).ilog2().saturating_sub(3);
+    blocks.max(1) >> low_bits << low_bits
+}
+
+/// Each new block takes the bits of all old ones whose share of the hashes overlaps its own.
+fn halved(old: &[Block]) -> Box<[Block]> {
+    let len = old.len() / 2;
+    let sources = |at: usize| &old[at * old.len() / len..((at + 1) * old.len()).div_ceil(len)];
+    (0..len)
+        .map(|at| std::array::from_fn(|word| sources(at).iter().fold(0, |bits, block| bits | block[word])))
+        .collect()
 }
 
 #[inline]
 fn pattern(hash: u64) -> Block {
     let bits = mix(hash);
     std::array::from_fn(|word| 1 << (bits >> (6 * word) & 63))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_key_is_forgotten_early_however_the_allowance_is_cut() {
+        const IDLE_US: u64 = 4_000;
+        let mut filter = EvictionFilter::default();
+        for now_us in 0..20_000 {
+            if now_us % 100 == 0 {
+                filter.forget(now_us);
+                filter.allow(((mix(now_us / 1000) % 40_000) >> (now_us / 700 % 7)) as usize, now_us, IDLE_US);
+                let open = now_us.saturating_sub(IDLE_US - 1)..now_us;
+                assert!(open.into_iter().all(|evicted_us| filter.contains(mix(evicted_us), now_us)));
+            }
+            filter.insert(mix(now_us), now_us + IDLE_US);
+        }
+        filter.forget(20_000 + IDLE_US);
+        assert_eq!(filter.memory_bytes(), 0);
+    }
 }

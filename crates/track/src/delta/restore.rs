@@ -69,7 +69,7 @@ impl Tracker {
         for _ in 0..generations {
             let [id, begun_us, until_us, keys, blocks] = take(input)?;
             let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
-            if !blocks.len().is_power_of_two() {
+            if blocks.is_empty() {
                 return None;
             }
             let mut generation = Generation { id, begun_us, until_us, keys, blocks, changed: false };
