@@ -72,7 +72,7 @@ impl Books {
                 record.ending = Ending::Evicted;
                 record.partial_reasons.insert(PartialReason::Evicted);
                 self.filter.insert(hash, deadline_us);
-                self.evicted += 1;
+                self.evicted = self.evicted.saturating_add(1);
                 self.clock_us
             }
         };

@@ -77,13 +77,13 @@ impl EvictionFilter {
             let blocks = vec![Block::default(); blocks].into();
             let begun_us = self.allowance.now_us;
             self.add(Generation { id: self.next_id, begun_us, until_us, keys: 0, blocks, changed: true });
-            self.next_id += 1;
+            self.next_id = self.next_id.wrapping_add(1);
         }
         let generation = self.generations.last_mut().expect("a generation was just begun");
         let block = &mut generation.blocks[scale(hash, generation.blocks.len())];
         block.iter_mut().zip(pattern(hash)).for_each(|(word, bit)| *word |= bit);
         generation.until_us = generation.until_us.max(until_us);
-        generation.keys += 1;
+        generation.keys = generation.keys.saturating_add(1);
         generation.changed = true;
     }
 
@@ -126,8 +126,8 @@ impl EvictionFilter {
     #[inline]
     fn blocks_for_new_generation(&self) -> Option<usize> {
         let Allowance { bytes, now_us, span_us } = self.allowance;
-        let largest = (bytes / (SPANS as usize + 2) / size_of::<Block>()).max(1);
-        let Some(last) = self.generations.last() else { return Some(halvable(largest / 16)) };
+        let largest = (bytes / size_of::<Block>() * 4 / (4 * SPANS as usize + 5)).max(1);
+        let Some(last) = self.generations.last() else { return Some(halvable(largest / 64)) };
         let age_us = now_us.saturating_sub(last.begun_us);
         // One that is about as large as it may be goes on when full: more of them would not fit.
         let outgrown = last.keys >= last.blocks.len() as u64 * KEYS_PER_BLOCK
