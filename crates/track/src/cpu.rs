@@ -1,14 +1,19 @@
 //! Cache hints and bit tricks.
 
+const LINE: usize = 64;
+
 /// Starts loading every cache line of `value`.
 #[inline(always)]
 pub(crate) fn prefetch<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    for offset in (0..size_of::<T>()).step_by(64) {
-        crosstap_packet::prefetch(start.wrapping_add(offset));
-    }
-    if align_of::<T>() < 64 {
-        crosstap_packet::prefetch(start.wrapping_add(size_of::<T>() - 1));
+    let is_one_line = size_of::<T>() <= align_of::<T>().min(LINE);
+    prefetch_bytes(std::ptr::from_ref(value).cast(), if is_one_line { 1 } else { size_of::<T>() });
+}
+
+#[inline(always)]
+pub(crate) fn prefetch_bytes(start: *const u8, len: usize) {
+    let last = len.saturating_sub(1);
+    for line in 0..=last.div_ceil(LINE) {
+        crosstap_packet::prefetch(start.wrapping_add((line * LINE).min(last)));
     }
 }
 

@@ -7,12 +7,10 @@ use crosstap_packet::{FlowKey, Packet, TapId};
 use crosstap_record::Record;
 
 use crate::Tracker;
-use crate::family::{Family, Sighting};
+use crate::family::Sighting;
 
-/// How many packets or keys ahead memory is fetched.
+/// How many packets ahead memory is fetched.
 const LOOK_AHEAD: usize = 8;
-/// Keys between two checks of the budget.
-const BUDGET_CHECK_KEYS: usize = 8;
 const NONE: u32 = u32::MAX;
 
 /// Working memory for [`Tracker::analyse_packets`]. It carries nothing from call to call.
@@ -47,33 +45,21 @@ impl Tracker {
         self.books.clock_us = self.books.clock_us.max(step.end);
         let mut sightings = self.sort_by_key(packets, scratch);
         let PacketScratch { keys, slots, .. } = scratch;
-        let flow_key = |key: &Key| &packets[key.first_packet as usize].1.key;
         let mut start = 0;
-        for (at, key) in keys.iter().enumerate() {
-            match keys.get(at + 2 * LOOK_AHEAD).map(|ahead| (flow_key(ahead), ahead.hash)) {
-                Some((FlowKey::V4(_), hash)) => self.v4.prefetch_index(hash),
-                Some((FlowKey::V6(_), hash)) => self.v6.prefetch_index(hash),
-                None => {}
-            }
-            match keys.get(at + LOOK_AHEAD).map(|ahead| (flow_key(ahead), ahead.hash)) {
-                Some((FlowKey::V4(_), hash)) => self.v4.prefetch_entries(hash),
-                Some((FlowKey::V6(_), hash)) => self.v6.prefetch_entries(hash),
-                None => {}
-            }
-            let run = &mut sightings[std::mem::replace(&mut start, key.end) as usize..key.end as usize];
-            if run[0].0 != run[run.len() - 1].0 {
-                run.sort_by_key(|(_, segment)| segment.time_us);
-            }
-            let (books, hash) = (&mut self.books, key.hash);
-            match flow_key(key) {
-                FlowKey::V4(key) => Family::look_up(&mut self.v4, books, out, key, hash, slots).absorb(run),
-                FlowKey::V6(key) => Family::look_up(&mut self.v6, books, out, key, hash, slots).absorb(run),
-            }
-            if at % BUDGET_CHECK_KEYS == 0 {
-                self.enforce_budget(out);
-            }
-        }
-        self.enforce_budget(out);
+        self.absorb_keys(
+            keys.len(),
+            |at| (&packets[keys[at].first_packet as usize].1.key, keys[at].hash),
+            |at, absorb| {
+                let run = &mut sightings
+                    [std::mem::replace(&mut start, keys[at].end) as usize..keys[at].end as usize];
+                if run[0].0 != run[run.len() - 1].0 {
+                    run.sort_by_key(|(_, segment)| segment.time_us);
+                }
+                absorb(run);
+            },
+            slots,
+            out,
+        );
     }
 
     /// A counting sort, which keeps each key's packets in order.

@@ -4,6 +4,8 @@ use crosstap_packet::FlowKey;
 use crosstap_record::{PartialReason, PartialReasons, Record};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
 
+use crate::cpu::prefetch_bytes;
+
 /// The most connections that stand side by side on one key.
 pub(crate) const LANES: usize = 64;
 
@@ -40,6 +42,7 @@ pub(crate) trait State: Sized {
     fn exposed_since_us(&self) -> u64;
     fn rank(&self) -> Rank;
     fn heap_bytes(&self) -> usize;
+    fn prefetch_boxes(&self) {}
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record;
 }
 
@@ -127,6 +130,11 @@ impl State for Full {
     #[inline]
     fn heap_bytes(&self) -> usize {
         allocated_bytes(self.connection.heap_bytes())
+    }
+
+    #[inline]
+    fn prefetch_boxes(&self) {
+        self.connection.heap_blocks(prefetch_bytes);
     }
 
     #[inline]

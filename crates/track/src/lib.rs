@@ -16,6 +16,7 @@ mod hash;
 mod index;
 mod interleave;
 mod merge;
+mod pipeline;
 mod store;
 mod table;
 
@@ -132,7 +133,6 @@ impl Tracker {
         self.advance(step.start, out);
         self.books.clock_us = self.books.clock_us.max(step.end);
         self.merge(scratch, step, slices, out);
-        self.enforce_budget(out);
     }
 
     /// Says that everything before `horizon_us` has been analysed, and closes every record that has been

@@ -7,20 +7,19 @@ use crosstap_slice::{Run, runs};
 
 use crate::Tracker;
 use crate::books::Sink;
-use crate::family::Family;
+use crate::cpu::{prefetch, prefetch_bytes};
 use crate::interleave::Interleaver;
+use crate::pipeline::STAGE;
 
-/// How many keys ahead each stage of a look-up starts.
-const LOOK_AHEAD: usize = 8;
-/// Keys between two checks of the budget.
-const BUDGET_CHECK_KEYS: usize = 8;
+/// Covers a short run. The processor's own prefetcher takes over in a long one.
+const RUN_PREFETCH_BYTES: usize = 65;
 const NONE: u32 = u32::MAX;
 
 /// Working memory for [`Tracker::analyse`]. It carries nothing from call to call; keep one per thread.
 #[derive(Default)]
 pub struct Scratch {
-    /// Always empty. Only its allocation is kept.
-    listed: Vec<Listed<'static>>,
+    /// Always empty. Only their allocations are kept.
+    lists: [Vec<Listed<'static>>; 2],
     groups: Vec<Group>,
     /// An open-addressed table of positions in `groups`.
     by_key: Vec<u32>,
@@ -45,7 +44,7 @@ struct Group {
 impl Scratch {
     /// It grows to suit the largest step that it has seen.
     pub fn memory_bytes(&self) -> usize {
-        self.listed.capacity() * size_of::<Listed>()
+        (self.lists[0].capacity() + self.lists[1].capacity()) * size_of::<Listed>()
             + self.groups.capacity() * size_of::<Group>()
             + self.by_key.capacity() * size_of::<u32>()
             + self.interleaver.memory_bytes()
@@ -60,45 +59,41 @@ impl Tracker {
         slices: &[(TapId, &[u8])],
         out: Sink,
     ) {
-        let mut listed = recycle(std::mem::take(&mut scratch.listed));
+        // One IP version at a time, so that the branches on it are predictable.
+        let mut lists = std::mem::take(&mut scratch.lists).map(recycle);
         for &(tap, bytes) in slices {
-            listed.extend(runs(bytes, step.clone()).map(|run| Listed { run, tap, next: NONE }));
+            for run in runs(bytes, step.clone()) {
+                lists[usize::from(matches!(run.key, FlowKey::V6(_)))].push(Listed { run, tap, next: NONE });
+            }
         }
-        self.group(&mut listed, scratch);
+        for listed in &mut lists {
+            self.group(listed, scratch);
+            self.absorb_groups(listed, scratch, step.start, out);
+        }
+        scratch.lists = lists.map(recycle);
+    }
 
+    fn absorb_groups(&mut self, listed: &[Listed], scratch: &mut Scratch, start_us: u64, out: Sink) {
         let Scratch { groups, interleaver, slots, .. } = scratch;
-        let is_v4 = |group: &Group| matches!(listed[group.first as usize].run.key, FlowKey::V4(_));
-        for (at, group) in groups.iter().enumerate() {
-            match groups.get(at + 2 * LOOK_AHEAD) {
-                Some(ahead) if is_v4(ahead) => self.v4.prefetch_index(ahead.hash),
-                Some(ahead) => self.v6.prefetch_index(ahead.hash),
-                None => {}
-            }
-            match groups.get(at + LOOK_AHEAD) {
-                Some(ahead) if is_v4(ahead) => self.v4.prefetch_entries(ahead.hash),
-                Some(ahead) => self.v6.prefetch_entries(ahead.hash),
-                None => {}
-            }
-            let first = &listed[group.first as usize];
-            let chain = std::iter::successors(Some(first), |run| listed.get(run.next as usize));
-            let runs = chain.map(|listed| (listed.tap, &listed.run));
-            match &first.run.key {
-                FlowKey::V4(key) => {
-                    let mut family =
-                        Family::look_up(&mut self.v4, &mut self.books, out, key, group.hash, slots);
-                    interleaver.feed(step.start, runs, |sightings| family.absorb(sightings));
+        let chain = |at: usize| {
+            let first = groups.get(at).map(|group| &listed[group.first as usize]);
+            std::iter::successors(first, |run| listed.get(run.next as usize))
+        };
+        self.absorb_keys(
+            groups.len(),
+            |at| (&listed[groups[at].first as usize].run.key, groups[at].hash),
+            |at, absorb| {
+                if let Some(ahead) = groups.get(at + 4 * STAGE) {
+                    prefetch(&listed[ahead.first as usize]);
+                    prefetch(&listed[ahead.last as usize]);
                 }
-                FlowKey::V6(key) => {
-                    let mut family =
-                        Family::look_up(&mut self.v6, &mut self.books, out, key, group.hash, slots);
-                    interleaver.feed(step.start, runs, |sightings| family.absorb(sightings));
-                }
-            }
-            if at % BUDGET_CHECK_KEYS == 0 {
-                self.enforce_budget(out);
-            }
-        }
-        scratch.listed = recycle(listed);
+                chain(at + STAGE)
+                    .for_each(|ahead| prefetch_bytes(ahead.run.bytes().as_ptr(), RUN_PREFETCH_BYTES));
+                interleaver.feed(start_us, chain(at).map(|listed| (listed.tap, &listed.run)), absorb);
+            },
+            slots,
+            out,
+        );
     }
 
     /// Chains the runs by key. Groups are in the order of their first runs.

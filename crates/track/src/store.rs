@@ -80,10 +80,23 @@ impl<const N: usize> Store<N> {
         self.index.prefetch(hash);
     }
 
-    /// The second stage of a look-up.
+    /// The second stage of a look-up. Returns a slot that is worth a third.
     #[inline]
-    pub fn prefetch_entries(&self, hash: u64) {
-        self.index.candidates(hash, |slot| in_table!(&self.tables, slot, |table| prefetch(table.get(slot))));
+    pub fn prefetch_entries(&self, hash: u64) -> Option<u32> {
+        let mut full = None;
+        self.index.candidates(hash, |slot| {
+            in_table!(&self.tables, slot, |table| prefetch(table.get(slot)));
+            full = if is_compact(slot) { full } else { Some(slot) };
+        });
+        full
+    }
+
+    /// The third stage of a look-up.
+    #[inline]
+    pub fn prefetch_boxes(&self, slot: u32) {
+        if slot < self.tables.full.next_slot() {
+            self.tables.full.get(slot).state.prefetch_boxes();
+        }
     }
 
     /// The second stage of a look-up that reads no state.

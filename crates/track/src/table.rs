@@ -189,13 +189,16 @@ impl<const N: usize, S: State> Table<N, S> {
 
     /// Visits the changed entries. Each counts as unchanged from now on, unless `visit` returns true.
     pub fn take_changed(&mut self, mut visit: impl FnMut(&Entry<N, S>) -> bool) {
-        const LOOK_AHEAD: usize = 3;
+        const LOOK_AHEAD: usize = 2;
         if std::mem::take(&mut self.changed) == 0 {
             return;
         }
         for number in 0..self.pages.len() {
             if let Some(ahead) = self.pages.get(number + LOOK_AHEAD) {
                 set_bits(ahead.changed).for_each(|at| prefetch(&ahead.entries[at]));
+            }
+            if let Some(next) = self.pages.get(number + 1) {
+                set_bits(next.changed).for_each(|at| next.entries[at].state.prefetch_boxes());
             }
             let page = &mut self.pages[number];
             for at in set_bits(std::mem::take(&mut page.changed)) {

@@ -1,6 +1,8 @@
 //! Ways to remember evicted keys, at equal memory. See journal/eviction-filter.md.
 #![allow(dead_code)]
 
+#[path = "../../../../../crates/track/src/cpu.rs"]
+mod cpu;
 #[path = "../../../../../crates/track/src/entry.rs"]
 mod entry;
 #[path = "../../../../../crates/track/src/filter.rs"]
