@@ -12,6 +12,10 @@ use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
 use commands::*;
 use tracing_subscriber::EnvFilter;
 
+/// Unlike the system's allocator, it gives memory back after a burst.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Rebuilds TCP connections from many taps and exports one quality record for each.
 #[derive(Parser)]
 #[command(name = "crosstap", version)]
