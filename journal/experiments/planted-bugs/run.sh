@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Plants one bug at a time in a scratch clone, and prints which checkers catch it in 300 seeds.
+set -euo pipefail
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+git clone -q "$(git rev-parse --show-toplevel)" "$scratch"
+cd "$scratch"
+
+plant() {
+    local name=$1 file=crates/$2 edit=$3
+    perl -0pi -e "$edit" "$file"
+    if git diff --quiet; then
+        echo "$name: the code has changed, and the edit no longer applies"
+        return
+    fi
+    RUSTFLAGS=-Awarnings cargo build -q --profile checked -p crosstap-sim
+    echo "$name:" $( (target/checked/crosstap-sim seeds 0 300 2>/dev/null || true) |
+        sed -nE 's/^seed [0-9]+: ([A-Za-z]+).*/\1/p' | sort | uniq -c)
+    git checkout -q .
+}
+
+plant "ack before commit" cluster/src/node/mod.rs \
+    's/Outcome::Cut\(cut\) => \{?/Outcome::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::owner::ShardCut { delta: c.delta.clone(), accounts: c.accounts.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.links.send_claims(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
+plant "no fencing" cluster/src/ledger/apply.rs \
+    's/if member.epoch != epoch \|\| sequence <= member.last_commit \{.*?return self.fence\(node\);\s*\}/if member.epoch == epoch && sequence <= member.last_commit { return; }/s'
+plant "a forgotten gap" cluster/src/owner/coverage.rs 's/report\(tap as TapId, missed\);//'
+plant "a refused slice is called counted" cluster/src/owner/coverage.rs 's/self.accounts\[tap\].uncounted.insert\(missed.clone\(\)\);//'
+plant "a new feed inherits the old account" cluster/src/owner/coverage.rs 's/uncounted: Spans::before\(\*received_us\)/uncounted: Spans::default()/'
+plant "one copy is enough" cluster/src/node/replicate.rs 's/let needed = cx.ledger.copies_needed\(\);/let needed = 1;/'
+plant "deltas deleted too early" cluster/src/ledger/apply.rs 's/saturating_add\(idle_timeout_us\)/saturating_add(idle_timeout_us \/ 2)/'
+plant "each holder names a file its own way" cluster/src/node/outbox.rs 's/outgoing\(cx, blob.id\).path.clone\(\)/format!("{}{}", cx.me, outgoing(cx, blob.id).path)/'
+plant "waiting too long for a tap" cluster/src/settings.rs 's/PATIENCE_US: u64 = 5/PATIENCE_US: u64 = 11/'
+plant "one node may give up a tap" cluster/src/leader/mod.rs 's/deaf.len\(\) \* 2 > reports.len\(\)/true/'
+plant "evictions go uncounted" cluster/src/owner/tally.rs 's/self.totals.evicted_records \+= [^;]*;//'
