@@ -17,7 +17,7 @@ pub(crate) const VERSION: i64 = 1;
 const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
 const EXCERPT_CHARS: usize = 60;
-const MIN_MEMORY: ByteSize = ByteSize::mib(1);
+const MIN_MEMORY: ByteSize = ByteSize::mib(32);
 
 pub(crate) struct Fault {
     /// The byte of the text at which the fault lies, if it has a place.

@@ -36,9 +36,10 @@ version = {VERSION}
 sink = {sink}
 
 # A record closes after this much silence. A longer timeout delays every record by as much.
+# Fixed once the cluster has started.
 idle-timeout = {idle_timeout}
 
-# How far two taps' clocks may differ.
+# How far two taps' clocks may differ. Fixed once the cluster has started.
 max-skew = {max_skew}
 
 # How far a tap may fall behind the others before its feed counts as missing.

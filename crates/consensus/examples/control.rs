@@ -208,6 +208,6 @@ fn load(mut cluster: Cluster, per_second: u64, bytes: usize) {
     let began = Instant::now();
     cluster.kill([leader]);
     cluster.add(nodes - 1);
-    println!("from the leader's kill to a learner's next commit: {:.0?}", began.elapsed());
+    println!("from the leader's kill to a learner's next commit: {} ms", began.elapsed().as_millis());
     cluster.converge((0..nodes).filter(|&node| node != leader));
 }

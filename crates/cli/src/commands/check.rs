@@ -1,11 +1,10 @@
 //! `crosstap check`: reads a configuration and the files that it refers to, and contacts nobody.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use crosstap_config::{Config, FILE_NAME};
-use crosstap_export::PrefixGroups;
 use crosstap_net::Tls;
 use humantime::format_duration;
 
@@ -19,7 +18,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     let credentials = check_credentials(&config)?;
-    let groups = prefix_groups(config.prefix_groups.as_deref())?;
+    let groups = crate::prefix_list::load(config.prefix_groups.as_deref())?;
     println!("The configuration is valid: {}.", summary(&config));
     println!("sink             {}", config.sink);
     println!("shards           {}", config.shards);
@@ -41,13 +40,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     println!("credentials      {credentials} of {} are here", config.identities().count());
     Ok(())
-}
-
-/// Reads the operator's prefix list, if there is one.
-pub fn prefix_groups(path: Option<&Path>) -> anyhow::Result<PrefixGroups> {
-    let Some(path) = path else { return Ok(PrefixGroups::default()) };
-    let named = || path.display().to_string();
-    PrefixGroups::parse(&std::fs::read_to_string(path).with_context(named)?).with_context(named)
 }
 
 pub fn summary(config: &Config) -> String {

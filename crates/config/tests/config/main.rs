@@ -74,7 +74,7 @@ fn a_fault_is_named_with_its_line() {
         ("max-lag = '100ms'", "batch (250ms) must be shorter than max-lag (100ms)"),
         ("idle-timeout = '100ms'", "max-skew (250ms) must be shorter than idle-timeout"),
         ("shards = 70000", "shards: 70000 is not from 1"),
-        ("memory = '24'", "less than 1.0 MiB"),
+        ("memory = '24'", "less than 32.0 MiB"),
         ("memory = 'lots'", "is not a size"),
         ("sink = 'http://host/x'", "neither a directory nor s3://"),
         ("sink = ''", "neither a directory nor s3://"),

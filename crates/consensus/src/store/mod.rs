@@ -14,11 +14,12 @@ use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogState, RaftLogReader};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use self::disk::{Disk, Job};
 pub use self::image::{Image, Record};
@@ -26,11 +27,14 @@ use crate::types::{Entry, LogId, Types, Vote};
 
 /// One replication request takes entries until their commands pass this size.
 const REQUEST_BYTES: usize = 1 << 20;
+/// A slower disk than this holds up no election for longer.
+const LONGEST_VOTE_SYNC: Duration = Duration::from_millis(1500);
 
 #[derive(Clone)]
 pub struct Store {
     image: Arc<Mutex<Image>>,
     jobs: mpsc::Sender<Job>,
+    election_until: watch::Sender<Instant>,
     /// Whether the file was found damaged when it was opened.
     pub damaged: bool,
 }
@@ -41,12 +45,22 @@ impl Store {
         let (disk, loaded) = Disk::open(dir)?;
         let (jobs, queue) = mpsc::channel();
         std::thread::Builder::new().name("raft-disk".into()).spawn(move || disk.run(queue))?;
-        Ok(Self { image: Arc::new(Mutex::new(loaded.image)), jobs, damaged: loaded.damaged })
+        Ok(Self {
+            image: Arc::new(Mutex::new(loaded.image)),
+            jobs,
+            election_until: watch::Sender::new(Instant::now()),
+            damaged: loaded.damaged,
+        })
     }
 
     /// What has been written so far, whether or not it has reached the disk.
     pub fn image(&self) -> MutexGuard<'_, Image> {
         self.image.lock().expect("no panic happens under this lock")
+    }
+
+    /// Whether the election that this node last voted in may still be waiting for disks as slow as its own.
+    pub fn election_is_syncing(&self) -> bool {
+        Instant::now() < *self.election_until.borrow()
     }
 
     pub async fn write_durably(&self, record: Record) -> io::Result<()> {
@@ -120,7 +134,11 @@ impl RaftLogStorage<Types> for Store {
         if self.image().vote.as_ref().is_some_and(|promised| promised.leader_id == vote.leader_id) {
             return self.write(Record::Vote(vote.clone()), None);
         }
-        self.write_durably(Record::Vote(vote.clone())).await
+        let began = Instant::now();
+        self.election_until.send_replace(began + LONGEST_VOTE_SYNC);
+        self.write_durably(Record::Vote(vote.clone())).await?;
+        self.election_until.send_replace(Instant::now() + 2 * began.elapsed().min(LONGEST_VOTE_SYNC));
+        Ok(())
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {

@@ -88,6 +88,21 @@ pub fn wait_until(what: &str, mut done: impl FnMut() -> bool) {
     }
 }
 
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for (node, slot) in self.nodes.iter().enumerate().filter(|_| std::thread::panicking()) {
+            if let Some((_, consensus)) =
+                &*slot.running.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+            {
+                let (standing, leader) =
+                    (consensus.standing().borrow().clone(), consensus.leader().borrow().clone());
+                let numbers = consensus.state().borrow().numbers.len();
+                println!("node {node}: {standing:?}, leader {leader:?}, {numbers} numbers");
+            }
+        }
+    }
+}
+
 impl Cluster {
     /// Configures a cluster whose first nodes are the voters, and starts none of them.
     pub fn new(voters: usize, learners: usize) -> Self {
@@ -262,7 +277,10 @@ impl Cluster {
 
     #[track_caller]
     pub fn commit(&self, node: usize, command: Command) {
-        wait_until("a command is committed", || self.join(self.propose(node, command.clone())).is_ok());
+        wait_until("a command is committed", || match self.join(self.propose(node, command.clone())) {
+            Err(Error::Unconfirmed(_)) => false,
+            outcome => outcome.map(|()| true).unwrap(),
+        });
     }
 
     /// Commits one new number through the node.
