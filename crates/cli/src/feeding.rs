@@ -13,6 +13,7 @@ use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
 use crosstap_cluster::wire::Books;
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_traffic::{Profile, Traffic};
+use rustix::time::{ClockId, clock_gettime};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 /// Thirty seconds of a full 40 Gb/s tap: 6.25 M packets a second at up to 12 bytes each.
@@ -129,6 +130,11 @@ pub fn watch(
         std::thread::sleep(ROUND);
     }
     Ok(fleet.join())
+}
+
+/// The CPU time of this whole process so far.
+pub fn own_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 pub fn total_books(outcomes: &[Outcome]) -> Books {

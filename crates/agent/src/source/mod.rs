@@ -1,5 +1,6 @@
 //! Where a tap's frames come from.
 
+mod generator;
 mod guard;
 mod live;
 mod playback;

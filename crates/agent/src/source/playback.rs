@@ -11,7 +11,8 @@ use crosstap_slice::{Batch, Books, Feed};
 use crosstap_traffic::Block;
 
 use super::Grid;
-use super::recording::{Capture, Frames, Generator, Recording};
+use super::generator::Generator;
+use super::recording::{Capture, Frames, Recording};
 use crate::clock::wall_us;
 use crate::desk::{Closed, Delivery, Desk, End};
 
@@ -88,7 +89,7 @@ impl Playback {
         };
         match recording.frames {
             Frames::Captured(capture) => return Ok(player.play_capture(*capture)?),
-            Frames::Generated(generator) => _ = player.play_generated(*generator),
+            Frames::Generated(generator) => player.play_generated(&generator),
         }
         Ok(())
     }
@@ -111,35 +112,41 @@ impl Player<'_> {
             is_open = self.push(frame, repair.restamped).is_ok();
             is_open
         });
-        if read.is_err() {
-            self.feed.batcher.declare_gap(0);
-        }
         if is_open {
             _ = self.finish(if read.is_ok() { End::Clean } else { End::Broken });
         }
         read
     }
 
-    fn play_generated(&mut self, mut generator: Generator) -> Result<(), Closed> {
-        let (mut block, mut cpu, mut reached_us) =
-            (Block::default(), Duration::ZERO, generator.span_us.start);
-        if let Some(pace) = self.playback.pace.filter(|pace| pace.joins_late) {
-            while reached_us < self.playback.due_us(pace.now_us()) && generator.fill(&mut block, &mut cpu) {
-                reached_us = block.watermark_us();
+    fn play_generated(&mut self, generator: &Generator) {
+        let (live, mut is_open) = (self.playback.live, true);
+        let mut catching_up = self.playback.pace.filter(|pace| pace.joins_late);
+        let mut reached_us = generator.span_us.start;
+        let each = |block: &Block| {
+            catching_up = catching_up.filter(|pace| reached_us < self.playback.due_us(pace.now_us()));
+            reached_us = block.watermark_us().min(generator.span_us.end - 1);
+            is_open = if catching_up.is_some() {
                 self.feed.batcher.declare_gap(reached_us + 1);
-                self.desk.wait_until(|_| true)?;
-            }
-        }
-        while generator.fill(&mut block, &mut cpu) {
-            block.frames().try_for_each(|frame| self.push(&frame, false))?;
-            // A live tap's watermark moves while it is quiet, but not to the end, which its last packet sets.
-            if self.playback.live && block.watermark_us() < self.next_outage_us {
-                self.feed.batcher.advance(block.watermark_us().min(generator.span_us.end - 1));
-                self.release_sealed()?;
-            }
-        }
+                !self.desk.state.lock().closing
+            } else {
+                self.push_block(block, reached_us).is_ok()
+            };
+            is_open
+        };
+        let cpu = if live { generator.run_beside(each) } else { generator.run(each) };
         self.desk.state.lock().generator_cpu = cpu;
-        self.finish(End::Clean)
+        if is_open {
+            _ = self.finish(End::Clean);
+        }
+    }
+
+    /// A live tap's watermark moves on to `reached_us` even if it is quiet.
+    fn push_block(&mut self, block: &Block, reached_us: u64) -> Result<(), Closed> {
+        block.frames().try_for_each(|frame| self.push(&frame, false))?;
+        if self.playback.live && reached_us < self.next_outage_us {
+            self.feed.batcher.advance(reached_us);
+        }
+        self.release_sealed()
     }
 
     #[inline]

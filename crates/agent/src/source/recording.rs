@@ -2,16 +2,15 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::ops::Range;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::Context;
 use crosstap_capture::{CaptureError, CaptureFile};
 use crosstap_packet::Frame;
-use crosstap_traffic::{Block, Profile, TapTraffic, Traffic};
-use rustix::time::{ClockId, clock_gettime};
+use crosstap_traffic::{Profile, Traffic};
 use siphasher::sip::SipHasher13;
+
+use super::generator::Generator;
 
 /// A file is known by its length and this much of its start.
 const ID_BYTES: u64 = 1 << 20;
@@ -43,12 +42,7 @@ impl Recording {
     pub fn generated(profile: &Profile, traffic: &Traffic, tap: usize) -> Recording {
         // Another release may generate other frames.
         let id = hash(format!("{} {profile} {tap}", env!("CARGO_PKG_VERSION")).as_bytes());
-        let generator = Generator {
-            traffic: traffic.clone(),
-            tap,
-            span_us: profile.start_us()..profile.end_us(),
-            running: None,
-        };
+        let generator = Generator::new(profile, traffic, tap);
         Recording { id: Some(id), frames: Frames::Generated(Box::new(generator)) }
     }
 
@@ -144,23 +138,5 @@ impl Capture {
             };
         }
         Ok(())
-    }
-}
-
-pub(super) struct Generator {
-    traffic: Traffic,
-    tap: usize,
-    pub span_us: Range<u64>,
-    running: Option<TapTraffic>,
-}
-
-impl Generator {
-    /// Fills `block`, or returns false at the end. The CPU time that this takes is added to `cpu`.
-    pub fn fill(&mut self, block: &mut Block, cpu: &mut Duration) -> bool {
-        let thread_cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let before = thread_cpu();
-        let filled = self.running.get_or_insert_with(|| self.traffic.tap(self.tap)).fill(block);
-        *cpu += thread_cpu() - before;
-        filled
     }
 }

@@ -58,6 +58,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let fleet = args.agent.start(&config, taps, feeding::stop_flag()?)?;
     let outcomes = feeding::watch(fleet, !is_live, |_| Ok(()))?;
     feeding::print_books(&outcomes);
+    let generator_cpu: Duration = outcomes.iter().map(|outcome| outcome.generator_cpu).sum();
+    if !generator_cpu.is_zero() {
+        let agent_s = feeding::own_cpu().saturating_sub(generator_cpu).as_secs_f64();
+        let rate = feeding::total_books(&outcomes).read as f64 / agent_s;
+        println!(
+            "CPU: generator {generator_cpu:.1?}, agent {agent_s:.1}s, {rate:.0} packets per agent CPU-second"
+        );
+    }
     feeding::check(&outcomes)
 }
 

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use crosstap_agent::{Fleet, wall_us};
 use crosstap_export::{Labels, Sink, decode_records, layout};
 use crosstap_local::LocalCluster;
-use rustix::time::{ClockId, clock_gettime};
+
+use crate::feeding::own_cpu;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -45,10 +46,6 @@ pub struct Run {
     pub generator_cpu: Duration,
     pub peak: Peak,
     watermarks: Vec<Watermark>,
-}
-
-fn own_cpu() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// The CPU time and resident bytes of all nodes.

@@ -46,6 +46,10 @@ pub struct Args {
     /// Each node's memory budget [default: the nodes share half of the machine]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// Do not pace the traffic. This finds the machine's limit, but with fewer commits per packet than in
+    /// service, so its figures do not compare with paced ones
+    #[arg(long)]
+    flat_out: bool,
     /// A new or empty directory to run in, which is kept [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -69,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
 
     let (mut meter, stop) = (Meter::start(&cluster)?, feeding::stop_flag()?);
-    let pace = Some(Pace::starting_at(profile.start_us()));
+    let pace = (!args.flat_out).then(|| Pace::starting_at(profile.start_us()));
     let taps = recordings
         .into_iter()
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, pace, Faults::default())));
