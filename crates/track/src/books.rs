@@ -76,8 +76,8 @@ impl Books {
                 self.clock_us
             }
         };
-        // A restore drops by itself what is overdue, and `finish` tells it to drop everything.
-        if deadline_us > self.horizon_us && cause != Cause::EndOfFeed {
+        // A restore drops by itself what is overdue.
+        if deadline_us > self.horizon_us {
             self.removals.note(entry);
         }
         let exposed = self.silent_before_us(entry.state.exposed_since_us())..closed_us;

@@ -55,9 +55,7 @@ impl Tracker {
     fn evict_oldest(&mut self, rank: Rank, wanted: usize, out: Sink) -> bool {
         let mut victims = self.oldest(rank, wanted);
         let Some(newest_us) = victims.iter().map(|(due, _)| due.last_seen_us).max() else { return false };
-        if rank == Rank::HalfOpen {
-            self.books.removals.half_open_gone_before(newest_us);
-        }
+        self.books.removals.gone_before(rank, newest_us);
         victims.sort_unstable_by_key(|&(due, is_v6)| u64::from(is_v6) << 32 | u64::from(!due.slot));
         let v4_count = victims.partition_point(|&(_, is_v6)| !is_v6);
         let due: Vec<Due> = victims.into_iter().map(|(due, _)| due).collect();

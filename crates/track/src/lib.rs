@@ -29,6 +29,7 @@ pub use crosstap_tcp::Rules;
 use books::{Books, Cause, Sink};
 pub use delta::RestoreError;
 pub use direct::PacketScratch;
+use entry::Rank;
 use gaps::Gap;
 pub use merge::Scratch;
 use store::Store;
@@ -145,9 +146,9 @@ impl Tracker {
     /// Advances to `end_us` and closes all the rest. The tracker can be used again afterwards.
     pub fn finish(&mut self, end_us: u64, out: &mut impl FnMut(&Record)) {
         self.expire(end_us, out);
+        self.books.removals.gone_before(Rank::Open, u64::MAX);
         self.v4.close_before(u64::MAX, Cause::EndOfFeed, &mut self.books, out);
         self.v6.close_before(u64::MAX, Cause::EndOfFeed, &mut self.books, out);
-        self.books.removals.everything_gone();
     }
 
     fn expire(&mut self, horizon_us: u64, out: Sink) {

@@ -19,6 +19,9 @@ pub struct Args {
     /// The share of IPv6, from 0 to 1.
     #[arg(long, default_value_t = 0.0)]
     ipv6: f64,
+    /// Puts all connections on one key, as a flood with fixed ports does.
+    #[arg(long)]
+    one_key: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -79,6 +82,7 @@ pub fn run(args: &Args) {
 
 fn connect(args: &Args, rng: &mut StdRng, time_us: u64, packets: &mut Vec<Packet>) {
     let key = if rng.random_bool(args.ipv6) { FlowKey::V6(rng.random()) } else { FlowKey::V4(rng.random()) };
+    let key = if args.one_key { FlowKey::V4([1; 12]) } else { key };
     let [client, server]: [u32; 2] = rng.random::<[u32; 2]>().map(|isn| isn >> 1);
     let script = [
         (Side::Low, Flags::SYN, client, 0, 0),

@@ -62,10 +62,9 @@ impl Tracker {
         let Books { horizon_us, clock_us, gaps, filter, removals, evicted, .. } = &mut self.books;
         let removals =
             std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
-        let [compact_before_us, full_before_us] =
-            if removals.everything { [u64::MAX; 2] } else { [removals.compact_before_us, 0] };
         out.extend([VERSION, STATE_VERSION]);
-        put(out, [*horizon_us, *clock_us, *evicted, compact_before_us, full_before_us]);
+        put(out, [*horizon_us, *clock_us, *evicted]);
+        put(out, removals.before_us);
 
         put(out, [gaps.all().len() as u64]);
         for gap in gaps.all() {

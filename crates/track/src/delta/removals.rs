@@ -1,16 +1,15 @@
 //! The connections that left before their time, which a restore must not bring back.
 
-use crate::entry::{Compact, Entry, State};
+use crate::entry::{Compact, Entry, Rank, State};
 
 /// The removals since the last delta.
 #[derive(Default)]
 pub(crate) struct Removals {
     /// No delta holds a connection that began at or after this time. Zero unless deltas are kept.
     pub(super) stored_before_us: u64,
-    /// Every compact entry last seen before this time is gone. Eviction takes the oldest first, so this one
-    /// number stands for nearly all the removals of a SYN burst.
-    pub(super) compact_before_us: u64,
-    pub(super) everything: bool,
+    /// Every compact and every full entry last seen before these times is gone. Eviction takes the oldest
+    /// first, so two numbers stand for nearly all its removals.
+    pub(super) before_us: [u64; 2],
     /// Key and lane of each of the rest, for IPv4 and IPv6.
     pub(super) named: [Vec<u8>; 2],
 }
@@ -23,8 +22,8 @@ impl Removals {
 
     #[inline]
     pub fn note<const N: usize, S: State>(&mut self, entry: &Entry<N, S>) {
-        let is_implied =
-            S::FIRST_SLOT == Compact::FIRST_SLOT && entry.state.last_seen_us() < self.compact_before_us;
+        let form = usize::from(S::FIRST_SLOT != Compact::FIRST_SLOT);
+        let is_implied = entry.state.last_seen_us() < self.before_us[form];
         if entry.state.first_seen_us() < self.stored_before_us && !is_implied {
             let named = &mut self.named[usize::from(N > 12)];
             if named.capacity() - named.len() <= N {
@@ -35,11 +34,9 @@ impl Removals {
         }
     }
 
-    pub fn half_open_gone_before(&mut self, time_us: u64) {
-        self.compact_before_us = self.compact_before_us.max(time_us);
-    }
-
-    pub fn everything_gone(&mut self) {
-        *self = Removals { everything: true, ..Removals::default() };
+    /// Notes that all connections of lower rank are gone, and those of `rank` last seen before `time_us`.
+    pub fn gone_before(&mut self, rank: Rank, time_us: u64) {
+        let forms = if rank == Rank::Open { 2 } else { 1 };
+        self.before_us[..forms].iter_mut().for_each(|before_us| *before_us = time_us.max(*before_us));
     }
 }
