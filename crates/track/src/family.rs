@@ -75,30 +75,21 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     /// Feeds a key's only connection for as long as nothing has to be decided. Returns how many it took.
     #[inline]
     fn extend(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
-        let books = &*self.books;
+        let rules = &self.books.rules;
         let (taken, since_us) = if is_compact(slot) {
             self.store.tables.compact.update(slot, |entry| {
                 let mut half_open = entry.state.0;
-                let refused = sightings.iter().position(|(tap, segment)| {
-                    segment.time_us >= books.deadline_us(half_open.last_seen_us())
-                        || !half_open.try_observe(*tap, segment, &books.rules)
-                });
+                let refused =
+                    sightings.iter().position(|(tap, segment)| !half_open.try_observe(*tap, segment, rules));
                 entry.state = Compact(half_open);
                 (refused.unwrap_or(sightings.len()), entry.state.exposed_since_us())
             })
         } else {
             self.store.tables.full.update(slot, |Entry { state, .. }| {
-                let mut taken = 0;
-                for (tap, segment) in sightings {
-                    if segment.time_us >= books.deadline_us(state.last_seen_us())
-                        || state.connection.fit(*tap, segment, &books.rules).is_none()
-                    {
-                        break;
-                    }
-                    state.connection.observe(*tap, segment, &books.rules);
-                    taken += 1;
-                }
-                (taken, state.exposed_since_us)
+                let refused = sightings
+                    .iter()
+                    .position(|(tap, segment)| !state.connection.try_observe(*tap, segment, rules));
+                (refused.unwrap_or(sightings.len()), state.exposed_since_us)
             })
         };
         self.books.gaps.note_exposure(since_us);
@@ -107,15 +98,18 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
 
     /// The general case, for one segment.
     fn place(&mut self, tap: TapId, segment: &Segment) {
-        let mut best: Option<(Fit, usize)> = None;
+        let (mut best, mut member) = (None, 0);
         let open = (0..self.slots.len()).rev().filter(|&member| !self.is_over(member, segment.time_us));
-        for (asked, member) in open.enumerate() {
-            if asked >= ALWAYS_ASKED && best.is_some_and(|(fit, _)| fit.is_certain()) {
+        for (asked, candidate) in (1..).zip(open) {
+            let fit = self.fit(candidate, tap, segment);
+            if fit > best {
+                (best, member) = (fit, candidate);
+            }
+            if asked >= ALWAYS_ASKED && best.is_some_and(Fit::is_certain) {
                 break;
             }
-            best = best.max(self.fit(member, tap, segment).map(|fit| (fit, member)));
         }
-        let Some((fit, member)) = best else { return self.open_beside(tap, segment) };
+        let Some(fit) = best else { return self.open_beside(tap, segment) };
         if self.slots.len() > 1 {
             self.share_doubt(member, fit, tap, segment);
         }
@@ -139,6 +133,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         }
     }
 
+    #[inline]
     fn fit(&self, member: usize, tap: TapId, segment: &Segment) -> Option<Fit> {
         let (slot, rules) = (self.slots[member], &self.books.rules);
         if is_compact(slot) {
@@ -225,6 +220,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         overflowed
     }
 
+    #[inline]
     fn doubt(&mut self, member: usize, now_us: u64) -> Option<Doubt> {
         let (marks, since_us) = self.standing(member);
         let touched = self.books.gaps.overlap(self.books.silent_before_us(since_us)..now_us + 1);
@@ -301,11 +297,13 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         ))
     }
 
+    #[inline]
     fn last_seen_us(&self, member: usize) -> u64 {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| table.get(slot).state.last_seen_us())
     }
 
+    #[inline]
     fn standing(&self, member: usize) -> (PartialReasons, u64) {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| (

@@ -11,6 +11,8 @@ use crate::family::Sighting;
 
 /// Places in a row. The one after the last segment holds a mark.
 const ROW: usize = 64;
+/// Each row costs memory, and time for every segment. More runs than this are sorted instead.
+const MAX_ROWS: usize = 256;
 /// Segments handed over at a time.
 const CHUNK: usize = 64;
 /// The turn of a run that has ended.
@@ -36,13 +38,16 @@ impl Interleaver {
     pub fn feed<'a>(
         &mut self,
         start_us: u64,
-        runs: impl Iterator<Item = (TapId, &'a Run<'a>)>,
+        runs: impl Iterator<Item = (TapId, &'a Run<'a>)> + Clone,
         mut take: impl FnMut(&[Sighting]),
     ) {
         let mut unfinished = Vec::new();
         self.taps.clear();
         self.heads.clear();
-        for (row, (tap, run)) in runs.enumerate() {
+        for (row, (tap, run)) in runs.clone().enumerate() {
+            if row == MAX_ROWS {
+                return sort_all(runs, take);
+            }
             let mut rest = run.segments();
             self.taps.push(tap);
             let head = self.decode(row, start_us, &mut rest);
@@ -107,6 +112,14 @@ impl Interleaver {
         turns[len] = if rest.len() > 0 { turns[len - 1] + 1 } else { NEVER };
         turns[0]
     }
+}
+
+#[cold]
+fn sort_all<'a>(runs: impl Iterator<Item = (TapId, &'a Run<'a>)>, mut take: impl FnMut(&[Sighting])) {
+    let mut all: Vec<_> =
+        runs.flat_map(|(tap, run)| run.segments().map(move |segment| (tap, segment))).collect();
+    all.sort_by_key(|(_, segment)| segment.time_us);
+    all.iter().for_each(|(tap, segment)| take(&[(*tap, segment)]));
 }
 
 #[inline]

@@ -2,8 +2,9 @@
 
 use rand::prelude::*;
 
-use crate::drive::{Plan, assert_same, end_of, sorted};
-use crate::{model, seeds, traffic};
+use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
+use crate::traffic::{Endpoints, in_order};
+use crate::{START_US, model, seeds, traffic};
 
 #[test]
 fn any_steps_shards_commits_and_failovers_give_the_models_records() {
@@ -25,4 +26,21 @@ fn the_same_calls_give_the_same_order_even_when_evicting() {
     let [first, second] = [(); 2].map(|()| plan.run(&sightings, &[], end_of(&sightings)));
     assert!(first.iter().any(|record| record.ending == crosstap_record::Ending::Evicted));
     assert_same(&first, &second, plan);
+}
+
+#[test]
+fn long_runs_from_any_number_of_taps_are_merged_in_order() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for taps in [1, 2, 3, 4, 5, 40, 300] {
+        for packets in [63, 64, 126, 127, 3000] {
+            let mut ends = Endpoints::new(1, 7);
+            let sprayed =
+                (0..packets).map(|number| (rng.random_range(0..taps), ends.data(START_US + number / 3)));
+            let sightings = in_order(sprayed.collect());
+            let mut shard = Shard::new();
+            shard.analyse(START_US..end_of(&sightings), &sightings);
+            let records = sorted(shard.finish(end_of(&sightings)));
+            assert_same(&records, &model::records(&sightings, end_of(&sightings)), (taps, packets));
+        }
+    }
 }
