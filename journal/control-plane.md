@@ -20,6 +20,9 @@ median and worst of 8:
 | killed and restarted at once | 0.39 s, 0.47 s | 0.40 s, 0.49 s |
 | shut down, handing over | 0.31 s, 0.56 s | 0.31 s, 0.56 s |
 
+A node names a leader only while it has heard from it, or as leader from a quorum, within 1.1 s. That hung one-node
+clusters: openraft never refreshes a sole voter's time of contact, and no test of one node had idled for that long.
+
 ### Slow disks
 The Raft log shares its disk with commits of hundreds of MB/s, so every voter's `fdatasync` was delayed by a preloaded
 library. The guess was that pre-vote would keep elections in order however slow the disks were. It does not: a vote takes

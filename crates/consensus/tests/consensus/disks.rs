@@ -148,7 +148,9 @@ fn a_hung_disk_stalls_nobody_else_and_its_failure_is_reported() {
         let victim = if on_leader { leader } else { followers[0] };
         // The next rewrite of the log blocks on opening this pipe.
         let pipe = cluster.dir(victim).join("raft.log.new");
-        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        wait_until("no rewrite is under way", || {
+            std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success()
+        });
         cluster.add_many(followers[1], 1200, 0);
         cluster.converge([leader, followers[1]]);
 

@@ -61,6 +61,14 @@ fn a_leader_that_reaches_one_follower_does_not_keep_it_from_voting() {
 }
 
 #[test]
+fn an_idle_sole_voter_stays_leader() {
+    let mut cluster = Cluster::running(1, 0);
+    std::thread::sleep(crate::LONG_ENOUGH);
+    assert_eq!(cluster.leader_seen_by(0), Some(0));
+    cluster.add(0);
+}
+
+#[test]
 fn rolling_restarts_lose_nothing() {
     let mut cluster = Cluster::running(3, 1);
     for (round, node) in (0..4).cycle().take(8).enumerate() {

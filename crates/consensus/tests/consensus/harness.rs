@@ -212,9 +212,9 @@ impl Cluster {
         for node in nodes {
             drop(self.nodes[node].runtime.take());
             self.nodes[node].running.lock().unwrap().take();
-            wait_until("the directory is free", || {
-                fs::File::open(self.dir(node)).unwrap().try_lock().is_ok()
-            });
+            let dir = fs::File::open(self.dir(node)).unwrap();
+            wait_until("the directory is free", || dir.try_lock().is_ok());
+            dir.unlock().unwrap();
         }
     }
 
