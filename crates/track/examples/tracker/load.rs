@@ -12,7 +12,7 @@ use crosstap_slice::{Feed, Sharding, Slice};
 use crosstap_track::{Scratch, Tracker};
 use crosstap_traffic::{Block, Profile, Traffic};
 
-use crate::{Cost, HASH_KEY, RULES};
+use crate::{Cost, HASH_KEY, RULES, resident_bytes};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,6 +65,14 @@ pub fn run(args: &Args) {
         "{} packets in {seconds} s; scratch {}",
         packets - warm_packets,
         ByteSize(scratch.memory_bytes() as u64)
+    );
+    let trackers = || nodes.iter().flat_map(|node| &node.shards).map(|shard| &shard.tracker);
+    println!(
+        "{} half-open and {} established in {} B counted; {} B resident, the generator included",
+        trackers().map(|tracker| tracker.stats().half_open).sum::<u64>(),
+        trackers().map(|tracker| tracker.stats().established).sum::<u64>(),
+        trackers().map(Tracker::memory_bytes).sum::<usize>(),
+        resident_bytes(),
     );
     for mut node in nodes {
         node.report((packets - warm_packets) as f64, seconds);

@@ -9,6 +9,10 @@ mod load;
 use clap::Parser;
 use crosstap_track::Rules;
 
+/// The same as in the `crosstap` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
 const HASH_KEY: [u8; 16] = *b"benchmark secret";
 
@@ -32,6 +36,12 @@ fn thread_cpu_ns() -> u64 {
     // SAFETY: `time` is a valid place for the result.
     assert_eq!(unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) }, 0);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+fn resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").expect("this benchmark needs Linux");
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() * 1024
 }
 
 /// CPU time spent on one kind of call.

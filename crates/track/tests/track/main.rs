@@ -7,6 +7,7 @@ mod equivalence;
 mod eviction;
 mod gaps;
 mod model;
+mod siblings;
 mod traffic;
 
 use crosstap_track::Rules;

@@ -1,0 +1,81 @@
+//! When one connection's doubt makes another on the same key partial.
+
+use crosstap_packet::{Flags, Packet, Side};
+use crosstap_record::{Ending, PartialReason, Record};
+
+use crate::drive::{Shard, sorted};
+use crate::traffic::{Endpoints, at_one_tap};
+use crate::{MS, SECOND, START_US};
+
+/// An old connection lives through a gap of tap 3. Long after, `later` sends packets on its key.
+/// Returns the record of the connection that they open.
+fn beside_a_doubted_one(
+    old_from_start: bool,
+    later: impl FnOnce(&mut Endpoints, &mut Endpoints, u64) -> Vec<Packet>,
+) -> Record {
+    let (mut old, mut new) = (Endpoints::new(1, 7), Endpoints::new(1, 0x7000_0000));
+    let mut packets = old.establish(START_US, MS).to_vec();
+    if !old_from_start {
+        packets.clear();
+    }
+    packets.extend((1..=10).map(|second| old.data(START_US + second * SECOND)));
+    packets.extend(later(&mut old, &mut new, START_US + 10 * SECOND + 500 * MS));
+    let mut shard = Shard::new();
+    shard.tracker.declare_gap(3, START_US..START_US + SECOND);
+    shard.feed(&at_one_tap(packets));
+    shard.fail_over();
+    let [old, new] = sorted(shard.finish(START_US + 60 * SECOND)).try_into().unwrap();
+    assert_eq!(old.missing_taps[..], [3]);
+    new
+}
+
+#[test]
+fn a_clean_start_beside_a_silent_connection_is_whole() {
+    let record = beside_a_doubted_one(true, |_, new, now_us| new.establish(now_us, MS).to_vec());
+    assert!(record.partial_reasons.is_empty());
+}
+
+#[test]
+fn a_syn_may_be_a_straggler_of_a_connection_whose_start_was_missed() {
+    let record = beside_a_doubted_one(false, |_, new, now_us| new.establish(now_us, MS).to_vec());
+    assert_eq!(record.missing_taps[..], [3]);
+}
+
+#[test]
+fn a_start_in_mid_stream_may_belong_to_the_doubted_connection() {
+    let record = beside_a_doubted_one(true, |_, new, now_us| vec![new.data(now_us)]);
+    assert_eq!(record.missing_taps[..], [3]);
+}
+
+#[test]
+fn a_segment_that_the_doubted_connection_takes_may_be_the_others() {
+    let record = beside_a_doubted_one(true, |old, new, now_us| {
+        new.establish(now_us, MS).into_iter().chain([old.data(now_us + 10 * MS)]).collect()
+    });
+    assert_eq!(record.missing_taps[..], [3]);
+}
+
+#[test]
+fn a_segment_that_fits_both_equally_goes_to_the_newer_and_brings_the_doubt_along() {
+    let record = beside_a_doubted_one(true, |_, new, now_us| {
+        let stray_reset = Endpoints::new(1, 0xb800_0000).send(now_us + 10 * MS, Side::Low, Flags::RST, 0);
+        new.establish(now_us, MS).into_iter().chain([stray_reset]).collect()
+    });
+    assert_eq!((record.c2s.sightings, &record.missing_taps[..]), (4, &[3][..]));
+}
+
+#[test]
+fn an_eviction_marks_the_connections_that_stay_on_its_key() {
+    let mut packets = Endpoints::new(1, 7).establish(START_US, MS).to_vec();
+    packets.extend(Endpoints::new(2, 7).establish(START_US, MS));
+    packets.push(Endpoints::new(1, 0x7000_0000).syn(START_US + 10 * MS));
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(packets));
+    shard.set_budget(shard.tracker.memory_bytes() - 1);
+    shard.commit(START_US + SECOND);
+    shard.fail_over();
+    let [sibling, evicted, unrelated] = sorted(shard.finish(START_US + SECOND)).try_into().unwrap();
+    assert_eq!(evicted.ending, Ending::Evicted);
+    assert_eq!(sibling.partial_reasons.iter().collect::<Vec<_>>(), [PartialReason::AfterEviction]);
+    assert!(unrelated.partial_reasons.is_empty());
+}
