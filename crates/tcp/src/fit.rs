@@ -94,6 +94,14 @@ impl Tracked {
                 if peer.has(Shown::POSITION) { peer.stream.next.wrapping_sub(segment.ack) / 8 } else { 0 }
             });
         }
+        // The first answer to a SYN-ACK belongs with it, even if it proves that SYN-ACK wrong.
+        if sender.sightings == 0
+            && peer.has(Shown::SYN_ACK)
+            && acks
+            && segment.ack == peer.stream.start.wrapping_add(1)
+        {
+            return Some(0);
+        }
         let end = if resets { segment.seq } else { seq::end(segment) };
         let seq = match place(segment.seq, end, sender, peer) {
             Place::Outside if sender.has(Shown::FIN) && after(end, sender.stream.next) => Place::Outside,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crosstap_packet::{Marks, Segment};
 
 use crate::codec::{Wire, wire_struct};
-use crate::seq::{self, MAX_WINDOW, after, past};
+use crate::seq::{self, MAX_WINDOW, after};
 
 /// Enough for 1% loss at 40 Gb/s over a 100 ms round trip.
 const MAX_HOLES: usize = 4096;
@@ -178,8 +178,19 @@ impl Holes {
         *self = Holes::default();
     }
 
+    /// Wild sequence numbers can leave the list out of order. `partition_point` would then answer by how the
+    /// deque lies in memory, which differs after a restore.
     fn first_ending_after(&self, seq: u32) -> usize {
-        self.list.partition_point(|hole| past(hole.end, seq) <= 0)
+        let (mut low, mut high) = (0, self.list.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            if after(self.list[middle].end, seq) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        low
     }
 }
 

@@ -113,11 +113,14 @@ pub fn path(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
 }
 
 fn handshake(client: &Sender, server: &Sender) -> Handshake {
-    let after_syn = client.stream.start.wrapping_add(1);
     // The client's segments carry on from its SYN, or the server has acknowledged what lies between.
-    let carries_on = client.stream.holes().next().is_none_or(|hole| {
-        hole.start != after_syn || server.highest_ack().is_none_or(|ack| after(ack, after_syn))
-    });
+    let carries_on = if client.has(Shown::SYN) {
+        let after_syn = client.stream.start.wrapping_add(1);
+        client.stream.holes().next().is_none_or(|hole| hole.start != after_syn)
+            || server.highest_ack().is_none_or(|ack| after(ack, after_syn))
+    } else {
+        client.stream.start == server.first_ack || server.ack != server.first_ack
+    };
     let client_went_on = client.has(Shown::PLAIN_ACK) && carries_on;
     if !server.has(Shown::SYN_ACK) {
         let server_went_on = server.has(Shown::PLAIN_ACK);

@@ -215,11 +215,9 @@ impl Sender {
     /// Settles rival SYN-ACKs in favour of the one that `next` follows.
     pub fn adopt_isn(&mut self, next: u32) {
         self.shown.remove(Shown::RIVAL_ISNS);
-        if seq::distance(next, self.stream.next) > MAX_JUMP >> 8 || after(self.stream.next, next) {
-            (self.stream.start, self.stream.next) = (next.wrapping_sub(1), next);
-            if let Some(lanes) = &mut self.lanes {
-                lanes.restart_at(&self.stream);
-            }
+        (self.stream.start, self.stream.next) = (next.wrapping_sub(1), next);
+        if let Some(lanes) = &mut self.lanes {
+            lanes.restart_at(&self.stream);
         }
     }
 
@@ -258,7 +256,7 @@ impl Sender {
             if segment.len > 0 {
                 self.shown.insert(Shown::SYN_DATA);
             }
-        } else if acks {
+        } else if acks && (after(segment.seq, self.stream.start) || !self.has(Shown::ANY_SYN)) {
             self.shown.insert(Shown::PLAIN_ACK);
         }
         if is_zero_window(segment) {

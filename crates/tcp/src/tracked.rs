@@ -237,7 +237,7 @@ impl Sides<'_> {
         if self.peer.has(Shown::POSITION) {
             after(segment.ack, self.peer.stream.next) && !self.sender.has(Shown::DUPLICATE_ACK)
         } else {
-            segment.flags.any(Flags::SYN) || is_refusal(segment)
+            self.sender.has(Shown::ANY_SYN) || is_refusal(segment)
         }
     }
 

@@ -149,7 +149,6 @@ struct Tally<'a> {
     later: [bool; 2],
     /// Whether a tap saw the RST that answers a SYN.
     refusal: bool,
-    client_reset: bool,
     /// For each direction, the end of the highest segment seen.
     edges: [Option<u32>; 2],
 }
@@ -164,7 +163,6 @@ impl<'a> Tally<'a> {
             seen_ns: None,
             longest_silence_ns: 0,
             syn: no,
-            client_reset: false,
             later: no,
             refusal: false,
             edges: [None; 2],
@@ -180,7 +178,6 @@ impl<'a> Tally<'a> {
             ([false, false], _) => Handshake::Midstream,
             (_, [true, _] | [_, true]) => Handshake::Inferred,
             ([_, true], _) => Handshake::HalfOpen,
-            _ if self.client_reset => Handshake::HalfOpen,
             _ => Handshake::Unanswered,
         };
         let [c2s, s2c] = self.ways;
@@ -234,8 +231,7 @@ impl Observer for Tally<'_> {
             match () {
                 _ if flags.any(Flags::SYN) => self.syn[sent.sender] = true,
                 _ if !flags.any(Flags::RST) => self.later[sent.sender] = true,
-                _ if sent.sender == CLIENT => self.client_reset = true,
-                _ => self.refusal = seq == 0,
+                _ => self.refusal |= sent.sender != CLIENT && seq == 0,
             }
         }
         let in_sequence = len > 0 || flags.any(Flags::SYN | Flags::FIN);

@@ -22,6 +22,8 @@ const LEAST: i8 = -16;
 pub struct Evidence(i8);
 
 impl Evidence {
+    pub const PROOF: Evidence = Evidence(PROOF);
+
     #[inline]
     pub fn says_series(self) -> bool {
         self.0 > 0
@@ -91,7 +93,7 @@ impl Lanes {
 
     /// How strongly a sighting looks like the copy of one at another lane.
     fn echo(&self, sighting: &Sighting, sender: &Sender) -> i8 {
-        let Sighting { segment, at, print, cover, in_order_here, joins, .. } = *sighting;
+        let Sighting { segment, at, print, cover, in_order_on_lane, joins, .. } = *sighting;
         if sighting.has_newer_numbers || !sighting.timely {
             return 0;
         }
@@ -104,7 +106,8 @@ impl Lanes {
                     lane.stream.next == seq::end(segment) && print.counts_up_from(lane.print)
                 });
             let maybe_original = self.evidence.0 < -MISSED_SYN && sighting.may_be_late_original(sender);
-            let follows = in_order_here || repeats_print || (segment.flags.any(Flags::SYN) && own.missed > 0);
+            let follows =
+                in_order_on_lane || repeats_print || (segment.flags.any(Flags::SYN) && own.missed > 0);
             return if cover.repeated > 0 && follows && !resent_later && !maybe_original { ECHO } else { 0 };
         }
         let advances = Ack::of(segment, own.highest_ack()) == Ack::Advances;

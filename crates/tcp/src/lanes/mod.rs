@@ -227,12 +227,14 @@ impl Sender {
         lanes.filter(|lane| lane.has_position).map(|lane| (lane.stream.next, lane.ack))
     }
 
-    /// Adds sightings that were copies at their own tap. `same_ttl` says that more such copies will come.
+    /// Adds sightings that were copies at their own tap. With another TTL, they prove a lane in series.
     pub fn add_mirror_copies(&mut self, copies: u64, same_ttl: bool) {
         let mut lanes = self.take_lanes();
         if same_ttl {
             let fold = u8::try_from(copies.div_ceil(self.sightings.max(1)) + 1).unwrap_or(u8::MAX);
             lanes.mirror = Some(Box::new(Mirror::folding(fold)));
+        } else {
+            lanes.evidence = Evidence::PROOF;
         }
         lanes.copies = lanes.copies.wrapping_add(copies);
         self.sightings = self.sightings.wrapping_add(copies);

@@ -6,7 +6,7 @@ use super::{Lane, Lanes};
 use crate::mirror::Print;
 use crate::seen::{Ack, Data, Seen};
 use crate::sender::{Sender, Shown};
-use crate::seq::{self, after};
+use crate::seq::{self, MAX_WINDOW, after};
 use crate::stream::{Context, Cover, Stream};
 use crate::tally::Tally;
 
@@ -24,6 +24,8 @@ pub(super) struct Sighting<'a> {
     pub joins: bool,
     /// Its lane had not shown the direction's latest packets.
     pub was_behind: bool,
+    /// Its own lane has shown nothing that follows it in sequence.
+    pub in_order_on_lane: bool,
     /// Its own tap has shown nothing that follows it in sequence.
     pub in_order_here: bool,
     /// It comes soon enough after the latest packet to be a copy.
@@ -135,16 +137,18 @@ impl Sender {
         let shares_order = |lane: &&Lane| lane.tap == own.tap && (lane.ttl == own.ttl || !lanes.in_series());
         let is_past = |lane: &Lane| lane.has_position && after(lane.stream.next, segment.seq);
         let in_order_here = joins || !lanes.active().filter(shares_order).any(is_past);
+        let lagging = own.has_position && seq::distance(segment.seq, own.stream.next) <= MAX_WINDOW;
         Sighting {
             segment,
             print,
             at,
             joins,
             was_behind,
+            in_order_on_lane: joins || !is_past(own),
             in_order_here,
             timely: seq::clock(segment).wrapping_sub(self.last_us) <= context.lag_us,
             has_newer_numbers: self.has_older_numbers_than(segment),
-            cover: self.cover(segment, in_order_here && !joins, context),
+            cover: self.cover(segment, lagging, context),
         }
     }
 
@@ -166,7 +170,8 @@ impl Sender {
         if sighting.may_be_late_original(self) {
             self.stream.edit_tally(|tally| tally.repeats = tally.repeats.saturating_add(1));
         } else {
-            self.stream.count(segment, &cover, in_order_here, context);
+            let ack_is_timely = context.ack_is_timely && lane.tap == self.tap;
+            self.stream.count(segment, &cover, in_order_here, &Context { ack_is_timely, ..*context });
         }
         let ack = Ack::of(segment, lane.highest_ack());
         if joins && sighting.is_newest() {

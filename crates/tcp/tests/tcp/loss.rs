@@ -1,0 +1,210 @@
+//! Retransmissions, reordering, gaps and probes at one tap for each direction.
+
+use crosstap_packet::Marks;
+use crosstap_record::{Direction, PartialReason};
+use crosstap_tcp::Connection;
+
+use crate::script::*;
+
+fn c2s(rest: impl IntoIterator<Item = Sighting>) -> Direction {
+    record(&after_handshake(rest)).c2s
+}
+
+/// Retransmissions, reordered, unclassified, lost before and lost after.
+fn causes(direction: &Direction) -> [u32; 5] {
+    let Direction { retransmissions, reordered, unclassified, lost_before_tap, lost_after_tap, .. } =
+        *direction;
+    [retransmissions, reordered, unclassified, lost_before_tap, lost_after_tap].map(Option::unwrap)
+}
+
+#[test]
+fn bytes_seen_twice_were_lost_after_the_tap() {
+    let direction = c2s([data(50.0, 0), data(51.0, 1), ack(61.0, 0), data(91.0, 0), ack(101.0, 2)]);
+    assert_eq!(
+        (causes(&direction), direction.retransmitted_bytes, direction.bytes),
+        ([1, 0, 0, 0, 1], Some(100), 300)
+    );
+}
+
+#[test]
+fn a_hole_is_loss_or_reordering_by_its_age() {
+    assert_eq!(causes(&c2s([data(50.0, 1), data(90.0, 0)])), [1, 0, 0, 1, 0]);
+    assert_eq!(causes(&c2s([data(50.0, 1), data(60.0, 0)])), [0, 1, 0, 0, 0]);
+}
+
+#[test]
+fn timestamps_and_counting_ids_outrank_the_age() {
+    assert_eq!(causes(&c2s([data(50.0, 1).stamped(7, 0), data(51.0, 0).stamped(8, 0)])), [1, 0, 0, 1, 0]);
+    assert_eq!(causes(&c2s([data(50.0, 1).stamped(7, 0), data(99.0, 0).stamped(6, 0)])), [0, 1, 0, 0, 0]);
+    assert_eq!(
+        causes(&c2s([data(50.0, 0).id(10), data(50.1, 2).id(12), data(99.0, 1).id(11)])),
+        [0, 1, 0, 0, 0]
+    );
+    assert_eq!(
+        causes(&c2s([data(50.0, 0).id(10), data(50.1, 2).id(12), data(50.2, 1).id(11)])),
+        [0, 1, 0, 0, 0]
+    );
+    assert_eq!(
+        causes(&c2s([data(50.0, 0).id(10), data(50.1, 2).id(12), data(51.0, 1).id(13)])),
+        [1, 0, 0, 1, 0]
+    );
+}
+
+#[test]
+fn with_nothing_to_go_by_a_middling_age_is_unclassified() {
+    let causes = |ms| causes(&record(&[data(0.0, 0), data(1.0, 2), data(ms, 1)]).c2s);
+    assert_eq!([2.0, 50.0, 300.0].map(causes), [[0, 1, 0, 0, 0], [0, 0, 1, 0, 0], [1, 0, 0, 1, 0]]);
+}
+
+#[test]
+fn a_needless_retransmission_is_no_loss() {
+    let acked = c2s([data(50.0, 0), ack(60.0, 1), data(70.0, 0)]);
+    let dsack = ack(66.0, 1).with(|segment| {
+        (segment.sack_start, segment.sack_end, segment.marks) = (1_000, 1_100, Marks::SACK | Marks::DSACK)
+    });
+    let reported = c2s([data(50.0, 0), data(56.0, 0), ack(60.0, 1), dsack]);
+    for direction in [acked, reported] {
+        assert_eq!((causes(&direction), direction.spurious_retransmissions), ([1, 0, 0, 0, 0], Some(1)));
+    }
+}
+
+#[test]
+fn an_ack_captured_before_its_data_makes_no_gap_and_no_spurious_retransmission() {
+    let sightings = after_handshake([
+        data(50.0, 0),
+        data(51.0, 2),
+        data(52.0, 3),
+        ack(61.0, 1),
+        data(92.0, 1),
+        data(93.0, 3),
+        ack(103.0, 4),
+    ]);
+    for offset_ms in [-12.0, -250.0] {
+        let direction = record(&shifted(&sightings, B, offset_ms)).c2s;
+        assert_eq!((direction.gaps, direction.spurious_retransmissions), (Some(0), Some(0)));
+        assert_eq!(causes(&direction), [2, 0, 0, 1, 1]);
+    }
+}
+
+#[test]
+fn acknowledged_bytes_that_no_tap_showed_are_gaps_and_not_loss() {
+    let direction = c2s([data(50.0, 0), data(51.0, 3), ack(61.0, 4), data(5_000.0, 5), ack(5_010.0, 9)]);
+    assert_eq!((direction.gaps, direction.gap_bytes, causes(&direction)), (Some(3), Some(600), [0; 5]));
+    assert_eq!(c2s([data(50.0, 0), data(51.0, 3), ack(61.0, 1)]).gaps, Some(0));
+}
+
+#[test]
+fn keep_alives_are_neither_loss_nor_retransmission() {
+    for len in [0, 1] {
+        let probes = (1..4).flat_map(|round| {
+            let ms = f64::from(round) * 15_000.0;
+            [client(ms, "A", 1_099, 5_000, len), ack(ms + 10.0, 1)]
+        });
+        let probes: Vec<_> = probes.chain([data(50_000.0, 1), ack(50_010.0, 2)]).collect();
+        let whole = after_handshake([data(50.0, 0), ack(60.0, 1)].into_iter().chain(probes.clone()));
+        for sightings in [whole, probes] {
+            let direction = record(&sightings).c2s;
+            assert_eq!((causes(&direction), direction.gaps), ([0; 5], Some(0)));
+        }
+    }
+    let last_byte = client(50.0, "A", 1_000, 5_000, 1);
+    assert_eq!(causes(&c2s([last_byte, last_byte.later(250.0)])), [1, 0, 0, 0, 1]);
+}
+
+#[test]
+fn window_probes_are_not_retransmissions() {
+    let shut = |ms| ack(ms, 1).with(|segment| segment.window = 0);
+    let probe = |ms| client(ms, "A", 1_100, 5_000, 1);
+    let rest = [
+        data(50.0, 0),
+        shut(60.0),
+        probe(300.0),
+        shut(310.0),
+        probe(900.0),
+        shut(910.0),
+        ack(2_000.0, 1),
+        data(2_030.0, 1),
+    ];
+    let record = record(&after_handshake(rest));
+    assert_eq!(
+        (causes(&record.c2s), record.s2c.zero_windows, record.c2s.zero_windows),
+        ([0; 5], Some(3), Some(0))
+    );
+}
+
+#[test]
+fn a_merged_frame_counts_as_its_segments_and_only_its_old_part_is_resent() {
+    let mut sightings = after_handshake([
+        client(50.0, "A", 1_000, 5_000, 100_000),
+        client(300.0, "A", 1_000 + 100_000 - 4_344, 5_000, 8_000),
+    ]);
+    sightings[1].segment.mss = 1_460;
+    let direction = record(&sightings).c2s;
+    assert_eq!(
+        (direction.bytes, direction.retransmissions, direction.retransmitted_bytes),
+        (108_000, Some(3), Some(4_344))
+    );
+}
+
+#[test]
+fn one_wild_segment_does_not_move_the_stream_but_two_do() {
+    let wild = |ms, index: u32| client(ms, "A", 0x3000_0000 + index * 100, 5_000, 100);
+    assert_eq!(causes(&c2s([data(50.0, 0), wild(51.0, 0), data(52.0, 1), data(53.0, 2)])), [0; 5]);
+    let direction =
+        c2s([data(50.0, 0), wild(51.0, 0), wild(52.0, 1), server(60.0, "A", 5_000, 0x3000_0000 + 200, 0)]);
+    assert_eq!((direction.gaps, direction.gap_bytes), (Some(1), Some(0x3000_0000 - 1_100)));
+}
+
+#[test]
+fn only_a_full_list_of_holes_that_mattered_makes_a_record_partial() {
+    let holes = || (0..5_000).map(|index| data(50.0 + f64::from(index) / 1e3, index * 2 + 1));
+    let is_partial = |fill| {
+        record(&after_handshake(holes().chain([data(99.0, fill)])))
+            .partial_reasons
+            .contains(PartialReason::Overflow)
+    };
+    assert_eq!((is_partial(0), is_partial(9_000)), (true, false));
+}
+
+/// Three seconds of 64 kB frames wrap the sequence space three times. One in 100 is lost before the first tap
+/// and one between the two taps, and the second tap and the ACKs are on clocks that are off.
+#[test]
+fn a_40_gbit_connection_is_exact_across_wraps_and_clock_offsets() {
+    const FRAME: u32 = 62_500;
+    const FRAMES: u32 = 240_000;
+    let at = |index: u32| 1_000u32.wrapping_add(index.wrapping_mul(FRAME));
+    let mut sightings = handshake();
+    for index in 0..FRAMES {
+        let ms = 50.0 + f64::from(index) / 80.0;
+        let frame = client(ms, "A", at(index), 5_000, FRAME).stamped(ms as u32, 0);
+        let resent = frame.later(40.0).stamped(ms as u32 + 40, 0);
+        match index % 100 {
+            10 => sightings.extend([resent, resent.routed(C, 1.0)]),
+            60 => sightings.extend([frame, resent, resent.routed(C, 1.0)]),
+            _ => sightings.extend([frame, frame.routed(C, 1.0)]),
+        }
+        if index % 8 == 7 {
+            sightings.push(server(ms + 50.0, "A", 5_000, at(index + 1), 0));
+        }
+    }
+    sightings.extend([sightings[0].routed(C, 1.0), sightings[2].routed(C, 1.0)]);
+    for (second_tap_ms, acks_ms) in [(0.0, 0.0), (250.0, -100.0), (-250.0, 0.0)] {
+        let record = record(&shifted(&shifted(&sightings, C, second_tap_ms), B, acks_ms));
+        let (direction, lost) = (&record.c2s, FRAMES / 100);
+        assert_eq!(direction.bytes, u64::from(FRAMES + lost) * u64::from(FRAME), "{second_tap_ms}");
+        assert_eq!((causes(direction), direction.lost_between_taps), ([2 * lost, 0, 0, lost, 0], Some(lost)));
+        assert_eq!((direction.gaps, direction.last_seq), (Some(0), Some(at(FRAMES))));
+        assert!(record.partial_reasons.is_empty());
+    }
+}
+
+#[test]
+fn a_little_loss_leaves_nothing_on_the_heap() {
+    let sightings = after_handshake([data(50.0, 1), data(90.0, 0), data(300.0, 1)]);
+    let mut connection = Connection::open(A, &sightings[0].segment, &RULES);
+    let heap = sightings[1..].iter().map(|sighting| {
+        connection.observe(sighting.tap, &sighting.segment, &RULES);
+        connection.heap_bytes() > 0
+    });
+    assert_eq!(heap.collect::<Vec<_>>(), [false, false, true, false, false]);
+}

@@ -1,0 +1,7 @@
+mod handshakes;
+mod loss;
+mod random;
+mod reuse;
+mod script;
+mod taps;
+mod timing;

@@ -1,0 +1,121 @@
+//! Writes down what taps saw, and turns it into records.
+
+use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
+use crosstap_record::Record;
+use crosstap_tcp::{Connection, Rules};
+
+pub const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+/// The client 10.0.0.1:40000, then the server 10.0.0.2:443.
+pub const KEY: FlowKey = FlowKey::V4([10, 0, 0, 1, 0x9c, 0x40, 10, 0, 0, 2, 1, 0xbb]);
+const EPOCH_US: u64 = 1_800_000_000_000_000;
+
+/// The taps that the client's and the server's segments cross unless a test says otherwise.
+pub const A: TapId = 0;
+pub const B: TapId = 1;
+pub const C: TapId = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub tap: TapId,
+    pub segment: Segment,
+}
+
+/// A segment from the client at `ms`, with flags such as "SA".
+pub fn client(ms: f64, flags: &str, seq: u32, ack: u32, len: u32) -> Sighting {
+    let bit = |letter| 1 << "FSRPAUEC".find(letter).expect("a flag's letter");
+    let flags = Flags(flags.chars().map(bit).sum());
+    let segment =
+        Segment { time_us: EPOCH_US, seq, ack, len, flags, window: 1_000, ttl: 60, ..Segment::default() };
+    Sighting { tap: A, segment }.later(ms)
+}
+
+pub fn server(ms: f64, flags: &str, seq: u32, ack: u32, len: u32) -> Sighting {
+    client(ms, flags, seq, ack, len).at(B).with(|segment| segment.sender = Side::High)
+}
+
+/// The client's data starts at 1,000 and the server's at 5,000. The server's side takes 10 ms, the client's 30.
+pub fn handshake() -> Vec<Sighting> {
+    vec![client(0.0, "S", 999, 0, 0), server(10.0, "SA", 4_999, 1_000, 0), client(40.0, "A", 1_000, 5_000, 0)]
+}
+
+pub fn after_handshake(rest: impl IntoIterator<Item = Sighting>) -> Vec<Sighting> {
+    handshake().into_iter().chain(rest).collect()
+}
+
+/// The client's `index`th segment of 100 bytes.
+pub fn data(ms: f64, index: u32) -> Sighting {
+    client(ms, "A", 1_000 + index * 100, 5_000, 100)
+}
+
+/// The server's acknowledgement of the client's first `count` segments.
+pub fn ack(ms: f64, count: u32) -> Sighting {
+    server(ms, "A", 5_000, 1_000 + count * 100, 0)
+}
+
+impl Sighting {
+    pub fn with(mut self, change: impl FnOnce(&mut Segment)) -> Sighting {
+        change(&mut self.segment);
+        self
+    }
+
+    pub fn at(self, tap: TapId) -> Sighting {
+        Sighting { tap, ..self }
+    }
+
+    pub fn later(self, ms: f64) -> Sighting {
+        self.with(|segment| segment.time_us = segment.time_us.wrapping_add_signed((ms * 1e3).round() as i64))
+    }
+
+    pub fn stamped(self, ts_val: u32, ts_ecr: u32) -> Sighting {
+        self.with(|segment| {
+            (segment.ts_val, segment.ts_ecr, segment.marks) =
+                (ts_val, ts_ecr, segment.marks | Marks::TIMESTAMPS)
+        })
+    }
+
+    pub fn id(self, ip_id: u16) -> Sighting {
+        self.with(|segment| segment.ip_id = ip_id)
+    }
+
+    /// The same packet one router further on.
+    pub fn routed(self, tap: TapId, ms: f64) -> Sighting {
+        self.at(tap).later(ms).with(|segment| segment.ttl -= 1)
+    }
+}
+
+/// Moves one tap's clock.
+pub fn shifted(sightings: &[Sighting], tap: TapId, ms: f64) -> Vec<Sighting> {
+    sightings
+        .iter()
+        .map(|&sighting| if sighting.tap == tap { sighting.later(ms) } else { sighting })
+        .collect()
+}
+
+/// The records, oldest first. Each segment goes to its best fit, as in the tracker.
+pub fn records(sightings: &[Sighting]) -> Vec<Record> {
+    records_of(&KEY, sightings)
+}
+
+pub fn records_of(key: &FlowKey, sightings: &[Sighting]) -> Vec<Record> {
+    let mut sightings = sightings.to_vec();
+    sightings.sort_by_key(|sighting| (sighting.segment.time_us, sighting.tap));
+    let mut connections = Vec::<Connection>::new();
+    for Sighting { tap, segment } in &sightings {
+        let fits = connections
+            .iter()
+            .enumerate()
+            .filter_map(|(at, known)| Some((known.fit(*tap, segment, &RULES)?, at)));
+        match fits.max() {
+            Some((_, at)) => connections[at].observe(*tap, segment, &RULES),
+            None => connections.push(Connection::open(*tap, segment, &RULES)),
+        }
+    }
+    connections.iter().map(|connection| connection.record(key, &RULES)).collect()
+}
+
+#[track_caller]
+pub fn record(sightings: &[Sighting]) -> Record {
+    let mut records = records(sightings);
+    assert_eq!(records.len(), 1, "{records:#?}");
+    records.remove(0)
+}
