@@ -1,0 +1,282 @@
+//! The lab captures: real Linux TCP over emulated routes, with the truth from the kernels and the links.
+
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use crosstap_record::{Direction, Handshake, Record};
+
+use crate::table::{self, Row};
+use crate::{Feed, Records};
+
+/// Longer than any silence in the lab captures, so that each connection is one record.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// One folder of captures with its `truth.csv`.
+pub struct Scenario {
+    pub name: String,
+    pub files: Vec<PathBuf>,
+    pub connections: Vec<Truth>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Truth {
+    pub id: Identity,
+    pub established: bool,
+    pub min_rtt_us: Option<u32>,
+    /// Client to server, then back.
+    pub ways: [Way; 2],
+}
+
+/// The client, the server and the client's initial sequence number.
+pub type Identity = (SocketAddr, SocketAddr, Option<u32>);
+
+#[derive(Clone, Debug)]
+pub struct Way {
+    /// Without the `tap-` of the file names.
+    pub taps: BTreeSet<String>,
+    pub counts: Counts<u64>,
+}
+
+/// The columns that the truth has a value for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts<T> {
+    pub packets: T,
+    pub bytes: T,
+    pub retransmissions: T,
+    pub reordered: T,
+    pub unclassified: T,
+    pub gap_bytes: T,
+    pub lost_before: T,
+    pub lost_between: T,
+    pub lost_after: T,
+    pub zero_windows: T,
+}
+
+/// One column, summed over connections and directions. A null counts as zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Measure {
+    pub truth: u64,
+    pub reported: u64,
+    /// The sum of the absolute errors, so that errors of opposite sign do not cancel.
+    pub error: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Score {
+    pub connections: usize,
+    pub records: usize,
+    /// Connections with exactly one record that is not partial.
+    pub matched: usize,
+    pub wrong_taps: usize,
+    pub wrong_handshakes: usize,
+    pub counts: Counts<Measure>,
+    pub established: usize,
+    /// Established connections whose `rtt_min_us` is within 10% or 2 ms of the kernel's.
+    pub rtt_close: usize,
+}
+
+impl Scenario {
+    pub fn all(lab: &Path) -> Result<Vec<Scenario>> {
+        entries(lab)?.iter().filter(|path| path.is_dir()).map(|folder| Scenario::load(folder)).collect()
+    }
+
+    pub fn load(folder: &Path) -> Result<Scenario> {
+        let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        Ok(Scenario {
+            name: name(folder),
+            files: entries(folder)?.into_iter().filter(|path| name(path).starts_with("tap-")).collect(),
+            connections: table::read(&folder.join("truth.csv"), Truth::parse)?,
+        })
+    }
+
+    pub fn analyze(&self) -> Result<Records> {
+        Records::from_files(&self.files, IDLE_TIMEOUT)
+    }
+
+    pub fn feeds(&self) -> Result<Vec<Feed>> {
+        let taps = crosstap_analyze::name_taps(&self.files)?;
+        taps.iter().map(|tap| Feed::read(&tap.name, &tap.paths[0])).collect()
+    }
+
+    pub fn score(&self, records: &Records) -> Score {
+        let mut by_identity = HashMap::<Identity, Vec<&Record>>::new();
+        for record in &records.all {
+            by_identity.entry((record.client, record.server, record.client_isn)).or_default().push(record);
+        }
+        let mut score =
+            Score { connections: self.connections.len(), records: records.all.len(), ..Score::default() };
+        for truth in &self.connections {
+            score.established += usize::from(truth.established);
+            let record = match by_identity.get(&truth.id).map(Vec::as_slice) {
+                Some([record]) if record.partial_reasons.is_empty() => record,
+                _ => continue,
+            };
+            score.matched += 1;
+            let established = matches!(record.handshake, Handshake::Complete | Handshake::Inferred);
+            score.wrong_handshakes += usize::from(established != truth.established);
+            if let (Some(reported), Some(kernel)) = (record.rtt_min_us, truth.min_rtt_us) {
+                score.rtt_close += usize::from(truth.established && is_close(reported, kernel));
+            }
+            for (way, direction) in truth.ways.iter().zip([&record.c2s, &record.s2c]) {
+                let names =
+                    direction.taps.iter().map(|&tap| records.tap_name(tap).trim_start_matches("tap-").into());
+                score.wrong_taps += usize::from(way.taps != names.collect());
+                let pairs = way.counts.each().into_iter().zip(Counts::of(direction).each());
+                for (measure, (truth, reported)) in score.counts.each_mut().into_iter().zip(pairs) {
+                    measure.add(truth, reported);
+                }
+            }
+        }
+        score
+    }
+}
+
+pub fn is_close(rtt_us: u32, kernel_us: u32) -> bool {
+    rtt_us.abs_diff(kernel_us) <= (kernel_us / 10).max(2_000)
+}
+
+fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
+    let listing = std::fs::read_dir(folder).with_context(|| folder.display().to_string())?;
+    let mut paths = listing.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
+}
+
+impl Truth {
+    fn parse(row: &Row) -> Result<Truth> {
+        let (client, server) =
+            (row.endpoint("client_ip", "client_port")?, row.endpoint("server_ip", "server_port")?);
+        Ok(Truth {
+            id: (client, server, row.optional("client_isn")?),
+            established: row.get::<String>("handshake")? == "established",
+            min_rtt_us: row.optional("c2s_min_rtt_us")?,
+            ways: [Way::parse(row, "c2s")?, Way::parse(row, "s2c")?],
+        })
+    }
+}
+
+impl Way {
+    fn parse(row: &Row, prefix: &str) -> Result<Way> {
+        let taps: String = row.get(&format!("{prefix}_taps"))?;
+        let taps: BTreeSet<_> = taps.split_terminator('+').map(String::from).collect();
+        // Nothing can be said of a direction that no tap saw.
+        let count =
+            |column: &str| if taps.is_empty() { Ok(0) } else { row.get(&format!("{prefix}_{column}")) };
+        let counts = Counts {
+            packets: count("tap_packets")?,
+            bytes: count("tap_bytes")?,
+            retransmissions: count("tap_retrans")?,
+            reordered: count("reordered_before_tap_seq")?,
+            unclassified: 0,
+            gap_bytes: count("tap_missing_bytes")?,
+            lost_before: count("dropped_before_tap_seq")?,
+            lost_between: count("dropped_between_taps_seq")?,
+            lost_after: count("dropped_after_tap_seq")?,
+            zero_windows: count("zero_windows")?,
+        };
+        Ok(Way { taps, counts })
+    }
+}
+
+impl<T: Copy> Counts<T> {
+    /// In the order of the fields.
+    pub fn each(&self) -> [T; 10] {
+        { *self }.each_mut().map(|count| *count)
+    }
+
+    fn each_mut(&mut self) -> [&mut T; 10] {
+        let Counts {
+            packets,
+            bytes,
+            retransmissions,
+            reordered,
+            unclassified,
+            gap_bytes,
+            lost_before,
+            lost_between,
+            lost_after,
+            zero_windows,
+        } = self;
+        [
+            packets,
+            bytes,
+            retransmissions,
+            reordered,
+            unclassified,
+            gap_bytes,
+            lost_before,
+            lost_between,
+            lost_after,
+            zero_windows,
+        ]
+    }
+}
+
+impl Counts<u64> {
+    fn of(direction: &Direction) -> Counts<u64> {
+        let wide = |count: Option<u32>| u64::from(count.unwrap_or(0));
+        Counts {
+            packets: direction.packets,
+            bytes: direction.bytes,
+            retransmissions: wide(direction.retransmissions),
+            reordered: wide(direction.reordered),
+            unclassified: wide(direction.unclassified),
+            gap_bytes: direction.gap_bytes.unwrap_or(0),
+            lost_before: wide(direction.lost_before_tap),
+            lost_between: wide(direction.lost_between_taps),
+            lost_after: wide(direction.lost_after_tap),
+            zero_windows: wide(direction.zero_windows),
+        }
+    }
+}
+
+impl Measure {
+    pub fn add(&mut self, truth: u64, reported: u64) {
+        self.truth += truth;
+        self.reported += reported;
+        self.error += truth.abs_diff(reported);
+    }
+
+    /// Whether the error is at most 6% or 12 segments.
+    pub fn is_close(&self) -> bool {
+        self.error <= 12 || self.error * 100 <= self.truth * 6
+    }
+}
+
+impl Score {
+    pub fn add(&mut self, other: &Score) {
+        self.connections += other.connections;
+        self.records += other.records;
+        self.matched += other.matched;
+        self.wrong_taps += other.wrong_taps;
+        self.wrong_handshakes += other.wrong_handshakes;
+        self.established += other.established;
+        self.rtt_close += other.rtt_close;
+        for (sum, Measure { truth, reported, error }) in
+            self.counts.each_mut().into_iter().zip(other.counts.each())
+        {
+            *sum = Measure {
+                truth: sum.truth + truth,
+                reported: sum.reported + reported,
+                error: sum.error + error,
+            };
+        }
+    }
+
+    /// The requirements that the records miss.
+    pub fn faults(&self) -> Vec<&'static str> {
+        let checks = [
+            (self.matched == self.connections && self.records == self.connections, "connections"),
+            (self.wrong_taps == 0, "taps"),
+            (self.wrong_handshakes == 0, "handshakes"),
+            (self.counts.bytes.error == 0, "bytes"),
+            (self.counts.retransmissions.is_close(), "retransmissions"),
+            (self.counts.reordered.is_close(), "reordered"),
+            (self.rtt_close * 10 >= self.established * 9, "rtt_min_us"),
+        ];
+        checks.into_iter().filter(|(met, _)| !met).map(|(_, what)| what).collect()
+    }
+}

@@ -1,0 +1,52 @@
+//! Records as a sink holds them.
+
+use std::ffi::OsStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use crosstap_analyze::{Analysis, Rules, Settings, Tap, TapFiles, name_taps};
+use crosstap_export::{Labels, PrefixGroups, Sink, read_records};
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+
+pub struct Records {
+    /// By `first_seen`.
+    pub all: Vec<Record>,
+    labels: Labels,
+}
+
+impl Records {
+    /// Reads a directory or S3 address. It blocks, so it must not be called on an async runtime's thread.
+    pub fn from_sink(address: &str) -> Result<Records> {
+        let (mut all, mut labels) = (Vec::new(), Labels::default());
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            read_records(&Sink::open_existing(address)?, &mut labels, |record| all.push(record)).await
+        })?;
+        all.sort_by_key(|record| record.first_seen_us);
+        Ok(Records { all, labels })
+    }
+
+    /// What `crosstap analyze FILES --out DIR` exports.
+    pub fn from_files(files: &[impl AsRef<OsStr>], idle_timeout: Duration) -> Result<Records> {
+        Records::from_taps(
+            name_taps(files)?.into_iter().map(TapFiles::open).collect::<Result<_>>()?,
+            idle_timeout,
+        )
+    }
+
+    pub fn from_taps(taps: Vec<Tap>, idle_timeout: Duration) -> Result<Records> {
+        let rules = Rules { idle_timeout_us: idle_timeout.as_micros() as u64, max_skew_us: 250_000 };
+        let analysis = Analysis::new(taps, Settings { rules, threads: 1, memory_bytes: 1 << 28 })?;
+        let folder = tempfile::tempdir()?;
+        let address = folder.path().to_str().context("the temporary folder's name is not UTF-8")?;
+        let labels = analysis.labels(PrefixGroups::default());
+        match analysis.export(address, labels)?.faults.pop() {
+            Some(fault) => Err(fault),
+            None => Records::from_sink(address),
+        }
+    }
+
+    pub fn tap_name(&self, tap: TapId) -> &str {
+        self.labels.tap_name(tap)
+    }
+}

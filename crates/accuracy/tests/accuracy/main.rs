@@ -1,0 +1,5 @@
+//! The accuracy that `docs/accuracy.md` promises, on records that went through Parquet.
+//! The tests skip when the captures are absent.
+
+mod lab;
+mod public;
