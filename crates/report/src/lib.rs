@@ -12,6 +12,7 @@ mod time;
 
 pub use community_id::community_id;
 pub use crosstap_export::text::{Format, Value};
+pub use load::latest_minute_us;
 pub use lookup::{Found, RecordFilter, find_records};
 pub use query::{By, Kind, Query};
 pub use report::{ReportError, Table, report};

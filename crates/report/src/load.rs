@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use crosstap_export::layout::{MinuteWalk, Order, SUMMARIES};
+use crosstap_export::layout::{MINUTE_US, MinuteWalk, Order, SUMMARIES, minute_of};
 use crosstap_export::summary::{Summary, Wanted, read_minute};
 use crosstap_export::{Sink, SinkError};
 use futures::{Stream, TryStreamExt, stream};
+
+use crate::time::now_us;
 
 /// Each holds a table of tap pairs, about 5 MB for 140 taps.
 const MINUTES_AT_ONCE: usize = 16;
@@ -28,4 +30,16 @@ pub async fn merged(sink: &Sink, minutes: Range<u64>, wanted: Wanted) -> Result<
         Ok(all)
     };
     each_minute(sink, minutes, wanted).try_fold(Summary::default(), merge).await
+}
+
+/// The start of the latest minute with a summary. One from the future, as a wrong clock would make it, is
+/// taken only if there is no other.
+pub async fn latest_minute_us(sink: &Sink) -> Result<Option<u64>, SinkError> {
+    const ALLOWED_AHEAD_MINUTES: u64 = 10;
+    for end in [minute_of(now_us()) + ALLOWED_AHEAD_MINUTES, u64::MAX] {
+        if let Some(minute) = MinuteWalk::new(sink, SUMMARIES, 0..end, Order::NewestFirst).next().await? {
+            return Ok(Some(minute * MINUTE_US));
+        }
+    }
+    Ok(None)
 }

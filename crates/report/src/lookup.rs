@@ -6,7 +6,7 @@ use std::sync::Arc;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use crosstap_export::layout::{Order, RecordWalk};
 use crosstap_export::{FormatError, Labels, RecordFile, Sink, SinkError, off_thread, parse_prefix};
-use crosstap_record::{Handshake, Path, Record, Taps};
+use crosstap_record::{Direction, Handshake, Path, Record, Taps};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
 
@@ -42,6 +42,9 @@ pub struct RecordFilter {
     /// How the two directions were routed
     #[arg(long, value_parser = one_of(Path::ALL, Path::as_str))]
     pub path: Option<Path>,
+    /// Only connections that lost segments between two taps, as the loss report names them
+    #[arg(long, value_name = "UPSTREAM>DOWNSTREAM")]
+    pub link: Option<String>,
     /// Only connections with a retransmission
     #[arg(long)]
     pub retransmitted: bool,
@@ -66,11 +69,17 @@ impl RecordFilter {
         let saw = |filter: &Option<String>, taps: &Taps| {
             filter.as_ref().is_none_or(|name| taps.iter().any(|&tap| labels.tap_name(tap) == name))
         };
+        let lost_on_link = |direction: &Direction| {
+            direction.lost_between.is_some_and(|(up, down)| {
+                self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down)))
+            })
+        };
         (holds(0, &client) && holds(1, &server) || holds(0, &server) && holds(1, &client))
             && self.port.is_none_or(|port| port == record.client.port() || port == record.server.port())
             && (saw(&self.tap, &record.c2s.taps) || saw(&self.tap, &record.s2c.taps))
             && saw(&self.c2s_tap, &record.c2s.taps)
             && saw(&self.s2c_tap, &record.s2c.taps)
+            && (self.link.is_none() || lost_on_link(&record.c2s) || lost_on_link(&record.s2c))
             && self.time.contains(record.last_seen_us)
             && self.handshake.is_none_or(|handshake| handshake == record.handshake)
             && self.path.is_none_or(|path| path == record.path)

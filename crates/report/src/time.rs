@@ -33,12 +33,15 @@ impl TimeRange {
     }
 }
 
+pub(crate) fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
 /// Reads a date, a date and time in UTC or with an offset, or an age, as microseconds since the Unix epoch.
 pub fn parse_time(text: &str) -> Result<u64, String> {
     let text = text.trim();
     if let Ok(age) = humantime::parse_duration(text) {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        return Ok(now.saturating_sub(age).as_micros() as u64);
+        return Ok(now_us().saturating_sub(age.as_micros().try_into().unwrap_or(u64::MAX)));
     }
     let spaced = text.replace('T', " ");
     let in_utc =

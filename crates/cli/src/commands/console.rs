@@ -1,6 +1,70 @@
-#[derive(clap::Args)]
-pub struct Args {}
+//! `crosstap console`: reports, health and connections in a browser.
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use crosstap_config::Config;
+use crosstap_console::{Console, Options, StatusSource};
+use crosstap_export::Sink;
+use crosstap_node::AdminClient;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory or s3://bucket/prefix that records are exported to [default: the configuration's]
+    #[arg(required_unless_present = "config")]
+    sink: Option<String>,
+    /// The cluster's configuration file, with the admin credentials beside it, to show nodes and live taps
+    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG")]
+    config: Option<PathBuf>,
+    /// Any address but loopback needs a password
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8470")]
+    listen: SocketAddr,
+    /// A file whose first line is the password, for any user name
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.config.map(|path| Config::load(&path)).transpose()?;
+    let address = args.sink.as_ref().or(config.as_ref().map(|config| &config.sink)).context("name a sink")?;
+    let read_password = |path: PathBuf| {
+        let text =
+            std::fs::read_to_string(&path).with_context(|| format!("password file {}", path.display()))?;
+        anyhow::Ok(text.lines().next().unwrap_or_default().to_owned())
+    };
+    let console = Console::bind(Options {
+        password: args.password_file.map(read_password).transpose()?,
+        sink: Sink::open_for_reading(address).await?,
+        listen: args.listen,
+        status: config.as_ref().map(status_source).transpose()?,
+    })
+    .await?;
+    println!("The console is at http://{}/", console.address());
+    Ok(console.serve().await?)
+}
+
+/// Serves a cluster's console on a free loopback port for as long as the process lives.
+pub fn start_in_background(config: &Config) -> anyhow::Result<SocketAddr> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listen = SocketAddr::from(([127, 0, 0, 1], 0));
+    let status = Some(status_source(config)?);
+    let options = Options { sink: Sink::open(&config.sink)?, listen, password: None, status };
+    let console = runtime.block_on(Console::bind(options))?;
+    let address = console.address();
+    std::thread::spawn(move || runtime.block_on(console.serve()));
+    Ok(address)
+}
+
+fn status_source(config: &Config) -> anyhow::Result<StatusSource> {
+    let client = Arc::new(AdminClient::new(config)?);
+    Ok(Box::new(move || {
+        let client = client.clone();
+        Box::pin(async move {
+            let status = client.status().await.map_err(|error| format!("{error:#}"))?;
+            serde_json::to_value(status).map_err(|error| error.to_string())
+        })
+    }))
 }

@@ -39,7 +39,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut cluster =
         if LocalCluster::exists(&args.dir) { args.resume(&launch)? } else { args.create(&launch)? };
     let stop = feeding::stop_flag()?;
+    let console = super::console::start_in_background(&cluster.config)?;
     print_guide(&cluster, &args.tap_entries());
+    println!("The web console is at http://{console}/");
     let mut ended = vec![false; cluster.nodes.len()];
     while !stop.load(Ordering::Relaxed) {
         // The others carry on, as in a real cluster, so that a failure can be tried out.

@@ -12,6 +12,10 @@ async fn each_filter_finds_what_duckdb_finds() {
     let (client, server) = (fixture.records[4000].client.ip(), fixture.records[4000].server.ip());
     let questions = [
         (String::new(), "true".to_owned()),
+        (
+            "--link dc2-tap01>dc1-tap01".into(),
+            "list_contains([c2s_lost_between, s2c_lost_between], ['dc2-tap01', 'dc1-tap01'])".into(),
+        ),
         (format!("--address {server}"), format!("'{server}' IN (client_ip, server_ip)")),
         (
             format!("--address {server} --address {client}"),

@@ -1,0 +1,78 @@
+// Works out the time range, and shows the view that the address names.
+
+import { connections } from "./connections.js";
+import { card, hideTip, html } from "./dom.js";
+import { health } from "./health.js";
+import { overview } from "./overview.js";
+import { MINUTE_MS, ask, cancelRequests, changed, go, linkTo, minuteText, state } from "./query.js";
+
+const VIEWS = new Map([["overview", overview], ["health", health], ["connections", connections]]);
+const RANGE_MINUTES = new Map([["15m", 15], ["1h", 60], ["6h", 360], ["24h", 1440]]);
+const REFRESH_MS = 30_000;
+
+let refresh;
+
+// A range such as 1h ends with the sink's latest minute, so recorded traffic shows as well as live.
+function period(latest) {
+  const { range, from, to } = state();
+  const inUtc = (text) => Date.parse(/T[\d:.]+$/.test(text) ? `${text}Z` : text);
+  const end = to ? inUtc(to) : (latest ? Date.parse(latest) : Date.now()) + MINUTE_MS;
+  const start = from ? inUtc(from) : end - (RANGE_MINUTES.get(range) ?? 60) * MINUTE_MS;
+  if (!(start < end)) throw new Error("The range needs a from and a later to, such as 2027-01-05T09:30Z.");
+  return { from: minuteText(start), to: minuteText(end + MINUTE_MS - 1) };
+}
+
+function showHeader(view, time) {
+  const { range = "1h", from, to } = state();
+  const pinned = Boolean(from || to);
+  const tab = (text, href, current, title) => html("a", { href, title, "aria-current": current && "page" }, text);
+  const title = (name) => name[0].toUpperCase() + name.slice(1);
+  document.title = `${title(view)} · crosstap`;
+  document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), linkTo(name), name === view)));
+  document.getElementById("ranges").replaceChildren(
+    ...[...RANGE_MINUTES.keys()].map((name) => tab(name, changed({ range: name, from: null, to: null }), !pinned && name === range)),
+    tab("Pin", changed({ range: null, ...time }), pinned, "Fix these times in the address, to share this view"),
+  );
+  const plain = (text) => text.replace("T", " ").replace("Z", "");
+  document.getElementById("period").textContent =
+    time ? `${plain(time.from)} to ${plain(time.to).replace(`${time.from.slice(0, 10)} `, "")} UTC` : "";
+}
+
+async function show() {
+  const main = document.getElementById("main");
+  const view = VIEWS.has(state().view) ? state().view : "overview";
+  cancelRequests();
+  clearTimeout(refresh);
+  let content, time;
+  try {
+    const sink = await ask("sink");
+    time = period(sink.latest_minute);
+    content = await VIEWS.get(view)(time, sink);
+  } catch (error) {
+    if (error.name === "AbortError") return;
+    content = [card("This view cannot be shown", "", html("p", { class: "bad" }, error.message))];
+  }
+  showHeader(view, time);
+  hideTip();
+  main.replaceChildren(...content);
+  main.removeAttribute("aria-busy");
+  if (view !== "connections" && !state().to) refresh = setTimeout(showWhenVisible, REFRESH_MS);
+}
+
+function showWhenVisible() {
+  if (document.hidden) refresh = setTimeout(showWhenVisible, 1000);
+  else show();
+}
+
+addEventListener("click", (event) => {
+  const href = event.target.closest("a")?.getAttribute("href");
+  if (href?.startsWith("?") && !(event.ctrlKey || event.metaKey || event.shiftKey)) {
+    event.preventDefault();
+    go(href);
+  }
+});
+addEventListener("popstate", () => {
+  document.getElementById("main").setAttribute("aria-busy", "true");
+  show();
+});
+show();

@@ -1,0 +1,56 @@
+// A line chart with a point for each minute.
+
+import { hideTip, html, showTip, svg } from "./dom.js";
+import { MINUTE_MS, minuteText } from "./query.js";
+
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [680, 150, 58, 8, 20];
+const TONES = ["first", "second"];
+
+// The least of 1, 2, 2.5, 5, 10, 20... that is at least `value`.
+function roundUp(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return [1, 2, 2.5, 5, 10].find((step) => step * power >= value) * power;
+}
+
+// `series` holds [name, row => value] pairs, and `link` makes the link for one minute's range.
+export function chart(rows, series, format, link) {
+  if (!rows.length) return html("p", {}, "None.");
+  const times = rows.map((row) => Date.parse(row.minute));
+  const minutes = (times.at(-1) - times[0]) / MINUTE_MS + 1;
+  const slot = (WIDTH - LEFT) / minutes;
+  const step = roundUp((Math.max(...rows.flatMap((row) => series.map(([, value]) => value(row) ?? 0))) || 1) / 4);
+  const x = (time) => LEFT + ((time - times[0]) / MINUTE_MS + 0.5) * slot;
+  const y = (value) => HEIGHT - BOTTOM - (value / (4 * step)) * (HEIGHT - BOTTOM - TOP);
+
+  const grid = [0, 1, 2, 3, 4].flatMap((line) => [
+    svg("path", { class: "grid", d: `M${LEFT} ${y(line * step)}H${WIDTH}` }),
+    svg("text", { x: LEFT - 8, y: y(line * step) + 4, "text-anchor": "end" }, format(line * step)),
+  ]);
+  const every = [1, 2, 5, 10, 15, 30, 60, 120, 240, 720].find((gap) => minutes / gap <= 8) ?? Math.ceil(minutes / 8 / 1440) * 1440;
+  for (let minute = Math.ceil(times[0] / MINUTE_MS / every) * every; minute * MINUTE_MS <= times.at(-1); minute += every) {
+    const label = minuteText(minute * MINUTE_MS).slice(...(every < 1440 ? [11, 16] : [5, 10]));
+    grid.push(svg("text", { x: Math.min(x(minute * MINUTE_MS), WIDTH - 16), y: HEIGHT - 3, "text-anchor": "middle" }, label));
+  }
+
+  const lines = series.map(([, value], index) => {
+    const known = rows.map((row, at) => [times[at], value(row)]).filter(([, number]) => number != null);
+    // A minute without a value breaks the line; "h0" makes a dot of a lone point.
+    const joins = (at) => known[at][0] - known[at - 1]?.[0] === MINUTE_MS;
+    const d = known.map(([time, number], at) => `${joins(at) ? "L" : "M"}${x(time)} ${y(number)}h0`).join("");
+    const dots = minutes <= 30 ? known.map(([time, number]) => svg("circle", { cx: x(time), cy: y(number), r: 2.5 })) : [];
+    return svg("g", { class: TONES[index] }, svg("path", { class: "series", d }), dots);
+  });
+
+  const targets = rows.map((row, at) => {
+    const range = { range: null, from: minuteText(times[at]), to: minuteText(times[at] + MINUTE_MS) };
+    const tip = [range.from.replace("T", " "), ...series.map(([name, value]) => `${name}: ${format(value(row))}`)];
+    const area = { class: "minute", x: x(times[at]) - slot / 2, y: TOP, width: slot, height: HEIGHT - BOTTOM - TOP };
+    return svg("a", { href: link(range), tabindex: -1 }, svg("rect", { ...area, mousemove: (event) => showTip(event, tip) }));
+  });
+
+  const legend = series.map(([name], index) => html("span", { class: `state ${TONES[index]}` }, name));
+  const label = `${series.map(([name]) => name).join(" and ")} by minute`;
+  return html("div", {},
+    svg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label, mouseleave: hideTip }, grid, lines, targets),
+    html("div", { class: "legend" }, legend));
+}

@@ -1,0 +1,89 @@
+// Searches the records, and shows any one of them in full.
+
+import { bytes, card, exact, html, millis, table } from "./dom.js";
+import { ask, go, linkTo, objects, state } from "./query.js";
+
+// [parameter, label, kind], where the kind is a text box's width, a list of choices, or "flag".
+const FIELDS = [
+  ["address", "Address or prefix", 15],
+  ["peer", "and its peer", 13],
+  ["port", "Port", 5],
+  ["tap", "Seen at", 9],
+  ["c2s-tap", "Client seen at", 9],
+  ["s2c-tap", "Server seen at", 9],
+  ["link", "Loss between (A>B)", 13],
+  ["handshake", "Handshake", ["complete", "inferred", "refused", "unanswered", "half_open", "midstream"]],
+  ["path", "Path", ["symmetric", "asymmetric", "one_way", "no_reply"]],
+  ["retransmitted", "Retransmitted", "flag"],
+  ["partial", "Partial", "flag"],
+];
+
+export async function connections(time) {
+  const chosen = FIELDS.filter(([name]) => state()[name]);
+  const { address, peer, ...filters } = Object.fromEntries(chosen.map(([name, , kind]) => [name, kind === "flag" ? "" : state()[name]]));
+  const form = html("section", {}, searchForm());
+  try {
+    const answer = await ask("records", { ...time, ...filters, address: [address, peer].filter(Boolean) });
+    const note = {
+      count: "More match than are shown. Narrow the search, or use crosstap records for all of them.",
+      time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
+    }[answer.stopped_by];
+    const records = objects(answer).sort((a, b) => b.last_seen.localeCompare(a.last_seen));
+    return [form, card(`${records.length} connection${records.length === 1 ? "" : "s"}`, note ?? "", recordTable(records))];
+  } catch (error) {
+    if (error.name === "AbortError") throw error;
+    return [form, card("The search failed", "", html("p", { class: "bad" }, error.message))];
+  }
+}
+
+function searchForm() {
+  const field = ([name, label, kind]) => {
+    const value = state()[name] ?? "";
+    if (kind === "flag") return html("label", {}, html("input", { name, type: "checkbox", checked: value !== "" }), label);
+    const option = (choice) => html("option", { value: choice, selected: choice === value }, choice || "any");
+    return html("label", {}, label,
+      Array.isArray(kind) ? html("select", { name }, ["", ...kind].map(option)) : html("input", { name, value, size: kind }));
+  };
+  const submit = (event) => {
+    event.preventDefault();
+    go(linkTo("connections", Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim() || null]))));
+  };
+  return html("form", { submit }, FIELDS.map(field), html("button", { type: "submit" }, "Search"));
+}
+
+const endpoint = (address, port) => (address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`);
+const plain = (value) => (value == null ? null : [value].flat().join(", ") || "none");
+const lines = (items, tone) => items.map((item) => html("div", { class: tone }, item));
+
+function recordTable(records) {
+  const resent = ({ c2s_retransmissions: out, s2c_retransmissions: back }) => `${exact(out)} / ${exact(back)}`;
+  return table([
+    ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 23).replace("T", " "))],
+    ["Client", (r) => endpoint(r.client_ip, r.client_port)],
+    ["Server", (r) => endpoint(r.server_ip, r.server_port)],
+    ["Handshake", (r) => r.handshake],
+    ["Path", (r) => r.path],
+    ["Out at", (r) => lines(r.c2s_taps)],
+    ["Back at", (r) => lines(r.s2c_taps)],
+    ["#Payload", (r) => bytes(r.c2s_bytes + r.s2c_bytes)],
+    ["#Resent", resent],
+    ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
+    ["Partial", (r) => lines(r.partial_reasons, "warn")],
+  ], records);
+}
+
+function showRecord(record) {
+  const names = Object.keys(record);
+  const whole = names.filter((name) => !/^(c2s|s2c)_/.test(name));
+  const directed = names.filter((name) => name.startsWith("c2s_")).map((name) => name.slice(4));
+  const side = (prefix) => [`#${prefix}`, (name) => plain(record[`${prefix}_${name}`])];
+  const dialog = html("dialog", { close: () => dialog.remove() },
+    html("form", { method: "dialog" }, html("button", {}, "Close")),
+    html("h2", {}, `${endpoint(record.client_ip, record.client_port)} → ${endpoint(record.server_ip, record.server_port)}`),
+    html("p", { class: "note" }, "A dash is a value that cannot be known."),
+    html("div", { class: "columns" },
+      table([["Connection", (name) => name], ["", (name) => plain(record[name])]], whole),
+      table([["Direction", (name) => name], side("c2s"), side("s2c")], directed)));
+  document.body.append(dialog);
+  dialog.showModal();
+}

@@ -1,0 +1,60 @@
+// Builds elements. Strings only ever become text nodes or attribute values, never markup.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else if (value !== false && value != null) element.setAttribute(name, value);
+  }
+  element.append(...children.flat().filter((child) => child != null && child !== false));
+  return element;
+}
+
+export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const card = (title, note, ...children) =>
+  html("section", {}, html("h2", {}, title), html("p", { class: "note" }, note), ...children);
+
+export const tile = (title, value, note, tone) =>
+  html("div", { class: "tile" }, html("span", {}, title), html("b", { class: tone }, value), html("small", {}, note));
+
+// Each column is [heading, row => content]; a heading that starts with # is aligned as a number.
+export function table(columns, rows) {
+  const align = (heading) => ({ class: heading.startsWith("#") && "number" });
+  const head = columns.map(([heading]) => html("th", align(heading), heading.replace(/^#/, "")));
+  const line = (row) => html("tr", {}, columns.map(([heading, cell]) => html("td", align(heading), cell(row) ?? "–")));
+  if (!rows.length) return html("p", {}, "None.");
+  return html("div", { class: "scroll" },
+    html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, rows.map(line))));
+}
+
+export function showTip(event, lines) {
+  const tip = document.getElementById("tip");
+  tip.textContent = lines.join("\n");
+  tip.hidden = false;
+  tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 20)}px`;
+  tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
+}
+
+export function hideTip() {
+  document.getElementById("tip").hidden = true;
+}
+
+// What cannot be known is shown as a dash, never as zero.
+const formatter = (options, scale = 1, unit = "") => {
+  const format = new Intl.NumberFormat("en-US", options);
+  return (value) => (value == null ? "–" : format.format(value / scale) + unit);
+};
+export const exact = formatter({});
+export const compact = formatter({ notation: "compact", maximumSignificantDigits: 3 });
+export const percent = formatter({ maximumSignificantDigits: 3, maximumFractionDigits: 4, roundingPriority: "lessPrecision" }, 1, "%");
+export const millis = formatter({ maximumSignificantDigits: 3, maximumFractionDigits: 0, roundingPriority: "morePrecision" }, 1000, " ms");
+
+export function bytes(count) {
+  const power = Math.min(5, Math.floor(Math.log10(Math.max(1, count ?? 1)) / 3));
+  return formatter({ maximumSignificantDigits: 3 }, 1000 ** power, ` ${["", "k", "M", "G", "T", "P"][power]}B`)(count);
+}
+
+export const share = (part, whole) => (part == null || !whole ? null : (100 * part) / whole);

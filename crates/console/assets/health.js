@@ -1,0 +1,76 @@
+// The cluster as it is now, and each tap over the time range.
+
+import { bytes, card, compact, exact, html, millis, percent, share, table, tile } from "./dom.js";
+import { ask, linkTo, report } from "./query.js";
+
+const TAP_TONES = { live: "good", file: "good", silent: "warn", awaited: "warn", missing: "bad" };
+
+const stateOf = (text, tone = "") => html("span", { class: `state ${tone}` }, text);
+const flagged = (value, text) => html("span", { class: value > 0 && "warn" }, text);
+
+export async function health(time) {
+  const [taps, status] = await Promise.all([report("taps", time), ask("status").catch((error) => ({ error }))]);
+  const tapCard = tapHealth(taps, status?.taps);
+  if (!status) return [card("Cluster", "", "Start the console with --config to see the nodes and the taps' present state."), tapCard];
+  if (status.error) return [card("Cluster", "", html("p", { class: "bad" }, status.error.message)), tapCard];
+  return [clusterTiles(status), nodeHealth(status), tapCard];
+}
+
+function clusterTiles({ ready, leader, nodes, taps, totals, outbox_files, outbox_bytes }) {
+  const members = nodes.filter((node) => node.standing.toLowerCase() !== "retired");
+  const up = members.filter((node) => node.up).length;
+  const troubled = taps.filter((tap) => ["warn", "bad"].includes(TAP_TONES[tap.state])).length;
+  return html("div", { class: "tiles" },
+    tile("Cluster", ready ? "Ready" : "Not ready", leader ? `led by ${leader}` : "no leader", ready ? "good" : "bad"),
+    tile("Nodes up", `${up} of ${members.length}`, "", up < members.length && "bad"),
+    tile("Taps not feeding", `${troubled} of ${taps.length}`, "awaited, silent or missing", troubled > 0 && "warn"),
+    tile("Records", compact(totals.records), `${compact(totals.partial_records)} partial, ${compact(totals.evicted_records)} evicted`),
+    tile("Late records", compact(totals.late_records), `worst delay ${(totals.worst_delay_us / 1e6).toFixed(1)} s`, totals.late_records > 0 && "warn"),
+    tile("Waiting for the sink", bytes(outbox_bytes), `${exact(outbox_files)} files`));
+}
+
+function nodeHealth({ nodes, leader }) {
+  const state = ({ standing, up }) => {
+    const name = standing.toLowerCase();
+    if (name === "retired") return stateOf(name);
+    return up ? stateOf(name === "active" ? "up" : name, name === "active" ? "good" : "warn") : stateOf("down", "bad");
+  };
+  return card("Nodes", "", table([
+    ["Node", (node) => node.name],
+    ["Site", (node) => node.site],
+    ["Address", (node) => node.address],
+    ["State", state],
+    ["Role", (node) => (node.name === leader ? "leader" : node.voter ? "voter" : "member")],
+    ["#Shards", (node) => exact(node.shards)],
+    ["#Half-open", (node) => exact(node.load?.half_open)],
+    ["#Established", (node) => exact(node.load?.established)],
+    ["#Tables", (node) => bytes(node.load?.table_bytes)],
+    ["#Budget", (node) => bytes(node.load?.budget_bytes)],
+  ], nodes));
+}
+
+function tapHealth(reported, present) {
+  const taps = new Map(reported.map((row) => [row.tap, row]));
+  for (const now of present ?? []) taps.set(now.name, { tap: now.name, site: now.site, ...taps.get(now.name), now });
+  const wrongClock = (tap) => Math.abs(tap.clock_offset_us) > tap.clock_error_us;
+  const trouble = (tap) =>
+    2 * (tap.now?.state === "missing") + Boolean(tap.made_partial || tap.feed_gap_ms || tap.dropped || wrongClock(tap) || TAP_TONES[tap.now?.state] === "warn");
+  const fromMillis = (value) => millis(value == null ? null : value * 1000);
+  const clock = (tap) => tap.clock_offset_us == null ? null :
+    flagged(wrongClock(tap), `${(tap.clock_offset_us / 1000).toFixed(1)} ± ${(tap.clock_error_us / 1000).toFixed(1)} ms`);
+  const now = [["State", (tap) => tap.now && stateOf(tap.now.state, TAP_TONES[tap.now.state])], ["#Lag now", (tap) => millis(tap.now?.lag_us)]];
+  return card("Taps", "Over the time range, troubled ones first. A tap's name opens the overview of what it saw.", table([
+    ["Tap", (tap) => html("a", { href: linkTo("overview", { tap: tap.tap }) }, tap.tap)],
+    ["Site", (tap) => tap.site],
+    ...(present ? now : []),
+    ["#Connections", (tap) => html("a", { href: linkTo("connections", { tap: tap.tap }) }, exact(tap.connections))],
+    ["#Payload", (tap) => bytes(tap.bytes)],
+    ["#Capture gaps", (tap) => percent(share(tap.capture_gaps, tap.packets))],
+    ["#Worst lag", (tap) => fromMillis(tap.max_lag_ms)],
+    ["#Feed gaps", (tap) => flagged(tap.feed_gap_ms, fromMillis(tap.feed_gap_ms))],
+    ["#Refused", (tap) => flagged(tap.refused, exact(tap.refused))],
+    ["#Dropped", (tap) => flagged(tap.dropped, exact(tap.dropped))],
+    ["#Made partial", (tap) => flagged(tap.made_partial, exact(tap.made_partial))],
+    ["#Clock offset", clock],
+  ], [...taps.values()].sort((a, b) => trouble(b) - trouble(a))));
+}

@@ -1,0 +1,47 @@
+// The address bar holds all of the page's state, so that every view can be shared.
+
+export const MINUTE_MS = 60_000;
+
+export const state = () => Object.fromEntries(new URLSearchParams(location.search));
+
+export const minuteText = (ms) => `${new Date(ms).toISOString().slice(0, 16)}Z`;
+
+function search(parameters) {
+  const present = Object.entries(parameters).filter(([, value]) => value != null);
+  return `?${new URLSearchParams(present.flatMap(([name, value]) => [value].flat().map((one) => [name, one])))}`;
+}
+
+// A link to the current view with some parameters changed, or removed if null.
+export const changed = (changes) => search({ ...state(), ...changes });
+
+// A link to a view that keeps only the time range.
+export function linkTo(view, parameters = {}) {
+  const { range, from, to } = state();
+  return search({ view, range, from, to, ...parameters });
+}
+
+export function go(link) {
+  history.pushState(null, "", link);
+  dispatchEvent(new PopStateEvent("popstate"));
+}
+
+let requests = new AbortController();
+
+// Drops the requests of a view that is no longer wanted.
+export function cancelRequests() {
+  requests.abort();
+  requests = new AbortController();
+}
+
+export async function ask(path, parameters = {}) {
+  // Without this, a password in the page's own address would make the browser refuse the request.
+  const address = new URL(`api/${path}${search(parameters)}`, location.origin + location.pathname);
+  const response = await fetch(address, { signal: requests.signal });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+export const objects = ({ columns, rows }) =>
+  rows.map((row) => Object.fromEntries(columns.map((name, index) => [name, row[index]])));
+
+export const report = async (kind, parameters) => objects(await ask(`report/${kind}`, parameters));

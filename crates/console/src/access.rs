@@ -1,0 +1,62 @@
+//! Who may use the console, and what a browser may do with its pages.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::extract::{Request, State};
+use axum::http::header::{self, HeaderMap, HeaderValue};
+use axum::http::{StatusCode, uri::Authority};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+
+pub async fn guard(State(password): State<Arc<Option<String>>>, request: Request, next: Next) -> Response {
+    let headers = request.headers();
+    let from_elsewhere =
+        headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site" || site == "same-site");
+    let mut response = match &*password {
+        // Another site's page can reach loopback under that site's own name, by changing its DNS record.
+        None if !names_loopback(headers) => {
+            (StatusCode::FORBIDDEN, "Without a password, the console answers only as localhost.")
+                .into_response()
+        }
+        Some(password) if !carries(headers, password) => {
+            let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="crosstap", charset="UTF-8""#)];
+            (StatusCode::UNAUTHORIZED, challenge, "The console needs its password.").into_response()
+        }
+        // Such a page could not read the answer, but it could start searches. Links to pages are welcome.
+        _ if from_elsewhere && request.uri().path().starts_with("/api/") => {
+            (StatusCode::FORBIDDEN, "Other sites may not query the console.").into_response()
+        }
+        _ => next.run(request).await,
+    };
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, "default-src 'self'; base-uri 'none'; frame-ancestors 'none'"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+fn names_loopback(headers: &HeaderMap) -> bool {
+    let authority = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    authority.is_some_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    })
+}
+
+/// Whether the request has this password, under any user's name.
+fn carries(headers: &HeaderMap, password: &str) -> bool {
+    let offered = || {
+        let (scheme, encoded) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
+        scheme.eq_ignore_ascii_case("basic").then_some(decoded.split_once(':')?.1.to_owned())
+    };
+    offered().is_some_and(|offered| verify_slices_are_equal(offered.as_bytes(), password.as_bytes()).is_ok())
+}

@@ -1,0 +1,27 @@
+//! The page and its scripts, which are part of the binary.
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+const ASSETS: [(&str, &str, &str); 11] = [
+    ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
+    ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
+    ("/app.js", SCRIPT, include_str!("../assets/app.js")),
+    ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
+    ("/connections.js", SCRIPT, include_str!("../assets/connections.js")),
+    ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),
+    ("/health.js", SCRIPT, include_str!("../assets/health.js")),
+    ("/heatmap.js", SCRIPT, include_str!("../assets/heatmap.js")),
+    ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
+    ("/query.js", SCRIPT, include_str!("../assets/query.js")),
+];
+
+pub fn routes() -> Router {
+    ASSETS.into_iter().fold(Router::new(), |router, (path, content_type, body)| {
+        router.route(path, get(move || async move { ([(CONTENT_TYPE, content_type)], body) }))
+    })
+}

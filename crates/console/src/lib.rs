@@ -1,0 +1,75 @@
+//! The web console. It only reads: the sink's summaries and records, and the cluster's status.
+
+mod access;
+mod api;
+mod assets;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use crosstap_export::Sink;
+use futures::future::BoxFuture;
+use tokio::net::TcpListener;
+
+/// Fetches the cluster's status, as `crosstap status --json` prints it, or says why it cannot.
+pub type StatusSource = Box<dyn Fn() -> BoxFuture<'static, Result<serde_json::Value, String>> + Send + Sync>;
+
+pub struct Options {
+    pub sink: Sink,
+    /// Must be a loopback address unless there is a password.
+    pub listen: SocketAddr,
+    pub password: Option<String>,
+    pub status: Option<StatusSource>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConsoleError {
+    #[error("records hold subscribers' addresses, so listening on {0} needs --password-file")]
+    Exposed(SocketAddr),
+    #[error("the console's password must have at least {MIN_PASSWORD_CHARS} characters")]
+    WeakPassword,
+    #[error("the console cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+}
+
+/// Nothing slows down guesses, so length has to.
+const MIN_PASSWORD_CHARS: usize = 12;
+
+pub struct Console {
+    listener: TcpListener,
+    address: SocketAddr,
+    router: Router,
+}
+
+impl Console {
+    pub async fn bind(options: Options) -> Result<Console, ConsoleError> {
+        let Options { sink, listen, password, status } = options;
+        match &password {
+            None if !listen.ip().is_loopback() => return Err(ConsoleError::Exposed(listen)),
+            Some(password) if password.chars().count() < MIN_PASSWORD_CHARS => {
+                return Err(ConsoleError::WeakPassword);
+            }
+            _ => {}
+        }
+        let listener =
+            TcpListener::bind(listen).await.map_err(|error| ConsoleError::Listen(listen, error))?;
+        let address = listener.local_addr().map_err(|error| ConsoleError::Listen(listen, error))?;
+        let guard = axum::middleware::from_fn_with_state(Arc::new(password), access::guard);
+        Ok(Console {
+            listener,
+            address,
+            router: api::routes(sink, status).merge(assets::routes()).layer(guard),
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until the future is dropped.
+    pub async fn serve(self) -> io::Result<()> {
+        axum::serve(self.listener, self.router).await
+    }
+}
