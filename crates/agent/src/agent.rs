@@ -90,8 +90,8 @@ impl Agent {
     }
 
     /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
-    /// since the cluster would keep its fellows waiting for it.
-    pub fn run(self, runtime: &Handle, stop: &AtomicBool) -> Outcome {
+    /// since the cluster would keep its fellows waiting for it. A `vocal` tap warns of lost nodes.
+    pub fn run(self, runtime: &Handle, stop: &AtomicBool, vocal: bool) -> Outcome {
         let Agent { desk, source, grid, tls, options } = self;
         let spool =
             |kind| Spool::new(&options.spool_dir, &desk.name, kind, desk.hello.step_us, options.spool_bytes);
@@ -114,7 +114,7 @@ impl Agent {
         let verdict = loop {
             let mut state = desk.state.lock();
             for node in links.len()..state.buffer.nodes().len() {
-                links.spawn_on(link::maintain(Arc::clone(&desk), tls.clone(), node), runtime);
+                links.spawn_on(link::maintain(Arc::clone(&desk), tls.clone(), node, vocal), runtime);
             }
             if stop.load(Ordering::Relaxed) && !std::mem::replace(&mut state.closing, true) {
                 desk.changed.notify_all();

@@ -37,11 +37,11 @@ impl Fleet {
         let network =
             tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
         let desks = agents.iter().map(|agent| Arc::clone(&agent.desk)).collect();
-        let run = |agent: Agent| {
+        let run = |(index, agent): (usize, Agent)| {
             let (runtime, stop) = (network.handle().clone(), Arc::clone(&stop));
-            thread::spawn(move || agent.run(&runtime, &stop))
+            thread::spawn(move || agent.run(&runtime, &stop, index == 0))
         };
-        let threads = agents.into_iter().map(run).collect();
+        let threads = agents.into_iter().enumerate().map(run).collect();
         Ok(Fleet { desks, threads, stop, _network: network })
     }
 

@@ -25,10 +25,15 @@ const HANDSHAKE_ROUND_TRIPS: u64 = 3;
 /// A handshake that took longer than this allows was held up by something other than distance.
 const MAX_TRANSIT_US: u64 = 200_000;
 
-/// Keeps the buffer's link to `node` up, for as long as the task runs.
-pub async fn maintain(desk: Arc<Desk>, tls: Tls, node: usize) {
+/// Keeps the buffer's link to `node` up, for as long as the task runs. Trouble with it is a warning
+/// only if the link is `vocal`, since all the taps of a process would say the same.
+pub async fn maintain(desk: Arc<Desk>, tls: Tls, node: usize, vocal: bool) {
+    let report = |trouble: String| match vocal {
+        true => tracing::warn!(tap = desk.name, "{trouble}"),
+        false => tracing::debug!(tap = desk.name, "{trouble}"),
+    };
     loop {
-        let (link, transit_us) = connect(&desk, &tls, node).await;
+        let (link, transit_us) = connect(&desk, &tls, node, report).await;
         desk.state.lock().buffer.handle_connected(node);
         let ((reader, writer), heard) = (link.split(), Notify::new());
         let error = tokio::select! {
@@ -41,13 +46,13 @@ pub async fn maintain(desk: Arc<Desk>, tls: Tls, node: usize) {
             state.clock.handle_disconnected(node);
             state.buffer.nodes()[node].name.clone()
         };
-        tracing::warn!(tap = desk.name, "lost node {name}: {error}");
+        report(format!("lost node {name}: {error}"));
         sleep(RETRY_AFTER_FAILURE).await;
     }
 }
 
 /// A new link, and an upper bound on the time that a message spends on it.
-async fn connect(desk: &Desk, tls: &Tls, node: usize) -> (Link, u64) {
+async fn connect(desk: &Desk, tls: &Tls, node: usize, report: impl Fn(String)) -> (Link, u64) {
     let (mut attempts, mut next_attempt, mut reported) = (JoinSet::new(), Instant::now(), Vec::new());
     loop {
         let attempt = tokio::select! {
@@ -71,7 +76,7 @@ async fn connect(desk: &Desk, tls: &Tls, node: usize) -> (Link, u64) {
             Err(error) => {
                 if !reported.contains(&error.kind()) {
                     reported.push(error.kind());
-                    tracing::warn!(tap = desk.name, "cannot reach {error}; trying on");
+                    report(format!("cannot reach {error}; trying on"));
                 }
                 let mut state = desk.state.lock();
                 if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) {

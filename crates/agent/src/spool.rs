@@ -95,10 +95,10 @@ impl Spool {
     }
 
     fn used_bytes(&self) -> io::Result<u64> {
-        let (prefix, mut bytes) = (format!("{}.", self.tap), 0);
+        let mut bytes = 0;
         for entry in fs::read_dir(&self.dir)? {
             let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            if entry.file_name().to_string_lossy().rsplitn(4, '.').nth(3) == Some(&self.tap) {
                 bytes += entry.metadata()?.len();
             }
         }

@@ -48,6 +48,8 @@ pub struct LocalCluster {
     pub config: Config,
     /// In the order of `config.nodes`.
     pub nodes: Vec<Node>,
+    /// Whether a node that exits by itself is only a warning while the others can carry on.
+    pub survives_failures: bool,
     admin: AdminClient,
     runtime: Runtime,
     _ports: Vec<TcpSocket>,
@@ -78,6 +80,7 @@ impl LocalCluster {
             settings.nodes.push(NodeEntry { name, site, address, voter: false, metrics: None });
         }
         settings.choose_voters();
+        settings.memory = launch.memory_bytes.or(settings.memory);
         crosstap_config::create(dir, &settings)?;
         LocalCluster::start(dir, launch, ports)
     }
@@ -108,6 +111,7 @@ impl LocalCluster {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let mut cluster = LocalCluster {
             nodes: config.nodes.iter().map(node).collect(),
+            survives_failures: false,
             admin: AdminClient::new(&config)?,
             config,
             runtime,
@@ -138,9 +142,24 @@ impl LocalCluster {
         self.block_on(self.admin.change(change))
     }
 
-    /// Fails if a node has exited without being told to.
+    /// Fails if a node has exited without being told to, unless the cluster survives that.
     pub fn check_nodes(&mut self) -> anyhow::Result<()> {
-        self.nodes.iter_mut().try_for_each(Node::check)
+        for index in 0..self.nodes.len() {
+            let Err(failure) = self.nodes[index].check() else { continue };
+            self.nodes[index].kill()?;
+            if !(self.survives_failures && self.can_commit()) {
+                return Err(failure);
+            }
+            tracing::warn!("the other nodes carry on, since {failure:#}");
+        }
+        Ok(())
+    }
+
+    /// Whether the running nodes are a majority of the voters and have two disks.
+    fn can_commit(&self) -> bool {
+        let running = || self.config.nodes.iter().zip(&self.nodes).filter(|(_, node)| node.pid().is_some());
+        let voters = self.config.nodes.iter().filter(|entry| entry.voter).count();
+        running().count() >= 2 && 2 * running().filter(|(entry, _)| entry.voter).count() > voters
     }
 
     /// Polls until the status is `wanted`. `what` completes "the cluster did not" in the error.
@@ -185,6 +204,7 @@ impl LocalCluster {
 
     /// Stops every node cleanly. Dropping the cluster kills them instead.
     pub fn stop(mut self) -> anyhow::Result<()> {
+        self.check_nodes()?;
         self.nodes.iter().filter(|node| node.pid().is_some()).try_for_each(Node::ask_to_stop)?;
         self.nodes.iter_mut().try_for_each(Node::wait_for_exit)
     }

@@ -111,28 +111,28 @@ pub fn read_pipe(pipe: Capture, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result
         // The tool was kept waiting, and cannot say what it dropped.
         feed.guard.declare_gap(wall_us());
     }
-    // The feed, until it is closed, and whether a frame has come since the last round.
-    let shared = Arc::new(Mutex::new((Some(feed), false)));
+    // The feed, until it is closed, and the time of the last frame since the last round, be it TCP or not.
+    let shared = Arc::new(Mutex::new((Some(feed), None)));
     let reader_shared = Arc::clone(&shared);
     let reader = std::thread::spawn(move || {
         pipe.read(|frame, repair| {
-            let (Some(feed), is_busy) = &mut *reader_shared.lock() else { return false };
+            let (Some(feed), newest_us) = &mut *reader_shared.lock() else { return false };
             // The guard needs the tool's own clock, steps and all.
             let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
             if feed.guard.is_ahead(frame.time_us) {
                 feed.check_clocks();
             }
             feed.guard.push(&frame, repair.restamped);
-            *is_busy = !feed.guard.is_ahead(frame.time_us);
+            if !feed.guard.is_ahead(frame.time_us) {
+                *newest_us = Some(frame.time_us);
+            }
             true
         })
     });
     while !reader.is_finished() && desk.sleep(PIPE_ROUND).is_ok() {
-        let (Some(feed), is_busy) = &mut *shared.lock() else { break };
+        let (Some(feed), newest_us) = &mut *shared.lock() else { break };
         feed.check_clocks();
-        if !std::mem::take(is_busy) {
-            feed.guard.advance(wall_us() - PIPE_DELAY_US);
-        }
+        feed.guard.advance(newest_us.take().unwrap_or_else(|| wall_us() - PIPE_DELAY_US));
         feed.deliver();
     }
     let ended = reader.is_finished();

@@ -67,6 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let launch =
         Launch { memory_bytes: args.memory.map(|size| size.0), ..Launch::new(std::env::current_exe()?) };
     let mut cluster = LocalCluster::create(&dir, args.nodes, settings, &launch)?;
+    cluster.survives_failures = true;
     eprintln!(
         "Started {} node processes in {}. Feeding them from {} taps.",
         args.nodes,

@@ -50,6 +50,7 @@ fn bad_input_is_named_before_anything_is_created() {
         ("demo --dir run absent.pcap", "absent.pcap"),
         ("demo --dir run notes.txt", "notes.txt: is not a pcap"),
         ("demo --dir run --nodes 0", "--nodes"),
+        ("demo --dir run --memory 1MiB", "memory"),
         ("demo --dir run --idle-timeout 0s", "idle"),
         ("demo --dir notes.txt/run", "notes.txt/run"),
         ("up --dir run --taps a/b", "a/b"),

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crosstap_agent::wall_us;
 use crosstap_cluster::status::{Status, TapState};
@@ -24,6 +24,8 @@ fn wait_past_lead_in(rig: &mut Rig) {
 
 /// A pcap header for raw IP.
 const PCAP_HEADER: [u32; 6] = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 101];
+const PROTOCOL_AT: usize = 16 + 9;
+const UDP: u8 = 17;
 
 fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
     let head =
@@ -40,7 +42,19 @@ fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
     let mut pipe = tap.child.stdin.take().unwrap();
     pipe.write_all(&[PCAP_HEADER.map(u32::to_le_bytes).concat(), pcap_syn(wall_us(), 1)].concat()).unwrap();
     wait_past_lead_in(&mut rig);
+    assert_eq!(rig.wait_for_export(1).len(), 1);
     pipe.write_all(&pcap_syn(wall_us(), 2)).unwrap();
+    // Frames without TCP keep the pipe busy, and must move the watermark too.
+    let began = Instant::now();
+    while read(&rig.sink(), &mut Labels::default()).len() < 2 {
+        assert!(began.elapsed() < LIMIT, "the watermark is stuck");
+        for _ in 0..100 {
+            let mut datagram = pcap_syn(wall_us(), 0);
+            datagram[PROTOCOL_AT] = UDP;
+            pipe.write_all(&datagram).unwrap();
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
     let mut records = rig.wait_for_export(2);
     records.sort_by_key(|record| record.first_seen_us);
     let is_whole: Vec<_> = records.iter().map(|record| record.partial_reasons.is_empty()).collect();
@@ -53,7 +67,8 @@ fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
     pipe.write_all(&pcap_syn(wall_us(), 4)).unwrap();
     drop(pipe);
     let books = tap.succeeds();
-    assert_eq!(["read", "counted", "dropped", "pending"].map(|word| booked(&books, word)), [4, 2, 1, 1]);
+    assert_eq!(["counted", "dropped", "pending"].map(|word| booked(&books, word)), [2, 1, 1]);
+    assert_eq!(booked(&books, "read"), booked(&books, "skipped") + 4);
     for (kind, port) in [("lost", 1027), ("unanswered", 1028)] {
         let files = rig.dir.path().join("spool").read_dir().unwrap().map(|entry| entry.unwrap().path());
         let files = files.filter(|file| file.to_string_lossy().ends_with(&format!(".{kind}.spool")));
