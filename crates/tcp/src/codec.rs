@@ -5,8 +5,6 @@
 
 use std::collections::VecDeque;
 
-use smallvec::SmallVec;
-
 pub type Reader<'a> = &'a [u8];
 
 pub trait Wire: Sized {
@@ -156,22 +154,17 @@ impl<A: Wire, B: Wire> Wire for (A, B) {
     }
 }
 
-macro_rules! wire_list {
-    ($($list:ty),*) => {$(
-        impl<T: Wire> Wire for $list {
-            fn put(&self, out: &mut Vec<u8>) {
-                (self.len() as u64).put(out);
-                self.iter().for_each(|item| item.put(out));
-            }
+impl<T: Wire> Wire for VecDeque<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.len() as u64).put(out);
+        self.iter().for_each(|item| item.put(out));
+    }
 
-            // Room is taken item by item, so a false length cannot reserve memory.
-            fn get(input: &mut Reader) -> Option<$list> {
-                (0..u32::get(input)?).map(|_| T::get(input)).collect()
-            }
-        }
-    )*};
+    // Room is taken item by item, so a false length cannot reserve memory.
+    fn get(input: &mut Reader) -> Option<VecDeque<T>> {
+        (0..u32::get(input)?).map(|_| T::get(input)).collect()
+    }
 }
-wire_list!(VecDeque<T>, SmallVec<[T; 2]>);
 
 #[cfg(test)]
 mod tests {

@@ -92,8 +92,8 @@ impl Holes {
         self.list.iter()
     }
 
-    pub fn contains(&self, seq: u32) -> bool {
-        self.list.get(self.first_ending_after(seq)).is_some_and(|hole| !after(hole.start, seq))
+    pub fn overlap(&self, start: u32, end: u32) -> bool {
+        self.list.get(self.first_ending_after(start)).is_some_and(|hole| after(end, hole.start))
     }
 
     pub fn is_idle(&self) -> bool {

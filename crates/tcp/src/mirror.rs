@@ -51,9 +51,12 @@ wire_struct!(Mirror { recent, fold, found_us });
 wire_struct!(Recent { hash, until_us, lane, sightings });
 
 impl Print {
-    #[inline]
+    /// Every packet pays for this, so it takes one multiplication.
+    #[inline(always)]
     pub fn of(segment: &Segment) -> Print {
-        Print { ip_id: segment.ip_id, hash: (hash(segment) >> 48) as u16 }
+        let [numbers, options, shape] = fields(segment);
+        let folded = numbers.wrapping_add(options.rotate_left(13)).wrapping_add(shape.rotate_left(22));
+        Print { ip_id: segment.ip_id, hash: (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16 }
     }
 
     /// Whether the IP IDs show that this packet was sent shortly after `earlier`.
@@ -63,17 +66,23 @@ impl Print {
     }
 }
 
-#[inline]
-fn hash(segment: &Segment) -> u64 {
-    let join = |high: u32, low: u32| u64::from(high) << 32 | u64::from(low);
+#[inline(always)]
+fn fields(segment: &Segment) -> [u64; 3] {
     let shape = u32::from(segment.window) << 8 | u32::from(segment.flags.0);
-    let mix = |value: u64, factor: u64| {
-        let product = u128::from(value) * u128::from(factor);
+    [
+        u64::from(segment.seq) << 32 | u64::from(segment.ack),
+        u64::from(segment.ts_val) << 32 | u64::from(segment.sack_end),
+        u64::from(segment.len) << 32 | u64::from(shape),
+    ]
+}
+
+/// A wider and better mixed hash than a print's, for comparing a packet with many.
+fn hash(segment: &Segment) -> u32 {
+    let mix = |hash: u64, field: u64| {
+        let product = u128::from(hash ^ field) * 0xd6e8_feb8_6659_fd93;
         product as u64 ^ (product >> 64) as u64
     };
-    mix(join(segment.seq, segment.ack), 0x9e37_79b9_7f4a_7c15)
-        ^ mix(join(segment.ts_val, segment.sack_end), 0xc2b2_ae3d_27d4_eb4f)
-        ^ mix(join(segment.len, shape), 0xd6e8_feb8_6659_fd93)
+    fields(segment).into_iter().fold(mix(0x9e37_79b9_7f4a_7c15, segment.ip_id.into()), mix) as u32
 }
 
 #[inline]
@@ -128,7 +137,7 @@ impl Mirror {
 
     /// Whether the segment is a copy; `obvious` if its lane's [`Latest`] says so. Either way it is remembered.
     pub fn is_copy(&mut self, segment: &Segment, lane: u8, stream: &Stream, obvious: bool) -> bool {
-        let (time_us, hash) = (seq::clock(segment), hash(segment) as u32 ^ u32::from(segment.ip_id));
+        let (time_us, hash) = (seq::clock(segment), hash(segment));
         let is_fresh = |recent: &Recent| recent.until_us.wrapping_sub(time_us) <= LATE_COPY_US;
         while self.recent.front().is_some_and(|oldest| !is_fresh(oldest)) {
             self.recent.pop_front();

@@ -55,16 +55,26 @@ impl Ack {
 }
 
 impl Seen {
-    /// The verdict on an ordinary segment that continues `stream` and says something new.
+    /// The verdict on an ordinary segment that continues `stream`, and neither falls behind `ack` nor repeats
+    /// the packet before it.
     #[inline(always)]
-    pub fn of_ordinary(segment: &Segment, stream: &Stream, ack: u32) -> Option<Seen> {
-        let acked = segment.ack.wrapping_sub(ack);
-        (stream.simply_continues(segment.seq, segment.len) && acked <= MAX_JUMP && acked | segment.len != 0)
-            .then_some(Seen {
-                timed: true,
-                data: if segment.len > 0 { Data::InOrder } else { Data::None },
-                ack: if acked > 0 { Ack::Advances } else { Ack::None },
-                moved: false,
-            })
+    pub fn of_ordinary(segment: &Segment, stream: &Stream, ack: u32, repeats_print: bool) -> Option<Seen> {
+        let (acked, has_data) = (segment.ack.wrapping_sub(ack), segment.len > 0);
+        if !stream.simply_continues(segment.seq, segment.len)
+            || acked > MAX_JUMP
+            || (acked | segment.len == 0 && repeats_print)
+        {
+            return None;
+        }
+        Some(Seen {
+            timed: true,
+            data: if has_data { Data::InOrder } else { Data::None },
+            ack: match (acked > 0, has_data) {
+                (true, _) => Ack::Advances,
+                (false, true) => Ack::None,
+                (false, false) => Ack::Duplicate,
+            },
+            moved: false,
+        })
     }
 }

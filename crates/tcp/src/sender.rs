@@ -116,37 +116,36 @@ impl Sender {
     }
 
     /// Takes in the next segment or acknowledgement of a flowing stream, and nothing else: `None` leaves the
-    /// state unchanged. It is a short cut through [`Sender::observe`].
+    /// state unchanged. It is a short cut through [`Sender::observe`]. `LANES` says whether there are any.
     #[inline(always)]
-    pub fn try_observe_ordinary(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Seen> {
+    pub fn try_observe_ordinary<const LANES: bool>(
+        &mut self,
+        tap: TapId,
+        segment: &Segment,
+        rules: &Rules,
+    ) -> Option<Seen> {
         let settled = Shown::PLAIN_ACK | Shown::RIVAL_ISNS;
         if !is_ordinary(segment)
-            || segment.marks.0 & !(Marks::TIMESTAMPS | Marks::OPTIONS_CUT).0 != 0
+            || segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
             || segment.window == 0
             || self.shown & settled != Shown::PLAIN_ACK
             || (self.has(Shown::FIN) && after(seq::end(segment), self.stream.next))
         {
             return None;
         }
-        let seen = if self.lanes.is_some() {
+        let seen = if LANES {
             self.try_observe_ordinary_in_series(tap, segment, rules)?
         } else if (tap, segment.ttl) == (self.tap, self.ttl) {
-            let seen = Seen::of_ordinary(segment, &self.stream, self.ack)?;
-            self.advance(segment, Print::of(segment));
+            let print = Print::of(segment);
+            let seen = Seen::of_ordinary(segment, &self.stream, self.ack, print == self.print)?;
+            (self.stream.next, self.ack) = (segment.seq.wrapping_add(segment.len), segment.ack);
+            self.note_latest(segment, print);
             seen
         } else {
             return None;
         };
         self.count_sighting(segment);
         Some(seen)
-    }
-
-    /// Moves past a segment that [`Seen::of_ordinary`] accepted.
-    #[inline(always)]
-    pub fn advance(&mut self, segment: &Segment, print: Print) {
-        self.stream.next = segment.seq.wrapping_add(segment.len);
-        self.ack = segment.ack;
-        self.note_latest(segment, print);
     }
 
     /// Takes in any segment. `peer_next` is the other direction's position.
@@ -205,6 +204,7 @@ impl Sender {
     }
 
     /// Whether a segment's acknowledgement or timestamp shows that it was sent after all that was seen.
+    #[inline]
     pub fn has_older_numbers_than(&self, segment: &Segment) -> bool {
         Ack::of(segment, self.highest_ack()) == Ack::Advances
             || (segment.marks.any(Marks::TIMESTAMPS)
@@ -228,7 +228,7 @@ impl Sender {
     }
 
     #[inline(always)]
-    fn note_latest(&mut self, segment: &Segment, print: Print) {
+    pub fn note_latest(&mut self, segment: &Segment, print: Print) {
         self.print = print;
         self.last_us = seq::clock(segment);
         if segment.marks.any(Marks::TIMESTAMPS) {
@@ -297,7 +297,8 @@ impl Sender {
         self.print.put(out);
         (self.tap, (self.ttl, self.mss.0)).put(out);
         self.probe.put(out);
-        self.lanes.put(out);
+        self.lanes.is_some().put(out);
+        self.lanes.iter().for_each(|lanes| lanes.put(self, out));
     }
 
     pub fn get(now_us: u32, stream: Stream, peer: (u32, u32), input: &mut Reader) -> Option<Sender> {
@@ -307,7 +308,7 @@ impl Sender {
         let ts_val = u32::from_le_bytes(get_array(input)?);
         let print = Wire::get(input)?;
         let (tap, (ttl, mss)) = Wire::get(input)?;
-        Some(Sender {
+        let mut sender = Sender {
             sightings,
             sighted_bytes,
             stream,
@@ -321,7 +322,11 @@ impl Sender {
             ttl,
             mss: Mss(mss),
             probe: Wire::get(input)?,
-            lanes: Wire::get(input)?,
-        })
+            lanes: None,
+        };
+        if bool::get(input)? {
+            sender.lanes = Some(Box::new(Lanes::get(&sender, input)?));
+        }
+        Some(sender)
     }
 }

@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, Segment};
 
-use crate::codec::{Wire, wire_struct};
+use crate::codec::{Reader, Wire, wire_struct};
 use crate::holes::{Gaps, Hole, Opener};
 use crate::rtt::Estimate;
 use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
@@ -84,6 +84,21 @@ impl Stream {
         Stream { start: seq, next: seq, trouble: Trouble::default() }
     }
 
+    /// Stores it as its distances from another stream's ends.
+    pub fn put_near(&self, start: u32, next: u32, out: &mut Vec<u8>) {
+        (past(self.start, start), past(self.next, next)).put(out);
+        self.trouble.put(out);
+    }
+
+    pub fn get_near(start: u32, next: u32, input: &mut Reader) -> Option<Stream> {
+        let ((to_start, to_next), trouble) = Wire::get(input)?;
+        Some(Stream {
+            start: start.wrapping_add_signed(to_start),
+            next: next.wrapping_add_signed(to_next),
+            trouble,
+        })
+    }
+
     /// Whether a segment of `len` bytes at `seq` needs nothing but moving `next`.
     #[inline]
     pub fn simply_continues(&self, seq: u32, len: u32) -> bool {
@@ -109,11 +124,11 @@ impl Stream {
         self.trouble.boxed().into_iter().flat_map(|boxed| boxed.holes.iter())
     }
 
-    /// Whether a segment lies below the edge and does not start in a hole.
+    /// Whether a segment lies below the edge and clear of the holes.
     #[inline]
     pub fn holds(&self, segment: &Segment) -> bool {
         !after(seq::end(segment), self.next)
-            && !self.trouble.boxed().is_some_and(|boxed| boxed.holes.contains(segment.seq))
+            && !self.trouble.boxed().is_some_and(|boxed| boxed.holes.overlap(segment.seq, seq::end(segment)))
     }
 
     #[inline]

@@ -65,11 +65,15 @@ impl Tracked {
 
     #[inline(always)]
     fn try_observe_ordinary(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        let mut sides = self.sides(segment.sender);
-        let Some(seen) = sides.sender.try_observe_ordinary(tap, segment, rules) else { return false };
-        sides.time(segment, seen, rules);
-        self.last_us = self.last_us.max(segment.time_us);
-        true
+        let Sides { sender, peer, rtt, .. } = self.sides(segment.sender);
+        let taken = match sender.lanes {
+            None => short_cut::<false>(sender, peer, rtt, tap, segment, rules),
+            Some(_) => short_cut::<true>(sender, peer, rtt, tap, segment, rules),
+        };
+        if taken {
+            self.last_us = self.last_us.max(segment.time_us);
+        }
+        taken
     }
 
     #[inline(never)]
@@ -232,7 +236,7 @@ impl Sides<'_> {
     }
 
     /// Whether an acknowledgement promptly answers a segment that has not been shown yet.
-    #[inline]
+    #[inline(always)]
     fn acks_unseen(&self, segment: &Segment) -> bool {
         if self.peer.has(Shown::POSITION) {
             after(segment.ack, self.peer.stream.next) && !self.sender.has(Shown::DUPLICATE_ACK)
@@ -242,6 +246,7 @@ impl Sides<'_> {
     }
 
     /// Ends the peer's probe with the acknowledgement that it awaited.
+    #[inline(always)]
     fn complete(&mut self, segment: &Segment, usable: bool) {
         let probe = std::mem::take(&mut self.peer.probe);
         if usable && let Some(side_us) = probe.side_us(segment) {
@@ -251,6 +256,7 @@ impl Sides<'_> {
     }
 
     /// Ends the sender's probe with the segment whose acknowledgement came first.
+    #[inline(always)]
     fn complete_early_ack(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
         let probe = std::mem::take(&mut self.sender.probe);
         let Some(side_us) = probe.side_us(segment).filter(|_| timed && after(probe.seq, segment.seq)) else {
@@ -267,6 +273,21 @@ impl Sides<'_> {
             self.peer.probe = Probe::default();
         }
     }
+}
+
+/// Inlined, the choice of sender would be made again for every field that is touched.
+#[inline(never)]
+fn short_cut<const LANES: bool>(
+    sender: &mut Sender,
+    peer: &mut Sender,
+    rtt: &mut Rtt,
+    tap: TapId,
+    segment: &Segment,
+    rules: &Rules,
+) -> bool {
+    let Some(seen) = sender.try_observe_ordinary::<LANES>(tap, segment, rules) else { return false };
+    Sides { side: segment.sender, sender, peer, rtt }.time(segment, seen, rules);
+    true
 }
 
 fn times_syn(sender: &Sender, probe: &Probe) -> bool {

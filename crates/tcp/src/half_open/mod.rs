@@ -3,10 +3,11 @@
 //! It holds the regular patterns only: a SYN, a SYN-ACK or refusal, retries of them and the client's reset,
 //! with each direction at up to three taps in series. Anything else needs the full state.
 
+mod expand;
 mod packing;
+mod record;
 
-use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
-use crosstap_record::{Direction, Ending, Handshake, Record, Taps};
+use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
 use self::packing::{
     Head, Leg, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, REPLY_BITS, SPAN_BITS, TAP_BITS, TIME_BITS,
@@ -15,8 +16,7 @@ use crate::codec::get_array;
 use crate::mirror::{COPY_US, LATE_COPY_US};
 use crate::sender::{is_ordinary, is_refusal};
 use crate::tally::Mss;
-use crate::tracked::Tracked;
-use crate::{Connection, Fit, Rules, outcome};
+use crate::{Connection, Fit, Rules};
 
 const CLIENT: usize = 0;
 const SERVER: usize = 1;
@@ -186,48 +186,6 @@ impl HalfOpen {
         })
     }
 
-    /// The same as [`Connection::record`] of the promoted connection.
-    #[inline]
-    pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
-        let (head, [client, server], [client_isn, server_isn]) = (self.head, self.legs, self.isns);
-        let (answered, refused) = (server.packets() > 0, head.refused() == 1);
-        let c2s = direction(client, client.packets().saturating_sub(1 + head.abandoned()), Some(client_isn));
-        let s2c = match answered && !refused {
-            true => direction(server, server.packets() - 1, Some(server_isn)),
-            false => direction(server, 0, None),
-        };
-        let server_rtt_us = self.server_rtt_us(rules);
-        let rtt_taps = server_rtt_us.map(|_| (client.tap(0), server.tap(0)));
-        Record {
-            client: key.endpoint(self.client()),
-            server: key.endpoint(self.client().other()),
-            roles_guessed: false,
-            client_isn: Some(client_isn),
-            first_seen_us: self.first_seen_us(),
-            last_seen_us: self.last_seen_us(),
-            handshake: match (answered, refused) {
-                (false, _) => Handshake::Unanswered,
-                (true, true) => Handshake::Refused,
-                (true, false) => Handshake::HalfOpen,
-            },
-            ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
-            path: outcome::path(&c2s.taps, &s2c.taps, answered),
-            partial_reasons: Default::default(),
-            missing_taps: Taps::new(),
-            handshake_rtt_us: None,
-            rtt_min_us: None,
-            rtt_mean_us: None,
-            rtt_max_us: None,
-            rtt_samples: 0,
-            client_rtt_us: None,
-            server_rtt_us,
-            rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
-            rtt_taps,
-            c2s,
-            s2c,
-        }
-    }
-
     #[inline]
     pub(crate) fn is_closed(&self) -> bool {
         self.head.refused() | self.head.abandoned() == 1
@@ -246,19 +204,6 @@ impl HalfOpen {
             | client.reply_part() << 4
             | server.reply_part() << 10
             | self.head.reply_part() << 16
-    }
-
-    #[inline]
-    fn server_rtt_us(&self, rules: &Rules) -> Option<i32> {
-        let (head, [client, server], reply_us) = (self.head, self.legs, self.reply_us());
-        if client.packets() != 1 + head.abandoned() || server.packets() == 0 || reply_us == UNTIMED {
-            return None;
-        }
-        if head.server_first() == 0 {
-            return Some(reply_us as i32);
-        }
-        let credible = (client.tap(0) != server.tap(0) || reply_us == 0) && reply_us <= rules.lag_us().into();
-        credible.then_some(-(reply_us as i32))
     }
 
     #[inline]
@@ -318,58 +263,6 @@ impl HalfOpen {
         legs[CLIENT].set_reply_part(reply_us >> 4);
         Some(HalfOpen { head, legs, isns, span: span_us as u32 | (reply_us as u32) << SPAN_BITS })
     }
-
-    /// The full state, made by playing back packets like the ones that were seen.
-    pub(crate) fn expand(&self, rules: &Rules) -> Tracked {
-        let (head, legs) = (self.head, self.legs);
-        let mut tracked = Tracked::starting_at(self.first_seen_us());
-        let first = head.server_first() as usize;
-        let reply_at_us = self.first_seen_us() + self.reply_us();
-        for (at, time_us) in [(first, self.first_seen_us()), (1 - first, reply_at_us)] {
-            if legs[at].packets() > 0 {
-                self.play_round(&mut tracked, at, 0, time_us, rules);
-            }
-        }
-        for (at, leg) in legs.iter().enumerate() {
-            (1..leg.packets())
-                .for_each(|round| self.play_round(&mut tracked, at, round, self.last_seen_us(), rules));
-            let side = if at == CLIENT { self.client() } else { self.client().other() };
-            let sender = &mut tracked.senders[side as usize];
-            if leg.sightings() > sender.sightings {
-                sender.add_mirror_copies(leg.sightings() - sender.sightings, leg.mirrored() == 1);
-            }
-        }
-        tracked.last_us = self.last_seen_us();
-        tracked
-    }
-
-    fn play_round(&self, tracked: &mut Tracked, at: usize, round: u64, time_us: u64, rules: &Rules) {
-        let (head, legs, [client_isn, server_isn]) = (self.head, self.legs, self.isns);
-        let (leg, after_syn) = (legs[at], client_isn.wrapping_add(1));
-        let is_latest = round + 1 == leg.packets();
-        let (flags, seq, ack) = match at {
-            CLIENT if is_latest && head.abandoned() == 1 => (Flags::RST, after_syn, 0),
-            CLIENT => (Flags::SYN, client_isn, 0),
-            _ if head.refused() == 1 => (Flags::RST | Flags::ACK, server_isn, after_syn),
-            _ => (Flags::SYN | Flags::ACK, server_isn, after_syn),
-        };
-        let untimed = round == 0 && at != head.server_first() as usize && self.reply_us() == UNTIMED;
-        let segment = Segment {
-            time_us,
-            seq,
-            ack,
-            flags,
-            sender: if at == CLIENT { self.client() } else { self.client().other() },
-            mss: Mss(leg.mss() as u8).bytes(),
-            // The window differs so that rounds are not taken for each other's copies. The TTL stays unknown.
-            window: round as u16 + 1,
-            marks: if untimed { Marks::RESTAMPED } else { Marks::default() },
-            ..Segment::default()
-        };
-        for index in (0..leg.tap_count()).filter(|index| !is_latest || leg.shown_at() >> index & 1 == 1) {
-            tracked.observe(leg.tap(index), &segment, rules);
-        }
-    }
 }
 
 #[inline]
@@ -424,26 +317,6 @@ fn next_sighting(
     leg.set_sightings(leg.sightings() + 1);
     leg.set_ttl(segment.ttl.into());
     Some(leg)
-}
-
-#[inline]
-fn direction(leg: Leg, resent: u64, isn: Option<u32>) -> Direction {
-    let mut taps: Taps = (0..leg.tap_count()).map(|index| leg.tap(index)).collect();
-    taps.sort_unstable();
-    let zero = (leg.packets() > 0).then_some(0);
-    Direction {
-        sightings: leg.sightings(),
-        packets: leg.packets(),
-        taps,
-        retransmissions: zero.map(|_| resent as u32),
-        retransmitted_bytes: zero.map(u64::from),
-        reordered: zero,
-        unclassified: zero,
-        zero_windows: zero,
-        first_seq: isn,
-        last_seq: isn.map(|isn| isn.wrapping_add(1)),
-        ..Direction::default()
-    }
 }
 
 #[cfg(test)]

@@ -1,3 +1,4 @@
+use crosstap_packet::FlowKey;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;

@@ -12,6 +12,7 @@ mod between;
 mod evidence;
 mod observe;
 mod short_cut;
+mod stored;
 
 use crosstap_packet::{Segment, TapId};
 use crosstap_record::Taps;
@@ -19,7 +20,6 @@ use smallvec::{SmallVec, smallvec};
 
 use self::between::Between;
 use self::evidence::Evidence;
-use crate::codec::{Wire, wire_struct};
 use crate::mirror::{Latest, Mirror, Print};
 use crate::seen::Ack;
 use crate::sender::{Sender, Shown};
@@ -66,22 +66,6 @@ struct Lane {
     has_position: bool,
     has_ack: bool,
 }
-
-wire_struct!(Lanes { copies, copied_bytes, list, mirror, settled, evidence, witness });
-wire_struct!(Lane {
-    stream,
-    ack,
-    print,
-    since_us,
-    owed,
-    tap,
-    ttl,
-    missed,
-    lag,
-    active,
-    has_position,
-    has_ack
-});
 
 impl Lane {
     fn highest_ack(&self) -> Option<u32> {

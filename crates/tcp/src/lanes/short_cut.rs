@@ -1,16 +1,17 @@
 //! The common case among lanes in series: the leader brings the next segment, or a follower its copy.
 
-use crosstap_packet::{Segment, TapId};
+use crosstap_packet::{Marks, Segment, TapId};
 
+use super::Lane;
 use crate::Rules;
 use crate::mirror::Print;
 use crate::seen::Seen;
-use crate::sender::Sender;
+use crate::sender::{Sender, Shown};
 use crate::seq::{self, after};
 
 impl Sender {
     /// The part of [`Sender::try_observe_ordinary`] for a direction with lanes.
-    #[inline]
+    #[inline(always)]
     pub fn try_observe_ordinary_in_series(
         &mut self,
         tap: TapId,
@@ -26,34 +27,37 @@ impl Sender {
         if !(lane.has_position && lane.has_ack) || list.len() < 2 || !list.iter().all(|lane| lane.active) {
             return None;
         }
-        let seen = Seen::of_ordinary(segment, &lane.stream, lane.ack)?;
-        let (print, end) = (Print::of(segment), segment.seq.wrapping_add(segment.len));
-        let leads = segment.seq == self.stream.next && lane.ack == self.ack;
-        if leads {
-            let mut others = list.iter().enumerate().filter(|(other, _)| *other != at);
-            if others.any(|(_, lane)| lane.missed > 0 && now_us.wrapping_sub(lane.since_us) > lag_us) {
-                return None;
-            }
-            list.iter_mut().for_each(|lane| lane.miss(now_us));
-            list[at].owed = 0;
-        } else {
-            let follows = lane.owed > 0
-                && !after(end, self.stream.next)
-                && !after(segment.ack, self.ack)
-                && !after(segment.ts_val, self.ts_val)
-                && now_us.wrapping_sub(self.last_us) <= lag_us
-                && (segment.len == 0 || !self.stream.has_holes());
-            if !follows {
+        let print = Print::of(segment);
+        let seen = Seen::of_ordinary(segment, &lane.stream, lane.ack, print == lane.print)?;
+        let end = segment.seq.wrapping_add(segment.len);
+        let at_edge = segment.seq == self.stream.next;
+        let is_newest = (at_edge && segment.len > 0)
+            || after(segment.ack, self.ack)
+            || (segment.marks.any(Marks::TIMESTAMPS)
+                && self.shown.contains(Shown::TIMESTAMPS)
+                && after(segment.ts_val, self.ts_val));
+        let is_copy = !is_newest && lane.owed > 0 && now_us.wrapping_sub(self.last_us) <= lag_us;
+        if is_copy {
+            if after(end, self.stream.next) || (segment.len > 0 && !self.stream.holds(segment)) {
                 return None;
             }
             list[at].owed -= 1;
             lanes.copies = lanes.copies.wrapping_add(1);
             lanes.copied_bytes = lanes.copied_bytes.wrapping_add(segment.len.into());
+        } else {
+            let is_overdue = |lane: &Lane| lane.missed > 0 && now_us.wrapping_sub(lane.since_us) > lag_us;
+            if !at_edge || after(self.ack, segment.ack) || list.iter().any(is_overdue) {
+                return None;
+            }
+            list.iter_mut().for_each(|lane| lane.miss(now_us));
+            list[at].owed = 0;
         }
-        list[at].stream.next = end;
-        list[at].note_latest(segment, print);
-        if leads {
-            self.advance(segment, print);
+        let lane = &mut list[at];
+        (lane.stream.next, lane.ack) = (end, segment.ack);
+        (lane.print, lane.since_us, lane.missed) = (print, now_us, 0);
+        if !is_copy {
+            (self.stream.next, self.ack) = (end, segment.ack);
+            self.note_latest(segment, print);
         }
         Some(if (tap, segment.ttl) == (self.tap, self.ttl) { seen } else { Seen::default() })
     }

@@ -1,0 +1,116 @@
+//! What the inference costs on generated traffic, apart from any table: CPU time per call and bytes per connection.
+//!
+//!     cargo run --release -p crosstap-tcp --example cost -- [PROFILE]
+
+use std::collections::HashMap;
+use std::hint::black_box;
+
+use crosstap_packet::{FlowKey, Parser, Segment, TapId};
+use crosstap_tcp::{Connection, HalfOpen, Rules};
+use crosstap_traffic::{Block, Profile, Traffic};
+
+const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+const REPEATS: usize = 7;
+
+type Sightings = Vec<(TapId, Segment)>;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let profile = std::env::args()
+        .nth(1)
+        .unwrap_or("carrier,seed=5,pps=300k,established=0,duration=15s,reuse=0%".into());
+    let flows = generate(&profile.parse()?);
+    let (compact, full): (Vec<_>, Vec<_>) =
+        flows.iter().partition(|(_, sightings)| half_open(sightings).is_some());
+    let connections: Vec<_> = full.iter().map(|(_, sightings)| connection(sightings)).collect();
+    let half_opens: Vec<_> = compact.iter().filter_map(|(_, sightings)| half_open(sightings)).collect();
+    let bare = connections.iter().filter(|connection| connection.is_half_open()).count();
+    println!("{} handshakes stay compact, and {bare} need the full state", compact.len());
+
+    for (name, taps) in
+        [("one tap for each direction", 0..=2), ("several taps", 3..=usize::MAX), ("all", 0..=usize::MAX)]
+    {
+        let chosen = full.iter().zip(&connections).filter(|((key, _), connection)| {
+            let record = connection.record(key, &RULES);
+            taps.contains(&(record.c2s.taps.len().max(1) + record.s2c.taps.len().max(1)))
+        });
+        let chosen: Vec<_> = chosen.map(|((_, sightings), _)| sightings).collect();
+        let count = chosen.iter().map(|sightings| sightings.len()).sum();
+        time(&format!("try_observe, {name}"), count, || {
+            chosen.iter().for_each(|all| drop(black_box(connection(all))))
+        });
+    }
+    let count = compact.iter().map(|(_, sightings)| sightings.len()).sum();
+    time("HalfOpen::try_observe", count, || {
+        compact.iter().for_each(|(_, all)| _ = black_box(half_open(all)))
+    });
+    time("HalfOpen::record", compact.len(), || {
+        half_opens
+            .iter()
+            .zip(&compact)
+            .for_each(|(state, (key, _))| _ = black_box(&state.record(key, &RULES)))
+    });
+    time("Connection::record", full.len(), || {
+        connections.iter().zip(&full).for_each(|(state, (key, _))| _ = black_box(&state.record(key, &RULES)))
+    });
+    let mut bytes = Vec::new();
+    time("Connection::encode", full.len(), || {
+        bytes.clear();
+        connections.iter().for_each(|connection| connection.encode(&mut bytes));
+    });
+    time("Connection::decode", full.len(), || {
+        let mut input = &bytes[..];
+        while black_box(Connection::decode(&mut input)).is_some() {}
+    });
+    let heap: usize = connections.iter().map(Connection::heap_bytes).sum();
+    let (fixed, count) = (size_of::<Connection>(), full.len().max(1));
+    println!("a connection: {fixed} B, {} B on the heap, {} B encoded", heap / count, bytes.len() / count);
+    Ok(())
+}
+
+fn generate(profile: &Profile) -> Vec<(FlowKey, Sightings)> {
+    let (traffic, mut flows) = (Traffic::new(profile), HashMap::<FlowKey, Sightings>::new());
+    for index in 0..profile.taps() {
+        let (mut tap, mut block, mut parser, mut more) =
+            (traffic.tap(index), Block::default(), Parser::default(), true);
+        while more {
+            more = tap.fill(&mut block);
+            for packet in block.frames().filter_map(|frame| parser.parse(&frame).ok()) {
+                flows.entry(packet.key).or_default().push((index as TapId, packet.segment));
+            }
+        }
+    }
+    flows.values_mut().for_each(|sightings| sightings.sort_by_key(|(_, segment)| segment.time_us));
+    flows.into_iter().collect()
+}
+
+fn half_open(sightings: &Sightings) -> Option<HalfOpen> {
+    let ((tap, first), rest) = sightings.split_first()?;
+    let mut state = HalfOpen::open(*tap, first, &RULES)?;
+    rest.iter().all(|(tap, segment)| state.try_observe(*tap, segment, &RULES)).then_some(state)
+}
+
+fn connection(sightings: &Sightings) -> Connection {
+    let mut state = Connection::open(sightings[0].0, &sightings[0].1, &RULES);
+    for (tap, segment) in &sightings[1..] {
+        state.try_observe(*tap, segment, &RULES);
+    }
+    state
+}
+
+/// Prints the least CPU time of several runs, for each of `calls`.
+fn time(name: &str, calls: usize, mut run: impl FnMut()) {
+    let once = |_| {
+        let start_ns = cpu_ns();
+        run();
+        cpu_ns() - start_ns
+    };
+    let least_ns = (0..REPEATS).map(once).min().unwrap_or(0);
+    println!("{:6.1} ns  {name} ({calls} calls)", least_ns as f64 / calls as f64);
+}
+
+fn cpu_ns() -> i64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a live timespec, which the call only writes to.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
+}

@@ -1,0 +1,88 @@
+//! A half-open connection's record, without the detour through the full state.
+
+use crosstap_packet::FlowKey;
+use crosstap_record::{Direction, Ending, Handshake, Record, Taps};
+
+use super::packing::Leg;
+use super::{HalfOpen, UNTIMED};
+use crate::{Rules, outcome};
+
+impl HalfOpen {
+    /// The same as [`crate::Connection::record`] of the promoted connection.
+    #[inline]
+    pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
+        let (head, [client, server], [client_isn, server_isn]) = (self.head, self.legs, self.isns);
+        let (answered, refused) = (server.packets() > 0, head.refused() == 1);
+        let c2s = direction(client, client.packets().saturating_sub(1 + head.abandoned()), Some(client_isn));
+        let s2c = match answered && !refused {
+            true => direction(server, server.packets() - 1, Some(server_isn)),
+            false => direction(server, 0, None),
+        };
+        let server_rtt_us = self.server_rtt_us(rules);
+        let rtt_taps = server_rtt_us.map(|_| (client.tap(0), server.tap(0)));
+        Record {
+            client: key.endpoint(self.client()),
+            server: key.endpoint(self.client().other()),
+            roles_guessed: false,
+            client_isn: Some(client_isn),
+            first_seen_us: self.first_seen_us(),
+            last_seen_us: self.last_seen_us(),
+            handshake: match (answered, refused) {
+                (false, _) => Handshake::Unanswered,
+                (true, true) => Handshake::Refused,
+                (true, false) => Handshake::HalfOpen,
+            },
+            ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
+            path: outcome::path(&c2s.taps, &s2c.taps, answered),
+            partial_reasons: Default::default(),
+            missing_taps: Taps::new(),
+            handshake_rtt_us: None,
+            rtt_min_us: None,
+            rtt_mean_us: None,
+            rtt_max_us: None,
+            rtt_samples: 0,
+            client_rtt_us: None,
+            server_rtt_us,
+            rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
+            rtt_taps,
+            c2s,
+            s2c,
+        }
+    }
+
+    #[inline]
+    fn server_rtt_us(&self, rules: &Rules) -> Option<i32> {
+        let (head, [client, server], reply_us) = (self.head, self.legs, self.reply_us());
+        if client.packets() != 1 + head.abandoned() || server.packets() == 0 || reply_us == UNTIMED {
+            return None;
+        }
+        if head.server_first() == 0 {
+            return Some(reply_us as i32);
+        }
+        let credible = (client.tap(0) != server.tap(0) || reply_us == 0) && reply_us <= rules.lag_us().into();
+        credible.then_some(-(reply_us as i32))
+    }
+}
+
+#[inline(always)]
+fn direction(leg: Leg, resent: u64, isn: Option<u32>) -> Direction {
+    let count = leg.tap_count() as usize;
+    let mut taps = [leg.tap(0), leg.tap(1), leg.tap(2), 0, 0, 0, 0, 0];
+    if count > 1 {
+        taps[..count].sort_unstable();
+    }
+    let zero = (leg.packets() > 0).then_some(0);
+    Direction {
+        sightings: leg.sightings(),
+        packets: leg.packets(),
+        taps: Taps::from_buf_and_len(taps, count),
+        retransmissions: zero.map(|_| resent as u32),
+        retransmitted_bytes: zero.map(u64::from),
+        reordered: zero,
+        unclassified: zero,
+        zero_windows: zero,
+        first_seq: isn,
+        last_seq: isn.map(|isn| isn.wrapping_add(1)),
+        ..Direction::default()
+    }
+}
