@@ -1,0 +1,61 @@
+use base64::prelude::{BASE64_STANDARD, Engine};
+use crosstap_console::{Console, ConsoleError, Options};
+use crosstap_export::Sink;
+
+use crate::server::Server;
+
+#[tokio::test]
+async fn without_a_password_it_answers_only_as_localhost() {
+    let server = Server::start(None, None).await;
+    for (headers, expected) in [
+        ("Host: localhost:8470", 200),
+        ("Host: 127.0.0.1", 200),
+        ("Host: [::1]:8470", 200),
+        ("Host: console.example", 403),
+        ("Host: localhost.example", 403),
+        ("Accept: */*", 403),
+        ("Host: localhost\r\nSec-Fetch-Site: cross-site", 403),
+    ] {
+        assert_eq!(server.get("/api/records", headers).await.0, expected, "{headers}");
+    }
+    let (status, page) = server.get("/", "Host: localhost\r\nSec-Fetch-Site: cross-site").await;
+    assert!(status == 200 && page.contains("default-src 'self'"), "a shared link opens: {page}");
+}
+
+#[tokio::test]
+async fn with_a_password_every_path_needs_it() {
+    let server = Server::start(Some("correct:horse battery"), None).await;
+    let with = |credentials| {
+        format!("Host: console.example\r\nAuthorization: Basic {}", BASE64_STANDARD.encode(credentials))
+    };
+    for path in ["/", "/api/records", "/api/report/loss", "/api/status", "/api/sink"] {
+        assert_eq!(server.get(path, "Host: localhost").await.0, 401);
+        assert_eq!(server.get(path, &with("anyone:correct")).await.0, 401);
+        assert_eq!(server.get(path, &with("anyone:correct:horse battery")).await.0, 200);
+    }
+}
+
+#[tokio::test]
+async fn it_refuses_to_start_exposed() {
+    let dir = tempfile::tempdir().unwrap();
+    let bind = async |listen: &str, password: Option<&str>| {
+        let (sink, listen) = (Sink::open(dir.path().to_str().unwrap()).unwrap(), listen.parse().unwrap());
+        Console::bind(Options { sink, listen, password: password.map(String::from), status: None }).await
+    };
+    assert!(matches!(bind("0.0.0.0:0", None).await, Err(ConsoleError::Exposed(_))));
+    assert!(matches!(bind("127.0.0.1:0", Some("")).await, Err(ConsoleError::WeakPassword)));
+}
+
+#[tokio::test]
+async fn a_bad_parameter_is_named() {
+    let server = Server::start(None, None).await;
+    for (path, cause) in [
+        ("/api/records?address=10.0.0.300", "10.0.0.300"),
+        ("/api/report/loss?from=yesterday", "yesterday"),
+        ("/api/report/loss?help", "--help"),
+        ("/api/report/rtt?by=link", "only the loss report"),
+    ] {
+        let (status, answer) = server.get(path, "Host: localhost").await;
+        assert!(status == 400 && answer.contains(cause), "{answer}");
+    }
+}

@@ -1,0 +1,69 @@
+//! Each view, as headless Chromium renders it.
+
+use std::path::Path;
+use std::time::Duration;
+
+use crosstap_record::Path as Route;
+use crosstap_testkit::find_program;
+use serde_json::json;
+
+use crate::server::{MARKUP_TAP, Server};
+
+/// The page's document once its scripts have settled.
+async fn render(chromium: &Path, server: &Server, link: &str) -> String {
+    let profile = tempfile::tempdir().unwrap();
+    let mut command = tokio::process::Command::new(chromium);
+    command.args(["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking"]);
+    command.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=10000"]);
+    command.arg(format!("--user-data-dir={}", profile.path().display())).arg("--dump-dom");
+    command.arg(format!("http://{}/{link}", server.address)).kill_on_drop(true);
+    let output = tokio::time::timeout(Duration::from_secs(120), command.output()).await.unwrap().unwrap();
+    let document = String::from_utf8(output.stdout).unwrap();
+    assert!(document.contains("<section>") && !document.contains("cannot be shown"), "{link}: {document}");
+    assert!(
+        !document.contains(&format!(">{MARKUP_TAP}")) && !document.contains("<b id=\"tap\""),
+        "a name became markup"
+    );
+    document
+}
+
+#[tokio::test]
+async fn the_overview_leads_to_the_connections_that_it_counts() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    let overview = render(&chromium, &server, "").await;
+    assert!(overview.contains("<span>Connections</span><b>4K</b>"), "{overview}");
+    assert!(overview.contains("Heat map of 140 taps") && overview.contains("&lt;b id=tap&gt;&amp;"));
+    assert_eq!(overview.matches("class=\"series\"").count(), 4);
+
+    // Taps 0 and 1 are the busiest pair.
+    let start =
+        overview.find("?view=connections&amp;c2s-tap=%3Cb+id%3Dtap%3E%26&amp;s2c-tap=dc2-tap01").unwrap();
+    let link = overview[start..].split('"').next().unwrap().replace("&amp;", "&");
+    let asymmetric = server.records.iter().filter(|record| record.path == Route::Asymmetric);
+    let expected =
+        asymmetric.filter(|record| record.c2s.taps.contains(&0) && record.s2c.taps.contains(&1)).count();
+    assert!(overview[start..].split("</tr>").next().unwrap().ends_with(&format!(">{expected}</td>")));
+    let connections = render(&chromium, &server, &link).await;
+    assert!(connections.contains(&format!("<h2>{expected} connections</h2>")), "{connections}");
+}
+
+#[tokio::test]
+async fn the_health_view_shows_a_dead_node_a_missing_tap_and_a_wrong_clock() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let node = |name, up| json!({"name": name, "site": "dc1", "up": up, "standing": "Active", "load": null});
+    let status = json!({
+        "ready": true, "leader": "n1", "outbox_files": 0, "outbox_bytes": 0,
+        "totals": {"records": 4000, "worst_delay_us": 0},
+        "nodes": [node("n1", true), node("n2", false)],
+        "taps": [{"name": "never-fed", "site": "dc1", "state": "missing"}],
+    });
+    let server =
+        Server::start(None, Some(Box::new(move || Box::pin(std::future::ready(Ok(status.clone())))))).await;
+    let health = render(&chromium, &server, "?view=health&from=2027-01-15T08:00Z&to=2027-01-15T09:00Z").await;
+    assert!(health.contains(">1 of 2<") && health.contains("state bad\">down<"), "{health}");
+    let taps: Vec<&str> = health.rsplit("<tbody>").next().unwrap().split("</tr>").collect();
+    assert!(taps[0].contains("never-fed") && taps[0].contains(">missing<"), "{}", taps[0]);
+    let wrong_clock = taps.iter().find(|tap| tap.contains(">dc2-tap01<")).unwrap();
+    assert!(wrong_clock.rsplit("<td").next().unwrap().contains("class=\"warn\""), "{wrong_clock}");
+}

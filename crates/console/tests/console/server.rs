@@ -1,0 +1,52 @@
+//! A console on loopback, over a few minutes of records from 140 taps.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use crosstap_console::{Console, Options, StatusSource};
+use crosstap_export::{Exporter, Labels, PrefixGroups, Sink, seal};
+use crosstap_record::Record;
+use crosstap_testkit::RecordMaker;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// The busiest tap's name, as a file's name could make it.
+pub const MARKUP_TAP: &str = "<b id=tap>&";
+
+pub struct Server {
+    pub address: SocketAddr,
+    pub records: Vec<Record>,
+    _dir: TempDir,
+}
+
+impl Server {
+    pub async fn start(password: Option<&str>, status: Option<StatusSource>) -> Server {
+        let mut maker = RecordMaker::new(5, 140);
+        (maker.spacing_us, maker.unanswered) = (60_000, 0.3);
+        let mut taps = maker.tap_names_and_sites();
+        taps[0].0 = MARKUP_TAP.to_owned();
+        let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
+        let records: Vec<Record> = maker.take(4000).inspect(|record| exporter.push(record)).collect();
+        let dir = tempfile::tempdir().unwrap();
+        let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+        for file in seal("n1", vec![exporter.cut()]) {
+            sink.put(&file.path, file.bytes).await.unwrap();
+        }
+        let listen = "127.0.0.1:0".parse().unwrap();
+        let console = Console::bind(Options { sink, listen, password: password.map(String::from), status })
+            .await
+            .unwrap();
+        let address = console.address();
+        tokio::spawn(console.serve());
+        Server { address, records, _dir: dir }
+    }
+
+    /// The answer's status code, and the whole answer.
+    pub async fn get(&self, path: &str, headers: &str) -> (u16, String) {
+        let mut stream = tokio::net::TcpStream::connect(self.address).await.unwrap();
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        (answer.split(' ').nth(1).unwrap().parse().unwrap(), answer)
+    }
+}
