@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, TapFiles, name_taps};
-use crosstap_export::PrefixGroups;
 use crosstap_export::text::{Format, RecordPrinter};
 use crosstap_slice::Books;
 use humantime::{format_duration, parse_duration};
@@ -56,7 +55,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let settings = args.settings()?;
-    let groups = args.prefix_groups()?;
+    let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let taps = name_taps(&args.files)?.into_iter().map(TapFiles::open).collect::<anyhow::Result<_>>()?;
     let mut analysis = Analysis::new(taps, settings)?;
@@ -109,12 +108,6 @@ impl Args {
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
             memory_bytes: memory_bytes.try_into()?,
         })
-    }
-
-    fn prefix_groups(&self) -> anyhow::Result<PrefixGroups> {
-        let Some(path) = &self.prefix_groups else { return Ok(PrefixGroups::default()) };
-        let named = || path.display().to_string();
-        PrefixGroups::parse(&std::fs::read_to_string(path).with_context(named)?).with_context(named)
     }
 }
 

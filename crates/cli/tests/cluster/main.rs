@@ -1,6 +1,7 @@
 //! The real binary, end to end: node processes on loopback, fed by real agents.
 
 mod agents;
+mod analyze;
 mod commands;
 mod generated;
 mod harness;

@@ -98,7 +98,7 @@ impl<'a> Run<'a> {
 
     #[inline]
     pub fn segments(&self) -> Segments<'a> {
-        Segments { model: Model::default(), coded: self.coded, at: 0, left: self.packets, step: self.step }
+        Segments { model: Model::BLANK, coded: self.coded, at: 0, left: self.packets, step: self.step }
     }
 }
 

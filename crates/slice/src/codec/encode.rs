@@ -4,6 +4,8 @@
 //! one log, and are put in their places when the step is sealed. So no packet is kept, and each
 //! touches one place in memory besides the index.
 
+use std::ops::Range;
+
 use crosstap_packet::{FlowKey, Packet, prefetch};
 
 use super::bytes::Output;
@@ -45,10 +47,11 @@ pub struct StepEncoder {
     sharding: Sharding,
     index: Index,
     runs: Vec<OpenRun>,
-    /// Positions in `runs`.
-    by_shard: Vec<Vec<u32>>,
+    /// Each run's shard.
+    shards: Vec<u16>,
     log: Vec<Piece>,
-    /// While sealing: each run's place, and one slice's directory.
+    /// While sealing: the runs in shard order, each run's place, and one slice's directory.
+    order: Vec<u32>,
     places: Vec<Place>,
     directory: Buffer,
 }
@@ -60,6 +63,15 @@ struct OpenRun {
     packets: u32,
     key: FlowKey,
     tail: Piece,
+}
+
+impl OpenRun {
+    const BLANK: OpenRun = OpenRun {
+        model: Model::BLANK,
+        packets: 0,
+        key: FlowKey::V4([0; 12]),
+        tail: Piece { bytes: [0; PIECE_BYTES], len: 0, run: 0, offset: 0 },
+    };
 }
 
 /// Some of a run's coded bytes.
@@ -85,11 +97,12 @@ struct Place {
 impl StepEncoder {
     pub fn new(sharding: Sharding) -> StepEncoder {
         StepEncoder {
-            by_shard: vec![Vec::new(); sharding.shards().into()],
             sharding,
             index: Index::default(),
             runs: Vec::new(),
+            shards: Vec::new(),
             log: Vec::new(),
+            order: Vec::new(),
             places: Vec::new(),
             directory: Buffer::default(),
         }
@@ -132,10 +145,11 @@ impl StepEncoder {
     #[inline(always)]
     fn open(&mut self, first: &Packet, step_start_us: u64) {
         let number = self.runs.len() as u32;
-        self.by_shard[usize::from(self.sharding.shard_of(&first.key))].push(number);
-        let tail = Piece { bytes: [0; PIECE_BYTES], len: 0, run: number, offset: 0 };
-        self.runs.push(OpenRun { model: Model::default(), packets: 0, key: first.key, tail });
+        self.shards.push(self.sharding.shard_of(&first.key));
+        // Field by field: a run that is put together first and then copied stalls the CPU.
+        self.runs.push(OpenRun::BLANK);
         let run = &mut self.runs[number as usize];
+        (run.key, run.tail.run) = (first.key, number);
         run.model.write_opening(
             &first.segment,
             step_start_us,
@@ -147,10 +161,12 @@ impl StepEncoder {
     pub fn seal(&mut self) -> Vec<Slice> {
         self.places.resize(self.runs.len(), Place::default());
         let mut slices = Vec::new();
-        for shard in 0..self.by_shard.len() {
-            if !self.by_shard[shard].is_empty() {
-                slices.push((shard as u16, self.lay_out(shard, slices.len() as u32)));
+        let mut start = 0;
+        for (shard, end) in (0..=u16::MAX).zip(self.sort_by_shard()) {
+            if end > start {
+                slices.push((shard, self.lay_out(start..end, slices.len() as u32)));
             }
+            start = end;
         }
         for (at, piece) in self.log.iter().enumerate() {
             if let Some(ahead) = self.log.get(at + LOOK_AHEAD) {
@@ -166,7 +182,9 @@ impl StepEncoder {
         }
         self.index.reset(self.runs.len());
         recycle(&mut self.runs);
+        recycle(&mut self.shards);
         recycle(&mut self.log);
+        recycle(&mut self.order);
         recycle(&mut self.places);
         slices
             .into_iter()
@@ -174,13 +192,26 @@ impl StepEncoder {
             .collect()
     }
 
+    /// Fills `order`, and returns where each shard's runs end in it.
+    fn sort_by_shard(&mut self) -> Vec<usize> {
+        let mut bounds = vec![0; self.sharding.shards().into()];
+        self.shards.iter().for_each(|&shard| bounds[usize::from(shard)] += 1);
+        bounds.iter_mut().fold(0, |start, bound| start + std::mem::replace(bound, start));
+        self.order.resize(self.runs.len(), 0);
+        for (number, &shard) in (0..).zip(&self.shards) {
+            self.order[bounds[usize::from(shard)]] = number;
+            bounds[usize::from(shard)] += 1;
+        }
+        bounds
+    }
+
     /// A shard's slice, with holes for the pieces in the log, and its number of packets.
-    fn lay_out(&mut self, shard: usize, slice: u32) -> (Vec<u8>, u32) {
-        let numbers = &mut self.by_shard[shard];
+    fn lay_out(&mut self, part: Range<usize>, slice: u32) -> (Vec<u8>, u32) {
+        let numbers = &self.order[part.clone()];
         let (mut directory, mut offset, mut packets) = (Directory::default(), HEADER_BYTES as u32, 0);
         self.directory.len = 0;
         for (at, &number) in numbers.iter().enumerate() {
-            if let Some(&ahead) = numbers.get(at + LOOK_AHEAD) {
+            if let Some(&ahead) = self.order.get(part.start + at + LOOK_AHEAD) {
                 let ahead = &self.runs[ahead as usize];
                 prefetch(&ahead.packets);
                 prefetch(&ahead.tail);
@@ -197,7 +228,7 @@ impl StepEncoder {
         let mut bytes = Vec::with_capacity(offset as usize + self.directory.len + PIECE_BYTES);
         bytes.push(VERSION);
         bytes.extend(offset.to_le_bytes());
-        for &number in &*numbers {
+        for &number in numbers {
             let tail = &self.runs[number as usize].tail;
             let start = bytes.len() + tail.offset as usize;
             bytes.resize(start, 0);
@@ -205,7 +236,6 @@ impl StepEncoder {
             bytes.truncate(start + usize::from(tail.len));
         }
         bytes.extend_from_slice(&self.directory.bytes[..self.directory.len]);
-        recycle(numbers);
         (bytes, packets)
     }
 }

@@ -52,7 +52,7 @@ const LEN_BITS: u32 = 11;
 const FLAG_BITS: u32 = 5;
 
 /// What one endpoint's next segment is expected to hold.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Expected {
     seq: u32,
     /// These two are the last segment's: the ACK is expected to advance as it did then.
@@ -86,7 +86,7 @@ impl From<Range<u64>> for Step {
 }
 
 /// The state of one run, kept alike by its writer and its reader.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Model {
     /// From the start of the step to the last segment.
     elapsed_us: u32,
@@ -94,6 +94,8 @@ pub struct Model {
 }
 
 impl Model {
+    pub const BLANK: Model = Model { elapsed_us: 0, sides: [Expected::BLANK; 2] };
+
     /// Begins a run with the parts of its `first` segment that nothing predicts.
     #[inline(always)]
     pub fn write_opening(&mut self, first: &Segment, step_start_us: u64, out: &mut impl Output) {
@@ -127,7 +129,7 @@ impl Model {
     fn open(&mut self, control: u8, ttl: u8, seq: u32, ack: u32, timestamps: u64) {
         let (ts_val, ts_ecr) = (timestamps as u32, (timestamps >> 32) as u32);
         let marks = Marks::TIMESTAMPS.0 * u8::from(timestamps != 0);
-        let both = Expected { flags: Flags::ACK.0, ttl, marks, ..Expected::default() };
+        let both = Expected { flags: Flags::ACK.0, ttl, marks, ..Expected::BLANK };
         let sender = usize::from(control & opening::HIGH_SIDE);
         self.elapsed_us = u32::from(control >> opening::TIME_SHIFT) << 16;
         self.sides[sender] = Expected { seq, ack, ts_val, ts_ecr, ..both };
@@ -226,6 +228,21 @@ impl Model {
 }
 
 impl Expected {
+    const BLANK: Expected = Expected {
+        seq: 0,
+        ack: 0,
+        ack_step: 0,
+        len: 0,
+        ts_val: 0,
+        ts_ecr: 0,
+        window: 0,
+        ip_id: 0,
+        ip_id_step: 0,
+        flags: 0,
+        ttl: 0,
+        marks: 0,
+    };
+
     #[inline(always)]
     fn learn(&mut self, segment: &Segment) {
         let occupied = segment.len.wrapping_add(segment.flags.any(Flags::SYN | Flags::FIN).into());

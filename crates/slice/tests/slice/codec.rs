@@ -1,3 +1,4 @@
+use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_slice::{Encoder, MAX_STEP_US, SliceError, check, runs};
 use rand::prelude::*;
 
@@ -57,4 +58,46 @@ fn an_unknown_version_is_named() {
     assert_eq!(check(&bytes), Ok(1));
     bytes[0] = 9;
     assert_eq!(check(&bytes), Err(SliceError::Version(9)));
+}
+
+#[test]
+fn decoding_in_stretches_of_any_length_gives_the_same_segments() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut packets = random_packets(rng, 500, 0, 1000);
+    let key = packets[0].key;
+    packets.iter_mut().for_each(|packet| packet.key = key);
+    let mut encoder = Encoder::default();
+    let mut segments = runs(encoder.encode(&packets, 0), 0..1_000_000).next().unwrap().segments();
+    let mut decoded = Vec::new();
+    while segments.len() > 0 {
+        let mut row = vec![Segment::default(); rng.random_range(0..40)];
+        let count = segments.fill(&mut row);
+        decoded.extend_from_slice(&row[..count]);
+    }
+    assert_eq!(decoded, by_key(packets)[&key]);
+}
+
+/// The example in docs/slice-format.md. If this fails, the format needs a new version.
+#[test]
+fn the_bytes_are_as_documented() {
+    let (key, _) = FlowKey::of("10.0.0.1:50000".parse().unwrap(), "10.0.0.2:443".parse().unwrap()).unwrap();
+    let first = Segment {
+        seq: 1000,
+        ack: 2000,
+        len: 1400,
+        window: 512,
+        ttl: 64,
+        flags: Flags::ACK,
+        ..Segment::default()
+    };
+    let packets = [(5, 1000), (17, 2400)]
+        .map(|(time_us, seq)| Packet { key, segment: Segment { time_us, seq, ..first } });
+    let expected: [&[u8]; 5] = [
+        &[0x01, 0x17, 0, 0, 0],
+        &[0x02, 0x40, 0xe8, 0x03, 0, 0, 0xd0, 0x07, 0, 0],
+        &[0x48, 0x05, 0x78, 0x05, 0x00, 0x02],
+        &[0x00, 0x0c],
+        &[0x04, 0x12, 10, 0, 0, 1, 0xc3, 0x50, 10, 0, 0, 2, 0x01, 0xbb],
+    ];
+    assert_eq!(Encoder::default().encode(&packets, 0), expected.concat());
 }

@@ -3,4 +3,5 @@
 mod batching;
 mod codec;
 mod packets;
+mod sharding;
 mod spool;
