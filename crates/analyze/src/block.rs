@@ -1,4 +1,4 @@
-//! Parsed packets in reading order, indexed by shard so that every worker can pick out its own.
+//! Parsed packets, sorted by shard so that every worker can pick out its own.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,34 +23,39 @@ fn shard_of(key: &FlowKey) -> u8 {
 }
 
 pub struct Block {
+    /// By shard, and within a shard in reading order.
     packets: Vec<Packet>,
-    /// Indices into `packets`, by shard and then ascending.
-    by_shard: Vec<u16>,
-    /// Where each shard's part of `by_shard` starts.
+    /// For each of `packets`, its position in reading order.
+    positions: Vec<u16>,
+    /// Where each shard's packets start.
     starts: [u16; SHARDS + 1],
+    /// By position.
+    times_us: Vec<u64>,
 }
 
 impl Block {
-    pub fn new(mut packets: Vec<Packet>) -> Block {
-        let shards: Vec<_> = packets.iter().map(|packet| shard_of(&packet.key)).collect();
-        packets.shrink_to_fit();
+    /// Sorts packets that were just read, while they are in the cache.
+    pub fn new(read: &[Packet]) -> Block {
+        let shards: Vec<_> = read.iter().map(|packet| usize::from(shard_of(&packet.key))).collect();
         let mut starts = [0; SHARDS + 1];
         for &shard in &shards {
-            starts[usize::from(shard) + 1] += 1;
+            starts[shard + 1] += 1;
         }
         for shard in 0..SHARDS {
             starts[shard + 1] += starts[shard];
         }
-        let (mut by_shard, mut next) = (vec![0; shards.len()], starts);
-        for (index, shard) in (0..).zip(shards) {
-            by_shard[usize::from(next[usize::from(shard)])] = index;
-            next[usize::from(shard)] += 1;
+        let (mut positions, mut next) = (vec![0; read.len()], starts);
+        for (position, shard) in (0..).zip(shards) {
+            positions[usize::from(next[shard])] = position;
+            next[shard] += 1;
         }
-        Block { packets, by_shard, starts }
+        let packets = positions.iter().map(|&position| read[usize::from(position)]).collect();
+        let times_us = read.iter().map(|packet| packet.segment.time_us).collect();
+        Block { packets, positions, starts, times_us }
     }
 }
 
-/// Consecutive packets of a block.
+/// The packets of a block at some consecutive positions.
 pub struct Piece {
     block: Arc<Block>,
     range: Range<usize>,
@@ -66,23 +71,24 @@ impl Piece {
     }
 
     pub fn span_us(&self) -> Range<u64> {
-        let time_us = |index: usize| self.block.packets[index].segment.time_us;
-        time_us(self.range.start)..time_us(self.range.end - 1) + 1
+        self.block.times_us[self.range.start]..self.block.times_us[self.range.end - 1] + 1
     }
 
     /// Splits off the packets stamped before `end_us`, if there are any.
     pub fn split_before(&mut self, end_us: u64) -> Option<Piece> {
-        let count = self.block.packets[self.range.clone()].partition_point(|p| p.segment.time_us < end_us);
+        let count = self.block.times_us[self.range.clone()].partition_point(|&time_us| time_us < end_us);
         let range = self.range.start..self.range.start + count;
         self.range.start = range.end;
         (count > 0).then(|| Piece { block: self.block.clone(), range })
     }
 
-    pub fn of_shard(&self, shard: usize) -> impl Iterator<Item = &Packet> {
-        let Block { packets, by_shard, starts } = &*self.block;
-        let indices = &by_shard[starts[shard].into()..starts[shard + 1].into()];
-        let [from, to] =
-            [self.range.start, self.range.end].map(|at| indices.partition_point(|&i| usize::from(i) < at));
-        indices[from..to].iter().map(|&index| &packets[usize::from(index)])
+    pub fn of_shard(&self, shard: usize) -> &[Packet] {
+        let Block { packets, positions, starts, .. } = &*self.block;
+        let part = usize::from(starts[shard])..usize::from(starts[shard + 1]);
+        if self.len() == packets.len() {
+            return &packets[part];
+        }
+        let count_before = |end| positions[part.clone()].partition_point(|&position| usize::from(position) < end);
+        &packets[part.clone()][count_before(self.range.start)..count_before(self.range.end)]
     }
 }

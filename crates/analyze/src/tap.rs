@@ -42,6 +42,7 @@ impl Tap {
     /// Reads about `packets` more packets.
     pub(crate) fn read(&mut self, packets: usize) {
         self.inlet.wanted = packets;
+        self.inlet.filling.reserve_exact(packets.min(BLOCK_PACKETS));
         while let Some(source) = &mut self.source
             && !self.inlet.is_full()
         {
@@ -50,6 +51,7 @@ impl Tap {
             }
         }
         self.inlet.seal();
+        self.inlet.filling = Vec::new();
     }
 
     /// Gives up the rest of the source, which becomes a gap.
@@ -150,13 +152,8 @@ impl Inlet {
 
     #[inline(always)]
     fn push(&mut self, packet: Packet) {
-        if self.filling.len() == self.filling.capacity() {
+        if self.filling.len() == BLOCK_PACKETS {
             self.seal();
-            self.filling.reserve_exact(if self.is_full() {
-                BLOCK_PACKETS
-            } else {
-                self.wanted.min(BLOCK_PACKETS)
-            });
         }
         self.filling.push(packet);
     }
@@ -180,7 +177,8 @@ impl Inlet {
 
     fn seal(&mut self) {
         if !self.filling.is_empty() {
-            let block = Block::new(std::mem::take(&mut self.filling));
+            let block = Block::new(&self.filling);
+            self.filling.clear();
             self.queue.push_back(Piece::whole(Arc::new(block)));
         }
     }
