@@ -10,16 +10,11 @@ pub const SHARDS: usize = 64;
 
 /// Not keyed, for the same reason. It guards no table: those have random keys of their own.
 #[inline]
-fn shard_of(key: &FlowKey) -> u8 {
-    fn mix<const N: usize>(key: &[u8; N]) -> u64 {
-        let words = key.as_chunks::<4>().0.iter().map(|&word| u64::from(u32::from_le_bytes(word)));
-        words.fold(0, |hash, word| (hash.rotate_left(26) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15))
-    }
-    let hash = match key {
-        FlowKey::V4(key) => mix(key),
-        FlowKey::V6(key) => mix(key),
-    };
-    (hash >> (u64::BITS - SHARDS.ilog2())) as u8
+fn shard_of(key: &FlowKey) -> usize {
+    let [first, _, middle, _, last, _] = key.words();
+    let mix = |hash: u64, word: u64| (hash.rotate_left(32) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let hash = [first, middle, last, 0].into_iter().fold(0, mix);
+    (hash >> (u64::BITS - SHARDS.ilog2())) as usize
 }
 
 pub struct Block {
@@ -36,7 +31,7 @@ pub struct Block {
 impl Block {
     /// Sorts packets that were just read, while they are in the cache.
     pub fn new(read: &[Packet]) -> Block {
-        let shards: Vec<_> = read.iter().map(|packet| usize::from(shard_of(&packet.key))).collect();
+        let shards: Vec<_> = read.iter().map(|packet| shard_of(&packet.key)).collect();
         let mut starts = [0; SHARDS + 1];
         for &shard in &shards {
             starts[shard + 1] += 1;
@@ -88,7 +83,8 @@ impl Piece {
         if self.len() == packets.len() {
             return &packets[part];
         }
-        let count_before = |end| positions[part.clone()].partition_point(|&position| usize::from(position) < end);
+        let count_before =
+            |end| positions[part.clone()].partition_point(|&position| usize::from(position) < end);
         &packets[part.clone()][count_before(self.range.start)..count_before(self.range.end)]
     }
 }

@@ -72,6 +72,22 @@ impl FlowKey {
         }
     }
 
+    /// Five words that overlap to cover the key, and one for its family. Two keys are equal if these are.
+    /// Hashing or comparing them needs no branch on the family, which no predictor can guess.
+    #[inline(always)]
+    pub fn words(&self) -> [u64; 6] {
+        let bytes = self.as_bytes();
+        let stride = std::hint::select_unpredictable(matches!(self, FlowKey::V4(_)), 1, 7);
+        let word = |at: usize| u64::from_le_bytes(bytes[at * stride..][..8].try_into().expect("eight bytes"));
+        [word(0), word(1), word(2), word(3), word(4), stride as u64]
+    }
+
+    /// `==` without a branch on the family.
+    #[inline(always)]
+    pub fn matches(&self, other: &FlowKey) -> bool {
+        self.words().into_iter().zip(other.words()).fold(0, |differences, (a, b)| differences | a ^ b) == 0
+    }
+
     #[inline]
     pub fn endpoint(&self, side: Side) -> SocketAddr {
         fn at<const N: usize>(key: &[u8], side: Side) -> SocketAddr

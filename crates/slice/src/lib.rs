@@ -7,6 +7,7 @@
 mod batcher;
 mod codec;
 mod feed;
+mod index;
 mod sharding;
 mod spool;
 
@@ -14,5 +15,6 @@ pub use batcher::{Batch, Batcher, Slice};
 pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
 pub use crosstap_packet::prefetch;
 pub use feed::{Books, Feed, Intake};
+pub use index::RunIndex;
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};

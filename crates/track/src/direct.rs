@@ -5,22 +5,21 @@ use std::ops::Range;
 use crosstap_packet::prefetch;
 use crosstap_packet::{FlowKey, Packet, TapId};
 use crosstap_record::Record;
+use crosstap_slice::RunIndex;
 
 use crate::Tracker;
 use crate::family::Sighting;
 
 /// How many packets ahead memory is fetched.
 const LOOK_AHEAD: usize = 8;
-const NONE: u32 = u32::MAX;
 
 /// Working memory for [`Tracker::analyse_packets`]. It carries nothing from call to call.
 #[derive(Default)]
 pub struct PacketScratch {
     keys: Vec<Key>,
-    /// An open-addressed table of positions in `keys`.
-    by_hash: Vec<u32>,
+    index: RunIndex,
     /// For each packet, its hash and then its position in `keys`.
-    key_of: Vec<u64>,
+    key_of: Vec<u32>,
     slots: Vec<u32>,
 }
 
@@ -68,46 +67,34 @@ impl Tracker {
         packets: &[(TapId, &'a Packet)],
         scratch: &mut PacketScratch,
     ) -> Vec<Sighting<'a>> {
-        let PacketScratch { keys, by_hash, key_of, .. } = scratch;
+        let PacketScratch { keys, index, key_of, .. } = scratch;
+        index.reset(keys.len().min(packets.len()));
+        keys.clear();
         key_of.clear();
         key_of.extend(packets.iter().enumerate().map(|(at, (_, packet))| {
-            if let Some(&(_, ahead)) = packets.get(at + 2 * LOOK_AHEAD) {
-                [0, 64, size_of::<Packet>() - 1].iter().for_each(|&offset| {
-                    prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(offset));
-                });
+            if let Some(&(_, ahead)) = packets.get(at + 3 * LOOK_AHEAD) {
+                prefetch(ahead);
+                prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(64));
             }
-            match &packet.key {
-                FlowKey::V4(key) => self.books.hasher.hash(key),
-                FlowKey::V6(key) => self.books.hasher.hash(key),
-            }
+            index.hash(&packet.key)
         }));
-
-        let mask = (2 * packets.len()).next_power_of_two() - 1;
-        by_hash.clear();
-        by_hash.resize(mask + 1, NONE);
-        keys.clear();
         for ((first_packet, (_, packet)), key_of) in (0..).zip(packets).zip(key_of.iter_mut()) {
-            let hash = *key_of;
-            let mut at = hash as usize & mask;
-            loop {
-                match keys.get_mut(by_hash[at] as usize) {
-                    None => {
-                        by_hash[at] = keys.len() as u32;
-                        break keys.push(Key { hash, first_packet, end: 1 });
-                    }
-                    Some(key)
-                        if key.hash == hash && packets[key.first_packet as usize].1.key == packet.key =>
-                    {
-                        break key.end += 1;
-                    }
-                    Some(_) => at = (at + 1) & mask,
-                }
+            let same = |key: usize| packets[keys[key].first_packet as usize].1.key.matches(&packet.key);
+            let key = index.find_or_add(*key_of, same);
+            if key == keys.len() {
+                let hash = match &packet.key {
+                    FlowKey::V4(key) => self.books.hasher.hash(key),
+                    FlowKey::V6(key) => self.books.hasher.hash(key),
+                };
+                keys.push(Key { hash, first_packet, end: 0 });
             }
-            *key_of = by_hash[at].into();
+            keys[key].end += 1;
+            *key_of = key as u32;
         }
 
         keys.iter_mut().fold(0, |start, key| start + std::mem::replace(&mut key.end, start));
-        let mut sightings: Vec<_> = packets.iter().map(|&(tap, packet)| (tap, &packet.segment)).collect();
+        let Some(&(tap, packet)) = packets.first() else { return Vec::new() };
+        let mut sightings = vec![(tap, &packet.segment); packets.len()];
         for (&(tap, packet), &key) in packets.iter().zip(&*key_of) {
             let end = &mut keys[key as usize].end;
             sightings[*end as usize] = (tap, &packet.segment);

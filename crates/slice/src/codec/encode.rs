@@ -10,10 +10,9 @@ use crosstap_packet::{FlowKey, Packet, prefetch};
 
 use super::bytes::Output;
 use super::directory::Directory;
-use super::index::Index;
 use super::model::Model;
 use super::{HEADER_BYTES, VERSION};
-use crate::{Sharding, Slice};
+use crate::{RunIndex, Sharding, Slice};
 
 /// Packets go through each stage so many at a time, while memory is fetched for the next stage.
 pub const GROUP_PACKETS: usize = 64;
@@ -45,7 +44,7 @@ impl Encoder {
 /// Holds the runs of one step after another.
 pub struct StepEncoder {
     sharding: Sharding,
-    index: Index,
+    index: RunIndex,
     runs: Vec<OpenRun>,
     /// Each run's shard.
     shards: Vec<u16>,
@@ -98,7 +97,7 @@ impl StepEncoder {
     pub fn new(sharding: Sharding) -> StepEncoder {
         StepEncoder {
             sharding,
-            index: Index::default(),
+            index: RunIndex::default(),
             runs: Vec::new(),
             shards: Vec::new(),
             log: Vec::new(),
@@ -127,7 +126,7 @@ impl StepEncoder {
             if let Some(&guess) = guesses.get(at + LOOK_AHEAD) {
                 fetch(&self.runs, guess);
             }
-            let number = self.index.find_or_add(hash, |run| self.runs[run].key == packet.key);
+            let number = self.index.find_or_add(hash, |run| self.runs[run].key.matches(&packet.key));
             if number == self.runs.len() {
                 fetch(&self.runs, number + LOOK_AHEAD);
                 self.open(packet, step_start_us);

@@ -4,7 +4,6 @@ mod bytes;
 mod decode;
 mod directory;
 mod encode;
-mod index;
 mod model;
 
 pub use decode::{Run, Runs, Segments, SliceError, check, runs};

@@ -1,4 +1,4 @@
-//! Finds a key's run.
+//! Numbers keys in the order in which they first appear.
 
 use std::hash::{BuildHasher, Hasher};
 
@@ -9,7 +9,7 @@ const MIN_SLOTS: usize = 64;
 
 /// An open-addressed table of run numbers, at most half full, whose slots can be fetched ahead.
 /// Its hash is seeded at random against keys chosen to collide; no slice depends on it.
-pub struct Index {
+pub struct RunIndex {
     seed: RandomState,
     slots: Vec<Slot>,
     len: usize,
@@ -22,13 +22,13 @@ struct Slot {
     run: u32,
 }
 
-impl Default for Index {
-    fn default() -> Index {
-        Index { seed: RandomState::default(), slots: vec![Slot::default(); MIN_SLOTS], len: 0 }
+impl Default for RunIndex {
+    fn default() -> RunIndex {
+        RunIndex { seed: RandomState::default(), slots: vec![Slot::default(); MIN_SLOTS], len: 0 }
     }
 }
 
-impl Index {
+impl RunIndex {
     /// Empties the table, and sizes it for `expected` runs.
     pub fn reset(&mut self, expected: usize) {
         let slots = (2 * expected).next_power_of_two().max(MIN_SLOTS);
@@ -42,9 +42,7 @@ impl Index {
     #[inline(always)]
     pub fn hash(&self, key: &FlowKey) -> u32 {
         let mut hasher = self.seed.build_hasher();
-        let (words, rest) = key.as_bytes().as_chunks::<8>();
-        words.iter().for_each(|word| hasher.write_u64(u64::from_ne_bytes(*word)));
-        hasher.write_u32(u32::from_ne_bytes(rest.try_into().expect("a key ends with half a word")));
+        key.words().into_iter().for_each(|word| hasher.write_u64(word));
         let hash = hasher.finish() as u32 | 1 << 31;
         prefetch(self.slots.as_ptr().wrapping_add(hash as usize & (self.slots.len() - 1)));
         hash
