@@ -4,25 +4,29 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use crosstap_packet::Packet;
 
-use crate::Tap;
 use crate::round::MIN_READ_PACKETS;
+use crate::{Settings, Tap};
 
 const MIB: usize = 1 << 20;
-/// The program's own pages, and its threads' stacks.
-const PROGRAM_BYTES: usize = 12 * MIB;
+/// The program's own pages, and the allocator's partly filled ones.
+const PROGRAM_BYTES: usize = 26 * MIB;
 /// A packet of one round is analysed while one of the next is read. Working on it takes as much again.
 const BYTES_PER_ROUND_PACKET: usize = 3 * size_of::<Packet>();
 const MAX_ROUND_PACKETS: usize = 1 << 18;
 const MAX_OUTPUT_BYTES: usize = 1024 * MIB;
 
+/// The allocator keeps a heap for each thread, so a small budget has room for only a few.
+const BYTES_PER_THREAD: usize = 64 * MIB;
+
 pub struct Budget {
+    pub threads: usize,
     pub round_packets: usize,
     pub output_bytes: usize,
     pub table_bytes: usize,
 }
 
 impl Budget {
-    pub fn divide(memory_bytes: usize, taps: &[Tap]) -> anyhow::Result<Budget> {
+    pub fn divide(Settings { memory_bytes, threads, .. }: Settings, taps: &[Tap]) -> anyhow::Result<Budget> {
         let reader_bytes: usize =
             taps.iter().map(|tap| tap.buffer_bytes + MIN_READ_PACKETS * BYTES_PER_ROUND_PACKET).sum();
         let needed = reader_bytes + (reader_bytes / 4).max(MIB / 4);
@@ -36,8 +40,13 @@ impl Budget {
         let rest = memory_bytes - reader_bytes;
         let round_packets = (rest / 8 / BYTES_PER_ROUND_PACKET).min(MAX_ROUND_PACKETS);
         let output_bytes = (rest / 8).min(MAX_OUTPUT_BYTES);
-        let rest = rest - PROGRAM_BYTES.min(rest / 4) - round_packets * BYTES_PER_ROUND_PACKET - output_bytes;
+        let rest = rest - PROGRAM_BYTES.min(rest / 2) - round_packets * BYTES_PER_ROUND_PACKET - output_bytes;
         // The allocator keeps some of what the tables give back.
-        Ok(Budget { round_packets, output_bytes, table_bytes: rest - rest / 8 })
+        Ok(Budget {
+            threads: threads.min(memory_bytes / BYTES_PER_THREAD).max(1),
+            round_packets,
+            output_bytes,
+            table_bytes: rest - rest / 4,
+        })
     }
 }

@@ -36,8 +36,8 @@ struct Tally {
 /// The number of `lanes` must divide [`SHARDS`].
 pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> anyhow::Result<Outcome> {
     let Analysis { mut taps, settings, mut progress, stop } = analysis;
-    let pool = rayon_core::ThreadPoolBuilder::new().num_threads(settings.threads).build();
-    let pool = pool.with_context(|| format!("cannot start --threads {}", settings.threads))?;
+    let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
+    let pool = pool.with_context(|| format!("cannot start --threads {}", budget.threads))?;
     let scratches: Vec<Mutex<PacketScratch>> =
         (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
     let mut shards: Vec<_> =

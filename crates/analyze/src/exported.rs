@@ -25,7 +25,7 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
     let destination = Destination::claim(address)?;
     let labels = Arc::new(labels);
     // More lanes than threads let a thread that was busy reading still take its share.
-    let wanted = if analysis.settings.threads == 1 { 1 } else { (4 * analysis.settings.threads).min(SHARDS) };
+    let wanted = if budget.threads == 1 { 1 } else { (4 * budget.threads).min(SHARDS) };
     // Sealing copies a lane's bytes, so it may fill only half its room.
     let room_bytes = budget.output_bytes / 2;
     let count = 1 << wanted.min(room_bytes / MIN_LANE_BYTES).max(1).ilog2();

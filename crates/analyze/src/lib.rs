@@ -101,14 +101,14 @@ impl Analysis {
         self,
         mut consume: impl FnMut(&Record) -> anyhow::Result<()> + Send,
     ) -> anyhow::Result<Outcome> {
-        let budget = Budget::divide(self.settings.memory_bytes, &self.taps)?;
+        let budget = Budget::divide(self.settings, &self.taps)?;
         ordered::run(self, &budget, &mut consume)
     }
 
     /// Writes records and summaries to a directory or S3 address that holds none yet.
     /// It blocks, so it must not be called on an async runtime's thread.
     pub fn export(self, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
-        let budget = Budget::divide(self.settings.memory_bytes, &self.taps)?;
+        let budget = Budget::divide(self.settings, &self.taps)?;
         exported::run(self, &budget, address, labels)
     }
 }
