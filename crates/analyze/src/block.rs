@@ -1,7 +1,7 @@
-//! Parsed packets, sorted by shard so that every worker can pick out its own.
+//! Parsed packets in reading order, indexed by shard so that every worker can pick out its own.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crosstap_packet::{FlowKey, Packet};
 
@@ -18,20 +18,21 @@ fn shard_of(key: &FlowKey) -> usize {
 }
 
 pub struct Block {
-    /// By shard, and within a shard in reading order.
     packets: Vec<Packet>,
-    /// For each of `packets`, its position in reading order.
-    positions: Vec<u16>,
-    /// Where each shard's packets start.
-    starts: [u16; SHARDS + 1],
-    /// By position.
-    times_us: Vec<u64>,
+    /// Left to the workers, because one file has only one reader.
+    index: OnceLock<Index>,
 }
 
-impl Block {
-    /// Sorts packets that were just read, while they are in the cache.
-    pub fn new(read: &[Packet]) -> Block {
-        let shards: Vec<_> = read.iter().map(|packet| shard_of(&packet.key)).collect();
+struct Index {
+    /// Positions in the block, by shard and then ascending.
+    positions: Vec<u16>,
+    /// Where each shard's positions start.
+    starts: [u16; SHARDS + 1],
+}
+
+impl Index {
+    fn new(packets: &[Packet]) -> Index {
+        let shards: Vec<_> = packets.iter().map(|packet| shard_of(&packet.key)).collect();
         let mut starts = [0; SHARDS + 1];
         for &shard in &shards {
             starts[shard + 1] += 1;
@@ -39,20 +40,33 @@ impl Block {
         for shard in 0..SHARDS {
             starts[shard + 1] += starts[shard];
         }
-        let (mut positions, mut next) = (vec![0; read.len()], starts);
+        let (mut positions, mut next) = (vec![0; packets.len()], starts);
         for (position, shard) in (0..).zip(shards) {
             positions[usize::from(next[shard])] = position;
             next[shard] += 1;
         }
-        let packets = positions.iter().map(|&position| read[usize::from(position)]).collect();
-        let times_us = read.iter().map(|packet| packet.segment.time_us).collect();
-        Block { packets, positions, starts, times_us }
+        Index { positions, starts }
     }
 }
 
-/// The packets of a block at some consecutive positions.
+impl Block {
+    pub fn new(packets: Vec<Packet>) -> Block {
+        Block { packets, index: OnceLock::new() }
+    }
+
+    /// Does ahead of time what the first call of [`Piece::of_shard`] would.
+    pub fn prepare(&self) {
+        self.index();
+    }
+
+    fn index(&self) -> &Index {
+        self.index.get_or_init(|| Index::new(&self.packets))
+    }
+}
+
+/// Consecutive packets of a block.
 pub struct Piece {
-    block: Arc<Block>,
+    pub block: Arc<Block>,
     range: Range<usize>,
 }
 
@@ -66,25 +80,25 @@ impl Piece {
     }
 
     pub fn span_us(&self) -> Range<u64> {
-        self.block.times_us[self.range.start]..self.block.times_us[self.range.end - 1] + 1
+        let time_us = |position: usize| self.block.packets[position].segment.time_us;
+        time_us(self.range.start)..time_us(self.range.end - 1) + 1
     }
 
     /// Splits off the packets stamped before `end_us`, if there are any.
     pub fn split_before(&mut self, end_us: u64) -> Option<Piece> {
-        let count = self.block.times_us[self.range.clone()].partition_point(|&time_us| time_us < end_us);
+        let count = self.block.packets[self.range.clone()].partition_point(|p| p.segment.time_us < end_us);
         let range = self.range.start..self.range.start + count;
         self.range.start = range.end;
         (count > 0).then(|| Piece { block: self.block.clone(), range })
     }
 
-    pub fn of_shard(&self, shard: usize) -> &[Packet] {
-        let Block { packets, positions, starts, .. } = &*self.block;
-        let part = usize::from(starts[shard])..usize::from(starts[shard + 1]);
-        if self.len() == packets.len() {
-            return &packets[part];
+    pub fn of_shard(&self, shard: usize) -> impl Iterator<Item = &Packet> {
+        let Index { positions, starts } = self.block.index();
+        let mut positions = &positions[starts[shard].into()..starts[shard + 1].into()];
+        if self.len() < self.block.packets.len() {
+            let count_before = |end| positions.partition_point(|&position| usize::from(position) < end);
+            positions = &positions[count_before(self.range.start)..count_before(self.range.end)];
         }
-        let count_before =
-            |end| positions[part.clone()].partition_point(|&position| usize::from(position) < end);
-        &packets[part.clone()][count_before(self.range.start)..count_before(self.range.end)]
+        positions.iter().map(|&position| &self.block.packets[usize::from(position)])
     }
 }

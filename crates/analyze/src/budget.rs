@@ -9,7 +9,7 @@ use crate::{Settings, Tap};
 
 const MIB: usize = 1 << 20;
 /// The program's own pages, and the allocator's partly filled ones.
-const PROGRAM_BYTES: usize = 26 * MIB;
+const PROGRAM_BYTES: usize = 22 * MIB;
 /// A packet of one round is analysed while one of the next is read. Working on it takes as much again.
 const BYTES_PER_ROUND_PACKET: usize = 3 * size_of::<Packet>();
 const MAX_ROUND_PACKETS: usize = 1 << 18;
@@ -46,7 +46,7 @@ impl Budget {
             threads: threads.min(memory_bytes / BYTES_PER_THREAD).max(1),
             round_packets,
             output_bytes,
-            table_bytes: rest - rest / 4,
+            table_bytes: rest - rest / 5,
         })
     }
 }

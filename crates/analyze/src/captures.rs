@@ -10,9 +10,9 @@ use crosstap_capture::{CaptureError, CaptureFile, Fault};
 use crate::inputs::{Kind, STDIN};
 use crate::{Inlet, Tap};
 
-/// What an open capture holds, plain and gzipped.
-const PLAIN_BYTES: usize = 136 << 10;
-const GZIPPED_BYTES: usize = 248 << 10;
+/// What an open capture holds, plain and gzipped: its buffer, and some frames that wait to be sorted.
+const PLAIN_BYTES: usize = 152 << 10;
+const GZIPPED_BYTES: usize = 232 << 10;
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
 /// rotated. Any more, and the two are not one tap's consecutive files.
 const MAX_OVERLAP_US: u64 = 1_000_000;

@@ -8,7 +8,7 @@ use crosstap_record::Record;
 use crosstap_slice::Books;
 use crosstap_track::PacketScratch;
 
-use crate::block::SHARDS;
+use crate::block::{Block, SHARDS};
 use crate::budget::Budget;
 use crate::round::Round;
 use crate::shard::Shard;
@@ -23,7 +23,8 @@ pub trait Lane: Send {
 }
 
 enum Task<'a, L> {
-    Read(&'a mut Tap, usize),
+    Read { tap: &'a mut Tap, packets: usize, prepares: bool },
+    Prepare(&'a Block),
     Analyse(&'a mut [Shard], &'a mut L),
 }
 
@@ -43,6 +44,8 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
     let mut shards: Vec<_> =
         (0..SHARDS).map(|index| Shard::new(index, settings.rules, budget.table_bytes / SHARDS)).collect();
     let shards_per_lane = SHARDS / lanes.len();
+    // With few taps for the threads, reading is what everything waits for.
+    let prepares = budget.threads <= 2 * taps.len();
     let tally = Mutex::new(Tally::default());
     let mut round = Round::default();
     let mut stopped = false;
@@ -50,9 +53,11 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
         let reads = round.next_reads(&taps, budget.round_packets);
         let mut reads: Vec<_> = taps.iter_mut().zip(reads).filter(|(_, packets)| *packets > 0).collect();
         reads.sort_by_key(|(_, packets)| std::cmp::Reverse(*packets));
+        let blocks = round.packets.iter().flat_map(|(_, pieces)| pieces);
         let analyses = shards.chunks_mut(shards_per_lane).zip(&mut *lanes);
         let tasks = Mutex::new(
-            (reads.into_iter().map(|(tap, packets)| Task::Read(tap, packets)))
+            (reads.into_iter().map(|(tap, packets)| Task::Read { tap, packets, prepares }))
+                .chain(blocks.filter(|_| !prepares).map(|piece| Task::Prepare(&piece.block)))
                 .chain(analyses.map(|(shards, lane)| Task::Analyse(shards, lane))),
         );
         pool.broadcast(|thread| {
@@ -90,7 +95,8 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
 impl<L: Lane> Task<'_, L> {
     fn run(self, round: &Round, scratch: &mut PacketScratch, tally: &Mutex<Tally>) {
         match self {
-            Task::Read(tap, packets) => tap.read(packets),
+            Task::Read { tap, packets, prepares } => tap.read(packets, prepares),
+            Task::Prepare(block) => block.prepare(),
             Task::Analyse(shards, lane) => {
                 let mut records = 0;
                 for shard in shards {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use crosstap_export::{Chunk, Exporter, Labels, Sink, layout, seal};
+use crosstap_export::{Chunk, Exporter, Labels, Sink, layout, roll_up, seal};
 use crosstap_record::Record;
 use tokio::runtime::Runtime;
 
@@ -46,6 +46,7 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
     lanes.iter().flat_map(|lane| &lane.held).for_each(|record| exporter.push(record));
     let chunks = lanes.iter_mut().map(|lane| lane.exporter.cut()).chain([exporter.cut()]);
     destination.write("analyze", chunks.collect())?;
+    destination.runtime.block_on(roll_up(&destination.sink))?;
     Ok(outcome)
 }
 

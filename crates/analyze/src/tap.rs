@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_packet::{Frame, Marks, Packet};
+use crosstap_packet::{Frame, Marks, Packet, prefetch};
 use crosstap_slice::{Books, Intake};
 
 use crate::block::{Block, Piece};
@@ -39,10 +39,11 @@ impl Tap {
         self.source.as_ref().map(|_| self.inlet.time_us)
     }
 
-    /// Reads about `packets` more packets.
-    pub(crate) fn read(&mut self, packets: usize) {
+    /// Reads about `packets` more packets. If it `prepares` them, that is cheapest, as they are in
+    /// the cache; if not, other threads can share the work.
+    pub(crate) fn read(&mut self, packets: usize, prepares: bool) {
         self.inlet.wanted = packets;
-        self.inlet.filling.reserve_exact(packets.min(BLOCK_PACKETS));
+        self.inlet.prepares = prepares;
         while let Some(source) = &mut self.source
             && !self.inlet.is_full()
         {
@@ -51,7 +52,6 @@ impl Tap {
             }
         }
         self.inlet.seal();
-        self.inlet.filling = Vec::new();
     }
 
     /// Gives up the rest of the source, which becomes a gap.
@@ -74,6 +74,7 @@ impl Tap {
 pub struct Inlet {
     intake: Intake,
     wanted: usize,
+    prepares: bool,
     filling: Vec<Packet>,
     queue: VecDeque<Piece>,
     time_us: u64,
@@ -89,6 +90,7 @@ impl Inlet {
         Inlet {
             intake: Intake::default(),
             wanted: 0,
+            prepares: true,
             filling: Vec::new(),
             queue: VecDeque::new(),
             time_us: 0,
@@ -152,9 +154,15 @@ impl Inlet {
 
     #[inline(always)]
     fn push(&mut self, packet: Packet) {
-        if self.filling.len() == BLOCK_PACKETS {
+        if self.filling.len() == self.filling.capacity() {
             self.seal();
+            self.filling.reserve_exact(if self.is_full() {
+                BLOCK_PACKETS
+            } else {
+                self.wanted.min(BLOCK_PACKETS)
+            });
         }
+        prefetch(self.filling.as_ptr().wrapping_add(self.filling.len() + 8));
         self.filling.push(packet);
     }
 
@@ -177,8 +185,11 @@ impl Inlet {
 
     fn seal(&mut self) {
         if !self.filling.is_empty() {
-            let block = Block::new(&self.filling);
-            self.filling.clear();
+            self.filling.shrink_to_fit();
+            let block = Block::new(std::mem::take(&mut self.filling));
+            if self.prepares {
+                block.prepare();
+            }
             self.queue.push_back(Piece::whole(Arc::new(block)));
         }
     }

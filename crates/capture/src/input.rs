@@ -4,8 +4,9 @@ use std::io::{self, BufReader, Cursor, Read};
 
 use flate2::bufread::MultiGzDecoder;
 
-/// Small enough to stay in the core's own cache between the read and the parse.
-const BUFFER_BYTES: usize = 128 << 10;
+/// Small enough to stay in the core's own cache between the read and the parse, and to have
+/// a thousand files open.
+const BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct Input {
     reader: Box<dyn Read + Send>,

@@ -136,6 +136,9 @@ impl Timeline {
         let is_empty = self.unjudged.is_empty() && self.sorter.first_us().is_none();
         self.passing =
             is_empty && self.calm_needed == 0 && self.clock_us.is_some() && self.given_us == self.now_us();
+        if self.passing {
+            (self.unjudged, self.sorter) = Default::default();
+        }
         self.released = first;
         true
     }

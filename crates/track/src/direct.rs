@@ -74,7 +74,8 @@ impl Tracker {
         key_of.extend(packets.iter().enumerate().map(|(at, (_, packet))| {
             if let Some(&(_, ahead)) = packets.get(at + 3 * LOOK_AHEAD) {
                 prefetch(ahead);
-                prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(64));
+                prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(size_of::<Packet>() / 2));
+                prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(size_of::<Packet>() - 1));
             }
             index.hash(&packet.key)
         }));

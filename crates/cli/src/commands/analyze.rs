@@ -16,9 +16,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 const MAX_SKEW: Duration = Duration::from_secs(60);
-/// The allocator's half-empty huge pages would overrun a smaller budget.
-#[cfg(target_os = "linux")]
-const HUGE_PAGES_FROM_BYTES: usize = 2 << 30;
+/// A budget from this size on has room for what the allocator keeps in hand to be fast.
+const ROOMY_BYTES: usize = 2 << 30;
 /// With more taps than this, only the total of the books is shown.
 const MAX_TAPS_LISTED: usize = 20;
 
@@ -59,9 +58,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let settings = args.settings()?;
     let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
-    #[cfg(target_os = "linux")]
-    if settings.memory_bytes < HUGE_PAGES_FROM_BYTES {
-        rustix::thread::disable_transparent_huge_pages(true).context("cannot turn huge pages off")?;
+    if settings.memory_bytes < ROOMY_BYTES {
+        keep_no_spare_memory()?;
     }
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let taps = name_taps(&args.files)?.into_iter().map(TapFiles::open).collect::<anyhow::Result<_>>()?;
@@ -116,6 +114,13 @@ impl Args {
             memory_bytes: memory_bytes.try_into()?,
         })
     }
+}
+
+fn keep_no_spare_memory() -> anyhow::Result<()> {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).context("cannot turn huge pages off")?;
+    Ok(())
 }
 
 fn progress_printer() -> impl FnMut(Progress) + Send {
