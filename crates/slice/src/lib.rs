@@ -13,7 +13,6 @@ mod spool;
 
 pub use batcher::{Batch, Batcher, Slice};
 pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
-pub use crosstap_packet::prefetch;
 pub use feed::{Books, Feed, Intake};
 pub use index::RunIndex;
 pub use sharding::Sharding;
