@@ -97,14 +97,14 @@ pub async fn keep_up(sink: Sink, node: Handle) {
 
 fn health(status: &Status) -> Vec<TapHealth> {
     let taps = status.taps.iter().filter(|tap| tap.state != TapState::Retired).map(|tap| {
-        let books = tap.books.clone().unwrap_or_default();
+        let books = tap.books.as_ref();
         TapHealth {
             tap: tap.name.clone(),
             site: tap.site.clone(),
-            lag_us: tap.lag_us.unwrap_or(0),
+            lag_us: tap.lag_us,
             gap_us: tap.gap_us,
-            refused: books.refused,
-            dropped: books.dropped + books.capture_drops,
+            refused: books.map(|books| books.refused),
+            dropped: books.map(|books| books.dropped + books.capture_drops),
         }
     });
     taps.collect()

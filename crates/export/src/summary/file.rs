@@ -7,7 +7,7 @@ use super::{HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Summary, T
 use crate::{ExportFile, FormatError, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
@@ -23,18 +23,19 @@ struct Contents<'a> {
 }
 
 /// How a tap's feed is doing. The last three are running totals, which may start again from zero.
+/// So what is not known must be `None`: a zero would pass for a new start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TapHealth {
     pub tap: String,
     pub site: String,
     /// How far the tap's watermark is behind the other taps'.
-    pub lag_us: u64,
+    pub lag_us: Option<u64>,
     /// Capture time for which the cluster lacks some of the tap's packets.
     pub gap_us: u64,
     /// Packets that reached the cluster too late.
-    pub refused: u64,
+    pub refused: Option<u64>,
     /// Packets lost at the tap, in its capture ring or its buffer.
-    pub dropped: u64,
+    pub dropped: Option<u64>,
 }
 
 /// A summary file with one sample for each tap. `name` is unique to the call; `time_us` is capture time.

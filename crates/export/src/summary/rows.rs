@@ -190,9 +190,9 @@ impl Merge for Link {
 pub struct HealthSample {
     pub time_us: u64,
     pub gap_us: u64,
-    pub refused: u64,
-    pub dropped: u64,
-    pub lag_us: u64,
+    pub refused: Option<u64>,
+    pub dropped: Option<u64>,
+    pub lag_us: Option<u64>,
 }
 
 impl Merge for Vec<HealthSample> {

@@ -30,10 +30,15 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
     ];
     for (number, (time, dropped, lag_ms)) in samples.into_iter().enumerate() {
         let (tap, site) = ("quiet".to_owned(), "dc1".to_owned());
-        let health =
-            TapHealth { tap, site, lag_us: lag_ms * 1000, gap_us: dropped * 2000, refused: 0, dropped };
+        let (lag_us, gap_us) = (Some(lag_ms * 1000), dropped * 2000);
+        let health = TapHealth { tap, site, lag_us, gap_us, refused: Some(0), dropped: Some(dropped) };
         let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
-        fixture.publish(&[health_file(&format!("n1-{number}"), time_us, &[health])]).await;
+        fixture
+            .publish(&[health_file(&format!("n1-{number}"), time_us, std::slice::from_ref(&health))])
+            .await;
+        // A new leader has not heard from the agent yet.
+        let unheard = TapHealth { lag_us: None, refused: None, dropped: None, ..health };
+        fixture.publish(&[health_file(&format!("n2-{number}"), time_us + 1, &[unheard])]).await;
     }
     roll_up(&fixture.sink).await.unwrap();
     for (line, expected) in [
