@@ -29,7 +29,8 @@ impl PrefixGroups {
         let mut groups = BTreeMap::<String, u16>::new();
         let mut prefixes = BTreeMap::<IpNet, (u16, usize)>::new();
         let mut names = Vec::new();
-        for (content, line) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
+        let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+        for (content, line) in lines.zip(1..) {
             let fail = |problem| PrefixError { line, problem };
             let Some((prefix, name)) = split_line(content).map_err(fail)? else { continue };
             if prefixes.is_empty() && prefix.eq_ignore_ascii_case("prefix") {
@@ -88,8 +89,10 @@ pub fn parse_prefix(text: &str) -> Result<IpNet, String> {
 /// A line's prefix and name, or `None` if it has no content.
 fn split_line(line: &str) -> Result<Option<(&str, &str)>, String> {
     let separator = |c: char| c.is_whitespace() || matches!(c, ',' | ';');
-    let content = line.split('#').next().unwrap_or_default().trim_matches(separator);
-    if content.chars().all(|c| separator(c) || c == '"') {
+    // Not every `#` starts a remark, or "pool #1" and "pool #2" would silently be one group.
+    let mut remarks = line.match_indices("# ").filter(|&(at, _)| line[..at].ends_with(separator));
+    let content = line[..remarks.next().map_or(line.len(), |(at, _)| at)].trim_matches(separator);
+    if content.starts_with('#') || content.chars().all(|c| separator(c) || c == '"') {
         return Ok(None);
     }
     let Some((prefix, name)) = content.split_once(separator) else {

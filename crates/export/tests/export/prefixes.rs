@@ -10,13 +10,13 @@ fn group<'a>(groups: &'a PrefixGroups, address: &str) -> Option<&'a str> {
 #[test]
 fn a_list_may_be_typed_or_saved_from_a_spreadsheet() {
     let text = "\u{feff}Prefix;Group\r\n# comment\r\n\r\n10.0.0.0/8  mobile north # remark\r\n;\r\n\
-                \"10.1.0.0/16\",\"core\",\r\n10.1.2.3\tDNS\r\n::/0;v6\r\n";
+                \"10.1.0.0/16\",\"core\",\r\n10.1.2.3\tDNS #2\r::/0;v6\r\n";
     let groups = PrefixGroups::parse(text).unwrap();
     let found =
         ["10.0.0.0", "10.1.2.2", "10.1.2.3", "10.2.0.0", "11.0.0.0", "ffff::1"].map(|a| group(&groups, a));
     assert_eq!(
         found,
-        [Some("mobile north"), Some("core"), Some("DNS"), Some("mobile north"), None, Some("v6")]
+        [Some("mobile north"), Some("core"), Some("DNS #2"), Some("mobile north"), None, Some("v6")]
     );
 }
 
