@@ -1,4 +1,4 @@
-//! A multimap from key hash to table slot, at 7 to 9 bytes an entry.
+//! A multimap from key hash to table slot, at 6 to 9 bytes an entry.
 //!
 //! It stores no keys: callers check candidates against their tables, and lend their hashes when it
 //! resizes. It is cut into parts that resize one by one, so no insert ever moves more than one part.
@@ -9,12 +9,11 @@ use crate::cpu::{prefetch, set_bits};
 use crate::hash::scale;
 
 const WAYS: usize = 12;
-/// Mean entries per bucket at which a part grows, after it has resized, and at which it shrinks.
-const GROW_AT: usize = 9;
-const RESIZE_TO: usize = 7;
+/// Mean entries per bucket at which a part grows, and at which it shrinks.
+const GROW_AT: usize = 10;
 const SHRINK_AT: usize = 4;
 /// Mean entries per part at which the index gains a part.
-const PART_ENTRIES: usize = 1 << 15;
+const PART_ENTRIES: usize = 1 << 12;
 
 /// Tells the index the hash of the key in each of its slots.
 pub(crate) trait Hashes {
@@ -130,7 +129,7 @@ impl Index {
     fn rebuild(&mut self, at: usize, entries: &[(u64, u32)]) {
         let part = &mut self.parts[at];
         self.buckets -= std::mem::take(part).buckets.len();
-        part.buckets = vec![Bucket::default(); next_prime(entries.len() / RESIZE_TO + 1)].into();
+        part.buckets = vec![Bucket::default(); buckets_for(entries.len())].into();
         self.buckets += part.buckets.len();
         // Counting spares reading back tags that were just written, which stalls the processor.
         let mut filled = vec![0u8; part.buckets.len()];
@@ -253,8 +252,18 @@ fn probe(hash: u64, buckets: usize) -> impl Iterator<Item = usize> {
     })
 }
 
-fn next_prime(from: usize) -> usize {
-    (from.max(2)..).find(|&n| (2..=n.isqrt()).all(|divisor| n % divisor != 0)).expect("primes never end")
+/// A prime that gives about seven entries a bucket. A large part stays just below one of the four sizes
+/// per doubling that allocators round up to.
+fn buckets_for(entries: usize) -> usize {
+    let is_prime = |&n: &usize| (2..=n.isqrt()).all(|divisor| n % divisor != 0);
+    let wanted = entries * 4 / 29;
+    let prime = if wanted < 256 {
+        (wanted.max(2)..).find(is_prime)
+    } else {
+        let low_bits = wanted.ilog2() - 2;
+        (2..wanted >> low_bits << low_bits).rev().find(is_prime)
+    };
+    prime.expect("there are primes on both sides")
 }
 
 #[cfg(test)]
@@ -277,6 +286,14 @@ mod tests {
         index.candidates(hashes.hash_of(slot), |candidate| found += u32::from(candidate == slot));
         assert!(found <= 1);
         found == 1
+    }
+
+    #[test]
+    fn a_resized_part_has_room_and_does_not_shrink_again() {
+        for entries in (0..4 * PART_ENTRIES).step_by(7) {
+            let buckets = buckets_for(entries);
+            assert!(entries < buckets * GROW_AT && entries + 2 * GROW_AT >= buckets * SHRINK_AT);
+        }
     }
 
     #[test]

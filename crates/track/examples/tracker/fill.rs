@@ -5,7 +5,7 @@ use crosstap_slice::Encoder;
 use crosstap_track::{Scratch, Tracker};
 use rand::prelude::*;
 
-use crate::{Cost, HASH_KEY, RULES, resident_bytes};
+use crate::{Cost, HASH_KEY, RULES};
 
 const STEP_US: u64 = 250_000;
 const START_US: u64 = 1_800_000_000_000_000;
@@ -73,13 +73,8 @@ pub fn run(args: &Args) {
         cost.worst_ns as f64 / 1e6,
     );
     trackers.iter_mut().for_each(|tracker| tracker.advance(u64::MAX, &mut |_| {}));
-    // The allocator returns memory after a delay, and only when it is called.
-    for _ in 0..30 {
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        std::hint::black_box(vec![0u8; 1 << 20]);
-    }
     println!(
-        "3 s after expiry: {} B counted a shard, {} MB still resident",
+        "after expiry: {} B counted a shard, {} MB still resident",
         trackers[0].memory_bytes(),
         resident_bytes().saturating_sub(before_bytes) / 1_000_000
     );
@@ -100,4 +95,12 @@ fn connect(args: &Args, rng: &mut StdRng, time_us: u64, packets: &mut Vec<Packet
             Segment { time_us, sender, flags, seq, ack, len, window: 1000, ttl: 60, ..Segment::default() };
         packets.push(Packet { key, segment });
     }
+}
+
+/// The allocator holds freed memory until it is next busy or is asked, so this asks first.
+fn resident_bytes() -> u64 {
+    mimalloc::collect(true);
+    let status = std::fs::read_to_string("/proc/self/status").expect("this benchmark needs Linux");
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() * 1024
 }

@@ -12,7 +12,7 @@ use crosstap_slice::{Feed, Sharding, Slice};
 use crosstap_track::{Scratch, Tracker};
 use crosstap_traffic::{Block, Profile, Traffic};
 
-use crate::{Cost, HASH_KEY, RULES, resident_bytes};
+use crate::{Cost, HASH_KEY, RULES};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,11 +68,10 @@ pub fn run(args: &Args) {
     );
     let trackers = || nodes.iter().flat_map(|node| &node.shards).map(|shard| &shard.tracker);
     println!(
-        "{} half-open and {} established in {} B counted; {} B resident, the generator included",
+        "{} half-open and {} established in {} B counted",
         trackers().map(|tracker| tracker.stats().half_open).sum::<u64>(),
         trackers().map(|tracker| tracker.stats().established).sum::<u64>(),
         trackers().map(Tracker::memory_bytes).sum::<usize>(),
-        resident_bytes(),
     );
     for mut node in nodes {
         node.report((packets - warm_packets) as f64, seconds);
