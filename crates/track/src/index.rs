@@ -256,7 +256,7 @@ fn probe(hash: u64, buckets: usize) -> impl Iterator<Item = usize> {
 /// per doubling that allocators round up to.
 fn buckets_for(entries: usize) -> usize {
     let is_prime = |&n: &usize| (2..=n.isqrt()).all(|divisor| n % divisor != 0);
-    let wanted = entries * 4 / 29;
+    let wanted = (entries * 4).div_ceil(29);
     let prime = if wanted < 256 {
         (wanted.max(2)..).find(is_prime)
     } else {
@@ -290,7 +290,7 @@ mod tests {
 
     #[test]
     fn a_resized_part_has_room_and_does_not_shrink_again() {
-        for entries in (0..4 * PART_ENTRIES).step_by(7) {
+        for entries in 0..4 * PART_ENTRIES {
             let buckets = buckets_for(entries);
             assert!(entries < buckets * GROW_AT && entries + 2 * GROW_AT >= buckets * SHRINK_AT);
         }
