@@ -199,16 +199,17 @@ impl Sides<'_> {
     /// Starts, cancels and completes the two directions' probes.
     #[inline(always)]
     fn time(&mut self, segment: &Segment, seen: Seen, rules: &Rules) {
-        match (seen.data, self.sender.probe.awaits) {
+        match seen.data {
             // Karn's rule: after a retransmission, nobody knows which transmission an ACK answers.
-            (Data::OutOfOrder, _) => self.sender.probe = Probe::default(),
-            (Data::InOrder, Awaits::Nothing)
-                if seen.timed && self.peer.highest_ack().is_none_or(|ack| after(seq::end(segment), ack)) =>
-            {
-                self.sender.probe = Probe::of_data(segment);
-            }
-            (Data::InOrder, Awaits::Data) if !after(self.sender.probe.seq, seq::end(segment)) => {
-                self.complete_early_ack(segment, seen.timed, rules);
+            Data::OutOfOrder => self.sender.probe = Probe::default(),
+            Data::InOrder if self.sender.probe.awaits != Awaits::Ack => {
+                let end = seq::end(segment);
+                if self.sender.probe.awaits == Awaits::Data && !after(self.sender.probe.seq, end) {
+                    self.complete_early_ack(segment, seen.timed, rules);
+                }
+                if seen.timed && self.peer.highest_ack().is_none_or(|ack| after(end, ack)) {
+                    self.sender.probe = Probe::of_data(segment);
+                }
             }
             _ => {}
         }

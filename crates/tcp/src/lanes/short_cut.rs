@@ -18,13 +18,28 @@ impl Sender {
         segment: &Segment,
         rules: &Rules,
     ) -> Option<Seen> {
+        match self.lanes.as_ref()?.list.len() {
+            2 => self.try_among::<2>(tap, segment, rules),
+            3 => self.try_among::<3>(tap, segment, rules),
+            _ => None,
+        }
+    }
+
+    /// The number of lanes is a constant so that the loops over them unroll.
+    #[inline(always)]
+    fn try_among<const LANES: usize>(
+        &mut self,
+        tap: TapId,
+        segment: &Segment,
+        rules: &Rules,
+    ) -> Option<Seen> {
         let lanes =
             self.lanes.as_deref_mut().filter(|lanes| lanes.evidence.is_proof() && lanes.mirror.is_none())?;
-        let list = &mut lanes.list[..];
+        let list: &mut [Lane; LANES] = lanes.list.as_mut_slice().try_into().ok()?;
         let (now_us, lag_us) = (seq::clock(segment), rules.lag_us());
         let at = list.iter().position(|lane| (lane.tap, lane.ttl) == (tap, segment.ttl))?;
         let lane = &list[at];
-        if !(lane.has_position && lane.has_ack) || list.len() < 2 || !list.iter().all(|lane| lane.active) {
+        if !(lane.has_position && lane.has_ack) || !list.iter().all(|lane| lane.active) {
             return None;
         }
         let print = Print::of(segment);
