@@ -39,7 +39,7 @@ impl Sender {
         let (now_us, lag_us) = (seq::clock(segment), rules.lag_us());
         let at = list.iter().position(|lane| (lane.tap, lane.ttl) == (tap, segment.ttl))?;
         let lane = &list[at];
-        if !(lane.has_position && lane.has_ack) || !list.iter().all(|lane| lane.active) {
+        if !(lane.has_position && lane.has_ack && list.iter().all(|lane| lane.active)) {
             return None;
         }
         let print = Print::of(segment);
