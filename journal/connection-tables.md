@@ -8,7 +8,7 @@ follow the load both ways, a shard's budget can be 30 KB, and no call may stall.
 ## Layouts
 `experiments/tracker`, `layouts`: 6 M IPv4 entries in all, steady arrivals and expiry, no decoding and no records. Bytes
 are allocated bytes. Times are wall time of one run on a shared Xeon virtual machine with a load of about 50 on 32 cores,
-so only large differences count.
+so only large differences count. The experiments include the tracker's own source files, and build at commit 12efa07.
 
 | layout | entries a shard | bytes | ns an entry | worst step |
 |---|---|---|---|---|
@@ -47,8 +47,9 @@ analysis and the generator changed between pairs.
 
 Copying a segment straight after decoding it field by field stalls on store forwarding, which was not expected at all.
 
-The aim was 45 ns, and it is missed: about 75 ns with the machine's cores oversubscribed. A profile at 86 ns gave the
-inference about 45%, decoding 20%, and grouping, look-up and merging 28%, spread thinly over cache and branch misses. A
+The aim was 45 ns, and it is missed: about 70 ns with the machine's cores oversubscribed. The profile gives decoding 22%,
+grouping, look-up and merging 30%, and the inference most of the rest. The tracker's part is spread thinly over cache and
+branch misses, with no line above 2.4%. Halving the prefetch distance, or fetching more of each run, changed nothing. A
 lone SYN takes about 300 ns against an aim of 200, with no line above 4%. Not tried: a table that is a ring, so that
 expiry in order of arrival moves nothing.
 
