@@ -6,6 +6,7 @@ mod copies;
 mod driver;
 mod handle;
 mod listener;
+mod metrics;
 mod replica;
 mod reports;
 mod setup;
@@ -78,6 +79,9 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     .await?;
     let services =
         Services { tls: tls.clone(), node, consensus: consensus.clone(), store: Arc::new(store), sink };
+    if let Some(address) = &entry.metrics {
+        metrics::start(address, services.node.clone(), consensus.standing()).await?;
+    }
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);
 

@@ -1,0 +1,202 @@
+//! `/metrics` for Prometheus and `/health`, on the node's `metrics` address.
+//!
+//! Every node describes itself. Only the leader describes the cluster and the taps, so that a sum over
+//! all scraped nodes counts each of them once.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use crosstap_cluster::ledger;
+use crosstap_cluster::status::{Status, TapStatus};
+use crosstap_cluster::wire::Books;
+use crosstap_consensus::Standing;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use crate::handle::Handle;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Well within Prometheus's default of 10 s, so that a stuck node still says that it is.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves for as long as the runtime lives.
+pub async fn start(address: &str, node: Handle, standing: watch::Receiver<Standing>) -> anyhow::Result<()> {
+    let listener =
+        TcpListener::bind(address).await.with_context(|| format!("metrics: cannot listen on {address}"))?;
+    let router = Router::new().route("/metrics", get(metrics)).route("/health", get(health));
+    tokio::spawn(axum::serve(listener, router.with_state(Source { node, standing })).into_future());
+    Ok(())
+}
+
+#[derive(Clone)]
+struct Source {
+    node: Handle,
+    standing: watch::Receiver<Standing>,
+}
+
+impl Source {
+    /// The node's view, or why it has none.
+    async fn status(&self) -> Result<Status, String> {
+        let standing = self.standing.borrow().clone();
+        match standing {
+            Standing::Waiting(reason) => Err(reason),
+            Standing::CatchingUp => Err("it is catching up with the cluster's log".into()),
+            Standing::Ready => (tokio::time::timeout(STATUS_TIMEOUT, self.node.status()).await.ok())
+                .flatten()
+                .ok_or_else(|| "it is checking the sink, or is stalled".into()),
+        }
+    }
+}
+
+async fn health(State(source): State<Source>) -> impl IntoResponse {
+    match source.status().await.and_then(|status| check(&status).map_err(String::from)) {
+        Ok(()) => (StatusCode::OK, "ready\n".into()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
+    }
+}
+
+fn check(status: &Status) -> Result<(), &'static str> {
+    if status.leader.is_none() {
+        Err("it hears no leader")
+    } else if !status.ready {
+        Err("it is joining, or a shard has no running owner")
+    } else {
+        Ok(())
+    }
+}
+
+async fn metrics(State(source): State<Source>) -> impl IntoResponse {
+    let status = source.status().await.ok();
+    let mut page = Page(Registry::with_prefix("crosstap"));
+    let version = vec![("version", env!("CARGO_PKG_VERSION").into())];
+    page.gauges("build_info", "The running release", [(version, 1.0)]);
+    let ready = status.as_ref().is_some_and(|status| check(status).is_ok());
+    page.gauge("node_ready", "Whether this node's health check passes", ready.into());
+    let leads = status.as_ref().filter(|status| status.leader.as_ref() == Some(&status.node));
+    page.gauge("node_leader", "Whether this node leads", leads.is_some().into());
+    if let Some(status) = &status {
+        page.add_node(status);
+    }
+    if let Some(status) = leads {
+        page.add_cluster(status);
+        page.add_taps(&status.taps);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &page.0).expect("a String takes any text");
+    ([(CONTENT_TYPE, OPEN_METRICS)], text)
+}
+
+/// Values are names, which hold nothing that would need escaping.
+type Labels = Vec<(&'static str, String)>;
+
+/// One scrape's metrics. Counters get `_total` appended to their names.
+struct Page(Registry);
+
+impl Page {
+    fn add_node(&mut self, status: &Status) {
+        let Some(me) = status.nodes.iter().find(|node| node.name == status.node) else { return };
+        self.gauge("node_shards", "Shards that this node owns", me.shards as f64);
+        let Some(load) = me.load else { return };
+        let by_state = [("half_open", load.half_open), ("established", load.established)];
+        let by_state = by_state.map(|(state, count)| (vec![("state", state.into())], count as f64));
+        self.gauges("node_connections", "Open connections", by_state);
+        self.gauge("node_table_bytes", "Memory in connection tables", load.table_bytes as f64);
+        self.gauge("node_queued_bytes", "Memory in slices that await analysis", load.queued_bytes as f64);
+        self.gauge("node_budget_bytes", "The memory budget", load.budget_bytes as f64);
+        self.counter("node_analysed_packets", "Packets analysed by this process", load.packets);
+    }
+
+    fn add_cluster(&mut self, status: &Status) {
+        let totals = &status.totals;
+        self.counter("cluster_packets", "Packets committed", totals.packets);
+        self.counter("cluster_records", "Records committed", totals.records);
+        self.counter("cluster_partial_records", "Records marked partial", totals.partial_records);
+        self.counter("cluster_evicted_records", "Records closed by eviction", totals.evicted_records);
+        self.counter("cluster_late_records", "Records that missed their deadline", totals.late_records);
+        self.counter("cluster_committed_bytes", "Bytes committed, one copy of each", totals.committed_bytes);
+        let gauges = [
+            ("worst_delay_seconds", "The longest that a record has taken", seconds(totals.worst_delay_us)),
+            (
+                "committed_seconds",
+                "Capture time that every shard has committed",
+                seconds(status.committed_us),
+            ),
+            ("outbox_files", "Files that the sink does not have yet", status.outbox_files as f64),
+            ("outbox_bytes", "The size of those files", status.outbox_bytes as f64),
+            ("pieces_short_of_copies", "Pieces that lack a copy", status.pieces_short_of_copies as f64),
+            ("unreadable_shards", "Shards with no readable state", status.unreadable_shards.len() as f64),
+            ("unreadable_files", "Outbox files with no readable copy", status.unreadable_files.len() as f64),
+        ];
+        for (name, help, value) in gauges {
+            self.gauge(&format!("cluster_{name}"), help, value);
+        }
+        let members = status.nodes.iter().filter(|node| node.standing != ledger::Standing::Retired);
+        let members = members
+            .map(|node| (vec![("node", node.name.clone()), ("site", node.site.clone())], node.up.into()));
+        self.gauges("cluster_member_up", "Whether the cluster counts on this node", members);
+    }
+
+    fn add_taps(&mut self, taps: &[TapStatus]) {
+        let labels = |tap: &TapStatus| vec![("tap", tap.name.clone()), ("site", tap.site.clone())];
+        let with = |tap, key, value: &str| [labels(tap), vec![(key, value.into())]].concat();
+        let states = taps.iter().map(|tap| (with(tap, "state", tap.state.as_str()), 1.0));
+        self.gauges("tap_state", "1 for the state that the tap is in", states);
+        let lags = taps.iter().filter_map(|tap| Some((labels(tap), seconds(tap.lag_us?))));
+        self.gauges("tap_lag_seconds", "How far the tap is behind the others", lags);
+        let gaps = taps.iter().map(|tap| (labels(tap), seconds(tap.gap_us)));
+        self.counters("tap_gap_seconds", "Capture time that the tap missed, as the mean over shards", gaps);
+
+        let booked = || taps.iter().filter_map(|tap| Some((tap, tap.books.as_ref()?)));
+        let each =
+            |entry: fn(&Books) -> u64| booked().map(move |(tap, books)| (labels(tap), entry(books) as f64));
+        let outcomes = booked().flat_map(|(tap, books)| {
+            let Books { counted, refused, dropped, .. } = *books;
+            [
+                ("counted", counted),
+                ("skipped", books.skipped.total()),
+                ("refused", refused),
+                ("dropped", dropped),
+            ]
+            .map(|(outcome, packets)| (with(tap, "outcome", outcome), packets as f64))
+        });
+        self.counters("tap_packets", "What became of the frames that the agent read", outcomes);
+        self.gauges("tap_pending_packets", "Packets with no answer yet", each(|books| books.pending));
+        self.counters("tap_capture_drops", "Frames lost before the agent", each(|books| books.capture_drops));
+        self.counters("tap_sent_bytes", "Slice bytes sent, resends included", each(|books| books.sent_bytes));
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.gauges(name, help, [(Labels::new(), value)]);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.counters(name, help, [(Labels::new(), value as f64)]);
+    }
+
+    fn gauges(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
+        self.0.register(name, help, family);
+    }
+
+    fn counters(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Counter<f64, AtomicU64>>::default();
+        values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
+        self.0.register(name, help, family);
+    }
+}
+
+fn seconds(us: u64) -> f64 {
+    us as f64 / 1e6
+}
