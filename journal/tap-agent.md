@@ -24,7 +24,9 @@ load of 70 to 90, one run each:
 
 The first takes 20 s of one core for 15 s of traffic, so it cannot be live. Live generated taps use the second, and
 recorded ones keep the first. In the profile, parsing and encoding are about nine tenths of the agent; serialising and
-encrypting together are under 2 ns a packet, so sending slices without a copy was not worth building.
+encrypting together are under 2 ns a packet, so sending slices without a copy was not worth building. A tighter
+loop over a generated block, without the checks for outages and sealed batches, changed nothing: 82 to 89 ns a packet
+against 83 to 90, in three pairs of runs side by side.
 
 ## Clocks
 
@@ -48,4 +50,6 @@ packets to the spool, the tap recovered both times, and records were whole again
 - The capture reader hides a clock's step back by shifting all later frames. After one frame from the future, the next
   good frame looked like the future too and was dropped. Live pipes undo the shift.
 - A pipe that was busy with frames other than TCP was neither quiet nor moving its watermark.
+- Credit counted only bytes. 140 thin recorded taps of 40 minutes put 1.3 M offers before the nodes at once, which starved
+  their reports: they were fenced, and nothing was acknowledged in 40 s. With at most 64 offers ahead it took 43 s in all.
 - A cluster of one node lost its leader after 1.1 s. The first one-node test finished before that, and passed.
