@@ -127,6 +127,7 @@ impl Driver {
                     tokio::spawn(async move { consensus.propose(command).await.is_ok() });
                 }
                 Output::Store { request, node, blobs } => {
+                    let (began, bytes) = (Instant::now(), blobs.iter().map(|b| b.bytes.len()).sum::<usize>());
                     let synced = if node == self.me {
                         let store = store.clone();
                         let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
@@ -134,7 +135,10 @@ impl Driver {
                     } else {
                         self.peers.store(&self.node.ledger().member(node).spec, &blobs).boxed()
                     };
-                    self.answer(synced.map(move |synced| Input::Stored { request, synced }));
+                    self.answer(synced.map(move |synced| {
+                        tracing::debug!(node, bytes, synced, ms = began.elapsed().as_millis(), "stored");
+                        Input::Stored { request, synced }
+                    }));
                 }
                 Output::Fetch { request, node, piece, len } => {
                     let blob = if node == self.me {
@@ -148,7 +152,9 @@ impl Driver {
                 Output::Publish { request, path, bytes } => {
                     let (sink, is_down) = (sink.clone(), self.sink_is_down.clone());
                     self.answer(async move {
+                        let (began, len) = (Instant::now(), bytes.len());
                         let result = sink.put(&path, bytes).await;
+                        tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
                         match (&result, is_down.swap(result.is_err(), Ordering::Relaxed)) {
                             (Err(error), false) => tracing::warn!("records wait in the outbox: {error}"),
                             (Ok(()), true) => tracing::info!("the sink takes records again"),

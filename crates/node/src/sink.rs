@@ -90,7 +90,7 @@ pub async fn keep_up(sink: Sink, node: Handle) {
             recorded = sink.put(&file.path, file.bytes).await.ok().map(|()| status.committed_us);
         }
         if let Err(error) = roll_up(&sink).await {
-            tracing::debug!("cannot roll up summaries: {error}");
+            tracing::warn!("cannot roll up summaries: {error}");
         }
     }
 }
