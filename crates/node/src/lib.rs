@@ -67,6 +67,9 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let to_node = node.clone();
     let store =
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
+    let store = Arc::new(store);
+    let found = store.clone();
+    tokio::task::spawn_blocking(move || found.scrub());
     let genesis = Replica(Arc::new(setup::genesis(config)));
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),
@@ -77,8 +80,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         force_vote: options.force_vote,
     })
     .await?;
-    let services =
-        Services { tls: tls.clone(), node, consensus: consensus.clone(), store: Arc::new(store), sink };
+    let services = Services { tls: tls.clone(), node, consensus: consensus.clone(), store, sink };
     if let Some(address) = &entry.metrics {
         metrics::start(address, services.node.clone(), consensus.standing()).await?;
     }

@@ -84,23 +84,28 @@ impl Store {
 
     pub fn read(&self, piece: PieceId) -> Option<Blob> {
         let places = self.places.lock().expect("no panic under the lock").get(&piece)?.clone();
-        places.into_iter().find_map(|Place { bundle, offset, entry }| {
-            let mut bytes = vec![0; entry.len as usize];
-            let read = File::open(self.path(bundle)).and_then(|file| file.read_exact_at(&mut bytes, offset));
-            let blob = read
-                .ok()
-                .map(|()| Blob::new(piece, bytes.into()))
-                .filter(|blob| blob.checksum == entry.checksum);
-            if blob.is_none() {
-                tracing::warn!(
-                    "a piece in {} cannot be read back; it will be fetched afresh",
-                    self.path(bundle).display()
-                );
-                self.forget(|place| (place.bundle, place.entry.id) == (bundle, piece));
-                (self.notify)(Input::Damaged { bundle, piece });
-            }
-            blob
-        })
+        places.into_iter().find_map(|place| self.read_place(place))
+    }
+
+    /// Reads every piece, so that damage is found while the other copy is still there.
+    pub fn scrub(&self) {
+        let mut places: Vec<_> =
+            self.places.lock().expect("no panic under the lock").values().flatten().copied().collect();
+        places.sort_by_key(|place| (place.bundle, place.offset));
+        places.into_iter().for_each(|place| drop(self.read_place(place)));
+    }
+
+    fn read_place(&self, Place { bundle, offset, entry }: Place) -> Option<Blob> {
+        let (path, piece, mut bytes) = (self.path(bundle), entry.id, vec![0; entry.len as usize]);
+        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, offset));
+        let blob =
+            read.ok().map(|()| Blob::new(piece, bytes.into())).filter(|b| b.checksum == entry.checksum);
+        // A piece that is already forgotten was deleted meanwhile, which is no damage.
+        if blob.is_none() && self.forget(|place| (place.bundle, place.entry.id) == (bundle, piece)) {
+            tracing::warn!("a piece in {} cannot be read back; it will be fetched afresh", path.display());
+            (self.notify)(Input::Damaged { bundle, piece });
+        }
+        blob
     }
 
     pub fn delete(&self, bundles: &[BundleId]) {
@@ -126,11 +131,14 @@ impl Store {
         (self.notify)(Input::Holding { bundle, pieces: entries.iter().map(|entry| entry.id).collect() });
     }
 
-    fn forget(&self, is_gone: impl Fn(&Place) -> bool) {
+    /// Returns whether any place was forgotten.
+    fn forget(&self, is_gone: impl Fn(&Place) -> bool) -> bool {
+        let mut forgot = false;
         self.places.lock().expect("no panic under the lock").retain(|_, places| {
-            places.retain(|place| !is_gone(place));
+            forgot |= places.extract_if(.., |place| is_gone(place)).count() > 0;
             !places.is_empty()
         });
+        forgot
     }
 }
 
@@ -160,7 +168,7 @@ mod tests {
     }
 
     #[test]
-    fn a_reopened_store_serves_intact_pieces_and_reports_a_damaged_one() {
+    fn a_reopened_store_serves_intact_pieces_and_finds_a_damaged_one_unasked() {
         let dir = tempfile::tempdir().unwrap();
         Store::open(dir.path(), drop).unwrap().write(&[blob(1), blob(2)]).unwrap();
         let path = dir.path().join("0.bundle");
@@ -171,9 +179,10 @@ mod tests {
 
         let (sender, inputs) = mpsc::channel();
         let store = Store::open(dir.path(), move |input| sender.send(input).unwrap()).unwrap();
+        store.scrub();
+        let inputs: Vec<_> = inputs.try_iter().collect();
         assert_eq!(store.read(blob(1).id).unwrap().bytes, blob(1).bytes);
         assert!(store.read(blob(2).id).is_none());
-        let inputs: Vec<_> = inputs.try_iter().collect();
         assert!(
             matches!(inputs[..], [Input::Holding { bundle: 0, .. }, Input::Damaged { bundle: 0, piece }] if piece == blob(2).id)
         );
