@@ -13,6 +13,9 @@ use crate::spans::Spans;
 /// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
 pub const MAX_FEED_FRAME_BYTES: usize = 256 << 20;
 
+/// How many offers a tap may have waiting at a node, however small they are. Each costs the node work.
+pub const OFFERS_AHEAD: usize = 48;
+
 /// No capture time is this late (it is in the year 2554), which keeps sums of times from overflowing.
 const MAX_TIME_US: u64 = u64::MAX / 1000;
 
@@ -56,10 +59,10 @@ pub struct Books {
     pub sent_bytes: u64,
 }
 
-/// Covers some shards up to `to_us`. All its packets lie in the grid step that holds `to_us - 1`.
+/// One grid step of some shards, and for each the quiet time that follows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
-    pub to_us: u64,
+    pub step_us: u64,
     /// The tap will never ask about time before this.
     pub settled_us: u64,
     pub parts: Vec<Part>,
@@ -68,7 +71,7 @@ pub struct Offer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub shard: ShardId,
-    /// The part covers this much time before the offer's `to_us`.
+    /// The part covers this much time from the offer's `step_us` on.
     pub covers_us: u64,
     /// Where in that time the tap may have missed packets.
     pub gaps: Spans,
@@ -197,14 +200,14 @@ impl ToNode {
             ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.end.map_or(0, |end| end.until_us)),
             ToNode::Offer(offer) => {
                 for part in &mut offer.parts {
-                    if part.covers_us == 0 || part.covers_us > offer.to_us {
+                    if part.covers_us == 0 || part.covers_us > MAX_TIME_US {
                         return Err(WireError::Time);
                     }
                     if !part.slice.is_empty() {
                         part.packets = crosstap_slice::check(&part.slice)?;
                     }
                 }
-                offer.to_us
+                offer.step_us
             }
         };
         if latest_us > MAX_TIME_US { Err(WireError::Time) } else { Ok(message) }

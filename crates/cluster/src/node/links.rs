@@ -8,12 +8,13 @@ use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
 use crate::ledger::{Command, FeedEnd, ShardId, TapChange};
 use crate::settings::{RETRY_US, SECOND};
-use crate::wire::{Credit, Hello, NodeAddress, Offer, ToTap};
+use crate::wire::{Credit, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToTap};
 
 /// Every node hears the same request from a tap. The leader proposes it; the others wait this long first.
 const LEADER_FIRST_US: u64 = SECOND;
 
 const CREDIT_SLACK_BYTES: u64 = 64 << 20;
+const CREDIT_SLACK_OFFERS: usize = 8 * OFFERS_AHEAD;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -71,21 +72,18 @@ impl Links {
     /// Holds a tap to its credit, with room for what was under way when that last changed.
     pub fn admits(&mut self, cx: &mut Context, id: LinkId, offer: &Offer, credit: Credit) -> bool {
         let Some(link) = self.links.get_mut(&id) else { return false };
-        link.ahead.retain(|&(to_us, _)| to_us > credit.analysed_us + cx.ledger.layout.step_us);
-        let bytes: u64 = offer.parts.iter().map(|part| part.slice.len() as u64).sum();
-        if bytes == 0 {
-            return true;
-        }
-        if link.ahead.iter().map(|&(_, bytes)| bytes).sum::<u64>()
-            > 2 * credit.share_bytes + CREDIT_SLACK_BYTES
-        {
-            tracing::warn!("tap {} has sent more than its credit allows", link.name);
+        link.ahead.retain(|&(step_us, _)| step_us > credit.analysed_us);
+        let ahead_bytes: u64 = link.ahead.iter().map(|&(_, bytes)| bytes).sum();
+        let admitted = offer.step_us == cx.ledger.layout.floor(offer.step_us)
+            && ahead_bytes <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
+            && link.ahead.len() <= CREDIT_SLACK_OFFERS;
+        link.ahead.push((offer.step_us, offer.parts.iter().map(|part| part.slice.len() as u64).sum()));
+        if !admitted {
+            tracing::warn!("tap {} has sent an offer off the grid, or far past its credit", link.name);
             cx.emit(Output::CloseTap { link: id });
             self.close(id);
-            return false;
         }
-        link.ahead.push((offer.to_us, bytes));
-        true
+        admitted
     }
 
     pub fn handle_end(&mut self, link: LinkId, end: Option<FeedEnd>) {

@@ -28,7 +28,7 @@ use shards::Shards;
 use crate::leader::Steward;
 use crate::ledger::{Command, CommitId, Content, Ledger, NodeId, ShardId, Tap};
 use crate::owner::{Done, Job, Outcome, Progress};
-use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND, Tuning};
+use crate::settings::{HEARTBEAT_US, MILLISECOND, RETRY_US, SECOND, Tuning};
 use crate::wire::{Credit, Load, Report, ToNode};
 
 /// A longer break between two inputs means that the process was paused.
@@ -37,6 +37,9 @@ const PAUSE_US: u64 = SECOND;
 /// After a takeover or a give-up, records are short of time: for a while, commits come this often.
 const HURRY_INTERVAL_US: u64 = SECOND / 2;
 const HURRY_US: u64 = 3 * SECOND;
+
+/// Sparse recorded traffic passes thousands of steps a second, and each credit goes to every tap.
+const CREDIT_INTERVAL_US: u64 = 10 * MILLISECOND;
 
 /// Keeps the ledger small through a sink outage. At two files a commit it lasts over an hour.
 const OUTBOX_FILES: usize = 4096;
@@ -58,7 +61,8 @@ pub struct Node {
     next_commit_us: u64,
     hurry_until_us: u64,
     progress: Vec<Progress>,
-    credited_us: u64,
+    /// The position in the last credit sent, and when that was.
+    credited: (u64, u64),
     /// Each tap's part of the memory for waiting slices.
     share_bytes: u64,
     /// Shards that are loaded, but not yet claimed from the taps.
@@ -98,7 +102,7 @@ impl Node {
             next_commit_us: 0,
             hurry_until_us: 0,
             progress: Vec::new(),
-            credited_us: 0,
+            credited: (0, 0),
             share_bytes: 0,
             unclaimed: Vec::new(),
             commit: None,
@@ -170,7 +174,7 @@ impl Node {
     /// Drops everything that is not committed, and asks for a new epoch.
     fn start_over(&mut self) {
         self.nonce = self.nonce.wrapping_add(1).max(1);
-        (self.epoch, self.commit, self.next_boot_us) = (None, None, 0);
+        (self.epoch, self.commit) = (None, None);
         self.shards = Shards::new(self.tuning);
         self.progress = vec![Progress::default(); self.tuning.workers];
         self.unclaimed.clear();
@@ -198,6 +202,7 @@ impl Node {
             self.report();
             self.send_credit();
         }
+        self.renew_credit();
         self.review_links();
         self.drive_commit();
         let leading = self.leader == Some(self.cx.me);
@@ -296,9 +301,7 @@ impl Node {
             }
             Outcome::Progress(progress) => {
                 self.progress[worker] = progress;
-                if self.credit().analysed_us != self.credited_us {
-                    self.send_credit();
-                }
+                self.renew_credit();
             }
             Outcome::Overtaken => return self.start_over(),
             Outcome::Cut(cut) => {
@@ -319,9 +322,16 @@ impl Node {
         }
     }
 
+    fn renew_credit(&mut self) {
+        let (analysed_us, sent_us) = self.credited;
+        if self.cx.now_us >= sent_us + CREDIT_INTERVAL_US && self.credit().analysed_us != analysed_us {
+            self.send_credit();
+        }
+    }
+
     fn send_credit(&mut self) {
         let credit = self.credit();
-        self.credited_us = credit.analysed_us;
+        self.credited = (credit.analysed_us, self.cx.now_us);
         self.links.send_credit(&mut self.cx, credit);
     }
 

@@ -72,14 +72,15 @@ impl Shard {
         })
     }
 
-    /// Queues what is new in a tap's part of an offer that ends at `to_us`.
-    pub fn receive(&mut self, tap: TapId, incarnation: u32, to_us: u64, part: Part) {
-        let Some(new) = self.coverage.receive(tap, incarnation, to_us - part.covers_us..to_us, &part.gaps)
+    /// Queues what is new in a tap's part of an offer for the step at `step_us`.
+    pub fn receive(&mut self, tap: TapId, incarnation: u32, step_us: u64, part: Part) {
+        let Some(new) =
+            self.coverage.receive(tap, incarnation, step_us..step_us + part.covers_us, &part.gaps)
         else {
             return;
         };
-        let step_us = self.layout.floor(to_us - 1);
-        if part.packets > 0 && step_us >= new.start {
+
+        if part.packets > 0 && new.start == step_us {
             self.queued_bytes += part.slice.len() as u64;
             let step = self.queue.entry(step_us).or_default();
             step.packets += u64::from(part.packets);

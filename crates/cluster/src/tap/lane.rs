@@ -76,13 +76,11 @@ impl Lane {
         Some(answer)
     }
 
-    pub fn next_unsent(&self) -> Option<&(u64, Slice)> {
-        self.held.get(self.index_from(self.sent_us))
-    }
-
-    /// Offers the time up to `to_us`, which must hold at most one unsent slice, in its last step.
-    pub fn offer(&mut self, shard: ShardId, to_us: u64) -> Part {
-        let slice = self.next_unsent().filter(|&&(step_us, _)| step_us < to_us).map(|(_, slice)| slice);
+    /// Offers the step at `sent_us`, and the quiet time that follows it.
+    pub fn offer(&mut self, shard: ShardId, captured_us: u64) -> Part {
+        let mut unsent = self.held.range(self.index_from(self.sent_us)..).peekable();
+        let slice = unsent.next_if(|(step_us, _)| *step_us == self.sent_us).map(|(_, slice)| slice);
+        let to_us = unsent.next().map_or(captured_us, |&(step_us, _)| step_us);
         let part = Part {
             shard,
             covers_us: to_us - self.sent_us,

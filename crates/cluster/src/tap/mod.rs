@@ -9,7 +9,7 @@ use lane::{Lane, cost_bytes};
 
 use crate::ledger::{FeedEnd, ShardId};
 use crate::settings::HEARTBEAT_US;
-use crate::wire::{Books, Credit, Heartbeat, Hello, NodeAddress, Offer, ToNode, ToTap};
+use crate::wire::{Books, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToNode, ToTap};
 
 /// An offer takes no further slices past this size, so that heartbeats get their turn.
 const OFFER_BYTES: usize = 2 << 20;
@@ -52,6 +52,13 @@ struct Link {
     next_heartbeat_us: u64,
     /// The part of the backlog that is the cluster's doing. `None` excuses all of it.
     excused_us: Option<u64>,
+}
+
+impl Link {
+    /// The start of the oldest step that one of the node's shards lacks.
+    fn sent_us(&self, lanes: &[Lane], captured_us: u64) -> u64 {
+        self.shards.iter().map(|&shard| lanes[usize::from(shard)].sent_us).fold(captured_us, u64::min)
+    }
 }
 
 /// A slice that has left the buffer.
@@ -244,8 +251,7 @@ impl TapBuffer {
     /// too narrow a link is a lagging tap, but one that the cluster held back is not.
     fn heartbeat(&mut self, node: usize) -> Option<Heartbeat> {
         let link = self.links[node].as_mut()?;
-        let sent_us =
-            link.shards.iter().map(|&s| self.lanes[usize::from(s)].sent_us).fold(self.captured_us, u64::min);
+        let sent_us = link.sent_us(&self.lanes, self.captured_us);
         let backlog_us = self.captured_us - sent_us;
         let excused_us = link.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
         link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
@@ -258,32 +264,28 @@ impl TapBuffer {
     fn offer(&mut self, node: usize) -> Option<Offer> {
         let link = self.links[node].as_mut()?;
         let credit = link.credit?;
-        let unsent = link.shards.iter().filter_map(|&shard| self.lanes[usize::from(shard)].next_unsent());
+        let step_us = link.sent_us(&self.lanes, self.captured_us);
+        if step_us == self.captured_us {
+            return None;
+        }
         let waiting_bytes: u64 = link.waiting.iter().map(|&(_, bytes)| bytes).sum();
-        let to_us = match unsent.map(|&(step_us, _)| step_us).min() {
-            None => self.captured_us,
-            Some(step_us) if step_us <= credit.analysed_us || waiting_bytes < credit.share_bytes => {
-                self.captured_us.min(step_us + self.hello.step_us)
-            }
-            Some(step_us) => {
-                link.excused_us = None;
-                step_us
-            }
-        };
+        let has_credit = waiting_bytes < credit.share_bytes && link.waiting.len() < OFFERS_AHEAD;
+        if step_us > credit.analysed_us && !has_credit {
+            link.excused_us = None;
+            return None;
+        }
         let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
         for &shard in &link.shards {
             let lane = &mut self.lanes[usize::from(shard)];
-            if lane.sent_us < to_us && bytes < OFFER_BYTES {
-                let part = lane.offer(shard, to_us);
+            if lane.sent_us == step_us && bytes < OFFER_BYTES {
+                let part = lane.offer(shard, self.captured_us);
                 (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
                 parts.push(part);
             }
         }
-        if slices > 0 {
-            link.waiting.push((to_us - 1, bytes as u64 + slices * lane::SLICE_OVERHEAD_BYTES));
-        }
+        link.waiting.push((step_us, bytes as u64 + slices * lane::SLICE_OVERHEAD_BYTES));
         self.books.sent_bytes += bytes as u64;
-        (!parts.is_empty()).then_some(Offer { to_us, settled_us: self.settled_us, parts })
+        Some(Offer { step_us, settled_us: self.settled_us, parts })
     }
 
     fn step_of(&self, time_us: u64) -> u64 {
