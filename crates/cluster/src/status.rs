@@ -27,7 +27,8 @@ pub struct Status {
     /// The node that answered.
     pub node: String,
     pub leader: Option<String>,
-    /// Whether that node has joined, there is a leader, and every shard has an owner that is up.
+    /// Whether that node has joined, there is a leader, and every shard has an owner that is up
+    /// and can read it.
     pub ready: bool,
     /// Whether every tap has ended and every record has reached the sink.
     pub finished: bool,

@@ -54,7 +54,10 @@ impl Node {
         Status {
             node: ledger.member(self.cx.me).spec.name.clone(),
             leader: self.leader.map(|node| ledger.member(node).spec.name.clone()),
-            ready: self.epoch.is_some() && self.leader.is_some() && served,
+            ready: self.epoch.is_some()
+                && self.leader.is_some()
+                && served
+                && reports().all(|report| report.unreadable_shards.is_empty()),
             finished: self.epoch.is_some() && ledger.is_finished(),
             shards: ledger.layout.shards,
             committed_us,

@@ -81,6 +81,16 @@ impl Coverage {
         Some(new)
     }
 
+    /// Refuses what a tap has sent of `span` outside the time for which it is declared, and returns the rest.
+    /// No shard waits for such slices, so which of them came in time would be chance, and leave no gap.
+    pub fn confine(&mut self, id: TapId, tap: &Tap, span: Range<u64>) -> Range<u64> {
+        let declared = span.start.max(tap.from_us)..span.end.min(tap.until_us.unwrap_or(u64::MAX));
+        let uncounted = &mut self.accounts[usize::from(id)].uncounted;
+        uncounted.insert(span.start..declared.start.min(span.end));
+        uncounted.insert(declared.end.max(span.start)..span.end);
+        declared
+    }
+
     /// Forgets refusals that the tap has taken note of.
     pub fn settle(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
         let account = &mut self.accounts[usize::from(tap)];

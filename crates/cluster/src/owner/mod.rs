@@ -164,7 +164,7 @@ impl Worker {
                 for part in offer.parts {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
-                    shard.receive(tap, incarnation, offer.step_us, part);
+                    shard.receive(&self.taps, tap, incarnation, offer.step_us, part);
                     shard.coverage.settle(tap, incarnation, offer.settled_us);
                     if shard.is_ready(&self.taps) {
                         self.ready.insert((shard.position_us, id));

@@ -73,14 +73,14 @@ impl Shard {
     }
 
     /// Queues what is new in a tap's part of an offer for the step at `step_us`.
-    pub fn receive(&mut self, tap: TapId, incarnation: u32, step_us: u64, part: Part) {
+    pub fn receive(&mut self, taps: &[Tap], tap: TapId, incarnation: u32, step_us: u64, part: Part) {
         let Some(new) =
             self.coverage.receive(tap, incarnation, step_us..step_us + part.covers_us, &part.gaps)
         else {
             return;
         };
 
-        if part.packets > 0 && new.start == step_us {
+        if self.coverage.confine(tap, &taps[usize::from(tap)], new).contains(&step_us) && part.packets > 0 {
             self.queued_bytes += part.slice.len() as u64;
             let step = self.queue.entry(step_us).or_default();
             step.packets += u64::from(part.packets);
