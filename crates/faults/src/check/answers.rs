@@ -1,0 +1,86 @@
+//! What the taps sent and were told, and whether their books say the same.
+
+use std::collections::HashMap;
+
+use crosstap_agent::history::Event;
+use crosstap_cluster::tap::Verdict as Answer;
+use crosstap_cluster::wire::Books;
+use crosstap_packet::TapId;
+
+use super::{Check, Verdict, into_run};
+use crate::evidence::{Agent, Evidence};
+
+/// A tap, a shard, and the start of a step.
+pub type SliceId = (TapId, u16, u64);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    pub packets: u32,
+    /// Its batch was declared a gap, so it may lack packets.
+    pub lossy: bool,
+    pub answer: Option<Answer>,
+}
+
+pub fn check_books(evidence: &Evidence, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
+    let mut all = HashMap::new();
+    for agent in &evidence.agents {
+        for (id, sent) in check_agent(evidence, agent, verdict) {
+            verdict.acknowledged_packets += packets_with(&sent, Some(Answer::Counted));
+            let is_first = all.insert(id, sent).is_none();
+            verdict.require(is_first, Check::Books, || format!("two agents sent {}", name(evidence, id)));
+        }
+    }
+    for tap in evidence.samples.iter().flat_map(|sample| &sample.status.taps) {
+        let balanced = tap.books.as_ref().is_none_or(balances);
+        verdict.require(balanced, Check::Books, || format!("status showed {}: {:?}", tap.name, tap.books));
+    }
+    all
+}
+
+fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
+    let (mut slices, mut watermark_us, tap) = (HashMap::new(), 0, agent.tap);
+    for event in &agent.events {
+        match *event {
+            Event::Start { .. } => {}
+            Event::Pushed { from_us, to_us, lossy, slices: ref parts, .. } => {
+                verdict.require(from_us == watermark_us, Check::Books, || {
+                    format!("the batches of tap {tap} do not meet at {}", into_run(evidence, from_us))
+                });
+                watermark_us = to_us;
+                let step_us = (to_us - 1) / evidence.step_us() * evidence.step_us();
+                for &(shard, packets) in parts {
+                    slices.insert((tap, shard, step_us), Sent { packets, lossy, answer: None });
+                }
+            }
+            Event::Answer { shard, step_us, packets, verdict: answer, .. } => {
+                let id = (tap, shard, step_us);
+                let sent = slices.get_mut(&id).filter(|sent| sent.packets == packets);
+                let was_awaited = sent.is_some_and(|sent| sent.answer.replace(answer).is_none());
+                verdict.require(was_awaited, Check::Books, || {
+                    format!("{} was answered twice, or not as it was sent", name(evidence, id))
+                });
+            }
+            Event::End { ref books, .. } => {
+                let history = [Some(Answer::Counted), Some(Answer::Refused), Some(Answer::Dropped), None]
+                    .map(|answer| slices.values().map(|sent| packets_with(sent, answer)).sum::<u64>());
+                let agree = history == [books.counted, books.refused, books.dropped, books.pending];
+                verdict.require(agree && balances(books), Check::Books, || {
+                    format!("tap {tap} ended with {books:?}, and its history adds up to {history:?}")
+                });
+            }
+        }
+    }
+    slices
+}
+
+fn packets_with(sent: &Sent, answer: Option<Answer>) -> u64 {
+    if sent.answer == answer { sent.packets.into() } else { 0 }
+}
+
+fn balances(books: &Books) -> bool {
+    books.read == books.skipped.total() + books.counted + books.refused + books.dropped + books.pending
+}
+
+pub fn name(evidence: &Evidence, (tap, shard, step_us): SliceId) -> String {
+    format!("the slice of tap {tap} for shard {shard} at {}", into_run(evidence, step_us))
+}

@@ -1,0 +1,61 @@
+//! What the tester's notes allow. The limits here are the test's own, and do not follow the system's.
+
+use std::ops::Range;
+
+use anyhow::Context;
+use crosstap_cluster::settings::SECOND;
+use crosstap_packet::TapId;
+
+use crate::evidence::{Evidence, Note};
+
+/// What was sent but not committed can go down with a tap or a shard: a commit interval and some slack.
+const UNCOMMITTED_US: u64 = 5 * SECOND;
+/// How long a tap or shard may take to get back in.
+const RETURN_US: u64 = 3 * SECOND;
+
+#[derive(Default)]
+pub struct Excuses {
+    /// The capture time in which a tap may have a gap.
+    pub gaps: Vec<(TapId, Range<u64>)>,
+    pub added: Vec<TapId>,
+    pub retired: Vec<TapId>,
+    pub outages: Vec<Range<u64>>,
+    pub lost_state: Vec<Range<u64>>,
+    pub memory_short: bool,
+}
+
+impl Excuses {
+    pub fn new(evidence: &Evidence) -> anyhow::Result<Excuses> {
+        let labels = crosstap_verify::labels(&evidence.traffic);
+        let id =
+            |tap: &str| labels.tap_id(tap).with_context(|| format!("a note names the unknown tap {tap}"));
+        let widen = |from_us: u64, until_us: u64| from_us - UNCOMMITTED_US..until_us + RETURN_US;
+        let mut excuses = Excuses::default();
+        for note in &evidence.notes {
+            match note {
+                Note::Traffic { .. } | Note::Fault { .. } => {}
+                Note::TapDown { tap, from_us, until_us } => {
+                    excuses.gaps.push((id(tap)?, widen(*from_us, *until_us)));
+                }
+                Note::TapAdded { tap } => excuses.added.push(id(tap)?),
+                Note::TapRetired { tap } => excuses.retired.push(id(tap)?),
+                Note::Outage { from_us, until_us } => excuses.outages.push(*from_us..*until_us),
+                Note::StateLost { from_us, until_us } => excuses.lost_state.push(widen(*from_us, *until_us)),
+                Note::MemoryShort => excuses.memory_short = true,
+            }
+        }
+        Ok(excuses)
+    }
+
+    pub fn allows_gap(&self, tap: TapId, window: &Range<u64>) -> bool {
+        self.gaps.iter().any(|(down, gap)| *down == tap && overlap(gap, window))
+    }
+
+    pub fn allows_lost_state(&self, window: &Range<u64>) -> bool {
+        self.lost_state.iter().any(|lost| overlap(lost, window))
+    }
+}
+
+pub fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+    a.start < b.end && b.start < a.end
+}

@@ -1,0 +1,163 @@
+//! Makes every tap's packets again, to learn what the records must hold.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
+use crosstap_analyze::{Analysis, Rules, Settings, Tap};
+use crosstap_cluster::tap::Verdict as Answer;
+use crosstap_packet::{FlowKey, Packet, TapId};
+use crosstap_record::Record;
+use crosstap_slice::Intake;
+use crosstap_traffic::Block;
+
+use super::answers::{Sent, SliceId, name};
+use super::excuses::Excuses;
+use super::{Check, Verdict};
+use crate::evidence::Evidence;
+
+/// So much that the fault-free run never evicts.
+const REFERENCE_MEMORY_BYTES: usize = 16 << 30;
+
+/// Sightings and then their bytes, from a key's low endpoint and then from its high one.
+pub type Tally = [u64; 4];
+
+#[derive(Default)]
+pub struct Owed {
+    /// The packets that were acknowledged.
+    pub least: Tally,
+    /// Those, and the packets of an agent that died before it heard their answer.
+    pub most: Tally,
+    /// The key may have been open in a shard that an operator abandoned.
+    pub abandoned: bool,
+}
+
+#[derive(Default)]
+pub struct Expected {
+    pub owed: HashMap<FlowKey, Owed>,
+    /// By shard and tap, in order: for each slice that lost packets, the time of one of them.
+    pub lost_us: BTreeMap<(u16, TapId), Vec<u64>>,
+    /// The records of the fault-free run.
+    pub reference: Vec<Record>,
+}
+
+impl Expected {
+    pub fn regenerate(
+        evidence: &Evidence,
+        slices: &HashMap<SliceId, Sent>,
+        excuses: &Excuses,
+        verdict: &mut Verdict,
+    ) -> anyhow::Result<Expected> {
+        let mut expected = Expected::default();
+        let mut unseen = slices.clone();
+        let mut taps = Vec::new();
+        for (tap, name) in (0..).zip(evidence.traffic.tap_names()) {
+            let declared_us = declared_us(evidence, tap, slices, excuses);
+            for_each_slice(evidence, tap, |id, packets| {
+                let sent = unseen.remove(&id);
+                if declared_us.contains(&id.2) || sent.is_some_and(|sent| sent.answer.is_none()) {
+                    expected.take_slice(evidence, id, packets, sent, excuses, verdict);
+                }
+            });
+            taps.push(reference_tap(evidence, tap, name, declared_us));
+        }
+        for id in unseen.into_keys() {
+            verdict.require(false, Check::Books, || format!("{} is not in the traffic", name(evidence, id)));
+        }
+        let max_skew_us = evidence.config.max_skew.as_micros() as u64;
+        let rules = Rules { idle_timeout_us: evidence.idle_us(), max_skew_us };
+        let settings = Settings { rules, threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };
+        Analysis::new(taps, settings)?.for_each(|record| {
+            expected.reference.push(record.clone());
+            Ok(())
+        })?;
+        Ok(expected)
+    }
+
+    fn take_slice(
+        &mut self,
+        evidence: &Evidence,
+        id @ (tap, shard, step_us): SliceId,
+        packets: &[Packet],
+        sent: Option<Sent>,
+        excuses: &Excuses,
+        verdict: &mut Verdict,
+    ) {
+        let (count, answer) =
+            sent.map_or((0, Some(Answer::Dropped)), |sent| (sent.packets as usize, sent.answer));
+        let fits = count == packets.len() || (count < packets.len() && sent.is_none_or(|sent| sent.lossy));
+        verdict.require(fits, Check::Books, || {
+            format!("{} has {count} packets, not {}", name(evidence, id), packets.len())
+        });
+        let is_complete = count == packets.len() && answer == Some(Answer::Counted);
+        let is_excused = || excuses.allows_gap(tap, &(step_us..step_us + evidence.step_us()));
+        verdict.require(is_complete || is_excused(), Check::PartialHasCause, || {
+            format!("{} was not acknowledged, though its tap was up: {sent:?}", name(evidence, id))
+        });
+        // An agent that starts within a step has the step's last packets.
+        let kept = if matches!(answer, None | Some(Answer::Counted)) { count.min(packets.len()) } else { 0 };
+        let (lost, kept) = packets.split_at(packets.len() - kept);
+        if let Some(packet) = lost.first() {
+            self.lost_us.entry((shard, tap)).or_default().push(packet.segment.time_us);
+        }
+        for Packet { key, segment } in kept {
+            let owed = self.owed.entry(*key).or_default();
+            let open_us = segment.time_us..segment.time_us + evidence.idle_us();
+            owed.abandoned |= excuses.allows_lost_state(&open_us);
+            let side = segment.sender as usize;
+            for tally in [Some(&mut owed.most), answer.map(|_| &mut owed.least)].into_iter().flatten() {
+                tally[side] += 1;
+                tally[2 + side] += u64::from(segment.len);
+            }
+        }
+    }
+}
+
+/// The time in which the cluster was meant to hear the tap.
+fn declared_us(
+    evidence: &Evidence,
+    tap: TapId,
+    slices: &HashMap<SliceId, Sent>,
+    excuses: &Excuses,
+) -> Range<u64> {
+    let counted = slices.iter().filter(|(id, sent)| id.0 == tap && sent.answer == Some(Answer::Counted));
+    let steps_us = counted.map(|(id, _)| id.2);
+    let first_us = steps_us.clone().min().filter(|_| excuses.added.contains(&tap));
+    let last_us = steps_us.max().filter(|_| excuses.retired.contains(&tap));
+    first_us.unwrap_or(0)..last_us.map_or(u64::MAX, |last_us| last_us + evidence.step_us())
+}
+
+/// Cuts a tap's packets into slices without the agent's batcher.
+fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId, &[Packet])) {
+    let (mut frames, mut block, mut intake) =
+        (evidence.traffic.tap(tap.into()), Block::default(), Intake::default());
+    let (mut shards, mut step_us) = (vec![Vec::new(); evidence.config.shards.into()], 0);
+    let mut flush = |shards: &mut [Vec<Packet>], step_us| {
+        for (shard, packets) in (0..).zip(shards).filter(|(_, packets)| !packets.is_empty()) {
+            each((tap, shard, step_us), packets);
+            packets.clear();
+        }
+    };
+    while frames.fill(&mut block) {
+        for frame in block.frames() {
+            if frame.time_us >= step_us + evidence.step_us() {
+                flush(&mut shards, step_us);
+                step_us = frame.time_us / evidence.step_us() * evidence.step_us();
+            }
+            let mut packet = Packet::default();
+            if intake.admit(&frame, false, &mut packet) {
+                shards[usize::from(evidence.sharding.shard_of(&packet.key))].push(packet);
+            }
+        }
+    }
+    flush(&mut shards, step_us);
+}
+
+fn reference_tap(evidence: &Evidence, tap: TapId, name: String, declared_us: Range<u64>) -> Tap {
+    let (mut frames, mut block) = (evidence.traffic.tap(tap.into()), Block::default());
+    Tap::new(name, move |inlet| {
+        let more = frames.fill(&mut block);
+        let declared = block.frames().filter(|frame| declared_us.contains(&frame.time_us));
+        declared.for_each(|frame| inlet.frame(&frame, false));
+        more
+    })
+}

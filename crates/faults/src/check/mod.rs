@@ -1,0 +1,121 @@
+//! Judges a run's evidence, with one checker for each promise.
+
+mod answers;
+mod excuses;
+mod expected;
+mod records;
+mod status;
+mod timing;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crosstap_cluster::settings::SECOND;
+use serde::{Deserialize, Serialize};
+
+use crate::evidence::Evidence;
+use excuses::Excuses;
+use expected::Expected;
+
+const EXAMPLES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Check {
+    /// Every tap's books balance, and agree with its history and its traffic.
+    Books,
+    /// Every acknowledged packet is in exactly one record, and no other packet is in any.
+    CountedOnce,
+    /// Every connection has one record, and a file in the sink never changes.
+    OneRecord,
+    /// A record that is not partial equals the fault-free run's.
+    WholeIsRight,
+    /// A record whose time lacks some tap's packets is partial, and names the tap.
+    GapIsMarked,
+    /// Only a tap that was down loses packets, and only near its gap are records partial.
+    PartialHasCause,
+    /// Evictions happen only when memory is short, and show in the record and in `status`.
+    Evictions,
+    /// The totals in `status` are those of the sink, late records included.
+    Status,
+    /// Every record is in the sink on time.
+    Deadline,
+    /// Every shard answers taps again soon after a node has failed.
+    Failover,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Verdict {
+    pub acknowledged_packets: u64,
+    pub records: u64,
+    pub partial_records: u64,
+    /// From a record's last packet to the sink.
+    pub worst_delay_us: u64,
+    pub faults: Vec<Recovery>,
+    /// For each check that failed: how often, and the first few cases.
+    pub failures: BTreeMap<Check, (u64, Vec<String>)>,
+}
+
+/// How the cluster came through one fault.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recovery {
+    pub what: String,
+    /// The longest that any shard left taps without an answer.
+    pub silence_us: u64,
+    /// Among the records that arrived between this fault and the next.
+    pub worst_delay_us: u64,
+}
+
+pub fn check(evidence: &Evidence) -> anyhow::Result<Verdict> {
+    let mut verdict = Verdict::default();
+    let excuses = Excuses::new(evidence)?;
+    let slices = answers::check_books(evidence, &mut verdict);
+    let expected = Expected::regenerate(evidence, &slices, &excuses, &mut verdict)?;
+    records::check(evidence, &expected, &excuses, &mut verdict);
+    timing::check_deadline(evidence, &excuses, &mut verdict);
+    timing::check_failover(evidence, &mut verdict);
+    status::check(evidence, &excuses, &mut verdict);
+    Ok(verdict)
+}
+
+impl Verdict {
+    pub fn passed(&self) -> bool {
+        self.failures.is_empty()
+    }
+
+    fn require(&mut self, holds: bool, check: Check, describe: impl FnOnce() -> String) {
+        if !holds {
+            let (count, examples) = self.failures.entry(check).or_default();
+            *count += 1;
+            examples.extend((examples.len() < EXAMPLES).then(describe));
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Verdict { acknowledged_packets, records, partial_records, .. } = self;
+        write!(
+            f,
+            "{}: {acknowledged_packets} packets, {records} records, {partial_records} partial, worst delay {:.1} s",
+            if self.passed() { "passed" } else { "FAILED" },
+            seconds(self.worst_delay_us)
+        )?;
+        for Recovery { what, silence_us, worst_delay_us } in &self.faults {
+            let (silence, delay) = (seconds(*silence_us), seconds(*worst_delay_us));
+            write!(f, "\n  {what}: no answers for {silence:.1} s, worst delay {delay:.1} s")?;
+        }
+        for (check, (count, examples)) in &self.failures {
+            write!(f, "\n  {check:?} failed {count} times:\n    {}", examples.join("\n    "))?;
+        }
+        Ok(())
+    }
+}
+
+fn seconds(us: u64) -> f64 {
+    us as f64 / SECOND as f64
+}
+
+/// A time as seconds into the traffic.
+fn into_run(evidence: &Evidence, time_us: u64) -> String {
+    format!("{:.3} s", seconds(time_us) - seconds(evidence.profile.start_us()))
+}

@@ -1,0 +1,171 @@
+//! Holds the sink's records against the acknowledged packets and the fault-free run, key by key.
+
+use std::collections::HashMap;
+
+use crosstap_packet::{FlowKey, Side, TapId};
+use crosstap_record::{Ending, PartialReason, Record};
+
+use super::excuses::Excuses;
+use super::expected::{Expected, Owed, Tally};
+use super::{Check, Verdict, into_run};
+use crate::evidence::Evidence;
+
+#[derive(Default)]
+struct Key<'a> {
+    exported: Vec<&'a Record>,
+    reference: Vec<&'a Record>,
+}
+
+struct Judge<'a> {
+    evidence: &'a Evidence,
+    expected: &'a Expected,
+    excuses: &'a Excuses,
+    verdict: &'a mut Verdict,
+}
+
+pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdict: &mut Verdict) {
+    let mut keys: HashMap<FlowKey, Key> = expected.owed.keys().map(|key| (*key, Key::default())).collect();
+    for (record, _) in &evidence.records {
+        keys.entry(key_of(record).0).or_default().exported.push(record);
+        verdict.records += 1;
+        verdict.partial_records += u64::from(!record.partial_reasons.is_empty());
+    }
+    for record in &expected.reference {
+        keys.entry(key_of(record).0).or_default().reference.push(record);
+    }
+    for path in &evidence.altered_files {
+        verdict
+            .require(false, Check::OneRecord, || format!("{path} changed or vanished after it had arrived"));
+    }
+    let mut judge = Judge { evidence, expected, excuses, verdict };
+    for (key, Key { exported, reference }) in &mut keys {
+        exported.sort_by_key(|record| record.first_seen_us);
+        judge.counted_once(key, exported);
+        judge.one_record(exported, reference);
+        for record in exported {
+            judge.whole_is_right(record, reference);
+            judge.gap_is_marked(key, record);
+            judge.partial_has_cause(record, reference);
+        }
+    }
+}
+
+impl Judge<'_> {
+    fn counted_once(&mut self, key: &FlowKey, exported: &[&Record]) {
+        let nothing = Owed::default();
+        let Owed { least, most, abandoned } = self.expected.owed.get(key).unwrap_or(&nothing);
+        let mut held = Tally::default();
+        for record in exported {
+            let client = key_of(record).1;
+            for (side, direction) in [(client, &record.c2s), (client.other(), &record.s2c)] {
+                held[side as usize] += direction.sightings;
+                held[2 + side as usize] += direction.sighted_bytes;
+            }
+        }
+        let fits = (0..held.len()).all(|at| held[at] <= most[at] && (*abandoned || held[at] >= least[at]));
+        self.verdict.require(fits, Check::CountedOnce, || {
+            format!("the {} records of {key:?} hold {held:?}, not {least:?} to {most:?}", exported.len())
+        });
+    }
+
+    /// Only an eviction, or a silence that a gap may have made, splits a connection.
+    fn one_record(&mut self, exported: &[&Record], reference: &[&Record]) {
+        for (at, pair) in exported.windows(2).enumerate() {
+            let (earlier, later) = (pair[0], pair[1]);
+            let is_copy = exported[..=at].contains(&later);
+            let is_split = reference.len() == 1
+                && earlier.ending != Ending::Evicted
+                && later.first_seen_us < earlier.last_seen_us + self.evidence.idle_us();
+            self.verdict.require(!is_copy && !is_split, Check::OneRecord, || {
+                format!(
+                    "one connection is {} and {}",
+                    brief(self.evidence, earlier),
+                    brief(self.evidence, later)
+                )
+            });
+        }
+    }
+
+    fn whole_is_right(&mut self, record: &Record, reference: &[&Record]) {
+        let is_right = !record.partial_reasons.is_empty() || reference.contains(&record);
+        self.verdict.require(is_right, Check::WholeIsRight, || {
+            let nearest =
+                reference.iter().min_by_key(|other| other.first_seen_us.abs_diff(record.first_seen_us));
+            let (got, wanted) =
+                (format!("{record:#?}"), nearest.map_or(String::new(), |r| format!("{r:#?}")));
+            let lines = got.lines().zip(wanted.lines()).filter(|(got, wanted)| got != wanted);
+            let lines: Vec<_> = lines.take(4).map(|(got, wanted)| (got.trim(), wanted.trim())).collect();
+            format!("{} differs from the fault-free record: {lines:?}", brief(self.evidence, record))
+        });
+    }
+
+    fn gap_is_marked(&mut self, key: &FlowKey, record: &Record) {
+        let shard = self.evidence.sharding.shard_of(key);
+        // An evicted record is partial as it is, and closes before it can know of a later gap.
+        let until_us =
+            record.last_seen_us + if record.ending == Ending::Evicted { 0 } else { self.evidence.idle_us() };
+        for (&(_, tap), lost_us) in self.expected.lost_us.range((shard, 0)..=(shard, TapId::MAX)) {
+            let next_us = lost_us.get(lost_us.partition_point(|&time_us| time_us < record.first_seen_us));
+            let is_marked =
+                record.partial_reasons.contains(PartialReason::TapGap) && record.missing_taps.contains(&tap);
+            self.verdict.require(
+                is_marked || next_us.is_none_or(|&us| us >= until_us),
+                Check::GapIsMarked,
+                || format!("{} does not name tap {tap}, which lost packets", brief(self.evidence, record)),
+            );
+        }
+    }
+
+    fn partial_has_cause(&mut self, record: &Record, reference: &[&Record]) {
+        let Judge { evidence, excuses, .. } = *self;
+        // The packets of a connection whose port was reused could have joined its neighbours too.
+        let reach_us = |record: &Record| {
+            record.first_seen_us - evidence.idle_us()..record.last_seen_us + evidence.idle_us()
+        };
+        let mut window = reach_us(record);
+        for neighbour in reference.iter().rev().filter(|_| reference.len() > 1) {
+            if window.contains(&neighbour.last_seen_us) {
+                window.start = window.start.min(reach_us(neighbour).start);
+            }
+        }
+        for reason in record.partial_reasons.iter() {
+            let (check, has_cause) = match reason {
+                PartialReason::TapGap => {
+                    let named = &record.missing_taps;
+                    (
+                        Check::PartialHasCause,
+                        !named.is_empty() && named.iter().all(|&tap| excuses.allows_gap(tap, &window)),
+                    )
+                }
+                PartialReason::StateLost => (Check::PartialHasCause, excuses.allows_lost_state(&window)),
+                PartialReason::Evicted | PartialReason::AfterEviction => {
+                    (Check::Evictions, excuses.memory_short)
+                }
+                // These come from the packets themselves, so it takes missing packets to change them.
+                PartialReason::Overflow | PartialReason::ClockStep => (
+                    Check::PartialHasCause,
+                    record.partial_reasons.iter().count() > 1 || reference.contains(&record),
+                ),
+            };
+            self.verdict.require(has_cause, check, || format!("nothing excuses {}", brief(evidence, record)));
+        }
+        let shows =
+            record.partial_reasons.contains(PartialReason::Evicted) == (record.ending == Ending::Evicted);
+        self.verdict
+            .require(shows, Check::Evictions, || format!("{} hides its eviction", brief(evidence, record)));
+    }
+}
+
+fn key_of(record: &Record) -> (FlowKey, Side) {
+    FlowKey::of(record.client, record.server).unwrap_or_default()
+}
+
+pub fn brief(evidence: &Evidence, record: &Record) -> String {
+    let Record { client, server, handshake, ending, missing_taps, .. } = record;
+    let reasons: Vec<_> = record.partial_reasons.iter().collect();
+    let [first, last] = [record.first_seen_us, record.last_seen_us].map(|us| into_run(evidence, us));
+    let shard = evidence.sharding.shard_of(&key_of(record).0);
+    format!(
+        "[{client} > {server}, shard {shard}, {first} to {last}, {handshake:?}, {ending:?}, {reasons:?} {missing_taps:?}]"
+    )
+}

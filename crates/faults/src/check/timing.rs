@@ -1,0 +1,101 @@
+//! The deadline for records, and the time that a failover takes.
+
+use std::collections::BTreeSet;
+
+use crosstap_agent::history::Event;
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::tap::Verdict as Answer;
+
+use super::excuses::{Excuses, overlap};
+use super::records::brief;
+use super::{Check, Recovery, Verdict, into_run, seconds};
+use crate::evidence::{Evidence, Note};
+
+pub const DEADLINE_US: u64 = 30 * SECOND;
+const FAILOVER_US: u64 = 4 * SECOND;
+/// How long after an outage the records that it held up may take.
+const CATCH_UP_US: u64 = 12 * SECOND;
+
+pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
+    let starts = ClockStarts::new(evidence, excuses);
+    for (record, arrival_us) in &evidence.records {
+        verdict.worst_delay_us = verdict.worst_delay_us.max(arrival_us.saturating_sub(record.last_seen_us));
+        let start_us = starts.of(record.last_seen_us);
+        let outages = excuses.outages.iter().filter(|outage| overlap(outage, &(start_us..*arrival_us)));
+        let due_us = outages.map(|outage| outage.end + CATCH_UP_US).fold(start_us + DEADLINE_US, u64::max);
+        verdict.require(*arrival_us <= due_us, Check::Deadline, || {
+            format!("{} arrived at {}", brief(evidence, record), into_run(evidence, *arrival_us))
+        });
+    }
+}
+
+/// When a record's 30 s begin: when the last tap's watermark passed its last packet.
+/// A tap that is down does not count, though the promise would allow that.
+pub struct ClockStarts {
+    /// Watermarks in order, each with the latest wall time at which a tap reached it or a lower one.
+    passes_us: Vec<(u64, u64)>,
+}
+
+impl ClockStarts {
+    pub fn new(evidence: &Evidence, excuses: &Excuses) -> ClockStarts {
+        let mut passes_us = Vec::new();
+        for agent in &evidence.agents {
+            for event in &agent.events {
+                if let Event::Pushed { from_us, to_us, wall_us, .. } = *event
+                    && !excuses.allows_gap(agent.tap, &(from_us..to_us))
+                {
+                    passes_us.push((from_us, wall_us));
+                }
+            }
+        }
+        passes_us.sort_unstable();
+        for at in 1..passes_us.len() {
+            passes_us[at].1 = passes_us[at].1.max(passes_us[at - 1].1);
+        }
+        ClockStarts { passes_us }
+    }
+
+    pub fn of(&self, last_seen_us: u64) -> u64 {
+        let begun = self.passes_us.partition_point(|&(from_us, _)| from_us <= last_seen_us);
+        self.passes_us[..begun].last().map_or(0, |&(_, wall_us)| wall_us).max(last_seen_us)
+    }
+}
+
+/// Measures failover as taps feel it, so it spans detection, election, loading, resending and a commit.
+pub fn check_failover(evidence: &Evidence, verdict: &mut Verdict) {
+    let mut answers_us = vec![BTreeSet::new(); evidence.config.shards.into()];
+    for event in evidence.agents.iter().flat_map(|agent| &agent.events) {
+        if let Event::Answer { shard, wall_us, verdict: Answer::Counted, .. } = *event {
+            answers_us[usize::from(shard)].insert(wall_us);
+        }
+    }
+    let faults = evidence.notes.iter().filter_map(|note| match note {
+        Note::Fault { what, wall_us, failover } => Some((what, *wall_us, *failover)),
+        _ => None,
+    });
+    for (what, from_us, failover) in faults.clone() {
+        let later_us = faults.clone().map(|(_, wall_us, _)| wall_us).filter(|&wall_us| wall_us > from_us);
+        let until_us = later_us.min().unwrap_or(u64::MAX);
+        let silences_us = answers_us.iter().flat_map(|times_us| {
+            let ends_us = times_us.range(from_us..).copied();
+            let starts_us = [from_us].into_iter().chain(ends_us.clone()).take_while(|&us| us < until_us);
+            starts_us.zip(ends_us).map(|(start_us, end_us)| end_us - start_us)
+        });
+        let silence_us = silences_us.max().unwrap_or(0);
+        verdict.require(!failover || silence_us < FAILOVER_US, Check::Failover, || {
+            format!(
+                "after `{what}` at {}, a shard was silent for {:.2} s",
+                into_run(evidence, from_us),
+                seconds(silence_us)
+            )
+        });
+        let arrived =
+            evidence.records.iter().filter(|(_, arrival_us)| (from_us..until_us).contains(arrival_us));
+        let delays_us = arrived.map(|(record, arrival_us)| arrival_us.saturating_sub(record.last_seen_us));
+        verdict.faults.push(Recovery {
+            what: what.clone(),
+            silence_us,
+            worst_delay_us: delays_us.max().unwrap_or(0),
+        });
+    }
+}

@@ -1,0 +1,151 @@
+//! What a run leaves behind: a directory that can be gathered from many machines and checked anywhere.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use crosstap_agent::history::{self, Event};
+use crosstap_cluster::status::Status;
+use crosstap_config::{Config, Identity};
+use crosstap_export::decode_records;
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+use crosstap_slice::Sharding;
+use crosstap_traffic::{Profile, Traffic};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub const VERSION: u32 = 1;
+/// The configuration and the administrator's credentials, which hold the hash key.
+pub const CLUSTER: &str = "cluster";
+/// The taps' `--history` files, under any names.
+pub const HISTORIES: &str = "histories";
+/// Each record file as it first appeared in the sink.
+pub const ARRIVED: &str = "arrived";
+pub const NOTES: &str = "notes.jsonl";
+pub const ARRIVALS: &str = "arrivals.jsonl";
+pub const STATUSES: &str = "statuses.jsonl";
+
+/// What the tester did, and what that excuses. Whatever no note excuses must be perfect.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "note", rename_all = "snake_case")]
+pub enum Note {
+    /// The first note. The profile names its start.
+    Traffic { version: u32, profile: String },
+    /// `failover` says that every shard must answer taps again within the failover limit.
+    Fault { what: String, wall_us: u64, failover: bool },
+    /// The tap was dead, stalled or cut off.
+    TapDown { tap: String, from_us: u64, until_us: u64 },
+    /// The tap was not declared before its first counted packet.
+    TapAdded { tap: String },
+    /// The tap was not declared after its last counted packet.
+    TapRetired { tap: String },
+    /// Nothing could be exported, because the sink or too many nodes were down.
+    Outage { from_us: u64, until_us: u64 },
+    /// Both copies of some shards were lost, and then abandoned.
+    StateLost { from_us: u64, until_us: u64 },
+    /// The nodes had too little memory for the traffic.
+    MemoryShort,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    pub path: String,
+    /// When the listing that first showed the file returned.
+    pub wall_us: u64,
+    /// Set on a second line for a file that was gone or different at the end of the run.
+    pub altered: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub wall_us: u64,
+    pub status: Status,
+}
+
+/// One agent's history, from its start to the next start of the same tap.
+#[derive(Clone, Debug)]
+pub struct Agent {
+    pub tap: TapId,
+    pub events: Vec<Event>,
+}
+
+/// Tap ids are the traffic's tap indices throughout.
+#[derive(Clone)]
+pub struct Evidence {
+    pub config: Config,
+    pub sharding: Sharding,
+    pub profile: Profile,
+    pub traffic: Traffic,
+    pub notes: Vec<Note>,
+    pub agents: Vec<Agent>,
+    /// Each with the time at which its file reached the sink.
+    pub records: Vec<(Record, u64)>,
+    pub altered_files: Vec<String>,
+    pub samples: Vec<Sample>,
+}
+
+impl Evidence {
+    pub fn load(dir: &Path) -> anyhow::Result<Evidence> {
+        let config = Config::load(&dir.join(CLUSTER))?;
+        let notes: Vec<Note> = read_lines(&dir.join(NOTES))?;
+        let Some(Note::Traffic { version, profile }) = notes.first() else {
+            bail!("{NOTES} does not begin with the traffic");
+        };
+        ensure!(*version == VERSION, "{NOTES}: format version {version} is not version {VERSION}");
+        let profile: Profile = profile.parse()?;
+        let traffic = Traffic::new(&profile);
+        let mut labels = crosstap_verify::labels(&traffic);
+
+        let mut agents = Vec::new();
+        for file in fs::read_dir(dir.join(HISTORIES)).context(HISTORIES)? {
+            let mut current = BTreeMap::new();
+            for line in history::read(&file?.path())? {
+                let tap =
+                    labels.tap_id(&line.tap).with_context(|| format!("{profile} has no {}", line.tap))?;
+                if matches!(line.event, Event::Start { .. }) {
+                    current.insert(tap, agents.len());
+                    agents.push(Agent { tap, events: Vec::new() });
+                }
+                let agent = current.get(&tap).with_context(|| format!("{} has no start", line.tap))?;
+                agents[*agent].events.push(line.event);
+            }
+        }
+
+        let (mut records, mut altered_files) = (Vec::new(), Vec::new());
+        for Arrival { path, wall_us, altered } in read_lines(&dir.join(ARRIVALS))? {
+            if altered {
+                altered_files.push(path);
+                continue;
+            }
+            let bytes = fs::read(dir.join(ARRIVED).join(&path)).context(path.clone())?;
+            decode_records(bytes.into(), &mut labels, |record| records.push((record, wall_us)))
+                .context(path)?;
+        }
+        let sharding = Sharding::new(config.credentials(&Identity::Admin)?.hash_key(), config.shards);
+        let samples = read_lines(&dir.join(STATUSES))?;
+        Ok(Evidence { config, sharding, profile, traffic, notes, agents, records, altered_files, samples })
+    }
+
+    pub fn step_us(&self) -> u64 {
+        self.config.batch.as_micros() as u64
+    }
+
+    pub fn idle_us(&self) -> u64 {
+        self.config.idle_timeout.as_micros() as u64
+    }
+}
+
+pub fn append_line(path: &Path, line: &impl Serialize) -> anyhow::Result<()> {
+    let text = serde_json::to_string(line)? + "\n";
+    let file = File::options().create(true).append(true).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes())).with_context(|| path.display().to_string())
+}
+
+fn read_lines<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Vec<T>> {
+    let named = || path.display().to_string();
+    let text = fs::read_to_string(path).with_context(named)?;
+    serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>().with_context(named)
+}

@@ -1,0 +1,260 @@
+//! A cluster of real processes with live taps and a watcher, and the handles to break it.
+
+pub mod network;
+pub mod process;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use crosstap_agent::wall_us;
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::status::Status;
+use crosstap_config::{Config, FILE_NAME, NodeEntry, TapEntry};
+use crosstap_node::AdminClient;
+use crosstap_testkit::S3Server;
+use crosstap_traffic::{Profile, Traffic};
+use network::{Network, TAPS};
+use process::{Process, run};
+use tokio::runtime::Runtime;
+
+use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line};
+
+/// The process of the last tap, which is the one that things happen to. [`TAPS`] runs the others.
+pub const TAP: &str = "tap";
+const WATCHER: &str = "watcher";
+const SITES: usize = 3;
+/// Fewer than the default, since the history has a line for every slice.
+const SHARDS: u16 = 96;
+/// The watcher waits this long after the traffic for the last record, which is past its deadline.
+const LINGER_US: u64 = 35 * SECOND;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// How a run starts.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    pub seconds: u64,
+    /// Further settings of the traffic profile.
+    pub traffic: &'static str,
+    pub nodes: usize,
+    pub memory: &'static str,
+    /// Each node gets a network namespace, and a data directory that is a small file system.
+    pub isolated: bool,
+    pub s3: bool,
+    /// How late the last tap is. With `None` it is not declared, and does not run.
+    pub last_tap_lag: Option<&'static str>,
+}
+
+pub struct Rig {
+    pub config: Config,
+    pub network: Network,
+    pub runtime: Runtime,
+    pub profile: Profile,
+    pub dir: PathBuf,
+    setup: Setup,
+    programs: PathBuf,
+    admin: AdminClient,
+    processes: BTreeMap<String, Process>,
+    pub s3: Option<S3Server>,
+}
+
+impl Rig {
+    /// Starts everything in `dir`, which must be new. `programs` holds `crosstap` and `crosstap-faults`.
+    pub fn start(dir: &Path, programs: &Path, profile: &Profile, setup: Setup) -> anyhow::Result<Rig> {
+        ensure!(programs.join("crosstap").exists(), "build crosstap into {} first", programs.display());
+        fs::create_dir(dir).with_context(|| dir.display().to_string())?;
+        fs::create_dir(dir.join(HISTORIES))?;
+        let profile = profile.with(&format!("duration={}s,{}", setup.seconds, setup.traffic))?;
+        let mut network = if setup.isolated { Network::routed()? } else { Network::Loopback(Vec::new()) };
+        network.add_host(TAPS)?;
+        let s3 = setup.s3.then(|| S3Server::start().context("this needs SeaweedFS's `weed`")).transpose()?;
+
+        let traffic = Traffic::new(&profile);
+        let taps = traffic.tap_names().into_iter().zip(traffic.tap_sites());
+        let taps = taps.take(profile.taps() - usize::from(setup.last_tap_lag.is_none()));
+        let mut config = Config {
+            shards: SHARDS,
+            nodes: (0..setup.nodes).map(|at| node_entry(at, &mut network)).collect::<Result<_, _>>()?,
+            taps: taps.map(|(name, site)| TapEntry { name, site }).collect(),
+            ..Config::default()
+        };
+        if s3.is_some() {
+            config.sink = format!("s3://{}/faults", S3Server::BUCKET);
+        }
+        config.choose_voters();
+        crosstap_config::create(&dir.join(CLUSTER), &config)?;
+        let config = Config::load(&dir.join(CLUSTER))?;
+        let mut rig = Rig {
+            admin: AdminClient::new(&config)?,
+            config,
+            network,
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+            profile,
+            dir: std::path::absolute(dir)?,
+            setup,
+            programs: programs.into(),
+            processes: BTreeMap::new(),
+            s3,
+        };
+        rig.nodes().iter().try_for_each(|name| rig.launch_node(name))?;
+        rig.wait_for("start", |status| status.ready && status.nodes.iter().all(|node| node.up))?;
+        rig.launch_traffic().map(|()| rig)
+    }
+
+    fn launch_node(&mut self, name: &str) -> anyhow::Result<()> {
+        fs::create_dir_all(self.data_dir(name))?;
+        if self.setup.isolated {
+            run(Command::new("mount")
+                .args(["-t", "tmpfs", "-o", "size=256m", name])
+                .arg(self.data_dir(name)))?;
+        }
+        let command = self.node_command(name, &self.config.dir);
+        self.launch(name, command)
+    }
+
+    pub fn node_command(&self, name: &str, config_dir: &Path) -> Command {
+        let mut command = self.crosstap(name);
+        command.args([
+            "node",
+            "--name",
+            name,
+            "--memory",
+            self.setup.memory,
+            "--workers=2",
+            "--exit-with-parent",
+        ]);
+        command.arg("--config").arg(config_dir.join(FILE_NAME)).arg("--data").arg(self.data_dir(name));
+        command
+    }
+
+    fn launch_traffic(&mut self) -> anyhow::Result<()> {
+        self.profile = self.profile.starting_at((wall_us() / SECOND + 4) * SECOND)?;
+        self.note(Note::Traffic { version: VERSION, profile: self.profile.to_string() })?;
+        let mut watcher = Command::new(self.programs.join("crosstap-faults"));
+        let until = (self.profile.end_us() + LINGER_US) / SECOND;
+        watcher.arg("watch").arg(&self.dir).arg(format!("--until={until}"));
+        watcher.envs(self.s3.iter().flat_map(S3Server::settings));
+        self.launch(WATCHER, watcher)?;
+        let names = Traffic::new(&self.profile).tap_names();
+        self.launch_taps(TAPS, &names[..names.len() - 1].join(","), "0s")?;
+        self.setup.last_tap_lag.map_or(Ok(()), |lag| self.launch_taps(TAP, &self.last_tap(), lag))
+    }
+
+    pub fn launch_taps(&mut self, process: &str, names: &str, lag: &str) -> anyhow::Result<()> {
+        let mut command = self.crosstap(TAPS);
+        command.args([
+            "tap",
+            "--live",
+            "--name",
+            names,
+            "--lag",
+            lag,
+            "--generate",
+            &self.profile.to_string(),
+        ]);
+        command.arg("--history").arg(self.dir.join(HISTORIES).join(format!("{process}.jsonl")));
+        self.launch(process, command)
+    }
+
+    pub fn launch(&mut self, name: &str, command: Command) -> anyhow::Result<()> {
+        self.processes.insert(name.into(), Process::spawn(command, self.dir.join(format!("{name}.log")))?);
+        Ok(())
+    }
+
+    /// Describes one more node in the configuration, issues its credentials, declares it and starts it.
+    pub fn add_node(&mut self) -> anyhow::Result<String> {
+        let NodeEntry { name, site, address, .. } = node_entry(self.config.nodes.len(), &mut self.network)?;
+        let path = self.config.dir.join(FILE_NAME);
+        let entry =
+            format!("\n[[node]]\nname = {name:?}\nsite = {site:?}\naddress = {address:?}\nvoter = false\n");
+        fs::File::options().append(true).open(&path)?.write_all(entry.as_bytes())?;
+        self.config = Config::load(&path)?;
+        self.operate(&["init", &self.config.dir.to_string_lossy(), "--issue-node", &name])?;
+        self.operate(&["admin", "add-node", &name])?;
+        self.launch_node(&name).map(|()| name)
+    }
+
+    /// Waits for the taps and the watcher to end. No node may have exited unbidden.
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        let left = Duration::from_micros((self.profile.end_us() + LINGER_US).saturating_sub(wall_us()));
+        self.process(WATCHER).finish(left + PATIENCE)?;
+        for taps in [TAPS, TAP] {
+            self.process(taps).finish(Duration::from_secs(5))?;
+        }
+        self.nodes().iter().try_for_each(|name| self.process(name).check_alive())
+    }
+
+    /// Sleeps until this far into the traffic.
+    pub fn at(&self, seconds: u64) {
+        let time_us = self.profile.start_us() + seconds * SECOND;
+        std::thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
+    }
+
+    pub fn note(&self, note: Note) -> anyhow::Result<()> {
+        append_line(&self.dir.join(NOTES), &note)
+    }
+
+    /// Notes a fault that begins now, and returns the time.
+    pub fn fault(&self, what: &str) -> anyhow::Result<u64> {
+        let wall_us = wall_us();
+        self.note(Note::Fault { what: what.into(), wall_us, failover: false }).map(|()| wall_us)
+    }
+
+    /// Notes a fault that begins now, and from which the cluster must fail over in time.
+    pub fn failure(&self, what: &str) -> anyhow::Result<()> {
+        self.note(Note::Fault { what: what.into(), wall_us: wall_us(), failover: true })
+    }
+
+    /// Runs a `crosstap` command as an operator would.
+    pub fn operate(&self, arguments: &[&str]) -> anyhow::Result<()> {
+        run(Command::new("timeout")
+            .arg(PATIENCE.as_secs().to_string())
+            .arg(self.programs.join("crosstap"))
+            .args(arguments)
+            .env("CROSSTAP_CONFIG", self.config.dir.join(FILE_NAME)))
+    }
+
+    /// `what` completes "the cluster did not" in the error.
+    pub fn wait_for(&self, what: &str, wanted: impl Fn(&Status) -> bool) -> anyhow::Result<Status> {
+        let began = Instant::now();
+        loop {
+            if let Some(status) = self.runtime.block_on(self.admin.status()).ok().filter(&wanted) {
+                return Ok(status);
+            }
+            ensure!(began.elapsed() < PATIENCE, "the cluster did not {what} within {PATIENCE:?}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    pub fn process(&mut self, name: &str) -> &mut Process {
+        self.processes.get_mut(name).expect("scenarios name only what they have launched")
+    }
+
+    pub fn nodes(&self) -> Vec<String> {
+        self.config.nodes.iter().map(|node| node.name.clone()).collect()
+    }
+
+    pub fn last_tap(&self) -> String {
+        Traffic::new(&self.profile).tap_names().pop().expect("a profile has taps")
+    }
+
+    pub fn data_dir(&self, node: &str) -> PathBuf {
+        self.dir.join("data").join(node)
+    }
+
+    fn crosstap(&self, host: &str) -> Command {
+        let mut command = self.network.command(host, &self.programs.join("crosstap"));
+        command.env("CROSSTAP_CONFIG", self.config.dir.join(FILE_NAME));
+        command.envs(self.s3.iter().flat_map(S3Server::settings));
+        command
+    }
+}
+
+fn node_entry(index: usize, network: &mut Network) -> anyhow::Result<NodeEntry> {
+    let (name, site) = (format!("n{}", index + 1), format!("site{}", index % SITES + 1));
+    Ok(NodeEntry { address: network.add_host(&name)?, name, site, voter: false, metrics: None })
+}

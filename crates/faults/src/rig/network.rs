@@ -1,0 +1,96 @@
+//! Where the processes of a run live: all on loopback, or each in a network namespace behind a router.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::ensure;
+use tokio::net::TcpSocket;
+
+use super::process::run;
+
+/// The host of every tap.
+pub const TAPS: &str = "taps";
+const PORT: u16 = 7400;
+
+pub enum Network {
+    /// Sockets that are bound but do not listen keep the nodes' ports from other programs.
+    Loopback(Vec<TcpSocket>),
+    /// This process is the router, and so reaches every host whatever is cut.
+    Routed { hosts: u8 },
+}
+
+impl Network {
+    /// Needs namespaces of its own for network and mounts, as `unshare` makes them.
+    pub fn routed() -> anyhow::Result<Network> {
+        let interfaces = fs::read_to_string("/proc/net/dev")?.matches(':').count();
+        let has_routes = fs::read_to_string("/proc/net/route")?.lines().count() > 1;
+        ensure!(interfaces > 0 && !has_routes, "this is not a fresh network namespace");
+        shell("mount -t tmpfs run /run")?;
+        shell("ip link set lo up")?;
+        fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        shell("nft add table ip faults")?;
+        shell("nft add chain ip faults cuts { type filter hook forward priority 0 ; }")?;
+        Ok(Network::Routed { hosts: 0 })
+    }
+
+    /// Returns an address at which the new host can listen.
+    pub fn add_host(&mut self, name: &str) -> anyhow::Result<String> {
+        match self {
+            Network::Loopback(ports) => {
+                let socket = TcpSocket::new_v4()?;
+                socket.set_reuseaddr(true)?;
+                socket.bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
+                let address = socket.local_addr()?;
+                ports.push(socket);
+                Ok(address.to_string())
+            }
+            Network::Routed { hosts } => {
+                *hosts += 1;
+                let (net, inside) = (format!("10.0.{hosts}"), format!("nsenter --net=/run/netns/{name}"));
+                shell(&format!("ip netns add {name}"))?;
+                shell(&format!("ip link add name to-{name} up type veth peer name wire netns {name}"))?;
+                shell(&format!("ip address add {net}.1/24 dev to-{name}"))?;
+                shell(&format!("{inside} ip address add {net}.2/24 dev wire"))?;
+                shell(&format!("{inside} ip link set wire up"))?;
+                shell(&format!("{inside} ip link set lo up"))?;
+                shell(&format!("{inside} ip route add default via {net}.1"))?;
+                Ok(format!("{net}.2:{PORT}"))
+            }
+        }
+    }
+
+    pub fn command(&self, host: &str, program: &Path) -> Command {
+        if matches!(self, Network::Loopback(_)) {
+            return Command::new(program);
+        }
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--net=/run/netns/{host}")).arg(program);
+        command
+    }
+
+    /// Silently drops every packet from a host of a pair's first list to a host of its second, all at once.
+    pub fn cut(&self, pairs: &[(&[String], &[String])]) -> anyhow::Result<()> {
+        let set =
+            |hosts: &[String]| hosts.iter().map(|host| format!("to-{host}")).collect::<Vec<_>>().join(",");
+        let rule = |(from, to): &(&[String], &[String])| {
+            format!("add rule ip faults cuts iifname {{ {} }} oifname {{ {} }} drop ; ", set(from), set(to))
+        };
+        self.filter(&pairs.iter().map(rule).collect::<String>())
+    }
+
+    pub fn heal(&self) -> anyhow::Result<()> {
+        self.filter("flush chain ip faults cuts")
+    }
+
+    fn filter(&self, rules: &str) -> anyhow::Result<()> {
+        ensure!(matches!(self, Network::Routed { .. }), "loopback cannot be partitioned");
+        run(Command::new("nft").arg(rules))
+    }
+}
+
+fn shell(line: &str) -> anyhow::Result<()> {
+    let mut words = line.split(' ');
+    run(Command::new(words.next().unwrap_or_default()).args(words))
+}

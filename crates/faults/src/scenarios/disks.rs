@@ -1,0 +1,150 @@
+//! Disks that are slow, empty, old, damaged, full or gone, and sinks that are down or wrong.
+
+use std::fs::{self, File};
+use std::io;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use crosstap_agent::wall_us;
+use crosstap_config::FILE_NAME;
+use rustix::process::Signal;
+
+use super::nodes::{kill, kill_now};
+use super::{FAULT_AT, Role, await_return, pick};
+use crate::evidence::Note;
+use crate::rig::Rig;
+use crate::rig::process::{Process, run, send};
+
+/// Holds up every `fdatasync` for 25 s. Nodes sync their own files that way, and the sink's with `fsync`.
+pub fn slow(rig: &mut Rig, role: Role, delay: &str) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let node = pick(rig, role)?;
+    rig.fault(&format!("each sync of {node} ({role:?}) takes {delay}"))?;
+    let mut strace = Command::new("strace");
+    strace.args([
+        "-f",
+        "-y",
+        "-e",
+        "trace=fdatasync",
+        "-e",
+        &format!("inject=fdatasync:delay_enter={delay}"),
+    ]);
+    strace.arg(format!("--attach={}", rig.process(&node).id()?));
+    let log = rig.dir.join("strace.log");
+    let mut strace = Process::spawn(strace, log.clone())?;
+    rig.at(FAULT_AT + 25);
+    strace.kill()?;
+    ensure!(fs::read_to_string(log)?.contains("fdatasync("), "no sync was held up");
+    await_return(rig, &node)
+}
+
+pub fn empty(rig: &mut Rig) -> anyhow::Result<()> {
+    let node = kill(rig, Role::Leader)?;
+    fs::remove_dir_all(rig.data_dir(&node))?;
+    rig.process(&node).start()?;
+    rely_on(rig, &node)
+}
+
+pub fn rolled_back(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT - 10);
+    let (node, backup) = (pick(rig, Role::Leader)?, rig.dir.join("backup"));
+    rig.process(&node).signal(Signal::STOP)?;
+    run(Command::new("cp").arg("-a").arg(rig.data_dir(&node)).arg(&backup))?;
+    rig.process(&node).signal(Signal::CONT)?;
+    rig.at(FAULT_AT);
+    rig.failure(&format!("kill {node}, and start it on its disk of 10 s ago"))?;
+    rig.process(&node).kill()?;
+    fs::remove_dir_all(rig.data_dir(&node))?;
+    fs::rename(backup, rig.data_dir(&node))?;
+    rig.process(&node).start()?;
+    rely_on(rig, &node)
+}
+
+/// Flips a bit in every thousandth byte of the second half of each file in `folder`.
+pub fn damaged(rig: &mut Rig, folder: &str) -> anyhow::Result<()> {
+    let node = kill(rig, Role::Follower)?;
+    for file in fs::read_dir(rig.data_dir(&node).join(folder))? {
+        let path = file?.path();
+        let mut bytes = fs::read(&path)?;
+        let half = bytes.len() / 2;
+        bytes[half..].iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes)?;
+    }
+    rig.process(&node).start()?;
+    rely_on(rig, &node)
+}
+
+/// The node may stop, as long as it says why and can start again.
+pub fn full(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let node = pick(rig, Role::Leader)?;
+    rig.fault(&format!("the disk of {node} (Leader) is full for 15 s"))?;
+    let path = rig.data_dir(&node).join("ballast");
+    let mut ballast = File::create(&path)?;
+    for round in 1..=15 {
+        let full = io::copy(&mut io::repeat(0), &mut ballast).err().context("the disk has no end")?;
+        ensure!(full.kind() == io::ErrorKind::StorageFull, full);
+        rig.at(FAULT_AT + round);
+    }
+    drop(ballast);
+    fs::remove_file(path)?;
+    let process = rig.process(&node);
+    if !process.is_running() {
+        ensure!(process.last_words().contains("No space left"), process.last_words());
+        process.start()?;
+    }
+    await_return(rig, &node)
+}
+
+/// Kills another voter, after which the cluster needs this node's vote and its copies.
+fn rely_on(rig: &mut Rig, node: &str) -> anyhow::Result<()> {
+    await_return(rig, node)?;
+    rig.at(FAULT_AT + 10);
+    let role = if pick(rig, Role::Leader)? == node { Role::Follower } else { Role::Leader };
+    kill_now(rig, role).map(drop)
+}
+
+/// The two members are in different sites, so each has second copies of the other's shards.
+pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let members = rig.config.nodes.iter().filter(|node| !node.voter).map(|node| node.name.clone());
+    let members: Vec<_> = members.collect();
+    let from_us = rig.fault(&format!("kill {} for good, and abandon their shards", members.join(" and ")))?;
+    members.iter().try_for_each(|node| rig.process(node).kill())?;
+    rig.wait_for("say that shards have stopped", |status| !status.unreadable_shards.is_empty())?;
+    rig.at(FAULT_AT + 12);
+    ensure!(rig.operate(&["admin", "abandon"]).is_err(), "shards were abandoned without --lose-data");
+    rig.operate(&["admin", "abandon", "--lose-data"])?;
+    let until_us = wall_us();
+    rig.note(Note::StateLost { from_us, until_us })?;
+    rig.note(Note::Outage { from_us, until_us })
+}
+
+pub fn sink_outage(rig: &mut Rig) -> anyhow::Result<()> {
+    let server = rig.s3.as_ref().context("the sink is not on S3")?.process_id();
+    rig.at(FAULT_AT);
+    let from_us = rig.fault("pause the S3 server for 25 s")?;
+    send(server, Signal::STOP)?;
+    rig.at(FAULT_AT + 25);
+    send(server, Signal::CONT)?;
+    rig.note(Note::Outage { from_us, until_us: wall_us() })
+}
+
+pub fn other_sink(rig: &mut Rig) -> anyhow::Result<()> {
+    let node = kill(rig, Role::Follower)?;
+    // The sink's path is relative to the configuration file.
+    let elsewhere = rig.dir.join("elsewhere");
+    fs::create_dir(&elsewhere)?;
+    fs::copy(rig.config.dir.join(FILE_NAME), elsewhere.join(FILE_NAME))?;
+    std::os::unix::fs::symlink(rig.config.dir.join("credentials"), elsewhere.join("credentials"))?;
+    let mut astray = Process::spawn(rig.node_command(&node, &elsewhere), rig.dir.join("astray.log"))?;
+    let refused = astray.wait(Duration::from_secs(15))?.is_some_and(|status| !status.success());
+    ensure!(
+        refused && astray.last_words().contains("elsewhere"),
+        "no clear refusal: {}",
+        astray.last_words()
+    );
+    rig.process(&node).start()?;
+    await_return(rig, &node)
+}

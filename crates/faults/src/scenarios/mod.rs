@@ -1,0 +1,132 @@
+//! Every fault, as a script for a [`Rig`].
+
+mod disks;
+mod nodes;
+mod partitions;
+mod strangers;
+mod taps;
+
+use anyhow::Context;
+
+use crate::rig::{Rig, Setup};
+use Role::{Follower, Leader, Member};
+use partitions::Cut;
+
+/// Tables are full and records are flowing by this second.
+const FAULT_AT: u64 = 22;
+
+/// Five nodes in three sites, three of them voters. The run outlasts a gap by more than the idle timeout.
+const USUAL: Setup = Setup {
+    seconds: 70,
+    traffic: "",
+    nodes: 5,
+    memory: "1GiB",
+    isolated: false,
+    s3: false,
+    last_tap_lag: Some("0s"),
+};
+const LONG: Setup = Setup { seconds: 105, ..USUAL };
+const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
+const SYN_BURST: Setup =
+    Setup { nodes: 3, memory: "32MiB", traffic: "burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub setup: Setup,
+    pub script: fn(&mut Rig) -> anyhow::Result<()>,
+}
+
+const fn scenario(name: &'static str, setup: Setup, script: fn(&mut Rig) -> anyhow::Result<()>) -> Scenario {
+    Scenario { name, setup, script }
+}
+
+pub const ALL: &[Scenario] = &[
+    scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
+    scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),
+    scenario("sink-outage", Setup { s3: true, ..USUAL }, disks::sink_outage),
+    scenario("no-fault", USUAL, |rig| rig.fault("nothing").map(drop)),
+    scenario("kill-owner", USUAL, |rig| nodes::kill(rig, Member).map(drop)),
+    scenario("kill-leader", USUAL, |rig| nodes::kill(rig, Leader).map(drop)),
+    scenario("restart-owner", USUAL, |rig| nodes::restart(rig, Follower)),
+    scenario("restart-leader", USUAL, |rig| nodes::restart(rig, Leader)),
+    scenario("pause-owner-2s", USUAL, |rig| nodes::pause(rig, Follower, 2)),
+    scenario("pause-leader-2s", USUAL, |rig| nodes::pause(rig, Leader, 2)),
+    scenario("kill-all", USUAL, nodes::kill_all),
+    scenario("rolling-restart", USUAL, nodes::rolling_restart),
+    scenario("join-drain-retire", USUAL, nodes::join_drain_retire),
+    scenario("evict-and-kill", SYN_BURST, nodes::evict_and_kill),
+    scenario("cut-owner", ISOLATED, |rig| partitions::cut(rig, Follower, Cut::Everything)),
+    scenario("cut-leader", ISOLATED, |rig| partitions::cut(rig, Leader, Cut::Everything)),
+    scenario("cut-leader-from-nodes", ISOLATED, |rig| partitions::cut(rig, Leader, Cut::Nodes)),
+    scenario("cut-owner-from-taps", ISOLATED, |rig| partitions::cut(rig, Follower, Cut::Taps)),
+    scenario("cut-leader-from-taps", ISOLATED, |rig| partitions::cut(rig, Leader, Cut::Taps)),
+    scenario("cut-owner-outbound", ISOLATED, |rig| partitions::cut(rig, Follower, Cut::Outbound)),
+    scenario("cut-owner-inbound", ISOLATED, |rig| partitions::cut(rig, Follower, Cut::Inbound)),
+    scenario("cut-leader-outbound", ISOLATED, |rig| partitions::cut(rig, Leader, Cut::Outbound)),
+    scenario("cut-leader-inbound", ISOLATED, |rig| partitions::cut(rig, Leader, Cut::Inbound)),
+    scenario("cut-owner-from-leader", ISOLATED, |rig| partitions::cut(rig, Member, Cut::Leader)),
+    scenario("cut-site", ISOLATED, partitions::cut_site),
+    scenario("slow-disk-owner", ISOLATED, |rig| disks::slow(rig, Follower, "1500ms")),
+    scenario("slow-disk-leader", ISOLATED, |rig| disks::slow(rig, Leader, "1500ms")),
+    scenario("stuck-disk-leader", ISOLATED, |rig| disks::slow(rig, Leader, "20s")),
+    scenario("empty-disk", USUAL, disks::empty),
+    scenario("rolled-back-disk", USUAL, disks::rolled_back),
+    scenario("damaged-pieces", USUAL, |rig| disks::damaged(rig, "pieces")),
+    scenario("damaged-log", USUAL, |rig| disks::damaged(rig, "raft")),
+    scenario("full-disk", ISOLATED, disks::full),
+    scenario("both-copies-lost", USUAL, disks::both_copies_lost),
+    scenario("other-sink", USUAL, disks::other_sink),
+    scenario("tap-3s-late", Setup { last_tap_lag: Some("3s"), ..USUAL }, |rig| {
+        rig.fault("a late tap").map(drop)
+    }),
+    scenario(
+        "tap-3s-late-kill-leader",
+        Setup { last_tap_lag: Some("3s"), ..USUAL },
+        taps::late_and_leader_dies,
+    ),
+    scenario("tap-stalled-12s", USUAL, taps::stall),
+    scenario("tap-dead", USUAL, taps::dead),
+    scenario("tap-restarted", USUAL, taps::restart),
+    scenario("tap-and-owner-die", USUAL, |rig| taps::die_with(rig, Follower)),
+    scenario("tap-and-leader-die", USUAL, |rig| taps::die_with(rig, Leader)),
+    scenario("tap-added", Setup { last_tap_lag: None, ..USUAL }, taps::add),
+    scenario("tap-retired", USUAL, taps::retire),
+    scenario("strangers", USUAL, strangers::call),
+];
+
+pub fn find(name: &str) -> anyhow::Result<&'static Scenario> {
+    ALL.iter().find(|scenario| scenario.name == name).with_context(|| format!("no scenario is named {name}"))
+}
+
+/// Every node owns shards, whatever its role in Raft.
+#[derive(Clone, Copy, Debug)]
+enum Role {
+    Leader,
+    Follower,
+    Member,
+}
+
+/// A node that has this role now, and owns shards.
+fn pick(rig: &Rig, role: Role) -> anyhow::Result<String> {
+    let find = |status: &crosstap_cluster::status::Status| {
+        let leader = status.leader.as_ref()?;
+        let mut owners = status.nodes.iter().filter(|node| node.up && node.shards > 0);
+        let node = owners.find(|node| match role {
+            Leader => node.name == *leader,
+            Follower => node.name != *leader && node.voter,
+            Member => !node.voter,
+        });
+        node.map(|node| node.name.clone())
+    };
+    let status = rig.wait_for(&format!("have a {role:?} with shards"), |status| find(status).is_some())?;
+    Ok(find(&status).expect("just found"))
+}
+
+/// Waits until a node that was away has shards again and every piece has its two copies.
+fn await_return(rig: &Rig, name: &str) -> anyhow::Result<()> {
+    let status = rig.wait_for(&format!("take {name} back"), |status| {
+        let is_back = status.nodes.iter().any(|node| node.name == name && node.up && node.shards > 0);
+        status.ready && is_back && status.pieces_short_of_copies == 0
+    });
+    status.map(drop)
+}

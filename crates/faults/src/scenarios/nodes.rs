@@ -1,0 +1,84 @@
+//! Nodes that crash, pause, restart, come and go.
+
+use std::time::Duration;
+
+use crosstap_agent::wall_us;
+use rustix::process::Signal;
+
+use super::{FAULT_AT, Role, await_return, pick};
+use crate::evidence::Note;
+use crate::rig::Rig;
+
+pub fn kill(rig: &mut Rig, role: Role) -> anyhow::Result<String> {
+    rig.at(FAULT_AT);
+    kill_now(rig, role)
+}
+
+pub fn kill_now(rig: &mut Rig, role: Role) -> anyhow::Result<String> {
+    let node = pick(rig, role)?;
+    rig.failure(&format!("kill {node} ({role:?})"))?;
+    rig.process(&node).kill().map(|()| node)
+}
+
+/// Once before the others have noticed, and once long after.
+pub fn restart(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
+    let node = kill(rig, role)?;
+    rig.process(&node).start()?;
+    rig.at(FAULT_AT + 15);
+    await_return(rig, &node)?;
+    let node = kill_now(rig, role)?;
+    rig.at(FAULT_AT + 25);
+    rig.failure(&format!("start {node}"))?;
+    rig.process(&node).start()?;
+    await_return(rig, &node)
+}
+
+pub fn pause(rig: &mut Rig, role: Role, seconds: u64) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let node = pick(rig, role)?;
+    rig.failure(&format!("pause {node} ({role:?}) for {seconds} s"))?;
+    rig.process(&node).signal(Signal::STOP)?;
+    std::thread::sleep(Duration::from_secs(seconds));
+    rig.process(&node).signal(Signal::CONT)?;
+    await_return(rig, &node)
+}
+
+/// They stay down for longer than a tap is waited for, and still no tap may be blamed.
+pub fn kill_all(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let from_us = rig.fault("kill all nodes for 12 s")?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).signal(Signal::STOP))?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).kill())?;
+    rig.at(FAULT_AT + 12);
+    rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
+    rig.note(Note::Outage { from_us, until_us: wall_us() })
+}
+
+pub fn rolling_restart(rig: &mut Rig) -> anyhow::Result<()> {
+    for (turn, node) in (0..).zip(rig.nodes()) {
+        rig.at(FAULT_AT + 8 * turn);
+        rig.failure(&format!("stop and start {node}"))?;
+        rig.process(&node).stop()?;
+        rig.process(&node).start()?;
+        await_return(rig, &node)?;
+    }
+    Ok(())
+}
+
+pub fn join_drain_retire(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    rig.failure("add a node")?;
+    let added = rig.add_node()?;
+    await_return(rig, &added)?;
+    rig.at(FAULT_AT + 12);
+    let node = pick(rig, Role::Member)?;
+    rig.failure(&format!("drain and retire {node}"))?;
+    rig.operate(&["admin", "drain-node", &node])?;
+    rig.operate(&["admin", "retire-node", &node])?;
+    rig.process(&node).finish(Duration::from_secs(20))
+}
+
+pub fn evict_and_kill(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.note(Note::MemoryShort)?;
+    kill(rig, Role::Follower).map(drop)
+}

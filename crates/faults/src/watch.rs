@@ -1,0 +1,91 @@
+//! Records, from outside the cluster, when each record file reaches the sink and what `status` says.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use crosstap_agent::wall_us;
+use crosstap_config::Config;
+use crosstap_export::{Sink, layout};
+use crosstap_node::AdminClient;
+use tokio::time::sleep;
+
+use crate::evidence::{ARRIVALS, ARRIVED, Arrival, CLUSTER, STATUSES, Sample, append_line};
+
+const SINK_POLL: Duration = Duration::from_millis(100);
+const STATUS_POLL: Duration = Duration::from_millis(500);
+
+/// Watches the cluster of `dir` until it has finished, or until `until_us`.
+#[tokio::main(flavor = "current_thread")]
+pub async fn watch(dir: &Path, until_us: u64) -> anyhow::Result<()> {
+    let config = Config::load(&dir.join(CLUSTER))?;
+    let mut copier = Copier { sink: Sink::open(&config.sink)?, dir, copied: BTreeSet::new() };
+    fs::File::create_new(dir.join(ARRIVALS))?;
+    tokio::select! {
+        sampled = sample_status(&config, dir, until_us) => sampled?,
+        Err(error) = copier.keep_copying() => return Err(error),
+    }
+    copier.copy_new_files().await?;
+    copier.note_altered_files().await
+}
+
+async fn sample_status(config: &Config, dir: &Path, until_us: u64) -> anyhow::Result<()> {
+    let admin = AdminClient::new(config)?;
+    while wall_us() < until_us {
+        if let Ok(status) = admin.status().await {
+            let finished = status.finished;
+            append_line(&dir.join(STATUSES), &Sample { wall_us: wall_us(), status })?;
+            if finished {
+                break;
+            }
+        }
+        sleep(STATUS_POLL).await;
+    }
+    Ok(())
+}
+
+struct Copier<'a> {
+    sink: Sink,
+    dir: &'a Path,
+    copied: BTreeSet<String>,
+}
+
+impl Copier<'_> {
+    /// A sink that does not answer is part of the test. Any other error is not.
+    async fn keep_copying(&mut self) -> anyhow::Result<Infallible> {
+        loop {
+            match self.copy_new_files().await {
+                Err(error) if error.is::<crosstap_export::SinkError>() => eprintln!("{error}"),
+                copied => copied?,
+            }
+            sleep(SINK_POLL).await;
+        }
+    }
+
+    async fn copy_new_files(&mut self) -> anyhow::Result<()> {
+        let mut paths = self.sink.list(layout::RECORDS).await?;
+        let wall_us = wall_us();
+        paths.retain(|path| path.ends_with(".parquet") && !self.copied.contains(path));
+        for path in paths {
+            let (bytes, copy) = (self.sink.get(&path).await?, self.dir.join(ARRIVED).join(&path));
+            copy.parent().map(fs::create_dir_all).transpose()?;
+            fs::write(copy, bytes)?;
+            self.copied.insert(path.clone());
+            append_line(&self.dir.join(ARRIVALS), &Arrival { path, wall_us, altered: false })?;
+        }
+        Ok(())
+    }
+
+    async fn note_altered_files(&self) -> anyhow::Result<()> {
+        for path in &self.copied {
+            let first = fs::read(self.dir.join(ARRIVED).join(path))?;
+            if !self.sink.get(path).await.is_ok_and(|last| last == first) {
+                let arrival = Arrival { path: path.clone(), wall_us: wall_us(), altered: true };
+                append_line(&self.dir.join(ARRIVALS), &arrival)?;
+            }
+        }
+        Ok(())
+    }
+}
