@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 pub struct Process {
@@ -72,8 +72,10 @@ impl Process {
 
     /// Fails if the process has exited without being told to.
     pub fn check_alive(&mut self) -> anyhow::Result<()> {
-        ensure!(self.child.is_none() || self.is_running(), "it exited by itself: {}", self.last_words());
-        Ok(())
+        match self.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
+            Some(status) => bail!("it ended by itself ({status}): {}", self.last_words()),
+            None => Ok(()),
+        }
     }
 
     pub fn last_words(&self) -> String {

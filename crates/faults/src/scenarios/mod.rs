@@ -44,7 +44,7 @@ pub const ALL: &[Scenario] = &[
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),
     scenario("sink-outage", Setup { s3: true, ..USUAL }, disks::sink_outage),
-    scenario("no-fault", USUAL, |rig| rig.fault("nothing").map(drop)),
+    scenario("no-fault", USUAL, leave_alone),
     scenario("kill-owner", USUAL, |rig| nodes::kill(rig, Member).map(drop)),
     scenario("kill-leader", USUAL, |rig| nodes::kill(rig, Leader).map(drop)),
     scenario("restart-owner", USUAL, |rig| nodes::restart(rig, Follower)),
@@ -76,9 +76,7 @@ pub const ALL: &[Scenario] = &[
     scenario("full-disk", ISOLATED, disks::full),
     scenario("both-copies-lost", USUAL, disks::both_copies_lost),
     scenario("other-sink", USUAL, disks::other_sink),
-    scenario("tap-3s-late", Setup { last_tap_lag: Some("3s"), ..USUAL }, |rig| {
-        rig.fault("a late tap").map(drop)
-    }),
+    scenario("tap-3s-late", Setup { last_tap_lag: Some("3s"), ..USUAL }, leave_alone),
     scenario(
         "tap-3s-late-kill-leader",
         Setup { last_tap_lag: Some("3s"), ..USUAL },
@@ -96,6 +94,11 @@ pub const ALL: &[Scenario] = &[
 
 pub fn find(name: &str) -> anyhow::Result<&'static Scenario> {
     ALL.iter().find(|scenario| scenario.name == name).with_context(|| format!("no scenario is named {name}"))
+}
+
+fn leave_alone(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    rig.fault("nothing").map(drop)
 }
 
 /// Every node owns shards, whatever its role in Raft.

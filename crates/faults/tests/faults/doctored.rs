@@ -1,0 +1,96 @@
+//! Lies told about a real run in which a tap died, each of which one checker must catch.
+
+use crosstap_agent::history::Event;
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::tap::Verdict as Answer;
+use crosstap_faults::check::{Check, check};
+use crosstap_faults::evidence::{Evidence, Note};
+use crosstap_record::{Ending, PartialReason, Record};
+
+type Lie = (&'static str, Check, fn(&mut Evidence));
+
+const LIES: &[Lie] = &[
+    ("a record is lost", Check::CountedOnce, |evidence| drop(evidence.records.pop())),
+    ("a packet moves to another connection", Check::CountedOnce, |evidence| {
+        records(evidence, true).next().unwrap().c2s.sightings += 1;
+        records(evidence, true).filter(|record| record.c2s.sightings > 0).last().unwrap().c2s.sightings -= 1;
+    }),
+    ("a refused slice is in records", Check::CountedOnce, |evidence| {
+        let mut answers = events(evidence).filter_map(|event| match event {
+            Event::Answer { verdict, .. } => Some(verdict),
+            _ => None,
+        });
+        *answers.next().unwrap() = Answer::Refused;
+    }),
+    ("the books do not balance", Check::Books, |evidence| {
+        for event in events(evidence) {
+            if let Event::End { books, .. } = event {
+                books.read += 1;
+            }
+        }
+    }),
+    ("a slice is answered twice", Check::Books, |evidence| {
+        let events = &mut evidence.agents[0].events;
+        events.push(events.iter().find(|event| matches!(event, Event::Answer { .. })).unwrap().clone());
+    }),
+    ("a record is exported twice", Check::OneRecord, |evidence| {
+        evidence.records.push(evidence.records[0].clone())
+    }),
+    ("a file changes", Check::OneRecord, |evidence| evidence.altered_files.push("some.parquet".into())),
+    ("a whole record is wrong", Check::WholeIsRight, |evidence| {
+        records(evidence, false).next().unwrap().rtt_samples += 1;
+    }),
+    ("a gap is forgotten", Check::GapIsMarked, |evidence| {
+        records(evidence, true).for_each(|record| record.partial_reasons.0 = 0);
+    }),
+    ("records stay partial", Check::PartialHasCause, |evidence| {
+        let marked = records(evidence, true).next().unwrap().clone();
+        let last = records(evidence, false).max_by_key(|record| record.first_seen_us).unwrap();
+        (last.partial_reasons, last.missing_taps) = (marked.partial_reasons, marked.missing_taps);
+    }),
+    ("a healthy tap is given up on", Check::PartialHasCause, |evidence| {
+        evidence.notes.retain(|note| !matches!(note, Note::TapDown { .. }));
+    }),
+    ("an eviction is not counted", Check::Evictions, |evidence| {
+        evidence.notes.push(Note::MemoryShort);
+        let record = records(evidence, true).next().unwrap();
+        record.ending = Ending::Evicted;
+        record.partial_reasons.insert(PartialReason::Evicted);
+    }),
+    ("status miscounts", Check::Status, |evidence| {
+        evidence.samples.last_mut().unwrap().status.totals.records += 1
+    }),
+    ("a record is late", Check::Deadline, |evidence| evidence.records[0].1 += 30 * SECOND),
+    ("a failover is slow", Check::Failover, |evidence| {
+        let from_us = evidence.profile.start_us() + 10 * SECOND;
+        evidence.notes.push(Note::Fault { what: "a crash".into(), wall_us: from_us, failover: true });
+        for event in events(evidence) {
+            if let Event::Answer { shard: 7, wall_us, .. } = event
+                && *wall_us > from_us
+            {
+                *wall_us += 4 * SECOND;
+            }
+        }
+    }),
+];
+
+pub fn each_lie_is_caught(honest: &Evidence) {
+    let failures =
+        |evidence: &Evidence, by| check(evidence).unwrap().failures.get(&by).map_or(0, |(count, _)| *count);
+    let before = check(honest).unwrap().failures;
+    for (lie, checker, tell) in LIES {
+        let mut evidence = honest.clone();
+        tell(&mut evidence);
+        let honest_failures = before.get(checker).map_or(0, |(count, _)| *count);
+        assert!(failures(&evidence, *checker) > honest_failures, "{checker:?} missed that {lie}");
+    }
+}
+
+fn records(evidence: &mut Evidence, partial: bool) -> impl Iterator<Item = &mut Record> {
+    let records = evidence.records.iter_mut().map(|(record, _)| record);
+    records.filter(move |record| record.partial_reasons.is_empty() != partial)
+}
+
+fn events(evidence: &mut Evidence) -> impl Iterator<Item = &mut Event> {
+    evidence.agents.iter_mut().flat_map(|agent| &mut agent.events)
+}

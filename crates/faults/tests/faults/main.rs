@@ -1,0 +1,45 @@
+//! A few scenarios at light load, and proof that each checker can fail.
+
+mod doctored;
+
+use std::path::Path;
+
+use crosstap_faults::check::{Check, Verdict, check};
+use crosstap_faults::evidence::Evidence;
+use crosstap_faults::rig::Rig;
+use crosstap_faults::scenarios;
+
+const TRAFFIC: &str = "carrier,taps=4,skew=0,pps=5k,packets=30";
+/// A busy machine can fail these, so only `crosstap-faults run` holds the cluster to them.
+const TIMED: [Check; 2] = [Check::Deadline, Check::Failover];
+
+fn play(name: &str) -> anyhow::Result<Evidence> {
+    let (scenario, folder) = (scenarios::find(name)?, tempfile::tempdir()?);
+    let programs = Path::new(env!("CARGO_BIN_EXE_crosstap-faults")).parent().unwrap();
+    let dir = folder.path().join(name);
+    let mut rig = Rig::start(&dir, programs, &TRAFFIC.parse()?, scenario.setup)?;
+    (scenario.script)(&mut rig)?;
+    rig.finish()?;
+    Evidence::load(&dir)
+}
+
+fn assert_right(name: &str, evidence: &Evidence) -> Verdict {
+    let verdict = check(evidence).unwrap();
+    assert!(verdict.failures.keys().all(|check| TIMED.contains(check)), "{name} {verdict}");
+    assert!(verdict.records > 1_000, "{name} {verdict}");
+    verdict
+}
+
+/// One test, so that the scenarios, which mostly wait, run side by side on any number of cores.
+#[test]
+fn promises_hold_through_crashes_and_a_doctored_history_is_caught() {
+    let names = ["restart-leader", "kill-all", "tap-and-owner-die"];
+    let [leader, all, tap] = std::thread::scope(|scope| {
+        names.map(|name| scope.spawn(move || play(name))).map(|run| run.join().unwrap().unwrap())
+    });
+    assert_eq!(assert_right(names[0], &leader).partial_records, 0);
+    assert_eq!(assert_right(names[1], &all).partial_records, 0);
+    let verdict = assert_right(names[2], &tap);
+    assert!((1..verdict.records).contains(&verdict.partial_records), "{verdict}");
+    doctored::each_lie_is_caught(&tap);
+}
