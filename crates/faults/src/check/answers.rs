@@ -26,8 +26,16 @@ pub fn check_books(evidence: &Evidence, verdict: &mut Verdict) -> HashMap<SliceI
     for agent in &evidence.agents {
         for (id, sent) in check_agent(evidence, agent, verdict) {
             verdict.acknowledged_packets += packets_with(&sent, Some(Answer::Counted));
-            let is_first = all.insert(id, sent).is_none();
-            verdict.require(is_first, Check::Books, || format!("two agents sent {}", name(evidence, id)));
+            // Of two agents that both captured a slice, the one that the cluster heard matters.
+            let rank =
+                |sent: &Sent| (sent.answer == Some(Answer::Counted), sent.answer.is_none(), sent.packets);
+            let other = all.get(&id).map(rank);
+            verdict.require(!(rank(&sent).0 && other.is_some_and(|other| other.0)), Check::Books, || {
+                format!("two agents were told that {} was counted", name(evidence, id))
+            });
+            if other < Some(rank(&sent)) {
+                all.insert(id, sent);
+            }
         }
     }
     for tap in evidence.samples.iter().flat_map(|sample| &sample.status.taps) {

@@ -79,7 +79,8 @@ pub fn check_failover(evidence: &Evidence, verdict: &mut Verdict) {
         let silences_us = answers_us.iter().flat_map(|times_us| {
             let ends_us = times_us.range(from_us..).copied();
             let starts_us = [from_us].into_iter().chain(ends_us.clone()).take_while(|&us| us < until_us);
-            starts_us.zip(ends_us).map(|(start_us, end_us)| end_us - start_us)
+            // What is left of a silence when the next fault comes is that fault's.
+            starts_us.zip(ends_us).map(|(start_us, end_us)| end_us.min(until_us) - start_us)
         });
         let silence_us = silences_us.max().unwrap_or(0);
         verdict.require(!failover || silence_us < FAILOVER_US, Check::Failover, || {

@@ -26,6 +26,8 @@ use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line};
 
 /// The process of the last tap, which is the one that things happen to. [`TAPS`] runs the others.
 pub const TAP: &str = "tap";
+/// The option of a tap with nothing special about it.
+pub const ON_TIME: &str = "--lag=0s";
 const WATCHER: &str = "watcher";
 const SITES: usize = 3;
 /// Fewer than the default, since the history has a line for every slice.
@@ -38,15 +40,15 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug)]
 pub struct Setup {
     pub seconds: u64,
-    /// Further settings of the traffic profile.
+    /// Further settings of the traffic profile, each after a comma.
     pub traffic: &'static str,
     pub nodes: usize,
     pub memory: &'static str,
     /// Each node gets a network namespace, and a data directory that is a small file system.
     pub isolated: bool,
     pub s3: bool,
-    /// How late the last tap is. With `None` it is not declared, and does not run.
-    pub last_tap_lag: Option<&'static str>,
+    /// One more option for the last tap's agent. With `None` it is not declared, and does not run.
+    pub last_tap: Option<&'static str>,
 }
 
 pub struct Rig {
@@ -68,14 +70,14 @@ impl Rig {
         ensure!(programs.join("crosstap").exists(), "build crosstap into {} first", programs.display());
         fs::create_dir(dir).with_context(|| dir.display().to_string())?;
         fs::create_dir(dir.join(HISTORIES))?;
-        let profile = profile.with(&format!("duration={}s,{}", setup.seconds, setup.traffic))?;
+        let profile = profile.with(&format!("duration={}s{}", setup.seconds, setup.traffic))?;
         let mut network = if setup.isolated { Network::routed()? } else { Network::Loopback(Vec::new()) };
         network.add_host(TAPS)?;
         let s3 = setup.s3.then(|| S3Server::start().context("this needs SeaweedFS's `weed`")).transpose()?;
 
         let traffic = Traffic::new(&profile);
         let taps = traffic.tap_names().into_iter().zip(traffic.tap_sites());
-        let taps = taps.take(profile.taps() - usize::from(setup.last_tap_lag.is_none()));
+        let taps = taps.take(profile.taps() - usize::from(setup.last_tap.is_none()));
         let mut config = Config {
             shards: SHARDS,
             nodes: (0..setup.nodes).map(|at| node_entry(at, &mut network)).collect::<Result<_, _>>()?,
@@ -140,22 +142,13 @@ impl Rig {
         watcher.envs(self.s3.iter().flat_map(S3Server::settings));
         self.launch(WATCHER, watcher)?;
         let names = Traffic::new(&self.profile).tap_names();
-        self.launch_taps(TAPS, &names[..names.len() - 1].join(","), "0s")?;
-        self.setup.last_tap_lag.map_or(Ok(()), |lag| self.launch_taps(TAP, &self.last_tap(), lag))
+        self.launch_taps(TAPS, &names[..names.len() - 1].join(","), ON_TIME)?;
+        self.setup.last_tap.map_or(Ok(()), |option| self.launch_taps(TAP, &self.last_tap(), option))
     }
 
-    pub fn launch_taps(&mut self, process: &str, names: &str, lag: &str) -> anyhow::Result<()> {
+    pub fn launch_taps(&mut self, process: &str, names: &str, option: &str) -> anyhow::Result<()> {
         let mut command = self.crosstap(TAPS);
-        command.args([
-            "tap",
-            "--live",
-            "--name",
-            names,
-            "--lag",
-            lag,
-            "--generate",
-            &self.profile.to_string(),
-        ]);
+        command.args(["tap", "--live", "--name", names, option, "--generate", &self.profile.to_string()]);
         command.arg("--history").arg(self.dir.join(HISTORIES).join(format!("{process}.jsonl")));
         self.launch(process, command)
     }

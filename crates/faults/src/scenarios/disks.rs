@@ -121,11 +121,14 @@ pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
     rig.note(Note::Outage { from_us, until_us })
 }
 
-pub fn sink_outage(rig: &mut Rig) -> anyhow::Result<()> {
+/// A node that dies meanwhile leaves files that only its second copies can publish.
+pub fn sink_outage(rig: &mut Rig, dying: Option<Role>) -> anyhow::Result<()> {
     let server = rig.s3.as_ref().context("the sink is not on S3")?.process_id();
     rig.at(FAULT_AT);
     let from_us = rig.fault("pause the S3 server for 25 s")?;
     send(server, Signal::STOP)?;
+    rig.at(FAULT_AT + 12);
+    dying.map(|role| kill_now(rig, role)).transpose()?;
     rig.at(FAULT_AT + 25);
     send(server, Signal::CONT)?;
     rig.note(Note::Outage { from_us, until_us: wall_us() })

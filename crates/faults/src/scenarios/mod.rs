@@ -3,12 +3,13 @@
 mod disks;
 mod nodes;
 mod partitions;
+mod series;
 mod strangers;
 mod taps;
 
 use anyhow::Context;
 
-use crate::rig::{Rig, Setup};
+use crate::rig::{ON_TIME, Rig, Setup};
 use Role::{Follower, Leader, Member};
 use partitions::Cut;
 
@@ -23,12 +24,12 @@ const USUAL: Setup = Setup {
     memory: "1GiB",
     isolated: false,
     s3: false,
-    last_tap_lag: Some("0s"),
+    last_tap: Some(ON_TIME),
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
 const SYN_BURST: Setup =
-    Setup { nodes: 3, memory: "32MiB", traffic: "burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
+    Setup { nodes: 3, memory: "32MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
 
 pub struct Scenario {
     pub name: &'static str,
@@ -41,9 +42,14 @@ const fn scenario(name: &'static str, setup: Setup, script: fn(&mut Rig) -> anyh
 }
 
 pub const ALL: &[Scenario] = &[
+    scenario("one-after-another", Setup { seconds: series::SECONDS, ..ISOLATED }, series::play),
+    scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),
-    scenario("sink-outage", Setup { s3: true, ..USUAL }, disks::sink_outage),
+    scenario("sink-outage", Setup { s3: true, ..USUAL }, |rig| disks::sink_outage(rig, None)),
+    scenario("sink-outage-and-kill", Setup { s3: true, ..USUAL }, |rig| {
+        disks::sink_outage(rig, Some(Leader))
+    }),
     scenario("no-fault", USUAL, leave_alone),
     scenario("kill-owner", USUAL, |rig| nodes::kill(rig, Member).map(drop)),
     scenario("kill-leader", USUAL, |rig| nodes::kill(rig, Leader).map(drop)),
@@ -76,18 +82,22 @@ pub const ALL: &[Scenario] = &[
     scenario("full-disk", ISOLATED, disks::full),
     scenario("both-copies-lost", USUAL, disks::both_copies_lost),
     scenario("other-sink", USUAL, disks::other_sink),
-    scenario("tap-3s-late", Setup { last_tap_lag: Some("3s"), ..USUAL }, leave_alone),
+    scenario("tap-3s-late", Setup { last_tap: Some("--lag=3s"), ..USUAL }, leave_alone),
     scenario(
         "tap-3s-late-kill-leader",
-        Setup { last_tap_lag: Some("3s"), ..USUAL },
+        Setup { last_tap: Some("--lag=3s"), ..USUAL },
         taps::late_and_leader_dies,
     ),
     scenario("tap-stalled-12s", USUAL, taps::stall),
+    scenario("tap-stalled-3s", USUAL, taps::hiccup),
+    scenario("tap-12s-late", Setup { last_tap: Some("--lag=12s"), ..USUAL }, taps::too_late),
+    scenario("tap-replaced", USUAL, taps::replace),
+    scenario("tap-overflows", Setup { last_tap: Some("--buffer=1500KiB"), ..USUAL }, taps::overflow),
     scenario("tap-dead", USUAL, taps::dead),
     scenario("tap-restarted", USUAL, taps::restart),
     scenario("tap-and-owner-die", USUAL, |rig| taps::die_with(rig, Follower)),
     scenario("tap-and-leader-die", USUAL, |rig| taps::die_with(rig, Leader)),
-    scenario("tap-added", Setup { last_tap_lag: None, ..USUAL }, taps::add),
+    scenario("tap-added", Setup { last_tap: None, ..USUAL }, taps::add),
     scenario("tap-retired", USUAL, taps::retire),
     scenario("strangers", USUAL, strangers::call),
 ];

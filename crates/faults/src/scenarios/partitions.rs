@@ -20,6 +20,11 @@ pub enum Cut {
 
 pub fn cut(rig: &mut Rig, role: Role, cut: Cut) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
+    let node = cut_now(rig, role, cut)?;
+    heal(rig, &[node])
+}
+
+pub fn cut_now(rig: &Rig, role: Role, cut: Cut) -> anyhow::Result<String> {
     let node = [pick(rig, role)?];
     let mut others = others(rig, &node);
     match cut {
@@ -35,7 +40,7 @@ pub fn cut(rig: &mut Rig, role: Role, cut: Cut) -> anyhow::Result<()> {
         _ => &both,
     })?;
     rig.failure(&format!("cut {} ({role:?}): {cut:?}", node[0]))?;
-    heal(rig, &node)
+    Ok(node[0].clone())
 }
 
 /// The first site has a voter and a member, which still hear each other.

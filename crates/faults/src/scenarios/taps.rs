@@ -1,11 +1,17 @@
 //! Taps that lag, stall, die, come and go.
 
+use std::time::Duration;
+
+use anyhow::ensure;
 use crosstap_agent::wall_us;
+use crosstap_cluster::status::Status;
+use crosstap_traffic::Traffic;
 use rustix::process::Signal;
 
 use super::{FAULT_AT, Role, pick};
 use crate::evidence::Note;
-use crate::rig::{Rig, TAP};
+use crate::rig::network::TAPS;
+use crate::rig::{ON_TIME, Rig, TAP};
 
 pub fn late_and_leader_dies(rig: &mut Rig) -> anyhow::Result<()> {
     super::nodes::kill(rig, Role::Leader).map(drop)
@@ -18,6 +24,60 @@ pub fn stall(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT + 12);
     rig.process(TAP).signal(Signal::CONT)?;
     note_down(rig, from_us)
+}
+
+/// Nothing excuses a gap, since the cluster waits for longer.
+pub fn hiccup(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    rig.fault("pause a tap for 3 s")?;
+    rig.process(TAP).signal(Signal::STOP)?;
+    rig.at(FAULT_AT + 3);
+    rig.process(TAP).signal(Signal::CONT)
+}
+
+/// It is further behind than `max-lag` throughout, and must hold up no record.
+pub fn too_late(rig: &mut Rig) -> anyhow::Result<()> {
+    super::leave_alone(rig)?;
+    let (from_us, until_us) = (rig.profile.start_us(), rig.profile.end_us());
+    rig.note(Note::TapDown { tap: rig.last_tap(), from_us, until_us })
+}
+
+/// A second agent starts while the first hangs. The first then wakes, and must be turned away.
+pub fn replace(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let from_us = rig.fault("pause a tap's agent for 4 s, and start another")?;
+    rig.process(TAP).signal(Signal::STOP)?;
+    rig.at(FAULT_AT + 1);
+    rig.launch_taps("successor", &rig.last_tap(), ON_TIME)?;
+    note_down(rig, from_us)?;
+    rig.at(FAULT_AT + 4);
+    let first = rig.process(TAP);
+    first.signal(Signal::CONT)?;
+    let is_fenced = first.wait(Duration::from_secs(20))?.is_some_and(|status| !status.success());
+    ensure!(is_fenced, "the first agent was not turned away: {}", first.last_words());
+    Ok(())
+}
+
+/// The nodes are down for longer than the tap's buffer lasts.
+pub fn overflow(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let from_us = wall_us();
+    super::nodes::kill_all(rig)?;
+    note_down(rig, from_us)?;
+    let dropped =
+        |status: &Status| status.taps.iter().flat_map(|tap| &tap.books).any(|books| books.dropped > 0);
+    rig.wait_for("show dropped packets", dropped).map(drop)
+}
+
+/// Open connections must be exported on time although no tap moves the clock.
+pub fn all_die(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let from_us = rig.fault("kill all taps for 40 s")?;
+    [TAP, TAPS].iter().try_for_each(|taps| rig.process(taps).kill())?;
+    rig.at(FAULT_AT + 40);
+    [TAP, TAPS].iter().try_for_each(|taps| rig.process(taps).start())?;
+    let (mut taps, until_us) = (Traffic::new(&rig.profile).tap_names().into_iter(), wall_us());
+    taps.try_for_each(|tap| rig.note(Note::TapDown { tap, from_us, until_us }))
 }
 
 /// It is still missing when the other taps end.
@@ -55,7 +115,7 @@ pub fn add(rig: &mut Rig) -> anyhow::Result<()> {
     let (tap, from_us) = (rig.last_tap(), rig.fault("add a tap")?);
     rig.operate(&["init", &rig.config.dir.to_string_lossy(), "--issue-tap", &tap])?;
     rig.operate(&["admin", "add-tap", &tap, "--site", "new"])?;
-    rig.launch_taps(TAP, &tap, "0s")?;
+    rig.launch_taps(TAP, &tap, ON_TIME)?;
     rig.note(Note::TapAdded { tap })?;
     note_down(rig, from_us)
 }

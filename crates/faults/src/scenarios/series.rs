@@ -1,0 +1,46 @@
+//! One failure after another in one cluster, each at another point of the commit interval.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use super::nodes::kill_now;
+use super::partitions::{Cut, cut_now};
+use super::{FAULT_AT, Role, await_return, pick};
+use crate::rig::Rig;
+
+const TURNS: u64 = 15;
+const TURN_SECONDS: u64 = 14;
+const DOWN_SECONDS: u64 = 7;
+const PHASE_STEP: Duration = Duration::from_millis(137);
+pub const SECONDS: u64 = FAULT_AT + TURNS * TURN_SECONDS;
+
+pub fn play(rig: &mut Rig) -> anyhow::Result<()> {
+    for turn in 0..TURNS {
+        rig.at(FAULT_AT + turn * TURN_SECONDS);
+        std::thread::sleep(PHASE_STEP * turn as u32);
+        let role = [Role::Leader, Role::Follower, Role::Member][turn as usize % 3];
+        let down = || std::thread::sleep(Duration::from_secs(DOWN_SECONDS));
+        let node = match turn % 5 {
+            0 => {
+                let node = kill_now(rig, role)?;
+                down();
+                rig.process(&node).start().map(|()| node)?
+            }
+            1 => {
+                let node = pick(rig, role)?;
+                rig.failure(&format!("pause {node} ({role:?})"))?;
+                rig.process(&node).signal(Signal::STOP)?;
+                down();
+                rig.process(&node).signal(Signal::CONT).map(|()| node)?
+            }
+            kind => {
+                let node = cut_now(rig, role, [Cut::Everything, Cut::Inbound, Cut::Taps][kind as usize - 2])?;
+                down();
+                rig.network.heal().map(|()| node)?
+            }
+        };
+        await_return(rig, &node)?;
+    }
+    Ok(())
+}
