@@ -38,6 +38,8 @@ pub enum Note {
     Fault { what: String, wall_us: u64, failover: bool },
     /// The tap was dead, stalled or cut off.
     TapDown { tap: String, from_us: u64, until_us: u64 },
+    /// The tap ran throughout, but more than `max-lag` behind the others.
+    TapTooLate { tap: String },
     /// The tap was not declared before its first counted packet.
     TapAdded { tap: String },
     /// The tap was not declared after its last counted packet.

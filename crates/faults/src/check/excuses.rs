@@ -15,8 +15,10 @@ const RETURN_US: u64 = 3 * SECOND;
 
 #[derive(Default)]
 pub struct Excuses {
-    /// The capture time in which a tap may have a gap.
-    pub gaps: Vec<(TapId, Range<u64>)>,
+    /// The capture time that a tap may have lost by being down.
+    gaps: Vec<(TapId, Range<u64>)>,
+    /// Taps that may have a gap at any time, though their watermarks still set the deadline.
+    too_late: Vec<TapId>,
     pub added: Vec<TapId>,
     pub retired: Vec<TapId>,
     pub outages: Vec<Range<u64>>,
@@ -37,6 +39,7 @@ impl Excuses {
                 Note::TapDown { tap, from_us, until_us } => {
                     excuses.gaps.push((id(tap)?, widen(*from_us, *until_us)));
                 }
+                Note::TapTooLate { tap } => excuses.too_late.push(id(tap)?),
                 Note::TapAdded { tap } => excuses.added.push(id(tap)?),
                 Note::TapRetired { tap } => excuses.retired.push(id(tap)?),
                 Note::Outage { from_us, until_us } => excuses.outages.push(*from_us..*until_us),
@@ -48,6 +51,10 @@ impl Excuses {
     }
 
     pub fn allows_gap(&self, tap: TapId, window: &Range<u64>) -> bool {
+        self.too_late.contains(&tap) || self.was_down(tap, window)
+    }
+
+    pub fn was_down(&self, tap: TapId, window: &Range<u64>) -> bool {
         self.gaps.iter().any(|(down, gap)| *down == tap && overlap(gap, window))
     }
 

@@ -12,7 +12,7 @@ use crate::evidence::Evidence;
 const SIGHTING_US: u64 = SECOND;
 
 pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
-    let totals = evidence.samples.last().map(|sample| sample.status.totals.clone()).unwrap_or_default();
+    let totals = evidence.samples.last().map(|sample| sample.status.totals).unwrap_or_default();
     let records = || evidence.records.iter().map(|(record, _)| record);
 
     let evicted = records().filter(|record| record.ending == Ending::Evicted).count() as u64;

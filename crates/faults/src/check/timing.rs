@@ -30,7 +30,7 @@ pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verd
 }
 
 /// When a record's 30 s begin: when the last tap's watermark passed its last packet.
-/// A tap that is down does not count, though the promise would allow that.
+/// A tap that is down does not count.
 pub struct ClockStarts {
     /// Watermarks in order, each with the latest wall time at which a tap reached it or a lower one.
     passes_us: Vec<(u64, u64)>,
@@ -42,7 +42,7 @@ impl ClockStarts {
         for agent in &evidence.agents {
             for event in &agent.events {
                 if let Event::Pushed { from_us, to_us, wall_us, .. } = *event
-                    && !excuses.allows_gap(agent.tap, &(from_us..to_us))
+                    && !excuses.was_down(agent.tap, &(from_us..to_us))
                 {
                     passes_us.push((from_us, wall_us));
                 }

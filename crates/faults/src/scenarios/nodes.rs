@@ -43,6 +43,14 @@ pub fn pause(rig: &mut Rig, role: Role, seconds: u64) -> anyhow::Result<()> {
     await_return(rig, &node)
 }
 
+/// The second dies as soon as `status` says that the first one's copies are made up for.
+pub fn kill_two_in_turn(rig: &mut Rig) -> anyhow::Result<()> {
+    kill(rig, Role::Member)?;
+    rig.at(FAULT_AT + 5);
+    rig.wait_for("make new copies", |status| status.pieces_short_of_copies == 0)?;
+    kill_now(rig, Role::Member).map(drop)
+}
+
 /// They stay down for longer than a tap is waited for, and still no tap may be blamed.
 pub fn kill_all(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);

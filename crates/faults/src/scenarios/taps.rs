@@ -35,11 +35,10 @@ pub fn hiccup(rig: &mut Rig) -> anyhow::Result<()> {
     rig.process(TAP).signal(Signal::CONT)
 }
 
-/// It is further behind than `max-lag` throughout, and must hold up no record.
+/// It is further behind than `max-lag` throughout.
 pub fn too_late(rig: &mut Rig) -> anyhow::Result<()> {
     super::leave_alone(rig)?;
-    let (from_us, until_us) = (rig.profile.start_us(), rig.profile.end_us());
-    rig.note(Note::TapDown { tap: rig.last_tap(), from_us, until_us })
+    rig.note(Note::TapTooLate { tap: rig.last_tap() })
 }
 
 /// A second agent starts while the first hangs. The first then wakes, and must be turned away.
