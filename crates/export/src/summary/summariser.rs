@@ -62,7 +62,7 @@ impl Summariser {
 #[derive(Default)]
 struct Minute {
     tables: Tables,
-    /// By tap: the whole records of which that tap alone saw the client's packets, and none the server's.
+    /// By tap: the records of which that tap alone saw the client's packets, and none the server's.
     /// They are most records, and add the same to four tables, so that is done once for all of them.
     unanswered: Vec<Tally>,
 }
