@@ -1,6 +1,8 @@
+use crosstap_export::layout::Order;
 use crosstap_export::{Sink, roll_up};
-use crosstap_report::{Kind, Query, report};
+use crosstap_report::{Kind, Query, RecordFilter, find_records, report};
 use crosstap_testkit::S3Server;
+use futures::TryStreamExt;
 
 use crate::fixture::{Fixture, options};
 
@@ -21,9 +23,13 @@ async fn counts_each_commit_once(fixture: Fixture) {
         let query = Query::default();
         let (first, second, read, _) =
             tokio::join!(roll_up(sink), roll_up(sink), report(sink, Kind::Rtt, &query), publish);
-        assert!(first.is_ok() && second.is_ok() && read.is_ok());
+        first.and(second).unwrap();
+        read.unwrap();
     }
     assert_eq!(counted(&fixture).await, fixture.records.len() as u64);
+    let search = find_records(sink, RecordFilter::default(), Order::OldestFirst).unwrap();
+    let found: Vec<_> = search.try_collect().await.unwrap();
+    assert_eq!(found.iter().map(|found| found.records.len()).sum::<usize>(), fixture.records.len());
     let before = fixture.report(Kind::Loss, &options("--by pair")).await;
     tokio::spawn({
         let sink = sink.clone();
