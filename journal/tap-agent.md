@@ -51,5 +51,5 @@ packets to the spool, the tap recovered both times, and records were whole again
   good frame looked like the future too and was dropped. Live pipes undo the shift.
 - A pipe that was busy with frames other than TCP was neither quiet nor moving its watermark.
 - Credit counted only bytes. 140 thin recorded taps of 40 minutes put 1.3 M offers before the nodes at once, which starved
-  their reports: they were fenced, and nothing was acknowledged in 40 s. With at most 64 offers ahead it took 43 s in all.
+  their reports: they were fenced, and nothing was acknowledged in 40 s. With at most 64 offers ahead it took 43 s in all; [the fix that stayed](commit-and-failover.md) goes further.
 - A cluster of one node lost its leader after 1.1 s. The first one-node test finished before that, and passed.
