@@ -31,7 +31,6 @@ impl S3Server {
             {"name": "test", "credentials": [{"accessKey": KEY, "secretKey": SECRET}], "actions": ["Admin"]},
         ]});
         std::fs::write(folder.path().join("s3.json"), identities.to_string()).expect("a writable folder");
-        // SeaweedFS makes the bucket at an administrator's first write.
         let mut command = Command::new(weed);
         command.current_dir(folder.path()).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(std::fs::File::create(folder.path().join("log")).expect("a writable folder"));
@@ -52,6 +51,9 @@ impl S3Server {
         command.args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]);
         let mut server = S3Server { process: command.spawn().expect("weed starts"), ports, folder };
         server.wait_until_ready();
+        // Each of the filer's folders under `buckets` is a bucket.
+        let made = request(server.port("filer.port"), &format!("POST /buckets/{}/", S3Server::BUCKET));
+        assert!(made.as_ref().is_ok_and(|answer| answer.starts_with("HTTP/1.0 201")), "no bucket: {made:?}");
         Some(server)
     }
 
@@ -81,9 +83,11 @@ impl S3Server {
 
     /// The master finds room for one file at once, and then for no other until it has warmed up.
     fn answers(&self) -> std::io::Result<bool> {
-        let assign = format!("/dir/assign?collection={}", S3Server::BUCKET);
-        let has_room = || get(self.port("master.port"), &assign).map(|answer| answer.contains("\"fid\""));
-        Ok(get(self.port("s3.port"), "/status")?.starts_with("HTTP/1.0 200") && has_room()? && has_room()?)
+        let assign = format!("GET /dir/assign?collection={}", S3Server::BUCKET);
+        let has_room = || request(self.port("master.port"), &assign).map(|answer| answer.contains("\"fid\""));
+        Ok(request(self.port("s3.port"), "GET /status")?.starts_with("HTTP/1.0 200")
+            && has_room()?
+            && has_room()?)
     }
 
     fn port(&self, setting: &str) -> u16 {
@@ -91,10 +95,10 @@ impl S3Server {
     }
 }
 
-fn get(port: u16, path: &str) -> std::io::Result<String> {
+fn request(port: u16, method_and_path: &str) -> std::io::Result<String> {
     let mut stream = TcpStream::connect(("127.0.0.1", port))?;
     stream.set_read_timeout(Some(Duration::from_secs(2)))?;
-    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    stream.write_all(format!("{method_and_path} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").as_bytes())?;
     std::io::read_to_string(stream)
 }
 

@@ -6,6 +6,7 @@ use crate::records::{export, labels};
 
 async fn stores_lists_and_reads(sink: Sink) {
     let records: Vec<_> = RecordMaker::new(1, 5).take(1000).collect();
+    assert!(sink.list("").await.unwrap().is_empty());
     let files = export(&records, &labels(5), 2);
     for file in files.iter().chain(&files) {
         sink.put(&file.path, file.bytes.clone()).await.unwrap();
