@@ -70,17 +70,17 @@ impl Tracked {
 
     #[inline(never)]
     fn fit_any(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
-        self.mismatch(segment, rules)
+        self.mismatch(tap, segment, rules)
             .map(Fit::at_cost)
             .or_else(|| self.tolerates(tap, segment).then_some(Fit::WEAKEST))
     }
 
     /// How far a segment's numbers are from the expected ones; `None` if they cannot be this connection's.
-    pub fn mismatch(&self, segment: &Segment, rules: &Rules) -> Option<u32> {
+    pub fn mismatch(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<u32> {
         let (sender, peer) = self.pair(segment.sender);
         let (resets, acks) = (segment.flags.any(Flags::RST), segment.flags.any(Flags::ACK));
         if segment.flags.any(Flags::SYN) && !resets {
-            return self.syn_mismatch(segment, rules);
+            return self.syn_mismatch(tap, segment, rules);
         }
         let only_syn = peer.has(Shown::SYN)
             && !(sender.shown | peer.shown).intersects(Shown::PLAIN_ACK | Shown::SYN_ACK);
@@ -112,6 +112,10 @@ impl Tracked {
             {
                 Place::Far
             }
+            Place::Near(cost) => {
+                let at_lanes = sender.lane_positions().map(|(next, _)| cost_from(next, segment.seq));
+                Place::Near(at_lanes.fold(cost, u32::min))
+            }
             place => place,
         };
         let ack = if acks { place_ack(segment.ack, peer, sender) } else { Place::Unknown };
@@ -127,14 +131,11 @@ impl Tracked {
             (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
             _ => None,
         }?;
-        let other_clock = segment.marks.any(Marks::TIMESTAMPS)
-            && sender.has(Shown::TIMESTAMPS)
-            && seq::distance(segment.ts_val, sender.ts_val) > SAME_CLOCK;
-        Some(cost.saturating_add(if other_clock { OTHER_CLOCK } else { 0 }))
+        Some(cost.saturating_add(if is_other_clock(segment, sender) { OTHER_CLOCK } else { 0 }))
     }
 
     /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.
-    fn syn_mismatch(&self, segment: &Segment, rules: &Rules) -> Option<u32> {
+    fn syn_mismatch(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<u32> {
         let (sender, peer) = self.pair(segment.sender);
         let age_us = segment.time_us.saturating_sub(self.first_us);
         let acks = segment.flags.any(Flags::ACK);
@@ -165,7 +166,16 @@ impl Tracked {
                 peer.highest_ack().map(|_| peer.first_ack)
             };
             let skipped = first?.wrapping_sub(segment.seq).wrapping_sub(1);
-            let timely = age_us <= rules.lag_us().into() && skipped <= CLOSE;
+            let client_follows = acks
+                && peer.has(Shown::POSITION)
+                && peer.stream.start.wrapping_sub(segment.ack) <= IN_SEQUENCE;
+            // A tap that has shown nothing of this direction may be the lagging one, and far behind.
+            let reach = match sender.taps().contains(&tap) || is_other_clock(segment, sender) {
+                _ if client_follows => MAX_JUMP,
+                true => IN_SEQUENCE,
+                false => 4 * CLOSE,
+            };
+            let timely = age_us <= rules.lag_us().into() && skipped <= reach;
             return (!peer.has(Shown::SYN) && (skipped == 0 || timely)).then_some(skipped);
         };
         same.then_some(0)
@@ -185,6 +195,12 @@ impl Tracked {
             && tap == peer.tap
             && segment.time_us.saturating_sub(self.last_us) <= ANSWER_US
     }
+}
+
+fn is_other_clock(segment: &Segment, sender: &Sender) -> bool {
+    segment.marks.any(Marks::TIMESTAMPS)
+        && sender.has(Shown::TIMESTAMPS)
+        && seq::distance(segment.ts_val, sender.ts_val) > SAME_CLOCK
 }
 
 /// Places `start..end` in `sender`'s stream, which failing all else `receiver`'s acknowledgements outline.
@@ -236,7 +252,6 @@ fn place_among_acks(number: u32, receiver: &Sender) -> Place {
 }
 
 /// Places a number in a stream that runs from `first`, if that is known, to `next` and has carried `bytes`.
-/// Old numbers are cheaper than skipped ones: retransmissions and a lagging tap are full of them.
 fn place_in(number: u32, first: Option<u32>, first_is_syn: bool, next: u32, bytes: u64) -> Place {
     let reach = bytes.clamp(MAX_JUMP.into(), (MAX_WINDOW + MAX_WINDOW / 2).into()) as u32;
     let distance = seq::distance(number, next);
@@ -245,6 +260,12 @@ fn place_in(number: u32, first: Option<u32>, first_is_syn: bool, next: u32, byte
         _ if past(number, next) >= 0 => Place::Near(distance),
         Some(first) if after(first, number) && first_is_syn => Place::Outside,
         Some(first) if after(first, number) => Place::Near(distance),
-        _ => Place::Near(distance.div_ceil(8)),
+        _ => Place::Near(cost_from(next, number)),
     }
+}
+
+/// Old numbers are cheaper than skipped ones: retransmissions are full of them.
+fn cost_from(next: u32, number: u32) -> u32 {
+    let distance = seq::distance(number, next);
+    if past(number, next) >= 0 { distance } else { distance.div_ceil(8) }
 }

@@ -116,7 +116,8 @@ fn handshake(client: &Sender, server: &Sender) -> Handshake {
     // The client's segments carry on from its SYN, or the server has acknowledged what lies between.
     let carries_on = if client.has(Shown::SYN) {
         let after_syn = client.stream.start.wrapping_add(1);
-        client.stream.holes().next().is_none_or(|hole| hole.start != after_syn)
+        client.has(Shown::FOLLOWS_SYN)
+            || client.stream.holes().next().is_none_or(|hole| hole.start != after_syn)
             || server.highest_ack().is_none_or(|ack| after(ack, after_syn))
     } else {
         client.stream.start == server.first_ack || server.ack != server.first_ack

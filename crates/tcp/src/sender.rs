@@ -45,6 +45,8 @@ bitflags! {
         const REFUSAL = 1 << 15;
         /// A bounded list lost information.
         const OVERFLOW = 1 << 16;
+        /// An acknowledgement whose sequence number directly follows the SYN's.
+        const FOLLOWS_SYN = 1 << 17;
 
         const ANY_SYN = Shown::SYN.bits() | Shown::SYN_ACK.bits();
     }
@@ -258,6 +260,9 @@ impl Sender {
             }
         } else if acks && (after(segment.seq, self.stream.start) || !self.has(Shown::ANY_SYN)) {
             self.shown.insert(Shown::PLAIN_ACK);
+            if self.has(Shown::SYN) && segment.seq == self.stream.start.wrapping_add(1) {
+                self.shown.insert(Shown::FOLLOWS_SYN);
+            }
         }
         if is_zero_window(segment) {
             self.shown.insert(Shown::ZERO_WINDOW);

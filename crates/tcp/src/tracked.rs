@@ -84,8 +84,9 @@ impl Tracked {
     #[inline(never)]
     fn observe_any(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         let opens = self.senders.iter().all(|sender| sender.sightings == 0);
-        let misfits =
-            segment.flags.any(Flags::SYN | Flags::RST) && !opens && self.mismatch(segment, rules).is_none();
+        let misfits = segment.flags.any(Flags::SYN | Flags::RST)
+            && !opens
+            && self.mismatch(tap, segment, rules).is_none();
         self.last_us = self.last_us.max(segment.time_us);
         let first_us = self.first_us as u32;
         let mut sides = self.sides(segment.sender);

@@ -67,6 +67,8 @@ struct Lane {
     has_ack: bool,
 }
 
+const _: () = assert!(size_of::<Lanes>() <= 144);
+
 impl Lane {
     fn highest_ack(&self) -> Option<u32> {
         self.has_ack.then_some(self.ack)

@@ -145,6 +145,11 @@ fn data_on_the_syn_is_counted_whether_or_not_the_server_takes_it() {
 }
 
 #[test]
+fn losing_the_first_request_does_not_undo_the_handshake() {
+    assert_eq!(record(&after_handshake([data(50.0, 1)])).handshake, Handshake::Complete);
+}
+
+#[test]
 fn ecn_flags_leave_a_handshake_ordinary() {
     let sightings = [client(0.0, "SEC", 999, 0, 0), server(10.0, "SAE", 4_999, 1_000, 0), handshake()[2]];
     assert!(HalfOpen::open(A, &sightings[0].segment, &RULES).is_some());

@@ -74,6 +74,19 @@ fn a_syn_against_time_wait_is_one_attempt_and_the_old_connection_stays_closed() 
 }
 
 #[test]
+fn a_lagging_taps_segment_after_a_loss_stays_with_the_new_connection() {
+    let shift = 3_000;
+    let mut new = exchange(100.0, shift);
+    new.extend((0..100).map(|index| {
+        server(200.0 + f64::from(index), "A", 5_100 + shift + index * 1_000, 1_100 + shift, 1_000)
+    }));
+    let lagging = new.iter().filter(|sighting| sighting.tap == B && sighting.segment.seq != 5_100 + shift);
+    let lagging: Vec<_> = lagging.map(|sighting| sighting.routed(C, 250.0)).collect();
+    let records = records(&[exchange(0.0, 0), new, lagging].concat());
+    assert_eq!(records.iter().map(|record| record.s2c.sightings).collect::<Vec<_>>(), [2, 203]);
+}
+
+#[test]
 fn an_early_refusal_does_not_join_the_previous_attempt() {
     let attempt = |ms, isn| [client(ms, "S", isn, 0, 0), server(ms - 100.0, "RA", 0, isn + 1, 0)];
     let records = records(&[attempt(0.0, 999), attempt(20.0, 1_999)].concat());
