@@ -1,0 +1,55 @@
+# Telling copies from retransmissions
+
+## Problem
+A fifth of all directions cross several taps, and a mirror port may deliver each packet twice. On the lab captures that
+inflates tshark's and tcptrace's retransmissions more than 50 times. Two taps' clocks may be 500 ms apart, so a whole
+short connection can pass at one tap before the other shows its SYN, and the downstream tap may be the early one.
+
+## Options
+**Fingerprints** (`experiments/copy-fingerprints`): a table for each shard, of every packet of the last 600 ms. It must
+hold all packets, because nobody knows yet which direction will have copies. What survives is analysed as one stream.
+
+**Lanes** (`crates/tcp/src/lanes`): sequence state for each tap and TTL, made when the second one appears. Lanes in series
+each classify their own stream, and the direction takes the highest of each count. Lanes in parallel are analysed as a
+union. A small score of echoed bytes says which it is.
+
+Both ran on four lossy lab scenarios, altered as `crosstap-accuracy variants` does, at clock offsets of 0, -25 and ±250 ms.
+Each cell is the summed absolute error with lanes, then with fingerprints. About 90 of the retransmission errors are
+tail losses that no headers show.
+
+| change | packets (of 0.6 to 0.8 M) | bytes | retransmissions (of 5,236 to 6,384) | reordered (of 2,608) |
+|---|--:|--:|--:|--:|
+| clocks only | 0 / 0 | 0 / 0 | 89 / 364 | 18 / 248 |
+| a second tap in series | 0 / 1,168 | 0 / 2,896 | 88 / 90 | 17 / 20 |
+| which merges frames | 0 / 120,911 | 0 / 599 M | 88 / 418,181 | 17 / 20 |
+| which misses 2% | 1,875 / 1,129 | 1,448 / 2,896 | 101 / 1,079 | 20 / 3,260 |
+| route change | 4 / 0 | 0 / 0 | 100 / 771 | 26 / 458 |
+| spraying | 990 / 985 | 37,552 / 311,040 | 292 / 34,796 | 418 / 81,153 |
+| mirror, same TTL | 2 / 135,520 | 0 / 0 | 90 / 364 | 18 / 248 |
+
+| cost, on a busy machine | lanes | fingerprints |
+|---|---|---|
+| time | 13 ns more a packet, in connections with several taps only | 83 ns for every packet, without prefetching |
+| memory | 144 B for each direction with two taps: about 58 B a connection | 8.2 MB a shard at full load: 210 B a connection |
+| commit | about 45 B for each such direction | the table would have to be committed or rebuilt |
+
+## Choice
+Lanes. The fingerprints' large errors are not mismatches. They come from what follows: once copies are gone, the survivors
+of two clocks look like one badly reordered stream, and merged frames match nothing. Repairing that takes sequence state
+for each tap, and then the table adds little. It is better only at counting bare ACKs when both taps miss packets. It
+also cannot place loss between taps, which with lanes is one subtraction: repeats upstream less repeats downstream.
+The prototype does not learn how often a mirror repeats, which explains its last row; the product does.
+
+Fingerprints remain where they are cheap: the latest packet's print in each lane, and a short list that only a direction
+with same-TTL copies gets.
+
+## What went wrong on the way
+- An older IP ID within 1 ms was taken as proof of an interleaved mirror copy. An overtaken segment has one too: 544
+  packets vanished from a generated run, and left gaps. The segment being timed for RTT now serves instead, also in IPv6.
+- A 16-bit print was used to search the mirror's list. In two lab scenarios a collision turned new data into a copy.
+- "Sent later, by its IP ID" was checked against the direction's latest packet. After one wrong call that packet was the
+  follower's own, so every later copy confirmed the mistake: 3,292 retransmission errors against 250. The variants showed it;
+  the 13 plain scenarios did not.
+- The first idea was to analyse only the upstream tap. With an early downstream clock, nobody knows yet that there is one.
+- A capture that starts in mid-connection has no SYN to echo. 33,727 bare ACKs of a skewed generated run were counted
+  twice, until a lane that joins ahead left its first packet as a witness. Then 1,917 were.
