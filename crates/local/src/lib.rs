@@ -73,11 +73,12 @@ impl LocalCluster {
             dir.display()
         );
         let ports =
-            (0..nodes).map(|_| reserve_port()).collect::<Result<Vec<_>, _>>().context("no free port")?;
-        for (number, port) in (1..).zip(&ports) {
+            (0..2 * nodes).map(|_| reserve_port()).collect::<Result<Vec<_>, _>>().context("no free port")?;
+        for (number, ports) in (1..).zip(ports.chunks(2)) {
             let (name, site, address) =
-                (format!("n{number}"), format!("site{number}"), port.local_addr()?.to_string());
-            settings.nodes.push(NodeEntry { name, site, address, voter: false, metrics: None });
+                (format!("n{number}"), format!("site{number}"), ports[0].local_addr()?.to_string());
+            let metrics = Some(ports[1].local_addr()?.to_string());
+            settings.nodes.push(NodeEntry { name, site, address, voter: false, metrics });
         }
         settings.choose_voters();
         settings.memory = launch.memory_bytes.or(settings.memory);

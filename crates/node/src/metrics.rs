@@ -69,6 +69,8 @@ async fn health(State(source): State<Source>) -> impl IntoResponse {
 fn check(status: &Status) -> Result<(), &'static str> {
     if status.leader.is_none() {
         Err("it hears no leader")
+    } else if !status.unreadable_shards.is_empty() {
+        Err("shards have stopped, because no copy of their state can be read")
     } else if !status.ready {
         Err("it is joining, or a shard has no running owner")
     } else {

@@ -9,6 +9,7 @@ use crosstap_config::Config;
 use crosstap_console::{Console, Options, StatusSource};
 use crosstap_export::Sink;
 use crosstap_node::AdminClient;
+use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,8 +43,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         status: config.as_ref().map(status_source).transpose()?,
     })
     .await?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     println!("The console is at http://{}/", console.address());
-    Ok(console.serve().await?)
+    tokio::select! {
+        result = console.serve() => Ok(result?),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
 }
 
 /// Serves a cluster's console on a free loopback port for as long as the process lives.

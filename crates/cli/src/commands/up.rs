@@ -109,6 +109,9 @@ fn print_guide(cluster: &LocalCluster, taps: &[TapEntry]) {
             node.pid().unwrap_or(0),
             node.log.display()
         );
+        if let Some(address) = &entry.metrics {
+            println!("    http://{address}/metrics and /health");
+        }
     }
     println!("\nIn another terminal, feed it:");
     if taps.is_empty() {

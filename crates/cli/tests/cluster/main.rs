@@ -7,3 +7,4 @@ mod generated;
 mod harness;
 mod lab;
 mod live;
+mod monitoring;

@@ -1,0 +1,103 @@
+//! Metrics, health, alert rules, structured logs and completions.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use crosstap_testkit::find_program;
+
+use crate::harness::{Job, LIMIT, Rig, crosstap, succeed};
+
+fn packaging(file: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging").join(file)
+}
+
+/// Asks a node until its reply, with the status line and headers, holds `wanted`.
+#[track_caller]
+fn await_reply(rig: &Rig, node: usize, path: &str, wanted: &str) -> String {
+    let (began, address) = (Instant::now(), rig.cluster.config.nodes[node].metrics.as_ref().unwrap());
+    loop {
+        let mut reply = String::new();
+        let asked = TcpStream::connect(address).and_then(|mut stream| {
+            write!(stream, "GET {path} HTTP/1.0\r\n\r\n").and_then(|()| stream.read_to_string(&mut reply))
+        });
+        if reply.contains(wanted) {
+            return reply;
+        }
+        assert!(began.elapsed() < LIMIT, "no {wanted:?} in {asked:?}:\n{reply}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// The values of all series whose name and labels start with `series`.
+fn values(text: &str, series: &str) -> Vec<f64> {
+    let lines = text.lines().filter(|line| line.starts_with(series));
+    lines.map(|line| line.rsplit_once(' ').unwrap().1.parse().unwrap()).collect()
+}
+
+#[test]
+fn summed_metrics_count_everything_once_and_cover_the_alert_rules() {
+    let mut rig = Rig::start(3, &[] as &[&str], Duration::from_secs(18));
+    succeed(&mut rig.command("replay --generate demo,taps=2,pps=5k,duration=2s"));
+    let totals = rig.cluster.wait_until_finished().unwrap().totals;
+    assert!(totals.packets > 0);
+
+    // A scrape may straddle an election, so one that adds up is awaited.
+    let began = Instant::now();
+    let all = loop {
+        let scrape = |node| await_reply(&rig, node, "/metrics", "crosstap_node_budget_bytes");
+        let all: String = (0..3).map(scrape).collect();
+        let sum = |series| values(&all, series).iter().sum::<f64>() as u64;
+        let sums =
+            ["crosstap_cluster_records_total", "crosstap_tap_packets_total", "crosstap_node_shards"].map(sum);
+        if sums == [totals.records, totals.packets, 24] && values(&all, "crosstap_tap_state").len() == 2 {
+            break all;
+        }
+        assert!(began.elapsed() < LIMIT, "{totals:?}\n{all}");
+        std::thread::sleep(Duration::from_millis(100));
+    };
+
+    let rules = std::fs::read_to_string(packaging("prometheus/alerts.yml")).unwrap();
+    let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let used: BTreeSet<_> =
+        words.filter(|word| word.starts_with("crosstap_") && !word.ends_with('_')).collect();
+    // A finished tap has no lag.
+    let absent = used.into_iter().filter(|name| values(&all, name).is_empty());
+    assert_eq!(absent.collect::<Vec<_>>(), ["crosstap_tap_lag_seconds"]);
+}
+
+#[test]
+fn a_node_that_cannot_join_says_why_and_logs_json() {
+    let mut rig = Rig::start(3, &["edge"], Duration::from_secs(18));
+    await_reply(&rig, 0, "/health", "200 OK");
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
+
+    let node = Job::start(&mut rig.command("node --name n1 --workers 1 --log-format json"));
+    assert!(await_reply(&rig, 0, "/health", "n2").contains("503 Service Unavailable"));
+    assert_eq!(values(&await_reply(&rig, 0, "/metrics", "# EOF"), "crosstap_node_ready"), [0.0]);
+    node.terminate();
+    let log = node.succeeds();
+    let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["level"] == "INFO"), "{log}");
+}
+
+#[test]
+fn the_alert_rules_pass_their_own_tests() {
+    let Some(promtool) = find_program("promtool") else { return };
+    succeed(Command::new(&promtool).args(["check", "rules"]).arg(packaging("prometheus/alerts.yml")));
+    succeed(Command::new(&promtool).args(["test", "rules"]).arg(packaging("prometheus/alerts-test.yml")));
+}
+
+#[test]
+fn bash_completes_a_command_and_an_option() {
+    let script = succeed(&mut crosstap("completions bash"));
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("script"), script).unwrap();
+    let ask = "source ./script
+        COMP_WORDS=(crosstap ana) COMP_CWORD=1; _crosstap crosstap ana crosstap; echo $COMPREPLY
+        COMP_WORDS=(crosstap tap --inter) COMP_CWORD=2; _crosstap crosstap --inter tap; echo $COMPREPLY";
+    assert_eq!(succeed(Command::new("bash").args(["-c", ask]).current_dir(&dir)), "analyze\n--interface\n");
+}

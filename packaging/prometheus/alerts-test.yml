@@ -1,0 +1,208 @@
+# promtool test rules packaging/prometheus/alerts-test.yml
+# A test without exp_alerts expects silence.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: an election is quiet, and a lost quorum is one alert
+    interval: 15s
+    input_series:
+      - series: 'up{job="crosstap", instance="a"}'
+        values: 1x20
+      - series: 'up{job="crosstap", instance="b"}'
+        values: 1x20
+      - series: 'crosstap_node_leader{job="crosstap", instance="a"}'
+        values: 1 1 0 0x17
+      - series: 'crosstap_node_leader{job="crosstap", instance="b"}'
+        values: 0 0 0 1 1 1 1 0x13
+      - series: 'crosstap_node_ready{job="crosstap", instance="a"}'
+        values: 1x6 0x13
+      - series: 'crosstap_node_ready{job="crosstap", instance="b"}'
+        values: 1x6 0x13
+    alert_rule_test:
+      - alertname: CrosstapNoLeader
+        eval_time: 30s
+      - alertname: CrosstapNoLeader
+        eval_time: 45s
+      - alertname: CrosstapNoLeader
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "No node of crosstap leads, so nothing is acknowledged or exported."}
+      - alertname: CrosstapNodeNotReady
+        eval_time: 5m
+
+  - name: no node can be scraped
+    interval: 15s
+    input_series:
+      - series: 'up{job="crosstap", instance="a"}'
+        values: 0x20
+    alert_rule_test:
+      - alertname: CrosstapNoLeader
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "No node of crosstap leads, so nothing is acknowledged or exported."}
+      - alertname: CrosstapNodeUnreachable
+        eval_time: 1m
+      - alertname: CrosstapNodeUnreachable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, instance: a, severity: warning}
+            exp_annotations: {summary: "a cannot be scraped."}
+
+  - name: a node cannot join
+    interval: 15s
+    input_series:
+      - series: 'crosstap_node_ready{job="crosstap", instance="a"}'
+        values: 1x30
+      - series: 'crosstap_node_ready{job="crosstap", instance="b"}'
+        values: 0x30
+      - series: 'crosstap_cluster_member_up{job="crosstap", instance="a", node="a"}'
+        values: 1x30
+      - series: 'crosstap_cluster_member_up{job="crosstap", instance="a", node="b"}'
+        values: 0x30
+      - series: 'crosstap_cluster_pieces_short_of_copies{job="crosstap", instance="a"}'
+        values: 7x30
+    alert_rule_test:
+      - alertname: CrosstapNodeNotReady
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, instance: b, severity: warning}
+            exp_annotations: {summary: "b is not ready while others are. Its /health says why."}
+      - alertname: CrosstapNodeDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, node: b, severity: warning}
+            exp_annotations: {summary: "The cluster is going on without node b."}
+      - alertname: CrosstapCopiesMissing
+        eval_time: 3m
+      - alertname: CrosstapCopiesMissing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: warning}
+            exp_annotations: {summary: "Some acknowledged data is on one disk only."}
+
+  - name: totals that rise just as the leader changes are noticed, and old ones are not
+    interval: 15s
+    input_series:
+      - series: 'crosstap_cluster_late_records_total{job="crosstap", instance="a"}'
+        values: 5x7 stale
+      - series: 'crosstap_cluster_late_records_total{job="crosstap", instance="b"}'
+        values: _x9 8x60
+      - series: 'crosstap_cluster_evicted_records_total{job="crosstap", instance="a"}'
+        values: 5x7 stale
+      - series: 'crosstap_cluster_evicted_records_total{job="crosstap", instance="b"}'
+        values: _x9 5x20 9x10
+    alert_rule_test:
+      - alertname: CrosstapRecordsLate
+        eval_time: 1m
+      - alertname: CrosstapRecordsLate
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: warning}
+            exp_annotations: {summary: "Records reached the sink after their deadline."}
+      - alertname: CrosstapRecordsLate
+        eval_time: 14m
+      - alertname: CrosstapEvicting
+        eval_time: 3m
+      - alertname: CrosstapEvicting
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: warning}
+            exp_annotations: {summary: "Nodes are short of memory, and are evicting connections."}
+
+  - name: a missing tap is one alert while two nodes claim to lead
+    interval: 15s
+    input_series:
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="t", state="missing"}'
+        values: 1x10
+      - series: 'crosstap_tap_state{job="crosstap", instance="b", tap="t", state="silent"}'
+        values: 1x10
+      - series: 'crosstap_tap_lag_seconds{job="crosstap", instance="a", tap="t"}'
+        values: 60x10
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="u", state="retired"}'
+        values: 1x10
+    alert_rule_test:
+      - alertname: CrosstapTapMissing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: crosstap, tap: t, severity: critical}
+            exp_annotations: {summary: "Tap t is not feeding. All records are partial or held up until it is back or retired."}
+      - alertname: CrosstapTapLagging
+        eval_time: 150s
+
+  - name: a live tap lags and loses packets, and another's agent restarts
+    interval: 15s
+    input_series:
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="t", state="live"}'
+        values: 1x30
+      - series: 'crosstap_tap_lag_seconds{job="crosstap", instance="a", tap="t"}'
+        values: 3x12 7x17
+      - series: 'crosstap_tap_packets_total{job="crosstap", instance="a", tap="t", outcome="refused"}'
+        values: 0x12 1+1x17
+      - series: 'crosstap_tap_capture_drops_total{job="crosstap", instance="a", tap="t"}'
+        values: 0x12 1+1x17
+      - series: 'crosstap_tap_capture_drops_total{job="crosstap", instance="a", tap="u"}'
+        values: 9x5 0x24
+    alert_rule_test:
+      - alertname: CrosstapTapLagging
+        eval_time: 3m
+      - alertname: CrosstapTapLagging
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: crosstap, tap: t, severity: warning}
+            exp_annotations: {summary: "Tap t is more than 5 s behind the others, and delays every record."}
+      - alertname: CrosstapTapLosingPackets
+        eval_time: 3m
+      - alertname: CrosstapTapLosingPackets
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: crosstap, tap: t, severity: warning}
+            exp_annotations: {summary: "Tap t has dropped packets, or had them refused."}
+
+  - name: the sink fails, and then commits stop
+    interval: 15s
+    input_series:
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="t", state="live"}'
+        values: 1x30
+      - series: 'crosstap_cluster_member_up{job="crosstap", instance="a", node="a"}'
+        values: 1x30
+      - series: 'crosstap_cluster_outbox_files{job="crosstap", instance="a"}'
+        values: 2x8 15+15x21
+      - series: 'crosstap_cluster_committed_seconds{job="crosstap", instance="a"}'
+        values: 0+15x16 240x13
+    alert_rule_test:
+      - alertname: CrosstapSinkBehind
+        eval_time: 2m
+      - alertname: CrosstapSinkBehind
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "Records are piling up in the outbox. Check the sink."}
+      - alertname: CrosstapCommitsStalled
+        eval_time: 4m
+      - alertname: CrosstapCommitsStalled
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "Taps are live, but some shard has committed nothing for a minute."}
+
+  - name: a shard stops in a cluster without live taps
+    interval: 15s
+    input_series:
+      - series: 'crosstap_cluster_unreadable_shards{job="crosstap", instance="a"}'
+        values: 0x4 1x10
+      - series: 'crosstap_cluster_unreadable_files{job="crosstap", instance="a"}'
+        values: 0x15
+      - series: 'crosstap_cluster_committed_seconds{job="crosstap", instance="a"}'
+        values: 9x15
+    alert_rule_test:
+      - alertname: CrosstapDataUnreadable
+        eval_time: 1m
+      - alertname: CrosstapDataUnreadable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "Both copies of a shard's state or of an unpublished file are out of reach."}
+      - alertname: CrosstapCommitsStalled
+        eval_time: 3m

@@ -1,0 +1,104 @@
+# Scrape each cluster's nodes as one job whose name starts with "crosstap".
+#
+# Only the leader exports crosstap_cluster_* and crosstap_tap_*. The rules drop the instance with `max by`
+# before anything else, so that a change of leader neither repeats an alert nor hides an increase.
+groups:
+  - name: crosstap
+    rules:
+      - alert: CrosstapNoLeader
+        expr: max by (job) (up{job=~"crosstap.*"}) unless max by (job) (crosstap_node_leader) == 1
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: No node of {{ $labels.job }} leads, so nothing is acknowledged or exported.
+
+      - alert: CrosstapNodeUnreachable
+        expr: up{job=~"crosstap.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+
+      - alert: CrosstapNodeNotReady
+        expr: crosstap_node_ready == 0 and on (job) max by (job) (crosstap_node_ready) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready while others are. Its /health says why."
+
+      - alert: CrosstapNodeDown
+        expr: max by (job, node) (crosstap_cluster_member_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is going on without node {{ $labels.node }}.
+
+      - alert: CrosstapCommitsStalled
+        expr: >
+          changes(max by (job) (crosstap_cluster_committed_seconds)[1m:10s]) == 0
+          and on (job) count by (job) (crosstap_tap_state{state="live"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Taps are live, but some shard has committed nothing for a minute.
+
+      - alert: CrosstapDataUnreadable
+        expr: max by (job) (crosstap_cluster_unreadable_shards + crosstap_cluster_unreadable_files) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Both copies of a shard's state or of an unpublished file are out of reach.
+
+      - alert: CrosstapCopiesMissing
+        expr: max by (job) (crosstap_cluster_pieces_short_of_copies) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some acknowledged data is on one disk only.
+
+      - alert: CrosstapSinkBehind
+        # In good health each node has about two files in the outbox, and only for a moment.
+        expr: >
+          max by (job) (crosstap_cluster_outbox_files)
+          > 10 * count by (job) (max by (job, node) (crosstap_cluster_member_up))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Records are piling up in the outbox. Check the sink.
+
+      - alert: CrosstapRecordsLate
+        expr: increase(max by (job) (crosstap_cluster_late_records_total)[10m:15s]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Records reached the sink after their deadline.
+
+      - alert: CrosstapEvicting
+        expr: increase(max by (job) (crosstap_cluster_evicted_records_total)[10m:15s]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes are short of memory, and are evicting connections.
+
+      - alert: CrosstapTapMissing
+        expr: max by (job, tap) (crosstap_tap_state{state=~"missing|awaited|silent"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Tap {{ $labels.tap }} is not feeding. All records are partial or held up until it is back or retired.
+
+      - alert: CrosstapTapLagging
+        expr: >
+          max by (job, tap) (crosstap_tap_lag_seconds) > 5
+          and on (job, tap) crosstap_tap_state{state="live"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Tap {{ $labels.tap }} is more than 5 s behind the others, and delays every record.
+
+      - alert: CrosstapTapLosingPackets
+        expr: >
+          increase(max by (job, tap) (crosstap_tap_capture_drops_total)[10m:15s]) > 0
+          or increase(max by (job, tap) (crosstap_tap_packets_total{outcome="dropped"})[10m:15s]) > 0
+          or increase(max by (job, tap) (crosstap_tap_packets_total{outcome="refused"})[10m:15s]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Tap {{ $labels.tap }} has dropped packets, or had them refused.
