@@ -14,6 +14,8 @@ pub const RECORDS: &str = "connections";
 const LONG_RECORDS: &str = "connections/long";
 const USUAL_SPAN_MINUTES: u64 = 2;
 pub const SUMMARIES: &str = "summaries";
+/// Each node leaves a mark here as it starts, so a new cluster's sink holds only this.
+pub const NODES: &str = "nodes";
 
 pub const MINUTE_US: u64 = 60_000_000;
 /// The last minute of the year 9999. Later times are filed under it.

@@ -12,7 +12,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::FormatError;
-use crate::layout::{RECORDS, SUMMARIES};
+use crate::layout::{NODES, RECORDS, SUMMARIES};
 
 /// Paths are relative to the sink, with `/` between their parts.
 #[derive(Clone, Debug)]
@@ -66,7 +66,8 @@ impl Sink {
     pub async fn open_for_reading(address: &str) -> Result<Sink, SinkError> {
         let sink = Sink::open_existing(address)?;
         let folders = sink.folders("").await?;
-        if folders.is_empty() || folders.iter().any(|folder| [RECORDS, SUMMARIES].contains(&folder.as_str()))
+        if folders.is_empty()
+            || folders.iter().any(|folder| [RECORDS, SUMMARIES, NODES].contains(&folder.as_str()))
         {
             return Ok(sink);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use crosstap_cluster::ledger::NodeSpec;
 use crosstap_cluster::status::{Status, TapState};
-use crosstap_export::{Sink, TapHealth, health_file, roll_up};
+use crosstap_export::{Sink, TapHealth, health_file, layout, roll_up};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::copies::Peers;
@@ -17,7 +17,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 const S3_PATIENCE: Duration = Duration::from_secs(2);
 
 fn mark_path(node: &str) -> String {
-    format!("nodes/{node}.mark")
+    format!("{}/{node}.mark", layout::NODES)
 }
 
 /// Proves that the sink can be written, and that the nodes that are running see the same one.

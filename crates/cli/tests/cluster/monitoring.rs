@@ -101,3 +101,9 @@ fn bash_completes_a_command_and_an_option() {
         COMP_WORDS=(crosstap tap --inter) COMP_CWORD=2; _crosstap crosstap --inter tap; echo $COMPREPLY";
     assert_eq!(succeed(Command::new("bash").args(["-c", ask]).current_dir(&dir)), "analyze\n--interface\n");
 }
+
+#[test]
+fn a_new_clusters_sink_can_be_read_before_it_has_records() {
+    let rig = Rig::start(1, &["edge"], Duration::from_secs(18));
+    succeed(crosstap("records").arg(rig.sink()));
+}
