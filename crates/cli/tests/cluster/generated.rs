@@ -41,6 +41,21 @@ fn check((mut rig, replay): (Rig, Job)) {
     let report = block_on(crosstap_verify::check_sink(&open(&rig.sink()), &TRAFFIC, options)).unwrap();
     assert!(report.passed() && report.connections > 5000 && report.all.partial == 0, "{report}");
     assert_eq!([booked(&books, "read"), booked(&books, "counted")], [report.true_sightings; 2]);
+    check_reports(&rig.sink(), report.all.records);
+}
+
+/// The summaries hold each record once, as `analyze`'s do, and `records` finds them all.
+fn check_reports(sink: &Path, records: u64) {
+    let ask = |question: &str, sink: &Path| succeed(crosstap(question).args(["--format", "csv"]).arg(sink));
+    for question in ["report asymmetry", "report loss", "report rtt --by minute", "report handshakes"] {
+        assert_eq!(ask(question, sink), ask(question, &ANALYSED), "{question}");
+    }
+    assert!(ask("report handshakes --by total", sink).contains(&format!("\n{records},")));
+    let found = ask("records --community-id", sink);
+    assert_eq!(
+        found.lines().filter(|line| line.contains(",1:") && line.ends_with('=')).count() as u64,
+        records
+    );
 }
 
 #[test]
