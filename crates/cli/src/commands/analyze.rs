@@ -75,8 +75,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         analysis.export(address, labels)?
     } else {
         let mut printer = RecordPrinter::new(BufWriter::with_capacity(1 << 16, stdout()), args.format)?;
-        let outcome = analysis.for_each(|record| Ok(printer.print(record, &labels)?))?;
-        printer.finish()?;
+        let outcome = analysis.for_each(|record| printer.print(record, &labels).map_err(output_error))?;
+        printer.finish().map_err(output_error)?;
         outcome
     };
     print_books(&outcome, args.out.as_deref());
@@ -113,6 +113,14 @@ impl Args {
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
             memory_bytes: memory_bytes.try_into()?,
         })
+    }
+}
+
+/// A closed pipe stays a bare error, which ends the program quietly.
+fn output_error(error: std::io::Error) -> anyhow::Error {
+    match error.kind() {
+        std::io::ErrorKind::BrokenPipe => error.into(),
+        _ => anyhow::Error::new(error).context("cannot write to standard output"),
     }
 }
 
