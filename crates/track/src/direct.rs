@@ -11,14 +11,14 @@ use crate::Tracker;
 use crate::family::Sighting;
 
 /// How many packets ahead memory is fetched.
-const LOOK_AHEAD: usize = 8;
+const LOOK_AHEAD: usize = 20;
 
 /// Working memory for [`Tracker::analyse_packets`]. It carries nothing from call to call.
 #[derive(Default)]
 pub struct PacketScratch {
     keys: Vec<Key>,
     index: RunIndex,
-    /// For each packet, its hash and then its position in `keys`.
+    /// For each packet, its key's position in `keys`.
     key_of: Vec<u32>,
     slots: Vec<u32>,
 }
@@ -71,26 +71,24 @@ impl Tracker {
         index.reset(keys.len().min(packets.len()));
         keys.clear();
         key_of.clear();
-        key_of.extend(packets.iter().enumerate().map(|(at, (_, packet))| {
-            if let Some(&(_, ahead)) = packets.get(at + 3 * LOOK_AHEAD) {
-                prefetch(ahead);
-                prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(size_of::<Packet>() / 2));
-                prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(size_of::<Packet>() - 1));
+        for (at, (_, packet)) in packets.iter().enumerate() {
+            if let Some(&(_, ahead)) = packets.get(at + LOOK_AHEAD) {
+                let offsets = [0, size_of::<Packet>() / 2, size_of::<Packet>() - 1];
+                offsets
+                    .iter()
+                    .for_each(|&offset| prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(offset)));
             }
-            index.hash(&packet.key)
-        }));
-        for ((first_packet, (_, packet)), key_of) in (0..).zip(packets).zip(key_of.iter_mut()) {
             let same = |key: usize| packets[keys[key].first_packet as usize].1.key.matches(&packet.key);
-            let key = index.find_or_add(*key_of, same);
+            let key = index.find_or_add(index.hash(&packet.key), same);
             if key == keys.len() {
                 let hash = match &packet.key {
                     FlowKey::V4(key) => self.books.hasher.hash(key),
                     FlowKey::V6(key) => self.books.hasher.hash(key),
                 };
-                keys.push(Key { hash, first_packet, end: 0 });
+                keys.push(Key { hash, first_packet: at as u32, end: 0 });
             }
             keys[key].end += 1;
-            *key_of = key as u32;
+            key_of.push(key as u32);
         }
 
         keys.iter_mut().fold(0, |start, key| start + std::mem::replace(&mut key.end, start));
