@@ -20,6 +20,7 @@ const MAX_LANE_BYTES: usize = 32 << 20;
 const HELD_RECORDS: u64 = 512;
 /// Records between two looks at a lane's memory.
 const CHECK_RECORDS: u64 = 256;
+const PROBE: &str = ".analyze-probe";
 
 pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
     let destination = Destination::claim(address)?;
@@ -76,6 +77,9 @@ impl Destination {
             layout::RECORDS,
             layout::SUMMARIES,
         );
+        // The first real file may be hours away.
+        runtime.block_on(sink.put(PROBE, Default::default()))?;
+        runtime.block_on(sink.delete(PROBE))?;
         Ok(Destination { sink, runtime, _lock: lock })
     }
 
