@@ -1,7 +1,7 @@
 //! Pieces packed together, the same on disk and between nodes.
 //!
 //! A bundle is a fixed header (magic, format, and the index's length and CRC-32, little-endian), the index
-//! in postcard encoding, and then the pieces' bytes in the index's order.
+//! in postcard encoding, and then the pieces' bytes in the index's order. On disk, padding follows.
 
 use anyhow::{Context, ensure};
 use bytes::{Buf, BufMut, Bytes};

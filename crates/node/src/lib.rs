@@ -3,6 +3,7 @@
 mod admin;
 mod bundle;
 mod copies;
+mod direct;
 mod driver;
 mod handle;
 mod listener;

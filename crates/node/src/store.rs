@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -14,6 +14,7 @@ use crosstap_cluster::ledger::PieceId;
 use crosstap_cluster::node::{BundleId, Input};
 
 use crate::bundle::{self, Entry, HEADER_BYTES, Header};
+use crate::direct;
 
 pub struct Store {
     dir: PathBuf,
@@ -68,9 +69,7 @@ impl Store {
         let (path, parts) = (self.path(bundle), bundle::pack(blobs));
         let unfinished = path.with_extension("part");
         let written = (|| {
-            let mut file = BufWriter::with_capacity(128 << 10, File::create(&unfinished)?);
-            parts.iter().try_for_each(|part| file.write_all(part))?;
-            file.into_inner()?.sync_data()?;
+            direct::write(&unfinished, &parts)?;
             fs::rename(&unfinished, &path)?;
             File::open(&self.dir)?.sync_all()
         })();
@@ -173,7 +172,7 @@ mod tests {
         Store::open(dir.path(), drop).unwrap().write(&[blob(1), blob(2)]).unwrap();
         let path = dir.path().join("0.bundle");
         let mut bytes = fs::read(&path).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
+        *bytes.iter_mut().rfind(|byte| **byte == 2).unwrap() ^= 1;
         fs::write(&path, &bytes).unwrap();
         fs::write(dir.path().join("1.part"), &bytes).unwrap();
 
