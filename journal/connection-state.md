@@ -45,8 +45,8 @@ for long connections, with integers whose first byte gives their length, so that
   then answered by how the deque lay in memory, which differs after a restore. A random test found it.
 - **Fit is measured from each lane**, and a first ACK from the SYN-ACK. Measured from the stream's edge, a packet 250 ms behind
   went to a predecessor with a nearby ISN, and all later ones followed it.
-- **A SYN that is stamped after its connection's data** joins it from at most 64 KiB behind at a tap that has shown that
-  direction, and 4 MiB at another. With 1 MiB everywhere, SYNs behind a NAT joined their predecessors by chance; with 64 KiB
+- **A SYN that is stamped after its connection's data** joins it from at most 64 KiB and 5 ms behind at a tap that has shown the
+  connection, and 1 MiB at another. With 1 MiB everywhere, SYNs behind a NAT joined their predecessors by chance; with 64 KiB
   everywhere, a route change onto an early clock split connections.
 - **Not built:** inferring tail losses from pauses. It could find at most 31 of the lab's 2,772 retransmissions, and an
   application's pause looks the same.

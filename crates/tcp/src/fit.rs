@@ -20,6 +20,8 @@ const HALF_WRONG: u32 = 1 << 30;
 const OTHER_CLOCK: u32 = 1 << 29;
 const SAME_CLOCK: u32 = 1 << 26;
 
+/// On one clock, a SYN is stamped at most this long after what followed it.
+const OVERTAKEN_US: u64 = 5_000;
 /// How long a SYN waits for the other side's SYN, or for a SYN-ACK that does not match.
 const ANSWER_US: u64 = 1_000_000;
 
@@ -169,13 +171,13 @@ impl Tracked {
             let client_follows = acks
                 && peer.has(Shown::POSITION)
                 && peer.stream.start.wrapping_sub(segment.ack) <= IN_SEQUENCE;
-            // A tap that has shown nothing of this direction may be the lagging one, and far behind.
-            let reach = match sender.taps().contains(&tap) || is_other_clock(segment, sender) {
-                _ if client_follows => MAX_JUMP,
-                true => IN_SEQUENCE,
-                false => 4 * CLOSE,
+            // Only a tap that has shown nothing of the connection can be on a lagging clock, and far behind.
+            let (reach, patience_us) = if sender.taps().contains(&tap) || peer.taps().contains(&tap) {
+                (IN_SEQUENCE, OVERTAKEN_US)
+            } else {
+                (if client_follows { MAX_JUMP } else { CLOSE }, rules.lag_us().into())
             };
-            let timely = age_us <= rules.lag_us().into() && skipped <= reach;
+            let timely = age_us <= patience_us && skipped <= reach && !is_other_clock(segment, sender);
             return (!peer.has(Shown::SYN) && (skipped == 0 || timely)).then_some(skipped);
         };
         same.then_some(0)

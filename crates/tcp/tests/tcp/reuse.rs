@@ -87,6 +87,14 @@ fn a_lagging_taps_segment_after_a_loss_stays_with_the_new_connection() {
 }
 
 #[test]
+fn a_new_syn_just_below_a_midstream_tail_at_the_same_tap_starts_a_record() {
+    for tail in [data(-30.0, 200), ack(-30.0, 200).at(A)] {
+        let found: Vec<_> = records(&[tail, handshake()[0]]).iter().map(|record| record.handshake).collect();
+        assert_eq!(found, [Handshake::Midstream, Handshake::Unanswered]);
+    }
+}
+
+#[test]
 fn an_early_refusal_does_not_join_the_previous_attempt() {
     let attempt = |ms, isn| [client(ms, "S", isn, 0, 0), server(ms - 100.0, "RA", 0, isn + 1, 0)];
     let records = records(&[attempt(0.0, 999), attempt(20.0, 1_999)].concat());

@@ -127,7 +127,7 @@ fn a_route_change_opens_no_hole_and_a_retransmission_on_the_new_route_counts() {
 
 #[test]
 fn a_syn_joins_the_later_data_that_a_new_route_with_an_early_clock_showed_first() {
-    let record = record(&[data(-100.0, 20_000).at(C), handshake()[0], handshake()[2]]);
+    let record = record(&[data(-100.0, 9_000).at(C), handshake()[0], handshake()[2]]);
     assert_eq!((record.client_isn, record.c2s.packets), (Some(999), 3));
 }
 
