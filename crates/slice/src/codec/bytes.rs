@@ -90,6 +90,18 @@ impl<'a, const N: usize> FieldReader<'a, N> {
     }
 }
 
+/// Copies the `N` bytes at `at`, and returns the first. Bytes past the end read as zero.
+#[inline(always)]
+pub fn copy_padded<const N: usize>(bytes: &[u8], at: usize, to: &mut [u8; N]) -> u8 {
+    match bytes.get(at..at + N) {
+        Some(window) => {
+            to.copy_from_slice(window);
+            window[0]
+        }
+        None => pad(bytes.get(at..).unwrap_or_default(), to)[0],
+    }
+}
+
 #[cold]
 fn pad<'a, const N: usize>(rest: &[u8], spare: &'a mut [u8; N]) -> &'a [u8; N] {
     spare.fill(0);

@@ -117,14 +117,10 @@ impl Segments<'_> {
     pub fn fill(&mut self, out: &mut [Segment]) -> usize {
         let count = out.len().min(self.left as usize);
         self.left -= count as u32;
-        let (coded, step, mut at) = (self.coded, self.step, self.at);
-        if at == 0 {
-            self.model.read_opening(coded, &mut at);
+        if self.at == 0 {
+            self.model.read_opening(self.coded, &mut self.at);
         }
-        for segment in &mut out[..count] {
-            self.model.read(coded, &mut at, step, segment);
-        }
-        self.at = at;
+        self.at = self.model.read(self.coded, self.at, self.step, &mut out[..count]);
         count
     }
 }

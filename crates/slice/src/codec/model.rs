@@ -3,11 +3,13 @@
 //! The differences that are common fit in a control byte and a few short fields, which are handled
 //! without a branch. The others follow as varints. docs/slice-format.md has the layout.
 
+mod read;
+
 use std::ops::Range;
 
-use crosstap_packet::{Flags, Marks, Segment, Side};
+use crosstap_packet::{Flags, Marks, Segment};
 
-use super::bytes::{FieldReader, Fields, Output, read_varint};
+use super::bytes::{Fields, Output};
 
 /// No segment takes fewer bytes than this.
 pub const MIN_SEGMENT_BYTES: usize = 2;
@@ -113,17 +115,6 @@ impl Model {
         self.open(control, first.ttl, first.seq, first.ack, timestamps);
     }
 
-    #[inline(always)]
-    pub fn read_opening(&mut self, bytes: &[u8], at: &mut usize) {
-        let spare = &mut [0; opening::BYTES];
-        let mut fields = FieldReader::new(bytes, *at, spare);
-        let ([ttl], seq) = (fields.always(), u32::from_le_bytes(fields.always()));
-        let (ack, timestamps) =
-            (fields.optional::<4>(opening::ACK), fields.optional::<8>(opening::TIMESTAMPS));
-        *at += fields.len;
-        self.open(fields.control, ttl, seq, ack as u32, timestamps);
-    }
-
     /// The opening also shows roughly where the other endpoint stands.
     #[inline(always)]
     fn open(&mut self, control: u8, ttl: u8, seq: u32, ack: u32, timestamps: u64) {
@@ -175,56 +166,6 @@ impl Model {
             rest.write(segment, out);
         }
     }
-
-    /// Any bytes give some segment, stamped inside the step and not before its predecessor.
-    #[inline(always)]
-    pub fn read(&mut self, bytes: &[u8], at: &mut usize, step: Step, segment: &mut Segment) {
-        let spare = &mut [0; short::BYTES];
-        let mut fields = FieldReader::new(bytes, *at, spare);
-        let [time] = fields.always();
-        let mut time = u32::from(time) | (fields.optional::<1>(short::TIME) as u32) << 8;
-        let mut pair = |bit| fields.optional::<2>(bit) as u32;
-        let (mut ack, len_flags, timestamps) =
-            (pair(short::ACK), pair(short::LEN_FLAGS), pair(short::TIMESTAMPS));
-        let (ip_id, window) = (pair(short::IP_ID) as u16, pair(short::WINDOW) as u16);
-        *at += fields.len;
-        let control = fields.control;
-
-        let sender = if control & short::HIGH_SIDE == 0 { Side::Low } else { Side::High };
-        let expected = &mut self.sides[sender as usize];
-        let mut sack = None;
-        let mut mss = 0;
-        if control & short::MORE != 0 {
-            let rest;
-            (rest, mss, sack) = More::read(bytes, at);
-            (time, ack) = (time | rest.time, ack | rest.ack);
-            expected.correct(&rest);
-        }
-        self.elapsed_us = self.elapsed_us.saturating_add(time).min(step.last_elapsed_us);
-        let ack = expected.ack.wrapping_add(ack ^ u32::from(expected.ack_step));
-        let (sack_start, sack_end) = sack.map_or((0, 0), |(ahead, len): (u32, u32)| {
-            (ack.wrapping_add(ahead), ack.wrapping_add(ahead).wrapping_add(len))
-        });
-        let decoded = Segment {
-            time_us: step.start_us + u64::from(self.elapsed_us),
-            seq: expected.seq,
-            ack,
-            len: expected.len ^ (len_flags % (1 << LEN_BITS)),
-            ts_val: expected.ts_val.wrapping_add(timestamps & 0xff),
-            ts_ecr: expected.ts_ecr.wrapping_add(timestamps >> 8),
-            sack_start,
-            sack_end,
-            window: expected.window ^ window,
-            ip_id: expected.ip_id.wrapping_add(expected.ip_id_step.into()).wrapping_add(ip_id),
-            mss,
-            ttl: expected.ttl,
-            flags: Flags(expected.flags ^ (len_flags >> LEN_BITS) as u8),
-            marks: Marks(expected.marks),
-            sender,
-        };
-        expected.learn(&decoded);
-        *segment = decoded;
-    }
 }
 
 impl Expected {
@@ -245,9 +186,8 @@ impl Expected {
 
     #[inline(always)]
     fn learn(&mut self, segment: &Segment) {
-        let occupied = segment.len.wrapping_add(segment.flags.any(Flags::SYN | Flags::FIN).into());
         *self = Expected {
-            seq: segment.seq.wrapping_add(occupied),
+            seq: next_seq(segment),
             ack: segment.ack,
             ack_step: segment.ack.wrapping_sub(self.ack) as u16,
             len: segment.len,
@@ -261,22 +201,15 @@ impl Expected {
             marks: segment.marks.0,
         };
     }
+}
 
-    #[inline(always)]
-    fn correct(&mut self, by: &More) {
-        let [ttl, marks, flags, _] = by.seldom.to_le_bytes();
-        self.seq = self.seq.wrapping_add(by.seq);
-        self.len ^= by.len;
-        self.ts_val = self.ts_val.wrapping_add(by.ts_val);
-        self.ts_ecr = self.ts_ecr.wrapping_add(by.ts_ecr);
-        self.ttl ^= ttl;
-        self.marks ^= marks;
-        self.flags ^= flags << FLAG_BITS;
-    }
+#[inline(always)]
+fn next_seq(segment: &Segment) -> u32 {
+    segment.seq.wrapping_add(segment.len).wrapping_add(segment.flags.any(Flags::SYN | Flags::FIN).into())
 }
 
 /// The differences that a short segment has no room for. The bits that it does hold are not
-/// written here, and are zero when read.
+/// written here.
 struct More {
     time: u32,
     seq: u32,
@@ -319,21 +252,6 @@ impl More {
             out.varint(segment.sack_end.wrapping_sub(segment.sack_start));
         }
     }
-
-    /// Also the MSS, and the SACK block's distance from the ACK and its length.
-    #[inline(always)]
-    fn read(bytes: &[u8], at: &mut usize) -> (More, u16, Option<(u32, u32)>) {
-        let listed = bytes.get(*at).copied().unwrap_or(0);
-        *at += 1;
-        let mut next = |bit| if listed & bit == 0 { 0 } else { read_varint(bytes, at) };
-        let (time, seq, ack) =
-            (next(more::TIME) << 16, unzigzag(next(more::SEQ), 0), unzigzag(next(more::ACK), 16));
-        let (len, seldom, mss) =
-            (next(more::LEN) << LEN_BITS, next(more::TTL_MARKS_FLAGS), next(more::MSS) as u16);
-        let (ts_val, ts_ecr) = (unzigzag(next(more::TIMESTAMPS), 8), unzigzag(next(more::TIMESTAMPS), 8));
-        let sack = (listed & more::SACK != 0).then(|| (unzigzag(next(more::SACK), 0), next(more::SACK)));
-        (More { time, seq, ack, len, ts_val, ts_ecr, seldom }, mss, sack)
-    }
 }
 
 /// Drops the `low_bits` of a signed difference, and makes it small if it is near zero.
@@ -341,9 +259,4 @@ impl More {
 fn zigzag(difference: u32, low_bits: u32) -> u32 {
     let high = difference as i32 >> low_bits;
     (high << 1 ^ high >> 31) as u32
-}
-
-#[inline(always)]
-fn unzigzag(value: u32, low_bits: u32) -> u32 {
-    (value >> 1 ^ (value & 1).wrapping_neg()) << low_bits
 }
