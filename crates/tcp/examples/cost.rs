@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         });
         let chosen: Vec<_> = chosen.map(|((_, sightings), _)| sightings).collect();
         let count = chosen.iter().map(|sightings| sightings.len()).sum();
-        time(&format!("try_observe, {name}"), count, || {
+        time(&format!("observe_fitting, {name}"), count, || {
             chosen.iter().for_each(|all| drop(black_box(connection(all))))
         });
     }
@@ -92,7 +92,7 @@ fn half_open(sightings: &Sightings) -> Option<HalfOpen> {
 fn connection(sightings: &Sightings) -> Connection {
     let mut state = Connection::open(sightings[0].0, &sightings[0].1, &RULES);
     for (tap, segment) in &sightings[1..] {
-        state.try_observe(*tap, segment, &RULES);
+        state.observe_fitting(&[(*tap, segment)], &RULES);
     }
     state
 }

@@ -4,8 +4,9 @@ use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::{Ending, Record};
 
 use crate::codec::Wire;
+use crate::sender::Shown;
 use crate::tracked::Tracked;
-use crate::{Fit, HalfOpen, Rules};
+use crate::{Fit, HalfOpen, Rules, Sighting};
 
 /// The state of one connection. Give it the segments that [`Connection::fit`] accepts, in the order of
 /// their capture time, and ask for its [`Connection::record`] at the end.
@@ -54,15 +55,32 @@ impl Connection {
         }
     }
 
-    /// [`Connection::observe`] if [`Connection::fit`] is `Some`, faster than the two calls. If not, nothing changes.
+    /// Observes `sightings`, which are in time order, up to the first that has no [`Connection::fit`]. Returns
+    /// how many it took. It is much faster than the two calls for each.
     #[inline]
-    pub fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    pub fn observe_fitting(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        for (taken, &(tap, segment)) in sightings.iter().enumerate() {
+            match &mut self.0 {
+                State::Tracked(tracked) => {
+                    return taken + tracked.observe_fitting(&sightings[taken..], rules);
+                }
+                State::Opening(half_open) if half_open.fit(tap, segment, rules).is_none() => return taken,
+                State::Opening(_) => self.observe_opening(tap, segment, rules),
+            }
+        }
+        sightings.len()
+    }
+
+    /// As [`Connection::observe_fitting`], but it may stop early, and takes only segments that simply
+    /// continue their streams. Its heap, and whether it is half-open or closed, stay as they are.
+    #[inline]
+    pub fn observe_ordinary(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
         match &mut self.0 {
-            State::Tracked(tracked) => tracked.try_observe(tap, segment, rules),
-            State::Opening(half_open) => half_open
-                .fit(tap, segment, rules)
-                .map(|_| self.observe_opening(tap, segment, rules))
-                .is_some(),
+            // After a FIN, a mere acknowledgement can close it.
+            State::Tracked(tracked) if !tracked.senders.iter().any(|sender| sender.has(Shown::FIN)) => {
+                tracked.observe_ordinary(sightings, rules)
+            }
+            _ => 0,
         }
     }
 

@@ -5,6 +5,7 @@
 //! | module | question |
 //! |---|---|
 //! | `fit` | Does it belong to this connection, or to another one on the same ports? |
+//! | `short_cut` | Does it simply continue its stream, as nearly all do? |
 //! | `half_open` | Is it part of a bare handshake, which 36 bytes can hold? |
 //! | `mirror`, `lanes` | Is it a copy of a packet that was already counted? |
 //! | `stream`, `holes`, `tally` | Is it new, resent or overtaken? |
@@ -26,14 +27,19 @@ mod rtt;
 mod seen;
 mod sender;
 mod seq;
+mod short_cut;
 mod stream;
 mod tally;
 mod tracked;
 mod trouble;
 
 pub use connection::Connection;
+use crosstap_packet::{Segment, TapId};
 pub use fit::Fit;
 pub use half_open::HalfOpen;
+
+/// A segment, and the tap that saw it.
+pub type Sighting<'a> = (TapId, &'a Segment);
 
 /// The version of what [`Connection::encode`] and [`HalfOpen::encode`] write. Whoever stores those bytes
 /// stores this number with them.

@@ -2,8 +2,8 @@
 
 use crosstap_packet::{Flags, Segment};
 
-use crate::seq::{self, MAX_JUMP, after};
-use crate::stream::{Cover, Stream};
+use crate::seq::{self, after};
+use crate::stream::Cover;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Seen {
@@ -51,30 +51,5 @@ impl Ack {
             Some(highest) if !after(segment.ack, highest) => Ack::None,
             _ => Ack::Advances,
         }
-    }
-}
-
-impl Seen {
-    /// The verdict on an ordinary segment that continues `stream`, and neither falls behind `ack` nor repeats
-    /// the packet before it.
-    #[inline(always)]
-    pub fn of_ordinary(segment: &Segment, stream: &Stream, ack: u32, repeats_print: bool) -> Option<Seen> {
-        let (acked, has_data) = (segment.ack.wrapping_sub(ack), segment.len > 0);
-        if !stream.simply_continues(segment.seq, segment.len)
-            || acked > MAX_JUMP
-            || (acked | segment.len == 0 && repeats_print)
-        {
-            return None;
-        }
-        Some(Seen {
-            timed: true,
-            data: if has_data { Data::InOrder } else { Data::None },
-            ack: match (acked > 0, has_data) {
-                (true, _) => Ack::Advances,
-                (false, true) => Ack::None,
-                (false, false) => Ack::Duplicate,
-            },
-            moved: false,
-        })
     }
 }

@@ -4,7 +4,6 @@ use bitflags::bitflags;
 use crosstap_packet::{Flags, Marks, Segment, TapId};
 use crosstap_record::Taps;
 
-use crate::Rules;
 use crate::codec::{Reader, Wire, get_array};
 use crate::lanes::Lanes;
 use crate::mirror::{Latest, Print};
@@ -117,39 +116,6 @@ impl Sender {
         self.stream.heap_bytes() + self.lanes.as_ref().map_or(0, |lanes| lanes.heap_bytes())
     }
 
-    /// Takes in the next segment or acknowledgement of a flowing stream, and nothing else: `None` leaves the
-    /// state unchanged. It is a short cut through [`Sender::observe`]. `LANES` says whether there are any.
-    #[inline(always)]
-    pub fn try_observe_ordinary<const LANES: bool>(
-        &mut self,
-        tap: TapId,
-        segment: &Segment,
-        rules: &Rules,
-    ) -> Option<Seen> {
-        let settled = Shown::PLAIN_ACK | Shown::RIVAL_ISNS;
-        if !is_ordinary(segment)
-            || segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
-            || segment.window == 0
-            || self.shown & settled != Shown::PLAIN_ACK
-            || (self.has(Shown::FIN) && after(seq::end(segment), self.stream.next))
-        {
-            return None;
-        }
-        let seen = if LANES {
-            self.try_observe_ordinary_in_series(tap, segment, rules)?
-        } else if (tap, segment.ttl) == (self.tap, self.ttl) {
-            let print = Print::of(segment);
-            let seen = Seen::of_ordinary(segment, &self.stream, self.ack, print == self.print)?;
-            (self.stream.next, self.ack) = (segment.seq.wrapping_add(segment.len), segment.ack);
-            self.note_latest(segment, print);
-            seen
-        } else {
-            return None;
-        };
-        self.count_sighting(segment);
-        Some(seen)
-    }
-
     /// Takes in any segment. `peer_next` is the other direction's position.
     pub fn observe(
         &mut self,
@@ -224,7 +190,7 @@ impl Sender {
     }
 
     #[inline(always)]
-    fn count_sighting(&mut self, segment: &Segment) {
+    pub fn count_sighting(&mut self, segment: &Segment) {
         self.sightings = self.sightings.wrapping_add(1);
         self.sighted_bytes = self.sighted_bytes.wrapping_add(segment.len.into());
     }
@@ -232,6 +198,11 @@ impl Sender {
     #[inline(always)]
     pub fn note_latest(&mut self, segment: &Segment, print: Print) {
         self.print = print;
+        self.note_times(segment);
+    }
+
+    #[inline(always)]
+    pub fn note_times(&mut self, segment: &Segment) {
         self.last_us = seq::clock(segment);
         if segment.marks.any(Marks::TIMESTAMPS) {
             let known = self.has(Shown::TIMESTAMPS);

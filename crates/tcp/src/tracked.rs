@@ -2,7 +2,6 @@
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
-use crate::Rules;
 use crate::codec::{Reader, Wire};
 use crate::holes::Opener;
 use crate::rtt::{Awaits, Probe, Rtt};
@@ -11,6 +10,7 @@ use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
 use crate::seq::{self, after};
 use crate::stream::{Context, Stream};
 use crate::tally::Mss;
+use crate::{Rules, Sighting};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
@@ -24,9 +24,9 @@ pub struct Tracked {
 }
 
 /// A connection as one segment's sender sees it.
-struct Sides<'a> {
+pub struct Sides<'a> {
     side: Side,
-    sender: &'a mut Sender,
+    pub sender: &'a mut Sender,
     peer: &'a mut Sender,
     rtt: &'a mut Rtt,
 }
@@ -43,7 +43,7 @@ impl Tracked {
     }
 
     #[inline(always)]
-    fn sides(&mut self, side: Side) -> Sides<'_> {
+    pub fn sides(&mut self, side: Side) -> Sides<'_> {
         let [low, high] = &mut self.senders;
         let (sender, peer) = if side == Side::Low { (low, high) } else { (high, low) };
         Sides { side, sender, peer, rtt: &mut self.rtt }
@@ -51,29 +51,24 @@ impl Tracked {
 
     #[inline]
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        if !self.try_observe_ordinary(tap, segment, rules) {
+        if self.short_cut(&[(tap, segment)], rules) == 0 {
             self.observe_any(tap, segment, rules);
         }
     }
 
-    /// Takes in a segment if it fits. One that simply continues its stream does, without being asked.
+    /// Takes in segments until one does not fit, and returns how many it took.
     #[inline]
-    pub fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        !rules.has_expired(self.last_us, segment.time_us)
-            && (self.try_observe_ordinary(tap, segment, rules) || self.try_observe_any(tap, segment, rules))
-    }
-
-    #[inline(always)]
-    fn try_observe_ordinary(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        let Sides { sender, peer, rtt, .. } = self.sides(segment.sender);
-        let taken = match sender.lanes {
-            None => short_cut::<false>(sender, peer, rtt, tap, segment, rules),
-            Some(_) => short_cut::<true>(sender, peer, rtt, tap, segment, rules),
-        };
-        if taken {
-            self.last_us = self.last_us.max(segment.time_us);
+    pub fn observe_fitting(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        let mut taken = 0;
+        loop {
+            taken += self.observe_ordinary(&sightings[taken..], rules);
+            let Some(&(tap, segment)) = sightings.get(taken) else { return taken };
+            if rules.has_expired(self.last_us, segment.time_us) || !self.try_observe_any(tap, segment, rules)
+            {
+                return taken;
+            }
+            taken += 1;
         }
-        taken
     }
 
     #[inline(never)]
@@ -203,37 +198,49 @@ impl Sides<'_> {
         match seen.data {
             // Karn's rule: after a retransmission, nobody knows which transmission an ACK answers.
             Data::OutOfOrder => self.sender.probe = Probe::default(),
-            Data::InOrder if self.sender.probe.awaits != Awaits::Ack => {
-                let end = seq::end(segment);
-                if self.sender.probe.awaits == Awaits::Data && !after(self.sender.probe.seq, end) {
-                    self.complete_early_ack(segment, seen.timed, rules);
-                }
-                if seen.timed && self.peer.highest_ack().is_none_or(|ack| after(end, ack)) {
-                    self.sender.probe = Probe::of_data(segment);
-                }
+            Data::InOrder => self.time_data(segment, seen.timed, rules),
+            Data::None => {}
+        }
+        match seen.ack {
+            Ack::Advances => self.time_ack(segment, seen.timed),
+            Ack::Duplicate => self.note_duplicate_ack(),
+            Ack::None => {}
+        }
+    }
+
+    #[inline(always)]
+    pub fn time_data(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
+        if self.sender.probe.awaits == Awaits::Ack {
+            return;
+        }
+        let end = seq::end(segment);
+        if self.sender.probe.awaits == Awaits::Data && !after(self.sender.probe.seq, end) {
+            self.complete_early_ack(segment, timed, rules);
+        }
+        if timed && self.peer.highest_ack().is_none_or(|ack| after(end, ack)) {
+            self.sender.probe = Probe::of_data(segment);
+        }
+    }
+
+    #[inline(always)]
+    pub fn time_ack(&mut self, segment: &Segment, timed: bool) {
+        let usable = timed && !segment.marks.any(Marks::SACK);
+        match self.peer.probe.awaits {
+            Awaits::Ack if !after(self.peer.probe.seq, segment.ack) => self.complete(segment, usable),
+            Awaits::Nothing if usable && self.acks_unseen(segment) => {
+                self.peer.probe = Probe::of_ack(segment)
             }
             _ => {}
         }
-        match seen.ack {
-            Ack::Advances => {
-                let usable = seen.timed && !segment.marks.any(Marks::SACK);
-                match self.peer.probe.awaits {
-                    Awaits::Ack if !after(self.peer.probe.seq, segment.ack) => self.complete(segment, usable),
-                    Awaits::Nothing if usable && self.acks_unseen(segment) => {
-                        self.peer.probe = Probe::of_ack(segment)
-                    }
-                    _ => {}
-                }
-                self.sender.shown.remove(Shown::DUPLICATE_ACK);
-            }
-            // The receiver is missing something, and the ACK that follows will have waited for it.
-            Ack::Duplicate => {
-                self.sender.shown.insert(Shown::DUPLICATE_ACK);
-                if self.peer.probe.awaits == Awaits::Ack {
-                    self.peer.probe = Probe::default();
-                }
-            }
-            Ack::None => {}
+        self.sender.shown.remove(Shown::DUPLICATE_ACK);
+    }
+
+    /// The receiver is missing something, and the ACK that follows will have waited for it.
+    #[inline(always)]
+    pub fn note_duplicate_ack(&mut self) {
+        self.sender.shown.insert(Shown::DUPLICATE_ACK);
+        if self.peer.probe.awaits == Awaits::Ack {
+            self.peer.probe = Probe::default();
         }
     }
 
@@ -275,21 +282,6 @@ impl Sides<'_> {
             self.peer.probe = Probe::default();
         }
     }
-}
-
-/// Inlined, the choice of sender would be made again for every field that is touched.
-#[inline(never)]
-fn short_cut<const LANES: bool>(
-    sender: &mut Sender,
-    peer: &mut Sender,
-    rtt: &mut Rtt,
-    tap: TapId,
-    segment: &Segment,
-    rules: &Rules,
-) -> bool {
-    let Some(seen) = sender.try_observe_ordinary::<LANES>(tap, segment, rules) else { return false };
-    Sides { side: segment.sender, sender, peer, rtt }.time(segment, seen, rules);
-    true
 }
 
 fn times_syn(sender: &Sender, probe: &Probe) -> bool {

@@ -6,9 +6,9 @@ use crosstap_packet::prefetch;
 use crosstap_packet::{FlowKey, Packet, TapId};
 use crosstap_record::Record;
 use crosstap_slice::RunIndex;
+use crosstap_tcp::Sighting;
 
 use crate::Tracker;
-use crate::family::Sighting;
 
 /// How many packets ahead memory is fetched.
 const LOOK_AHEAD: usize = 20;

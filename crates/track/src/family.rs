@@ -2,13 +2,11 @@
 
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
-use crosstap_tcp::{Connection, Fit, HalfOpen};
+use crosstap_tcp::{Connection, Fit, HalfOpen, Sighting};
 
 use crate::books::{Books, Cause, Sink};
 use crate::entry::{Compact, Entry, Full, LANES, State, flow_key, only};
 use crate::store::{Moved, Store, in_table, is_compact};
-
-pub(crate) type Sighting<'a> = (TapId, &'a Segment);
 
 /// A certain fit ends the search, but not before this many of the newest connections have been asked:
 /// hosts give successive connections on the same ports nearby sequence numbers.
@@ -85,12 +83,15 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
                 (refused.unwrap_or(sightings.len()), entry.state.exposed_since_us())
             })
         } else {
-            self.store.tables.full.update(slot, |Entry { state, .. }| {
-                let refused = sightings
-                    .iter()
-                    .position(|(tap, segment)| !state.connection.try_observe(*tap, segment, rules));
-                (refused.unwrap_or(sightings.len()), state.exposed_since_us)
-            })
+            let table = &mut self.store.tables.full;
+            let (mut taken, since_us) = table.prolong(slot, |state| {
+                (state.connection.observe_ordinary(sightings, rules), state.exposed_since_us)
+            });
+            if taken < sightings.len() {
+                taken += table
+                    .update(slot, |entry| entry.state.connection.observe_fitting(&sightings[taken..], rules));
+            }
+            (taken, since_us)
         };
         self.books.gaps.note_exposure(since_us);
         taken

@@ -6,8 +6,7 @@
 use arrayvec::ArrayVec;
 use crosstap_packet::{Segment, TapId};
 use crosstap_slice::{Run, Segments};
-
-use crate::family::Sighting;
+use crosstap_tcp::Sighting;
 
 /// Places in a row. The one after the last segment holds a mark.
 const ROW: usize = 64;

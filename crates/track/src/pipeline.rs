@@ -1,10 +1,11 @@
 //! Works through a step's keys, fetching each one's memory while the keys before it are analysed.
 
 use crosstap_packet::FlowKey;
+use crosstap_tcp::Sighting;
 
 use crate::Tracker;
 use crate::books::Sink;
-use crate::family::{Family, Sighting};
+use crate::family::Family;
 
 /// Keys between two stages of a look-up: index bucket, entry, the entry's boxes, and use.
 pub(crate) const STAGE: usize = 4;

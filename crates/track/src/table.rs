@@ -76,7 +76,7 @@ impl<const N: usize, S: State> Table<N, S> {
         &self.pages[page].entries[at]
     }
 
-    /// The one way to change an entry, so that the page's summary stays true.
+    /// Changes an entry, and keeps the page's summary true.
     #[inline]
     pub fn update<R>(&mut self, slot: u32, change: impl FnOnce(&mut Entry<N, S>) -> R) -> R {
         let (page, at) = Self::locate(slot);
@@ -88,6 +88,20 @@ impl<const N: usize, S: State> Table<N, S> {
         self.changed += usize::from(page.changed >> at & 1 == 0);
         page.changed |= 1 << at;
         page.cover(at);
+        result
+    }
+
+    /// As [`update`](Self::update), for a change that keeps the entry's rank and heap, so the summary holds.
+    #[inline]
+    pub fn prolong<R>(&mut self, slot: u32, change: impl FnOnce(&mut S) -> R) -> R {
+        let (page, at) = Self::locate(slot);
+        let page = &mut self.pages[page];
+        self.changed += usize::from(page.changed >> at & 1 == 0);
+        page.changed |= 1 << at;
+        let state = &mut page.entries[at].state;
+        let before = cfg!(debug_assertions).then(|| (state.rank(), state.heap_bytes()));
+        let result = change(state);
+        debug_assert_eq!(before, Some((state.rank(), state.heap_bytes())));
         result
     }
 

@@ -3,47 +3,37 @@
 use crosstap_packet::{Marks, Segment, TapId};
 
 use super::Lane;
-use crate::Rules;
 use crate::mirror::Print;
-use crate::seen::Seen;
 use crate::sender::{Sender, Shown};
 use crate::seq::{self, after};
+use crate::short_cut::newly_acked;
 
 impl Sender {
-    /// The part of [`Sender::try_observe_ordinary`] for a direction with lanes.
+    /// Takes in an ordinary segment, apart from counting and timing it, and returns how far it moves its
+    /// lane's acknowledgement on. `None` leaves the state unchanged.
     #[inline(always)]
-    pub fn try_observe_ordinary_in_series(
-        &mut self,
-        tap: TapId,
-        segment: &Segment,
-        rules: &Rules,
-    ) -> Option<Seen> {
+    pub fn try_observe_in_series(&mut self, tap: TapId, segment: &Segment, lag_us: u32) -> Option<u32> {
         match self.lanes.as_ref()?.list.len() {
-            2 => self.try_among::<2>(tap, segment, rules),
-            3 => self.try_among::<3>(tap, segment, rules),
+            2 => self.try_among::<2>(tap, segment, lag_us),
+            3 => self.try_among::<3>(tap, segment, lag_us),
             _ => None,
         }
     }
 
     /// The number of lanes is a constant so that the loops over them unroll.
     #[inline(always)]
-    fn try_among<const LANES: usize>(
-        &mut self,
-        tap: TapId,
-        segment: &Segment,
-        rules: &Rules,
-    ) -> Option<Seen> {
+    fn try_among<const LANES: usize>(&mut self, tap: TapId, segment: &Segment, lag_us: u32) -> Option<u32> {
         let lanes =
             self.lanes.as_deref_mut().filter(|lanes| lanes.evidence.is_proof() && lanes.mirror.is_none())?;
         let list: &mut [Lane; LANES] = lanes.list.as_mut_slice().try_into().ok()?;
-        let (now_us, lag_us) = (seq::clock(segment), rules.lag_us());
+        let now_us = seq::clock(segment);
         let at = list.iter().position(|lane| (lane.tap, lane.ttl) == (tap, segment.ttl))?;
         let lane = &list[at];
         if !(lane.has_position && lane.has_ack && list.iter().all(|lane| lane.active)) {
             return None;
         }
         let print = Print::of(segment);
-        let seen = Seen::of_ordinary(segment, &lane.stream, lane.ack, print == lane.print)?;
+        let acked = newly_acked(segment, &lane.stream, lane.ack, || print == lane.print)?;
         let end = segment.seq.wrapping_add(segment.len);
         let at_edge = segment.seq == self.stream.next;
         let is_newest = (at_edge && segment.len > 0)
@@ -74,6 +64,6 @@ impl Sender {
             (self.stream.next, self.ack) = (end, segment.ack);
             self.note_latest(segment, print);
         }
-        Some(if (tap, segment.ttl) == (self.tap, self.ttl) { seen } else { Seen::default() })
+        Some(acked)
     }
 }

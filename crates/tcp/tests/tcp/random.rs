@@ -91,12 +91,33 @@ fn storing_the_state_and_the_fused_call_change_nothing() {
         for Sighting { tap, segment } in &sightings[1..] {
             let fits =
                 plain.fit(*tap, segment, &RULES).map(|_| plain.observe(*tap, segment, &RULES)).is_some();
-            assert_eq!(stored.try_observe(*tap, segment, &RULES), fits, "seed {seed}");
+            assert_eq!(stored.observe_fitting(&[(*tap, segment)], &RULES) == 1, fits, "seed {seed}");
             let bytes = encoded(&stored);
             let mut input = &bytes[..];
             stored = Connection::decode(&mut input).unwrap();
             assert!(input.is_empty());
             assert_eq!(stored, plain, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn many_segments_at_once_equal_one_at_a_time() {
+    for (seed, mut rng) in seeds() {
+        let mut sightings = sightings(&mut rng);
+        sightings.sort_by_key(|sighting| sighting.segment.time_us);
+        let sightings: Vec<_> = sightings.iter().map(|sighting| (sighting.tap, &sighting.segment)).collect();
+        let mut plain = Connection::open(sightings[0].0, sightings[0].1, &RULES);
+        let (mut batched, mut rest) = (plain.clone(), &sightings[1..]);
+        while !rest.is_empty() {
+            let batch = &rest[..rng.random_range(1..=rest.len())];
+            let fitting = batch.iter().take_while(|(tap, segment)| {
+                plain.fit(*tap, segment, &RULES).map(|_| plain.observe(*tap, segment, &RULES)).is_some()
+            });
+            let (expected, ordinary) = (fitting.count(), batched.observe_ordinary(batch, &RULES));
+            let taken = ordinary + batched.observe_fitting(&batch[ordinary..], &RULES);
+            assert_eq!((taken, &batched), (expected, &plain), "seed {seed}");
+            rest = &rest[batch.len().min(taken + 1)..];
         }
     }
 }
@@ -116,7 +137,7 @@ fn a_half_open_connection_equals_a_full_one_throughout() {
                 assert_eq!(half_open, before);
                 break;
             }
-            assert!(connection.try_observe(*tap, segment, &RULES), "seed {seed}");
+            assert_eq!(connection.observe_fitting(&[(*tap, segment)], &RULES), 1, "seed {seed}");
             assert_eq!(half_open.promote(&RULES), connection, "seed {seed}");
             let mut bytes = Vec::new();
             half_open.encode(&mut bytes);

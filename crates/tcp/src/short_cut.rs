@@ -1,0 +1,142 @@
+//! The next segment or acknowledgement of a flowing stream, which is what nearly every packet is.
+//!
+//! This is a short cut through [`Tracked::observe`]: it does the same, or else changes nothing.
+
+use crosstap_packet::{Marks, Segment, Side, TapId};
+
+use crate::mirror::Print;
+use crate::sender::{Sender, Shown, is_ordinary};
+use crate::seq::{self, MAX_JUMP, after};
+use crate::stream::Stream;
+use crate::tracked::{Sides, Tracked};
+use crate::{Rules, Sighting};
+
+impl Tracked {
+    /// Takes in segments for as long as they come in time and simply continue their streams. Those fit
+    /// without being asked. Returns how many it took.
+    #[inline]
+    pub fn observe_ordinary(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        match sightings.last() {
+            Some((_, last)) if rules.has_expired(self.last_us, last.time_us) => {
+                self.observe_timely(sightings, rules)
+            }
+            _ => self.short_cut(sightings, rules),
+        }
+    }
+
+    #[cold]
+    fn observe_timely(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        let take = |sighting: &&Sighting| {
+            !rules.has_expired(self.last_us, sighting.1.time_us) && self.short_cut(&[**sighting], rules) == 1
+        };
+        sightings.iter().take_while(take).count()
+    }
+
+    #[inline(never)]
+    pub fn short_cut(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        let (mut rest, lag_us) = (sightings, rules.lag_us());
+        // Each side's latest segment, if its print has yet to be taken. Most prints are never needed.
+        let (mut low, mut high) = (None, None);
+        while let [(tap, segment), later @ ..] = rest
+            // With a copy of the code for each side, every field is at a fixed place.
+            && match segment.sender {
+                Side::Low => self.sides(Side::Low).take(*tap, segment, &mut low, lag_us, rules),
+                Side::High => self.sides(Side::High).take(*tap, segment, &mut high, lag_us, rules),
+            }
+        {
+            rest = later;
+        }
+        for (sender, unprinted) in self.senders.iter_mut().zip([low, high]) {
+            sender.print = unprinted.map_or(sender.print, Print::of);
+        }
+        let taken = sightings.len() - rest.len();
+        if let Some((_, last)) = sightings[..taken].last() {
+            self.last_us = self.last_us.max(last.time_us);
+        }
+        taken
+    }
+}
+
+impl Sides<'_> {
+    #[inline(always)]
+    fn take<'a>(
+        &mut self,
+        tap: TapId,
+        segment: &'a Segment,
+        unprinted: &mut Option<&'a Segment>,
+        lag_us: u32,
+        rules: &Rules,
+    ) -> bool {
+        let sender = &mut *self.sender;
+        if !sender.is_flowing_with(segment) {
+            return false;
+        }
+        if sender.lanes.is_some() {
+            let Some(acked) = sender.try_observe_in_series(tap, segment, lag_us) else { return false };
+            sender.count_sighting(segment);
+            if sender.is_timed_by(tap, segment) {
+                self.time_ordinary(segment, acked, rules);
+            }
+            return true;
+        }
+        if !sender.is_timed_by(tap, segment) {
+            return false;
+        }
+        let repeats_print = || Print::of(segment) == unprinted.map_or(sender.print, Print::of);
+        let Some(acked) = newly_acked(segment, &sender.stream, sender.ack, repeats_print) else {
+            return false;
+        };
+        (sender.stream.next, sender.ack) = (segment.seq.wrapping_add(segment.len), segment.ack);
+        *unprinted = Some(segment);
+        sender.note_times(segment);
+        sender.count_sighting(segment);
+        self.time_ordinary(segment, acked, rules);
+        true
+    }
+
+    #[inline(always)]
+    fn time_ordinary(&mut self, segment: &Segment, acked: u32, rules: &Rules) {
+        if segment.len > 0 {
+            self.time_data(segment, true, rules);
+        } else if acked == 0 {
+            self.note_duplicate_ack();
+        }
+        if acked > 0 {
+            self.time_ack(segment, true);
+        }
+    }
+}
+
+impl Sender {
+    /// Whether the handshake is over, and the segment says nothing but its numbers.
+    #[inline(always)]
+    fn is_flowing_with(&self, segment: &Segment) -> bool {
+        let stage = self.shown & (Shown::PLAIN_ACK | Shown::RIVAL_ISNS | Shown::FIN);
+        is_ordinary(segment)
+            && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
+            && segment.window != 0
+            && (stage == Shown::PLAIN_ACK
+                || stage == Shown::PLAIN_ACK | Shown::FIN && !after(seq::end(segment), self.stream.next))
+    }
+
+    #[inline(always)]
+    fn is_timed_by(&self, tap: TapId, segment: &Segment) -> bool {
+        (tap, segment.ttl) == (self.tap, self.ttl)
+    }
+}
+
+/// How far an ordinary segment moves `ack` on, if it continues `stream`, and neither falls behind `ack` nor
+/// repeats the packet before it.
+#[inline(always)]
+pub fn newly_acked(
+    segment: &Segment,
+    stream: &Stream,
+    ack: u32,
+    repeats_print: impl FnOnce() -> bool,
+) -> Option<u32> {
+    let acked = segment.ack.wrapping_sub(ack);
+    let is_next = stream.simply_continues(segment.seq, segment.len)
+        && acked <= MAX_JUMP
+        && (acked | segment.len != 0 || !repeats_print());
+    is_next.then_some(acked)
+}
