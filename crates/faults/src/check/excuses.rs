@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use crosstap_cluster::settings::SECOND;
 use crosstap_packet::TapId;
 
@@ -12,6 +12,8 @@ use crate::evidence::{Evidence, Note};
 const UNCOMMITTED_US: u64 = 5 * SECOND;
 /// How long a tap or shard may take to get back in.
 const RETURN_US: u64 = 3 * SECOND;
+/// The traffic must go on for this long after a fault.
+const AFTERMATH_US: u64 = 10 * SECOND;
 
 #[derive(Default)]
 pub struct Excuses {
@@ -35,7 +37,11 @@ impl Excuses {
         let mut excuses = Excuses::default();
         for note in &evidence.notes {
             match note {
-                Note::Traffic { .. } | Note::Fault { .. } => {}
+                Note::Traffic { .. } => {}
+                Note::Fault { what, wall_us, .. } => ensure!(
+                    (evidence.profile.start_us()..evidence.profile.end_us() - AFTERMATH_US).contains(wall_us),
+                    "`{what}` did not come under load, and so tests nothing"
+                ),
                 Note::TapDown { tap, from_us, until_us } => {
                     excuses.gaps.push((id(tap)?, widen(*from_us, *until_us)));
                 }

@@ -28,6 +28,7 @@ const USUAL: Setup = Setup {
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
+const SERIES: Setup = Setup { seconds: series::SECONDS, ..ISOLATED };
 const SYN_BURST: Setup =
     Setup { nodes: 3, memory: "32MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
 
@@ -42,7 +43,9 @@ const fn scenario(name: &'static str, setup: Setup, script: fn(&mut Rig) -> anyh
 }
 
 pub const ALL: &[Scenario] = &[
-    scenario("one-after-another", Setup { seconds: series::SECONDS, ..ISOLATED }, series::play),
+    scenario("series-leader", SERIES, |rig| series::play(rig, Leader)),
+    scenario("series-follower", SERIES, |rig| series::play(rig, Follower)),
+    scenario("series-member", SERIES, |rig| series::play(rig, Member)),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),

@@ -9,19 +9,19 @@ use super::partitions::{Cut, cut_now};
 use super::{FAULT_AT, Role, await_return, pick};
 use crate::rig::Rig;
 
-const TURNS: u64 = 15;
+const TURNS: u64 = 5;
 const TURN_SECONDS: u64 = 14;
 const DOWN_SECONDS: u64 = 7;
 const PHASE_STEP: Duration = Duration::from_millis(137);
-pub const SECONDS: u64 = FAULT_AT + TURNS * TURN_SECONDS;
+/// A node that was cut off gets shards back only after half a minute, which holds up the next turn.
+pub const SECONDS: u64 = 160;
 
-pub fn play(rig: &mut Rig) -> anyhow::Result<()> {
+pub fn play(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
     for turn in 0..TURNS {
         rig.at(FAULT_AT + turn * TURN_SECONDS);
-        std::thread::sleep(PHASE_STEP * turn as u32);
-        let role = [Role::Leader, Role::Follower, Role::Member][turn as usize % 3];
+        std::thread::sleep(PHASE_STEP * (3 * turn as u32 + role as u32));
         let down = || std::thread::sleep(Duration::from_secs(DOWN_SECONDS));
-        let node = match turn % 5 {
+        let node = match turn {
             0 => {
                 let node = kill_now(rig, role)?;
                 down();
