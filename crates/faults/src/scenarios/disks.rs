@@ -10,7 +10,7 @@ use crosstap_agent::wall_us;
 use crosstap_config::FILE_NAME;
 use rustix::process::Signal;
 
-use super::nodes::{kill, kill_now};
+use super::nodes::{kill, kill_all_and, kill_now};
 use super::{FAULT_AT, Role, await_return, pick};
 use crate::evidence::Note;
 use crate::rig::Rig;
@@ -47,18 +47,32 @@ pub fn empty(rig: &mut Rig) -> anyhow::Result<()> {
 }
 
 pub fn rolled_back(rig: &mut Rig) -> anyhow::Result<()> {
-    rig.at(FAULT_AT - 10);
-    let (node, backup) = (pick(rig, Role::Leader)?, rig.dir.join("backup"));
-    rig.process(&node).signal(Signal::STOP)?;
-    run(Command::new("cp").arg("-a").arg(rig.data_dir(&node)).arg(&backup))?;
-    rig.process(&node).signal(Signal::CONT)?;
+    let node = back_up_leader(rig)?;
     rig.at(FAULT_AT);
     rig.failure(&format!("kill {node}, and start it on its disk of 10 s ago"))?;
     rig.process(&node).kill()?;
-    fs::remove_dir_all(rig.data_dir(&node))?;
-    fs::rename(backup, rig.data_dir(&node))?;
+    restore(rig, &node)?;
     rig.process(&node).start()?;
     rely_on(rig, &node)
+}
+
+/// No leader is there to tell the voter what it has forgotten.
+pub fn rolled_back_in_power_cut(rig: &mut Rig) -> anyhow::Result<()> {
+    let node = back_up_leader(rig)?;
+    kill_all_and(rig, |rig| restore(rig, &node))
+}
+
+fn back_up_leader(rig: &mut Rig) -> anyhow::Result<String> {
+    rig.at(FAULT_AT - 10);
+    let node = pick(rig, Role::Leader)?;
+    rig.process(&node).signal(Signal::STOP)?;
+    run(Command::new("cp").arg("-a").arg(rig.data_dir(&node)).arg(rig.dir.join("backup")))?;
+    rig.process(&node).signal(Signal::CONT).map(|()| node)
+}
+
+fn restore(rig: &Rig, node: &str) -> anyhow::Result<()> {
+    fs::remove_dir_all(rig.data_dir(node))?;
+    Ok(fs::rename(rig.dir.join("backup"), rig.data_dir(node))?)
 }
 
 /// Flips a bit in every thousandth byte of the second half of each file in `folder`.
@@ -131,6 +145,16 @@ pub fn sink_outage(rig: &mut Rig, dying: Option<Role>) -> anyhow::Result<()> {
     dying.map(|role| kill_now(rig, role)).transpose()?;
     rig.at(FAULT_AT + 25);
     send(server, Signal::CONT)?;
+    rig.note(Note::Outage { from_us, until_us: wall_us() })
+}
+
+pub fn sink_read_only(rig: &mut Rig) -> anyhow::Result<()> {
+    let sink = &rig.config.sink;
+    rig.at(FAULT_AT);
+    let from_us = rig.fault("the sink's directory is read-only for 25 s")?;
+    run(Command::new("mount").args(["-o", "bind,ro", sink, sink]))?;
+    rig.at(FAULT_AT + 25);
+    run(Command::new("umount").args(["--lazy", sink]))?;
     rig.note(Note::Outage { from_us, until_us: wall_us() })
 }
 

@@ -53,10 +53,15 @@ pub fn kill_two_in_turn(rig: &mut Rig) -> anyhow::Result<()> {
 
 /// They stay down for longer than a tap is waited for, and still no tap may be blamed.
 pub fn kill_all(rig: &mut Rig) -> anyhow::Result<()> {
+    kill_all_and(rig, |_| Ok(()))
+}
+
+pub fn kill_all_and(rig: &mut Rig, meanwhile: impl FnOnce(&Rig) -> anyhow::Result<()>) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let from_us = rig.fault("kill all nodes for 12 s")?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).signal(Signal::STOP))?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).kill())?;
+    meanwhile(rig)?;
     rig.at(FAULT_AT + 12);
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
     rig.note(Note::Outage { from_us, until_us: wall_us() })
@@ -78,9 +83,13 @@ pub fn join_drain_retire(rig: &mut Rig) -> anyhow::Result<()> {
     rig.failure("add a node")?;
     let added = rig.add_node()?;
     await_return(rig, &added)?;
+    drain_and_retire(rig, Role::Member)
+}
+
+pub fn drain_and_retire(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
     rig.at(FAULT_AT + 12);
-    let node = pick(rig, Role::Member)?;
-    rig.failure(&format!("drain and retire {node}"))?;
+    let node = pick(rig, role)?;
+    rig.failure(&format!("drain and retire {node} ({role:?})"))?;
     rig.operate(&["admin", "drain-node", &node])?;
     rig.operate(&["admin", "retire-node", &node])?;
     rig.process(&node).finish(Duration::from_secs(20))

@@ -87,6 +87,15 @@ pub fn dead(rig: &mut Rig) -> anyhow::Result<()> {
     rig.note(Note::TapDown { tap: rig.last_tap(), from_us, until_us: rig.profile.end_us() })
 }
 
+/// The leader dies just as it should give up on the tap, so that the two delays add up.
+pub fn dead_before_leader(rig: &mut Rig) -> anyhow::Result<()> {
+    dead(rig)?;
+    let node = pick(rig, Role::Leader)?;
+    std::thread::sleep(Duration::from_millis(4500));
+    rig.fault(&format!("kill {node} (Leader)"))?;
+    rig.process(&node).kill()
+}
+
 /// It is back before the cluster has given up on it.
 pub fn restart(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
