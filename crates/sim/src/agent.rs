@@ -10,6 +10,7 @@ use crosstap_slice::Batch;
 use rand::Rng;
 
 use crate::network::Party;
+use crate::scenario::Kind;
 use crate::world::World;
 
 const LINK_TIMEOUT_US: u64 = 5 * SECOND;
@@ -21,7 +22,8 @@ pub struct Agent {
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.
     next_batch: usize,
-    finished: bool,
+    pub finished: bool,
+    pub narrow_until_us: u64,
     pub stalled_until_us: u64,
     /// Batches before this time lose their packets to the capture.
     pub losing_until_us: u64,
@@ -29,6 +31,17 @@ pub struct Agent {
     lines: Vec<Line>,
     pub pushed: Vec<Batch>,
     pub answers: Vec<Answer>,
+    /// The step and shard of each slice that it still held when it stopped.
+    pub unanswered: Vec<(u64, u16)>,
+}
+
+impl Agent {
+    pub fn break_off(&mut self) {
+        if let Some(buffer) = self.buffer.as_mut().filter(|_| !self.finished) {
+            buffer.finish(true);
+            self.finished = true;
+        }
+    }
 }
 
 enum Line {
@@ -40,26 +53,30 @@ struct Connection {
     link: LinkId,
     node: (usize, u64),
     heard_us: u64,
+    /// A narrow link is busy with an offer until then.
+    busy_until_us: u64,
     to_node: VecDeque<(u64, ToNode)>,
     to_tap: VecDeque<(u64, ToTap)>,
 }
 
 impl World<'_> {
     pub fn start_agent(&mut self, tap: usize) {
-        let (layout, live) = (self.scenario.layout, self.scenario.live);
+        let (layout, live) = (self.scenario.layout, self.scenario.is_live(tap));
         let hello = Hello {
-            feed: if live { self.rng.random() } else { 1 },
+            feed: if live { self.rng.random() } else { self.feeds[tap] },
             live,
             shards: layout.shards,
             step_us: layout.step_us,
         };
         let nodes = (0..self.scenario.nodes)
             .map(|node| NodeAddress { name: node.to_string(), address: String::new() });
-        let capacity_bytes = if live { 1 << 30 } else { 20_000 };
+        let capacity_bytes = if live { self.scenario.live_buffer_bytes } else { 20_000 };
         let mut buffer = TapBuffer::new(hello, nodes.collect(), capacity_bytes);
         let (batches, mut next_batch) = (&self.workload.batches[tap], 0);
         let clock_us = self.capture_clock_us(tap);
-        if live && self.agents.iter().any(|agent| agent.tap == tap) {
+        let is_late =
+            self.scenario.befalls(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
+        if live && is_late {
             next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
             buffer.push(Batch {
                 from_us: 0,
@@ -73,17 +90,20 @@ impl World<'_> {
             buffer: Some(buffer),
             next_batch,
             finished: false,
+            narrow_until_us: 0,
             stalled_until_us: 0,
             losing_until_us: 0,
             lines: Vec::new(),
             pushed: Vec::new(),
             answers: Vec::new(),
+            unanswered: Vec::new(),
         });
     }
 
     pub fn stop_agent(&mut self, index: usize) {
         let agent = &mut self.agents[index];
         if let Some(buffer) = agent.buffer.take() {
+            agent.unanswered = buffer.unanswered().map(|(step_us, slice)| (*step_us, slice.shard)).collect();
             let books = buffer.books();
             let pushed: u64 = agent.pushed.iter().map(Batch::packets).sum();
             assert_eq!(
@@ -154,11 +174,13 @@ impl World<'_> {
     }
 
     fn capture(&mut self, index: usize) {
-        let (clock_us, live) = (self.capture_clock_us(self.agents[index].tap), self.scenario.live);
+        let tap = self.agents[index].tap;
+        let (clock_us, live) = (self.capture_clock_us(tap), self.scenario.is_live(tap));
         let agent = &mut self.agents[index];
         let (buffer, batches) =
             (agent.buffer.as_mut().expect("it is running"), &self.workload.batches[agent.tap]);
         while let Some(batch) = batches.get(agent.next_batch)
+            && !agent.finished
             && if live { batch.to_us <= clock_us } else { buffer.has_room() }
         {
             let lost = live && batch.to_us < agent.losing_until_us;
@@ -192,6 +214,7 @@ impl World<'_> {
             link,
             node,
             heard_us: self.now_us,
+            busy_until_us: 0,
             to_node: VecDeque::new(),
             to_tap: VecDeque::new(),
         })
@@ -213,15 +236,20 @@ impl World<'_> {
             connection.heard_us = now_us;
             buffer.handle_message(slot, message);
         }
-        while connection.to_node.len() < 64
+        let is_narrow = now_us < self.agents[index].narrow_until_us;
+        while connection.to_node.len() < if is_narrow { 4 } else { 64 }
             && let Some(message) = buffer.poll_transmit(slot, now_us)
         {
             self.figures.tap_messages += 1;
             connection.to_node.push_back((now_us + self.network.delay_us(tap, node), message));
         }
         while outward
+            && now_us >= connection.busy_until_us
             && let Some((_, message)) = connection.to_node.pop_front_if(|(at_us, _)| *at_us <= now_us)
         {
+            if is_narrow && matches!(message, ToNode::Offer(_)) {
+                connection.busy_until_us = now_us + 2 * self.scenario.layout.step_us;
+            }
             let frame = wire::encode(&message);
             self.figures.tap_bytes += frame.len() as u64;
             let message = ToNode::decode(&frame).expect("a tap's messages are well formed");

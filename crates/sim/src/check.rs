@@ -10,10 +10,13 @@ use crosstap_packet::FlowKey;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::runs;
 
-use crate::scenario::Kind;
+use crate::agent::Agent;
+use crate::reference::Reference;
+use crate::scenario::{Fault, Kind};
 use crate::world::World;
 
-const DEADLINE_US: u64 = 30 * SECOND;
+/// What the promised 30 s leave after the default idle timeout and batch length.
+const ALLOWANCE_US: u64 = 30 * SECOND - 18 * SECOND - SECOND / 4;
 
 #[derive(Debug)]
 pub enum Violation {
@@ -81,9 +84,13 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             let step_us = layout.floor(batch.to_us - 1);
             let (verdict, id) = (verdicts.get(&(step_us, slice.shard)), (agent.tap, step_us, slice.shard));
             let (_, must, may) = slices.entry(id).or_insert((slice, false, false));
-            *must |= verdict == Some(&Verdict::Counted);
-            *may |= verdict.is_none_or(|&verdict| verdict == Verdict::Counted);
-            if verdict == Some(&Verdict::Counted) && world.scenario.live && !acknowledged.insert(id) {
+            let is_abandoned = step_us < world.abandoned_before_us;
+            *must |= verdict == Some(&Verdict::Counted) && !is_abandoned;
+            *may |= verdict.is_none_or(|&verdict| verdict == Verdict::Counted) || is_abandoned;
+            if verdict == Some(&Verdict::Counted)
+                && world.scenario.is_live(agent.tap)
+                && !acknowledged.insert(id)
+            {
                 return Err(Violation::Miscounted(format!("two agents were told that {id:?} was counted")));
             }
         }
@@ -110,16 +117,18 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
 
 fn whole_records_are_right(world: &World, exported: &Exported) -> Result<(), Violation> {
     let mut reference: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    world
-        .workload
-        .reference
-        .iter()
-        .for_each(|record| reference.entry(key_of(record)).or_default().push(record));
-    for (key, records) in exported {
+    let Reference { records, undecided, ends_in_the_past } = Reference::new(world);
+    records.iter().for_each(|record| reference.entry(key_of(record)).or_default().push(record));
+    for (key, records) in exported.iter().filter(|(key, _)| !undecided.contains(key)) {
         let right = reference.get(key).map_or(&[][..], Vec::as_slice);
         let mut whole =
             records.iter().map(|(record, _)| record).filter(|record| record.partial_reasons.is_empty());
-        if let Some(record) = whole.find(|record| !right.contains(record)) {
+        let is_right = |record: &Record| {
+            let closed_early = ends_in_the_past && record.ending == Ending::Idle;
+            right.contains(&record)
+                || (closed_early && right.contains(&&Record { ending: Ending::EndOfFeed, ..record.clone() }))
+        };
+        if let Some(record) = whole.find(|record| !is_right(record)) {
             return Err(Violation::SilentlyWrong(format!("{record:?}\nis none of\n{right:?}")));
         }
     }
@@ -141,10 +150,42 @@ fn possible_gaps(world: &World) -> Vec<Range<u64>> {
         let lag_us = world.tap_lag_us.iter().max().copied().unwrap_or(0);
         let from_us =
             if scenario.storm { 0 } else { world.capture_time_us(fault.at_us) - lag_us - 4 * SECOND };
-        let for_us = if fault.kind == Kind::TapVeryLate { 23 * SECOND } else { fault.for_us };
+        let pace_window_us = scenario.layout.idle_timeout_us + 5 * SECOND;
+        let for_us = if fault.kind == Kind::TapVeryLate { pace_window_us } else { fault.for_us };
         Some(from_us..world.capture_time_us(fault.at_us + for_us) + 2 * SECOND)
     });
-    gaps.collect()
+    let fates = scenario.faults.iter().filter_map(|fault| gap_of_fate(world, fault));
+    gaps.chain(fates).chain(world.agents.iter().flat_map(gaps_of_overflow)).collect()
+}
+
+fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
+    let scenario = world.scenario;
+    let after_us = match fault.kind {
+        Kind::TapAbsent => return Some(0..u64::MAX / 2),
+        Kind::TapDies | Kind::AllTapsDie | Kind::TapEndsAndDies => u64::MAX / 2,
+        // No new agent starts once the other traffic has ended.
+        Kind::TapBreaks if fault.at_us + fault.for_us > 80 * SECOND => u64::MAX / 2,
+        Kind::TapBreaks | Kind::TapRetired | Kind::TapAdded => fault.for_us + 8 * SECOND,
+        Kind::TapNarrow if scenario.is_live(fault.tap) && fault.for_us > 4 * SECOND => {
+            fault.for_us + 2 * SECOND
+        }
+        _ => return None,
+    };
+    // Recorded traffic and storms tie capture time only loosely to the clock.
+    if scenario.storm || !scenario.live {
+        return Some(0..u64::MAX / 2);
+    }
+    let (at_us, slack_us) = (world.capture_time_us(fault.at_us), 2 * scenario.layout.step_us);
+    Some(at_us - 4 * SECOND - slack_us..at_us + after_us + slack_us)
+}
+
+/// A dropped slice leaves a gap that reaches to the next slice of its shard.
+fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
+    agent.answers.iter().filter(|answer| answer.verdict == Verdict::Dropped).map(|dropped| {
+        let mut later = agent.pushed.iter().filter(|batch| batch.from_us > dropped.step_us);
+        let next = later.find(|batch| batch.slices.iter().any(|slice| slice.shard == dropped.slice.shard));
+        dropped.step_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
+    })
 }
 
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
@@ -157,6 +198,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
         let lacks_cause = |reason| match reason {
             PartialReason::TapGap => !records.iter().any(is_near_gap),
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
+            PartialReason::StateLost => world.abandoned_before_us == 0,
             PartialReason::Overflow => false,
             _ => true,
         };
@@ -198,7 +240,7 @@ fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violat
             (from_us..from_us + fault.for_us + 10 * SECOND).contains(&arrived_us)
         });
         let delay_us = if was_held { 0 } else { arrived_us.saturating_sub(record.last_seen_us + lag_us) };
-        if delay_us > DEADLINE_US {
+        if delay_us > scenario.layout.idle_timeout_us + scenario.layout.step_us + ALLOWANCE_US {
             return Err(Violation::Late(format!("{delay_us} us after its last packet: {record:?}")));
         }
         worst_us = worst_us.max(delay_us);

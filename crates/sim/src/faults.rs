@@ -1,7 +1,7 @@
 //! What each kind of fault does, and how it ends.
 
-use crosstap_cluster::ledger::{Admin, Command};
-use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::ledger::Admin;
+use crosstap_cluster::settings::{MILLISECOND, SECOND};
 use rand::Rng;
 
 use crate::network::{Cut, Party};
@@ -12,8 +12,13 @@ impl World<'_> {
     pub fn begin(&mut self, mut fault: Fault) {
         let node = *fault.node.get_or_insert(self.raft.leader.unwrap_or(0));
         let until_us = self.now_us + fault.for_us;
-        let agent =
-            self.agents.iter().rposition(|agent| agent.tap == fault.tap).expect("every tap has had an agent");
+        if matches!(fault.kind, Kind::TapAbsent | Kind::TapAdded) {
+            if fault.kind == Kind::TapAdded && self.others_feed(fault.tap) {
+                self.orders.push(Admin::AddTaps(vec![self.tap_spec(fault.tap)]));
+            }
+            return;
+        }
+        let agent = self.latest_agent(fault.tap);
         let was_running = self.agents[agent].buffer.is_some();
         self.trace(format_args!("begins: {fault:?}"));
         self.network.cuts.extend(self.cut(fault, node));
@@ -59,9 +64,38 @@ impl World<'_> {
                 let name = (self.scenario.nodes - 1).to_string();
                 self.orders.extend([Admin::DrainNode(name.clone()), Admin::RetireNode(name)]);
             }
+            Kind::TapRetired => self.orders.push(Admin::RetireTap(self.tap_spec(fault.tap).name)),
+            Kind::TapDies => self.stop_agent(agent),
+            Kind::AllTapsDie => (0..self.agents.len()).for_each(|agent| self.stop_agent(agent)),
+            Kind::TapBreaks => self.agents[agent].break_off(),
+            Kind::TapEndsAndDies => {
+                self.agents[agent].break_off();
+                fault.for_us = self.rng.random_range(0..100 * MILLISECOND);
+            }
+            Kind::TapNarrow => self.agents[agent].narrow_until_us = until_us,
+            Kind::BothCopiesLost => {
+                let shard = self.raft.ledger.shard(0);
+                for node in [shard.owner, shard.standby].into_iter().flatten().map(usize::from) {
+                    self.kill(node);
+                    self.hosts[node].disk.bundles.clear();
+                    self.schedule(
+                        fault.for_us,
+                        Event::End(Fault { kind: Kind::Kill, node: Some(node), ..fault }),
+                    );
+                }
+            }
             _ => {}
         }
         self.schedule(fault.for_us, Event::End(fault));
+    }
+
+    fn latest_agent(&self, tap: usize) -> usize {
+        self.agents.iter().rposition(|agent| agent.tap == tap).expect("the tap has had an agent")
+    }
+
+    /// Whether other traffic goes on. Once all has ended every record is closed, and a new feed is a new run.
+    fn others_feed(&self, tap: usize) -> bool {
+        self.agents.iter().any(|agent| agent.tap != tap && agent.buffer.is_some() && !agent.finished)
     }
 
     pub fn end(&mut self, fault: Fault) {
@@ -79,6 +113,14 @@ impl World<'_> {
             Kind::SlowDisk => self.hosts[node].disk.delay_us = 0,
             Kind::FullDisk => self.hosts[node].disk.full = false,
             Kind::PowerCut => self.hosts.iter_mut().for_each(|host| host.powered = true),
+            Kind::TapRetired if self.others_feed(fault.tap) => {
+                self.orders.push(Admin::AddTaps(vec![self.tap_spec(fault.tap)]))
+            }
+            Kind::TapBreaks if self.others_feed(fault.tap) => {
+                self.feeds[fault.tap] += 1;
+                self.start_agent(fault.tap);
+            }
+            Kind::TapEndsAndDies => self.stop_agent(self.latest_agent(fault.tap)),
             _ => {}
         }
     }
@@ -91,19 +133,6 @@ impl World<'_> {
             Kind::CutFromOneTap => Some(Cut::NodeFromTap(node, fault.tap)),
             Kind::CutSite => Some(Cut::Site(self.network.site(Party::Node(node)))),
             _ => None,
-        }
-    }
-
-    /// The operator's next order goes in when it can. A node is retired only once it is drained.
-    pub fn step_operator(&mut self) {
-        let ledger = self.raft.ledger.clone();
-        let ready = self.orders.first().is_some_and(|order| match order {
-            Admin::RetireNode(name) => ledger.node_named(name).is_some_and(|node| ledger.is_drained(node)),
-            _ => true,
-        });
-        if ready && self.raft.leader.is_some_and(|leader| self.leader_for(leader).is_some()) {
-            let order = self.orders.remove(0);
-            self.append(&Command::Admin(order));
         }
     }
 }

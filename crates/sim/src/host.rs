@@ -36,7 +36,7 @@ pub struct Disk {
 }
 
 pub struct Process {
-    node: Node,
+    pub node: Node,
     workers: Vec<(Worker, VecDeque<Job>)>,
     inbox: BTreeMap<(u64, u64), Input>,
     posted: u64,

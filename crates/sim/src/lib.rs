@@ -8,13 +8,15 @@ mod check;
 mod faults;
 mod host;
 mod network;
+mod operator;
 mod raft;
+mod reference;
 mod scenario;
 mod workload;
 mod world;
 
 pub use check::Violation;
-pub use scenario::Scenario;
+pub use scenario::{FIRST_OPERATIONS_SEED, Scenario};
 pub use world::Figures;
 
 /// Plays a scenario to its end. With `trace`, prints what happens.

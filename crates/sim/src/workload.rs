@@ -1,11 +1,7 @@
-//! The taps' batches, and the records that they give when nothing goes wrong.
+//! The taps' batches.
 
-use std::collections::BTreeMap;
-
-use crosstap_packet::{Parser, TapId};
-use crosstap_record::Record;
+use crosstap_packet::Parser;
 use crosstap_slice::{Batch, Batcher, Sharding};
-use crosstap_track::{Scratch, Tracker};
 use crosstap_traffic::{Block, Profile, Traffic};
 
 use crate::Scenario;
@@ -17,33 +13,15 @@ pub struct Workload {
     pub tap_names: Vec<String>,
     /// By tap. Every step has its batch, as from a live tap.
     pub batches: Vec<Vec<Batch>>,
-    /// From one tracker that was given every packet, with no cluster around it.
-    pub reference: Vec<Record>,
 }
 
 impl Workload {
     pub fn new(scenario: &Scenario) -> Workload {
         let profile: Profile = scenario.profile.parse().expect("scenarios have valid profiles");
-        let (traffic, layout) = (Traffic::new(&profile), scenario.layout);
+        let traffic = Traffic::new(&profile);
         let batches: Vec<_> =
             (0..scenario.taps).map(|tap| batch(scenario, &profile, &traffic, tap)).collect();
-
-        let mut steps: BTreeMap<u64, Vec<(TapId, &[u8])>> = BTreeMap::new();
-        for (tap, batch) in
-            (0..).zip(&batches).flat_map(|(tap, all)| all.iter().map(move |batch| (tap, batch)))
-        {
-            let slices = batch.slices.iter().map(|slice| (tap, &slice.bytes[..]));
-            steps.entry(layout.floor(batch.to_us - 1)).or_default().extend(slices);
-        }
-        let (mut tracker, mut scratch) = (Tracker::new(layout.rules(), HASH_KEY), Scratch::default());
-        let mut reference = Vec::new();
-        let out = &mut |record: &Record| reference.push(record.clone());
-        for (step_us, slices) in steps {
-            tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, &slices, out);
-        }
-        let end_us = batches.iter().filter_map(|all| all.last()).map(|batch| batch.to_us).max().unwrap_or(0);
-        tracker.finish(end_us, out);
-        Workload { start_us: profile.start_us(), tap_names: traffic.tap_names(), batches, reference }
+        Workload { start_us: profile.start_us(), tap_names: traffic.tap_names(), batches }
     }
 }
 

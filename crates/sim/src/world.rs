@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{Admin, Command, Ledger, NodeSpec, PieceId, TapSpec};
+use crosstap_cluster::ledger::{Admin, Command, Ledger, NodeSpec, PieceId};
 use crosstap_cluster::node::{Input, LinkId, RequestId};
 use crosstap_cluster::settings::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
@@ -15,8 +15,10 @@ use crate::Violation;
 use crate::agent::Agent;
 use crate::host::{Call, Host};
 use crate::network::{Network, Party};
+use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;
-use crate::scenario::{Fault, Scenario};
+use crate::reference::Declarations;
+use crate::scenario::{Fault, Kind, Scenario};
 use crate::workload::Workload;
 
 const QUANTUM_US: u64 = 10 * MILLISECOND;
@@ -42,6 +44,11 @@ pub struct World<'a> {
     /// Every agent that has run.
     pub agents: Vec<Agent>,
     pub tap_lag_us: Vec<u64>,
+    /// By tap, the id of the file that its next agent would read.
+    pub feeds: Vec<u64>,
+    pub declarations: Declarations,
+    /// The operator has given up state or files with packets from before this capture time.
+    pub abandoned_before_us: u64,
     /// The agent and the line of each open link.
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub last_link: LinkId,
@@ -95,6 +102,9 @@ impl<'a> World<'a> {
                 .collect(),
             agents: Vec::new(),
             tap_lag_us: vec![0; scenario.taps],
+            feeds: vec![1; scenario.taps],
+            declarations: Declarations::default(),
+            abandoned_before_us: 0,
             links: BTreeMap::new(),
             last_link: 0,
             orders: Vec::new(),
@@ -102,10 +112,11 @@ impl<'a> World<'a> {
             sink_down_until_us: 0,
             figures: Figures::default(),
         };
-        let taps = workload.tap_names.iter().map(|name| TapSpec { name: name.clone(), site: String::new() });
+        let declared = (0..scenario.taps).filter(|&tap| !scenario.befalls(tap, Kind::TapAdded));
+        let taps = declared.clone().map(|tap| world.tap_spec(tap));
         let nodes = (0..scenario.nodes).map(|node| world.spec(node));
         world.raft = Raft::new(Ledger::genesis(scenario.layout, nodes.collect(), taps.collect()));
-        for tap in 0..scenario.taps {
+        for tap in declared.filter(|&tap| !scenario.befalls(tap, Kind::TapAbsent)) {
             let start_us = world.rng.random_range(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
             world.schedule(start_us, Event::StartAgent(tap));
         }
@@ -140,8 +151,11 @@ impl<'a> World<'a> {
     /// Runs until every agent has exited and the cluster has exported everything.
     pub fn run(&mut self) -> Result<(), Violation> {
         let mut owned_us = None;
+        // Recorded traffic stands still until a dead tap is retired.
+        let waits = (0..self.scenario.taps).any(|tap| self.scenario.kills_for_good(tap));
+        let give_up_us = GIVE_UP_US + if waits { RETIRE_THE_DEAD_US } else { 0 };
         while !self.is_finished() {
-            if self.now_us > GIVE_UP_US {
+            if self.now_us > give_up_us {
                 let ledger = &self.raft.ledger;
                 self.trace(format_args!("{ledger:#?}"));
                 return Err(Violation::Stuck(format!("committed up to {}", ledger.lowest_position_us())));
@@ -172,7 +186,7 @@ impl<'a> World<'a> {
     }
 
     fn is_finished(&self) -> bool {
-        self.agents.len() >= self.scenario.taps
+        !self.agents.is_empty()
             && self.agents.iter().all(|agent| agent.buffer.is_none())
             && self.raft.ledger.is_finished()
     }

@@ -1,4 +1,4 @@
-use crosstap_sim::{Scenario, run};
+use crosstap_sim::{FIRST_OPERATIONS_SEED, Scenario, run};
 
 fn check(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
@@ -16,6 +16,16 @@ fn the_promises_hold_for_the_first_hundred_seeds() {
 #[test]
 fn the_promises_hold_for_the_second_hundred_seeds() {
     check(100..200);
+}
+
+#[test]
+fn the_promises_hold_while_taps_come_and_go() {
+    check(FIRST_OPERATIONS_SEED..FIRST_OPERATIONS_SEED + 60);
+}
+
+#[test]
+fn seeds_that_found_bugs_pass() {
+    check([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431].into_iter());
 }
 
 #[test]

@@ -1,9 +1,14 @@
 //! What a seed stands for: a cluster, its traffic, and what goes wrong when.
 
+mod operations;
+
 use crosstap_cluster::settings::{Layout, MILLISECOND, SECOND, Tuning};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+
+/// Seeds from this one on add the operator's work and other settings to the faults.
+pub const FIRST_OPERATIONS_SEED: u64 = 1_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -16,6 +21,9 @@ pub struct Scenario {
     pub profile: String,
     /// Whether the taps follow the clock, or read recorded traffic.
     pub live: bool,
+    /// One that reads recorded traffic although the others are live.
+    pub recorded_tap: Option<usize>,
+    pub live_buffer_bytes: u64,
     /// Whether memory is too short for the traffic.
     pub cramped: bool,
     /// Faults that overlap may delay records past their deadline, but never make one wrong.
@@ -62,6 +70,22 @@ pub enum Kind {
     TapLosesPackets,
     Join,
     Drain,
+    /// Declared, but no agent ever starts.
+    TapAbsent,
+    /// Not declared until the fault begins.
+    TapAdded,
+    /// Retired while it runs, and added again when the fault ends.
+    TapRetired,
+    TapDies,
+    AllTapsDie,
+    /// Its input is cut short. An agent with the whole input starts when the fault ends.
+    TapBreaks,
+    /// Its input is cut short, and the agent dies a moment after saying so.
+    TapEndsAndDies,
+    /// Its links carry half of what it captures.
+    TapNarrow,
+    /// The disks of a shard's owner and standby, at once.
+    BothCopiesLost,
 }
 
 impl Kind {
@@ -159,7 +183,23 @@ impl Scenario {
                 };
             }
         }
-        scenario
+        if seed < FIRST_OPERATIONS_SEED { scenario } else { operations::scenario(scenario) }
+    }
+
+    pub fn is_live(&self, tap: usize) -> bool {
+        self.live && self.recorded_tap != Some(tap)
+    }
+
+    pub fn befalls(&self, tap: usize, kind: Kind) -> bool {
+        self.faults.iter().any(|fault| (fault.tap, fault.kind) == (tap, kind))
+    }
+
+    /// Whether a tap may be left without an agent before its input has been delivered.
+    pub fn kills_for_good(&self, tap: usize) -> bool {
+        self.faults.iter().any(|fault| fault.kind == Kind::AllTapsDie)
+            || [Kind::TapAbsent, Kind::TapDies, Kind::TapEndsAndDies]
+                .iter()
+                .any(|&kind| self.befalls(tap, kind))
     }
 
     /// A large cluster in seven sites at light load, whose leader is killed.
@@ -195,6 +235,8 @@ impl Scenario {
             },
             profile: String::new(),
             live: true,
+            recorded_tap: None,
+            live_buffer_bytes: 1 << 30,
             cramped: false,
             storm: false,
             faults: Vec::new(),

@@ -1,0 +1,74 @@
+//! The operator, who gives orders and clears up what the cluster cannot decide by itself.
+
+use crosstap_cluster::ledger::{Admin, Command, TapSpec};
+use crosstap_cluster::settings::SECOND;
+
+use crate::scenario::Kind;
+use crate::world::{Event, World};
+
+/// By now the records of live traffic are long overdue, so a cluster that waited for this is found late.
+pub const RETIRE_THE_DEAD_US: u64 = 160 * SECOND;
+
+const LOOK_FOR_LOSSES_US: u64 = 20 * SECOND;
+
+impl World<'_> {
+    /// The next order goes in when it can. A node is retired only once it is drained.
+    pub fn step_operator(&mut self) {
+        let ledger = self.raft.ledger.clone();
+        let Some(leader) = self.raft.leader.filter(|&leader| self.leader_for(leader).is_some()) else {
+            return;
+        };
+        if self.now_us.is_multiple_of(LOOK_FOR_LOSSES_US) {
+            self.abandon_losses(leader);
+            self.retire_the_dead();
+        }
+        let next = self.orders.iter().enumerate().position(|(index, order)| match order {
+            Admin::AddTaps(_) | Admin::RetireTap(_) => ledger.objection(order).is_none(),
+            _ if index > 0 => false,
+            Admin::RetireNode(name) => ledger.node_named(name).is_some_and(|node| ledger.is_drained(node)),
+            _ => true,
+        });
+        let Some(order) = next.map(|index| self.orders.remove(index)) else { return };
+        if let Admin::AddTaps(specs) = &order {
+            let tap = self.workload.tap_names.iter().position(|name| *name == specs[0].name);
+            let tap = tap.expect("orders name the workload's taps");
+            self.feeds[tap] += 1;
+            self.schedule(SECOND, Event::StartAgent(tap));
+        }
+        self.append(&Command::Admin(order));
+    }
+
+    pub fn tap_spec(&self, tap: usize) -> TapSpec {
+        TapSpec { name: self.workload.tap_names[tap].clone(), site: String::new() }
+    }
+
+    fn abandon_losses(&mut self, leader: usize) {
+        let is_loss = |kind, at_us| kind == Kind::BothCopiesLost && at_us < self.now_us;
+        if !self.scenario.faults.iter().any(|fault| is_loss(fault.kind, fault.at_us)) {
+            return;
+        }
+        let Some(status) = self.hosts[leader].process.as_ref().map(|process| process.node.status()) else {
+            return;
+        };
+        let (shards, files) = (status.unreadable_shards, status.unreadable_files);
+        if !(shards.is_empty() && files.is_empty()) {
+            self.abandoned_before_us = self.raft.ledger.highest_position_us();
+            self.append(&Command::Admin(Admin::Abandon { shards, files }));
+        }
+    }
+
+    fn retire_the_dead(&mut self) {
+        if self.now_us < RETIRE_THE_DEAD_US {
+            return;
+        }
+        for (id, tap) in self.raft.ledger.clone().taps.iter().enumerate() {
+            let is_running = self.agents.iter().any(|agent| agent.tap == id && agent.buffer.is_some());
+            if self.scenario.kills_for_good(id)
+                && !is_running
+                && !tap.is_over(self.raft.ledger.lowest_position_us())
+            {
+                self.orders.push(Admin::RetireTap(tap.spec.name.clone()));
+            }
+        }
+    }
+}

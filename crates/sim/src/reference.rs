@@ -1,0 +1,94 @@
+//! The records of a run in which nothing was missing: one tracker, with no cluster around it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crosstap_cluster::ledger::Ledger;
+use crosstap_cluster::tap::Verdict;
+use crosstap_packet::{FlowKey, TapId};
+use crosstap_record::Record;
+use crosstap_slice::runs;
+use crosstap_track::{Scratch, Tracker};
+
+use crate::scenario::FIRST_OPERATIONS_SEED;
+use crate::workload::HASH_KEY;
+use crate::world::World;
+
+/// By tap, the capture time for which the ledger has declared it, each with the version that did so.
+#[derive(Default)]
+pub struct Declarations(Vec<Vec<(u64, Range<u64>)>>);
+
+impl Declarations {
+    /// A tap that broke off stays declared, and missing, until it is retired.
+    pub fn follow(&mut self, ledger: &Ledger) {
+        self.0.resize(ledger.taps.len(), Vec::new());
+        for (spans, tap) in self.0.iter_mut().zip(ledger.taps.iter()) {
+            spans.pop_if(|(version, _)| *version == tap.declared_version);
+            spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from_us));
+            let until_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX);
+            spans.push((tap.declared_version, tap.from_us..until_us));
+        }
+    }
+
+    fn cover(&self, tap: usize, time_us: u64) -> bool {
+        self.0.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time_us)))
+    }
+}
+
+pub struct Reference {
+    pub records: Vec<Record>,
+    /// Keys with packets that a tap offered after the time of its retirement, and that got no answer.
+    pub undecided: BTreeSet<FlowKey>,
+    /// Whether an order put the end of all feeds in time that shards had already passed.
+    pub ends_in_the_past: bool,
+}
+
+impl Reference {
+    /// Takes every packet of every tap. Where taps come and go, it leaves out the time in which they were not
+    /// declared, except what they were told was counted.
+    pub fn new(world: &World) -> Reference {
+        let (layout, batches) = (world.scenario.layout, &world.workload.batches);
+        let taps_stay = world.scenario.seed < FIRST_OPERATIONS_SEED;
+        let (mut counted, mut unanswered) = (BTreeSet::new(), BTreeSet::new());
+        for agent in &world.agents {
+            let answers = agent.answers.iter().filter(|answer| answer.verdict == Verdict::Counted);
+            counted.extend(answers.map(|answer| (agent.tap, answer.step_us, answer.slice.shard)));
+            unanswered.extend(agent.unanswered.iter().map(|&(step_us, shard)| (agent.tap, step_us, shard)));
+        }
+
+        let mut steps: BTreeMap<u64, Vec<(TapId, &[u8])>> = BTreeMap::new();
+        let mut undecided = BTreeSet::new();
+        for (tap, batch) in
+            batches.iter().enumerate().flat_map(|(tap, all)| all.iter().map(move |b| (tap, b)))
+        {
+            let step_us = layout.floor(batch.to_us - 1);
+            let step = steps.entry(step_us).or_default();
+            for slice in &batch.slices {
+                let id = (tap, step_us, slice.shard);
+                if taps_stay || world.declarations.cover(tap, step_us) || counted.contains(&id) {
+                    step.push((tap as TapId, &slice.bytes[..]));
+                } else if unanswered.contains(&id) {
+                    undecided
+                        .extend(runs(&slice.bytes, step_us..step_us + layout.step_us).map(|run| run.key));
+                }
+            }
+        }
+        let end_us = if taps_stay {
+            batches.iter().filter_map(|all| all.last()).map(|batch| batch.to_us).max()
+        } else {
+            world.raft.ledger.taps.iter().filter_map(|tap| tap.until_us).max()
+        };
+        let (mut tracker, mut scratch) = (Tracker::new(layout.rules(), HASH_KEY), Scratch::default());
+        let mut records = Vec::new();
+        let out = &mut |record: &Record| records.push(record.clone());
+        for (step_us, slices) in steps.into_iter().filter(|(_, slices)| !slices.is_empty()) {
+            tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, &slices, out);
+        }
+        tracker.finish(end_us.unwrap_or(0), out);
+        let ends_in_the_past =
+            world.raft.ledger.taps.iter().any(|tap| {
+                !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
+            });
+        Reference { records, undecided, ends_in_the_past }
+    }
+}
