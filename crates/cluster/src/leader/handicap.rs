@@ -41,6 +41,7 @@ impl Handicaps {
         let is_live =
             ledger.taps.iter().any(|tap| tap.until_us.is_none() && tap.feed.is_some_and(|feed| feed.live));
         let rest_us = crate::median(medians_us.iter().flatten().copied()).filter(|_| is_live).unwrap_or(0);
+        let most = positions_us.iter().map(Vec::len).max().unwrap_or(0);
         for (node, (trailed, former_us, since_us)) in self.watched.iter_mut().enumerate() {
             let behind_us = medians_us[node].map_or(0, |own_us| rest_us.saturating_sub(own_us));
             let trails = behind_us > self.limit_us;
@@ -49,7 +50,9 @@ impl Handicaps {
             } else if *trailed && now_us >= *since_us + SHED_US {
                 // One that is catching up, as after a takeover, is left alone.
                 if trails && behind_us >= *former_us {
-                    self.shards[node] += positions_us[node].len().div_ceil(SHED_ONE_IN);
+                    // Only what it has really shed adds up, since one that cannot commit cannot shed.
+                    let own = positions_us[node].len();
+                    self.shards[node] = self.shards[node].min(most - own) + own.div_ceil(SHED_ONE_IN);
                 }
                 (*trailed, *former_us, *since_us) = (trails, behind_us, now_us);
             } else if now_us >= *since_us + RECOVER_US {
@@ -57,5 +60,21 @@ impl Handicaps {
             }
         }
         &self.shards
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As in a sink outage, when its outbox fills before the others'.
+    #[test]
+    fn a_node_that_cannot_hand_shards_over_is_not_marked_down_for_ever() {
+        let ledger = Ledger::sample(&[[10 * SECOND; 16], [60 * SECOND; 16]].concat());
+        let mut handicaps = Handicaps::new(2 * SECOND);
+        for now_us in (0..3600).map(|second| second * SECOND) {
+            handicaps.update(&ledger, now_us);
+        }
+        assert_eq!(handicaps.shards, [2, 0]);
     }
 }

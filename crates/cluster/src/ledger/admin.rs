@@ -58,8 +58,16 @@ impl Ledger {
                 (self.member(node).up && !self.is_drained(node))
                     .then(|| format!("node {name} still holds shards or copies; drain it first"))
             }
-            Admin::AddTaps(specs) => (self.taps.len() + specs.len() > usize::from(TapId::MAX))
-                .then(|| format!("a cluster has at most {} taps", TapId::MAX)),
+            Admin::AddTaps(specs) => {
+                let lowest_us = self.lowest_position_us();
+                let mut leaving = self.taps.iter().filter(|tap| tap.retired && !tap.is_over(lowest_us));
+                if let Some(tap) = leaving.find(|tap| specs.iter().any(|spec| spec.name == tap.spec.name)) {
+                    let name = &tap.spec.name;
+                    return Some(format!("tap {name} is still being retired; try again in a few seconds"));
+                }
+                (self.taps.len() + specs.len() > usize::from(TapId::MAX))
+                    .then(|| format!("a cluster has at most {} taps", TapId::MAX))
+            }
             Admin::RetireTap(name) => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }

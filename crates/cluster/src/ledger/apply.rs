@@ -174,7 +174,10 @@ impl Ledger {
         }
         let (from_us, version) = (self.new_tap_start_us(), self.version);
         let tap = self.tap_mut(id);
-        if reopens {
+        if tap.broken {
+            // It has been missing ever since, so it stays declared and the new feed takes over.
+            (tap.until_us, tap.broken) = (None, false);
+        } else if reopens {
             tap.reopen(from_us, version);
         }
         let took_over = tap.feed.is_some();

@@ -7,6 +7,8 @@
 mod admin;
 mod apply;
 mod command;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -19,7 +19,8 @@ pub(super) struct Paces {
     taps: Vec<Pace>,
     /// Since when the node has been listening without a break.
     awake_us: u64,
-    /// Stands in for the taps' clocks when none has been heard: the committed position and its time.
+    /// Stands in for the taps' clocks when none is heard: their last reading, or else the committed
+    /// position, and its time.
     anchor: Option<(u64, u64)>,
 }
 
@@ -122,7 +123,9 @@ impl Paces {
             .filter(|pace| !pace.advances.is_empty() && !pace.has_ended());
         let rest_us = median(live.filter_map(Pace::watermark_us)).unwrap_or(0);
         self.anchor = match (typical_clock_us, ledger.highest_position_us()) {
-            (Some(_), _) | (_, 0) => None,
+            _ if open.is_empty() => None,
+            (Some(clock_us), _) => Some((clock_us, now_us)),
+            (None, 0) => None,
             (None, position_us) => self.anchor.or(Some((position_us, now_us))),
         };
         let anchor_clock_us = self.anchor.map(|(position_us, then_us)| position_us + (now_us - then_us));
@@ -135,7 +138,8 @@ impl Paces {
             let (mut behind_us, mut waive_us) = (if tap.feed.is_some() { silence_us } else { 0 }, 0);
             if tap.feed.is_some_and(|feed| !feed.live) {
                 // Recorded traffic can wait, so it is never given up on.
-            } else if pace.has_ended() {
+            } else if pace.has_ended() && (tap.until_us.is_some() || silence_us <= PATIENCE_US) {
+                // One that dies before the ledger has its end is missing like any other.
                 waive_us = if silence_us > PATIENCE_US { ledger.layout.ceil(watermark_us) } else { 0 };
             } else if let Some(clock_us) = pace.clock_us(now_us) {
                 behind_us = behind_us.max(clock_us.saturating_sub(watermark_us + ledger.layout.step_us));

@@ -59,6 +59,11 @@ impl Coverage {
         self.accounts.resize_with(taps, Account::default);
     }
 
+    /// Never below the shard's position.
+    pub fn received_us(&self, tap: usize) -> u64 {
+        self.received_us[tap]
+    }
+
     /// Extends a tap's coverage over `span`, and returns the part that is new.
     /// `None` if nothing is, if it would leave a hole, or if the feed has been replaced.
     pub fn receive(
@@ -142,6 +147,10 @@ impl Coverage {
             self.accounts[tap].uncounted.insert(missed.clone());
             report(tap as TapId, missed);
         }
+        // The shard may end here, and what a broken feed lacks must still mark the open connections.
+        for (id, _) in (0..).zip(taps).filter(|(_, tap)| tap.broken && tap.until_us == Some(to_us)) {
+            on_gap(id, to_us..to_us + 1);
+        }
     }
 
     /// The accounts as of `position_us`. What was received beyond it would not survive a failover.
@@ -151,5 +160,23 @@ impl Coverage {
             uncounted: a.uncounted.clipped(0..position_us),
         };
         self.accounts.iter().map(clip).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Ledger;
+    use crate::settings::SECOND;
+
+    /// If it is the last to end, the shard never goes past that line.
+    #[test]
+    fn a_feed_that_breaks_off_on_a_grid_line_leaves_a_gap() {
+        let tap = Tap { until_us: Some(SECOND), broken: true, ..Ledger::sample(&[0]).taps[0].clone() };
+        let mut coverage = Coverage::new(vec![Account::default()], 0);
+        coverage.receive(0, 1, 0..SECOND, &Spans::default());
+        let mut gaps = Vec::new();
+        coverage.pass(&[tap], SECOND, |tap, gap| gaps.push((tap, gap)));
+        assert_eq!(gaps, [(0, SECOND..SECOND + 1)]);
     }
 }

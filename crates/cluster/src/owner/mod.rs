@@ -66,7 +66,7 @@ pub enum Outcome {
         accounts: Result<Vec<Account>, String>,
     },
     Progress(Progress),
-    /// A new tap starts in time that a shard has passed, so what is not committed must be done again.
+    /// A new tap starts in time that a shard has passed or received, so what is not committed must be done again.
     Overtaken,
     Cut(Box<Cut>),
     /// Each file with its path in the sink. The record file comes first.
@@ -216,10 +216,11 @@ impl Worker {
     }
 
     fn set_taps(&mut self, taps: Arc<Vec<Tap>>, labels: Arc<Labels>) {
-        let is_new = |&(id, tap): &(usize, &Tap)| {
-            self.taps.get(id).is_none_or(|known| known.declared_version != tap.declared_version)
+        let is_new = |&id: &usize| {
+            self.taps.get(id).is_none_or(|known| known.declared_version != taps[id].declared_version)
         };
-        let new_from_us = taps.iter().enumerate().filter(is_new).map(|(_, tap)| tap.from_us).min();
+        let new: Vec<_> = (0..taps.len()).filter(is_new).collect();
+        let goes_on = !new.is_empty() || taps.iter().any(|tap| tap.until_us.is_none());
         if !Arc::ptr_eq(&labels, &self.labels) {
             self.exporter.set_labels(labels.clone());
         }
@@ -227,12 +228,16 @@ impl Worker {
         self.ready.clear();
         for (&id, shard) in &mut self.shards {
             shard.coverage.grow(self.taps.len(), shard.position_us);
-            shard.ended &= new_from_us.is_none();
+            shard.ended &= !goes_on;
             if shard.is_ready(&self.taps) {
                 self.ready.insert((shard.position_us, id));
             }
         }
-        if new_from_us.is_some_and(|from_us| self.shards.values().any(|shard| shard.position_us > from_us)) {
+        // What an earlier feed has covered would be refused to the new one, and leave no gap.
+        let is_overtaken = |&id: &usize| {
+            self.shards.values().any(|shard| shard.coverage.received_us(id) > self.taps[id].from_us)
+        };
+        if new.iter().any(is_overtaken) {
             self.emit(Outcome::Overtaken);
         }
     }

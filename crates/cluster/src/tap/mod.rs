@@ -1,6 +1,8 @@
 //! The tap's side of the protocol: it keeps every slice until the cluster has answered it.
 
 mod lane;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
