@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -12,6 +12,7 @@ use anyhow::Context;
 use crosstap_cluster::blob::Blob;
 use crosstap_cluster::ledger::PieceId;
 use crosstap_cluster::node::{BundleId, Input};
+use rustix::io::Errno;
 
 use crate::bundle::{self, Entry, HEADER_BYTES, Header};
 use crate::direct;
@@ -48,10 +49,11 @@ impl Store {
                 continue;
             };
             store.next_bundle.fetch_max(bundle + 1, Ordering::Relaxed);
-            match read_index(&path).ok().filter(|_| path == store.path(bundle)) {
+            let cannot_use = || format!("cannot use {}", path.display());
+            let index = unless_damaged(read_index(&path)).with_context(cannot_use)?;
+            match index.filter(|_| path == store.path(bundle)) {
                 Some((header, index)) => {
-                    let entries =
-                        header.entries(&index).with_context(|| format!("cannot use {}", path.display()))?;
+                    let entries = header.entries(&index).with_context(cannot_use)?;
                     store.register(bundle, HEADER_BYTES + index.len(), entries);
                 }
                 None => {
@@ -97,8 +99,9 @@ impl Store {
     fn read_place(&self, Place { bundle, offset, entry }: Place) -> Option<Blob> {
         let (path, piece, mut bytes) = (self.path(bundle), entry.id, vec![0; entry.len as usize]);
         let read = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, offset));
-        let blob =
-            read.ok().map(|()| Blob::new(piece, bytes.into())).filter(|b| b.checksum == entry.checksum);
+        let warn = |error: &_| tracing::warn!("cannot read {}: {error}", path.display());
+        let read = unless_damaged(read).inspect_err(warn).ok()?;
+        let blob = read.map(|()| Blob::new(piece, bytes.into())).filter(|b| b.checksum == entry.checksum);
         // A piece that is already forgotten was deleted meanwhile, which is no damage.
         if blob.is_none() && self.forget(|place| (place.bundle, place.entry.id) == (bundle, piece)) {
             tracing::warn!("a piece in {} cannot be read back; it will be fetched afresh", path.display());
@@ -141,15 +144,25 @@ impl Store {
     }
 }
 
-fn read_index(path: &Path) -> anyhow::Result<(Header, Vec<u8>)> {
+fn read_index(path: &Path) -> io::Result<(Header, Vec<u8>)> {
     let mut file = File::open(path)?;
     let mut header = [0; HEADER_BYTES];
     file.read_exact(&mut header)?;
-    let header = Header::parse(&header)?;
+    let header = Header::parse(&header).map_err(|_| ErrorKind::InvalidData)?;
     let mut index = Vec::new();
     file.take(header.index_bytes as u64).read_to_end(&mut index)?;
-    anyhow::ensure!(header.matches(&index));
-    Ok((header, index))
+    if header.matches(&index) { Ok((header, index)) } else { Err(ErrorKind::InvalidData.into()) }
+}
+
+/// `None` if the file is at fault. An error is the process's own, such as too many open files, and
+/// must not cost an intact copy.
+fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    use ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match read {
+        Err(error) if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => Ok(None),
+        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG)) => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 #[cfg(test)]
@@ -187,5 +200,20 @@ mod tests {
         );
         assert!(!dir.path().join("1.part").exists());
         assert!(bundle::unpack(bytes.into()).is_err());
+    }
+
+    #[test]
+    fn a_piece_that_cannot_be_opened_for_now_is_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), drop).unwrap();
+        store.write(&[blob(1)]).unwrap();
+        let (path, aside) = (store.path(0), dir.path().join("aside"));
+        fs::rename(&path, &aside).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(store.read(blob(1).id).is_none());
+        assert!(Store::open(dir.path(), drop).is_err());
+
+        fs::rename(&aside, &path).unwrap();
+        assert_eq!(store.read(blob(1).id).unwrap().bytes, blob(1).bytes);
     }
 }
