@@ -58,14 +58,9 @@ impl AgentArgs {
             spool_bytes: self.spool_size.map_or(DEFAULT_SPOOL_BYTES, |size| size.0),
             history: self.history,
         };
-        allow_many_files()?;
+        crate::allow_many_files()?;
         Fleet::start(config, taps, &options, stop)
     }
-}
-
-/// Each tap has a socket for each node.
-fn allow_many_files() -> anyhow::Result<()> {
-    rlimit::increase_nofile_limit(u64::MAX).map(drop).context("cannot raise the limit on open files")
 }
 
 /// A flag that the first SIGINT or SIGTERM sets. A second signal ends the process.
@@ -80,7 +75,7 @@ pub fn stop_flag() -> anyhow::Result<Arc<AtomicBool>> {
 
 /// Opens `[NAME=]FILE` arguments as `analyze` names them.
 pub fn open_files(arguments: &[OsString]) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
-    allow_many_files()?;
+    crate::allow_many_files()?;
     let open = |tap: crosstap_analyze::TapFiles| {
         let [path] = &tap.paths[..] else {
             bail!("tap {} has several files; join them into one first, as mergecap does", tap.name);

@@ -124,3 +124,9 @@ fn start_logging(format: LogFormat) {
         LogFormat::Json => logger.json().init(),
     }
 }
+
+/// There is a socket for each pair of a tap and a node, and a file for each tap that is analysed.
+fn allow_many_files() -> anyhow::Result<()> {
+    let raised = rlimit::increase_nofile_limit(u64::MAX);
+    anyhow::Context::context(raised.map(drop), "cannot raise the limit on open files")
+}

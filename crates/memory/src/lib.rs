@@ -1,7 +1,10 @@
-//! How much memory a process takes when it is given no budget.
+//! How much memory a process takes when it is given no budget, and how it keeps to one.
+
+mod spare;
 
 use std::io;
 
+pub use spare::limit_spare_memory;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Half of the machine's memory, or of the limit on this process's cgroup if that is lower.

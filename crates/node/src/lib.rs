@@ -60,6 +60,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let in_data_dir = || format!("cannot use the data directory {}", data_dir.display());
     let _lock = setup::lock_data_dir(data_dir).with_context(in_data_dir)?;
     let tuning = setup::tuning(&options)?;
+    crosstap_memory::limit_spare_memory(tuning.memory_bytes).context("cannot watch the memory in use")?;
     let sink = Sink::open(&config.sink)?;
     let address = options.listen.as_ref().unwrap_or(&entry.address);
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;

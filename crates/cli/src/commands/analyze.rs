@@ -16,8 +16,6 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 const MAX_SKEW: Duration = Duration::from_secs(60);
-/// A budget from this size on has room for what the allocator keeps in hand to be fast.
-const ROOMY_BYTES: usize = 2 << 30;
 /// With more taps than this, only the total of the books is shown.
 const MAX_TAPS_LISTED: usize = 20;
 
@@ -58,10 +56,9 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let settings = args.settings()?;
     let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
-    if settings.memory_bytes < ROOMY_BYTES {
-        keep_no_spare_memory()?;
-    }
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
+        .context("cannot watch the memory in use")?;
+    crate::allow_many_files()?;
     let taps = name_taps(&args.files)?.into_iter().map(TapFiles::open).collect::<anyhow::Result<_>>()?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
@@ -122,13 +119,6 @@ fn output_error(error: std::io::Error) -> anyhow::Error {
         std::io::ErrorKind::BrokenPipe => error.into(),
         _ => anyhow::Error::new(error).context("cannot write to standard output"),
     }
-}
-
-fn keep_no_spare_memory() -> anyhow::Result<()> {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
-    #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(true).context("cannot turn huge pages off")?;
-    Ok(())
 }
 
 fn progress_printer() -> impl FnMut(Progress) + Send {

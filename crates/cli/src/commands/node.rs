@@ -41,6 +41,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
+    crate::allow_many_files()?;
     let options = NodeOptions {
         groups: crate::prefix_list::load(config.prefix_groups.as_deref())?,
         data_dir: args.data.unwrap_or_else(|| config.dir.join("data").join(&args.name)),

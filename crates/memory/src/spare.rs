@@ -1,0 +1,68 @@
+//! Lets the allocator keep freed memory in hand, which is fast, only while the budget has room for that.
+
+use std::io;
+use std::time::Duration;
+
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// There is room while this much of the budget is unused, and a third of it.
+const ROOM_BYTES: u64 = 2 << 30;
+
+/// mimalloc waits four times this long before it returns a free page, which spans many commits.
+const ROOMY_PURGE_DELAY_MS: std::ffi::c_long = 15_000;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Watches the process's resident memory from now on. Call it once.
+pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
+    let mut roomy = has_room(budget_bytes, 0, false);
+    keep_spare_memory(roomy)?;
+    if !roomy {
+        return Ok(());
+    }
+    let (mut system, pid) = (System::new().map_err(io::Error::other)?, Pid::from_u32(std::process::id()));
+    let watch = move || {
+        loop {
+            std::thread::sleep(CHECK_INTERVAL);
+            let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+            system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+            let resident_bytes = system.process(pid).map_or(0, |process| process.memory());
+            if has_room(budget_bytes, resident_bytes, !roomy) != roomy {
+                roomy = !roomy;
+                keep_spare_memory(roomy).expect("the same call worked at the start");
+            }
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// A process that was short needs more room, so that it does not switch back and forth.
+fn has_room(budget_bytes: u64, resident_bytes: u64, was_short: bool) -> bool {
+    let margin_bytes = if was_short { resident_bytes / 4 } else { 0 };
+    budget_bytes.saturating_sub(resident_bytes + margin_bytes) >= ROOM_BYTES.max(budget_bytes / 3)
+}
+
+/// A huge page stays resident as long as any part of it is in use, so those are spare memory too.
+fn keep_spare_memory(keep: bool) -> io::Result<()> {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if keep { ROOMY_PURGE_DELAY_MS } else { 0 });
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(!keep)?;
+    if !keep {
+        mimalloc::collect(true);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_room;
+
+    #[test]
+    fn room_ends_at_two_thirds_of_a_large_budget_and_a_small_one_has_none() {
+        assert!(has_room(24 << 30, 15 << 30, false));
+        assert!(!has_room(24 << 30, 17 << 30, false));
+        assert!(!has_room(24 << 30, 15 << 30, true));
+        assert!(has_room(24 << 30, 12 << 30, true));
+        assert!(!has_room(1 << 30, 0, false));
+    }
+}
