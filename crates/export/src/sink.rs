@@ -176,7 +176,8 @@ fn s3_builder(settings: impl IntoIterator<Item = (String, String)>) -> Result<Am
     if credentials.is_none() {
         return Err("there are no S3 credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
     }
-    let plain = setting(AmazonS3ConfigKey::Endpoint).is_some_and(|endpoint| endpoint.starts_with("http://"));
+    let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
+    let plain = endpoint.is_some_and(|endpoint| endpoint.starts_with("http://"));
     Ok(if plain { builder.with_allow_http(true) } else { builder })
 }
 

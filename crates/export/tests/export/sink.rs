@@ -43,6 +43,12 @@ async fn an_s3_prefix_is_a_sink() {
     let address = format!("s3://{}/some/prefix/", S3Server::BUCKET);
     stores_lists_and_reads(Sink::open_s3(&address, server.settings()).unwrap()).await;
 
+    let renamed = server
+        .settings()
+        .into_iter()
+        .map(|(key, value)| (if key == "AWS_ENDPOINT" { "AWS_ENDPOINT_URL_S3".into() } else { key }, value));
+    Sink::open_s3(&address, renamed).unwrap().put("b", Bytes::new()).await.unwrap();
+
     let wrong_key = server.settings().into_iter().chain([("AWS_SECRET_ACCESS_KEY".into(), "wrong".into())]);
     let error =
         Sink::open_s3(&address, wrong_key).unwrap().put("a", Bytes::new()).await.unwrap_err().to_string();
