@@ -232,7 +232,10 @@ fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violat
     if !scenario.live || scenario.storm {
         return Ok(0);
     }
-    let (lag_us, mut worst_us) = (world.tap_lag_us.iter().max().copied().unwrap_or(0), 0);
+    // A tap on a narrow link falls behind by half of the time that passes.
+    let narrow = scenario.faults.iter().filter(|fault| fault.kind == Kind::TapNarrow);
+    let lags_us = world.tap_lag_us.iter().copied().chain(narrow.map(|fault| fault.for_us / 2));
+    let (lag_us, mut worst_us) = (lags_us.max().unwrap_or(0), 0);
     for (record, arrived_us) in exported.values().flatten() {
         let arrived_us = world.capture_time_us(*arrived_us);
         let was_held = scenario.faults.iter().filter(|fault| fault.kind.stops_export()).any(|fault| {
