@@ -111,7 +111,7 @@ async fn transmit(desk: &Desk, node: usize, mut writer: Writer, heard: &Notify) 
     loop {
         let message = desk.state.lock().buffer.poll_transmit(node, steady_us());
         match message {
-            Some(message) => writer.send(&[wire::encode(&message)]).await?,
+            Some(message) => writer.send(&message.encode()).await?,
             None => tokio::select! {
                 _ = pushed.changed() => {}
                 () = heard.notified() => {}

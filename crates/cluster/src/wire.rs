@@ -1,6 +1,7 @@
 //! The messages between taps and nodes, and between nodes. `docs/protocol.md` describes the exchange.
 //!
-//! Each travels as one frame in postcard encoding. The TLS handshake settles the protocol's version.
+//! Each travels as one frame in postcard encoding, which an offer's slices follow as they are. The TLS
+//! handshake settles the protocol's version.
 
 use bytes::Bytes;
 use crosstap_packet::{SkipCounts, TapId};
@@ -76,6 +77,7 @@ pub struct Part {
     /// Where in that time the tap may have missed packets.
     pub gaps: Spans,
     /// Empty if there were no packets.
+    #[serde(skip)]
     pub slice: Bytes,
     /// Filled in by [`ToNode::decode`].
     #[serde(skip)]
@@ -177,6 +179,8 @@ pub enum WireError {
     Malformed(#[from] postcard::Error),
     #[error("malformed slice: {0}")]
     Slice(#[from] crosstap_slice::SliceError),
+    #[error("a message's slices do not fill its frame exactly")]
+    Lengths,
     #[error("a message names an impossible time")]
     Time,
 }
@@ -192,9 +196,19 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, WireError> {
 }
 
 impl ToNode {
-    /// Decodes a tap's frame and checks its slices, so that nothing later can fail on them.
-    pub fn decode(frame: &[u8]) -> Result<ToNode, WireError> {
-        let mut message = decode(frame)?;
+    /// The parts of its frame: the message and the lengths of its slices, then the slices, which are not copied.
+    pub fn encode(&self) -> Vec<Bytes> {
+        let parts = if let ToNode::Offer(offer) = self { &offer.parts[..] } else { &[] };
+        let lengths: Vec<_> = parts.iter().map(|part| part.slice.len()).collect();
+        [encode(&(self, lengths))].into_iter().chain(parts.iter().map(|part| part.slice.clone())).collect()
+    }
+
+    /// Decodes a tap's frame and checks its slices, so that nothing later can fail on them. They share the
+    /// frame's memory, which is why credit lasts until a node's slowest shard has passed their step.
+    pub fn decode(frame: &Bytes) -> Result<ToNode, WireError> {
+        let ((mut message, lengths), mut slices): ((ToNode, Vec<usize>), _) =
+            postcard::take_from_bytes(frame)?;
+        let mut lengths = lengths.into_iter();
         let latest_us = match &mut message {
             ToNode::Hello(_) => 0,
             ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.end.map_or(0, |end| end.until_us)),
@@ -203,6 +217,8 @@ impl ToNode {
                     if part.covers_us == 0 || part.covers_us > MAX_TIME_US {
                         return Err(WireError::Time);
                     }
+                    let slice = lengths.next().and_then(|len| slices.split_off(..len));
+                    part.slice = frame.slice_ref(slice.ok_or(WireError::Lengths)?);
                     if !part.slice.is_empty() {
                         part.packets = crosstap_slice::check(&part.slice)?;
                     }
@@ -210,6 +226,30 @@ impl ToNode {
                 offer.step_us
             }
         };
+        if lengths.len() > 0 || !slices.is_empty() {
+            return Err(WireError::Lengths);
+        }
         if latest_us > MAX_TIME_US { Err(WireError::Time) } else { Ok(message) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_packet::Packet;
+
+    use super::*;
+
+    #[test]
+    fn an_offer_comes_back_whole_and_only_from_a_whole_frame() {
+        let slice =
+            Bytes::copy_from_slice(crosstap_slice::Encoder::default().encode(&[Packet::default(); 3], 0));
+        let part =
+            |shard, slice, packets| Part { shard, covers_us: 9, gaps: Spans::default(), slice, packets };
+        let parts = vec![part(0, slice.clone(), 3), part(1, Bytes::new(), 0), part(2, slice, 3)];
+        let offer = ToNode::Offer(Offer { step_us: 0, settled_us: 0, parts });
+        let frame = Bytes::from(offer.encode().concat());
+        assert_eq!(ToNode::decode(&frame).unwrap(), offer);
+        assert!((0..frame.len()).all(|len| ToNode::decode(&frame.slice(..len)).is_err()));
+        assert!(ToNode::decode(&[&frame[..], &[0]].concat().into()).is_err());
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_cluster::settings::{MILLISECOND, SECOND};
 use crosstap_cluster::tap::{Answer, TapBuffer};
-use crosstap_cluster::wire::{self, Hello, NodeAddress, ToNode, ToTap};
+use crosstap_cluster::wire::{Hello, NodeAddress, ToNode, ToTap};
 use crosstap_slice::Batch;
 use rand::Rng;
 
@@ -250,7 +250,7 @@ impl World<'_> {
             if is_narrow && matches!(message, ToNode::Offer(_)) {
                 connection.busy_until_us = now_us + 2 * self.scenario.layout.step_us;
             }
-            let frame = wire::encode(&message);
+            let frame = bytes::Bytes::from(message.encode().concat());
             self.figures.tap_bytes += frame.len() as u64;
             let message = ToNode::decode(&frame).expect("a tap's messages are well formed");
             self.post(connection.node, 0, Input::FromTap { link: connection.link, message });
