@@ -17,6 +17,14 @@ pub(crate) fn prefetch_bytes(start: *const u8, len: usize) {
     }
 }
 
+/// `==` would call `memcmp` for an IPv6 key.
+#[inline(always)]
+pub(crate) fn same_key<const N: usize>(a: &[u8; N], b: &[u8; N]) -> bool {
+    let (head_a, tail_a) = a.split_at(N.min(32));
+    let (head_b, tail_b) = b.split_at(N.min(32));
+    head_a == head_b && tail_a == tail_b
+}
+
 /// The positions of the set bits, lowest first.
 #[inline]
 pub(crate) fn set_bits(mut mask: u64) -> impl Iterator<Item = usize> {

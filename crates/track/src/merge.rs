@@ -7,12 +7,13 @@ use crosstap_slice::{Run, runs};
 
 use crate::Tracker;
 use crate::books::Sink;
-use crate::cpu::{prefetch, prefetch_bytes};
+use crate::cpu::{prefetch, prefetch_bytes, same_key};
 use crate::interleave::Interleaver;
 use crate::pipeline::STAGE;
 
 /// Covers a short run. The processor's own prefetcher takes over in a long one.
 const RUN_PREFETCH_BYTES: usize = 65;
+const MIN_SORTED_KEYS: usize = 32;
 const NONE: u32 = u32::MAX;
 
 /// Working memory for [`Tracker::analyse`]. It carries nothing from call to call; keep one per thread.
@@ -21,6 +22,7 @@ pub struct Scratch {
     /// Always empty. Only their allocations are kept.
     lists: [Vec<Listed<'static>>; 2],
     groups: Vec<Group>,
+    spare_groups: Vec<Group>,
     /// An open-addressed table of positions in `groups`.
     by_key: Vec<u32>,
     interleaver: Interleaver,
@@ -35,17 +37,29 @@ struct Listed<'a> {
 }
 
 /// The runs of one key, as a chain in tap order.
+#[derive(Clone, Copy, Default)]
 struct Group {
     hash: u64,
     first: u32,
     last: u32,
+    /// Equal for keys that have equally many runs of like lengths.
+    shape: u8,
+}
+
+impl Group {
+    #[inline]
+    fn add(&mut self, at: usize, run: &Run) {
+        const LONG: u8 = 5;
+        self.last = at as u32;
+        self.shape = self.shape.saturating_mul(LONG + 1).saturating_add(run.packets.min(LONG.into()) as u8);
+    }
 }
 
 impl Scratch {
     /// It grows to suit the largest step that it has seen.
     pub fn memory_bytes(&self) -> usize {
         (self.lists[0].capacity() + self.lists[1].capacity()) * size_of::<Listed>()
-            + self.groups.capacity() * size_of::<Group>()
+            + (self.groups.capacity() + self.spare_groups.capacity()) * size_of::<Group>()
             + self.by_key.capacity() * size_of::<u32>()
             + self.interleaver.memory_bytes()
     }
@@ -68,6 +82,7 @@ impl Tracker {
         }
         for listed in &mut lists {
             self.group(listed, scratch);
+            sort_by_shape(scratch);
             self.absorb_groups(listed, scratch, step.start, out);
         }
         scratch.lists = lists.map(recycle);
@@ -98,7 +113,7 @@ impl Tracker {
 
     /// Chains the runs by key. Groups are in the order of their first runs.
     fn group(&self, listed: &mut [Listed], Scratch { groups, by_key, .. }: &mut Scratch) {
-        let mask = (2 * listed.len()).next_power_of_two() - 1;
+        let mask = (4 * listed.len()).next_power_of_two() - 1;
         by_key.clear();
         by_key.resize(mask + 1, NONE);
         groups.clear();
@@ -112,15 +127,17 @@ impl Tracker {
                 match groups.get_mut(by_key[at] as usize) {
                     None => {
                         by_key[at] = groups.len() as u32;
-                        groups.push(Group { hash, first: run as u32, last: run as u32 });
+                        groups
+                            .push_mut(Group { hash, first: run as u32, ..Group::default() })
+                            .add(run, &listed[run].run);
                         break;
                     }
                     Some(group)
                         if group.hash == hash
-                            && listed[group.last as usize].run.key == listed[run].run.key =>
+                            && is_same(&listed[group.last as usize].run.key, &listed[run].run.key) =>
                     {
                         listed[group.last as usize].next = run as u32;
-                        group.last = run as u32;
+                        group.add(run, &listed[run].run);
                         break;
                     }
                     Some(_) => at = (at + 1) & mask,
@@ -128,6 +145,32 @@ impl Tracker {
             }
         }
     }
+}
+
+#[inline]
+fn is_same(a: &FlowKey, b: &FlowKey) -> bool {
+    match (a, b) {
+        (FlowKey::V4(a), FlowKey::V4(b)) => same_key(a, b),
+        (FlowKey::V6(a), FlowKey::V6(b)) => same_key(a, b),
+        _ => false,
+    }
+}
+
+/// Most keys have a few packets, and cost mainly mispredicted loop ends. Among their like there are fewer.
+fn sort_by_shape(Scratch { groups, spare_groups, .. }: &mut Scratch) {
+    if groups.len() < MIN_SORTED_KEYS {
+        return;
+    }
+    let mut places = [0; 256];
+    groups.iter().for_each(|group| places[usize::from(group.shape)] += 1);
+    places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    spare_groups.resize(groups.len(), Group::default());
+    for group in &*groups {
+        let place = &mut places[usize::from(group.shape)];
+        spare_groups[*place] = *group;
+        *place += 1;
+    }
+    std::mem::swap(groups, spare_groups);
 }
 
 /// Empties a list and frees it of its borrow. Collecting in place keeps the allocation.

@@ -4,7 +4,7 @@ use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::Rules;
 
 use crate::books::{Books, Cause, Sink};
-use crate::cpu::prefetch;
+use crate::cpu::{prefetch, same_key};
 use crate::entry::{Compact, Entry, Full, State, only};
 use crate::hash::KeyHasher;
 use crate::index::{Hashes, Index};
@@ -108,7 +108,7 @@ impl<const N: usize> Store<N> {
     #[inline]
     pub fn find(&self, key: &[u8; N], hash: u64, mut visit: impl FnMut(u32)) {
         self.index.candidates(hash, |slot| {
-            if self.tables.key(slot) == key {
+            if same_key(self.tables.key(slot), key) {
                 visit(slot);
             }
         });
