@@ -32,14 +32,17 @@ impl Interleaver {
         self.segments.capacity() * (size_of::<Segment>() + size_of::<u64>())
     }
 
-    /// `runs` are in tap order, and belong to the step that begins at `start_us`.
+    /// `runs` are in tap order.
     #[inline]
     pub fn feed<'a>(
         &mut self,
-        start_us: u64,
         runs: impl Iterator<Item = (TapId, &'a Run<'a>)> + Clone,
         mut take: impl FnMut(&[Sighting]),
     ) {
+        let mut few = runs.clone();
+        if let (Some((tap, run)), None) = (few.next(), few.next()) {
+            return self.feed_alone(tap, run, take);
+        }
         let mut unfinished = Vec::new();
         self.taps.clear();
         self.heads.clear();
@@ -49,7 +52,7 @@ impl Interleaver {
             }
             let mut rest = run.segments();
             self.taps.push(tap);
-            let head = self.decode(row, start_us, &mut rest);
+            let head = self.decode(row, &mut rest);
             self.heads.push(head);
             if rest.len() > 0 {
                 unfinished.push((row, rest));
@@ -58,20 +61,36 @@ impl Interleaver {
         // Up to four heads stay in registers.
         let mut heads = std::mem::take(&mut self.heads);
         match heads[..] {
-            [a] => self.drain([a], start_us, &mut unfinished, &mut take),
-            [a, b] => self.drain([a.min(b), a.max(b)], start_us, &mut unfinished, &mut take),
-            [a, b, c] => self.drain(sorted([a, b, c, NEVER]), start_us, &mut unfinished, &mut take),
-            [a, b, c, d] => self.drain(sorted([a, b, c, d]), start_us, &mut unfinished, &mut take),
-            _ => self.drain(sorted(&mut heads[..]), start_us, &mut unfinished, &mut take),
+            [a, b] => self.drain([a.min(b), a.max(b)], &mut unfinished, &mut take),
+            [a, b, c] => self.drain(sorted([a, b, c, NEVER]), &mut unfinished, &mut take),
+            [a, b, c, d] => self.drain(sorted([a, b, c, d]), &mut unfinished, &mut take),
+            _ => self.drain(sorted(&mut heads[..]), &mut unfinished, &mut take),
         }
         self.heads = heads;
+    }
+
+    #[inline]
+    fn feed_alone(&mut self, tap: TapId, run: &Run, mut take: impl FnMut(&[Sighting])) {
+        self.make_row(0);
+        let mut rest = run.segments();
+        while rest.len() > 0 {
+            let len = rest.fill(&mut self.segments[..CHUNK]);
+            take(&self.segments[..len].iter().map(|segment| (tap, segment)).collect::<ArrayVec<_, CHUNK>>());
+        }
+    }
+
+    #[inline]
+    fn make_row(&mut self, row: usize) {
+        if self.segments.len() <= row * ROW {
+            self.segments.resize((row + 1) * ROW, Segment::default());
+            self.turns.resize((row + 1) * ROW, NEVER);
+        }
     }
 
     #[inline(always)]
     fn drain(
         &mut self,
         mut heads: impl AsMut<[u64]>,
-        start_us: u64,
         unfinished: &mut [(usize, Segments)],
         take: &mut impl FnMut(&[Sighting]),
     ) {
@@ -80,7 +99,7 @@ impl Interleaver {
             let place = heads[0] as u32 as usize;
             if is_refill_mark(place) {
                 let at = unfinished.partition_point(|(row, _)| *row < place / ROW);
-                replace_least(heads, self.decode(place / ROW, start_us, &mut unfinished[at].1));
+                replace_least(heads, self.decode(place / ROW, &mut unfinished[at].1));
             }
             let mut chunk = ArrayVec::<Sighting, CHUNK>::new();
             // `NEVER` looks like a refill mark too.
@@ -95,18 +114,14 @@ impl Interleaver {
 
     /// Fills a row, and returns its first turn.
     #[inline(never)]
-    fn decode(&mut self, row: usize, start_us: u64, rest: &mut Segments) -> u64 {
+    fn decode(&mut self, row: usize, rest: &mut Segments) -> u64 {
         let first = row * ROW;
-        if self.segments.len() < first + ROW {
-            self.segments.resize(first + ROW, Segment::default());
-            self.turns.resize(first + ROW, NEVER);
-        }
+        self.make_row(row);
         let len = rest.len().min(ROW - 1);
         let (segments, turns) = (&mut self.segments[first..][..len], &mut self.turns[first..][..len + 1]);
-        rest.fill(segments);
-        for (at, (turn, segment)) in turns.iter_mut().zip(&*segments).enumerate() {
-            *turn = (segment.time_us - start_us) << 32 | (first + at) as u64;
-        }
+        rest.fill_stamping(segments, |at, elapsed_us| {
+            turns[at] = u64::from(elapsed_us) << 32 | (first + at) as u64
+        });
         // The mark takes its turn right after the row's last segment.
         turns[len] = if rest.len() > 0 { turns[len - 1] + 1 } else { NEVER };
         turns[0]

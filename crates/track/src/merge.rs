@@ -83,12 +83,12 @@ impl Tracker {
         for listed in &mut lists {
             self.group(listed, scratch);
             sort_by_shape(scratch);
-            self.absorb_groups(listed, scratch, step.start, out);
+            self.absorb_groups(listed, scratch, out);
         }
         scratch.lists = lists.map(recycle);
     }
 
-    fn absorb_groups(&mut self, listed: &[Listed], scratch: &mut Scratch, start_us: u64, out: Sink) {
+    fn absorb_groups(&mut self, listed: &[Listed], scratch: &mut Scratch, out: Sink) {
         let Scratch { groups, interleaver, slots, .. } = scratch;
         let chain = |at: usize| {
             let first = groups.get(at).map(|group| &listed[group.first as usize]);
@@ -104,7 +104,7 @@ impl Tracker {
                 }
                 chain(at + STAGE)
                     .for_each(|ahead| prefetch_bytes(ahead.run.bytes().as_ptr(), RUN_PREFETCH_BYTES));
-                interleaver.feed(start_us, chain(at).map(|listed| (listed.tap, &listed.run)), absorb);
+                interleaver.feed(chain(at).map(|listed| (listed.tap, &listed.run)), absorb);
             },
             slots,
             out,

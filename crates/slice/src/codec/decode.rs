@@ -115,12 +115,18 @@ pub struct Segments<'a> {
 impl Segments<'_> {
     /// Decodes into `out` until either ends, and returns how many. It is much faster than `next`.
     pub fn fill(&mut self, out: &mut [Segment]) -> usize {
+        self.fill_stamping(out, |_, _| {})
+    }
+
+    /// As [`fill`](Self::fill), and tells `stamp` each segment's place in `out` and its time within the step.
+    #[inline(always)]
+    pub fn fill_stamping(&mut self, out: &mut [Segment], stamp: impl FnMut(usize, u32)) -> usize {
         let count = out.len().min(self.left as usize);
         self.left -= count as u32;
         if self.at == 0 {
             self.model.read_opening(self.coded, &mut self.at);
         }
-        self.at = self.model.read(self.coded, self.at, self.step, &mut out[..count]);
+        self.at = self.model.read(self.coded, self.at, self.step, &mut out[..count], stamp);
         count
     }
 }

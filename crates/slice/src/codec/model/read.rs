@@ -66,10 +66,17 @@ impl Model {
     /// Fills `segments` from the bytes at `at`, and returns where they end. Any bytes give some segments,
     /// stamped inside the step and in order.
     #[inline(always)]
-    pub fn read(&mut self, bytes: &[u8], mut at: usize, step: Step, segments: &mut [Segment]) -> usize {
+    pub fn read(
+        &mut self,
+        bytes: &[u8],
+        mut at: usize,
+        step: Step,
+        segments: &mut [Segment],
+        mut stamp: impl FnMut(usize, u32),
+    ) -> usize {
         let (mut elapsed_us, last_us) = (u64::from(self.elapsed_us), u64::from(step.last_elapsed_us));
         let mut staged = [0; WINDOW + 2];
-        for segment in segments {
+        for (place, segment) in segments.iter_mut().enumerate() {
             let control = copy_padded::<WINDOW>(bytes, at, staged.first_chunk_mut().expect("it is longer"));
             let layout = &LAYOUTS[usize::from(control)];
             at += usize::from(layout.bytes);
@@ -109,6 +116,7 @@ impl Model {
             }
             elapsed_us = elapsed_us.min(last_us);
             segment.time_us = step.start_us + elapsed_us;
+            stamp(place, elapsed_us as u32);
         }
         self.elapsed_us = elapsed_us as u32;
         at
