@@ -53,3 +53,19 @@ Simulated at light load in seven sites, with the leader killed (`crosstap-sim la
 
 Tap messages grow with taps times nodes. That is the term to watch beyond this size. Real Raft with 200 members is
 measured in [control-plane](control-plane.md).
+
+## Overload
+
+On separate machines that take in only 420 MB/s each, overload collapsed the cluster where it should have made it lag
+([full load](full-load.md)). A node that was behind pulled 2 GiB of credit over 140 links, which starved the two or three
+links that carry copies. Slow stores were sent again to other disks, the node was fenced for a stalled commit, the taps
+resent everything, and the next node went the same way. Taps were given up for a backlog that was the node's. Each
+safeguard was right for one fault, and together they fed each other. Now:
+
+- a tap sends at most four steps ahead, unless they are tiny, and gets no new credit while the node's store is overdue;
+- a commit's size excuses its age, and for 10 s after any node goes down only silence gets another fenced;
+- a tap's backlog counts against it only once it has grown by 10 s.
+
+Seed 983 then had a record 33 s late, after a power cut, in a cluster short of memory. Our first guess, a smaller commit
+budget, was wrong: restoring it changed nothing. The exporter's fixed cost for its first record filled the worker's
+budget, so catching up took one commit for every few steps. That cost is no longer charged to the budget.

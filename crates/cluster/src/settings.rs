@@ -63,18 +63,18 @@ impl Tuning {
         self.memory_bytes - (self.memory_bytes / 3).min((24 << 20) + self.memory_bytes / 16)
     }
 
-    /// For slices that wait to be analysed. Past a few seconds of traffic they wait as well at the tap.
+    /// For slices that wait to be analysed. Past a second or two of traffic they wait as well at the tap.
     pub fn queue_bytes(&self) -> u64 {
-        (self.usable_bytes() / 8).min(2 << 30)
+        (self.usable_bytes() / 16).min(1 << 30)
     }
 
-    /// For one commit. Four may be in memory: one being made, one being stored, its copy on the
-    /// way out, and the copies arriving from other nodes.
+    /// For one commit. Six times this may be in memory: the commit being made, the one being stored,
+    /// its files being joined, copies from other nodes, shards being loaded or repaired, and files being published.
     pub fn commit_bytes(&self) -> u64 {
         (self.usable_bytes() / 16).min(512 << 20)
     }
 
     pub fn table_bytes(&self) -> u64 {
-        self.usable_bytes() - self.queue_bytes() - 4 * self.commit_bytes()
+        self.usable_bytes() - self.queue_bytes() - 6 * self.commit_bytes()
     }
 }

@@ -131,7 +131,7 @@ pub struct Report {
     pub epoch: Option<u64>,
     /// How many shards it knows to be its own.
     pub shards: usize,
-    /// How long its commit in flight has taken so far.
+    /// How long its commit in flight has taken so far, beyond what its size excuses.
     pub commit_age_us: u64,
     /// Whether it has been awake long enough for a tap's silence to mean something.
     pub watching: bool,

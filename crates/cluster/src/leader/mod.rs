@@ -28,6 +28,10 @@ const STALLED_PROBATION_US: u64 = 30 * SECOND;
 /// How long a new cluster's leader waits for all nodes, to save moving shards afterwards.
 const MUSTER_US: u64 = 3 * SECOND;
 
+/// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
+/// node has gone down, only silence gets another one fenced.
+const RESPITE_US: u64 = 10 * SECOND;
+
 pub struct Steward {
     failure_timeout_us: u64,
     awake_us: u64,
@@ -36,6 +40,7 @@ pub struct Steward {
     /// The `placed_version` of the last placement proposed, and when it may be proposed again.
     placing: (u64, u64),
     next_waiver_us: u64,
+    respite_until_us: u64,
     handicaps: Handicaps,
 }
 
@@ -45,6 +50,7 @@ struct Watched {
     deaf_since_us: Option<u64>,
     unaware_since_us: Option<u64>,
     steady_from_us: u64,
+    was_up: bool,
 }
 
 impl Steward {
@@ -57,6 +63,7 @@ impl Steward {
             nodes: BTreeMap::new(),
             placing: (0, 0),
             next_waiver_us: 0,
+            respite_until_us: 0,
         }
     }
 
@@ -180,6 +187,9 @@ impl Steward {
                 *since_us = holds.then(|| since_us.unwrap_or(now_us));
                 since_us.is_some_and(|since_us| now_us >= since_us + limit_us)
             };
+            if std::mem::replace(&mut watched.was_up, member.up) && !member.up {
+                self.respite_until_us = now_us + RESPITE_US;
+            }
             let is_deaf = lasted(&mut watched.deaf_since_us, deaf.contains(&node), DEAF_US);
             let unaware =
                 member.up && state.is_some_and(|(booted, shards, _)| !booted || shards != counts[index]);
@@ -203,7 +213,7 @@ impl Steward {
         let can_take_over = |(node, _): (NodeId, _)| {
             fitness[usize::from(node)] >= Fitness::Fit && ledger.member(node).standing == Standing::Active
         };
-        if ledger.nodes().any(can_take_over) {
+        if now_us >= self.respite_until_us && ledger.nodes().any(can_take_over) {
             failing.into_iter().for_each(|index| fitness[index] = Fitness::Gone);
         }
         fitness

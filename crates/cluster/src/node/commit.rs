@@ -11,9 +11,14 @@ use crate::ledger::{Command, Commit, CommitId, Delta, Outgoing, Piece, PieceId, 
 use crate::owner::{Cut, Job, ShardCut, Tally};
 use crate::settings::RETRY_US;
 
+/// A commit that moves at least this fast is busy, not stalled.
+const SLOWEST_BYTES_PER_US: u64 = 20;
+
 pub(super) struct InFlight {
     pub id: CommitId,
-    pub started_us: u64,
+    started_us: u64,
+    /// The size of its pieces, once they are known.
+    bytes: u64,
     ledger_version: u64,
     released: Vec<ShardId>,
     pub shards: Vec<ShardCut>,
@@ -37,6 +42,7 @@ impl InFlight {
         InFlight {
             id,
             started_us: cx.now_us,
+            bytes: 0,
             ledger_version: cx.ledger.version,
             released,
             shards: Vec::new(),
@@ -44,6 +50,15 @@ impl InFlight {
             tally: Tally::default(),
             phase: Phase::Cutting { awaited: workers, chunks: Vec::new() },
         }
+    }
+
+    /// How long it has taken, beyond what its size excuses.
+    pub fn age_us(&self, now_us: u64) -> u64 {
+        (now_us - self.started_us).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
+    }
+
+    pub fn is_slow_to_store(&self, now_us: u64) -> bool {
+        matches!(&self.phase, Phase::Storing(replication) if replication.is_overdue(now_us))
     }
 
     pub fn handle_cut(&mut self, cx: &mut Context, worker: usize, cut: Cut) {
@@ -76,6 +91,7 @@ impl InFlight {
             blobs.push(blob);
         }
         self.shards.iter_mut().for_each(|cut| cut.delta.bytes = Default::default());
+        self.bytes = blobs.iter().map(|blob| blob.bytes.len() as u64).sum();
         self.phase = Phase::Storing(Replication::new(cx, blobs));
     }
 
@@ -102,7 +118,7 @@ impl InFlight {
 
     fn describe(&mut self, pieces: BTreeMap<PieceId, Piece>, epoch_of: impl Fn(ShardId) -> u64) -> Commit {
         let mut totals = self.tally.totals;
-        totals.committed_bytes = pieces.values().map(|piece| piece.len).sum();
+        totals.committed_bytes = self.bytes;
         let shards = self.shards.iter().map(|cut| ShardCommit {
             shard: cut.shard,
             epoch: epoch_of(cut.shard),

@@ -112,7 +112,7 @@ impl Node {
             paces: Paces::default(),
             fetcher: Fetcher::default(),
             copies: Copies::default(),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(tuning.commit_bytes()),
             steward: Steward::new(&tuning),
         };
         node.start_over();
@@ -192,7 +192,9 @@ impl Node {
         self.fetcher.tick(cx);
         if self.epoch.is_some() {
             self.shards.start_loading(cx, &mut self.fetcher);
-            self.copies.tick(cx, &mut self.fetcher, self.tuning.commit_bytes());
+            let spare_bytes =
+                self.tuning.commit_bytes().saturating_sub(self.shards.loading_bytes(cx, &self.fetcher));
+            self.copies.tick(cx, &mut self.fetcher, spare_bytes);
             self.outbox.poll(cx, &mut self.fetcher);
         }
         self.links.send_claims(cx, &self.shards, &std::mem::take(&mut self.unclaimed));
@@ -315,8 +317,11 @@ impl Node {
     }
 
     fn credit(&self) -> Credit {
+        let analysed_us = self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0);
+        // More packets would only compete with the commit, and make the next one larger.
+        let holds_back = self.commit.as_ref().is_some_and(|commit| commit.is_slow_to_store(self.cx.now_us));
         Credit {
-            analysed_us: self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0),
+            analysed_us: if holds_back { analysed_us.min(self.credited.0) } else { analysed_us },
             share_bytes: self.share_bytes,
             wall_us: 0,
         }
@@ -364,7 +369,7 @@ impl Node {
         let report = Report {
             epoch: self.epoch,
             shards: self.shards.len(),
-            commit_age_us: self.commit.as_ref().map_or(0, |commit| now_us - commit.started_us),
+            commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now_us)),
             watching: self.has_booted && self.paces.is_watching(now_us),
             lapses: self.paces.lapses(&cx.ledger, now_us, self.tuning.max_lag_us),
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),

@@ -14,8 +14,9 @@ const HEAD_START_US: u64 = 3 * SECOND;
 
 const PUBLISHING_AT_ONCE: usize = 8;
 
-#[derive(Default)]
 pub(super) struct Outbox {
+    /// No further file is read while half of this is on its way.
+    budget_bytes: u64,
     /// The unpublished files that this node holds.
     files: BTreeMap<PieceId, State>,
     /// No upload starts before this, after one has failed.
@@ -30,6 +31,10 @@ enum State {
 }
 
 impl Outbox {
+    pub fn new(budget_bytes: u64) -> Outbox {
+        Outbox { budget_bytes, files: BTreeMap::new(), resume_us: 0 }
+    }
+
     pub fn sync(&mut self, cx: &Context) {
         self.files.retain(|&id, _| cx.ledger.piece(id).is_some());
         for file in cx.ledger.outbox().filter(|file| file.piece.holders.contains(&cx.me)) {
@@ -42,14 +47,18 @@ impl Outbox {
         let is_busy = |(id, state): &(&PieceId, &State)| {
             matches!(state, State::Fetching | State::Uploading(_)) && !stuck.contains(id)
         };
-        let mut busy = self.files.iter().filter(is_busy).count();
+        let mut busy: Vec<_> =
+            self.files.iter().filter(is_busy).map(|(&id, _)| outgoing(cx, id).piece.len).collect();
         for (&id, state) in &mut self.files {
+            let has_room =
+                busy.len() < PUBLISHING_AT_ONCE && busy.iter().sum::<u64>() <= self.budget_bytes / 2;
             match state {
-                State::Waiting { since_us } if busy < PUBLISHING_AT_ONCE && cx.now_us >= self.resume_us => {
+                State::Waiting { since_us } if has_room && cx.now_us >= self.resume_us => {
                     let holders = cx.ledger.piece(id).into_iter().flat_map(|piece| &piece.holders);
                     let first = holders.copied().find(|&node| cx.ledger.member(node).up);
                     if first == Some(cx.me) || cx.now_us >= *since_us + HEAD_START_US {
-                        (*state, busy) = (State::Fetching, busy + 1);
+                        *state = State::Fetching;
+                        busy.push(outgoing(cx, id).piece.len);
                         fetcher.want(cx, id);
                     }
                 }

@@ -11,7 +11,7 @@ use crate::settings::{HEARTBEAT_US, SECOND};
 
 /// How long a disk may take before another is tried too, and what each byte of the commit adds to that.
 const STORE_WAIT_US: u64 = SECOND;
-const STORE_BYTES_PER_US: u64 = 100;
+const STORE_BYTES_PER_US: u64 = 50;
 
 /// How long a disk that was slow or failed is the last choice.
 const SHUN_US: u64 = 20 * SECOND;
@@ -22,6 +22,7 @@ pub(super) type Shunned = BTreeMap<NodeId, u64>;
 pub(super) struct Replication {
     groups: Vec<Group>,
     attempts: BTreeMap<RequestId, Attempt>,
+    started_us: u64,
     wait_us: u64,
 }
 
@@ -57,8 +58,14 @@ impl Replication {
         Replication {
             groups: groups.into_iter().map(group).collect(),
             attempts: BTreeMap::new(),
+            started_us: cx.now_us,
             wait_us: STORE_WAIT_US + bytes / STORE_BYTES_PER_US,
         }
+    }
+
+    /// Whether the pieces have taken longer than disks and links that keep up would need.
+    pub fn is_overdue(&self, now_us: u64) -> bool {
+        now_us >= self.started_us + self.wait_us
     }
 
     pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {

@@ -8,7 +8,7 @@ use crosstap_packet::TapId;
 use super::fetch::Fetcher;
 use super::io::{Context, Output};
 use crate::blob::Blob;
-use crate::ledger::{Content, PieceId, ShardId};
+use crate::ledger::{Content, PieceId, Shard, ShardId};
 use crate::owner::{Account, Job, ShardCut};
 use crate::settings::Tuning;
 use crate::wire::{Claim, Offer};
@@ -91,27 +91,27 @@ impl Shards {
     /// Starts loading as many shards as the memory for one commit has room for.
     pub fn start_loading(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
         let ledger = cx.ledger.clone();
-        let size = |id: ShardId| ledger.shard(id).chain.iter().map(|delta| delta.piece.len).sum::<u64>();
-        let stuck: Vec<_> = self.unreadable(fetcher).collect();
-        let (mut busy_bytes, mut queued) = (0, Vec::new());
-        for (&id, owned) in &self.owned {
-            match owned.state {
-                State::Queued => queued.push(id),
-                State::Fetching { .. } | State::Loading { .. } if !stuck.contains(&id) => {
-                    busy_bytes += size(id)
-                }
-                _ => {}
-            }
-        }
+        let queued = self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Queued));
+        let queued: Vec<_> = queued.map(|(&id, _)| id).collect();
+        let mut busy_bytes = self.loading_bytes(cx, fetcher);
         for id in queued {
             if busy_bytes > self.tuning.commit_bytes() {
                 break;
             }
-            busy_bytes += size(id);
+            busy_bytes += state_bytes(ledger.shard(id));
             ledger.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.piece.id));
             self.set_state(id, State::Fetching { deltas: BTreeMap::new() });
             self.load_if_fetched(cx, id);
         }
+    }
+
+    /// The size of the deltas on their way to the workers.
+    pub fn loading_bytes(&self, cx: &Context, fetcher: &Fetcher) -> u64 {
+        let stuck: Vec<_> = self.unreadable(fetcher).collect();
+        let loading = self.owned.iter().filter(|(id, owned)| {
+            matches!(owned.state, State::Fetching { .. } | State::Loading { .. }) && !stuck.contains(id)
+        });
+        loading.map(|(&id, _)| state_bytes(cx.ledger.shard(id))).sum()
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, blob: &Blob) {
@@ -224,4 +224,8 @@ impl Shards {
             owned.state = state;
         }
     }
+}
+
+fn state_bytes(shard: &Shard) -> u64 {
+    shard.chain.iter().map(|delta| delta.piece.len).sum()
 }

@@ -20,6 +20,10 @@ use crate::ledger::{CommitId, Content, PieceId, ShardId, Tap};
 use crate::settings::Layout;
 use crate::wire::{Load, Offer};
 
+/// What an exporter takes for its first few records. It counts among the program's own needs: charged to a
+/// small output budget, it would allow only one step's records in each commit.
+const EXPORTER_FIXED_BYTES: usize = 64 << 10;
+
 pub enum Job {
     /// Forget every shard and every record that is not committed. Later results carry `generation`.
     Reset {
@@ -208,7 +212,8 @@ impl Worker {
     /// A worker with nothing to commit is never full, or no cut would come to free it.
     fn is_full(&self) -> bool {
         self.tally.totals.packets + self.tally.totals.records > 0
-            && self.delta_bytes + self.exporter.memory_bytes() >= self.output_budget_bytes
+            && self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES)
+                >= self.output_budget_bytes
     }
 
     fn emit(&mut self, outcome: Outcome) {

@@ -10,11 +10,19 @@ use crosstap_slice::{Batch, Slice};
 use lane::{Lane, cost_bytes};
 
 use crate::ledger::{FeedEnd, ShardId};
-use crate::settings::HEARTBEAT_US;
+use crate::settings::{HEARTBEAT_US, SECOND};
 use crate::wire::{Books, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToNode, ToTap};
 
 /// An offer takes no further slices past this size, so that heartbeats get their turn.
 const OFFER_BYTES: usize = 2 << 20;
+
+/// A few steps keep a node busy. More would only crowd commits off its link when it is behind, so past
+/// them a tap sends ahead only as much as sparse traffic needs.
+const STEPS_AHEAD: u64 = 4;
+const FAR_AHEAD_BYTES: u64 = 256 << 10;
+
+/// A backlog may grow by this much before it counts as the tap's lag, since the narrow link may be the node's.
+const BACKLOG_GRACE_US: u64 = 10 * SECOND;
 
 /// A tap's buffer and its conversation with every node.
 ///
@@ -257,8 +265,8 @@ impl TapBuffer {
         let backlog_us = self.captured_us - sent_us;
         let excused_us = link.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
         link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
-        // The newest batch has had no chance to leave yet.
-        let owed_us = (backlog_us - excused_us).saturating_sub(self.hello.step_us);
+
+        let owed_us = (backlog_us - excused_us).saturating_sub(BACKLOG_GRACE_US);
         Some(Heartbeat { watermark_us: self.captured_us - owed_us, end: self.end, books: self.books.clone() })
     }
 
@@ -271,7 +279,9 @@ impl TapBuffer {
             return None;
         }
         let waiting_bytes: u64 = link.waiting.iter().map(|&(_, bytes)| bytes).sum();
-        let has_credit = waiting_bytes < credit.share_bytes && link.waiting.len() < OFFERS_AHEAD;
+        let is_near = step_us < credit.analysed_us + STEPS_AHEAD * self.hello.step_us;
+        let limit_bytes = if is_near { credit.share_bytes } else { credit.share_bytes.min(FAR_AHEAD_BYTES) };
+        let has_credit = waiting_bytes < limit_bytes && link.waiting.len() < OFFERS_AHEAD;
         if step_us > credit.analysed_us && !has_credit {
             link.excused_us = None;
             return None;
