@@ -5,7 +5,7 @@ use crosstap_export::summary::HealthSample;
 use crate::Value;
 use crate::measures::{Cells, count};
 
-/// `before` holds the samples of the minute before the range, or is `None` if the range has no start.
+/// `before` holds the latest samples before the range, or is `None` if the totals began within it.
 pub fn feed_health(samples: &[HealthSample], before: Option<&[HealthSample]>) -> Cells {
     let mut samples = samples.to_vec();
     samples.sort_unstable();

@@ -32,6 +32,14 @@ pub async fn merged(sink: &Sink, minutes: Range<u64>, wanted: Wanted) -> Result<
     each_minute(sink, minutes, wanted).try_fold(Summary::default(), merge).await
 }
 
+/// The summary of the latest minute before `minute` that has one.
+pub async fn latest_before(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Option<Summary>, SinkError> {
+    match MinuteWalk::new(sink, SUMMARIES, 0..minute, Order::NewestFirst).next().await? {
+        Some(minute) => Ok(Some(read_minute(sink, minute, wanted).await?)),
+        None => Ok(None),
+    }
+}
+
 /// The start of the latest minute with a summary. One from the future, as a wrong clock would make it, is
 /// taken only if there is no other.
 pub async fn latest_minute_us(sink: &Sink) -> Result<Option<u64>, SinkError> {

@@ -61,11 +61,8 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
         let view = View { summary: &summary, ..blank };
         match (kind, by) {
             (Kind::Taps, _) => {
-                let mut before = None;
-                if query.time.from_us.is_some() {
-                    let minute = minutes.start.saturating_sub(1)..minutes.start;
-                    before = Some(load::merged(sink, minute, Wanted { links: false, ..wanted }).await?);
-                }
+                let before =
+                    load::latest_before(sink, minutes.start, Wanted { links: false, ..wanted }).await?;
                 (blank.tap_row(NO_NAME, None, None), view.tap_rows(before.as_ref()))
             }
             (_, By::Link) => (blank.link_row(NO_KEY, &Link::default()), view.link_rows()),
@@ -192,10 +189,10 @@ impl<'a> View<'a> {
         let name = self.name(tap).unwrap_or_default();
         let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
         cells.extend(measures(Kind::Taps, &tally));
-        cells.extend(health::feed_health(
-            samples(self.summary, name),
-            before.map(|before| samples(before, name)),
-        ));
+        // A tap that was not sampled when others were is new, so its totals began in the range.
+        let before = before.map(|before| (samples(before, name), before.tables.health.rows()));
+        let before = before.filter(|(own, all)| !own.is_empty() || all.is_empty()).map(|(own, _)| own);
+        cells.extend(health::feed_health(samples(self.summary, name), before));
         cells.push(("clock_offset_us", offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us))));
         cells.push(("clock_error_us", offset.map_or(Value::Null, |offset| Value::Number(offset.error_us))));
         cells

@@ -43,6 +43,7 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
     roll_up(&fixture.sink).await.unwrap();
     for (line, expected) in [
         ("", json!([3000, 46, 0, 23])),
+        ("--from 2027-01-15T07:00", json!([3000, 46, 0, 23])),
         ("--from 2027-01-15T08:01 --to 2027-01-15T08:02", json!([400, 24, 0, 12])),
         ("--from 2027-01-15T08:02", json!([0, 8, 0, 4])),
     ] {
@@ -54,6 +55,22 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
         );
         assert_eq!(json!([row["site"], row["connections"], row["clock_offset_us"]]), json!(["dc1", 0, null]));
     }
+}
+
+#[tokio::test]
+async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
+    let fixture = Fixture::empty();
+    let health = |tap: &str, dropped| {
+        let (tap, site) = (tap.to_owned(), "dc1".to_owned());
+        TapHealth { tap, site, lag_us: None, gap_us: 0, refused: Some(0), dropped: Some(dropped) }
+    };
+    let at = |time: &str| parse_time(&format!("2027-01-15 {time}")).unwrap();
+    let earlier = health_file("n1-1", at("08:00"), &[health("old", 10)]);
+    let later = health_file("n1-2", at("08:30"), &[health("new", 5), health("old", 13)]);
+    fixture.publish(&[earlier, later]).await;
+    let rows = fixture.report(Kind::Taps, &options("--from 2027-01-15T08:20")).await;
+    let dropped: Vec<_> = rows.iter().map(|row| json!([row["tap"], row["dropped"]])).collect();
+    assert_eq!(dropped, [json!(["new", 5]), json!(["old", 3])]);
 }
 
 #[test]
