@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use crosstap_cluster::ledger::NodeSpec;
 use crosstap_cluster::status::{Status, TapState};
-use crosstap_export::{Sink, TapHealth, health_file, layout, roll_up};
+use crosstap_export::{Sink, SinkError, TapHealth, health_file, layout, roll_up};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::copies::Peers;
@@ -75,6 +75,8 @@ pub async fn may_have_mark(sink: &Sink, node: &str, mark: u64) -> bool {
 /// While this node leads, records the taps' health for `report taps` and rolls up the summaries.
 pub async fn keep_up(sink: Sink, node: Handle) {
     let mut recorded = None;
+    let (mut recording, mut rolling_up) =
+        (Chore::new("record the taps' health"), Chore::new("roll up summaries"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         let Some(status) = node.status().await.filter(|status| status.leader.as_ref() == Some(&status.node))
@@ -87,11 +89,30 @@ pub async fn keep_up(sink: Sink, node: Handle) {
                 status.committed_us - 1,
                 &health(&status),
             );
-            recorded = sink.put(&file.path, file.bytes).await.ok().map(|()| status.committed_us);
+            recorded = recording.note(sink.put(&file.path, file.bytes).await).map(|()| status.committed_us);
         }
-        if let Err(error) = roll_up(&sink).await {
-            tracing::warn!("cannot roll up summaries: {error}");
+        rolling_up.note(roll_up(&sink).await);
+    }
+}
+
+/// Work that is repeated. The log says when it starts to fail and when it works again.
+struct Chore {
+    what: &'static str,
+    failing: bool,
+}
+
+impl Chore {
+    fn new(what: &'static str) -> Chore {
+        Chore { what, failing: false }
+    }
+
+    fn note<T>(&mut self, outcome: Result<T, SinkError>) -> Option<T> {
+        match (&outcome, std::mem::replace(&mut self.failing, outcome.is_err())) {
+            (Err(error), false) => tracing::warn!("cannot {}, and will keep trying: {error}", self.what),
+            (Ok(_), true) => tracing::info!("can {} again", self.what),
+            _ => {}
         }
+        outcome.ok()
     }
 }
 
