@@ -111,8 +111,12 @@ impl Agent {
 
         let mut links = JoinSet::new();
         let mut watch = Watch { began: Instant::now(), stopped: None, live: desk.hello.live };
+        let mut announces = vocal && desk.hello.live;
         let verdict = loop {
             let mut state = desk.state.lock();
+            if state.clock.estimate().is_some() && std::mem::take(&mut announces) {
+                tracing::info!(tap = desk.name, "reached the cluster, and is capturing");
+            }
             for node in links.len()..state.buffer.nodes().len() {
                 links.spawn_on(link::maintain(Arc::clone(&desk), tls.clone(), node, vocal), runtime);
             }

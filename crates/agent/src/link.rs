@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crosstap_cluster::wire;
@@ -28,24 +29,35 @@ const MAX_TRANSIT_US: u64 = 200_000;
 /// Keeps the buffer's link to `node` up, for as long as the task runs. Trouble with it is a warning
 /// only if the link is `vocal`, since all the taps of a process would say the same.
 pub async fn maintain(desk: Arc<Desk>, tls: Tls, node: usize, vocal: bool) {
-    let report = |trouble: String| match vocal {
-        true => tracing::warn!(tap = desk.name, "{trouble}"),
-        false => tracing::debug!(tap = desk.name, "{trouble}"),
+    let warned = AtomicBool::new(false);
+    let report = |trouble: String| {
+        if vocal {
+            warned.store(true, Ordering::Relaxed);
+            tracing::warn!(tap = desk.name, "{trouble}");
+        } else {
+            tracing::debug!(tap = desk.name, "{trouble}");
+        }
     };
     loop {
         let (link, transit_us) = connect(&desk, &tls, node, report).await;
-        desk.state.lock().buffer.handle_connected(node);
+        let name = {
+            let mut state = desk.state.lock();
+            state.buffer.handle_connected(node);
+            state.buffer.nodes()[node].name.clone()
+        };
+        if warned.swap(false, Ordering::Relaxed) {
+            tracing::info!(tap = desk.name, "connected to node {name}");
+        }
         let ((reader, writer), heard) = (link.split(), Notify::new());
         let error = tokio::select! {
             Err(error) = receive(&desk, node, reader, transit_us, &heard) => error,
             Err(error) = transmit(&desk, node, writer, &heard) => error,
         };
-        let name = {
+        {
             let mut state = desk.state.lock();
             state.buffer.handle_disconnected(node);
             state.clock.handle_disconnected(node);
-            state.buffer.nodes()[node].name.clone()
-        };
+        }
         report(format!("lost node {name}: {error}"));
         sleep(RETRY_AFTER_FAILURE).await;
     }
