@@ -3,6 +3,7 @@
 mod commands;
 mod declaring;
 mod feeding;
+mod output;
 mod prefix_list;
 
 use std::io::IsTerminal;
@@ -23,7 +24,7 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
     /// How log lines on standard error are written. CROSSTAP_LOG sets their level.
-    #[arg(long, global = true, default_value = "text", env = "CROSSTAP_LOG_FORMAT")]
+    #[arg(long, global = true, display_order = 900, default_value = "text", env = "CROSSTAP_LOG_FORMAT")]
     log_format: LogFormat,
 }
 

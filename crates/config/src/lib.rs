@@ -58,6 +58,9 @@ pub struct TapEntry {
     pub site: String,
 }
 
+const NOT_FOUND: &str = "no such file; give the cluster's directory with --config or CROSSTAP_CONFIG, \
+    or create a cluster with `crosstap up` or `crosstap init`";
+
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error("{}: {cause}", path.display())]
@@ -108,7 +111,10 @@ impl Config {
     /// Reads and checks a configuration file, or the one in a cluster's directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let path = if path.is_dir() { path.join(FILE_NAME) } else { path.to_owned() };
-        let text = std::fs::read_to_string(&path).map_err(ConfigError::io(&path))?;
+        let text = std::fs::read_to_string(&path).map_err(|error| match error.kind() {
+            std::io::ErrorKind::NotFound => ConfigError::file(&path, NOT_FOUND),
+            _ => ConfigError::io(&path)(error),
+        })?;
         let mut dir = std::path::absolute(&path).map_err(ConfigError::io(&path))?;
         dir.pop();
         parse::parse(&text, dir).map_err(|fault| match fault.offset {

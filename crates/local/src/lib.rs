@@ -5,7 +5,7 @@
 
 mod node;
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -100,7 +100,12 @@ impl LocalCluster {
     fn start(dir: &Path, launch: &Launch, ports: Vec<TcpSocket>) -> anyhow::Result<LocalCluster> {
         let config = Config::load(dir)?;
         let lock = File::create(dir.join(LOCK_FILE)).with_context(|| dir.display().to_string())?;
-        lock.try_lock().with_context(|| format!("the cluster in {} is already running", dir.display()))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                anyhow::bail!("the cluster in {} is already running", dir.display())
+            }
+            locked => locked.with_context(|| format!("cannot lock {}", dir.display()))?,
+        }
         let count = config.nodes.len();
         let memory_bytes = match launch.memory_bytes.or(config.memory) {
             Some(bytes) => bytes,

@@ -16,6 +16,10 @@ use crate::{By, Format, Kind, Query, Value, clocks, health, load};
 /// How many of a row's lossiest links the loss report names.
 const LINKS_NAMED: usize = 3;
 
+/// The columns that say what a row stands for.
+const KEY_COLUMNS: [&str; 8] =
+    ["minute", "tap", "c2s_tap", "s2c_tap", "upstream_tap", "downstream_tap", "site", "group"];
+
 #[derive(Debug, thiserror::Error)]
 pub enum ReportError {
     /// The question cannot be answered as it was put.
@@ -32,9 +36,11 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn print(&self, out: impl Write, format: Format) -> io::Result<()> {
+    /// `width` is the screen's, if a table has to fit one.
+    pub fn print(&self, out: impl Write, format: Format, width: Option<usize>) -> io::Result<()> {
         let columns = self.columns.iter().map(|&name| name.to_owned()).collect();
         let mut printer = RowPrinter::new(io::BufWriter::new(out), format, columns)?;
+        printer.fit(width, self.columns.iter().take_while(|name| KEY_COLUMNS.contains(name)).count());
         self.rows.iter().try_for_each(|row| printer.print(row))?;
         printer.finish()
     }

@@ -14,6 +14,8 @@ use crosstap_slice::Books;
 use humantime::{format_duration, parse_duration};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::output;
+
 const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 const MAX_SKEW: Duration = Duration::from_secs(60);
 /// With more taps than this, only the total of the books is shown.
@@ -36,7 +38,7 @@ pub struct Args {
     /// How records are printed without --out
     #[arg(long, default_value = "table")]
     format: Format,
-    /// [default: one per core]
+    /// How many threads to use [default: one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// The memory budget, such as 4GiB [default: half of the machine or cgroup]
@@ -72,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         analysis.export(address, labels)?
     } else {
         let mut printer = RecordPrinter::new(BufWriter::with_capacity(1 << 16, stdout()), args.format)?;
+        printer.fit(output::screen_width());
         let outcome = analysis.for_each(|record| printer.print(record, &labels).map_err(output_error))?;
         printer.finish().map_err(output_error)?;
         outcome
@@ -144,9 +147,10 @@ fn print_books(outcome: &Outcome, out: Option<&str>) {
         }
     }
     eprintln!("total: {}", describe(&outcome.books));
+    let records = output::counted(outcome.records, "record");
     match out {
-        Some(address) => eprintln!("{} records written to {address}", outcome.records),
-        None => eprintln!("{} records", outcome.records),
+        Some(address) => eprintln!("{records} written to {address}"),
+        None => eprintln!("{records}"),
     }
     if outcome.evicted > 0 {
         eprintln!(

@@ -16,6 +16,7 @@ use crosstap_report::{By, Kind, Query};
 use crosstap_traffic::Profile;
 
 use crate::feeding::{self, AgentArgs};
+use crate::output;
 
 const ROWS_SHOWN: usize = 8;
 
@@ -69,10 +70,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut cluster = LocalCluster::create(&dir, args.nodes, settings, &launch)?;
     cluster.survives_failures = true;
     eprintln!(
-        "Started {} node processes in {}. Feeding them from {} taps.",
+        "Started {} node processes in {}. Feeding them from {}.",
         args.nodes,
         dir.display(),
-        recordings.len()
+        output::counted(recordings.len() as u64, "tap")
     );
 
     let taps = recordings
@@ -119,8 +120,13 @@ async fn print_reports(sink: &Sink) -> anyhow::Result<()> {
     ];
     for (title, kind, by) in reports {
         writeln!(stdout(), "\n{title}")?;
-        let query = Query { by, limit: Some(ROWS_SHOWN), ..Query::default() };
-        crosstap_report::report(sink, kind, &query).await?.print(stdout(), Format::Table)?;
+        let mut table = crosstap_report::report(sink, kind, &Query { by, ..Query::default() }).await?;
+        let more = table.rows.len().saturating_sub(ROWS_SHOWN);
+        table.rows.truncate(ROWS_SHOWN);
+        table.print(stdout(), Format::Table, output::screen_width())?;
+        if more > 0 {
+            writeln!(stdout(), "and {}", output::counted(more as u64, "more row"))?;
+        }
     }
     Ok(())
 }

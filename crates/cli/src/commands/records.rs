@@ -6,6 +6,8 @@ use crosstap_export::text::{Format, RecordPrinter, Value};
 use crosstap_report::{RecordFilter, community_id, find_records};
 use futures::TryStreamExt;
 
+use crate::output;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory or s3://bucket/prefix that records were exported to
@@ -30,7 +32,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let extra: &[&str] = if args.community_id { &["community_id"] } else { &[] };
     let mut printer =
         RecordPrinter::with_extra(BufWriter::new(std::io::stdout().lock()), args.format, extra)?;
-    let mut wanted = args.limit.unwrap_or(usize::MAX);
+    printer.fit(output::screen_width());
+    let limit = args.limit.unwrap_or(usize::MAX);
+    let mut wanted = limit;
     while wanted > 0
         && let Some(found) = search.try_next().await?
     {
@@ -40,5 +44,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             wanted -= 1;
         }
     }
-    Ok(printer.finish()?)
+    printer.finish()?;
+    if wanted == limit && limit > 0 {
+        output::explain_empty(&sink, &args.sink).await?;
+    }
+    Ok(())
 }

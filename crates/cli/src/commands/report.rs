@@ -1,5 +1,7 @@
 use crosstap_export::Sink;
-use crosstap_report::{Format, Kind, Query, report};
+use crosstap_report::{By, Format, Kind, Query, report};
+
+use crate::output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,9 +20,14 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
     let table = report(&sink, args.kind, &args.query).await?;
-    table.print(std::io::stdout().lock(), args.format)?;
+    table.print(std::io::stdout().lock(), args.format, output::screen_width())?;
     if table.rows.is_empty() {
-        eprintln!("crosstap: nothing in {} matches", args.sink);
+        output::explain_empty(&sink, &args.sink).await?;
+        if args.query.by == Some(By::Group) || args.query.group.is_some() {
+            eprintln!(
+                "crosstap: groups come from the `prefix-groups` list that was set when the records were written"
+            );
+        }
     }
     Ok(())
 }

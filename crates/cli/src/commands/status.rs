@@ -6,10 +6,12 @@ use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use crosstap_cluster::ledger::Standing;
-use crosstap_cluster::status::{NodeStatus, Status, TapStatus};
+use crosstap_cluster::status::{NodeStatus, Status, TapState, TapStatus};
 use crosstap_config::{Config, FILE_NAME};
 use crosstap_export::text::{Format, RowPrinter, Value};
 use crosstap_node::AdminClient;
+
+use crate::output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,6 +63,21 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         totals.worst_delay_us as f64 / 1e6
     )?;
     writeln!(out, "outbox     {} files, {}", status.outbox_files, ByteSize(status.outbox_bytes))?;
+    let down: Vec<_> = status.nodes.iter().filter(|node| !node.up).map(|node| &*node.name).collect();
+    if !down.is_empty() {
+        writeln!(out, "down       {}", output::some_of(&down))?;
+    }
+    for (state, effect) in [
+        (TapState::Awaited, "no agent has connected yet"),
+        (TapState::Silent, "records are held back"),
+        (TapState::Missing, "all records are partial until each is back or retired"),
+    ] {
+        let taps: Vec<_> =
+            status.taps.iter().filter(|tap| tap.state == state).map(|tap| &*tap.name).collect();
+        if !taps.is_empty() {
+            writeln!(out, "{:<11}{}: {effect}", state.as_str(), output::some_of(&taps))?;
+        }
+    }
     if status.pieces_short_of_copies > 0 {
         writeln!(
             out,
@@ -87,6 +104,7 @@ fn print_table(
 ) -> io::Result<()> {
     writeln!(out)?;
     let mut table = RowPrinter::new(out, Format::Table, columns.split(' ').map(String::from).collect())?;
+    table.fit(output::screen_width(), 1);
     for row in rows {
         table.print(&row)?;
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Faults, Pace, Recording, Source, wall_us};
 use crosstap_capture::InterfaceOptions;
-use crosstap_config::Config;
+use crosstap_config::{Config, Identity};
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::feeding::{self, AgentArgs};
@@ -51,7 +51,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     let taps = match (&args.generate, &args.name[..]) {
         (Some(profile), _) => args.generated(&config, profile)?,
-        (None, [name]) => vec![(name.clone(), args.captured()?)],
+        (None, [name]) => {
+            check_known(&config, name)?;
+            vec![(name.clone(), args.captured()?)]
+        }
         (None, _) => bail!("--name is given more than once, which only --generate allows"),
     };
     let is_live = taps.iter().any(|(_, source)| source.is_live());
@@ -67,6 +70,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     feeding::check(&outcomes)
+}
+
+/// A tap that was declared later may have credentials without being in the file.
+fn check_known(config: &Config, name: &str) -> anyhow::Result<()> {
+    let known: Vec<_> = config.taps.iter().map(|tap| tap.name.as_str()).collect();
+    ensure!(
+        known.is_empty()
+            || known.contains(&name)
+            || config.credentials_path(&Identity::Tap(name.into())).exists(),
+        "no credentials for tap {name}, and the configuration does not list it; its taps are {}",
+        crate::output::some_of(&known)
+    );
+    Ok(())
 }
 
 impl Args {

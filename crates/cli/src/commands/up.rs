@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use crosstap_cluster::ledger::Admin;
+use crosstap_cluster::status::{TapState, TapStatus};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_local::{DEFAULT_SHARDS, Launch, LocalCluster};
 
 use crate::{declaring, feeding};
 
 const DEFAULT_NODES: usize = 3;
+const TAPS_SHOWN: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,7 +42,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if LocalCluster::exists(&args.dir) { args.resume(&launch)? } else { args.create(&launch)? };
     let stop = feeding::stop_flag()?;
     let console = super::console::start_in_background(&cluster.config)?;
-    print_guide(&cluster, &args.tap_entries());
+    let taps = cluster.status()?.taps;
+    let is_expected = |tap: &&TapStatus| !matches!(tap.state, TapState::Finished | TapState::Retired);
+    print_guide(&cluster, &taps.iter().filter(is_expected).map(|tap| &*tap.name).collect::<Vec<_>>());
     println!("The web console is at http://{console}/");
     let mut ended = vec![false; cluster.nodes.len()];
     while !stop.load(Ordering::Relaxed) {
@@ -97,7 +101,7 @@ impl Args {
     }
 }
 
-fn print_guide(cluster: &LocalCluster, taps: &[TapEntry]) {
+fn print_guide(cluster: &LocalCluster, taps: &[&str]) {
     let config_path = cluster.config_path().display().to_string();
     let (config, records) = (feeding::quoted(&config_path), feeding::quoted(&cluster.config.sink));
     println!("The cluster is ready. Ctrl-C stops it, and the same command resumes it.");
@@ -118,8 +122,11 @@ fn print_guide(cluster: &LocalCluster, taps: &[TapEntry]) {
         println!("  crosstap replay --config {config} --live --generate demo,duration=10m");
         println!("  crosstap replay --config {config} FILE...");
     }
-    for tap in taps {
-        println!("  crosstap tap --config {config} --name {} --interface IF", tap.name);
+    for tap in taps.iter().take(TAPS_SHOWN) {
+        println!("  crosstap tap --config {config} --name {tap} --interface IF");
+    }
+    if taps.len() > TAPS_SHOWN {
+        println!("  and so on for the other taps that `crosstap status` lists");
     }
     println!("and look at it:");
     println!("  crosstap status --config {config}");

@@ -38,6 +38,8 @@ fn the_plain_demo_reports_and_a_second_one_leaves_its_directory_alone() {
         let table = text.split_once(&format!("\n{title}\n")).unwrap().1.split("\n\n").next().unwrap();
         assert!(table.contains("-tap"), "{text}");
     }
+    let text = succeed(crosstap("records --tap absent").arg(dir.path().join("records")));
+    assert!(text.contains("matches; its latest minute is 20"), "{text}");
     fail_with(crosstap("demo --dir").arg(dir.path()), "is not empty");
     assert_eq!(read(&dir.path().join("records"), &mut Labels::default()), records);
 }
@@ -56,6 +58,7 @@ fn bad_input_is_named_before_anything_is_created() {
         ("up --dir run --taps a/b", "a/b"),
         ("bench --dir run --packets 0", "packets=0"),
         ("tap --config run --name a --read notes.txt", "run"),
+        ("status", "crosstap.toml: no such file; give the cluster's directory with --config"),
     ] {
         fail_with(crosstap(words).current_dir(&dir), expected);
         assert!(!dir.path().join("run").exists(), "{words}");
@@ -97,6 +100,18 @@ fn up_takes_replays_resumes_and_leaves_no_node_behind() {
     assert_eq!(sightings(&read(&dir.join("records"), &mut Labels::default())), first + second);
     up.child.kill().unwrap();
     eventually("the node has stopped", || TcpStream::connect(&address).is_err());
+}
+
+#[test]
+fn a_cluster_that_has_nothing_to_show_says_why() {
+    let rig = Rig::start(1, &["east", "west"], Duration::from_secs(18));
+    let status = succeed(&mut rig.command("status"));
+    assert!(status.contains("\nawaited    east, west: no agent has connected yet\n"), "{status}");
+    for words in ["records", "report loss"] {
+        let text = succeed(crosstap(words).arg(rig.sink()));
+        assert!(text.contains("holds no records yet"), "{text}");
+    }
+    fail_with(&mut rig.command("tap --name eats --read - --live"), "its taps are east, west");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod records;
 mod rows;
+mod table;
 
 pub use records::{RecordPrinter, record_columns, record_values};
 pub use rows::{Format, RowPrinter, Value};

@@ -9,7 +9,7 @@ use crate::Labels;
 use crate::columns::{self, COLUMNS, Cell, Visitor};
 
 /// The columns that a table has room for.
-const TABLE_COLUMNS: [&str; 16] = [
+const TABLE_COLUMNS: [&str; 17] = [
     "client_ip",
     "client_port",
     "server_ip",
@@ -19,6 +19,7 @@ const TABLE_COLUMNS: [&str; 16] = [
     "ending",
     "path",
     "partial",
+    "partial_reasons",
     "rtt_min_us",
     "c2s_bytes",
     "c2s_taps",
@@ -47,6 +48,11 @@ impl<W: Write> RecordPrinter<W> {
             record_columns().filter(is_shown).chain(extra.iter().copied()).map(String::from).collect();
         let shown = record_columns().map(|name| is_shown(&name)).collect();
         Ok(RecordPrinter { rows: RowPrinter::new(out, format, columns)?, shown })
+    }
+
+    /// Keeps a table within `width` characters, if there is such a limit.
+    pub fn fit(&mut self, width: Option<usize>) {
+        self.rows.fit(width, 2);
     }
 
     pub fn print(&mut self, record: &Record, labels: &Labels) -> io::Result<()> {

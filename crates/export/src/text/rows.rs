@@ -1,13 +1,11 @@
 //! Prints rows of values in any [`Format`].
 
-use std::fmt::Write as _;
 use std::io::{self, Write};
 
 use chrono::{DateTime, SecondsFormat};
 use serde::{Serialize, Serializer};
 
-/// A table takes its columns' widths from this many rows, and streams the rest.
-const ROWS_MEASURED: usize = 1000;
+use super::table::{Screen, Table};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -64,7 +62,7 @@ impl Value {
         if is_text && runs { format!("'{text}") } else { text }
     }
 
-    fn for_table(&self) -> String {
+    pub(super) fn for_table(&self) -> String {
         let text = match self {
             Value::Decimal(decimal) => format!("{decimal:.3}"),
             Value::Time(time_us) => time_text(*time_us).replace(".000000Z", "Z"),
@@ -90,7 +88,7 @@ enum Output<W: Write> {
 impl<W: Write> RowPrinter<W> {
     pub fn new(out: W, format: Format, columns: Vec<String>) -> io::Result<RowPrinter<W>> {
         let output = match format {
-            Format::Table => Output::Table(Table { out, held: Vec::new(), layout: Vec::new() }),
+            Format::Table => Output::Table(Table::new(out)),
             Format::Jsonl => Output::Jsonl(out),
             Format::Csv => {
                 let mut writer = csv::Writer::from_writer(out);
@@ -101,12 +99,16 @@ impl<W: Write> RowPrinter<W> {
         Ok(RowPrinter { columns, output })
     }
 
+    /// Keeps a table within `width` characters, if there is such a limit. The first `keys` columns tell its rows apart.
+    pub fn fit(&mut self, width: Option<usize>, keys: usize) {
+        if let Output::Table(table) = &mut self.output {
+            table.screen = width.map(|width| Screen { width, keys });
+        }
+    }
+
     pub fn print(&mut self, row: &[Value]) -> io::Result<()> {
         match &mut self.output {
-            Output::Table(table) => {
-                table.held.push(row.to_vec());
-                if table.held.len() == ROWS_MEASURED { table.release(&self.columns) } else { Ok(()) }
-            }
+            Output::Table(table) => table.push(&self.columns, row),
             Output::Jsonl(out) => {
                 serde_json::Serializer::new(&mut *out).collect_map(self.columns.iter().zip(row))?;
                 out.write_all(b"\n")
@@ -117,7 +119,7 @@ impl<W: Write> RowPrinter<W> {
 
     pub fn finish(mut self) -> io::Result<()> {
         match &mut self.output {
-            Output::Table(table) => table.release(&self.columns).and_then(|()| table.out.flush()),
+            Output::Table(table) => table.finish(&self.columns),
             Output::Jsonl(out) => out.flush(),
             Output::Csv(writer) => writer.flush(),
         }
@@ -129,38 +131,5 @@ fn io_error(error: csv::Error) -> io::Error {
     match error.into_kind() {
         csv::ErrorKind::Io(error) => error,
         other => io::Error::other(format!("{other:?}")),
-    }
-}
-
-struct Table<W> {
-    out: W,
-    held: Vec<Vec<Value>>,
-    /// By column: its width, and whether it is aligned to the right. Empty until the header is out.
-    layout: Vec<(usize, bool)>,
-}
-
-impl<W: Write> Table<W> {
-    fn release(&mut self, columns: &[String]) -> io::Result<()> {
-        let held = std::mem::take(&mut self.held);
-        let rows: Vec<Vec<String>> =
-            held.iter().map(|row| row.iter().map(Value::for_table).collect()).collect();
-        if self.layout.is_empty() {
-            for (index, name) in columns.iter().enumerate() {
-                let width = rows.iter().map(|row| row[index].chars().count()).fold(name.len(), usize::max);
-                let numeric =
-                    held.iter().any(|row| matches!(row[index], Value::Number(_) | Value::Decimal(_)));
-                self.layout.push((width, numeric));
-            }
-            self.line(columns)?;
-        }
-        rows.iter().try_for_each(|row| self.line(row))
-    }
-
-    fn line(&mut self, cells: &[String]) -> io::Result<()> {
-        let mut line = String::new();
-        for (cell, &(width, right)) in cells.iter().zip(&self.layout) {
-            let _ = if right { write!(line, "{cell:>width$}  ") } else { write!(line, "{cell:<width$}  ") };
-        }
-        writeln!(self.out, "{}", line.trim_end())
     }
 }

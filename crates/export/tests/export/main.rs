@@ -1,3 +1,4 @@
 mod prefixes;
 mod records;
 mod sink;
+mod table;

@@ -61,7 +61,7 @@ impl Fixture {
     /// The report's rows, as it prints them in JSON.
     pub async fn report(&self, kind: Kind, query: &Query) -> Vec<serde_json::Value> {
         let mut text = Vec::new();
-        report(&self.sink, kind, query).await.unwrap().print(&mut text, Format::Jsonl).unwrap();
+        report(&self.sink, kind, query).await.unwrap().print(&mut text, Format::Jsonl, None).unwrap();
         serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect()
     }
 }

@@ -187,7 +187,7 @@ async fn names_stay_text_in_csv() {
     report(&fixture.sink, Kind::Rtt, &options("--group =upper()"))
         .await
         .unwrap()
-        .print(&mut text, Format::Csv)
+        .print(&mut text, Format::Csv, None)
         .unwrap();
     let text = String::from_utf8(text).unwrap();
     assert!(text.starts_with("group,connections,") && text.contains("\n'=upper(),"), "{text}");

@@ -1,0 +1,37 @@
+//! What the commands that print answers have in common.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use crosstap_export::Sink;
+
+/// The width of standard output, if it is a terminal that knows it.
+pub fn screen_width() -> Option<usize> {
+    let size = rustix::termios::tcgetwinsize(std::io::stdout()).ok()?;
+    Some(size.ws_col.into()).filter(|&width| width > 0)
+}
+
+/// Such as "1 tap" or "2 taps".
+pub fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// The first few of `names`, and how many more there are.
+pub fn some_of(names: &[&str]) -> String {
+    const SHOWN: usize = 5;
+    match names.split_at_checked(SHOWN) {
+        Some((shown, rest)) if !rest.is_empty() => format!("{} and {} more", shown.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+/// Says that an answer is empty, with what tells an empty or old sink from a wrong filter.
+pub async fn explain_empty(sink: &Sink, address: &str) -> anyhow::Result<()> {
+    match crosstap_report::latest_minute_us(sink).await? {
+        Some(minute_us) => {
+            let minute = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(minute_us));
+            eprintln!("crosstap: nothing in {address} matches; its latest minute is {minute}");
+        }
+        None => eprintln!("crosstap: {address} holds no records yet"),
+    }
+    Ok(())
+}
