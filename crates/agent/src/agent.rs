@@ -157,7 +157,8 @@ impl Agent {
         }
         if !desk.hello.live && books.refused > 0 {
             result = result.and(Err(anyhow!(
-                "{} packets were refused, because the cluster is already past their time",
+                "{} packets were refused, because the cluster is already past their time; \
+                 older traffic needs a new cluster, or `crosstap analyze`",
                 books.refused
             )));
         }

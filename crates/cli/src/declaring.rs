@@ -33,7 +33,7 @@ pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow:
     if !absent.is_empty() {
         tracing::warn!(
             "the cluster also waits for {}; feed them, or retire them with `crosstap admin`",
-            crate::output::some_of(&absent)
+            crosstap_config::some_of(&absent)
         );
     }
     if !specs.is_empty() {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};

@@ -6,7 +6,7 @@ mod feeding;
 mod output;
 mod prefix_list;
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
@@ -104,8 +104,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Console(args) => console::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "crosstap", &mut std::io::stdout());
-            Ok(())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "crosstap", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
         }
     }
 }

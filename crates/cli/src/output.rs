@@ -1,4 +1,6 @@
 //! What the commands that print answers have in common.
+//!
+//! They take `println!` from `anstream`, which unlike the standard one does not panic when its reader has left.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -13,15 +15,6 @@ pub fn screen_width() -> Option<usize> {
 /// Such as "1 tap" or "2 taps".
 pub fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
-}
-
-/// The first few of `names`, and how many more there are.
-pub fn some_of(names: &[&str]) -> String {
-    const SHOWN: usize = 5;
-    match names.split_at_checked(SHOWN) {
-        Some((shown, rest)) if !rest.is_empty() => format!("{} and {} more", shown.join(", "), rest.len()),
-        _ => names.join(", "),
-    }
 }
 
 /// Says that an answer is empty, with what tells an empty or old sink from a wrong filter.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub use credentials::Credentials;
 pub use directory::{FILE_NAME, create, issue};
-pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name};
+pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
 
 /// The site of a node or tap that names none.
 pub const DEFAULT_SITE: &str = "main";

@@ -106,3 +106,12 @@ pub(crate) fn check_listen_address(address: &str) -> Result<(), String> {
     }
     Err(format!("{address:?} is not HOST:PORT, such as \"10.0.0.1:7400\" or \"[2001:db8::1]:7400\""))
 }
+
+/// The first few of `names`, and how many more there are.
+pub fn some_of(names: &[&str]) -> String {
+    const SHOWN: usize = 5;
+    match names.split_at_checked(SHOWN) {
+        Some((shown, rest)) if !rest.is_empty() => format!("{} and {} more", shown.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}

@@ -10,7 +10,7 @@ use crosstap_config::{Config, NodeEntry};
 use crosstap_consensus::{Consensus, Standing};
 use crosstap_net::{Identity, Link, Service, Tls};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::handle::Handle;
 use crate::replica::Replica;
@@ -143,12 +143,14 @@ impl AdminClient {
         request: &AdminRequest,
         patience: Duration,
     ) -> anyhow::Result<AdminReply> {
+        let (node, deadline) = (format!("node {name} at {address}"), Instant::now() + patience);
+        let silence = || format!("{node}: no answer");
+        let link = timeout_at(deadline, self.tls.connect(address, name, Service::Admin));
+        let (mut reader, mut writer) = link.await.ok().with_context(silence)??.split();
         let exchange = async {
-            let (mut reader, mut writer) = self.tls.connect(address, name, Service::Admin).await?.split();
             writer.send(&[wire::encode(request)]).await?;
-            Ok(wire::decode(&reader.recv(MAX_FRAME_BYTES).await?.context("it closed the link")?)?)
+            anyhow::Ok(wire::decode(&reader.recv(MAX_FRAME_BYTES).await?.context("it closed the link")?)?)
         };
-        let reply = timeout(patience, exchange).await.unwrap_or_else(|_| bail!("no answer"));
-        reply.with_context(|| format!("node {name} at {address}"))
+        timeout_at(deadline, exchange).await.ok().with_context(silence)?.context(node)
     }
 }

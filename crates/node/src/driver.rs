@@ -188,12 +188,12 @@ fn log_changes(old: &Ledger, new: &Ledger, me: NodeId) {
             tracing::info!("this node owns {after} shards");
         }
     }
-    for (was, is) in old.taps.iter().zip(new.taps.iter()) {
-        if is.waived_us > was.waived_us + crosstap_cluster::settings::PATIENCE_US && !is.retired {
-            tracing::warn!(
-                "going on without tap {}; records are partial until it is back or retired",
-                is.spec.name
-            );
-        }
+    let waived = old.taps.iter().zip(new.taps.iter()).filter(|(was, is)| {
+        is.waived_us > was.waived_us + crosstap_cluster::settings::PATIENCE_US && !is.retired
+    });
+    let names: Vec<_> = waived.map(|(_, tap)| tap.spec.name.as_str()).collect();
+    if !names.is_empty() {
+        let names = crosstap_config::some_of(&names);
+        tracing::warn!("going on without tap {names}; records are partial until each is back or retired");
     }
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, ensure};
 use crosstap_cluster::ledger::{Admin, TapSpec};
 use crosstap_config::{Config, FILE_NAME};

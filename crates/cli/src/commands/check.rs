@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
+use anstream::println;
 use anyhow::Context;
 use crosstap_config::{Config, FILE_NAME};
 use crosstap_net::Tls;

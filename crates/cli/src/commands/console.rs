@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anstream::println;
 use anyhow::Context;
 use crosstap_config::Config;
 use crosstap_console::{Console, Options, StatusSource};

@@ -1,10 +1,11 @@
 //! `crosstap demo`: the whole system on loopback, from packets to reports.
 
 use std::ffi::OsString;
-use std::io::{Write, stdout};
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anstream::{print, println};
 use anyhow::Context;
 use bytesize::ByteSize;
 use crosstap_agent::{Faults, Source};
@@ -101,7 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("{} were evicted for want of memory; raise --memory.", totals.evicted_records);
     }
     if totals.records > 0 {
-        tokio::runtime::Runtime::new()?.block_on(print_reports(&Sink::open_existing(&records)?))?;
+        print!("{}", tokio::runtime::Runtime::new()?.block_on(reports(&Sink::open_existing(&records)?))?);
     }
     println!("\nThe records are Parquet files under {records}. Look further with:");
     println!(
@@ -111,7 +112,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     feeding::check(&outcomes)
 }
 
-async fn print_reports(sink: &Sink) -> anyhow::Result<()> {
+async fn reports(sink: &Sink) -> anyhow::Result<String> {
+    let mut text = Vec::new();
     let reports = [
         ("Handshakes", Kind::Handshakes, Some(By::Total)),
         ("Asymmetry between taps", Kind::Asymmetry, None),
@@ -119,14 +121,14 @@ async fn print_reports(sink: &Sink) -> anyhow::Result<()> {
         ("RTT", Kind::Rtt, None),
     ];
     for (title, kind, by) in reports {
-        writeln!(stdout(), "\n{title}")?;
+        writeln!(text, "\n{title}")?;
         let mut table = crosstap_report::report(sink, kind, &Query { by, ..Query::default() }).await?;
         let more = table.rows.len().saturating_sub(ROWS_SHOWN);
         table.rows.truncate(ROWS_SHOWN);
-        table.print(stdout(), Format::Table, output::screen_width())?;
+        table.print(&mut text, Format::Table, output::screen_width())?;
         if more > 0 {
-            writeln!(stdout(), "and {}", output::counted(more as u64, "more row"))?;
+            writeln!(text, "and {}", output::counted(more as u64, "more row"))?;
         }
     }
-    Ok(())
+    Ok(String::from_utf8(text)?)
 }

@@ -3,6 +3,7 @@
 use std::path::{self, PathBuf};
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::Context;
 use bytesize::ByteSize;
 use crosstap_config::{Config, DEFAULT_SITE, FILE_NAME, Identity, NodeEntry, TapEntry};

@@ -65,7 +65,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(out, "outbox     {} files, {}", status.outbox_files, ByteSize(status.outbox_bytes))?;
     let down: Vec<_> = status.nodes.iter().filter(|node| !node.up).map(|node| &*node.name).collect();
     if !down.is_empty() {
-        writeln!(out, "down       {}", output::some_of(&down))?;
+        writeln!(out, "down       {}", crosstap_config::some_of(&down))?;
     }
     for (state, effect) in [
         (TapState::Awaited, "no agent has connected yet"),
@@ -75,7 +75,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         let taps: Vec<_> =
             status.taps.iter().filter(|tap| tap.state == state).map(|tap| &*tap.name).collect();
         if !taps.is_empty() {
-            writeln!(out, "{:<11}{}: {effect}", state.as_str(), output::some_of(&taps))?;
+            writeln!(out, "{:<11}{}: {effect}", state.as_str(), crosstap_config::some_of(&taps))?;
         }
     }
     if status.pieces_short_of_copies > 0 {

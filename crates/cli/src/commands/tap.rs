@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Faults, Pace, Recording, Source, wall_us};
@@ -80,7 +81,7 @@ fn check_known(config: &Config, name: &str) -> anyhow::Result<()> {
             || known.contains(&name)
             || config.credentials_path(&Identity::Tap(name.into())).exists(),
         "no credentials for tap {name}, and the configuration does not list it; its taps are {}",
-        crate::output::some_of(&known)
+        crosstap_config::some_of(&known)
     );
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use crosstap_cluster::ledger::Admin;

@@ -115,6 +115,17 @@ fn a_cluster_that_has_nothing_to_show_says_why() {
 }
 
 #[test]
+fn commands_end_quietly_when_their_reader_has_left() {
+    let dir = tempfile::tempdir().unwrap();
+    let demo = format!("demo --dir run --nodes 1 --generate {SMALL}");
+    for words in ["init --node a=127.0.0.1:1", "check", "completions bash", &demo, "records run/records"] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let output = crosstap(words).current_dir(&dir).stdout(writer).output().unwrap();
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+#[test]
 fn bench_checks_its_answers_and_ends_with_its_figure() {
     let text = succeed(&mut crosstap(&format!("bench --shards 12 --profile {SMALL}")));
     assert!(

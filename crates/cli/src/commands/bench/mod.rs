@@ -9,6 +9,7 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
+use anstream::println;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Faults, Pace, Source};
