@@ -22,8 +22,8 @@ pub(crate) mod protocol {
 /// Source, then destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Addresses {
-    V4(u32, u32),
-    V6(u128, u128),
+    V4([u8; 8]),
+    V6([u8; 32]),
 }
 
 /// An IP packet, less the headers that have been read so far.
@@ -72,7 +72,7 @@ pub(crate) fn v4(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
     let id = be16(header, 4);
     let flags_and_offset = be16(header, 6);
     Ok(Datagram {
-        addresses: Addresses::V4(be32(header, 12), be32(header, 16)),
+        addresses: Addresses::V4(*header.last_chunk().expect("the header is longer")),
         ttl: header[8],
         id,
         protocol: header[9],
@@ -87,9 +87,8 @@ pub(crate) fn v6(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
     if header[0] >> 4 != 6 {
         return Err(Skip::Malformed);
     }
-    let (addresses, _) = header[8..].as_chunks();
     Ok(Datagram {
-        addresses: Addresses::V6(u128::from_be_bytes(addresses[0]), u128::from_be_bytes(addresses[1])),
+        addresses: Addresses::V6(*header.last_chunk().expect("the header is longer")),
         ttl: header[7],
         id: 0,
         protocol: header[6],
@@ -149,8 +148,8 @@ impl Datagram<'_> {
             (4, 24..) => 8,
             _ => return Ok(()),
         };
-        if let Addresses::V6(_, destination) = &mut self.addresses {
-            *destination = u128::from_be_bytes(*self.payload.skip(at).peek()?);
+        if let Addresses::V6(addresses) = &mut self.addresses {
+            addresses[16..].copy_from_slice(self.payload.skip(at).peek::<16>()?);
         }
         Ok(())
     }

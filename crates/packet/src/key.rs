@@ -72,20 +72,30 @@ impl FlowKey {
         }
     }
 
-    /// Five words that overlap to cover the key, and one for its family. Two keys are equal if these are.
-    /// Hashing or comparing them needs no branch on the family, which no predictor can guess.
+    /// [`FlowKey::of`] in place, from the source's and destination's bytes as headers have them.
     #[inline(always)]
-    pub fn words(&self) -> [u64; 6] {
-        let bytes = self.as_bytes();
-        let stride = std::hint::select_unpredictable(matches!(self, FlowKey::V4(_)), 1, 7);
-        let word = |at: usize| u64::from_le_bytes(bytes[at * stride..][..8].try_into().expect("eight bytes"));
-        [word(0), word(1), word(2), word(3), word(4), stride as u64]
+    pub(crate) fn set_v4(&mut self, addresses: &[u8; 8], ports: &[u8; 4]) -> Side {
+        let (key, sender) =
+            sorted(addresses.as_chunks().0, ports, |&address| u32::from_be_bytes(address).into());
+        *self = FlowKey::V4(key);
+        sender
     }
 
-    /// `==` without a branch on the family.
     #[inline(always)]
-    pub fn matches(&self, other: &FlowKey) -> bool {
-        self.words().into_iter().zip(other.words()).fold(0, |differences, (a, b)| differences | a ^ b) == 0
+    pub(crate) fn set_v6(&mut self, addresses: &[u8; 32], ports: &[u8; 4]) -> Side {
+        let (key, sender) = sorted(addresses.as_chunks().0, ports, |&address| u128::from_be_bytes(address));
+        *self = FlowKey::V6(key);
+        sender
+    }
+
+    #[inline(always)]
+    pub fn words(&self) -> KeyWords {
+        let bytes = self.as_bytes();
+        let (first, rest) = bytes.split_first_chunk().expect("a key is longer");
+        let middle = rest.first_chunk::<24>().unwrap_or(&[0; 24]).as_chunks().0;
+        let last = u32::from_le_bytes(*bytes.last_chunk().expect("a key is longer"));
+        let [a, b, c, d] = [*first, middle[0], middle[1], middle[2]].map(u64::from_le_bytes);
+        KeyWords([a, b, c, d, u64::from(last) | (bytes.len() as u64) << 32])
     }
 
     #[inline]
@@ -102,5 +112,51 @@ impl FlowKey {
             FlowKey::V4(bytes) => at::<4>(bytes, side),
             FlowKey::V6(bytes) => at::<16>(bytes, side),
         }
+    }
+}
+
+/// Joins two endpoints, the lower first, without a branch on the direction, which no predictor can guess.
+#[inline(always)]
+fn sorted<const N: usize, const KEY: usize>(
+    addresses: &[[u8; N]],
+    ports: &[u8; 4],
+    number: impl Fn(&[u8; N]) -> u128,
+) -> ([u8; KEY], Side) {
+    let ports = ports.as_chunks::<2>().0;
+    let (source, destination) = (number(&addresses[0]), number(&addresses[1]));
+    let high_sent = if source == destination {
+        std::hint::cold_path();
+        ports[0] > ports[1]
+    } else {
+        source > destination
+    };
+    let mut key = [0; KEY];
+    for (half, end) in key.chunks_exact_mut(N + 2).zip([high_sent, !high_sent].map(usize::from)) {
+        half[..N].copy_from_slice(&addresses[end]);
+        half[N..].copy_from_slice(&ports[end]);
+    }
+    (key, if high_sent { Side::High } else { Side::Low })
+}
+
+/// A key of either family in one shape, so that hashing and comparing need no branch on the family:
+/// its first 8 bytes, the next 24 or zeros, and its last 4 with its length.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeyWords(pub [u64; 5]);
+
+impl KeyWords {
+    #[inline(always)]
+    pub fn matches(&self, other: &KeyWords) -> bool {
+        self.0.iter().zip(&other.0).fold(0, |differences, (a, b)| differences | a ^ b) == 0
+    }
+
+    #[inline(always)]
+    pub fn key(&self) -> FlowKey {
+        fn join<const N: usize>(words: &[u64; 5]) -> [u8; N] {
+            let mut key = [0; N];
+            key[..N - 4].copy_from_slice(&words.map(u64::to_le_bytes).as_flattened()[..N - 4]);
+            key[N - 4..].copy_from_slice(&(words[4] as u32).to_le_bytes());
+            key
+        }
+        if self.0[4] >> 32 == 12 { FlowKey::V4(join(&self.0)) } else { FlowKey::V6(join(&self.0)) }
     }
 }

@@ -6,13 +6,14 @@ mod key;
 mod layer;
 mod link;
 mod parser;
+mod plain;
 mod prefetch;
 mod segment;
 mod skip;
 mod tcp;
 mod tunnel;
 
-pub use key::{FlowKey, Side};
+pub use key::{FlowKey, KeyWords, Side};
 pub use link::link_type;
 pub use parser::Parser;
 pub use prefetch::prefetch;

@@ -3,8 +3,8 @@
 use crate::fragments::{Fragments, HEAD_LEN};
 use crate::ip::{self, Datagram, Fragment, protocol};
 use crate::layer::{Layer, Rest};
-use crate::link::{self, ether_type, link_type};
-use crate::{Frame, Packet, Skip, tcp, tunnel};
+use crate::link::{self, ether_type};
+use crate::{Frame, Packet, Skip, plain, tcp, tunnel};
 
 /// The most headers that one frame may have. It bounds the work and the recursion.
 const MAX_HEADERS: u32 = 64;
@@ -28,23 +28,8 @@ impl Parser {
     /// written field by field stalls the CPU. After a skip, `out` is unchanged.
     #[inline(always)]
     pub fn parse_into(&mut self, frame: &Frame<'_>, out: &mut Packet) -> Result<(), Skip> {
-        // The common frame is parsed in line, once for each IP version, so that nothing goes through memory.
-        if frame.link_type == link_type::ETHERNET {
-            let (mut layer, mut rest) = link::ethernet(whole(frame.data, frame.wire_len))?;
-            if layer == Layer::Typed(ether_type::VLAN) {
-                (layer, rest) = link::vlan(rest)?;
-            }
-            if layer == Layer::Typed(ether_type::IPV4) {
-                let datagram = ip::v4(rest)?;
-                if datagram.protocol == protocol::TCP && datagram.fragment.is_none() {
-                    return tcp::read(&datagram, frame.time_us, out);
-                }
-            } else if layer == Layer::Typed(ether_type::IPV6) {
-                let datagram = ip::v6(rest)?;
-                if datagram.protocol == protocol::TCP {
-                    return tcp::read(&datagram, frame.time_us, out);
-                }
-            }
+        if plain::parse(frame, out).is_some() {
+            return Ok(());
         }
         // Passing the fields one by one lets the caller keep the frame in registers.
         *out = self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us)?;
@@ -53,14 +38,9 @@ impl Parser {
 
     #[inline(never)]
     fn parse_any(&mut self, link: u16, data: &[u8], wire_len: u32, time_us: u64) -> Result<Packet, Skip> {
-        let (layer, rest) = link::first(link, whole(data, wire_len))?;
+        let (layer, rest) = link::first(link, Rest::new(data, Some(wire_len.max(data.len() as u32))))?;
         Walk { fragments: &mut self.fragments, time_us, headers: 0 }.layer(layer, rest)
     }
-}
-
-#[inline(always)]
-fn whole(data: &[u8], wire_len: u32) -> Rest<'_> {
-    Rest::new(data, Some(wire_len.max(data.len() as u32)))
 }
 
 /// The way through one frame.
@@ -100,8 +80,7 @@ impl Walk<'_> {
             return self.fragment(datagram, fragment);
         }
         if datagram.protocol == protocol::TCP {
-            let mut packet = Packet::default();
-            return tcp::read(datagram, self.time_us, &mut packet).map(|()| packet);
+            return tcp::read(datagram, self.time_us);
         }
         let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)?;
         self.layer(layer, rest)

@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 
 use crate::ip::{Addresses, Datagram};
 use crate::layer::{be16, be32};
-use crate::{Flags, FlowKey, Marks, Packet, Segment, Side, Skip};
+use crate::{Flags, Marks, Packet, Segment, Side, Skip};
 
 const FIXED_LEN: usize = 20;
 
@@ -18,76 +18,101 @@ mod option {
 
 /// Summarises the TCP segment that is the payload of `datagram`.
 #[inline(always)]
-pub(crate) fn read(datagram: &Datagram<'_>, time_us: u64, out: &mut Packet) -> Result<(), Skip> {
+pub(crate) fn read(datagram: &Datagram<'_>, time_us: u64) -> Result<Packet, Skip> {
     let rest = datagram.payload;
     let len = rest.len.ok_or(Skip::Truncated)?;
     if len < FIXED_LEN as u32 {
         return Err(Skip::Malformed);
     }
-    // The checksum and urgent pointer are not needed, so a capture may end before them.
-    let header = rest.peek::<16>()?;
-    let header_len = usize::from(header[12] >> 4) * 4;
-    if header_len < FIXED_LEN || header_len as u32 > len {
-        return Err(Skip::Malformed);
-    }
-    let sender = set_key(&mut out.key, datagram.addresses, be16(header, 0), be16(header, 2));
-    let segment = &mut out.segment;
-    *segment = Segment {
-        time_us,
-        seq: be32(header, 4),
-        ack: be32(header, 8),
-        len: len - header_len as u32,
-        window: be16(header, 14),
-        ip_id: datagram.id,
-        ttl: datagram.ttl,
-        flags: Flags(header[13]),
-        sender,
-        ..Segment::default()
+    let fields = rest.peek()?;
+    let (header_len, len) = lengths(fields, len).ok_or(Skip::Malformed)?;
+    let mut packet = Packet::default();
+    let sender = match &datagram.addresses {
+        Addresses::V4(addresses) => packet.key.set_v4(addresses, ports(fields)),
+        Addresses::V6(addresses) => packet.key.set_v6(addresses, ports(fields)),
     };
-    match rest.data.get(FIXED_LEN..header_len) {
-        Some([]) => {}
-        // Nearly every segment with options has the layout of RFC 7323, appendix A.
-        Some(&[option::NOP, option::NOP, option::TIMESTAMPS, 10, ref value @ ..]) if value.len() == 8 => {
-            read_timestamps(value, segment);
-        }
-        _ => read_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, segment),
-    }
-    Ok(())
+    packet.segment = Envelope { time_us, len, ip_id: datagram.id, ttl: datagram.ttl, sender }.segment(fields);
+    read_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, &mut packet.segment);
+    Ok(packet)
 }
 
-/// [`FlowKey::of`] without branches on the direction, which no predictor can guess.
+/// The start of a header. The checksum and urgent pointer are not needed, so a capture may end before them.
+type Fields = [u8; 16];
+
+/// Splits a segment's length into the header's and the payload's.
 #[inline(always)]
-fn set_key(out: &mut FlowKey, addresses: Addresses, source_port: u16, destination_port: u16) -> Side {
-    let side = |swapped| select_unpredictable(swapped, Side::High, Side::Low);
-    match addresses {
-        Addresses::V4(source, destination) => {
-            let source = u64::from(source) << 16 | u64::from(source_port);
-            let destination = u64::from(destination) << 16 | u64::from(destination_port);
-            let (low, high) = (source.min(destination), source.max(destination));
-            let mut key = [0; 12];
-            key[..8].copy_from_slice(&(low << 16 | high >> 32).to_be_bytes());
-            key[8..].copy_from_slice(&(high as u32).to_be_bytes());
-            *out = FlowKey::V4(key);
-            side(source > destination)
-        }
-        Addresses::V6(source, destination) => {
-            let swapped =
-                (source > destination) | ((source == destination) & (source_port > destination_port));
-            let ports = u32::from(source_port) << 16 | u32::from(destination_port);
-            let ports = select_unpredictable(swapped, ports.rotate_left(16), ports).to_be_bytes();
-            let low = select_unpredictable(swapped, destination, source);
-            let mut key = [0; 36];
-            key[..16].copy_from_slice(&low.to_be_bytes());
-            key[16..18].copy_from_slice(&ports[..2]);
-            key[18..34].copy_from_slice(&(source ^ destination ^ low).to_be_bytes());
-            key[34..].copy_from_slice(&ports[2..]);
-            *out = FlowKey::V6(key);
-            side(swapped)
+fn lengths(fields: &Fields, len: u32) -> Option<(usize, u32)> {
+    let header_len = usize::from(fields[12] >> 4) * 4;
+    (header_len >= FIXED_LEN).then_some((header_len, len.checked_sub(header_len as u32)?))
+}
+
+#[inline(always)]
+fn ports(fields: &Fields) -> &[u8; 4] {
+    fields.first_chunk().expect("they come first")
+}
+
+/// What a segment's summary holds besides the fields of its TCP header.
+pub(crate) struct Envelope {
+    pub time_us: u64,
+    /// Payload bytes.
+    pub len: u32,
+    pub ip_id: u16,
+    pub ttl: u8,
+    pub sender: Side,
+}
+
+impl Envelope {
+    #[inline(always)]
+    fn segment(self, fields: &Fields) -> Segment {
+        let Envelope { time_us, len, ip_id, ttl, sender } = self;
+        let (seq, ack, flags, window) =
+            (be32(fields, 4), be32(fields, 8), Flags(fields[13]), be16(fields, 14));
+        Segment { time_us, seq, ack, len, window, ip_id, ttl, flags, sender, ..Segment::default() }
+    }
+}
+
+/// A valid header that was captured with all its options.
+pub(crate) struct Header<'a> {
+    fields: &'a Fields,
+    bytes: &'a [u8],
+}
+
+impl<'a> Header<'a> {
+    /// The header of a segment of `len` bytes, and the length of its payload.
+    #[inline(always)]
+    pub fn whole(captured: &'a [u8], len: u32) -> Option<(Header<'a>, u32)> {
+        let fields = captured.first_chunk()?;
+        let (header_len, len) = lengths(fields, len)?;
+        Some((Header { fields, bytes: captured.get(..header_len)? }, len))
+    }
+
+    #[inline(always)]
+    pub fn ports(&self) -> &'a [u8; 4] {
+        ports(self.fields)
+    }
+
+    /// Nearly every segment has no options, or timestamps as in RFC 7323, appendix A. No predictor
+    /// can guess which, so the two share a path.
+    #[inline(always)]
+    pub fn read(&self, envelope: Envelope, out: &mut Packet) {
+        const LAYOUT: [u8; 4] = [option::NOP, option::NOP, option::TIMESTAMPS, 10];
+        let last: &[u8; 12] = self.bytes.last_chunk().expect("a header is longer");
+        let is_stamped = (self.bytes.len() == FIXED_LEN + last.len()) & (last[..4] == LAYOUT);
+        let stamps = select_unpredictable(is_stamped, last, &[0; 12]);
+        out.segment = Segment {
+            ts_val: be32(stamps, 4),
+            ts_ecr: be32(stamps, 8),
+            marks: Marks(Marks::TIMESTAMPS.0 * u8::from(is_stamped)),
+            ..envelope.segment(self.fields)
+        };
+        if self.bytes.len() != FIXED_LEN + last.len() * usize::from(is_stamped) {
+            read_options(&self.bytes[FIXED_LEN..], self.bytes.len() - FIXED_LEN, &mut out.segment);
         }
     }
 }
 
 /// Reads what was captured of `len` bytes of options. A malformed option ends the list.
+#[inline(never)]
 fn read_options(captured: &[u8], len: usize, segment: &mut Segment) {
     if captured.len() < len {
         segment.marks = Marks::OPTIONS_CUT;

@@ -32,7 +32,9 @@ fn main() -> anyhow::Result<()> {
         more = tap.fill(&mut block);
         timed(&mut totals.tap, || {
             if more {
-                block.frames().for_each(|frame| feed.push(&frame, false));
+                for frame in block.frames() {
+                    feed.push(&frame, false);
+                }
             } else {
                 feed.batcher.finish();
             }

@@ -88,27 +88,35 @@ impl Batcher {
     /// Where to put a packet for [`accept`](Self::accept).
     #[inline]
     pub(crate) fn next_place(&mut self) -> &mut Packet {
-        &mut self.group[self.pending]
+        &mut self.group[self.pending % GROUP_PACKETS]
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn accept(&mut self) {
-        let segment = &mut self.group[self.pending].segment;
-        let earliest_us = self.end_us.saturating_sub(1).max(self.from_us);
-        if segment.time_us < earliest_us {
-            (segment.time_us, segment.marks) = (earliest_us, segment.marks | Marks::RESTAMPED);
+        let time_us = self.next_place().segment.time_us;
+        let end_us = time_us.saturating_add(1);
+        if end_us >= self.end_us && time_us.checked_sub(self.from_us).is_some_and(|us| us < self.step_us) {
+            self.end_us = end_us;
+        } else {
+            self.accept_late_or_in_later_step();
         }
-        let time_us = segment.time_us;
-        if time_us - self.from_us >= self.step_us {
-            let packet = *self.next_place();
-            self.advance(time_us);
-            *self.next_place() = packet;
-        }
-        self.end_us = time_us.saturating_add(1);
         self.pending += 1;
         if self.pending == GROUP_PACKETS {
             self.encode_pending();
         }
+    }
+
+    #[cold]
+    fn accept_late_or_in_later_step(&mut self) {
+        let mut packet = *self.next_place();
+        let segment = &mut packet.segment;
+        let earliest_us = self.end_us.saturating_sub(1).max(self.from_us);
+        if segment.time_us < earliest_us {
+            (segment.time_us, segment.marks) = (earliest_us, segment.marks | Marks::RESTAMPED);
+        }
+        self.advance(segment.time_us);
+        self.end_us = segment.time_us.saturating_add(1);
+        *self.next_place() = packet;
     }
 
     /// Promises that no packet before `time_us` will come, and seals up to the grid line at or below it.
@@ -146,6 +154,7 @@ impl Batcher {
         self.from_us
     }
 
+    #[inline]
     pub fn poll_batch(&mut self) -> Option<Batch> {
         self.sealed.pop_front()
     }

@@ -38,7 +38,7 @@ impl Intake {
     /// Parses the frame into `packet`, or books it as skipped and returns false. `restamped` says that
     /// the frame's time is a stand-in. Pass the place where the packet is to stay: copying a packet
     /// that has just been parsed stalls the CPU for as long as the parsing took.
-    #[inline]
+    #[inline(always)]
     pub fn admit(&mut self, frame: &Frame, restamped: bool, packet: &mut Packet) -> bool {
         if let Err(skip) = self.parser.parse_into(frame, packet) {
             self.books.skipped.add(skip);
@@ -65,7 +65,7 @@ impl Feed {
     }
 
     /// `restamped` says that the frame's time is a stand-in.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
         if self.intake.admit(frame, restamped, self.batcher.next_place()) {
             self.batcher.accept();

@@ -1,9 +1,10 @@
 //! Numbers keys in the order in which they first appear.
 
 use std::hash::{BuildHasher, Hasher};
+use std::hint::select_unpredictable;
 
-use crosstap_packet::{FlowKey, prefetch};
-use foldhash::quality::RandomState;
+use crosstap_packet::{KeyWords, prefetch};
+use foldhash::fast::RandomState;
 
 const MIN_SLOTS: usize = 64;
 
@@ -40,20 +41,21 @@ impl RunIndex {
 
     /// Also starts fetching the key's first slot.
     #[inline(always)]
-    pub fn hash(&self, key: &FlowKey) -> u32 {
+    pub fn hash(&self, key: &KeyWords) -> u32 {
         let mut hasher = self.seed.build_hasher();
-        key.words().into_iter().for_each(|word| hasher.write_u64(word));
+        key.0.into_iter().for_each(|word| hasher.write_u64(word));
         let hash = hasher.finish() as u32 | 1 << 31;
         prefetch(self.slots.as_ptr().wrapping_add(hash as usize & (self.slots.len() - 1)));
         hash
     }
 
-    /// The run that probably has this hash; any number if none has.
+    /// The run that probably has this hash, or else the next run number.
     #[inline(always)]
-    pub fn guess(&self, hash: u32) -> usize {
-        let [first, second] =
-            [0, 1].map(|probe| self.slots[(hash as usize + probe) & (self.slots.len() - 1)]);
-        std::hint::select_unpredictable(first.hash == hash, first.run, second.run) as usize
+    pub fn guess(&self, hash: u32) -> u32 {
+        let mask = self.slots.len() - 1;
+        let [first, second] = [0, 1].map(|probe| self.slots[(hash as usize + probe) & mask]);
+        let second = select_unpredictable(second.hash == hash, second.run, self.len as u32);
+        select_unpredictable(first.hash == hash, first.run, second)
     }
 
     /// The first run with this hash that `matches`. If there is none, the next run number is entered.

@@ -78,8 +78,9 @@ impl Tracker {
                     .iter()
                     .for_each(|&offset| prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(offset)));
             }
-            let same = |key: usize| packets[keys[key].first_packet as usize].1.key.matches(&packet.key);
-            let key = index.find_or_add(index.hash(&packet.key), same);
+            let words = packet.key.words();
+            let same = |key: usize| packets[keys[key].first_packet as usize].1.key.words().matches(&words);
+            let key = index.find_or_add(index.hash(&words), same);
             if key == keys.len() {
                 let hash = match &packet.key {
                     FlowKey::V4(key) => self.books.hasher.hash(key),

@@ -142,14 +142,16 @@ impl Player<'_> {
 
     /// A live tap's watermark moves on to `reached_us` even if it is quiet.
     fn push_block(&mut self, block: &Block, reached_us: u64) -> Result<(), Closed> {
-        block.frames().try_for_each(|frame| self.push(&frame, false))?;
+        for frame in block.frames() {
+            self.push(&frame, false)?;
+        }
         if self.playback.live && reached_us < self.next_outage_us {
             self.feed.batcher.advance(reached_us);
         }
         self.release_sealed()
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, frame: &Frame, restamped: bool) -> Result<(), Closed> {
         if frame.time_us >= self.next_outage_us {
             self.begin_outages(frame.time_us)?;

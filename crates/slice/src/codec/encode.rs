@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crosstap_packet::{FlowKey, Packet, prefetch};
+use crosstap_packet::{KeyWords, Packet, Segment, prefetch};
 
 use super::bytes::Output;
 use super::directory::Directory;
@@ -45,6 +45,7 @@ impl Encoder {
 pub struct StepEncoder {
     sharding: Sharding,
     index: RunIndex,
+    lookups: Option<Box<[Lookup; GROUP_PACKETS]>>,
     runs: Vec<OpenRun>,
     /// Each run's shard.
     shards: Vec<u16>,
@@ -55,12 +56,20 @@ pub struct StepEncoder {
     directory: Buffer,
 }
 
+/// A packet on its way to its run.
+#[derive(Clone, Copy, Default)]
+struct Lookup {
+    key: KeyWords,
+    hash: u32,
+    guess: u32,
+}
+
 /// Three cache lines. Sealing reads only the last two.
 #[repr(C, align(64))]
 struct OpenRun {
     model: Model,
     packets: u32,
-    key: FlowKey,
+    key: KeyWords,
     tail: Piece,
 }
 
@@ -68,9 +77,15 @@ impl OpenRun {
     const BLANK: OpenRun = OpenRun {
         model: Model::BLANK,
         packets: 0,
-        key: FlowKey::V4([0; 12]),
+        key: KeyWords([0; 5]),
         tail: Piece { bytes: [0; PIECE_BYTES], len: 0, run: 0, offset: 0 },
     };
+
+    #[inline(always)]
+    fn write(&mut self, segment: &Segment, step_start_us: u64, log: &mut Vec<Piece>) {
+        self.packets += 1;
+        self.model.write(segment, step_start_us, &mut Tail { piece: &mut self.tail, log });
+    }
 }
 
 /// Some of a run's coded bytes.
@@ -98,6 +113,7 @@ impl StepEncoder {
         StepEncoder {
             sharding,
             index: RunIndex::default(),
+            lookups: Some(Box::new([Lookup::default(); GROUP_PACKETS])),
             runs: Vec::new(),
             shards: Vec::new(),
             log: Vec::new(),
@@ -109,51 +125,55 @@ impl StepEncoder {
 
     /// Takes at most [`GROUP_PACKETS`] packets, in time order.
     pub fn add(&mut self, packets: &[Packet], step_start_us: u64) {
-        let hashes = &mut [0; GROUP_PACKETS][..packets.len()];
-        for (hash, packet) in hashes.iter_mut().zip(packets) {
-            *hash = self.index.hash(&packet.key);
+        let mut lookups = self.lookups.take().expect("it is put back");
+        let lookups_now = &mut lookups[..packets.len()];
+        for (lookup, packet) in lookups_now.iter_mut().zip(packets) {
+            lookup.key = packet.key.words();
+            lookup.hash = self.index.hash(&lookup.key);
         }
-        let guesses = &mut [0; GROUP_PACKETS][..packets.len()];
-        for (guess, &hash) in guesses.iter_mut().zip(&*hashes) {
-            *guess = self.index.guess(hash);
-        }
-        let fetch = |runs: &[OpenRun], number: usize| {
-            let run = runs.as_ptr().wrapping_add(number);
-            [0, 64, 128].into_iter().for_each(|line| prefetch(run.wrapping_byte_add(line)));
-        };
-        guesses.iter().take(LOOK_AHEAD).for_each(|&guess| fetch(&self.runs, guess));
-        for (at, (packet, &hash)) in packets.iter().zip(&*hashes).enumerate() {
-            if let Some(&guess) = guesses.get(at + LOOK_AHEAD) {
-                fetch(&self.runs, guess);
+        lookups_now.iter_mut().take(LOOK_AHEAD).for_each(|lookup| self.guess(lookup));
+        for (at, packet) in packets.iter().enumerate() {
+            if let Some(ahead) = lookups_now.get_mut(at + LOOK_AHEAD) {
+                self.guess(ahead);
             }
-            let number = self.index.find_or_add(hash, |run| self.runs[run].key.matches(&packet.key));
-            if number == self.runs.len() {
-                fetch(&self.runs, number + LOOK_AHEAD);
-                self.open(packet, step_start_us);
+            let lookup = &lookups_now[at];
+            match self.runs.get_mut(lookup.guess as usize) {
+                Some(run) if run.key.matches(&lookup.key) => {
+                    run.write(&packet.segment, step_start_us, &mut self.log)
+                }
+                _ => self.add_unguessed(packet, lookup, step_start_us),
             }
-            let run = &mut self.runs[number];
-            run.packets += 1;
-            run.model.write(
-                &packet.segment,
-                step_start_us,
-                &mut Tail { piece: &mut run.tail, log: &mut self.log },
-            );
         }
+        self.lookups = Some(lookups);
     }
 
     #[inline(always)]
-    fn open(&mut self, first: &Packet, step_start_us: u64) {
-        let number = self.runs.len() as u32;
-        self.shards.push(self.sharding.shard_of(&first.key));
+    fn guess(&self, lookup: &mut Lookup) {
+        lookup.guess = self.index.guess(lookup.hash);
+        self.fetch(lookup.guess as usize);
+    }
+
+    #[inline(always)]
+    fn fetch(&self, number: usize) {
+        let run = self.runs.as_ptr().wrapping_add(number);
+        [0, 64, 128].into_iter().for_each(|line| prefetch(run.wrapping_byte_add(line)));
+    }
+
+    #[inline(never)]
+    fn add_unguessed(&mut self, packet: &Packet, lookup: &Lookup, step_start_us: u64) {
+        let number = self.index.find_or_add(lookup.hash, |run| self.runs[run].key.matches(&lookup.key));
+        if let Some(run) = self.runs.get_mut(number) {
+            return run.write(&packet.segment, step_start_us, &mut self.log);
+        }
+        self.fetch(number + LOOK_AHEAD);
         // Field by field: a run that is put together first and then copied stalls the CPU.
         self.runs.push(OpenRun::BLANK);
-        let run = &mut self.runs[number as usize];
-        (run.key, run.tail.run) = (first.key, number);
-        run.model.write_opening(
-            &first.segment,
-            step_start_us,
-            &mut Tail { piece: &mut run.tail, log: &mut self.log },
-        );
+        let run = &mut self.runs[number];
+        (run.key, run.tail.run) = (lookup.key, number as u32);
+        let mut tail = Tail { piece: &mut run.tail, log: &mut self.log };
+        run.model.write_opening(&packet.segment, step_start_us, &mut tail);
+        run.write(&packet.segment, step_start_us, &mut self.log);
+        self.shards.push(self.sharding.shard_of(&packet.key));
     }
 
     /// The slices of the shards that have packets. Afterwards it is ready for the next step.
@@ -217,7 +237,7 @@ impl StepEncoder {
             }
             let run = &self.runs[number as usize];
             let bytes = run.tail.offset + u32::from(run.tail.len);
-            directory.write(run.packets, bytes, &run.key, &mut self.directory);
+            directory.write(run.packets, bytes, &run.key.key(), &mut self.directory);
             if run.tail.offset > 0 {
                 self.places[number as usize] = Place { slice, offset };
             }
