@@ -11,7 +11,7 @@ pub const SHARDS: usize = 64;
 /// Not keyed, for the same reason. It guards no table: those have random keys of their own.
 #[inline]
 fn shard_of(key: &FlowKey) -> usize {
-    let [first, second, third, _, last] = key.words().0;
+    let [first, second, third, _, last] = key.words().numbers();
     let mix = |hash: u64, word: u64| (hash.rotate_left(32) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let hash = [first, second ^ third.rotate_left(32), last, 0].into_iter().fold(0, mix);
     (hash >> (u64::BITS - SHARDS.ilog2())) as usize

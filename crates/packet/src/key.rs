@@ -75,17 +75,16 @@ impl FlowKey {
     /// [`FlowKey::of`] in place, from the source's and destination's bytes as headers have them.
     #[inline(always)]
     pub(crate) fn set_v4(&mut self, addresses: &[u8; 8], ports: &[u8; 4]) -> Side {
-        let (key, sender) =
-            sorted(addresses.as_chunks().0, ports, |&address| u32::from_be_bytes(address).into());
-        *self = FlowKey::V4(key);
-        sender
+        *self = FlowKey::V4([0; 12]);
+        let FlowKey::V4(key) = self else { unreachable!() };
+        sort_into(key, addresses.as_chunks().0, ports, |&address| u32::from_be_bytes(address).into())
     }
 
     #[inline(always)]
     pub(crate) fn set_v6(&mut self, addresses: &[u8; 32], ports: &[u8; 4]) -> Side {
-        let (key, sender) = sorted(addresses.as_chunks().0, ports, |&address| u128::from_be_bytes(address));
-        *self = FlowKey::V6(key);
-        sender
+        *self = FlowKey::V6([0; 36]);
+        let FlowKey::V6(key) = self else { unreachable!() };
+        sort_into(key, addresses.as_chunks().0, ports, |&address| u128::from_be_bytes(address))
     }
 
     #[inline(always)]
@@ -94,8 +93,8 @@ impl FlowKey {
         let (first, rest) = bytes.split_first_chunk().expect("a key is longer");
         let middle = rest.first_chunk::<24>().unwrap_or(&[0; 24]).as_chunks().0;
         let last = u32::from_le_bytes(*bytes.last_chunk().expect("a key is longer"));
-        let [a, b, c, d] = [*first, middle[0], middle[1], middle[2]].map(u64::from_le_bytes);
-        KeyWords([a, b, c, d, u64::from(last) | (bytes.len() as u64) << 32])
+        let last = u64::from(last) | (bytes.len() as u64) << 32;
+        KeyWords([*first, middle[0], middle[1], middle[2], last.to_le_bytes()])
     }
 
     #[inline]
@@ -117,11 +116,12 @@ impl FlowKey {
 
 /// Joins two endpoints, the lower first, without a branch on the direction, which no predictor can guess.
 #[inline(always)]
-fn sorted<const N: usize, const KEY: usize>(
+fn sort_into<const N: usize>(
+    key: &mut [u8],
     addresses: &[[u8; N]],
     ports: &[u8; 4],
     number: impl Fn(&[u8; N]) -> u128,
-) -> ([u8; KEY], Side) {
+) -> Side {
     let ports = ports.as_chunks::<2>().0;
     let (source, destination) = (number(&addresses[0]), number(&addresses[1]));
     let high_sent = if source == destination {
@@ -130,33 +130,47 @@ fn sorted<const N: usize, const KEY: usize>(
     } else {
         source > destination
     };
-    let mut key = [0; KEY];
-    for (half, end) in key.chunks_exact_mut(N + 2).zip([high_sent, !high_sent].map(usize::from)) {
+    let low = usize::from(high_sent);
+    for (half, end) in key.chunks_exact_mut(N + 2).zip([low, low ^ 1]) {
         half[..N].copy_from_slice(&addresses[end]);
         half[N..].copy_from_slice(&ports[end]);
     }
-    (key, if high_sent { Side::High } else { Side::Low })
+    if high_sent { Side::High } else { Side::Low }
 }
 
 /// A key of either family in one shape, so that hashing and comparing need no branch on the family:
 /// its first 8 bytes, the next 24 or zeros, and its last 4 with its length.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct KeyWords(pub [u64; 5]);
+#[derive(Clone, Copy, Debug)]
+pub struct KeyWords([[u8; 8]; 5]);
 
 impl KeyWords {
+    /// No key has these.
+    pub const BLANK: KeyWords = KeyWords([[0; 8]; 5]);
+
     #[inline(always)]
-    pub fn matches(&self, other: &KeyWords) -> bool {
-        self.0.iter().zip(&other.0).fold(0, |differences, (a, b)| differences | a ^ b) == 0
+    pub fn numbers(&self) -> [u64; 5] {
+        let [a, b, c, d, e] = self.0;
+        let number = u64::from_le_bytes;
+        [number(a), number(b), number(c), number(d), number(e)]
     }
 
     #[inline(always)]
-    pub fn key(&self) -> FlowKey {
-        fn join<const N: usize>(words: &[u64; 5]) -> [u8; N] {
-            let mut key = [0; N];
-            key[..N - 4].copy_from_slice(&words.map(u64::to_le_bytes).as_flattened()[..N - 4]);
-            key[N - 4..].copy_from_slice(&(words[4] as u32).to_le_bytes());
-            key
-        }
-        if self.0[4] >> 32 == 12 { FlowKey::V4(join(&self.0)) } else { FlowKey::V6(join(&self.0)) }
+    pub fn matches(&self, other: &KeyWords) -> bool {
+        self.numbers().into_iter().zip(other.numbers()).all(|(a, b)| a == b)
+    }
+
+    /// The key's bytes, if it is an IPv6 key.
+    #[inline(always)]
+    pub fn v6(&self) -> Option<&[u8; 36]> {
+        self.0.as_flattened().first_chunk().filter(|key| usize::from(self.0[4][4]) == key.len())
+    }
+
+    /// The key's bytes, supposing that it is an IPv4 key.
+    #[inline(always)]
+    pub fn v4(&self) -> [u8; 12] {
+        let mut key = [0; 12];
+        key[..8].copy_from_slice(&self.0[0]);
+        key[8..].copy_from_slice(&self.0[4][..4]);
+        key
     }
 }

@@ -12,27 +12,30 @@ pub struct Packet {
 }
 
 /// One sighting of a TCP segment. Fields that its `marks` do not announce are zero.
+///
+/// The order of the fields is fixed so that the slice encoder can load several at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
 pub struct Segment {
     /// Capture time in microseconds since the Unix epoch. It never decreases within one tap.
     pub time_us: u64,
     pub seq: u32,
     pub ack: u32,
-    /// Payload bytes. Merged frames can exceed 64 KiB.
-    pub len: u32,
     pub ts_val: u32,
     pub ts_ecr: u32,
+    /// Payload bytes. Merged frames can exceed 64 KiB.
+    pub len: u32,
+    /// The window as sent, unscaled.
+    pub window: u16,
+    pub flags: Flags,
+    pub ttl: u8,
     /// The first SACK block.
     pub sack_start: u32,
     pub sack_end: u32,
-    /// The window as sent, unscaled.
-    pub window: u16,
-    /// Zero in IPv6.
-    pub ip_id: u16,
     /// The MSS option of a SYN or SYN-ACK; zero if absent.
     pub mss: u16,
-    pub ttl: u8,
-    pub flags: Flags,
+    /// Zero in IPv6.
+    pub ip_id: u16,
     pub marks: Marks,
     pub sender: Side,
 }

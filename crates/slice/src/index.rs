@@ -43,7 +43,7 @@ impl RunIndex {
     #[inline(always)]
     pub fn hash(&self, key: &KeyWords) -> u32 {
         let mut hasher = self.seed.build_hasher();
-        key.0.into_iter().for_each(|word| hasher.write_u64(word));
+        key.numbers().into_iter().for_each(|word| hasher.write_u64(word));
         let hash = hasher.finish() as u32 | 1 << 31;
         prefetch(self.slots.as_ptr().wrapping_add(hash as usize & (self.slots.len() - 1)));
         hash

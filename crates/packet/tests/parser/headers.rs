@@ -91,6 +91,20 @@ fn agrees_with_etherparse_on_random_frames() {
     }
 }
 
+/// A service tag sends a frame the long way through the parser.
+#[test]
+fn the_short_way_for_plain_frames_agrees_with_the_long_way_on_damaged_ones() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for _ in 0..100_000 {
+        let mut plain = random_frame(&mut rng);
+        let at = rng.random_range(12..plain.len().min(90));
+        plain[at] = if rng.random() { 0 } else { plain[at] ^ 1 << rng.random_range(0..8) };
+        let tagged = [&plain[..12], &[0x88, 0xa8, 0, 1], &plain[12..]].concat();
+        let snap_len = rng.random_range(12..120).min(plain.len());
+        assert_eq!(parse_first(snap_len, &plain), parse_first(snap_len + 4, &tagged), "{plain:02x?}");
+    }
+}
+
 #[test]
 fn ipv4_options_and_ipv6_extensions_are_stepped_over() {
     let segment = tcp(&TIMESTAMPS, 30);

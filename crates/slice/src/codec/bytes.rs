@@ -8,15 +8,13 @@ pub trait Output {
     fn write<const N: usize>(&mut self, write: impl FnOnce(&mut [u8; N]) -> usize);
 
     #[inline(always)]
-    fn varint(&mut self, mut value: u32) {
-        self.write::<5>(|room| {
-            let mut len = 1;
-            while value >= 0x80 && len < 5 {
-                room[len - 1] = value as u8 | 0x80;
-                (value, len) = (value >> 7, len + 1);
-            }
-            room[len - 1] = value as u8;
-            len
+    fn varint(&mut self, value: u32) {
+        self.write::<8>(|room| {
+            let value = u64::from(value);
+            let spread = (0..5).fold(0, |spread, at| spread | (value & 0x7f << (7 * at)) << at);
+            let last = (spread | 1).ilog2() / 8;
+            *room = (spread | 0x8080_8080 & ((1 << (8 * last)) - 1)).to_le_bytes();
+            last as usize + 1
         });
     }
 }

@@ -1,6 +1,6 @@
 //! A slice's list of runs: each one's size and key.
 
-use crosstap_packet::FlowKey;
+use crosstap_packet::{FlowKey, KeyWords};
 
 use super::bytes::{FieldReader, Fields, Output, read_varint};
 
@@ -23,15 +23,15 @@ pub struct Directory {
 
 impl Directory {
     #[inline(always)]
-    pub fn write(&mut self, packets: u32, bytes: u32, key: &FlowKey, out: &mut impl Output) {
-        out.varint(packets << 1 | u32::from(matches!(key, FlowKey::V6(_))));
+    pub fn write(&mut self, packets: u32, bytes: u32, key: &KeyWords, out: &mut impl Output) {
+        out.varint(packets << 1 | u32::from(key.v6().is_some()));
         out.varint(bytes);
-        match key {
-            FlowKey::V4(key) => out.write(|room| {
-                *room = *key;
-                key.len()
+        match key.v6() {
+            None => out.write(|room| {
+                *room = key.v4();
+                room.len()
             }),
-            FlowKey::V6(key) => out.write::<V6_BYTES>(|room| {
+            Some(key) => out.write::<V6_BYTES>(|room| {
                 let mut fields = Fields::new(room, 0);
                 for side in 0..2 {
                     let (words, port) = key[18 * side..][..18].as_chunks::<4>();

@@ -45,7 +45,7 @@ impl Encoder {
 pub struct StepEncoder {
     sharding: Sharding,
     index: RunIndex,
-    lookups: Option<Box<[Lookup; GROUP_PACKETS]>>,
+    lookups: Vec<Lookup>,
     runs: Vec<OpenRun>,
     /// Each run's shard.
     shards: Vec<u16>,
@@ -57,7 +57,6 @@ pub struct StepEncoder {
 }
 
 /// A packet on its way to its run.
-#[derive(Clone, Copy, Default)]
 struct Lookup {
     key: KeyWords,
     hash: u32,
@@ -77,14 +76,14 @@ impl OpenRun {
     const BLANK: OpenRun = OpenRun {
         model: Model::BLANK,
         packets: 0,
-        key: KeyWords([0; 5]),
+        key: KeyWords::BLANK,
         tail: Piece { bytes: [0; PIECE_BYTES], len: 0, run: 0, offset: 0 },
     };
 
     #[inline(always)]
     fn write(&mut self, segment: &Segment, step_start_us: u64, log: &mut Vec<Piece>) {
         self.packets += 1;
-        self.model.write(segment, step_start_us, &mut Tail { piece: &mut self.tail, log });
+        self.model.write(segment, step_start_us, Tail { piece: &mut self.tail, log });
     }
 }
 
@@ -113,7 +112,7 @@ impl StepEncoder {
         StepEncoder {
             sharding,
             index: RunIndex::default(),
-            lookups: Some(Box::new([Lookup::default(); GROUP_PACKETS])),
+            lookups: Vec::new(),
             runs: Vec::new(),
             shards: Vec::new(),
             log: Vec::new(),
@@ -125,18 +124,18 @@ impl StepEncoder {
 
     /// Takes at most [`GROUP_PACKETS`] packets, in time order.
     pub fn add(&mut self, packets: &[Packet], step_start_us: u64) {
-        let mut lookups = self.lookups.take().expect("it is put back");
-        let lookups_now = &mut lookups[..packets.len()];
-        for (lookup, packet) in lookups_now.iter_mut().zip(packets) {
-            lookup.key = packet.key.words();
-            lookup.hash = self.index.hash(&lookup.key);
+        let mut lookups = std::mem::take(&mut self.lookups);
+        lookups.clear();
+        lookups.extend(packets.iter().map(|packet| {
+            let key = packet.key.words();
+            Lookup { key, hash: self.index.hash(&key), guess: 0 }
+        }));
+        // In a loop of their own the fetches' page walks overlap. Spread over the next loop, they would not.
+        for lookup in &mut lookups {
+            lookup.guess = self.index.guess(lookup.hash);
+            self.fetch(lookup.guess as usize);
         }
-        lookups_now.iter_mut().take(LOOK_AHEAD).for_each(|lookup| self.guess(lookup));
-        for (at, packet) in packets.iter().enumerate() {
-            if let Some(ahead) = lookups_now.get_mut(at + LOOK_AHEAD) {
-                self.guess(ahead);
-            }
-            let lookup = &lookups_now[at];
+        for (packet, lookup) in packets.iter().zip(&lookups) {
             match self.runs.get_mut(lookup.guess as usize) {
                 Some(run) if run.key.matches(&lookup.key) => {
                     run.write(&packet.segment, step_start_us, &mut self.log)
@@ -144,13 +143,7 @@ impl StepEncoder {
                 _ => self.add_unguessed(packet, lookup, step_start_us),
             }
         }
-        self.lookups = Some(lookups);
-    }
-
-    #[inline(always)]
-    fn guess(&self, lookup: &mut Lookup) {
-        lookup.guess = self.index.guess(lookup.hash);
-        self.fetch(lookup.guess as usize);
+        self.lookups = lookups;
     }
 
     #[inline(always)]
@@ -169,10 +162,9 @@ impl StepEncoder {
         // Field by field: a run that is put together first and then copied stalls the CPU.
         self.runs.push(OpenRun::BLANK);
         let run = &mut self.runs[number];
-        (run.key, run.tail.run) = (lookup.key, number as u32);
-        let mut tail = Tail { piece: &mut run.tail, log: &mut self.log };
-        run.model.write_opening(&packet.segment, step_start_us, &mut tail);
-        run.write(&packet.segment, step_start_us, &mut self.log);
+        (run.key, run.packets, run.tail.run) = (lookup.key, 1, number as u32);
+        let tail = Tail { piece: &mut run.tail, log: &mut self.log };
+        run.model.write_first(&packet.segment, step_start_us, tail);
         self.shards.push(self.sharding.shard_of(&packet.key));
     }
 
@@ -197,7 +189,10 @@ impl StepEncoder {
             }
             let place = self.places[piece.run as usize];
             let bytes = &mut slices[place.slice as usize].1.0[(place.offset + piece.offset) as usize..];
-            bytes[..piece.len.into()].copy_from_slice(&piece.bytes[..piece.len.into()]);
+            // A piece in the log is nearly full, so two copies of a fixed size cover it.
+            for start in [0, usize::from(piece.len) - 32] {
+                bytes[start..][..32].copy_from_slice(&piece.bytes[start..][..32]);
+            }
         }
         self.index.reset(self.runs.len());
         recycle(&mut self.runs);
@@ -237,7 +232,7 @@ impl StepEncoder {
             }
             let run = &self.runs[number as usize];
             let bytes = run.tail.offset + u32::from(run.tail.len);
-            directory.write(run.packets, bytes, &run.key.key(), &mut self.directory);
+            directory.write(run.packets, bytes, &run.key, &mut self.directory);
             if run.tail.offset > 0 {
                 self.places[number as usize] = Place { slice, offset };
             }
@@ -279,14 +274,17 @@ struct Tail<'a> {
 impl Output for Tail<'_> {
     #[inline(always)]
     fn write<const N: usize>(&mut self, write: impl FnOnce(&mut [u8; N]) -> usize) {
-        if usize::from(self.piece.len) > PIECE_BYTES - N {
+        let mut len = usize::from(self.piece.len);
+        if len > PIECE_BYTES - N {
             spill(self.piece, self.log);
+            len = 0;
         }
-        let room = self.piece.bytes[self.piece.len.into()..].first_chunk_mut().expect("room was made");
-        self.piece.len += write(room) as u8;
+        let room = self.piece.bytes[len..].first_chunk_mut().expect("room was made");
+        self.piece.len = (len + write(room)) as u8;
     }
 }
 
+#[cold]
 #[inline(never)]
 fn spill(piece: &mut Piece, log: &mut Vec<Piece>) {
     log.push(*piece);
