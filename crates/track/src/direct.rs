@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use crosstap_packet::prefetch;
-use crosstap_packet::{FlowKey, Packet, TapId};
+use crosstap_packet::{Packet, TapId};
 use crosstap_record::Record;
 use crosstap_slice::RunIndex;
 use crosstap_tcp::Sighting;
 
 use crate::Tracker;
+use crate::pipeline::LookUp;
 
 /// How many packets ahead memory is fetched.
 const LOOK_AHEAD: usize = 20;
@@ -25,7 +26,7 @@ pub struct PacketScratch {
 
 /// Keys are listed in the order of their first packets.
 struct Key {
-    hash: u64,
+    look_up: LookUp,
     first_packet: u32,
     /// The number of its packets, and later where they end among all packets sorted by key.
     end: u32,
@@ -44,10 +45,11 @@ impl Tracker {
         self.books.clock_us = self.books.clock_us.max(step.end);
         let mut sightings = self.sort_by_key(packets, scratch);
         let PacketScratch { keys, slots, .. } = scratch;
+        self.forecast(keys, |key| (&packets[key.first_packet as usize].1.key, &mut key.look_up));
         let mut start = 0;
         self.absorb_keys(
             keys.len(),
-            |at| (&packets[keys[at].first_packet as usize].1.key, keys[at].hash),
+            |at| (&packets[keys[at].first_packet as usize].1.key, keys[at].look_up),
             |at, absorb| {
                 let run = &mut sightings
                     [std::mem::replace(&mut start, keys[at].end) as usize..keys[at].end as usize];
@@ -82,11 +84,8 @@ impl Tracker {
             let same = |key: usize| packets[keys[key].first_packet as usize].1.key.words().matches(&words);
             let key = index.find_or_add(index.hash(&words), same);
             if key == keys.len() {
-                let hash = match &packet.key {
-                    FlowKey::V4(key) => self.books.hasher.hash(key),
-                    FlowKey::V6(key) => self.books.hasher.hash(key),
-                };
-                keys.push(Key { hash, first_packet: at as u32, end: 0 });
+                let look_up = LookUp { hash: self.hash(&packet.key), ..LookUp::default() };
+                keys.push(Key { look_up, first_packet: at as u32, end: 0 });
             }
             keys[key].end += 1;
             key_of.push(key as u32);

@@ -6,6 +6,7 @@ use crosstap_tcp::{Connection, Fit, HalfOpen, Sighting};
 
 use crate::books::{Books, Cause, Sink};
 use crate::entry::{Compact, Entry, Full, LANES, State, flow_key, only};
+use crate::pipeline::LookUp;
 use crate::store::{Moved, Store, in_table, is_compact};
 
 /// A certain fit ends the search, but not before this many of the newest connections have been asked:
@@ -38,11 +39,11 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         books: &'a mut Books,
         out: Sink<'a, 'b>,
         key: &'a [u8; N],
-        hash: u64,
+        LookUp { hash, forecast }: LookUp,
         slots: &'a mut Vec<u32>,
     ) -> Self {
         slots.clear();
-        store.find(key, hash, |slot| slots.push(slot));
+        store.find_forecast(key, hash, forecast, |slot| slots.push(slot));
         let mut family = Family { store, books, out, key, hash, slots };
         if family.slots.len() > 1 {
             family.sort();

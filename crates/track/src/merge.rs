@@ -9,7 +9,8 @@ use crate::Tracker;
 use crate::books::Sink;
 use crate::cpu::{prefetch, prefetch_bytes, same_key};
 use crate::interleave::Interleaver;
-use crate::pipeline::STAGE;
+use crate::pipeline::{LookUp, STAGE};
+use crate::store::{Forecast, is_compact};
 
 /// Covers a short run. The processor's own prefetcher takes over in a long one.
 const RUN_PREFETCH_BYTES: usize = 65;
@@ -39,7 +40,7 @@ struct Listed<'a> {
 /// The runs of one key, as a chain in tap order.
 #[derive(Clone, Copy, Default)]
 struct Group {
-    hash: u64,
+    look_up: LookUp,
     first: u32,
     last: u32,
     /// Equal for keys that have equally many runs of like lengths.
@@ -47,6 +48,16 @@ struct Group {
 }
 
 impl Group {
+    #[inline]
+    fn class(&self) -> usize {
+        let kind = match self.look_up.forecast {
+            Forecast::Absent => 0,
+            Forecast::Only(slot) => 1 + usize::from(is_compact(slot)),
+            Forecast::Several => 3,
+        };
+        kind << 8 | usize::from(self.shape)
+    }
+
     #[inline]
     fn add(&mut self, at: usize, run: &Run) {
         const LONG: u8 = 5;
@@ -82,6 +93,8 @@ impl Tracker {
         }
         for listed in &mut lists {
             self.group(listed, scratch);
+            let key = &listed.first().map_or(FlowKey::default(), |listed| listed.run.key);
+            self.forecast(&mut scratch.groups, |group| (key, &mut group.look_up));
             sort_by_shape(scratch);
             self.absorb_groups(listed, scratch, out);
         }
@@ -96,7 +109,7 @@ impl Tracker {
         };
         self.absorb_keys(
             groups.len(),
-            |at| (&listed[groups[at].first as usize].run.key, groups[at].hash),
+            |at| (&listed[groups[at].first as usize].run.key, groups[at].look_up),
             |at, absorb| {
                 if let Some(ahead) = groups.get(at + 4 * STAGE) {
                     prefetch(&listed[ahead.first as usize]);
@@ -118,22 +131,23 @@ impl Tracker {
         by_key.resize(mask + 1, NONE);
         groups.clear();
         for run in 0..listed.len() {
-            let hash = match &listed[run].run.key {
-                FlowKey::V4(key) => self.books.hasher.hash(key),
-                FlowKey::V6(key) => self.books.hasher.hash(key),
-            };
+            let hash = self.hash(&listed[run].run.key);
             let mut at = hash as usize & mask;
             loop {
                 match groups.get_mut(by_key[at] as usize) {
                     None => {
                         by_key[at] = groups.len() as u32;
                         groups
-                            .push_mut(Group { hash, first: run as u32, ..Group::default() })
+                            .push_mut(Group {
+                                look_up: LookUp { hash, ..LookUp::default() },
+                                first: run as u32,
+                                ..Group::default()
+                            })
                             .add(run, &listed[run].run);
                         break;
                     }
                     Some(group)
-                        if group.hash == hash
+                        if group.look_up.hash == hash
                             && is_same(&listed[group.last as usize].run.key, &listed[run].run.key) =>
                     {
                         listed[group.last as usize].next = run as u32;
@@ -161,13 +175,13 @@ fn sort_by_shape(Scratch { groups, spare_groups, .. }: &mut Scratch) {
     if groups.len() < MIN_SORTED_KEYS {
         return;
     }
-    let mut places = [0; 256];
-    groups.iter().for_each(|group| places[usize::from(group.shape)] += 1);
+    let mut places = [0u32; 1024];
+    groups.iter().for_each(|group| places[group.class()] += 1);
     places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
     spare_groups.resize(groups.len(), Group::default());
     for group in &*groups {
-        let place = &mut places[usize::from(group.shape)];
-        spare_groups[*place] = *group;
+        let place = &mut places[group.class()];
+        spare_groups[*place as usize] = *group;
         *place += 1;
     }
     std::mem::swap(groups, spare_groups);

@@ -61,6 +61,15 @@ impl Stored for Full {
     }
 }
 
+/// The slots that the index had for a hash at the start of a step. Entries may have moved or left since.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Forecast {
+    #[default]
+    Absent,
+    Only(u32),
+    Several,
+}
+
 /// What a removal did to slot numbers: the entry that was at `from` is now at `to`.
 #[derive(Clone, Copy)]
 pub(crate) struct Moved {
@@ -80,22 +89,58 @@ impl<const N: usize> Store<N> {
         self.index.prefetch(hash);
     }
 
-    /// The second stage of a look-up. Returns a slot that is worth a third.
     #[inline]
-    pub fn prefetch_entries(&self, hash: u64) -> Option<u32> {
-        let mut full = None;
-        self.index.candidates(hash, |slot| {
-            in_table!(&self.tables, slot, |table| prefetch(table.get(slot)));
-            full = if is_compact(slot) { full } else { Some(slot) };
-        });
-        full
+    pub fn forecast(&self, hash: u64) -> Forecast {
+        let (mut candidates, mut last) = (0, 0);
+        self.index.candidates(hash, |slot| (candidates, last) = (candidates + 1, slot));
+        match candidates {
+            0 => Forecast::Absent,
+            1 => Forecast::Only(last),
+            _ => Forecast::Several,
+        }
     }
 
-    /// The third stage of a look-up.
+    /// Starts loading what is needed to find where a key's entries are, or will go.
     #[inline]
-    pub fn prefetch_boxes(&self, slot: u32) {
-        if slot < self.tables.full.next_slot() {
-            self.tables.full.get(slot).state.prefetch_boxes();
+    pub fn prefetch_place(&self, hash: u64, forecast: Forecast) {
+        match forecast {
+            Forecast::Only(slot) => in_table!(&self.tables, slot, |table| table.prefetch_page(slot)),
+            _ => self.index.prefetch(hash),
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_entries(&self, hash: u64, forecast: Forecast) {
+        let fetch = |slot| in_table!(&self.tables, slot, |table| table.try_get(slot).map_or((), prefetch));
+        match forecast {
+            Forecast::Absent => {}
+            Forecast::Only(slot) => fetch(slot),
+            Forecast::Several => self.index.candidates(hash, fetch),
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_boxes(&self, forecast: Forecast) {
+        if let Forecast::Only(slot) = forecast
+            && !is_compact(slot)
+            && let Some(entry) = self.tables.full.try_get(slot)
+        {
+            entry.state.prefetch_boxes();
+        }
+    }
+
+    /// As [`find`](Self::find), for a key that has gained no connection since the `forecast`.
+    #[inline]
+    pub fn find_forecast(&self, key: &[u8; N], hash: u64, forecast: Forecast, mut visit: impl FnMut(u32)) {
+        let holds_key = |slot| {
+            in_table!(&self.tables, slot, |table| table
+                .try_get(slot)
+                .is_some_and(|entry| same_key(&entry.key, key)))
+        };
+        match forecast {
+            Forecast::Absent => {}
+            Forecast::Only(slot) if holds_key(slot) => visit(slot),
+            _ => self.find(key, hash, visit),
         }
     }
 

@@ -76,6 +76,20 @@ impl<const N: usize, S: State> Table<N, S> {
         &self.pages[page].entries[at]
     }
 
+    #[inline]
+    pub fn try_get(&self, slot: u32) -> Option<&Entry<N, S>> {
+        let (page, at) = Self::locate(slot);
+        self.pages.get(page)?.entries.get(at)
+    }
+
+    /// Starts loading the header of a slot's page.
+    #[inline]
+    pub fn prefetch_page(&self, slot: u32) {
+        if let Some(page) = self.pages.get(Self::locate(slot).0) {
+            prefetch(page);
+        }
+    }
+
     /// Changes an entry, and keeps the page's summary true.
     #[inline]
     pub fn update<R>(&mut self, slot: u32, change: impl FnOnce(&mut Entry<N, S>) -> R) -> R {
