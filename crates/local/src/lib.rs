@@ -218,7 +218,7 @@ impl LocalCluster {
 
 /// A socket that is bound but does not listen keeps the kernel from giving its port to anyone else, while
 /// a node that asks for that port can still have it, also after a restart.
-fn reserve_port() -> std::io::Result<TcpSocket> {
+pub fn reserve_port() -> std::io::Result<TcpSocket> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
     socket.bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;

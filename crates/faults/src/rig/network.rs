@@ -1,7 +1,6 @@
 //! Where the processes of a run live: all on loopback, or each in a network namespace behind a router.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::Command;
 
@@ -15,7 +14,7 @@ pub const TAPS: &str = "taps";
 const PORT: u16 = 7400;
 
 pub enum Network {
-    /// Sockets that are bound but do not listen keep the nodes' ports from other programs.
+    /// With the nodes' ports, which stay reserved while a node is down.
     Loopback(Vec<TcpSocket>),
     /// This process is the router, and so reaches every host whatever is cut.
     Routed { hosts: u8 },
@@ -24,9 +23,8 @@ pub enum Network {
 impl Network {
     /// Needs namespaces of its own for network and mounts, as `unshare` makes them.
     pub fn routed() -> anyhow::Result<Network> {
-        let interfaces = fs::read_to_string("/proc/net/dev")?.matches(':').count();
         let has_routes = fs::read_to_string("/proc/net/route")?.lines().count() > 1;
-        ensure!(interfaces > 0 && !has_routes, "this is not a fresh network namespace");
+        ensure!(!has_routes, "this is not a fresh network namespace");
         shell("mount -t tmpfs run /run")?;
         shell("ip link set lo up")?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
@@ -39,9 +37,7 @@ impl Network {
     pub fn add_host(&mut self, name: &str) -> anyhow::Result<String> {
         match self {
             Network::Loopback(ports) => {
-                let socket = TcpSocket::new_v4()?;
-                socket.set_reuseaddr(true)?;
-                socket.bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
+                let socket = crosstap_local::reserve_port()?;
                 let address = socket.local_addr()?;
                 ports.push(socket);
                 Ok(address.to_string())

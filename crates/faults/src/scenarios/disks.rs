@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use crosstap_agent::wall_us;
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::status::Status;
 use crosstap_config::FILE_NAME;
 use rustix::process::Signal;
 
@@ -149,10 +151,36 @@ pub fn sink_outage(rig: &mut Rig, dying: Option<Role>) -> anyhow::Result<()> {
 }
 
 pub fn sink_read_only(rig: &mut Rig) -> anyhow::Result<()> {
+    sink_read_only_and(rig, |_| Ok(()))
+}
+
+/// A node takes its outbox's limit from the space that is free when it starts.
+pub fn outbox_full(rig: &mut Rig) -> anyhow::Result<()> {
+    let resize = |rig: &Rig, node: &str, size: &str| {
+        run(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(rig.data_dir(node)))
+    };
+    for node in rig.nodes() {
+        rig.process(&node).stop()?;
+        resize(rig, &node, "4m")?;
+    }
+    for node in rig.nodes() {
+        rig.process(&node).start()?;
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    rig.nodes().iter().try_for_each(|node| resize(rig, node, "256m"))?;
+    sink_read_only_and(rig, |rig| {
+        let is_held =
+            |status: &Status| status.outbox_files > 0 && status.committed_us + 6 * SECOND < wall_us();
+        rig.wait_for("push back on its taps", is_held).map(drop)
+    })
+}
+
+fn sink_read_only_and(rig: &Rig, meanwhile: impl FnOnce(&Rig) -> anyhow::Result<()>) -> anyhow::Result<()> {
     let sink = &rig.config.sink;
     rig.at(FAULT_AT);
     let from_us = rig.fault("the sink's directory is read-only for 25 s")?;
     run(Command::new("mount").args(["-o", "bind,ro", sink, sink]))?;
+    meanwhile(rig)?;
     rig.at(FAULT_AT + 25);
     run(Command::new("umount").args(["--lazy", sink]))?;
     rig.note(Note::Outage { from_us, until_us: wall_us() })
