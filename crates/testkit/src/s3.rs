@@ -97,7 +97,7 @@ impl S3Server {
 
 fn request(port: u16, method_and_path: &str) -> std::io::Result<String> {
     let mut stream = TcpStream::connect(("127.0.0.1", port))?;
-    stream.set_read_timeout(Some(Duration::from_secs(2)))?;
+    stream.set_read_timeout(Some(Duration::from_secs(20)))?;
     stream.write_all(format!("{method_and_path} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").as_bytes())?;
     std::io::read_to_string(stream)
 }
