@@ -43,8 +43,35 @@ It found one bug, the [trailing node](commit-and-failover.md). It missed those t
 | missed | because |
 |---|---|
 | offers flooding a node's queue | handling a message takes no simulated time |
-| an added tap's first slices | its scenarios neither add nor retire taps |
+| an added tap's first slices | its scenarios neither added nor retired taps |
 | damaged second copies going unnoticed | it loses one disk a run, and this needs a second failure after the first |
 | a restarted voter waiting for one that is down | the model's voters vote at once |
 
 So it is good at interleavings and blind to cost, and it does not replace the [fault tests](fault-test-findings.md).
+
+## A second family of seeds
+
+The first family varies what happens to nodes, and hardly what happens to taps. A review of the cluster's logic listed
+what it never does, and seeds from 1,000,000 on do those things. They are a family apart so that the old seeds replay as
+they did. Of the first 500, 18 failed.
+
+| bug | shown by | fix |
+|---|---|---|
+| A new agent for a broken tap declared it anew, from above every shard. The time in between had no packets and no gap. | 1000217, SilentlyWrong | The tap stays declared, and the new feed takes over. |
+| A retired file tap had sent far ahead. Added again, it was refused that time, with no gap. | 1000073, SilentlyWrong | A node starts over if it has received past a tap's new start, not only if it has analysed past it. |
+| `add-tap` just after `retire-tap` said "declared" and changed nothing. | a test of the ledger | It is refused until every shard is past the tap's end. |
+| A live tap died between announcing its end and the ledger having it. It was waived up to its end and then waited for. | 1000431, 140 s late | It is missing like any other. |
+| When the last live tap ended while another was absent, the clock fell back to the committed position. | 1000104, 30.07 s | The last reading carries on. |
+| A feed that broke off exactly on a grid line, last of all, left no gap. | a test of the coverage | A gap of one microsecond marks the open connections. |
+| A trailing node that cannot commit, as in a sink outage, cannot shed shards, so its handicap grew without end: 3,598 in an hour, which takes 20 hours to work off. | a test of the handicaps | Only what it has shed adds up. |
+
+The three with tests of their own were found by reading. The default `idle-timeout` mostly hides the first bug from live traffic, since
+its 18 s of partial records cover a hole of about 7 s; most of the seeds that caught it have one of 2 s.
+
+Seven later failures were the checkers' own. Four were `idle` against `end_of_feed` after an order had moved the end of
+all feeds into the past, one a slow run taken for a stuck one, and one a constant that assumed the default idle timeout.
+The seventh, 1004899, is allowed by the promise but worth knowing: a tap on a narrow link was never given up on. Two
+healthy nodes in turn were fenced as deaf to it, and each failover excused its backlog.
+
+We also expected batches of 1 ms to starve on a credit of 48 offers between sites. They did not at this light load, where
+one offer covers much quiet time. Dense traffic was not tried.
