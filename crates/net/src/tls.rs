@@ -28,6 +28,10 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The kernel would queue megabytes. On a busy link a heartbeat behind them arrives seconds old.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 256 << 10;
 /// In TLS 1.3 the client finishes before the server has judged it, so the server says what it decided.
 const ADMITTED: u8 = 1;
 const REFUSED: u8 = 0;
@@ -150,6 +154,8 @@ fn tune(socket: TcpStream) -> io::Result<TcpStream> {
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
     )?;
     options.set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT))?;
+    #[cfg(target_os = "linux")]
+    options.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     Ok(socket)
 }
 
