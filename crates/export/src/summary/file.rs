@@ -7,7 +7,7 @@ use super::{HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Summary, T
 use crate::{ExportFile, FormatError, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 2;
+const VERSION: u8 = 1;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
