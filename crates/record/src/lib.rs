@@ -105,7 +105,6 @@ text_enum!(PartialReason {
     Evicted = "evicted",
     AfterEviction = "after_eviction",
     Overflow = "overflow",
-    ClockStep = "clock_step",
     StateLost = "state_lost",
 });
 
