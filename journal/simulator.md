@@ -63,9 +63,10 @@ they did. Of the first 500, 18 failed.
 | A live tap died between announcing its end and the ledger having it. It was waived up to its end and then waited for. | 1000431, 140 s late | It is missing like any other. |
 | When the last live tap ended while another was absent, the clock fell back to the committed position. | 1000104, 30.07 s | The last reading carries on. |
 | A feed that broke off exactly on a grid line, last of all, left no gap. | a test of the coverage | A gap of one microsecond marks the open connections. |
-| A trailing node that cannot commit, as in a sink outage, cannot shed shards, so its handicap grew without end: 3,598 in an hour, which takes 20 hours to work off. | a test of the handicaps | Only what it has shed adds up. |
+| A trailing node that cannot commit, as in a sink outage, cannot shed shards, so its handicap grew without end: to 3,598 in an hour, which takes 20 hours to work off. | a test of the handicaps | Only what it has shed adds up. |
+| A waiver covers all earlier time. A tap that stalled for 7 s while a sink outage held the shards back was refused slices from up to 15 s before the stall, which it had kept. | a fixed scenario | A node does not use the waiver of a tap that it hears again. |
 
-The three with tests of their own were found by reading. The default `idle-timeout` mostly hides the first bug from live traffic, since
+The four without a seed were found by reading. The default `idle-timeout` mostly hides the first bug from live traffic, since
 its 18 s of partial records cover a hole of about 7 s; most of the seeds that caught it have one of 2 s.
 
 Seven later failures were the checkers' own. Four were `idle` against `end_of_feed` after an order had moved the end of

@@ -27,3 +27,41 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Figures, Violation> {
     check::promises(&mut world)?;
     Ok(world.figures)
 }
+
+#[cfg(test)]
+mod tests {
+    use crosstap_cluster::settings::SECOND;
+    use crosstap_cluster::tap::Verdict;
+
+    use super::*;
+    use crate::scenario::{Fault, Kind};
+
+    #[test]
+    fn a_tap_that_stalls_while_the_cluster_pushes_back_keeps_its_earlier_packets() {
+        let fault = |kind, at: u64, length: u64| Fault {
+            at_us: at * SECOND,
+            for_us: length * SECOND,
+            kind,
+            node: None,
+            tap: 0,
+        };
+        for seed in 0..4 {
+            let mut scenario = Scenario {
+                profile: format!("carrier,packets=20,data=30%,seed={seed},taps=3,pps=150,duration=80s"),
+                cramped: true,
+                storm: true,
+                faults: vec![fault(Kind::SinkOutage, 10, 60), fault(Kind::TapStall, 55, 7)],
+                ..Scenario::calm(seed, 3, 3, 8)
+            };
+            (scenario.tuning.outbox_bytes, scenario.tuning.memory_bytes) = (5000, 150_000);
+            let workload = workload::Workload::new(&scenario);
+            let mut world = world::World::new(&scenario, &workload, false);
+            world.run().unwrap();
+            check::promises(&mut world).unwrap();
+            let answers = world.agents.iter().flat_map(|agent| &agent.answers);
+            let refused = answers.filter(|answer| answer.verdict == Verdict::Refused);
+            let earliest_us = refused.map(|answer| answer.step_us).min().unwrap_or(u64::MAX);
+            assert!(earliest_us >= world.capture_time_us(54 * SECOND), "seed {seed}: {earliest_us}");
+        }
+    }
+}

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use commit::InFlight;
 use copies::Copies;
 use crosstap_export::{Labels, PrefixGroups};
+use crosstap_packet::TapId;
 use fetch::Fetcher;
 use io::Context;
 pub use io::{BundleId, Input, LinkId, Output, RequestId};
@@ -67,6 +68,9 @@ pub struct Node {
     share_bytes: u64,
     /// Shards that are loaded, but not yet claimed from the taps.
     unclaimed: Vec<ShardId>,
+    /// Taps whose waivers this node does not use. They are back, and a shard that the cluster has held up
+    /// would otherwise pass over all that they have kept for it.
+    returned: Vec<TapId>,
     commit: Option<InFlight>,
     shunned: Shunned,
     shards: Shards,
@@ -105,6 +109,7 @@ impl Node {
             credited: (0, 0),
             share_bytes: 0,
             unclaimed: Vec::new(),
+            returned: Vec::new(),
             commit: None,
             shunned: Shunned::new(),
             shards: Shards::new(tuning),
@@ -259,8 +264,10 @@ impl Node {
         let running = self.cx.ledger.taps.iter().filter(|tap| !tap.retired).count();
         self.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
         self.paces.sync(&self.cx.ledger, self.cx.now_us);
+        let mut taps = self.cx.ledger.taps.clone();
+        self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].waived_us = 0);
         for worker in 0..self.tuning.workers {
-            let job = Job::Taps { taps: self.cx.ledger.taps.clone(), labels: self.labels.clone() };
+            let job = Job::Taps { taps: taps.clone(), labels: self.labels.clone() };
             self.cx.emit(Output::ToWorker { worker, job });
         }
     }
@@ -380,8 +387,13 @@ impl Node {
                 .collect(),
             load,
         };
+        let returned = self.paces.returned(&cx.ledger, now_us, &report.lapses);
         self.steward.handle_report(cx.me, report.clone(), now_us);
         cx.emit(Output::Report(report));
+        if returned != self.returned {
+            self.returned = returned;
+            self.share_taps();
+        }
     }
 }
 

@@ -98,6 +98,18 @@ impl Paces {
         now_us - self.taps[tap].heard_us.max(self.awake_us)
     }
 
+    /// The taps that were given up on, and that this node now hears beyond that time and keeping pace.
+    pub fn returned(&self, ledger: &Ledger, now_us: u64, lapses: &[Lapse]) -> Vec<TapId> {
+        let is_back = |&(id, (pace, tap)): &(TapId, (&Pace, &Tap))| {
+            tap.waived_us > 0
+                && !tap.retired
+                && now_us - pace.heard_us <= 3 * HEARTBEAT_US
+                && pace.watermark_us().is_some_and(|watermark_us| watermark_us > tap.waived_us)
+                && lapses.iter().all(|lapse| lapse.tap != id || lapse.waive_us == 0)
+        };
+        (0..).zip(self.taps.iter().zip(ledger.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
+    }
+
     pub fn is_watching(&self, now_us: u64) -> bool {
         now_us >= self.awake_us + PATIENCE_US
     }

@@ -213,7 +213,7 @@ impl Scenario {
         }
     }
 
-    fn calm(seed: u64, nodes: usize, taps: usize, shards: u16) -> Scenario {
+    pub(crate) fn calm(seed: u64, nodes: usize, taps: usize, shards: u16) -> Scenario {
         Scenario {
             seed,
             nodes,
