@@ -200,7 +200,6 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
             PartialReason::StateLost => world.abandoned_before_us == 0,
             PartialReason::Overflow => false,
-            _ => true,
         };
         if let Some((record, _)) =
             records.iter().find(|(record, _)| record.partial_reasons.iter().any(lacks_cause))
