@@ -1,27 +1,23 @@
 //! What the commands that run tap agents have in common.
 
 use std::ffi::OsString;
-use std::io::{IsTerminal, stderr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anstream::println;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
-use crosstap_cluster::wire::Books;
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_traffic::{Profile, Traffic};
-use rustix::time::{ClockId, clock_gettime};
-use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::output::ProgressTimer;
+use crate::process;
 
 /// Thirty seconds of a full 40 Gb/s tap: 6.25 M packets a second at up to 12 bytes each.
 const FULL_TAP_BUFFER_BYTES: u64 = 30 * 6_250_000 * 12;
 const DEFAULT_SPOOL_BYTES: u64 = 4 << 30;
-/// With more taps than this, only the total of the books is shown.
-const MAX_TAPS_LISTED: usize = 20;
 const ROUND: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args, Default)]
@@ -59,24 +55,14 @@ impl AgentArgs {
             spool_bytes: self.spool_size.map_or(DEFAULT_SPOOL_BYTES, |size| size.0),
             history: self.history,
         };
-        crate::allow_many_files()?;
+        process::allow_many_files()?;
         Fleet::start(config, taps, &options, stop)
     }
 }
 
-/// A flag that the first SIGINT or SIGTERM sets. A second signal ends the process.
-pub fn stop_flag() -> anyhow::Result<Arc<AtomicBool>> {
-    let stop = Arc::<AtomicBool>::default();
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_default(signal, Arc::clone(&stop))?;
-        signal_hook::flag::register(signal, Arc::clone(&stop))?;
-    }
-    Ok(stop)
-}
-
 /// Opens `[NAME=]FILE` arguments as `analyze` names them.
 pub fn open_files(arguments: &[OsString]) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
-    crate::allow_many_files()?;
+    process::allow_many_files()?;
     let open = |tap: crosstap_analyze::TapFiles| {
         let [path] = &tap.paths[..] else {
             bail!("tap {} has several files; join them into one first, as mergecap does", tap.name);
@@ -114,12 +100,10 @@ pub fn watch(
     shows_progress: bool,
     mut each_round: impl FnMut(&Fleet) -> anyhow::Result<()>,
 ) -> anyhow::Result<Vec<Outcome>> {
-    let interval = Duration::from_secs(if stderr().is_terminal() { 2 } else { 10 });
-    let mut printed = Instant::now();
+    let mut progress = ProgressTimer::start();
     while !fleet.is_done() {
         each_round(&fleet)?;
-        if shows_progress && printed.elapsed() >= interval {
-            printed = Instant::now();
+        if shows_progress && progress.is_due() {
             let (read, counted) = fleet.read_and_counted();
             eprintln!("{read} frames read, {counted} acknowledged");
         }
@@ -128,73 +112,25 @@ pub fn watch(
     Ok(fleet.join())
 }
 
-/// The CPU time of this whole process so far.
-pub fn own_cpu() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-pub fn total_books(outcomes: &[Outcome]) -> Books {
-    outcomes.iter().fold(Books::default(), |mut total, Outcome { books, .. }| {
-        total.read += books.read;
-        total.skipped.merge(&books.skipped);
-        total.counted += books.counted;
-        total.refused += books.refused;
-        total.dropped += books.dropped;
-        total.pending += books.pending;
-        total.capture_drops += books.capture_drops;
-        total.sent_bytes += books.sent_bytes;
-        total
-    })
-}
-
-pub fn print_books(outcomes: &[Outcome]) {
-    if outcomes.len() <= MAX_TAPS_LISTED {
-        outcomes.iter().for_each(|outcome| println!("{}: {}", outcome.name, describe(&outcome.books)));
-    }
-    if outcomes.len() > 1 {
-        println!("all {} taps: {}", outcomes.len(), describe(&total_books(outcomes)));
-    }
-    let lost: u64 = outcomes.iter().map(|outcome| outcome.spooled_lost).sum();
-    let unanswered: u64 = outcomes.iter().map(|outcome| outcome.spooled_unanswered).sum();
-    if lost + unanswered > 0 {
-        println!("spooled: {lost} refused or dropped, {unanswered} pending");
-    }
-}
-
-fn describe(books: &Books) -> String {
-    let Books { read, skipped, counted, refused, dropped, pending, capture_drops, .. } = books;
-    let mut text = format!("read {read}, skipped {}", skipped.total());
-    let skips = skipped.iter().filter(|(_, count)| *count > 0);
-    let skips: Vec<_> = skips.map(|(skip, count)| format!("{} {count}", skip.as_str())).collect();
-    if !skips.is_empty() {
-        text += &format!(" ({})", skips.join(", "));
-    }
-    text += &format!(", counted {counted}, refused {refused}, dropped {dropped}, pending {pending}");
-    if *capture_drops > 0 {
-        text += &format!("; the capture lost {capture_drops} more");
-    }
-    text
-}
-
 /// The taps' failures as one error, with each distinct message once.
 pub fn check(outcomes: &[Outcome]) -> anyhow::Result<()> {
-    let mut failures: Vec<(String, &str, usize)> = Vec::new();
+    struct Failure<'a> {
+        message: String,
+        first_tap: &'a str,
+        other_taps: usize,
+    }
+    let mut failures: Vec<Failure> = Vec::new();
     for Outcome { name, failure, .. } in outcomes {
         let Some(message) = failure.as_ref().map(|failure| format!("{failure:#}")) else { continue };
-        match failures.iter_mut().find(|(known, ..)| *known == message) {
-            Some((.., others)) => *others += 1,
-            None => failures.push((message, name, 0)),
+        match failures.iter_mut().find(|known| known.message == message) {
+            Some(known) => known.other_taps += 1,
+            None => failures.push(Failure { message, first_tap: name, other_taps: 0 }),
         }
     }
-    let line = |(message, name, others): &(String, &str, usize)| match others {
-        0 => format!("tap {name}: {message}"),
-        _ => format!("tap {name} and {others} more: {message}"),
+    let line = |Failure { message, first_tap, other_taps }: &Failure| match other_taps {
+        0 => format!("tap {first_tap}: {message}"),
+        _ => format!("tap {first_tap} and {other_taps} more: {message}"),
     };
     ensure!(failures.is_empty(), "{}", failures.iter().map(line).collect::<Vec<_>>().join("\ncrosstap: "));
     Ok(())
-}
-
-/// `text` as one word of a shell command.
-pub fn quoted(text: &str) -> std::borrow::Cow<'_, str> {
-    shlex::try_quote(text).unwrap_or(text.into())
 }

@@ -1,10 +1,13 @@
 //! The `crosstap` command line. Each command has a file under `commands/`.
 
+mod arguments;
+mod books;
 mod commands;
 mod declaring;
 mod feeding;
 mod output;
 mod prefix_list;
+mod process;
 
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
@@ -125,10 +128,4 @@ fn start_logging(format: LogFormat) {
         LogFormat::Text => logger.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().init(),
     }
-}
-
-/// There is a socket for each pair of a tap and a node, and a file for each tap that is analysed.
-fn allow_many_files() -> anyhow::Result<()> {
-    let raised = rlimit::increase_nofile_limit(u64::MAX);
-    anyhow::Context::context(raised.map(drop), "cannot raise the limit on open files")
 }

@@ -2,7 +2,9 @@
 //!
 //! They take `println!` from `anstream`, which unlike the standard one does not panic when its reader has left.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::borrow::Cow;
+use std::io::IsTerminal;
+use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_export::Sink;
 
@@ -17,11 +19,42 @@ pub fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
+/// `text` as one word of a shell command.
+pub fn quoted(text: &str) -> Cow<'_, str> {
+    shlex::try_quote(text).unwrap_or(text.into())
+}
+
+pub fn system_time(time_us: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_micros(time_us)
+}
+
+/// Spaces out lines of progress on standard error, more widely if that is a log.
+pub struct ProgressTimer {
+    interval: Duration,
+    printed: Instant,
+}
+
+impl ProgressTimer {
+    pub fn start() -> ProgressTimer {
+        let interval = Duration::from_secs(if std::io::stderr().is_terminal() { 2 } else { 10 });
+        ProgressTimer { interval, printed: Instant::now() }
+    }
+
+    /// True once in every interval.
+    pub fn is_due(&mut self) -> bool {
+        let is_due = self.printed.elapsed() >= self.interval;
+        if is_due {
+            self.printed = Instant::now();
+        }
+        is_due
+    }
+}
+
 /// Says that an answer is empty, with what tells an empty or old sink from a wrong filter.
 pub async fn explain_empty(sink: &Sink, address: &str) -> anyhow::Result<()> {
     match crosstap_report::latest_minute_us(sink).await? {
         Some(minute_us) => {
-            let minute = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(minute_us));
+            let minute = humantime::format_rfc3339_seconds(system_time(minute_us));
             eprintln!("crosstap: nothing in {address} matches; its latest minute is {minute}");
         }
         None => eprintln!("crosstap: {address} holds no records yet"),

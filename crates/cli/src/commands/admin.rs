@@ -1,19 +1,19 @@
 //! `crosstap admin`: changes a running cluster's nodes and taps.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, ensure};
 use crosstap_cluster::ledger::{Admin, TapSpec};
-use crosstap_config::{Config, FILE_NAME};
+use crosstap_config::Config;
 use crosstap_node::AdminClient;
+
+use crate::arguments::ConfigFile;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's configuration file, with the admin credentials beside it
-    #[arg(long, global = true, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     #[command(subcommand)]
     action: Action,
 }
@@ -51,13 +51,13 @@ enum Action {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
+    let config = args.config.load()?;
     let client = AdminClient::new(&config)?;
     match args.action {
         Action::AddNode { name } => {
             let node = config
                 .node(&name)
-                .with_context(|| format!("add node {name} to {} first", args.config.display()))?;
+                .with_context(|| format!("add node {name} to {} first", args.config.path.display()))?;
             client.change(Admin::AddNode(crosstap_node::node_spec(node))).await?;
             println!("Node {name} is a member.");
         }

@@ -1,10 +1,10 @@
 //! `crosstap analyze`: the tracker in one process.
 
 use std::ffi::OsString;
-use std::io::{BufWriter, IsTerminal, stderr, stdout};
+use std::io::{BufWriter, stdout};
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -12,14 +12,12 @@ use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, TapFiles, n
 use crosstap_export::text::{Format, RecordPrinter};
 use crosstap_slice::Books;
 use humantime::{format_duration, parse_duration};
-use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::output;
+use crate::books::{MAX_TAPS_LISTED, describe_reading};
+use crate::{output, process};
 
 const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 const MAX_SKEW: Duration = Duration::from_secs(60);
-/// With more taps than this, only the total of the books is shown.
-const MAX_TAPS_LISTED: usize = 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -60,16 +58,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
-    crate::allow_many_files()?;
+    process::allow_many_files()?;
     let taps = name_taps(&args.files)?.into_iter().map(TapFiles::open).collect::<anyhow::Result<_>>()?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
     analysis.on_progress(progress_printer());
-    for signal in [SIGINT, SIGTERM] {
-        // The first signal ends the run with what it has read. A second ends it at once.
-        signal_hook::flag::register_conditional_default(signal, analysis.stop_flag())?;
-        signal_hook::flag::register(signal, analysis.stop_flag())?;
-    }
+    process::set_on_signal(&analysis.stop_flag())?;
     let outcome = if let Some(address) = &args.out {
         analysis.export(address, labels)?
     } else {
@@ -125,13 +119,10 @@ fn output_error(error: std::io::Error) -> anyhow::Error {
 }
 
 fn progress_printer() -> impl FnMut(Progress) + Send {
-    let interval = Duration::from_secs(if stderr().is_terminal() { 2 } else { 10 });
-    let mut printed = Instant::now();
+    let mut progress = output::ProgressTimer::start();
     move |Progress { frames, records, horizon_us }| {
-        if printed.elapsed() >= interval {
-            printed = Instant::now();
-            let time = std::time::UNIX_EPOCH
-                + Duration::from_micros(horizon_us.min(u64::from(u32::MAX) * 1_000_000));
+        if progress.is_due() {
+            let time = output::system_time(horizon_us.min(u64::from(u32::MAX) * 1_000_000));
             eprintln!(
                 "at {}: {frames} frames read, {records} records",
                 humantime::format_rfc3339_seconds(time)
@@ -161,12 +152,7 @@ fn print_books(outcome: &Outcome, out: Option<&str>) {
 }
 
 fn describe(books: &Books) -> String {
-    let mut text = format!("read {}, skipped {}", books.read(), books.skipped.total());
-    let skips = books.skipped.iter().filter(|(_, count)| *count > 0);
-    let skips: Vec<_> = skips.map(|(skip, count)| format!("{} {count}", skip.as_str())).collect();
-    if !skips.is_empty() {
-        text += &format!(" ({})", skips.join(", "));
-    }
+    let mut text = describe_reading(books.read(), &books.skipped);
     text += &format!(", counted {}", books.packets);
     if books.restamped > 0 {
         text += &format!(" ({} with a repaired timestamp)", books.restamped);

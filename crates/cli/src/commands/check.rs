@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 pub fn summary(config: &Config) -> String {
-    let count = |n: usize, noun: &str| format!("{n} {noun}{}", if n == 1 { "" } else { "s" });
+    let count = |count: usize, noun| crate::output::counted(count as u64, noun);
     let voters: Vec<_> =
         config.nodes.iter().filter(|node| node.voter).map(|node| node.name.as_str()).collect();
     let sites: BTreeSet<_> =

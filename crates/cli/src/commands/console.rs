@@ -10,7 +10,6 @@ use crosstap_config::Config;
 use crosstap_console::{Console, Options, StatusSource};
 use crosstap_export::Sink;
 use crosstap_node::AdminClient;
-use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,12 +43,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         status: config.as_ref().map(status_source).transpose()?,
     })
     .await?;
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let stop = crate::process::stop_signal()?;
     println!("The console is at http://{}/", console.address());
     tokio::select! {
         result = console.serve() => Ok(result?),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        () = stop => Ok(()),
     }
 }
 

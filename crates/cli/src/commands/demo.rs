@@ -7,17 +7,17 @@ use std::time::{Duration, Instant};
 
 use anstream::{print, println};
 use anyhow::Context;
-use bytesize::ByteSize;
 use crosstap_agent::{Faults, Source};
 use crosstap_config::Config;
 use crosstap_export::Sink;
 use crosstap_export::text::Format;
-use crosstap_local::{DEFAULT_SHARDS, Launch, LocalCluster};
+use crosstap_local::{DEFAULT_SHARDS, LocalCluster};
 use crosstap_report::{By, Kind, Query};
 use crosstap_traffic::Profile;
 
+use crate::arguments::LocalMemory;
 use crate::feeding::{self, AgentArgs};
-use crate::output;
+use crate::{books, output, process};
 
 const ROWS_SHOWN: usize = 8;
 
@@ -38,9 +38,8 @@ pub struct Args {
     /// How many node processes to start
     #[arg(long, value_name = "N", default_value_t = 3)]
     nodes: usize,
-    /// Each node's memory budget, such as 4GiB [default: the nodes share half of the machine]
-    #[arg(long, value_name = "SIZE")]
-    memory: Option<ByteSize>,
+    #[command(flatten)]
+    memory: LocalMemory,
     /// A record closes after this much silence [default: 18s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     idle_timeout: Option<Duration>,
@@ -66,8 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .context("no temporary directory; give --dir")?
             .keep(),
     };
-    let launch =
-        Launch { memory_bytes: args.memory.map(|size| size.0), ..Launch::new(std::env::current_exe()?) };
+    let launch = args.memory.launch()?;
     let mut cluster = LocalCluster::create(&dir, args.nodes, settings, &launch)?;
     cluster.survives_failures = true;
     eprintln!(
@@ -80,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let taps = recordings
         .into_iter()
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, None, Faults::default())));
-    let stop = feeding::stop_flag()?;
+    let stop = process::stop_flag()?;
     let fleet = AgentArgs::default().start(&cluster.config, taps.collect(), stop.clone())?;
     let outcomes = feeding::watch(fleet, true, |_| cluster.check_nodes())?;
     if stop.load(std::sync::atomic::Ordering::Relaxed) {
@@ -90,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let records = cluster.config.sink.clone();
     cluster.stop()?;
 
-    feeding::print_books(&outcomes);
+    books::print(&outcomes);
     println!(
         "\n{} connections from {} packets, {} of them partial, in {:.1} s.",
         totals.records,
@@ -107,7 +105,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     println!("\nThe records are Parquet files under {records}. Look further with:");
     println!(
         "  crosstap records {0}\n  crosstap report loss {0}\n  crosstap console {0}",
-        feeding::quoted(&records)
+        output::quoted(&records)
     );
     feeding::check(&outcomes)
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::Context;
 use bytesize::ByteSize;
-use crosstap_config::{Config, DEFAULT_SITE, FILE_NAME, Identity, NodeEntry, TapEntry};
+use crosstap_config::{Config, FILE_NAME, Identity, NodeEntry};
 use humantime::parse_duration;
+
+use crate::arguments::{split_site, tap_entry};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -99,10 +101,6 @@ impl Settings {
             }
             sink => sink,
         };
-        let tap = |text: &String| {
-            let (name, site) = split_site(text);
-            TapEntry { name: name.into(), site: site.into() }
-        };
         let default = Config::default();
         let mut config = Config {
             shards: self.shards.unwrap_or(default.shards),
@@ -116,7 +114,7 @@ impl Settings {
             prefix_groups: self.prefix_groups.map(path::absolute).transpose().context("--prefix-groups")?,
             memory: self.memory.map(|size| size.as_u64()),
             nodes: self.node,
-            taps: self.tap.iter().map(tap).collect(),
+            taps: self.tap.iter().map(|text| tap_entry(text)).collect(),
             dir: default.dir,
         };
         config.choose_voters();
@@ -138,8 +136,4 @@ fn parse_node(text: &str) -> Result<NodeEntry, &'static str> {
         voter: false,
         metrics: None,
     })
-}
-
-fn split_site(text: &str) -> (&str, &str) {
-    text.rsplit_once('@').unwrap_or((text, DEFAULT_SITE))
 }

@@ -4,18 +4,18 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use crosstap_config::{Config, FILE_NAME};
 use crosstap_node::NodeOptions;
-use tokio::signal::unix::{SignalKind, signal};
+
+use crate::arguments::ConfigFile;
+use crate::process;
 
 /// Threads for TLS and Raft. Analysis has its own.
 const NETWORK_THREADS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's configuration file, with this node's credentials beside it
-    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// This node's name in the configuration
     #[arg(long)]
     name: String,
@@ -40,8 +40,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
-    crate::allow_many_files()?;
+    let config = args.config.load()?;
+    process::allow_many_files()?;
     let options = NodeOptions {
         groups: crate::prefix_list::load(config.prefix_groups.as_deref())?,
         data_dir: args.data.unwrap_or_else(|| config.dir.join("data").join(&args.name)),
@@ -55,13 +55,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(NETWORK_THREADS).enable_all().build()?;
     let result = runtime.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let signal = process::stop_signal()?;
         let (mut input, mut nowhere) = (tokio::io::stdin(), tokio::io::sink());
         let stop = async {
             tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
+                () = signal => {}
                 _ = tokio::io::copy(&mut input, &mut nowhere), if args.exit_with_parent => {}
             }
         };

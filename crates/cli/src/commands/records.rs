@@ -1,3 +1,5 @@
+//! `crosstap records`: looks up exported records.
+
 use std::io::BufWriter;
 
 use crosstap_export::Sink;

@@ -2,16 +2,17 @@
 
 use std::ffi::OsString;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use crosstap_agent::{Faults, Pace, Recording, Source};
-use crosstap_config::{Config, TapEntry};
+use crosstap_config::TapEntry;
 use crosstap_traffic::Profile;
 use humantime::parse_duration;
 
+use crate::arguments::ConfigFile;
 use crate::feeding::{self, AgentArgs};
+use crate::{books, process};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -25,9 +26,8 @@ pub struct Args {
     /// Play all taps of a traffic profile instead
     #[arg(long, value_name = "PROFILE", conflicts_with = "files")]
     generate: Option<Profile>,
-    /// The cluster's configuration file
-    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = crosstap_config::FILE_NAME)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// Play at the speed of capture, as live taps that the cluster may give up on. Timestamps are kept
     #[arg(long)]
     live: bool,
@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
+    let config = args.config.load()?;
     let recordings = match args.generate.as_ref() {
         Some(profile) if args.live && !feeding::names_its_start(profile) => {
             feeding::generate(&profile.starting_at(crosstap_agent::wall_us())?)
@@ -56,9 +56,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let taps = args.sources(recordings)?;
     crate::declaring::declare_replayed(&config, &taps)?;
     let taps = taps.into_iter().map(|(tap, source)| (tap.name, source)).collect();
-    let fleet = args.agent.start(&config, taps, feeding::stop_flag()?)?;
+    let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
     let outcomes = feeding::watch(fleet, true, |_| Ok(()))?;
-    feeding::print_books(&outcomes);
+    books::print(&outcomes);
     feeding::check(&outcomes)
 }
 

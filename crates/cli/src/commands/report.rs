@@ -1,3 +1,5 @@
+//! `crosstap report`: answers one question from the summaries.
+
 use crosstap_export::Sink;
 use crosstap_report::{By, Format, Kind, Query, report};
 

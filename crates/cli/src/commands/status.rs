@@ -1,23 +1,20 @@
 //! `crosstap status`: the cluster as its leader sees it.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use crosstap_cluster::ledger::Standing;
 use crosstap_cluster::status::{NodeStatus, Status, TapState, TapStatus};
-use crosstap_config::{Config, FILE_NAME};
 use crosstap_export::text::{Format, RowPrinter, Value};
 use crosstap_node::AdminClient;
 
+use crate::arguments::ConfigFile;
 use crate::output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's configuration file, with the admin credentials beside it
-    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -25,7 +22,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = AdminClient::new(&Config::load(&args.config)?)?.status().await?;
+    let status = AdminClient::new(&args.config.load()?)?.status().await?;
     let mut out = io::stdout().lock();
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;
@@ -48,9 +45,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         status.shards, status.node
     )?;
     if status.committed_us > 0 {
-        let time = humantime::format_rfc3339_millis(
-            SystemTime::UNIX_EPOCH + Duration::from_micros(status.committed_us),
-        );
+        let time = humantime::format_rfc3339_millis(output::system_time(status.committed_us));
         writeln!(out, "committed  {} packets, up to {time}", totals.packets)?;
     }
     writeln!(

@@ -11,7 +11,9 @@ use crosstap_capture::InterfaceOptions;
 use crosstap_config::{Config, Identity};
 use crosstap_traffic::{Profile, Traffic};
 
+use crate::arguments::ConfigFile;
 use crate::feeding::{self, AgentArgs};
+use crate::{books, process};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("source").required(true)))]
@@ -20,9 +22,8 @@ use crate::feeding::{self, AgentArgs};
   tcpdump -i eth1 -s 128 -U -w - | crosstap tap --config cluster/crosstap.toml --name edge-1 --read - --live
   crosstap tap --config cluster/crosstap.toml --name dc1-tap001..dc1-tap020 --generate carrier")]
 pub struct Args {
-    /// The cluster's configuration file, with this tap's credentials beside it
-    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG", default_value = crosstap_config::FILE_NAME)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// The tap's name. With --generate it may be repeated, or be a range FIRST..LAST
     #[arg(long, required = true, value_delimiter = ',')]
     name: Vec<String>,
@@ -49,7 +50,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
+    let config = args.config.load()?;
     let taps = match (&args.generate, &args.name[..]) {
         (Some(profile), _) => args.generated(&config, profile)?,
         (None, [name]) => {
@@ -59,13 +60,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (None, _) => bail!("--name is given more than once, which only --generate allows"),
     };
     let is_live = taps.iter().any(|(_, source)| source.is_live());
-    let fleet = args.agent.start(&config, taps, feeding::stop_flag()?)?;
+    let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
     let outcomes = feeding::watch(fleet, !is_live, |_| Ok(()))?;
-    feeding::print_books(&outcomes);
+    books::print(&outcomes);
     let generator_cpu: Duration = outcomes.iter().map(|outcome| outcome.generator_cpu).sum();
     if !generator_cpu.is_zero() {
-        let agent_s = feeding::own_cpu().saturating_sub(generator_cpu).as_secs_f64();
-        let rate = feeding::total_books(&outcomes).read as f64 / agent_s;
+        let agent_s = process::cpu_time().saturating_sub(generator_cpu).as_secs_f64();
+        let rate = books::total(&outcomes).read as f64 / agent_s;
         println!(
             "CPU: generator {generator_cpu:.1?}, agent {agent_s:.1}s, {rate:.0} packets per agent CPU-second"
         );

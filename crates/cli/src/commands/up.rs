@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use bytesize::ByteSize;
 use crosstap_cluster::ledger::Admin;
 use crosstap_cluster::status::{TapState, TapStatus};
-use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
+use crosstap_config::{Config, TapEntry};
 use crosstap_local::{DEFAULT_SHARDS, Launch, LocalCluster};
 
-use crate::{declaring, feeding};
+use crate::arguments::{LocalMemory, tap_entry};
+use crate::{declaring, output, process};
 
 const DEFAULT_NODES: usize = 3;
 const TAPS_SHOWN: usize = 8;
@@ -28,20 +28,18 @@ pub struct Args {
     /// Taps to declare for `crosstap tap`. Records wait for every declared tap. `replay` declares its own
     #[arg(long, alias = "tap", value_name = "NAME[@SITE]", value_delimiter = ',')]
     taps: Vec<String>,
-    /// Each node's memory budget, such as 4GiB [default: the nodes share half of the machine]
-    #[arg(long, value_name = "SIZE")]
-    memory: Option<ByteSize>,
+    #[command(flatten)]
+    memory: LocalMemory,
     /// A record closes after this much silence [default: 18s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     idle_timeout: Option<Duration>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let launch =
-        Launch { memory_bytes: args.memory.map(|size| size.0), ..Launch::new(std::env::current_exe()?) };
+    let launch = args.memory.launch()?;
     let mut cluster =
         if LocalCluster::exists(&args.dir) { args.resume(&launch)? } else { args.create(&launch)? };
-    let stop = feeding::stop_flag()?;
+    let stop = process::stop_flag()?;
     let console = super::console::start_in_background(&cluster.config)?;
     let taps = cluster.status()?.taps;
     let is_expected = |tap: &&TapStatus| !matches!(tap.state, TapState::Finished | TapState::Retired);
@@ -65,11 +63,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     fn tap_entries(&self) -> Vec<TapEntry> {
-        let entry = |text: &String| {
-            let (name, site) = text.rsplit_once('@').unwrap_or((text, DEFAULT_SITE));
-            TapEntry { name: name.into(), site: site.into() }
-        };
-        self.taps.iter().map(entry).collect()
+        self.taps.iter().map(|text| tap_entry(text)).collect()
     }
 
     fn create(&self, launch: &Launch) -> anyhow::Result<LocalCluster> {
@@ -104,7 +98,7 @@ impl Args {
 
 fn print_guide(cluster: &LocalCluster, taps: &[&str]) {
     let config_path = cluster.config_path().display().to_string();
-    let (config, records) = (feeding::quoted(&config_path), feeding::quoted(&cluster.config.sink));
+    let (config, records) = (output::quoted(&config_path), output::quoted(&cluster.config.sink));
     println!("The cluster is ready. Ctrl-C stops it, and the same command resumes it.");
     for (node, entry) in cluster.nodes.iter().zip(&cluster.config.nodes) {
         println!(

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use crosstap_agent::{Fleet, wall_us};
 use crosstap_export::{Labels, Sink, decode_records, layout};
-use crosstap_local::LocalCluster;
+use crosstap_local::{LocalCluster, Usage};
 
-use crate::feeding::own_cpu;
+use crate::process;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -48,19 +48,23 @@ pub struct Run {
     watermarks: Vec<Watermark>,
 }
 
-/// The CPU time and resident bytes of all nodes.
-fn node_usage(cluster: &LocalCluster) -> anyhow::Result<(Duration, u64)> {
-    cluster.nodes.iter().try_fold((Duration::ZERO, 0), |(cpu, bytes), node| {
-        node.usage().map(|usage| (cpu + usage.cpu, bytes + usage.resident_bytes))
-    })
+/// The sum over all nodes.
+fn node_usage(cluster: &LocalCluster) -> anyhow::Result<Usage> {
+    let mut sum = Usage { cpu: Duration::ZERO, resident_bytes: 0 };
+    for node in &cluster.nodes {
+        let usage = node.usage()?;
+        sum.cpu += usage.cpu;
+        sum.resident_bytes += usage.resident_bytes;
+    }
+    Ok(sum)
 }
 
 impl Meter {
     pub fn start(cluster: &LocalCluster) -> anyhow::Result<Meter> {
-        let (node_cpu, idle_resident_bytes) = node_usage(cluster)?;
+        let Usage { cpu: node_cpu, resident_bytes: idle_resident_bytes } = node_usage(cluster)?;
         Ok(Meter {
             began: Instant::now(),
-            own_cpu: own_cpu(),
+            own_cpu: process::cpu_time(),
             node_cpu,
             idle_resident_bytes,
             last_status: Instant::now(),
@@ -77,7 +81,7 @@ impl Meter {
         }
         self.last_status = Instant::now();
         cluster.check_nodes()?;
-        let resident_bytes = node_usage(cluster)?.1.saturating_sub(self.idle_resident_bytes);
+        let resident_bytes = node_usage(cluster)?.resident_bytes.saturating_sub(self.idle_resident_bytes);
         let mut now = Peak { resident_bytes, ..Peak::default() };
         for load in cluster.status()?.nodes.iter().filter_map(|node| node.load) {
             now.half_open += load.half_open;
@@ -93,8 +97,8 @@ impl Meter {
     pub fn stop(self, cluster: &LocalCluster, generator_cpu: Duration) -> anyhow::Result<Run> {
         Ok(Run {
             elapsed: self.began.elapsed(),
-            agent_cpu: (own_cpu() - self.own_cpu).saturating_sub(generator_cpu),
-            node_cpu: node_usage(cluster)?.0 - self.node_cpu,
+            agent_cpu: (process::cpu_time() - self.own_cpu).saturating_sub(generator_cpu),
+            node_cpu: node_usage(cluster)?.cpu - self.node_cpu,
             generator_cpu,
             peak: self.peak,
             watermarks: self.watermarks,

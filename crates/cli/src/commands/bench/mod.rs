@@ -11,7 +11,6 @@ use std::sync::atomic::Ordering;
 
 use anstream::println;
 use anyhow::{Context, ensure};
-use bytesize::ByteSize;
 use crosstap_agent::{Faults, Pace, Source};
 use crosstap_cluster::ledger::Totals;
 use crosstap_config::Config;
@@ -20,7 +19,9 @@ use crosstap_local::{Launch, LocalCluster};
 use crosstap_traffic::{Profile, Sample, Traffic};
 use meter::Meter;
 
+use crate::arguments::LocalMemory;
 use crate::feeding::{self, AgentArgs};
+use crate::{books, process};
 
 /// A hundredth of full load. With 14 taps and 96 shards, a slice holds 1,630 packets; at full load 1,530.
 const WORKLOAD: &str = "full,scale=0.01,taps=14,duration=50s";
@@ -44,9 +45,8 @@ pub struct Args {
     /// Worker threads in each node
     #[arg(long, value_name = "N", default_value = "2")]
     workers: std::num::NonZero<usize>,
-    /// Each node's memory budget [default: the nodes share half of the machine]
-    #[arg(long, value_name = "SIZE")]
-    memory: Option<ByteSize>,
+    #[command(flatten)]
+    memory: LocalMemory,
     /// Do not pace the traffic. This finds the machine's limit, but with fewer commits per packet than in
     /// service, so its figures do not compare with paced ones
     #[arg(long)]
@@ -64,8 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let taps = recordings.iter().map(|(tap, _)| tap.clone()).collect();
     let settings = Config { shards: args.shards, taps, ..Config::default() };
     let scratch = tempfile::TempDir::with_prefix("crosstap-bench-").context("no temporary directory")?;
-    let (memory_bytes, workers) = (args.memory.map(|size| size.0), Some(args.workers.get()));
-    let launch = Launch { program: std::env::current_exe()?, memory_bytes, workers };
+    let launch = Launch { workers: Some(args.workers.get()), ..args.memory.launch()? };
     let mut cluster =
         LocalCluster::create(args.dir.as_deref().unwrap_or(scratch.path()), args.nodes, settings, &launch)?;
     println!(
@@ -73,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.nodes, args.workers, args.shards
     );
 
-    let (mut meter, stop) = (Meter::start(&cluster)?, feeding::stop_flag()?);
+    let (mut meter, stop) = (Meter::start(&cluster)?, process::stop_flag()?);
     let pace = (!args.flat_out).then(|| Pace::starting_at(profile.start_us()));
     let taps = recordings
         .into_iter()
@@ -87,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     cluster.stop()?;
     ensure!(!stop.load(Ordering::Relaxed), "stopped by a signal");
 
-    let (books, sink) = (feeding::total_books(&outcomes), Sink::open_existing(&config.sink)?);
+    let (books, sink) = (books::total(&outcomes), Sink::open_existing(&config.sink)?);
     let runtime = tokio::runtime::Runtime::new()?;
     ensure!(
         books.counted == books.read,

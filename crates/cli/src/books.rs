@@ -1,0 +1,58 @@
+//! The taps' books, in words.
+
+use anstream::println;
+use crosstap_agent::Outcome;
+use crosstap_cluster::wire::Books;
+use crosstap_packet::SkipCounts;
+
+/// With more taps than this, only the total of the books is shown.
+pub const MAX_TAPS_LISTED: usize = 20;
+
+pub fn total(outcomes: &[Outcome]) -> Books {
+    outcomes.iter().fold(Books::default(), |mut total, Outcome { books, .. }| {
+        total.read += books.read;
+        total.skipped.merge(&books.skipped);
+        total.counted += books.counted;
+        total.refused += books.refused;
+        total.dropped += books.dropped;
+        total.pending += books.pending;
+        total.capture_drops += books.capture_drops;
+        total.sent_bytes += books.sent_bytes;
+        total
+    })
+}
+
+pub fn print(outcomes: &[Outcome]) {
+    if outcomes.len() <= MAX_TAPS_LISTED {
+        outcomes.iter().for_each(|outcome| println!("{}: {}", outcome.name, describe(&outcome.books)));
+    }
+    if outcomes.len() > 1 {
+        println!("all {} taps: {}", outcomes.len(), describe(&total(outcomes)));
+    }
+    let lost: u64 = outcomes.iter().map(|outcome| outcome.spooled_lost).sum();
+    let unanswered: u64 = outcomes.iter().map(|outcome| outcome.spooled_unanswered).sum();
+    if lost + unanswered > 0 {
+        println!("spooled: {lost} refused or dropped, {unanswered} pending");
+    }
+}
+
+fn describe(books: &Books) -> String {
+    let Books { read, skipped, counted, refused, dropped, pending, capture_drops, .. } = books;
+    let mut text = describe_reading(*read, skipped);
+    text += &format!(", counted {counted}, refused {refused}, dropped {dropped}, pending {pending}");
+    if *capture_drops > 0 {
+        text += &format!("; the capture lost {capture_drops} more");
+    }
+    text
+}
+
+/// How many frames were read, and how many of them were skipped for each reason.
+pub fn describe_reading(read: u64, skipped: &SkipCounts) -> String {
+    let mut text = format!("read {read}, skipped {}", skipped.total());
+    let skips = skipped.iter().filter(|(_, count)| *count > 0);
+    let skips: Vec<_> = skips.map(|(skip, count)| format!("{} {count}", skip.as_str())).collect();
+    if !skips.is_empty() {
+        text += &format!(" ({})", skips.join(", "));
+    }
+    text
+}

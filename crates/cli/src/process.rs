@@ -1,0 +1,47 @@
+//! This process's signals, limits and CPU time.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::time::{ClockId, clock_gettime};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The first SIGINT or SIGTERM sets `stop`. A second ends the process.
+pub fn set_on_signal(stop: &Arc<AtomicBool>) -> io::Result<()> {
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(stop))?;
+        signal_hook::flag::register(signal, Arc::clone(stop))?;
+    }
+    Ok(())
+}
+
+/// A new flag for [`set_on_signal`].
+pub fn stop_flag() -> io::Result<Arc<AtomicBool>> {
+    let stop = Arc::default();
+    set_on_signal(&stop).map(|()| stop)
+}
+
+/// Completes at the first SIGINT or SIGTERM after this call, which must be made in a runtime.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// There is a socket for each pair of a tap and a node, and a file for each tap that is analysed.
+pub fn allow_many_files() -> anyhow::Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX).map(drop).context("cannot raise the limit on open files")
+}
+
+/// The CPU time of all threads so far.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
