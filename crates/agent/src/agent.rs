@@ -93,14 +93,7 @@ impl Agent {
     /// since the cluster would keep its fellows waiting for it. A `vocal` tap warns of lost nodes.
     pub fn run(self, runtime: &Handle, stop: &AtomicBool, vocal: bool) -> Outcome {
         let Agent { desk, source, grid, tls, options } = self;
-        let spool =
-            |kind| Spool::new(&options.spool_dir, &desk.name, kind, desk.hello.step_us, options.spool_bytes);
-        let (mut lost, mut unanswered) = (spool("lost"), spool("unanswered"));
-        let mut file = |paperwork: Paperwork| {
-            desk.history.iter().for_each(|history| history.append(paperwork.answers.iter().cloned()));
-            lost.keep(paperwork.lost);
-        };
-        let repeatable = source.is_repeatable();
+        let mut supervisor = Supervisor::new(&desk, &options, source.is_repeatable());
         let source_desk = Arc::clone(&desk);
         // This thread is never joined: it may be blocked on a pipe.
         std::thread::spawn(move || {
@@ -110,27 +103,11 @@ impl Agent {
         });
 
         let mut links = JoinSet::new();
-        let mut watch = Watch { began: Instant::now(), stopped: None, live: desk.hello.live };
-        let mut announces = vocal && desk.hello.live;
-        let verdict = loop {
-            let mut state = desk.state.lock();
-            if state.clock.estimate().is_some() && std::mem::take(&mut announces) {
-                tracing::info!(tap = desk.name, "reached the cluster, and is capturing");
-            }
-            for node in links.len()..state.buffer.nodes().len() {
+        let verdict = supervisor.supervise(stop, vocal, |nodes| {
+            for node in links.len()..nodes {
                 links.spawn_on(link::maintain(Arc::clone(&desk), tls.clone(), node, vocal), runtime);
             }
-            if stop.load(Ordering::Relaxed) && !std::mem::replace(&mut state.closing, true) {
-                desk.changed.notify_all();
-            }
-            if let Some(verdict) = watch.verdict(&state) {
-                break verdict;
-            }
-            desk.changed.wait_for(&mut state, ROUND);
-            let paperwork = std::mem::take(&mut state.paperwork);
-            drop(state);
-            file(paperwork);
-        };
+        });
         if verdict.is_err() && !desk.hello.live {
             stop.store(true, Ordering::Relaxed);
         }
@@ -138,16 +115,72 @@ impl Agent {
             std::thread::sleep(LAST_HEARTBEAT);
         }
         runtime.block_on(links.shutdown());
+        supervisor.wind_up(verdict)
+    }
+}
 
+/// Writes a tap's spools and history while it runs, and closes its books.
+struct Supervisor<'a> {
+    desk: &'a Desk,
+    lost: Spool,
+    /// None if a new agent could send those slices again.
+    unanswered: Option<Spool>,
+}
+
+impl<'a> Supervisor<'a> {
+    fn new(desk: &'a Desk, options: &Options, repeatable: bool) -> Supervisor<'a> {
+        let spool =
+            |kind| Spool::new(&options.spool_dir, &desk.name, kind, desk.hello.step_us, options.spool_bytes);
+        Supervisor { desk, lost: spool("lost"), unanswered: (!repeatable).then(|| spool("unanswered")) }
+    }
+
+    /// Returns once the tap is over. `link_up` is told in every round how many nodes are known.
+    fn supervise(
+        &mut self,
+        stop: &AtomicBool,
+        vocal: bool,
+        mut link_up: impl FnMut(usize),
+    ) -> anyhow::Result<()> {
+        let desk = self.desk;
+        let mut watch = Watch { began: Instant::now(), stopped: None, live: desk.hello.live };
+        let mut announces = vocal && desk.hello.live;
+        loop {
+            let mut state = desk.state.lock();
+            if state.clock.estimate().is_some() && std::mem::take(&mut announces) {
+                tracing::info!(tap = desk.name, "reached the cluster, and is capturing");
+            }
+            link_up(state.buffer.nodes().len());
+            if stop.load(Ordering::Relaxed) && !std::mem::replace(&mut state.closing, true) {
+                desk.changed.notify_all();
+            }
+            if let Some(verdict) = watch.verdict(&state) {
+                return verdict;
+            }
+            desk.changed.wait_for(&mut state, ROUND);
+            let paperwork = std::mem::take(&mut state.paperwork);
+            drop(state);
+            self.file(paperwork);
+        }
+    }
+
+    fn file(&mut self, paperwork: Paperwork) {
+        if let Some(history) = &self.desk.history {
+            history.append(paperwork.answers);
+        }
+        self.lost.keep(paperwork.lost);
+    }
+
+    fn wind_up(mut self, verdict: anyhow::Result<()>) -> Outcome {
+        let desk = self.desk;
         let mut state = desk.state.lock();
         state.closing = true;
         desk.changed.notify_all();
         if desk.hello.live {
             desk.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), LAST_ANSWERS);
         }
-        file(std::mem::take(&mut state.paperwork));
-        if !repeatable {
-            unanswered.keep(state.buffer.unanswered().cloned().collect());
+        self.file(std::mem::take(&mut state.paperwork));
+        if let Some(spool) = &mut self.unanswered {
+            spool.keep(state.buffer.unanswered().cloned().collect());
         }
         let books = state.buffer.books().clone();
         let mut result = verdict.and(state.source_end.take().unwrap_or(Ok(())));
@@ -165,8 +198,8 @@ impl Agent {
         Outcome {
             name: desk.name.clone(),
             books,
-            spooled_lost: lost.packets,
-            spooled_unanswered: unanswered.packets,
+            spooled_lost: self.lost.packets,
+            spooled_unanswered: self.unanswered.map_or(0, |spool| spool.packets),
             generator_cpu: state.generator_cpu,
             failure: result.err(),
         }
