@@ -21,7 +21,7 @@ const IN_STEP_SILENCE: Duration = Duration::from_millis(600);
 const IN_STEP_ENTRIES: u64 = 100;
 
 pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>>) -> Infallible {
-    let mut wanted = (Vec::new(), Instant::now());
+    let (mut wanted, mut wanted_since) = (Vec::new(), Instant::now());
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         if !raft.is_leader() {
@@ -33,14 +33,14 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
             continue;
         }
         let peers = state.borrow().peers();
-        if peers != wanted.0 {
-            wanted = (peers, Instant::now());
+        if peers != wanted {
+            (wanted, wanted_since) = (peers, Instant::now());
         }
         let group = metrics.membership_config.membership();
         if !group.voter_ids().any(|name| name == metrics.id) {
             hand_over(raft).await;
         } else if let Some(change) =
-            next_change(group, &wanted.0, &in_step(&metrics), wanted.1.elapsed() > GRACE)
+            next_change(group, &wanted, &in_step(&metrics), wanted_since.elapsed() > GRACE)
         {
             match raft.change_membership(change.clone(), true).await {
                 Ok(_) => tracing::info!(?change, "changed the Raft group"),

@@ -104,41 +104,16 @@ impl<'a, M: Machine> Boot<'a, M> {
 
     /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
     pub async fn settle(&mut self, machine: &mut StateMachine<M>) -> io::Result<Floor> {
-        let (local, seeds) = (self.local, &self.local.dialer.seeds);
+        let local = self.local;
         let mut warned = None;
         let floor = loop {
             let poll = self.poll().await;
             let reason = match self.judge(&poll) {
                 Ok(floor) => break floor,
-                Err(Obstacle::NoCluster) => match founding::missing_consent(seeds, &poll, self.force_vote) {
-                    missing if missing.is_empty() && self.is_founder() => {
-                        let genesis = machine.subscribe().borrow().clone();
-                        let (meta, data) = founding::first_snapshot(&local.name, seeds, &*genesis)?;
-                        machine.install_snapshot(&meta, data).await?;
-                        tracing::info!("founded a new cluster");
-                        let vote =
-                            poll.highest_vote().cloned().unwrap_or_else(|| Vote::new(0, local.name.clone()));
-                        break Floor { vote: Some(vote), log: meta.last_log_id };
-                    }
-                    missing if missing.is_empty() => "the cluster is about to be founded".into(),
-                    missing => format!(
-                        "no cluster was found, and founding one needs {} running, with empty disks",
-                        list(&missing)
-                    ),
-                },
-                Err(Obstacle::TwoClusters) => {
-                    "the nodes belong to two clusters that were founded separately".into()
+                Err(Obstacle::NoCluster) if self.is_founder() && self.missing_consent(&poll).is_empty() => {
+                    break self.found(&poll, machine).await?;
                 }
-                Err(Obstacle::Silent(names)) => {
-                    format!("there is no answer from {}; if that is for good, see --force-vote", list(&names))
-                }
-                Err(Obstacle::DisksLost(names)) => {
-                    format!(
-                        "most voters have empty or damaged disks ({}); restore them, or see --force-vote",
-                        list(&names)
-                    )
-                }
-                Err(Obstacle::Quarantine) => "earlier elections may still be under way".into(),
+                Err(obstacle) => self.explain(obstacle, &poll),
             };
             if self.began.elapsed() > QUIET_WAIT && warned.as_ref() != Some(&reason) {
                 tracing::warn!("waiting to join the cluster: {reason}");
@@ -156,6 +131,41 @@ impl<'a, M: Machine> Boot<'a, M> {
             local.store.write_durably(Record::Vote(Vote { committed: false, ..vote })).await?;
         }
         Ok(floor)
+    }
+
+    async fn found(&self, poll: &Poll, machine: &mut StateMachine<M>) -> io::Result<Floor> {
+        let (local, genesis) = (self.local, machine.subscribe().borrow().clone());
+        let (meta, data) = founding::first_snapshot(&local.name, &local.dialer.seeds, &*genesis)?;
+        machine.install_snapshot(&meta, data).await?;
+        tracing::info!("founded a new cluster");
+        let vote = poll.highest_vote().cloned().unwrap_or_else(|| Vote::new(0, local.name.clone()));
+        Ok(Floor { vote: Some(vote), log: meta.last_log_id })
+    }
+
+    fn missing_consent(&self, poll: &Poll) -> Vec<Name> {
+        founding::missing_consent(&self.local.dialer.seeds, poll, self.force_vote)
+    }
+
+    /// Why this node waits, in words for the operator.
+    fn explain(&self, obstacle: Obstacle, poll: &Poll) -> String {
+        match obstacle {
+            Obstacle::NoCluster => match &self.missing_consent(poll)[..] {
+                [] => "the cluster is about to be founded".into(),
+                missing => format!(
+                    "no cluster was found, and founding one needs {} running, with empty disks",
+                    list(missing)
+                ),
+            },
+            Obstacle::TwoClusters => "the nodes belong to two clusters that were founded separately".into(),
+            Obstacle::Silent(names) => {
+                format!("there is no answer from {}; if that is for good, see --force-vote", list(&names))
+            }
+            Obstacle::DisksLost(names) => format!(
+                "most voters have empty or damaged disks ({}); restore them, or see --force-vote",
+                list(&names)
+            ),
+            Obstacle::Quarantine => "earlier elections may still be under way".into(),
+        }
     }
 
     /// A new floor. It is lower than the first if that rested on entries which their only holder has lost.
