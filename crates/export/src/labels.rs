@@ -9,13 +9,26 @@ use crate::summary::{NameId, Names};
 /// Each tap's name and site, by [`TapId`], and the operator's prefix groups.
 #[derive(Clone, Debug, Default)]
 pub struct Labels {
-    taps: Vec<(String, String)>,
+    taps: Vec<Tap>,
     ids: foldhash::HashMap<String, TapId>,
     groups: PrefixGroups,
     /// The groups first, so that a group's index is its id; then taps and sites as they were added.
     names: Names,
-    /// By tap: the ids of its name and of its site's.
-    name_ids: Vec<(NameId, NameId)>,
+    /// By tap.
+    name_ids: Vec<NameIds>,
+}
+
+#[derive(Clone, Debug)]
+struct Tap {
+    name: String,
+    site: String,
+}
+
+/// The ids of a tap's name and of its site's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct NameIds {
+    pub tap: NameId,
+    pub site: NameId,
 }
 
 impl Labels {
@@ -31,24 +44,24 @@ impl Labels {
 
     fn add(&mut self, name: String, site: String) {
         self.ids.insert(name.clone(), self.taps.len() as TapId);
-        self.name_ids.push((self.names.id(&name), self.names.id(&site)));
-        self.taps.push((name, site));
+        self.name_ids.push(NameIds { tap: self.names.id(&name), site: self.names.id(&site) });
+        self.taps.push(Tap { name, site });
     }
 
     pub(crate) fn names(&self) -> &Names {
         &self.names
     }
 
-    pub(crate) fn name_ids(&self, tap: TapId) -> (NameId, NameId) {
+    pub(crate) fn name_ids(&self, tap: TapId) -> NameIds {
         self.name_ids[usize::from(tap)]
     }
 
     pub fn tap_name(&self, tap: TapId) -> &str {
-        &self.taps[usize::from(tap)].0
+        &self.taps[usize::from(tap)].name
     }
 
     pub fn site(&self, tap: TapId) -> &str {
-        &self.taps[usize::from(tap)].1
+        &self.taps[usize::from(tap)].site
     }
 
     pub fn tap_id(&self, name: &str) -> Option<TapId> {

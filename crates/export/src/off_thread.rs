@@ -1,3 +1,5 @@
+//! Blocking work, awaited from async code.
+
 /// Keeps milliseconds of arithmetic off the threads that serve the network.
 pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await {

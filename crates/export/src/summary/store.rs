@@ -69,7 +69,7 @@ async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
     .await;
     sink.put(&listing.path(&name), file.into()).await?;
     match listing.best_roll_up() {
-        Some((_, replaced)) if *replaced != name => sink.delete(&listing.path(replaced)).await,
+        Some(replaced) if replaced.name != name => sink.delete(&listing.path(&replaced.name)).await,
         _ => Ok(()),
     }
 }
@@ -78,8 +78,14 @@ async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
 struct Listing {
     folder: String,
     summaries: Vec<String>,
-    /// With the number of files that each covers.
-    roll_ups: Vec<(usize, String)>,
+    roll_ups: Vec<RollUp>,
+}
+
+/// The one that covers the most files is the greatest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct RollUp {
+    files_covered: usize,
+    name: String,
 }
 
 impl Listing {
@@ -90,8 +96,10 @@ impl Listing {
             let name = path[folder.len() + 1..].to_owned();
             if name.ends_with(".summary") {
                 summaries.push(name);
-            } else if name.ends_with(".rollup") {
-                roll_ups.extend(name.split('-').next().and_then(|count| count.parse().ok()).zip(Some(name)));
+            } else if name.ends_with(".rollup")
+                && let Some(Ok(files_covered)) = name.split('-').next().map(str::parse)
+            {
+                roll_ups.push(RollUp { files_covered, name });
             }
         }
         Ok(Listing { folder, summaries, roll_ups })
@@ -101,19 +109,19 @@ impl Listing {
         format!("{}/{name}", self.folder)
     }
 
-    fn best_roll_up(&self) -> Option<&(usize, String)> {
+    fn best_roll_up(&self) -> Option<&RollUp> {
         self.roll_ups.iter().max()
     }
 
     /// Whether a roll-up would save readers nothing.
     fn is_settled(&self) -> bool {
-        self.summaries.len() <= self.best_roll_up().map_or(1, |&(count, _)| count)
+        self.summaries.len() <= self.best_roll_up().map_or(1, |best| best.files_covered)
     }
 
     /// The minute's summary, and the names of the commits' files in it.
     async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<(Summary, BTreeSet<String>), SinkError> {
         let (mut summary, mut covered) = (Summary::default(), BTreeSet::new());
-        if let Some((_, name)) = self.best_roll_up() {
+        if let Some(RollUp { name, .. }) = self.best_roll_up() {
             let path = self.path(name);
             let file = sink.get(&path).await?;
             let covers;

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::rows::Terms;
 use super::{Link, Merge, NO_NAME, NameId, Scope, Table, Tables, Tally, file};
-use crate::Labels;
+use crate::labels::{Labels, NameIds};
 
 /// Tables larger than this are encoded, which makes them ten times smaller, and started afresh.
 const TABLE_BYTES: usize = 1_500_000;
@@ -49,7 +49,7 @@ impl Summariser {
 
     fn encode(&mut self, labels: &Labels) {
         for (minute, tables) in std::mem::take(&mut self.minutes) {
-            let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).1);
+            let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).site);
             let file = file::encode(&tables.finish(labels), labels.names(), site_of, &[]);
             self.encoded_bytes += file.capacity();
             self.encoded.push((minute, file));
@@ -84,7 +84,7 @@ impl Minute {
                 add_to(tables.row(Scope::Group, (group.into(), NO_NAME)));
             }
         }
-        let tap_name = |tap: TapId| labels.name_ids(tap).0;
+        let tap_name = |tap: TapId| labels.name_ids(tap).tap;
         if whole {
             add_links(&mut tables.links, record, tap_name);
         }
@@ -106,7 +106,9 @@ impl Minute {
             }
         }
         add_places(&mut tables.tallies[Scope::Tap as usize], record, &terms, tap_name);
-        add_places(&mut tables.tallies[Scope::Site as usize], record, &terms, |tap| labels.name_ids(tap).1);
+        add_places(&mut tables.tallies[Scope::Site as usize], record, &terms, |tap| {
+            labels.name_ids(tap).site
+        });
     }
 
     fn memory_bytes(&self) -> usize {
@@ -115,7 +117,7 @@ impl Minute {
 
     fn finish(mut self, labels: &Labels) -> Tables {
         for (tally, tap) in self.unanswered.iter().zip(0..).filter(|(tally, _)| **tally != Tally::default()) {
-            let (name, site) = labels.name_ids(tap);
+            let NameIds { tap: name, site } = labels.name_ids(tap);
             for (scope, name) in
                 [(Scope::Total, NO_NAME), (Scope::Pair, name), (Scope::Tap, name), (Scope::Site, site)]
             {
