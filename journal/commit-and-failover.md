@@ -64,6 +64,8 @@ safeguard was right for one fault, and together they fed each other. Now:
 
 - a tap sends at most four steps ahead, unless they are tiny, and gets no new credit while the node's store is overdue;
 - a commit's size excuses its age, and for 10 s after any node goes down only silence gets another fenced;
+- shards move between running nodes at 50 MB/s of state, and not in those 10 s: before, one kill at 577 M packets/s
+  led to 25 fencings in 25 s;
 - a tap's backlog counts against it only once it has grown by 10 s.
 
 Seed 983 then had a record 33 s late, after a power cut, in a cluster short of memory. Our first guess, a smaller commit

@@ -29,8 +29,11 @@ const STALLED_PROBATION_US: u64 = 30 * SECOND;
 const MUSTER_US: u64 = 3 * SECOND;
 
 /// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
-/// node has gone down, only silence gets another one fenced.
+/// node has gone down, only silence gets another one fenced, and no shards move to even the load.
 const RESPITE_US: u64 = 10 * SECOND;
+
+/// The pace at which shards move between running nodes. Their state shares the heir's link with its packets.
+const MOVE_BYTES_PER_US: u64 = 50;
 
 pub struct Steward {
     failure_timeout_us: u64,
@@ -40,6 +43,7 @@ pub struct Steward {
     /// The `placed_version` of the last placement proposed, and when it may be proposed again.
     placing: (u64, u64),
     next_waiver_us: u64,
+    next_move_us: u64,
     respite_until_us: u64,
     handicaps: Handicaps,
 }
@@ -63,6 +67,7 @@ impl Steward {
             nodes: BTreeMap::new(),
             placing: (0, 0),
             next_waiver_us: 0,
+            next_move_us: 0,
             respite_until_us: 0,
         }
     }
@@ -118,7 +123,12 @@ impl Steward {
                 .nodes()
                 .filter(|&(node, member)| member.up && fitness[usize::from(node)] == Fitness::Gone);
             let fence: Vec<_> = failed.map(|(node, _)| node).collect();
-            let shards = placement::plan(ledger, &fitness, self.handicaps.update(ledger, now_us));
+            let may_move = now_us >= self.next_move_us.max(self.respite_until_us);
+            let shards = placement::plan(ledger, &fitness, self.handicaps.update(ledger, now_us), may_move);
+            let leaving =
+                shards.iter().filter(|p| p.moving_to.is_some() && ledger.shard(p.shard).moving_to.is_none());
+            let leaving_bytes: u64 = leaving.map(|p| ledger.shard(p.shard).state_bytes()).sum();
+            self.next_move_us = self.next_move_us.max(now_us + leaving_bytes / MOVE_BYTES_PER_US);
             if !(fence.is_empty() && shards.is_empty()) {
                 self.placing = (ledger.placed_version, now_us + RETRY_US);
                 commands.push(Command::Place { placed_version: ledger.placed_version, fence, shards });
@@ -214,7 +224,7 @@ impl Steward {
             fitness[usize::from(node)] >= Fitness::Fit && ledger.member(node).standing == Standing::Active
         };
         if now_us >= self.respite_until_us && ledger.nodes().any(can_take_over) {
-            failing.into_iter().for_each(|index| fitness[index] = Fitness::Gone);
+            failing.into_iter().take(1).for_each(|index| fitness[index] = Fitness::Gone);
         }
         fitness
     }

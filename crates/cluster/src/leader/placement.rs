@@ -18,9 +18,12 @@ pub enum Fitness {
 /// At most one shard in this many is on the move, which bounds the cost of a node joining under load.
 const MOVING_ONE_IN: usize = 8;
 
+/// No further move starts together with those of this much state.
+const MOVING_BYTES: u64 = 64 << 20;
+
 /// The changes that the shard map needs, given each member's fitness, and how many shards fewer than the
-/// others it should have.
-pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize]) -> Vec<Placement> {
+/// others it should have. Unless `may_move`, no shard is taken from a running node.
+pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize], may_move: bool) -> Vec<Placement> {
     let level = |node: NodeId| fitness[usize::from(node)];
     let is_active = |node: NodeId| ledger.member(node).standing == Standing::Active;
     let at_least = |wanted| -> Vec<NodeId> {
@@ -63,7 +66,10 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize]) -> Vec<Pl
 
     let mut moving = plan.iter().filter(|p| p.moving_to.is_some()).count();
     let limit = plan.len().div_ceil(MOVING_ONE_IN);
-    while moving < limit
+    let mut moving_bytes = 0;
+    while may_move
+        && moving < limit
+        && moving_bytes < MOVING_BYTES
         && let Some(heir) = lightest(&steady, &counts)
     {
         let weight = |node: NodeId| if is_active(node) { counts[usize::from(node)] } else { usize::MAX };
@@ -77,6 +83,7 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize]) -> Vec<Pl
         counts[usize::from(donor)] -= 1;
         counts[usize::from(heir)] += 1;
         moving += 1;
+        moving_bytes += ledger.shard(p.shard).state_bytes();
     }
 
     scatter_standbys(ledger, &mut plan, &at_least(Fitness::Doubtful));

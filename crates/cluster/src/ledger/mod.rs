@@ -318,6 +318,12 @@ impl Ledger {
     }
 }
 
+impl Shard {
+    pub fn state_bytes(&self) -> u64 {
+        self.chain.iter().map(|delta| delta.piece.len).sum()
+    }
+}
+
 impl Tap {
     /// Declares a tap that is over anew, with no feed yet.
     fn reopen(&mut self, from_us: u64, version: u64) {

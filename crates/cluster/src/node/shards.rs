@@ -8,7 +8,7 @@ use crosstap_packet::TapId;
 use super::fetch::Fetcher;
 use super::io::{Context, Output};
 use crate::blob::Blob;
-use crate::ledger::{Content, PieceId, Shard, ShardId};
+use crate::ledger::{Content, PieceId, ShardId};
 use crate::owner::{Account, Job, ShardCut};
 use crate::settings::Tuning;
 use crate::wire::{Claim, Offer};
@@ -98,7 +98,7 @@ impl Shards {
             if busy_bytes > self.tuning.commit_bytes() {
                 break;
             }
-            busy_bytes += state_bytes(ledger.shard(id));
+            busy_bytes += ledger.shard(id).state_bytes();
             ledger.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.piece.id));
             self.set_state(id, State::Fetching { deltas: BTreeMap::new() });
             self.load_if_fetched(cx, id);
@@ -111,7 +111,7 @@ impl Shards {
         let loading = self.owned.iter().filter(|(id, owned)| {
             matches!(owned.state, State::Fetching { .. } | State::Loading { .. }) && !stuck.contains(id)
         });
-        loading.map(|(&id, _)| state_bytes(cx.ledger.shard(id))).sum()
+        loading.map(|(&id, _)| cx.ledger.shard(id).state_bytes()).sum()
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, blob: &Blob) {
@@ -224,8 +224,4 @@ impl Shards {
             owned.state = state;
         }
     }
-}
-
-fn state_bytes(shard: &Shard) -> u64 {
-    shard.chain.iter().map(|delta| delta.piece.len).sum()
 }
