@@ -9,7 +9,7 @@ use crate::family::Family;
 use crate::store::Forecast;
 
 /// Keys between two stages of a look-up: page header, entry, the entry's boxes, and use.
-pub(crate) const STAGE: usize = 4;
+pub(crate) const STAGE: usize = 10;
 /// How many keys ahead index buckets are fetched.
 const BUCKETS_AHEAD: usize = 16;
 /// Keys between two checks of the budget.
