@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use crosstap_packet::prefetch;
-use crosstap_packet::{Packet, TapId};
+use crosstap_packet::{FlowKey, KeyWords, Packet, TapId};
 use crosstap_record::Record;
 use crosstap_slice::RunIndex;
 use crosstap_tcp::Sighting;
 
 use crate::Tracker;
-use crate::pipeline::LookUp;
+use crate::cpu::prefetch;
+use crate::pipeline::{LookUp, sort_by_shape};
 
 /// How many packets ahead memory is fetched.
 const LOOK_AHEAD: usize = 20;
@@ -18,18 +18,23 @@ const LOOK_AHEAD: usize = 20;
 #[derive(Default)]
 pub struct PacketScratch {
     keys: Vec<Key>,
+    /// Those of `keys`, close together.
+    words: Vec<KeyWords>,
+    spare_keys: Vec<Key>,
     index: RunIndex,
     /// For each packet, its key's position in `keys`.
     key_of: Vec<u32>,
     slots: Vec<u32>,
 }
 
-/// Keys are listed in the order of their first packets.
+#[derive(Clone, Copy, Default)]
 struct Key {
     look_up: LookUp,
     first_packet: u32,
-    /// The number of its packets, and later where they end among all packets sorted by key.
+    packets: u32,
+    /// Where its packets end among all packets sorted by key.
     end: u32,
+    is_v6: bool,
 }
 
 impl Tracker {
@@ -44,15 +49,17 @@ impl Tracker {
         self.advance(step.start, out);
         self.books.clock_us = self.books.clock_us.max(step.end);
         let mut sightings = self.sort_by_key(packets, scratch);
-        let PacketScratch { keys, slots, .. } = scratch;
+        let PacketScratch { keys, spare_keys, slots, .. } = scratch;
+        sort_by_shape::<_, 32>(keys, spare_keys, |key| {
+            usize::from(key.is_v6) << 4 | key.packets.min(15) as usize
+        });
         self.forecast(keys, |key| (&packets[key.first_packet as usize].1.key, &mut key.look_up));
-        let mut start = 0;
         self.absorb_keys(
             keys.len(),
             |at| (&packets[keys[at].first_packet as usize].1.key, keys[at].look_up),
             |at, absorb| {
-                let run = &mut sightings
-                    [std::mem::replace(&mut start, keys[at].end) as usize..keys[at].end as usize];
+                let Key { end, packets, .. } = keys[at];
+                let run = &mut sightings[(end - packets) as usize..end as usize];
                 if run[0].0 != run[run.len() - 1].0 {
                     run.sort_by_key(|(_, segment)| segment.time_us);
                 }
@@ -69,29 +76,35 @@ impl Tracker {
         packets: &[(TapId, &'a Packet)],
         scratch: &mut PacketScratch,
     ) -> Vec<Sighting<'a>> {
-        let PacketScratch { keys, index, key_of, .. } = scratch;
-        index.reset(keys.len().min(packets.len()));
+        let PacketScratch { keys, words, index, key_of, .. } = scratch;
+        index.reset((2 * keys.len()).min(packets.len()));
         keys.clear();
+        words.clear();
         key_of.clear();
-        for (at, (_, packet)) in packets.iter().enumerate() {
+        // Hashing comes first, so that no mispredicted branch has to wait for memory.
+        key_of.extend(packets.iter().enumerate().map(|(at, (_, packet))| {
             if let Some(&(_, ahead)) = packets.get(at + LOOK_AHEAD) {
-                let offsets = [0, size_of::<Packet>() / 2, size_of::<Packet>() - 1];
-                offsets
-                    .iter()
-                    .for_each(|&offset| prefetch(std::ptr::from_ref(ahead).wrapping_byte_add(offset)));
+                prefetch(ahead);
             }
-            let words = packet.key.words();
-            let same = |key: usize| packets[keys[key].first_packet as usize].1.key.words().matches(&words);
-            let key = index.find_or_add(index.hash(&words), same);
+            index.hash(&packet.key.words())
+        }));
+        for (at, ((_, packet), hash_then_key)) in packets.iter().zip(&mut *key_of).enumerate() {
+            let own = packet.key.words();
+            let key = index.find_or_add(*hash_then_key, |key| words[key].matches(&own));
             if key == keys.len() {
+                words.push(own);
                 let look_up = LookUp { hash: self.hash(&packet.key), ..LookUp::default() };
-                keys.push(Key { look_up, first_packet: at as u32, end: 0 });
+                let is_v6 = matches!(packet.key, FlowKey::V6(_));
+                keys.push(Key { look_up, first_packet: at as u32, is_v6, ..Key::default() });
             }
-            keys[key].end += 1;
-            key_of.push(key as u32);
+            keys[key].packets += 1;
+            *hash_then_key = key as u32;
         }
 
-        keys.iter_mut().fold(0, |start, key| start + std::mem::replace(&mut key.end, start));
+        keys.iter_mut().fold(0, |start, key| {
+            key.end = start;
+            start + key.packets
+        });
         let Some(&(tap, packet)) = packets.first() else { return Vec::new() };
         let mut sightings = vec![(tap, &packet.segment); packets.len()];
         for (&(tap, packet), &key) in packets.iter().zip(&*key_of) {

@@ -147,8 +147,8 @@ impl Tracker {
     pub fn finish(&mut self, end_us: u64, out: &mut impl FnMut(&Record)) {
         self.expire(end_us, out);
         self.books.removals.gone_before(Rank::Open, u64::MAX);
-        self.v4.close_before(u64::MAX, Cause::EndOfFeed, &mut self.books, out);
-        self.v6.close_before(u64::MAX, Cause::EndOfFeed, &mut self.books, out);
+        self.v4.close_rest(Cause::EndOfFeed, &mut self.books, out);
+        self.v6.close_rest(Cause::EndOfFeed, &mut self.books, out);
     }
 
     fn expire(&mut self, horizon_us: u64, out: Sink) {

@@ -9,12 +9,11 @@ use crate::Tracker;
 use crate::books::Sink;
 use crate::cpu::{prefetch, prefetch_bytes, same_key};
 use crate::interleave::Interleaver;
-use crate::pipeline::{LookUp, STAGE};
+use crate::pipeline::{LookUp, STAGE, sort_by_shape};
 use crate::store::{Forecast, is_compact};
 
 /// Covers a short run. The processor's own prefetcher takes over in a long one.
 const RUN_PREFETCH_BYTES: usize = 65;
-const MIN_SORTED_KEYS: usize = 32;
 const NONE: u32 = u32::MAX;
 
 /// Working memory for [`Tracker::analyse`]. It carries nothing from call to call; keep one per thread.
@@ -95,7 +94,7 @@ impl Tracker {
             self.group(listed, scratch);
             let key = &listed.first().map_or(FlowKey::default(), |listed| listed.run.key);
             self.forecast(&mut scratch.groups, |group| (key, &mut group.look_up));
-            sort_by_shape(scratch);
+            sort_by_shape::<_, 1024>(&mut scratch.groups, &mut scratch.spare_groups, Group::class);
             self.absorb_groups(listed, scratch, out);
         }
         scratch.lists = lists.map(recycle);
@@ -168,23 +167,6 @@ fn is_same(a: &FlowKey, b: &FlowKey) -> bool {
         (FlowKey::V6(a), FlowKey::V6(b)) => same_key(a, b),
         _ => false,
     }
-}
-
-/// Most keys have a few packets, and cost mainly mispredicted loop ends. Among their like there are fewer.
-fn sort_by_shape(Scratch { groups, spare_groups, .. }: &mut Scratch) {
-    if groups.len() < MIN_SORTED_KEYS {
-        return;
-    }
-    let mut places = [0u32; 1024];
-    groups.iter().for_each(|group| places[group.class()] += 1);
-    places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    spare_groups.resize(groups.len(), Group::default());
-    for group in &*groups {
-        let place = &mut places[group.class()];
-        spare_groups[*place as usize] = *group;
-        *place += 1;
-    }
-    std::mem::swap(groups, spare_groups);
 }
 
 /// Empties a list and frees it of its borrow. Collecting in place keeps the allocation.

@@ -102,3 +102,27 @@ impl Tracker {
         self.enforce_budget(out);
     }
 }
+
+/// Most keys have a few packets, and cost mainly mispredicted loop ends. Among their like there are fewer.
+/// `spare` is working memory.
+#[inline]
+pub(crate) fn sort_by_shape<T: Copy + Default, const SHAPES: usize>(
+    keys: &mut Vec<T>,
+    spare: &mut Vec<T>,
+    shape: impl Fn(&T) -> usize,
+) {
+    const MIN_SORTED_KEYS: usize = 32;
+    if keys.len() < MIN_SORTED_KEYS {
+        return;
+    }
+    let mut places = [0u32; SHAPES];
+    keys.iter().for_each(|key| places[shape(key)] += 1);
+    places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    spare.resize(keys.len(), T::default());
+    for key in &*keys {
+        let place = &mut places[shape(key)];
+        spare[*place as usize] = *key;
+        *place += 1;
+    }
+    std::mem::swap(keys, spare);
+}

@@ -233,6 +233,13 @@ impl<const N: usize> Store<N> {
         }
     }
 
+    /// Closes every connection. That needs no work on the index.
+    pub fn close_rest(&mut self, cause: Cause, books: &mut Books, out: Sink) {
+        let Tables { compact, full } = std::mem::take(self).tables;
+        compact.drain(|entry| books.close(entry, books.hasher.hash(&entry.key), cause, out));
+        full.drain(|entry| books.close(entry, books.hasher.hash(&entry.key), cause, out));
+    }
+
     pub fn shrink(&mut self, hasher: &KeyHasher) {
         self.index.shrink(&(&self.tables, hasher));
     }

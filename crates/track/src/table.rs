@@ -160,6 +160,17 @@ impl<const N: usize, S: State> Table<N, S> {
         entry
     }
 
+    /// Visits every entry, freeing the pages as it goes.
+    pub fn drain(self, mut visit: impl FnMut(&Entry<N, S>)) {
+        let mut pages = self.pages.into_iter();
+        while let Some(page) = pages.next() {
+            let mut ahead = pages.as_slice().iter().map(|page| &page.entries);
+            ahead.next().into_iter().flatten().for_each(|entry| entry.state.prefetch_boxes());
+            ahead.next().into_iter().flatten().for_each(prefetch);
+            page.entries.iter().for_each(&mut visit);
+        }
+    }
+
     pub fn begin_expiry(&mut self) -> usize {
         self.earliest_us = u64::MAX;
         self.pages.len()
