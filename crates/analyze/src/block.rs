@@ -1,7 +1,7 @@
-//! Parsed packets in reading order, indexed by shard so that every worker can pick out its own.
+//! Parsed packets, sorted by shard so that every worker finds its own side by side.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use crosstap_packet::{FlowKey, Packet};
 
@@ -18,49 +18,58 @@ fn shard_of(key: &FlowKey) -> usize {
 }
 
 pub struct Block {
-    packets: Vec<Packet>,
-    /// Left to the workers, because one file has only one reader.
-    index: OnceLock<Index>,
+    /// The packets' times, in reading order.
+    times_us: Vec<u64>,
+    /// Until it is sorted. That is left to the workers, because one file has only one reader.
+    unsorted: Mutex<Vec<Packet>>,
+    sorted: OnceLock<Sorted>,
 }
 
-struct Index {
-    /// Positions in the block, by shard and then ascending.
-    positions: Vec<u16>,
-    /// Where each shard's positions start.
+struct Sorted {
+    /// By shard, and then in reading order.
+    packets: Vec<Packet>,
+    /// Where each shard's packets start.
     starts: [u16; SHARDS + 1],
 }
 
-impl Index {
-    fn new(packets: &[Packet]) -> Index {
-        let shards: Vec<_> = packets.iter().map(|packet| shard_of(&packet.key)).collect();
+impl Sorted {
+    fn new(mut packets: Vec<Packet>) -> Sorted {
+        let shards: Vec<_> = packets.iter().map(|packet| shard_of(&packet.key) as u8).collect();
         let mut starts = [0; SHARDS + 1];
         for &shard in &shards {
-            starts[shard + 1] += 1;
+            starts[usize::from(shard) + 1] += 1;
         }
         for shard in 0..SHARDS {
             starts[shard + 1] += starts[shard];
         }
-        let (mut positions, mut next) = (vec![0; packets.len()], starts);
+        let (mut order, mut next) = (vec![0u16; packets.len()], starts);
         for (position, shard) in (0..).zip(shards) {
-            positions[usize::from(next[shard])] = position;
-            next[shard] += 1;
+            let next = &mut next[usize::from(shard)];
+            order[usize::from(*next)] = position;
+            *next += 1;
         }
-        Index { positions, starts }
+        // The block's own memory is in the cache, and so is a copy that is freed at once.
+        let unsorted = packets.clone();
+        for (packet, position) in packets.iter_mut().zip(order) {
+            *packet = unsorted[usize::from(position)];
+        }
+        Sorted { packets, starts }
     }
 }
 
 impl Block {
     pub fn new(packets: Vec<Packet>) -> Block {
-        Block { packets, index: OnceLock::new() }
+        let times_us = packets.iter().map(|packet| packet.segment.time_us).collect();
+        Block { times_us, unsorted: Mutex::new(packets), sorted: OnceLock::new() }
     }
 
     /// Does ahead of time what the first call of [`Piece::of_shard`] would.
     pub fn prepare(&self) {
-        self.index();
+        self.sorted();
     }
 
-    fn index(&self) -> &Index {
-        self.index.get_or_init(|| Index::new(&self.packets))
+    fn sorted(&self) -> &Sorted {
+        self.sorted.get_or_init(|| Sorted::new(std::mem::take(&mut *self.unsorted.lock().unwrap())))
     }
 }
 
@@ -72,7 +81,7 @@ pub struct Piece {
 
 impl Piece {
     pub fn whole(block: Arc<Block>) -> Piece {
-        Piece { range: 0..block.packets.len(), block }
+        Piece { range: 0..block.times_us.len(), block }
     }
 
     pub fn len(&self) -> usize {
@@ -80,25 +89,25 @@ impl Piece {
     }
 
     pub fn span_us(&self) -> Range<u64> {
-        let time_us = |position: usize| self.block.packets[position].segment.time_us;
-        time_us(self.range.start)..time_us(self.range.end - 1) + 1
+        self.block.times_us[self.range.start]..self.block.times_us[self.range.end - 1] + 1
     }
 
     /// Splits off the packets stamped before `end_us`, if there are any.
     pub fn split_before(&mut self, end_us: u64) -> Option<Piece> {
-        let count = self.block.packets[self.range.clone()].partition_point(|p| p.segment.time_us < end_us);
+        let count = self.block.times_us[self.range.clone()].partition_point(|&time_us| time_us < end_us);
         let range = self.range.start..self.range.start + count;
         self.range.start = range.end;
         (count > 0).then(|| Piece { block: self.block.clone(), range })
     }
 
-    pub fn of_shard(&self, shard: usize) -> impl Iterator<Item = &Packet> {
-        let Index { positions, starts } = self.block.index();
-        let mut positions = &positions[starts[shard].into()..starts[shard + 1].into()];
-        if self.len() < self.block.packets.len() {
-            let count_before = |end| positions.partition_point(|&position| usize::from(position) < end);
-            positions = &positions[count_before(self.range.start)..count_before(self.range.end)];
+    pub fn of_shard(&self, shard: usize) -> &[Packet] {
+        let Sorted { packets, starts } = self.block.sorted();
+        let own = &packets[starts[shard].into()..starts[shard + 1].into()];
+        if self.len() == packets.len() {
+            return own;
         }
-        positions.iter().map(|&position| &self.block.packets[usize::from(position)])
+        // A block is only ever split between two different times.
+        let count_before = |end_us| own.partition_point(|packet| packet.segment.time_us < end_us);
+        &own[count_before(self.span_us().start)..count_before(self.span_us().end)]
     }
 }

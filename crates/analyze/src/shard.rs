@@ -31,7 +31,7 @@ impl Shard {
         let mut packets = Vec::new();
         for (tap, pieces) in &round.packets {
             for piece in pieces {
-                packets.extend(piece.of_shard(self.index).map(|packet| (*tap, packet)));
+                packets.extend(piece.of_shard(self.index).iter().map(|packet| (*tap, packet)));
             }
         }
         let span_us = round.span_us.clone();
