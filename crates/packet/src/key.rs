@@ -97,14 +97,15 @@ impl FlowKey {
         KeyWords([*first, middle[0], middle[1], middle[2], last.to_le_bytes()])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn endpoint(&self, side: Side) -> SocketAddr {
+        #[inline(always)]
         fn at<const N: usize>(key: &[u8], side: Side) -> SocketAddr
         where
             IpAddr: From<[u8; N]>,
         {
             let half = &key[side as usize * (N + 2)..];
-            let ip: [u8; N] = std::array::from_fn(|i| half[i]);
+            let ip: [u8; N] = *half.first_chunk().expect("a key holds two endpoints");
             SocketAddr::new(ip.into(), u16::from_be_bytes([half[N], half[N + 1]]))
         }
         match self {

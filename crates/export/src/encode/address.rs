@@ -39,10 +39,11 @@ static ELIDED: [(u8, u8); 256] = {
     table
 };
 
+#[inline(always)]
 pub fn append_address(out: &mut Vec<u8>, address: IpAddr) {
     match address {
         IpAddr::V4(address) => append_v4(out, address),
-        IpAddr::V6(address) => append_v6(out, address),
+        IpAddr::V6(address) => append_v6(out, address.to_bits()),
     }
 }
 
@@ -54,7 +55,9 @@ fn append_v4(out: &mut Vec<u8>, address: Ipv4Addr) {
     out.pop();
 }
 
-fn append_v6(out: &mut Vec<u8>, address: Ipv6Addr) {
+/// It takes a number because that is passed in registers.
+fn append_v6(out: &mut Vec<u8>, bits: u128) {
+    let address = Ipv6Addr::from_bits(bits);
     if let Some(mapped) = address.to_ipv4_mapped() {
         out.extend_from_slice(b"::ffff:");
         return append_v4(out, mapped);

@@ -67,7 +67,7 @@ impl ColumnBuilder {
     }
 
     /// Stages the address's text and returns its length.
-    #[inline]
+    #[inline(always)]
     pub fn stage_text(&mut self, address: IpAddr) -> i64 {
         let start = self.text.len();
         append_address(&mut self.text, address);

@@ -101,12 +101,7 @@ impl Flow {
     #[inline(always)]
     pub(super) fn add(&mut self, terms: &Terms) {
         self.known |= terms.known;
-        self.sums[0] = self.sums[0].wrapping_add(terms.packets);
-        if let Some(direction) = terms.eventful {
-            for (sum, term) in self.sums.iter_mut().zip(columns_of(direction)).skip(1) {
-                *sum = sum.wrapping_add(term.unwrap_or(0));
-            }
-        }
+        add(&mut self.sums, &terms.sums);
     }
 
     /// The sum of one of [`Flow::COLUMNS`].
@@ -118,26 +113,23 @@ impl Flow {
 
 /// What one direction adds to a [`Flow`], worked out once for all the rows that it is in.
 #[derive(Default)]
-pub(super) struct Terms<'a> {
+pub(super) struct Terms {
     known: u16,
-    packets: u64,
-    /// Unless it has nothing to add but packets, as most have not.
-    eventful: Option<&'a Direction>,
+    sums: [u64; Flow::COLUMNS.len()],
 }
 
-impl Terms<'_> {
+impl Terms {
     #[inline(always)]
-    pub(super) fn of(direction: &Direction) -> Terms<'_> {
+    pub(super) fn of(direction: &Direction) -> Terms {
         let columns = columns_of(direction);
         let known = columns.iter().rev().fold(0, |known, term| known << 1 | u16::from(term.is_some()));
-        let any = columns[1..].iter().fold(0, |any, term| any | term.unwrap_or(0));
-        Terms { known, packets: direction.packets, eventful: (any != 0).then_some(direction) }
+        Terms { known, sums: std::array::from_fn(|index| columns[index].unwrap_or(0)) }
     }
 
     /// Whether it adds nothing to a flow that has had any other direction added.
     pub(super) fn is_nothing(&self) -> bool {
         const ALWAYS_KNOWN: u16 = 0b11;
-        self.known <= ALWAYS_KNOWN && self.packets == 0 && self.eventful.is_none()
+        self.known <= ALWAYS_KNOWN && self.sums[0] | self.sums[1] == 0
     }
 }
 

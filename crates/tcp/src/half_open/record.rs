@@ -1,6 +1,6 @@
 //! A half-open connection's record, without the detour through the full state.
 
-use crosstap_packet::FlowKey;
+use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::{Direction, Ending, Handshake, Record, Taps};
 
 use super::packing::Leg;
@@ -13,11 +13,9 @@ impl HalfOpen {
     pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
         let (head, [client, server], [client_isn, server_isn]) = (self.head, self.legs, self.isns);
         let (answered, refused) = (server.packets() > 0, head.refused() == 1);
-        let c2s = direction(client, client.packets().saturating_sub(1 + head.abandoned()), Some(client_isn));
-        let s2c = match answered && !refused {
-            true => direction(server, server.packets() - 1, Some(server_isn)),
-            false => direction(server, 0, None),
-        };
+        let accepted = answered && !refused;
+        let c2s_resent = client.packets().saturating_sub(1 + head.abandoned());
+        let s2c_resent = if accepted { server.packets() - 1 } else { 0 };
         let server_rtt_us = self.server_rtt_us(rules);
         let rtt_taps = server_rtt_us.map(|_| (client.tap(0), server.tap(0)));
         Record {
@@ -33,7 +31,7 @@ impl HalfOpen {
                 (true, false) => Handshake::HalfOpen,
             },
             ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
-            path: outcome::path(&c2s.taps, &s2c.taps, answered),
+            path: outcome::path(&taps(client), &taps(server), answered),
             partial_reasons: Default::default(),
             missing_taps: Taps::new(),
             handshake_rtt_us: None,
@@ -45,8 +43,9 @@ impl HalfOpen {
             server_rtt_us,
             rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
             rtt_taps,
-            c2s,
-            s2c,
+            // Built last and in place: they are large.
+            c2s: direction(client, c2s_resent, Some(client_isn)),
+            s2c: direction(server, s2c_resent, accepted.then_some(server_isn)),
         }
     }
 
@@ -65,17 +64,21 @@ impl HalfOpen {
 }
 
 #[inline(always)]
+fn taps(leg: Leg) -> Taps {
+    let count = leg.tap_count();
+    let tap = |at| if at < count { leg.tap(at) } else { TapId::MAX };
+    let (low, high) = (tap(0).min(tap(1)), tap(0).max(tap(1)));
+    let sorted = [low.min(tap(2)), high.min(low.max(tap(2))), high.max(tap(2)), 0, 0, 0, 0, 0];
+    Taps::from_buf_and_len(sorted, count as usize)
+}
+
+#[inline(always)]
 fn direction(leg: Leg, resent: u64, isn: Option<u32>) -> Direction {
-    let count = leg.tap_count() as usize;
-    let mut taps = [leg.tap(0), leg.tap(1), leg.tap(2), 0, 0, 0, 0, 0];
-    if count > 1 {
-        taps[..count].sort_unstable();
-    }
     let zero = (leg.packets() > 0).then_some(0);
     Direction {
         sightings: leg.sightings(),
         packets: leg.packets(),
-        taps: Taps::from_buf_and_len(taps, count),
+        taps: taps(leg),
         retransmissions: zero.map(|_| resent as u32),
         retransmitted_bytes: zero.map(u64::from),
         reordered: zero,
