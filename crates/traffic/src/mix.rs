@@ -1,5 +1,7 @@
 //! Turns a profile's totals into streams of arrivals, any one of which can be computed alone.
 
+use std::ops::Range;
+
 use crate::profile::{Addresses, Settings};
 use crate::random::{Chance, Random};
 use crate::routes::Network;
@@ -130,55 +132,26 @@ impl Mix {
         let first_total_pps = spare_pps - keepalive_pps * idle - lasting_total_pps;
 
         let end_ns = settings.duration.as_nanos() as i64;
+        let demand = |kind, per_second, span_ns| Demand { kind, per_second, span_ns };
         let data = |share: f64, life: f64| {
             let longest_life_ns = (2.0 * life * mean_life_s * SECOND as f64) as i64;
-            (Kind::Data { longest_life_ns }, unchained * share, -WARM_UP_NS - longest_life_ns, end_ns)
+            demand(Kind::Data { longest_life_ns }, unchained * share, -WARM_UP_NS - longest_life_ns..end_ns)
         };
         let burst_ns = settings.burst_at.as_nanos() as i64;
         let burst_end_ns = end_ns.min(burst_ns + settings.burst_for.as_nanos() as i64);
         if settings.burst > 0.0 && burst_ns >= end_ns {
             return Err("the burst would begin after the end: lower `burst-at` or raise `duration`".into());
         }
-        let kinds = [
-            (Kind::Attempt, attempts, if settings.lone_syns { -WARM_UP_NS } else { -32 * SECOND }, end_ns),
-            (Kind::Spoofed, settings.burst, burst_ns, burst_end_ns),
-            (Kind::Chain, with_data * settings.reuse / MEAN_CHAIN_LENGTH, -6 * SECOND, end_ns),
+        let attempts_from_ns = if settings.lone_syns { -WARM_UP_NS } else { -32 * SECOND };
+        let demands = [
+            demand(Kind::Attempt, attempts, attempts_from_ns..end_ns),
+            demand(Kind::Spoofed, settings.burst, burst_ns..burst_end_ns),
+            demand(Kind::Chain, with_data * settings.reuse / MEAN_CHAIN_LENGTH, -6 * SECOND..end_ns),
             data(0.50, 0.0),
             data(0.35, 0.5),
             data(0.15, 5.5),
         ];
-
-        let mut streams = Vec::new();
-        let mut serials = 0u64;
-        let mut add = |kind, route: usize, from_ns: i64, until_ns: i64, interval_ns: f64| {
-            let count = ((until_ns - from_ns) as f64 / interval_ns).ceil() as u64;
-            let (route, first_serial) = (route as u32, serials);
-            streams.push(Stream { kind, route, from_ns, until_ns, interval_ns, count, first_serial });
-            serials = serials.saturating_add(count);
-        };
-        let syns_seen: f64 = network.routes.iter().filter(|r| r.legs[0].hops() > 0).map(|r| r.share).sum();
-        for (index, route) in network.routes.iter().enumerate() {
-            for (kind, rate, from_ns, until_ns) in kinds {
-                let share = match kind {
-                    Kind::Spoofed if route.legs[0].hops() == 0 => 0.0,
-                    Kind::Spoofed => route.share / syns_seen,
-                    _ => route.share,
-                };
-                if rate * share > 0.0 {
-                    add(kind, index, from_ns, until_ns, SECOND as f64 / (rate * share));
-                }
-            }
-            if index == ELEPHANT_ROUTE as usize && settings.elephant_bps > 0.0 {
-                add(Kind::Elephant, index, 0, 1, 1.0);
-            }
-        }
-        let most = match settings.addresses {
-            Addresses::Carrier => 1 << address::SERIAL_BITS,
-            Addresses::FourPairs | Addresses::Colliding => 1 << 32,
-        };
-        if serials > most {
-            return Err(format!("it needs {serials} keys, and there are {most}: lower `duration` or `pps`"));
-        }
+        let streams = deal_to_routes(&demands, &network, settings)?;
         Ok(Mix {
             settings: settings.clone(),
             network,
@@ -190,4 +163,46 @@ impl Mix {
             lasting_pps: if talking > 0.0 { lasting_total_pps / talking } else { 0.0 },
         })
     }
+}
+
+/// The arrivals of one kind on all routes together.
+struct Demand {
+    kind: Kind,
+    per_second: f64,
+    span_ns: Range<i64>,
+}
+
+fn deal_to_routes(demands: &[Demand], network: &Network, settings: &Settings) -> Result<Vec<Stream>, String> {
+    let mut streams = Vec::new();
+    let mut serials = 0u64;
+    let mut add = |kind, route: usize, from_ns: i64, until_ns: i64, interval_ns: f64| {
+        let count = ((until_ns - from_ns) as f64 / interval_ns).ceil() as u64;
+        let (route, first_serial) = (route as u32, serials);
+        streams.push(Stream { kind, route, from_ns, until_ns, interval_ns, count, first_serial });
+        serials = serials.saturating_add(count);
+    };
+    let syns_seen: f64 = network.routes.iter().filter(|r| r.legs[0].hops() > 0).map(|r| r.share).sum();
+    for (index, route) in network.routes.iter().enumerate() {
+        for &Demand { kind, per_second, ref span_ns } in demands {
+            let share = match kind {
+                Kind::Spoofed if route.legs[0].hops() == 0 => 0.0,
+                Kind::Spoofed => route.share / syns_seen,
+                _ => route.share,
+            };
+            if per_second * share > 0.0 {
+                add(kind, index, span_ns.start, span_ns.end, SECOND as f64 / (per_second * share));
+            }
+        }
+        if index == ELEPHANT_ROUTE as usize && settings.elephant_bps > 0.0 {
+            add(Kind::Elephant, index, 0, 1, 1.0);
+        }
+    }
+    let most = match settings.addresses {
+        Addresses::Carrier => 1 << address::SERIAL_BITS,
+        Addresses::FourPairs | Addresses::Colliding => 1 << 32,
+    };
+    if serials > most {
+        return Err(format!("it needs {serials} keys, and there are {most}: lower `duration` or `pps`"));
+    }
+    Ok(streams)
 }
