@@ -30,10 +30,6 @@ impl Tap {
         Tap { name: name.into(), buffer_bytes: 0, source: Some(Box::new(source)), inlet: Inlet::new() }
     }
 
-    pub fn name(&self) -> &str {
-        &self.name
-    }
-
     /// The time of the newest packet, before which no other will come. `None` once the source has ended.
     pub(crate) fn watermark_us(&self) -> Option<u64> {
         self.source.as_ref().map(|_| self.inlet.time_us)

@@ -102,7 +102,7 @@ impl LocalCluster {
         let lock = File::create(dir.join(LOCK_FILE)).with_context(|| dir.display().to_string())?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                anyhow::bail!("the cluster in {} is already running", dir.display())
+                bail!("the cluster in {} is already running", dir.display())
             }
             locked => locked.with_context(|| format!("cannot lock {}", dir.display()))?,
         }

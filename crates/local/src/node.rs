@@ -15,11 +15,9 @@ const LOG_LINES_SHOWN: usize = 5;
 
 pub struct Node {
     pub name: String,
-    pub data_dir: PathBuf,
     /// Its standard error. Each start appends.
     pub log: PathBuf,
-    /// What [`start`](Self::start) runs. Changes apply from the next start.
-    pub command: Command,
+    command: Command,
     child: Option<Child>,
 }
 
@@ -50,10 +48,10 @@ impl Node {
         ]);
         // Ctrl-C is for the parent, which stops its taps first. The pipe closes however the parent ends.
         command.arg("--exit-with-parent").stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
-        Node { name: name.into(), data_dir, log, command, child: None }
+        Node { name: name.into(), log, command, child: None }
     }
 
-    /// Starts the process, at first or after [`kill`](Self::kill) or [`stop`](Self::stop). It does not wait.
+    /// Starts the process, at first or after [`kill`](Self::kill). It does not wait.
     pub fn start(&mut self) -> anyhow::Result<()> {
         ensure!(self.child.is_none(), "node {} is already running", self.name);
         let log = File::options().create(true).append(true).open(&self.log);
@@ -77,20 +75,6 @@ impl Node {
         Ok(())
     }
 
-    /// Sends SIGTERM, and waits for a clean exit.
-    pub fn stop(&mut self) -> anyhow::Result<()> {
-        self.ask_to_stop()?;
-        self.wait_for_exit()
-    }
-
-    pub fn pause(&self) -> anyhow::Result<()> {
-        self.signal(Signal::STOP)
-    }
-
-    pub fn resume(&self) -> anyhow::Result<()> {
-        self.signal(Signal::CONT)
-    }
-
     pub fn usage(&self) -> anyhow::Result<Usage> {
         let gone = || anyhow!("node {} is not running", self.name);
         let (pid, mut system) = (sysinfo::Pid::from_u32(self.pid().ok_or_else(gone)?), System::new()?);
@@ -111,8 +95,9 @@ impl Node {
         }
     }
 
+    /// A node that someone has paused is woken, so that it can stop.
     pub(crate) fn ask_to_stop(&self) -> anyhow::Result<()> {
-        self.signal(Signal::TERM).and_then(|()| self.resume())
+        self.signal(Signal::TERM).and_then(|()| self.signal(Signal::CONT))
     }
 
     pub(crate) fn wait_for_exit(&mut self) -> anyhow::Result<()> {

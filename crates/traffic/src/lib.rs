@@ -94,16 +94,6 @@ impl Traffic {
         (settings.established() + new + settings.burst_syns()) as u64
     }
 
-    /// The two taps in series between which `pair-loss` happens.
-    pub fn lossy_pair(&self) -> Option<(TapId, TapId)> {
-        self.mix.network.lossy_pair
-    }
-
-    /// How far a tap's clock runs ahead of true time.
-    pub fn clock_offset_us(&self, index: usize) -> u64 {
-        (self.mix.network.clock_offsets_ns[index] / US) as u64
-    }
-
     /// The truth in parts of bounded work, to be spread over threads.
     pub fn truth_parts(&self) -> Vec<TruthPart<'_>> {
         const ARRIVALS: u64 = 1 << 15;
@@ -120,17 +110,5 @@ impl Traffic {
     /// Every connection whose key is in `sample`, in no useful order.
     pub fn truth(&self, sample: Sample) -> impl Iterator<Item = Truth> + '_ {
         self.truth_parts().into_iter().flat_map(move |part| part.keys(sample)).flatten()
-    }
-
-    /// What each tap sees of the connections in `sample`.
-    pub fn tap_totals(&self, sample: Sample) -> Vec<TapSightings> {
-        let mut totals: Vec<_> = (0..self.taps.len())
-            .map(|tap| TapSightings { tap: tap as TapId, sightings: 0, bytes: 0 })
-            .collect();
-        for at in self.truth(sample).flat_map(|truth| [truth.c2s.at_taps, truth.s2c.at_taps]).flatten() {
-            totals[usize::from(at.tap)].sightings += at.sightings;
-            totals[usize::from(at.tap)].bytes += at.bytes;
-        }
-        totals
     }
 }

@@ -91,8 +91,6 @@ pub struct Route {
 
 pub struct Network {
     pub routes: Vec<Route>,
-    pub clock_offsets_ns: Vec<i64>,
-    pub lossy_pair: Option<(TapId, TapId)>,
 }
 
 pub fn site_of(tap: usize, taps: usize) -> usize {
@@ -162,7 +160,7 @@ impl Network {
         }
         let total: f64 = routes.iter().map(|route| route.share).sum();
         routes.iter_mut().for_each(|route| route.share /= total);
-        Network { routes, clock_offsets_ns, lossy_pair }
+        Network { routes }
     }
 
     /// The mean number of taps that see a packet of each direction.

@@ -50,8 +50,6 @@ pub struct Truth {
     pub client_isn: u32,
     pub first_seen_us: u64,
     pub last_seen_us: u64,
-    /// The longest time without a sighting; exact to within a round trip.
-    pub longest_silence_us: u64,
     /// What the sighted packets prove.
     pub handshake: Handshake,
     /// The path's round-trip time without queues.
@@ -143,7 +141,6 @@ struct Tally<'a> {
     end_ns: i64,
     ways: [DirectionTruth; 2],
     seen_ns: Option<(i64, i64)>,
-    longest_silence_ns: i64,
     /// For each direction, whether a tap saw a SYN, and a packet that is neither SYN nor RST.
     syn: [bool; 2],
     later: [bool; 2],
@@ -156,17 +153,7 @@ struct Tally<'a> {
 impl<'a> Tally<'a> {
     fn new(route: &'a Route, end_ns: i64) -> Tally<'a> {
         let (ways, no) = (Default::default(), [false; 2]);
-        Tally {
-            route,
-            end_ns,
-            ways,
-            seen_ns: None,
-            longest_silence_ns: 0,
-            syn: no,
-            later: no,
-            refusal: false,
-            edges: [None; 2],
-        }
+        Tally { route, end_ns, ways, seen_ns: None, syn: no, later: no, refusal: false, edges: [None; 2] }
     }
 
     fn finish(self, key: FlowKey, connection: &Connection, mix: &Mix) -> Option<Truth> {
@@ -188,7 +175,6 @@ impl<'a> Tally<'a> {
             client_isn: connection.client_isn,
             first_seen_us: start_us + (first_ns / US) as u64,
             last_seen_us: start_us + (last_ns / US) as u64,
-            longest_silence_us: (self.longest_silence_ns / US) as u64,
             handshake,
             rtt_us: (connection.rtt_ns() / US) as u32,
             c2s,
@@ -211,7 +197,6 @@ impl Observer for Tally<'_> {
             let at = &mut way.at_taps[place];
             *at = TapSightings { tap, sightings: at.sightings + 1, bytes: at.bytes + len };
             let (first_ns, last_ns) = self.seen_ns.unwrap_or((stamp_ns, stamp_ns));
-            self.longest_silence_ns = self.longest_silence_ns.max(stamp_ns - last_ns);
             self.seen_ns = Some((first_ns.min(stamp_ns), last_ns.max(stamp_ns)));
             seen = true;
         }

@@ -39,9 +39,14 @@ fn scaled_full_load_keeps_its_ratios_from_the_first_second() {
 #[test]
 fn taps_are_even_without_skew_and_uneven_with_it() {
     let spread = |profile| {
-        let totals = traffic(profile).tap_totals(Sample::ALL);
-        let loads = totals.iter().map(|total| total.sightings);
-        loads.clone().max().unwrap() as f64 / loads.min().unwrap() as f64
+        let traffic = traffic(profile);
+        let mut loads = vec![0; traffic.tap_names().len()];
+        for at in
+            traffic.truth(Sample::ALL).flat_map(|truth| [truth.c2s.at_taps, truth.s2c.at_taps]).flatten()
+        {
+            loads[usize::from(at.tap)] += at.sightings;
+        }
+        *loads.iter().max().unwrap() as f64 / *loads.iter().min().unwrap() as f64
     };
     assert!(spread("lone-syns,duration=300ms,skew=0") < 1.1);
     assert!(spread("lone-syns,duration=300ms") > 20.0);
