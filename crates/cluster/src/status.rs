@@ -47,6 +47,17 @@ pub struct Status {
     pub taps: Vec<TapStatus>,
 }
 
+impl Status {
+    /// Whether the node that answered is the leader.
+    pub fn is_leaders_view(&self) -> bool {
+        self.leader.as_ref() == Some(&self.node)
+    }
+
+    pub fn leading_node(&self) -> Option<&NodeStatus> {
+        self.nodes.iter().find(|node| self.leader.as_ref() == Some(&node.name))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,

@@ -35,7 +35,7 @@ pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) ->
         let reply = match wire::decode(&frame)? {
             AdminRequest::Status => AdminReply::Status(Box::new(status)),
             // Only the leader's ledger is new enough to object by.
-            AdminRequest::Change(_) if status.leader != Some(status.node) => {
+            AdminRequest::Change(_) if !status.is_leaders_view() => {
                 AdminReply::Unavailable("it does not lead".into())
             }
             AdminRequest::Change(change) => make_change(change, consensus).await,
@@ -91,10 +91,7 @@ impl AdminClient {
                 ),
             }
         };
-        let leader = status
-            .nodes
-            .iter()
-            .find(|node| status.leader.as_ref() == Some(&node.name) && node.name != status.node);
+        let leader = status.leading_node().filter(|_| !status.is_leaders_view());
         let leaders_view = match leader {
             Some(leader) => {
                 timeout(STATUS_TIMEOUT / 3, self.status_of(&leader.name, &leader.address)).await.ok()
@@ -118,7 +115,7 @@ impl AdminClient {
         let (request, deadline) = (AdminRequest::Change(change), Instant::now() + CHANGE_TIMEOUT);
         loop {
             let status = self.status().await?;
-            let reply = match status.nodes.iter().find(|node| status.leader.as_ref() == Some(&node.name)) {
+            let reply = match status.leading_node() {
                 Some(leader) => self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await,
                 None => Ok(AdminReply::Unavailable("there is no leader".into())),
             };

@@ -85,7 +85,7 @@ async fn metrics(State(source): State<Source>) -> impl IntoResponse {
     page.gauges("build_info", "The running release", [(version, 1.0)]);
     let ready = status.as_ref().is_some_and(|status| check(status).is_ok());
     page.gauge("node_ready", "Whether this node's health check passes", ready.into());
-    let leads = status.as_ref().filter(|status| status.leader.as_ref() == Some(&status.node));
+    let leads = status.as_ref().filter(|status| status.is_leaders_view());
     page.gauge("node_leader", "Whether this node leads", leads.is_some().into());
     if let Some(status) = &status {
         page.add_node(status);

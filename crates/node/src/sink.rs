@@ -79,8 +79,7 @@ pub async fn keep_up(sink: Sink, node: Handle) {
         (Chore::new("record the taps' health"), Chore::new("roll up summaries"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
-        let Some(status) = node.status().await.filter(|status| status.leader.as_ref() == Some(&status.node))
-        else {
+        let Some(status) = node.status().await.filter(Status::is_leaders_view) else {
             continue;
         };
         if status.committed_us > 0 && recorded != Some(status.committed_us) {

@@ -1,6 +1,6 @@
 //! Takes load off a node that falls behind the others, be it for its processor, disk or network.
 
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Tap};
 use crate::settings::SECOND;
 
 /// How far a node's commits may trail the rest, beyond the commit interval.
@@ -17,18 +17,26 @@ pub struct Handicaps {
     limit_us: u64,
     /// By node, how many shards fewer than the others it should have.
     shards: Vec<usize>,
-    /// By node: whether it trailed when last looked at, by how much at the last judgement, and when that was.
-    watched: Vec<(bool, u64, u64)>,
+    /// By node.
+    trails: Vec<Trail>,
+}
+
+/// How a node stood when it was last judged.
+#[derive(Clone, Copy)]
+struct Trail {
+    trailed: bool,
+    behind_us: u64,
+    judged_us: u64,
 }
 
 impl Handicaps {
     pub fn new(commit_interval_us: u64) -> Handicaps {
-        Handicaps { limit_us: commit_interval_us + TRAIL_US, shards: Vec::new(), watched: Vec::new() }
+        Handicaps { limit_us: commit_interval_us + TRAIL_US, shards: Vec::new(), trails: Vec::new() }
     }
 
     pub fn update(&mut self, ledger: &Ledger, now_us: u64) -> &[usize] {
         self.shards.resize(ledger.members.len(), 0);
-        self.watched.resize(ledger.members.len(), (false, 0, now_us));
+        self.trails.resize(ledger.members.len(), Trail { trailed: false, behind_us: 0, judged_us: now_us });
         let mut positions_us = vec![Vec::new(); ledger.members.len()];
         for (_, shard) in ledger.shards().filter(|(_, shard)| shard.position_us > 0) {
             shard
@@ -38,25 +46,24 @@ impl Handicaps {
         }
         let medians_us: Vec<_> = positions_us.iter().map(|own| crate::median(own.iter().copied())).collect();
         // Recorded traffic has no deadline, and runs far ahead between commits.
-        let is_live =
-            ledger.taps.iter().any(|tap| tap.until_us.is_none() && tap.feed.is_some_and(|feed| feed.live));
+        let is_live = ledger.taps.iter().any(Tap::is_live);
         let rest_us = crate::median(medians_us.iter().flatten().copied()).filter(|_| is_live).unwrap_or(0);
         let most = positions_us.iter().map(Vec::len).max().unwrap_or(0);
-        for (node, (trailed, former_us, since_us)) in self.watched.iter_mut().enumerate() {
+        for (node, last) in self.trails.iter_mut().enumerate() {
             let behind_us = medians_us[node].map_or(0, |own_us| rest_us.saturating_sub(own_us));
-            let trails = behind_us > self.limit_us;
-            if trails && !*trailed {
-                (*trailed, *former_us, *since_us) = (true, behind_us, now_us);
-            } else if *trailed && now_us >= *since_us + SHED_US {
+            let current = Trail { trailed: behind_us > self.limit_us, behind_us, judged_us: now_us };
+            if current.trailed && !last.trailed {
+                *last = current;
+            } else if last.trailed && now_us >= last.judged_us + SHED_US {
                 // One that is catching up, as after a takeover, is left alone.
-                if trails && behind_us >= *former_us {
+                if current.trailed && behind_us >= last.behind_us {
                     // Only what it has really shed adds up, since one that cannot commit cannot shed.
                     let own = positions_us[node].len();
                     self.shards[node] = self.shards[node].min(most - own) + own.div_ceil(SHED_ONE_IN);
                 }
-                (*trailed, *former_us, *since_us) = (trails, behind_us, now_us);
-            } else if now_us >= *since_us + RECOVER_US {
-                (self.shards[node], *since_us) = (self.shards[node].saturating_sub(1), now_us);
+                *last = current;
+            } else if now_us >= last.judged_us + RECOVER_US {
+                (self.shards[node], last.judged_us) = (self.shards[node].saturating_sub(1), now_us);
             }
         }
         &self.shards

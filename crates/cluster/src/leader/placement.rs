@@ -25,12 +25,11 @@ const MOVING_BYTES: u64 = 64 << 20;
 /// others it should have. Unless `may_move`, no shard is taken from a running node.
 pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize], may_move: bool) -> Vec<Placement> {
     let level = |node: NodeId| fitness[usize::from(node)];
-    let is_active = |node: NodeId| ledger.member(node).standing == Standing::Active;
     let at_least = |wanted| -> Vec<NodeId> {
         ledger
             .nodes()
             .map(|(node, _)| node)
-            .filter(|&node| level(node) >= wanted && is_active(node))
+            .filter(|&node| level(node) >= wanted && is_active(ledger, node))
             .collect()
     };
     let (fit, steady) = (at_least(Fitness::Fit), at_least(Fitness::Steady));
@@ -50,8 +49,6 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize], may_move:
             counts[usize::from(node)] += 1;
         }
     }
-    let lightest =
-        |among: &[NodeId], counts: &[usize]| among.iter().copied().min_by_key(|&n| counts[usize::from(n)]);
 
     // The standby has the shard's state on its own disk, so it is the quickest heir. But when a site fails,
     // the standbys alone could be left with far more than their share.
@@ -64,15 +61,39 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize], may_move:
         }
     }
 
+    if may_move {
+        even_out(ledger, &mut plan, &mut counts, &steady, has_owner);
+    }
+    scatter_standbys(ledger, &mut plan, &at_least(Fitness::Doubtful));
+    plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
+}
+
+fn is_active(ledger: &Ledger, node: NodeId) -> bool {
+    ledger.member(node).standing == Standing::Active
+}
+
+/// `counts` holds each node's shards.
+fn lightest(among: &[NodeId], counts: &[usize]) -> Option<NodeId> {
+    among.iter().copied().min_by_key(|&node| counts[usize::from(node)])
+}
+
+/// Starts moving shards from draining nodes, and then from the fullest, to the `steady` nodes.
+fn even_out(
+    ledger: &Ledger,
+    plan: &mut [Placement],
+    counts: &mut [usize],
+    steady: &[NodeId],
+    has_owner: impl Fn(&Placement) -> bool,
+) {
     let mut moving = plan.iter().filter(|p| p.moving_to.is_some()).count();
     let limit = plan.len().div_ceil(MOVING_ONE_IN);
     let mut moving_bytes = 0;
-    while may_move
-        && moving < limit
+    while moving < limit
         && moving_bytes < MOVING_BYTES
-        && let Some(heir) = lightest(&steady, &counts)
+        && let Some(heir) = lightest(steady, counts)
     {
-        let weight = |node: NodeId| if is_active(node) { counts[usize::from(node)] } else { usize::MAX };
+        let weight =
+            |node: NodeId| if is_active(ledger, node) { counts[usize::from(node)] } else { usize::MAX };
         let settled =
             plan.iter_mut().filter(|p| p.moving_to.is_none() && p.owner == ledger.shard(p.shard).owner);
         let Some(p) = settled.filter(|p| has_owner(p)).max_by_key(|p| p.owner.map(weight)) else { break };
@@ -85,9 +106,6 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize], may_move:
         moving += 1;
         moving_bytes += ledger.shard(p.shard).state_bytes();
     }
-
-    scatter_standbys(ledger, &mut plan, &at_least(Fitness::Doubtful));
-    plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
 }
 
 /// Deals each owner's shards round the nodes of the other sites, or round its neighbours if there is one site.

@@ -189,8 +189,7 @@ impl Ledger {
     /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.
     pub(super) fn new_tap_start_us(&self) -> u64 {
         let highest_us = self.highest_position_us();
-        let feeding =
-            self.taps.iter().any(|tap| tap.until_us.is_none() && tap.feed.is_some_and(|feed| feed.live));
+        let feeding = self.taps.iter().any(Tap::is_live);
         if feeding && highest_us > 0 { self.layout.ceil(highest_us + NEW_TAP_MARGIN_US) } else { highest_us }
     }
 }

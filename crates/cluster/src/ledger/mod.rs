@@ -339,6 +339,11 @@ impl Tap {
         }
     }
 
+    /// Whether it has a live feed that has not ended.
+    pub fn is_live(&self) -> bool {
+        self.until_us.is_none() && self.feed.is_some_and(|feed| feed.live)
+    }
+
     /// Whether every shard is past the tap's end, given the lowest committed position.
     pub fn is_over(&self, lowest_position_us: u64) -> bool {
         self.until_us.is_some_and(|until_us| until_us <= lowest_position_us.max(self.from_us))

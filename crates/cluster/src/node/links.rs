@@ -6,7 +6,8 @@ use crosstap_packet::TapId;
 
 use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
-use crate::ledger::{Command, FeedEnd, ShardId, TapChange};
+use crate::credit::Outstanding;
+use crate::ledger::{Command, FeedEnd, ShardId, Tap, TapChange};
 use crate::settings::{RETRY_US, SECOND};
 use crate::wire::{Credit, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToTap};
 
@@ -26,15 +27,38 @@ pub(super) struct Links {
 struct Link {
     name: String,
     hello: Option<Hello>,
-    /// The tap and incarnation that it speaks for, once the ledger says so.
-    speaker: Option<(TapId, u32)>,
+    /// Known once the ledger has registered its feed.
+    speaker: Option<Speaker>,
     /// Where its input ends, until the ledger has that.
     end: Option<FeedEnd>,
-    /// Since when it has waited for the ledger, and when the next proposal is due.
-    waiting: Option<(u64, u64)>,
+    waiting: Option<Waiting>,
     told_of_end: bool,
-    /// Bytes that it has sent ahead of the analysis, by offer.
-    ahead: Vec<(u64, u64)>,
+    /// What it has sent ahead of the analysis.
+    ahead: Outstanding,
+}
+
+/// Whom a link speaks for.
+#[derive(Clone, Copy)]
+pub(super) struct Speaker {
+    pub tap: TapId,
+    pub incarnation: u32,
+}
+
+/// A link's wait for a change to the ledger.
+#[derive(Clone, Copy)]
+struct Waiting {
+    since_us: u64,
+    next_proposal_us: u64,
+}
+
+/// What links are held against in one review, and what they ask of the ledger.
+struct Review<'a> {
+    shards: &'a Shards,
+    credit: Credit,
+    leads: bool,
+    nodes: &'a [NodeAddress],
+    nodes_changed: bool,
+    changes: Vec<(TapId, TapChange)>,
 }
 
 impl Links {
@@ -46,7 +70,7 @@ impl Links {
         self.links.remove(&link);
     }
 
-    pub fn speaker(&self, link: LinkId) -> Option<(TapId, u32)> {
+    pub fn speaker(&self, link: LinkId) -> Option<Speaker> {
         self.links.get(&link)?.speaker
     }
 
@@ -72,12 +96,11 @@ impl Links {
     /// Holds a tap to its credit, with room for what was under way when that last changed.
     pub fn admits(&mut self, cx: &mut Context, id: LinkId, offer: &Offer, credit: Credit) -> bool {
         let Some(link) = self.links.get_mut(&id) else { return false };
-        link.ahead.retain(|&(step_us, _)| step_us > credit.analysed_us);
-        let ahead_bytes: u64 = link.ahead.iter().map(|&(_, bytes)| bytes).sum();
+        link.ahead.forget_before(credit.analysed_us + 1);
         let admitted = offer.step_us == cx.ledger.layout.floor(offer.step_us)
-            && ahead_bytes <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
-            && link.ahead.len() <= CREDIT_SLACK_OFFERS;
-        link.ahead.push((offer.step_us, offer.parts.iter().map(|part| part.slice.len() as u64).sum()));
+            && link.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
+            && link.ahead.offers() <= CREDIT_SLACK_OFFERS;
+        link.ahead.push(offer.step_us, offer.parts.iter().map(|part| part.slice.len() as u64).sum());
         if !admitted {
             tracing::warn!("tap {} has sent an offer off the grid, or far past its credit", link.name);
             cx.emit(Output::CloseTap { link: id });
@@ -93,68 +116,16 @@ impl Links {
     /// Holds every link against the ledger. `leads` says that the ledger is known to be current, without
     /// which a tap is not turned away for something that may have changed.
     pub fn review(&mut self, cx: &mut Context, shards: &Shards, credit: Credit, leads: bool) {
-        let ledger = cx.ledger.clone();
-        let nodes = || ledger.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
+        let nodes = || cx.ledger.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
         let nodes_changed = !nodes().eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
         if nodes_changed {
             self.nodes = nodes().map(|(n, a)| NodeAddress { name: n.clone(), address: a.clone() }).collect();
         }
-        let mut changes = Vec::new();
-        self.links.retain(|&id, link| {
-            let Some(hello) = link.hello else { return true };
-            let waited_us = link.waiting.map_or(0, |(since_us, _)| cx.now_us - since_us);
-            let found = link.speaker.map(|(tap, _)| tap).or_else(|| ledger.tap_named(&link.name));
-            let tap = found.map(|tap| &ledger.taps[usize::from(tap)]);
-            let sure = leads && waited_us > LEADER_FIRST_US;
-            let rejection = match tap {
-                None if sure => Some("is not declared; add it with `crosstap admin add-tap`"),
-                Some(tap) if tap.retired && sure => {
-                    Some("is retired; bring it back with `crosstap admin add-tap`")
-                }
-                Some(tap) if tap.fenced.contains(&hello.feed) => Some("has been taken over by a later agent"),
-                _ => None,
-            };
-            if let Some(reason) = rejection {
-                cx.emit(Output::ToTap {
-                    link: id,
-                    message: ToTap::Rejected(format!("tap {} {reason}", link.name)),
-                });
-                return false;
-            }
-            let (Some(tap_id), Some(tap)) = (found, tap.filter(|tap| !tap.retired)) else {
-                link.waiting.get_or_insert((cx.now_us, 0));
-                return true;
-            };
-            let change = match tap.feed.filter(|feed| feed.id == hello.feed) {
-                None => Some(TapChange::Register { feed: hello.feed, live: hello.live }),
-                Some(feed) => {
-                    let is_new = link.speaker.replace((tap_id, tap.incarnation)).is_none();
-                    let ended = tap.until_us.is_some();
-                    if (std::mem::replace(&mut link.told_of_end, ended) != ended) || is_new || nodes_changed {
-                        let welcome =
-                            ToTap::Welcome { took_over: feed.took_over, ended, nodes: self.nodes.clone() };
-                        cx.emit(Output::ToTap { link: id, message: welcome });
-                    }
-                    if is_new {
-                        cx.emit(Output::ToTap { link: id, message: ToTap::Credit(credit) });
-                        link.send_claims(cx, id, shards, &shards.ids());
-                    }
-                    let end = link.end.filter(|_| tap.until_us.is_none());
-                    end.map(|end| TapChange::Finish { feed: feed.id, end })
-                }
-            };
-            link.waiting = change.and(link.waiting.or(Some((cx.now_us, 0))));
-            if let (Some(change), Some((_, due_us))) = (change, &mut link.waiting)
-                && cx.now_us >= *due_us
-                && (leads || waited_us > LEADER_FIRST_US)
-            {
-                *due_us = cx.now_us + RETRY_US;
-                changes.push((tap_id, change));
-            }
-            true
-        });
-        if !changes.is_empty() {
-            cx.emit(Output::Propose(Command::Taps(changes)));
+        let mut review =
+            Review { shards, credit, leads, nodes: &self.nodes, nodes_changed, changes: Vec::new() };
+        self.links.retain(|&id, link| link.review(cx, id, &mut review));
+        if !review.changes.is_empty() {
+            cx.emit(Output::Propose(Command::Taps(review.changes)));
         }
     }
 
@@ -169,11 +140,73 @@ impl Links {
 }
 
 impl Link {
+    /// Returns false if the tap has been turned away.
+    fn review(&mut self, cx: &mut Context, id: LinkId, review: &mut Review) -> bool {
+        let Some(hello) = self.hello else { return true };
+        let ledger = cx.ledger.clone();
+        let waiting = self.waiting.unwrap_or(Waiting { since_us: cx.now_us, next_proposal_us: 0 });
+        let has_waited = cx.now_us - waiting.since_us > LEADER_FIRST_US;
+        let tap_id = self.speaker.map(|speaker| speaker.tap).or_else(|| ledger.tap_named(&self.name));
+        let tap = tap_id.map(|tap| &ledger.taps[usize::from(tap)]);
+        if let Some(reason) = rejection(tap, hello.feed, review.leads && has_waited) {
+            cx.emit(Output::ToTap {
+                link: id,
+                message: ToTap::Rejected(format!("tap {} {reason}", self.name)),
+            });
+            return false;
+        }
+        let (Some(tap_id), Some(tap)) = (tap_id, tap.filter(|tap| !tap.retired)) else {
+            self.waiting = Some(waiting);
+            return true;
+        };
+        let change = if tap.feed.is_some_and(|feed| feed.id == hello.feed) {
+            self.welcome(cx, id, tap_id, tap, review);
+            self.end.filter(|_| tap.until_us.is_none()).map(|end| TapChange::Finish { feed: hello.feed, end })
+        } else {
+            Some(TapChange::Register { feed: hello.feed, live: hello.live })
+        };
+        self.waiting = change.and(Some(waiting));
+        if let Some(change) = change
+            && cx.now_us >= waiting.next_proposal_us
+            && (review.leads || has_waited)
+        {
+            self.waiting = Some(Waiting { next_proposal_us: cx.now_us + RETRY_US, ..waiting });
+            review.changes.push((tap_id, change));
+        }
+        true
+    }
+
+    /// Tells the tap's registered feed whatever is news to it.
+    fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &Review) {
+        let is_new = self.speaker.replace(Speaker { tap: tap_id, incarnation: tap.incarnation }).is_none();
+        let (took_over, ended) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us.is_some());
+        if std::mem::replace(&mut self.told_of_end, ended) != ended || is_new || review.nodes_changed {
+            let message = ToTap::Welcome { took_over, ended, nodes: review.nodes.to_vec() };
+            cx.emit(Output::ToTap { link, message });
+        }
+        if is_new {
+            cx.emit(Output::ToTap { link, message: ToTap::Credit(review.credit) });
+            self.send_claims(cx, link, review.shards, &review.shards.ids());
+        }
+    }
+
     fn send_claims(&self, cx: &mut Context, link: LinkId, shards: &Shards, ids: &[ShardId]) {
-        let Some((tap, incarnation)) = self.speaker else { return };
+        let Some(Speaker { tap, incarnation }) = self.speaker else { return };
         let claims: Vec<_> = ids.iter().filter_map(|&shard| shards.claim(shard, tap, incarnation)).collect();
         if !claims.is_empty() {
             cx.emit(Output::ToTap { link, message: ToTap::Claims(claims) });
         }
+    }
+}
+
+/// Why `feed` may not speak for `tap`. Unless the ledger is `surely_current`, only what cannot change counts.
+fn rejection(tap: Option<&Tap>, feed: u64, surely_current: bool) -> Option<&'static str> {
+    match tap {
+        None if surely_current => Some("is not declared; add it with `crosstap admin add-tap`"),
+        Some(tap) if tap.retired && surely_current => {
+            Some("is retired; bring it back with `crosstap admin add-tap`")
+        }
+        Some(tap) if tap.fenced.contains(&feed) => Some("has been taken over by a later agent"),
+        _ => None,
     }
 }

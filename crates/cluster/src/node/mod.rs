@@ -2,12 +2,14 @@
 
 mod commit;
 mod copies;
+mod credit;
 mod fetch;
 mod io;
 mod links;
 mod outbox;
 mod pace;
 mod replicate;
+mod report;
 mod shards;
 mod status;
 
@@ -15,22 +17,23 @@ use std::sync::Arc;
 
 use commit::InFlight;
 use copies::Copies;
+use credit::Credits;
 use crosstap_export::{Labels, PrefixGroups};
 use crosstap_packet::TapId;
 use fetch::Fetcher;
 use io::Context;
 pub use io::{BundleId, Input, LinkId, Output, RequestId};
-use links::Links;
+use links::{Links, Speaker};
 use outbox::Outbox;
 use pace::Paces;
 use replicate::Shunned;
 use shards::Shards;
 
 use crate::leader::Steward;
-use crate::ledger::{Command, CommitId, Content, Ledger, NodeId, ShardId, Tap};
+use crate::ledger::{Command, CommitId, Ledger, Member, NodeId, ShardId, Tap};
 use crate::owner::{Done, Job, Outcome, Progress};
-use crate::settings::{HEARTBEAT_US, MILLISECOND, RETRY_US, SECOND, Tuning};
-use crate::wire::{Credit, Load, Report, ToNode};
+use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND, Tuning};
+use crate::wire::ToNode;
 
 /// A longer break between two inputs means that the process was paused.
 const PAUSE_US: u64 = SECOND;
@@ -38,9 +41,6 @@ const PAUSE_US: u64 = SECOND;
 /// After a takeover or a give-up, records are short of time: for a while, commits come this often.
 const HURRY_INTERVAL_US: u64 = SECOND / 2;
 const HURRY_US: u64 = 3 * SECOND;
-
-/// Sparse recorded traffic passes thousands of steps a second, and each credit goes to every tap.
-const CREDIT_INTERVAL_US: u64 = 10 * MILLISECOND;
 
 /// Keeps the ledger small through a sink outage. At two files a commit it lasts over an hour.
 const OUTBOX_FILES: usize = 4096;
@@ -62,10 +62,7 @@ pub struct Node {
     next_commit_us: u64,
     hurry_until_us: u64,
     progress: Vec<Progress>,
-    /// The position in the last credit sent, and when that was.
-    credited: (u64, u64),
-    /// Each tap's part of the memory for waiting slices.
-    share_bytes: u64,
+    credits: Credits,
     /// Shards that are loaded, but not yet claimed from the taps.
     unclaimed: Vec<ShardId>,
     /// Taps whose waivers this node does not use. They are back, and a shard that the cluster has held up
@@ -106,8 +103,7 @@ impl Node {
             next_commit_us: 0,
             hurry_until_us: 0,
             progress: Vec::new(),
-            credited: (0, 0),
-            share_bytes: 0,
+            credits: Credits::default(),
             unclaimed: Vec::new(),
             returned: Vec::new(),
             commit: None,
@@ -221,29 +217,11 @@ impl Node {
     fn handle_ledger(&mut self, ledger: Arc<Ledger>) {
         let before = std::mem::replace(&mut self.cx.ledger, ledger.clone());
         if !Arc::ptr_eq(&before.taps, &ledger.taps) {
-            let mut pairs = before.taps.iter().zip(ledger.taps.iter());
-            if before.taps.len() != ledger.taps.len() || pairs.clone().any(|(old, new)| old.spec != new.spec)
-            {
-                self.labels = labels(&ledger.taps, &self.groups);
-            }
-            if pairs.any(|(old, new)| new.waived_us > old.waived_us + 2 * SECOND) {
-                self.hurry_until_us = self.cx.now_us + HURRY_US;
-            }
-            self.share_taps();
-            self.review_links();
+            self.follow_taps(&before.taps);
         }
         self.outbox.sync(&self.cx);
-
         let me = ledger.member(self.cx.me);
-        if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
-            self.epoch = Some(me.epoch);
-            if !std::mem::replace(&mut self.has_booted, true) {
-                self.paces.wake(self.cx.now_us);
-            }
-        } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
-            tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
-            self.start_over();
-        }
+        self.follow_epoch(me);
         if self.epoch.is_none() {
             return;
         }
@@ -260,9 +238,35 @@ impl Node {
         self.drive_commit();
     }
 
+    fn follow_taps(&mut self, before: &[Tap]) {
+        let taps = &self.cx.ledger.taps;
+        let mut pairs = before.iter().zip(taps.iter());
+        if before.len() != taps.len() || pairs.clone().any(|(old, new)| old.spec != new.spec) {
+            self.labels = labels(taps, &self.groups);
+        }
+        if pairs.any(|(old, new)| new.waived_us > old.waived_us + 2 * SECOND) {
+            self.hurry_until_us = self.cx.now_us + HURRY_US;
+        }
+        self.share_taps();
+        self.review_links();
+    }
+
+    /// Takes up the epoch that this node has asked for, or starts over if that has ended.
+    fn follow_epoch(&mut self, me: &Member) {
+        if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
+            self.epoch = Some(me.epoch);
+            if !std::mem::replace(&mut self.has_booted, true) {
+                self.paces.wake(self.cx.now_us);
+            }
+        } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
+            tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
+            self.start_over();
+        }
+    }
+
     fn share_taps(&mut self) {
         let running = self.cx.ledger.taps.iter().filter(|tap| !tap.retired).count();
-        self.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
+        self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
         self.paces.sync(&self.cx.ledger, self.cx.now_us);
         let mut taps = self.cx.ledger.taps.clone();
         self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].waived_us = 0);
@@ -283,11 +287,11 @@ impl Node {
         let (credit, cx) = (self.credit(), &mut self.cx);
         match (message, self.links.speaker(link)) {
             (ToNode::Hello(hello), _) => self.links.handle_hello(cx, link, hello),
-            (ToNode::Heartbeat(beat), Some((tap, _))) => {
+            (ToNode::Heartbeat(beat), Some(Speaker { tap, .. })) => {
                 self.links.handle_end(link, beat.end);
                 self.paces.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
             }
-            (ToNode::Offer(offer), Some((tap, incarnation))) => {
+            (ToNode::Offer(offer), Some(Speaker { tap, incarnation })) => {
                 if self.links.admits(cx, link, &offer, credit) {
                     self.shards.route(cx, tap, incarnation, offer);
                 }
@@ -323,30 +327,6 @@ impl Node {
         self.drive_commit();
     }
 
-    fn credit(&self) -> Credit {
-        let analysed_us = self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0);
-        // More packets would only compete with the commit, and make the next one larger.
-        let holds_back = self.commit.as_ref().is_some_and(|commit| commit.is_slow_to_store(self.cx.now_us));
-        Credit {
-            analysed_us: if holds_back { analysed_us.min(self.credited.0) } else { analysed_us },
-            share_bytes: self.share_bytes,
-            wall_us: 0,
-        }
-    }
-
-    fn renew_credit(&mut self) {
-        let (analysed_us, sent_us) = self.credited;
-        if self.cx.now_us >= sent_us + CREDIT_INTERVAL_US && self.credit().analysed_us != analysed_us {
-            self.send_credit();
-        }
-    }
-
-    fn send_credit(&mut self) {
-        let credit = self.credit();
-        self.credited = (credit.analysed_us, self.cx.now_us);
-        self.links.send_credit(&mut self.cx, credit);
-    }
-
     fn drive_commit(&mut self) {
         if let Some(commit) = &mut self.commit {
             return commit.poll(&mut self.cx, &mut self.shunned, |shard| self.shards.epoch_of(shard));
@@ -366,33 +346,6 @@ impl Node {
             self.shards.release(&leaving);
             self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving));
             self.next_commit_us = now_us + interval_us;
-        }
-    }
-
-    fn report(&mut self) {
-        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
-        let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
-        self.progress.iter().for_each(|progress| load.add(&progress.load));
-        let report = Report {
-            epoch: self.epoch,
-            shards: self.shards.len(),
-            commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now_us)),
-            watching: self.has_booted && self.paces.is_watching(now_us),
-            lapses: self.paces.lapses(&cx.ledger, now_us, self.tuning.max_lag_us),
-            unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
-            unreadable_files: self
-                .fetcher
-                .unreadable()
-                .filter(|id| matches!(id.content, Content::File(_)))
-                .collect(),
-            load,
-        };
-        let returned = self.paces.returned(&cx.ledger, now_us, &report.lapses);
-        self.steward.handle_report(cx.me, report.clone(), now_us);
-        cx.emit(Output::Report(report));
-        if returned != self.returned {
-            self.returned = returned;
-            self.share_taps();
         }
     }
 }

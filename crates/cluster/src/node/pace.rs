@@ -20,19 +20,43 @@ pub(super) struct Paces {
     /// Since when the node has been listening without a break.
     awake_us: u64,
     /// Stands in for the taps' clocks when none is heard: their last reading, or else the committed
-    /// position, and its time.
-    anchor: Option<(u64, u64)>,
+    /// position.
+    anchor: Option<Reading>,
+}
+
+/// A capture time, and when this node learnt of it.
+#[derive(Clone, Copy)]
+struct Reading {
+    capture_us: u64,
+    at_us: u64,
+}
+
+impl Reading {
+    /// Where capture time is now if it has run on like the wall clock.
+    fn advanced_to(self, now_us: u64) -> u64 {
+        self.capture_us + (now_us - self.at_us)
+    }
+}
+
+/// Where the taps as a whole stand, in capture time.
+struct Field {
+    /// The median of the taps' clocks.
+    clock_us: Option<u64>,
+    anchor_clock_us: Option<u64>,
+    /// A live tap's watermark must have reached this to be within `max-lag` of the rest.
+    least_watermark_us: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Pace {
-    /// The tap's `declared_version` and incarnation when it was last heard.
-    source: (u64, u32),
+    /// This and `incarnation` are the tap's when it was last heard.
+    declared_version: u64,
+    incarnation: u32,
     pub last: Option<Heartbeat>,
     heard_us: u64,
-    /// Recent advances of the watermark as (when, watermark), keeping only those that no later one
+    /// Recent advances of the watermark, keeping only those that no later one
     /// matches in promptness. The first is the promptest.
-    advances: VecDeque<(u64, u64)>,
+    advances: VecDeque<Reading>,
     /// Since when the node has expected a tap whose watermark it has not seen move.
     expected_us: Option<u64>,
 }
@@ -40,7 +64,7 @@ pub(super) struct Pace {
 impl Pace {
     /// Where the watermark would be now, had the tap kept its best recent pace.
     fn clock_us(&self, now_us: u64) -> Option<u64> {
-        self.advances.front().map(|&(then_us, watermark_us)| watermark_us + (now_us - then_us))
+        self.advances.front().map(|advance| advance.advanced_to(now_us))
     }
 
     pub fn watermark_us(&self) -> Option<u64> {
@@ -66,8 +90,8 @@ impl Paces {
     pub fn sync(&mut self, ledger: &Ledger, now_us: u64) {
         self.taps.resize_with(ledger.taps.len(), Pace::default);
         for (pace, tap) in self.taps.iter_mut().zip(ledger.taps.iter()) {
-            if pace.source.0 != tap.declared_version {
-                *pace = Pace { source: (tap.declared_version, 0), heard_us: now_us, ..Pace::default() };
+            if pace.declared_version != tap.declared_version {
+                *pace = Pace { declared_version: tap.declared_version, heard_us: now_us, ..Pace::default() };
             }
         }
     }
@@ -76,16 +100,16 @@ impl Paces {
         let Tap { incarnation, feed, .. } = ledger.taps[usize::from(tap)];
         let pace = &mut self.taps[usize::from(tap)];
         let watermark_us = beat.watermark_us;
-        if watermark_us > 0 && std::mem::replace(&mut pace.source.1, incarnation) != incarnation {
+        if watermark_us > 0 && std::mem::replace(&mut pace.incarnation, incarnation) != incarnation {
             pace.advances.clear();
         }
-        let advanced = pace.advances.back().map_or(0, |&(_, latest_us)| latest_us) < watermark_us;
+        let advanced = pace.advances.back().map_or(0, |latest| latest.capture_us) < watermark_us;
         if advanced && feed.is_some_and(|feed| feed.live) {
             let window_us = ledger.layout.idle_timeout_us + PATIENCE_US;
-            pace.advances.retain(|&(then_us, earlier_us)| {
-                now_us - then_us <= window_us && earlier_us + (now_us - then_us) > watermark_us
+            pace.advances.retain(|earlier| {
+                now_us - earlier.at_us <= window_us && earlier.advanced_to(now_us) > watermark_us
             });
-            pace.advances.push_back((now_us, watermark_us));
+            pace.advances.push_back(Reading { capture_us: watermark_us, at_us: now_us });
         }
         (pace.last, pace.heard_us) = (Some(beat), now_us);
     }
@@ -136,42 +160,45 @@ impl Paces {
         let rest_us = median(live.filter_map(Pace::watermark_us)).unwrap_or(0);
         self.anchor = match (typical_clock_us, ledger.highest_position_us()) {
             _ if open.is_empty() => None,
-            (Some(clock_us), _) => Some((clock_us, now_us)),
+            (Some(clock_us), _) => Some(Reading { capture_us: clock_us, at_us: now_us }),
             (None, 0) => None,
-            (None, position_us) => self.anchor.or(Some((position_us, now_us))),
+            (None, position_us) => self.anchor.or(Some(Reading { capture_us: position_us, at_us: now_us })),
         };
-        let anchor_clock_us = self.anchor.map(|(position_us, then_us)| position_us + (now_us - then_us));
+        let field = Field {
+            clock_us: typical_clock_us,
+            anchor_clock_us: self.anchor.map(|anchor| anchor.advanced_to(now_us)),
+            least_watermark_us: rest_us.saturating_sub(max_lag_us),
+        };
+        open.into_iter().filter_map(|id| self.lapse(ledger, id, &field, now_us)).collect()
+    }
 
-        let mut lapses = Vec::new();
-        for id in open {
-            let (tap, silence_us) = (&ledger.taps[id], self.silence_us(id, now_us));
-            let pace = &mut self.taps[id];
-            let watermark_us = pace.watermark_us().unwrap_or(0);
-            let (mut behind_us, mut waive_us) = (if tap.feed.is_some() { silence_us } else { 0 }, 0);
-            if tap.feed.is_some_and(|feed| !feed.live) {
-                // Recorded traffic can wait, so it is never given up on.
-            } else if pace.has_ended() && (tap.until_us.is_some() || silence_us <= PATIENCE_US) {
-                // One that dies before the ledger has its end is missing like any other.
-                waive_us = if silence_us > PATIENCE_US { ledger.layout.ceil(watermark_us) } else { 0 };
-            } else if let Some(clock_us) = pace.clock_us(now_us) {
-                behind_us = behind_us.max(clock_us.saturating_sub(watermark_us + ledger.layout.step_us));
-                let due_us = clock_us.saturating_sub(PATIENCE_US).max(rest_us.saturating_sub(max_lag_us));
-                waive_us = if due_us > watermark_us { due_us } else { 0 };
-            } else {
-                // A tap that was never heard may turn out to be a file, unless others are live.
-                let was_live = tap.feed.is_some() || tap.waived_us > 0;
-                let clock_us = typical_clock_us.or(anchor_clock_us.filter(|_| was_live));
-                pace.expected_us = clock_us.and(pace.expected_us.or(Some(now_us)));
-                if let (Some(clock_us), Some(expected_us)) = (clock_us, pace.expected_us)
-                    && now_us >= expected_us + PATIENCE_US
-                {
-                    waive_us = clock_us.saturating_sub(PATIENCE_US);
-                }
-            }
-            if behind_us > 3 * HEARTBEAT_US || waive_us > 0 {
-                lapses.push(Lapse { tap: id as TapId, behind_us, waive_us });
-            }
-        }
-        lapses
+    fn lapse(&mut self, ledger: &Ledger, id: usize, field: &Field, now_us: u64) -> Option<Lapse> {
+        let (tap, silence_us) = (&ledger.taps[id], self.silence_us(id, now_us));
+        let pace = &mut self.taps[id];
+        let watermark_us = pace.watermark_us().unwrap_or(0);
+        let mut behind_us = if tap.feed.is_some() { silence_us } else { 0 };
+        let waive_us = if tap.feed.is_some_and(|feed| !feed.live) {
+            // Recorded traffic can wait, so it is never given up on.
+            0
+        } else if pace.has_ended() && (tap.until_us.is_some() || silence_us <= PATIENCE_US) {
+            // One that dies before the ledger has its end is missing like any other.
+            if silence_us > PATIENCE_US { ledger.layout.ceil(watermark_us) } else { 0 }
+        } else if let Some(clock_us) = pace.clock_us(now_us) {
+            behind_us = behind_us.max(clock_us.saturating_sub(watermark_us + ledger.layout.step_us));
+            let due_us = clock_us.saturating_sub(PATIENCE_US).max(field.least_watermark_us);
+            if due_us > watermark_us { due_us } else { 0 }
+        } else {
+            // A tap that was never heard may turn out to be a file, unless others are live.
+            let was_live = tap.feed.is_some() || tap.waived_us > 0;
+            let clock_us = field.clock_us.or(field.anchor_clock_us.filter(|_| was_live));
+            pace.expected_us = clock_us.and(pace.expected_us.or(Some(now_us)));
+            let is_overdue = pace.expected_us.is_some_and(|expected_us| now_us >= expected_us + PATIENCE_US);
+            clock_us.filter(|_| is_overdue).map_or(0, |clock_us| clock_us.saturating_sub(PATIENCE_US))
+        };
+        (behind_us > 3 * HEARTBEAT_US || waive_us > 0).then_some(Lapse {
+            tap: id as TapId,
+            behind_us,
+            waive_us,
+        })
     }
 }

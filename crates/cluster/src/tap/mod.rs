@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use crosstap_slice::{Batch, Slice};
 use lane::{Lane, cost_bytes};
 
+use crate::credit::Outstanding;
 use crate::ledger::{FeedEnd, ShardId};
 use crate::settings::{HEARTBEAT_US, SECOND};
-use crate::wire::{Books, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToNode, ToTap};
+use crate::wire::{Books, Claim, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToNode, ToTap};
 
 /// An offer takes no further slices past this size, so that heartbeats get their turn.
 const OFFER_BYTES: usize = 2 << 20;
@@ -57,8 +58,7 @@ struct Link {
     welcomed: bool,
     shards: Vec<ShardId>,
     credit: Option<Credit>,
-    /// Bytes that the node has not analysed yet, by step.
-    waiting: Vec<(u64, u64)>,
+    waiting: Outstanding,
     next_heartbeat_us: u64,
     /// The part of the backlog that is the cluster's doing. `None` excuses all of it.
     excused_us: Option<u64>,
@@ -219,29 +219,28 @@ impl TapBuffer {
                 }
                 nodes.into_iter().for_each(|address| self.learn(address));
             }
-            ToTap::Claims(claims) => {
-                for claim in
-                    claims.into_iter().filter(|claim| claim.shard < self.hello.shards).collect::<Vec<_>>()
-                {
-                    let shard = claim.shard;
-                    let lane = &mut self.lanes[usize::from(shard)];
-                    let former = lane.route;
-                    if lane.claim(node, claim) {
-                        self.reroute(shard, former, node);
-                    }
-                    self.settle(shard);
-                }
-                // A restarted file tap asks about all its slices again.
-                if self.hello.live {
-                    self.settled_us =
-                        self.lanes.iter().filter_map(Lane::oldest_us).fold(self.captured_us, u64::min);
-                }
-            }
+            ToTap::Claims(claims) => self.handle_claims(node, claims),
             ToTap::Credit(credit) => {
-                link.waiting.retain(|&(step_us, _)| step_us >= credit.analysed_us);
+                link.waiting.forget_before(credit.analysed_us);
                 link.credit = Some(credit);
             }
             ToTap::Rejected(reason) => self.rejection = Some(reason),
+        }
+    }
+
+    fn handle_claims(&mut self, node: usize, claims: Vec<Claim>) {
+        for claim in claims {
+            let shard = claim.shard;
+            let Some(lane) = self.lanes.get_mut(usize::from(shard)) else { continue };
+            let former = lane.route;
+            if lane.claim(node, claim) {
+                self.reroute(shard, former, node);
+            }
+            self.settle(shard);
+        }
+        // A restarted file tap asks about all its slices again.
+        if self.hello.live {
+            self.settled_us = self.lanes.iter().filter_map(Lane::oldest_us).fold(self.captured_us, u64::min);
         }
     }
 
@@ -278,10 +277,9 @@ impl TapBuffer {
         if step_us == self.captured_us {
             return None;
         }
-        let waiting_bytes: u64 = link.waiting.iter().map(|&(_, bytes)| bytes).sum();
         let is_near = step_us < credit.analysed_us + STEPS_AHEAD * self.hello.step_us;
         let limit_bytes = if is_near { credit.share_bytes } else { credit.share_bytes.min(FAR_AHEAD_BYTES) };
-        let has_credit = waiting_bytes < limit_bytes && link.waiting.len() < OFFERS_AHEAD;
+        let has_credit = link.waiting.bytes() < limit_bytes && link.waiting.offers() < OFFERS_AHEAD;
         if step_us > credit.analysed_us && !has_credit {
             link.excused_us = None;
             return None;
@@ -295,7 +293,7 @@ impl TapBuffer {
                 parts.push(part);
             }
         }
-        link.waiting.push((step_us, bytes as u64 + slices * lane::SLICE_OVERHEAD_BYTES));
+        link.waiting.push(step_us, bytes as u64 + slices * lane::SLICE_OVERHEAD_BYTES);
         self.books.sent_bytes += bytes as u64;
         Some(Offer { step_us, settled_us: self.settled_us, parts })
     }

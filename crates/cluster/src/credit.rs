@@ -1,0 +1,28 @@
+//! What both ends of a link count against a tap's credit.
+
+/// Offers that a node has been sent, and has not analysed.
+#[derive(Default)]
+pub struct Outstanding(Vec<Sent>);
+
+struct Sent {
+    step_us: u64,
+    bytes: u64,
+}
+
+impl Outstanding {
+    pub fn push(&mut self, step_us: u64, bytes: u64) {
+        self.0.push(Sent { step_us, bytes });
+    }
+
+    pub fn forget_before(&mut self, time_us: u64) {
+        self.0.retain(|sent| sent.step_us >= time_us);
+    }
+
+    pub fn offers(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|sent| sent.bytes).sum()
+    }
+}

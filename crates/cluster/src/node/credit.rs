@@ -1,0 +1,43 @@
+//! How far ahead of the analysis this node lets taps send.
+
+use super::Node;
+use crate::settings::MILLISECOND;
+use crate::wire::Credit;
+
+/// Sparse recorded traffic passes thousands of steps a second, and each credit goes to every tap.
+const CREDIT_INTERVAL_US: u64 = 10 * MILLISECOND;
+
+#[derive(Default)]
+pub(super) struct Credits {
+    /// Each tap's part of the memory for waiting slices.
+    pub share_bytes: u64,
+    /// The position in the last credit sent.
+    analysed_us: u64,
+    sent_us: u64,
+}
+
+impl Node {
+    pub(super) fn credit(&self) -> Credit {
+        let analysed_us = self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0);
+        // More packets would only compete with the commit, and make the next one larger.
+        let holds_back = self.commit.as_ref().is_some_and(|commit| commit.is_slow_to_store(self.cx.now_us));
+        Credit {
+            analysed_us: if holds_back { analysed_us.min(self.credits.analysed_us) } else { analysed_us },
+            share_bytes: self.credits.share_bytes,
+            wall_us: 0,
+        }
+    }
+
+    pub(super) fn renew_credit(&mut self) {
+        let Credits { analysed_us, sent_us, .. } = self.credits;
+        if self.cx.now_us >= sent_us + CREDIT_INTERVAL_US && self.credit().analysed_us != analysed_us {
+            self.send_credit();
+        }
+    }
+
+    pub(super) fn send_credit(&mut self) {
+        let credit = self.credit();
+        (self.credits.analysed_us, self.credits.sent_us) = (credit.analysed_us, self.cx.now_us);
+        self.links.send_credit(&mut self.cx, credit);
+    }
+}

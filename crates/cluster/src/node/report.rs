@@ -1,0 +1,34 @@
+//! What this node tells the voters about itself and the taps.
+
+use super::{Node, Output};
+use crate::ledger::Content;
+use crate::wire::{Load, Report};
+
+impl Node {
+    pub(super) fn report(&mut self) {
+        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
+        let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
+        self.progress.iter().for_each(|progress| load.add(&progress.load));
+        let report = Report {
+            epoch: self.epoch,
+            shards: self.shards.len(),
+            commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now_us)),
+            watching: self.has_booted && self.paces.is_watching(now_us),
+            lapses: self.paces.lapses(&cx.ledger, now_us, self.tuning.max_lag_us),
+            unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
+            unreadable_files: self
+                .fetcher
+                .unreadable()
+                .filter(|id| matches!(id.content, Content::File(_)))
+                .collect(),
+            load,
+        };
+        let returned = self.paces.returned(&cx.ledger, now_us, &report.lapses);
+        self.steward.handle_report(cx.me, report.clone(), now_us);
+        cx.emit(Output::Report(report));
+        if returned != self.returned {
+            self.returned = returned;
+            self.share_taps();
+        }
+    }
+}
