@@ -30,9 +30,19 @@ packets from the middle of a feed that had been acknowledged on both sides of th
 
 Fixed in b8d67b0: a slice outside a tap's declared time is always refused.
 
+### `status` counts too few late records (open)
+
+In one run of `sink-outage-and-kill`, on a machine with three times more load than cores, `status` counted 20,263 late
+records and a worst delay of 44.4 s. The sink had 22,651 over 30 s, or 20,962 with the check's margin, and a worst delay
+of 45.5 s. The watcher's polling cannot explain all of it: the sink came back 44.9 s after the oldest waiting record's
+last packet. Two earlier runs had passed.
+
+The cause is not confirmed. A node measures delay on its estimate of the slowest tap's clock, which may have run about a
+second behind. It also counts a file as on time if it has no such estimate at that moment.
+
 ### What found nothing
 
-After those two fixes, all scenarios passed, and so did a run on separate machines with real power loss. Fourteen more
+After the first two fixes, all scenarios passed, and so did two runs on separate machines with real power loss. Fourteen more
 runs used loads that the test had not been written around, and passed too: 1.5 M packets a second, 140 taps with Zipf
 shares and 100 ms of clock skew, and NAT traffic in which every port is reused, under gaps, eviction and abandoning.
 
