@@ -57,6 +57,7 @@ pub struct StepEncoder {
 }
 
 /// A packet on its way to its run.
+#[derive(Clone)]
 struct Lookup {
     key: KeyWords,
     hash: u32,
@@ -112,7 +113,7 @@ impl StepEncoder {
         StepEncoder {
             sharding,
             index: RunIndex::default(),
-            lookups: Vec::new(),
+            lookups: vec![Lookup { key: KeyWords::BLANK, hash: 0, guess: 0 }; GROUP_PACKETS],
             runs: Vec::new(),
             shards: Vec::new(),
             log: Vec::new(),
@@ -125,16 +126,7 @@ impl StepEncoder {
     /// Takes at most [`GROUP_PACKETS`] packets, in time order.
     pub fn add(&mut self, packets: &[Packet], step_start_us: u64) {
         let mut lookups = std::mem::take(&mut self.lookups);
-        lookups.clear();
-        lookups.extend(packets.iter().map(|packet| {
-            let key = packet.key.words();
-            Lookup { key, hash: self.index.hash(&key), guess: 0 }
-        }));
-        // In a loop of their own the fetches' page walks overlap. Spread over the next loop, they would not.
-        for lookup in &mut lookups {
-            lookup.guess = self.index.guess(lookup.hash);
-            self.fetch(lookup.guess as usize);
-        }
+        look_up(&self.index, &self.runs, packets, &mut lookups);
         for (packet, lookup) in packets.iter().zip(&lookups) {
             match self.runs.get_mut(lookup.guess as usize) {
                 Some(run) if run.key.matches(&lookup.key) => {
@@ -146,19 +138,13 @@ impl StepEncoder {
         self.lookups = lookups;
     }
 
-    #[inline(always)]
-    fn fetch(&self, number: usize) {
-        let run = self.runs.as_ptr().wrapping_add(number);
-        [0, 64, 128].into_iter().for_each(|line| prefetch(run.wrapping_byte_add(line)));
-    }
-
     #[inline(never)]
     fn add_unguessed(&mut self, packet: &Packet, lookup: &Lookup, step_start_us: u64) {
         let number = self.index.find_or_add(lookup.hash, |run| self.runs[run].key.matches(&lookup.key));
         if let Some(run) = self.runs.get_mut(number) {
             return run.write(&packet.segment, step_start_us, &mut self.log);
         }
-        self.fetch(number + LOOK_AHEAD);
+        fetch(&self.runs, number + LOOK_AHEAD);
         // Field by field: a run that is put together first and then copied stalls the CPU.
         self.runs.push(OpenRun::BLANK);
         let run = &mut self.runs[number];
@@ -233,25 +219,43 @@ impl StepEncoder {
             let run = &self.runs[number as usize];
             let bytes = run.tail.offset + u32::from(run.tail.len);
             directory.write(run.packets, bytes, &run.key, &mut self.directory);
-            if run.tail.offset > 0 {
-                self.places[number as usize] = Place { slice, offset };
-            }
+            self.places[number as usize] = Place { slice, offset };
             offset = offset.checked_add(bytes).expect(TOO_LARGE);
             packets += run.packets;
         }
-        let mut bytes = Vec::with_capacity(offset as usize + self.directory.len + PIECE_BYTES);
-        bytes.push(VERSION);
-        bytes.extend(offset.to_le_bytes());
+        // Each tail is copied whole, and what is too much of it is overwritten later.
+        let mut bytes = vec![0; offset as usize + self.directory.len.max(PIECE_BYTES)];
+        bytes[0] = VERSION;
+        bytes[1..HEADER_BYTES].copy_from_slice(&offset.to_le_bytes());
+        let mut end = HEADER_BYTES;
         for &number in numbers {
             let tail = &self.runs[number as usize].tail;
-            let start = bytes.len() + tail.offset as usize;
-            bytes.resize(start, 0);
-            bytes.extend_from_slice(&tail.bytes);
-            bytes.truncate(start + usize::from(tail.len));
+            let start = end + tail.offset as usize;
+            bytes[start..][..PIECE_BYTES].copy_from_slice(&tail.bytes);
+            end = start + usize::from(tail.len);
         }
+        bytes.truncate(end);
         bytes.extend_from_slice(&self.directory.bytes[..self.directory.len]);
         (bytes, packets)
     }
+}
+
+/// Guesses each packet's run and starts fetching it. The loops are tight so that many fetches overlap.
+#[inline(never)]
+fn look_up(index: &RunIndex, runs: &[OpenRun], packets: &[Packet], lookups: &mut [Lookup]) {
+    let lookups = &mut lookups[..packets.len()];
+    for (lookup, packet) in lookups.iter_mut().zip(packets) {
+        lookup.key = packet.key.words();
+        lookup.hash = index.hash(&lookup.key);
+    }
+    lookups.iter_mut().for_each(|lookup| lookup.guess = index.guess(lookup.hash));
+    lookups.iter().for_each(|lookup| fetch(runs, lookup.guess as usize));
+}
+
+#[inline(always)]
+fn fetch(runs: &[OpenRun], number: usize) {
+    let run = runs.as_ptr().wrapping_add(number);
+    [0, 64, 128].into_iter().for_each(|line| prefetch(run.wrapping_byte_add(line)));
 }
 
 const TOO_LARGE: &str = "one shard's packets in one step must fit in 4 GiB";
