@@ -71,3 +71,11 @@ safeguard was right for one fault, and together they fed each other. Now:
 Seed 983 then had a record 33 s late, after a power cut, in a cluster short of memory. Our first guess, a smaller commit
 budget, was wrong: restoring it changed nothing. The exporter's fixed cost for its first record filled the worker's
 budget, so catching up took one commit for every few steps. That cost is no longer charged to the budget.
+
+## Damage that nobody reads
+
+Four of the first 20,000 seeds (8000, 10552, 16445, 18143) had records up to 43 s late. In each, a running node's disk
+was damaged, nothing read the pieces, and over 12 s later the other holder failed; the shard waited for it to return.
+Nodes read their pieces back only at the start. They now also do so in turn, at 8 MB/s. That covers a lightly loaded
+node every 4 s. At full load it covers a small part of the deltas before they expire, and reading all would double the
+disk traffic, so there the exposure stays: up to 20 s between damage and a second failure.

@@ -30,7 +30,7 @@ packets from the middle of a feed that had been acknowledged on both sides of th
 
 Fixed in b8d67b0: a slice outside a tap's declared time is always refused.
 
-### `status` counts too few late records (open)
+### `status` counts too few late records
 
 In one run of `sink-outage-and-kill`, on a machine with three times more load than cores, `status` counted 20,263 late
 records and a worst delay of 44.4 s. The sink had 22,651 over 30 s, or 20,962 with the check's margin, and a worst delay
@@ -38,7 +38,8 @@ of 45.5 s. The watcher's polling cannot explain all of it: the sink came back 44
 last packet. Two earlier runs had passed.
 
 The cause is not confirmed. A node measures delay on its estimate of the slowest tap's clock, which may have run about a
-second behind. It also counts a file as on time if it has no such estimate at that moment.
+second behind. It also counted a file as on time if it had no such estimate at that moment, as after a start or a
+stall of over a second, which fits both figures. A node now waits until it has heard the taps before it reports a file.
 
 ### What found nothing
 

@@ -163,6 +163,13 @@ impl Driver {
                         Input::Published { request, durable: result.is_ok() }
                     });
                 }
+                Output::Scrub { bundles } => {
+                    let store = store.clone();
+                    self.answer(
+                        off_thread(move || store.scrub(|bundle| bundles.contains(&bundle)))
+                            .map(|()| Input::Scrubbed),
+                    );
+                }
                 Output::Delete { bundle } => garbage.push(bundle),
             }
         }

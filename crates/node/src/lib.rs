@@ -71,7 +71,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
     let store = Arc::new(store);
     let found = store.clone();
-    tokio::task::spawn_blocking(move || found.scrub());
+    tokio::task::spawn_blocking(move || found.scrub(|_| true));
     let genesis = Replica(Arc::new(setup::genesis(config)));
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),

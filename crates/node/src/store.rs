@@ -88,10 +88,17 @@ impl Store {
         places.into_iter().find_map(|place| self.read_place(place))
     }
 
-    /// Reads every piece, so that damage is found while the other copy is still there.
-    pub fn scrub(&self) {
-        let mut places: Vec<_> =
-            self.places.lock().expect("no panic under the lock").values().flatten().copied().collect();
+    /// Reads back every piece of the chosen bundles.
+    pub fn scrub(&self, is_chosen: impl Fn(BundleId) -> bool) {
+        let mut places: Vec<_> = self
+            .places
+            .lock()
+            .expect("no panic under the lock")
+            .values()
+            .flatten()
+            .filter(|place| is_chosen(place.bundle))
+            .copied()
+            .collect();
         places.sort_by_key(|place| (place.bundle, place.offset));
         places.into_iter().for_each(|place| drop(self.read_place(place)));
     }
@@ -191,7 +198,7 @@ mod tests {
 
         let (sender, inputs) = mpsc::channel();
         let store = Store::open(dir.path(), move |input| sender.send(input).unwrap()).unwrap();
-        store.scrub();
+        store.scrub(|_| true);
         let inputs: Vec<_> = inputs.try_iter().collect();
         assert_eq!(store.read(blob(1).id).unwrap().bytes, blob(1).bytes);
         assert!(store.read(blob(2).id).is_none());

@@ -183,6 +183,19 @@ impl World<'_> {
                 let delay_us = self.rng.random_range(0..200 * MILLISECOND);
                 self.schedule(delay_us, Event::Upload { from: (node, life), request, path, bytes });
             }
+            Output::Scrub { bundles } => {
+                let disk = &self.hosts[node].disk;
+                let chosen = disk.bundles.iter().filter(|(bundle, _)| bundles.contains(bundle));
+                let damaged = chosen.flat_map(|(&bundle, blobs)| {
+                    blobs
+                        .iter()
+                        .filter(|blob| !is_intact(blob))
+                        .map(move |blob| Input::Damaged { bundle, piece: blob.id })
+                });
+                let (inputs, delay_us): (Vec<_>, _) =
+                    (damaged.chain([Input::Scrubbed]).collect(), disk.delay_us);
+                inputs.into_iter().for_each(|input| self.post((node, life), delay_us, input));
+            }
             Output::Delete { bundle } => drop(self.hosts[node].disk.bundles.remove(&bundle)),
         }
     }
@@ -244,9 +257,7 @@ impl World<'_> {
         let (mut blob, mut damaged) = (None, Vec::new());
         for (&bundle, blobs) in &self.hosts[call.to.0].disk.bundles {
             match blobs.iter().find(|blob| blob.id == piece) {
-                Some(found) if Blob::new(piece, found.bytes.clone()).checksum == found.checksum => {
-                    blob = Some(found.clone())
-                }
+                Some(found) if is_intact(found) => blob = Some(found.clone()),
                 Some(_) => damaged.push(bundle),
                 None => {}
             }
@@ -254,4 +265,8 @@ impl World<'_> {
         damaged.into_iter().for_each(|bundle| self.post(call.to, 0, Input::Damaged { bundle, piece }));
         self.reply(call, Input::Fetched { request, blob }, failure, timeout_us);
     }
+}
+
+fn is_intact(blob: &Blob) -> bool {
+    Blob::new(blob.id, blob.bytes.clone()).checksum == blob.checksum
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::fetch::Fetcher;
 use super::io::{BundleId, Context, Output, RequestId};
+use super::scrub::Scrubber;
 use crate::blob::Blob;
 use crate::ledger::{Command, Content, NodeId, Piece, PieceId, Standing};
 use crate::settings::SECOND;
@@ -23,6 +24,7 @@ pub(super) struct Copies {
     fetching: BTreeSet<PieceId>,
     fetched: Vec<Blob>,
     storing: Option<RequestId>,
+    pub scrubber: Scrubber,
 }
 
 impl Copies {
@@ -46,6 +48,7 @@ impl Copies {
 
     /// Needs a current ledger only to be useful; an old one does no harm.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
+        self.scrubber.tick(cx, &self.bundles);
         if self.storing.is_some() {
             return;
         }

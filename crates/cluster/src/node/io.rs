@@ -56,6 +56,7 @@ pub enum Input {
         bundle: BundleId,
         piece: PieceId,
     },
+    Scrubbed,
     Stored {
         request: RequestId,
         synced: bool,
@@ -107,6 +108,10 @@ pub enum Output {
     },
     Delete {
         bundle: BundleId,
+    },
+    /// Read these back, report each damaged piece, and then answer `Scrubbed`.
+    Scrub {
+        bundles: Vec<BundleId>,
     },
 }
 

@@ -10,6 +10,7 @@ mod outbox;
 mod pace;
 mod replicate;
 mod report;
+mod scrub;
 mod shards;
 mod status;
 
@@ -148,6 +149,7 @@ impl Node {
             Input::FromWorker { worker, done } => self.handle_worker(worker, done),
             Input::Holding { bundle, pieces } => self.copies.handle_holding(bundle, pieces),
             Input::Damaged { bundle, piece } => self.copies.handle_damaged(bundle, piece),
+            Input::Scrubbed => self.copies.scrubber.handle_scrubbed(now_us),
             Input::Stored { request, synced } => {
                 self.copies.handle_stored(request);
                 self.commit.iter_mut().for_each(|commit| commit.handle_stored(cx, request, synced));
@@ -161,8 +163,8 @@ impl Node {
                 }
             }
             Input::Published { request, durable } => {
-                self.outbox.handle_published(cx, request, durable, self.paces.deadline_clock_us(now_us));
-                self.outbox.poll(cx, &mut self.fetcher);
+                self.outbox.handle_published(cx, request, durable);
+                self.outbox.poll(cx, &mut self.fetcher, &self.paces);
             }
         }
     }
@@ -196,7 +198,7 @@ impl Node {
             let spare_bytes =
                 self.tuning.commit_bytes().saturating_sub(self.shards.loading_bytes(cx, &self.fetcher));
             self.copies.tick(cx, &mut self.fetcher, spare_bytes);
-            self.outbox.poll(cx, &mut self.fetcher);
+            self.outbox.poll(cx, &mut self.fetcher, &self.paces);
         }
         self.links.send_claims(cx, &self.shards, &std::mem::take(&mut self.unclaimed));
         if now_us >= self.next_report_us {
@@ -234,7 +236,7 @@ impl Node {
             return self.start_over();
         }
         self.shards.start_loading(&mut self.cx, &mut self.fetcher);
-        self.outbox.poll(&mut self.cx, &mut self.fetcher);
+        self.outbox.poll(&mut self.cx, &mut self.fetcher, &self.paces);
         self.drive_commit();
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
+use super::pace::Paces;
 use crate::blob::Blob;
 use crate::ledger::{Command, Outgoing, PieceId};
 use crate::settings::{EXPORT_ALLOWANCE_US, RETRY_US, SECOND};
@@ -27,7 +28,7 @@ enum State {
     Waiting { since_us: u64 },
     Fetching,
     Uploading(RequestId),
-    Published { command: Command, due_us: u64 },
+    Published { at_us: u64, due_us: u64 },
 }
 
 impl Outbox {
@@ -42,7 +43,7 @@ impl Outbox {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
+    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, paces: &Paces) {
         let stuck: Vec<_> = fetcher.unreadable().collect();
         let is_busy = |(id, state): &(&PieceId, &State)| {
             matches!(state, State::Fetching | State::Uploading(_)) && !stuck.contains(id)
@@ -62,9 +63,11 @@ impl Outbox {
                         fetcher.want(cx, id);
                     }
                 }
-                State::Published { command, due_us } if cx.now_us >= *due_us => {
+                State::Published { at_us, due_us } if cx.now_us >= *due_us && paces.has_heard(cx.now_us) => {
                     *due_us = cx.now_us + RETRY_US;
-                    cx.emit(Output::Propose(command.clone()));
+                    let clock_us =
+                        paces.deadline_clock_us(cx.now_us).unwrap_or(0).saturating_sub(cx.now_us - *at_us);
+                    cx.emit(Output::Propose(published(cx, id, clock_us)));
                 }
                 _ => {}
             }
@@ -79,38 +82,31 @@ impl Outbox {
         }
     }
 
-    /// `clock_us` is the capture time that deadlines are measured against, if any tap is live.
-    pub fn handle_published(
-        &mut self,
-        cx: &Context,
-        request: RequestId,
-        durable: bool,
-        clock_us: Option<u64>,
-    ) {
-        let mut files = self.files.iter_mut();
-        let Some((&file, state)) =
-            files.find(|(_, state)| matches!(state, State::Uploading(r) if *r == request))
-        else {
+    pub fn handle_published(&mut self, cx: &Context, request: RequestId, durable: bool) {
+        let mut states = self.files.values_mut();
+        let Some(state) = states.find(|state| matches!(state, State::Uploading(r) if *r == request)) else {
             return;
         };
-        if !durable {
+        if durable {
+            *state = State::Published { at_us: cx.now_us, due_us: 0 };
+        } else {
             (*state, self.resume_us) = (State::Waiting { since_us: 0 }, cx.now_us + RETRY_US);
-            return;
         }
-        let deadline_us = cx.ledger.layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
-        let delays = outgoing(cx, file)
-            .last_seen
-            .iter()
-            .map(|&(seen_us, records)| (clock_us.unwrap_or(0).saturating_sub(seen_us), records));
-        let command = Command::Published {
-            file,
-            delay_us: delays.clone().map(|(delay_us, _)| delay_us).max().unwrap_or(0),
-            late_records: delays
-                .filter(|&(delay_us, _)| delay_us > deadline_us)
-                .map(|(_, records)| records)
-                .sum(),
-        };
-        *state = State::Published { command, due_us: 0 };
+    }
+}
+
+/// `clock_us` is the capture time at which the file arrived, or zero if no tap is live.
+fn published(cx: &Context, file: PieceId, clock_us: u64) -> Command {
+    let deadline_us = cx.ledger.layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
+    let last_seen = outgoing(cx, file).last_seen.iter();
+    let delays = last_seen.map(|&(seen_us, records)| (clock_us.saturating_sub(seen_us), records));
+    Command::Published {
+        file,
+        delay_us: delays.clone().map(|(delay_us, _)| delay_us).max().unwrap_or(0),
+        late_records: delays
+            .filter(|&(delay_us, _)| delay_us > deadline_us)
+            .map(|(_, records)| records)
+            .sum(),
     }
 }
 

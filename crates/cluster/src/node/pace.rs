@@ -134,6 +134,11 @@ impl Paces {
         (0..).zip(self.taps.iter().zip(ledger.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
     }
 
+    /// Whether the running taps have had time to show their clocks since the node woke.
+    pub fn has_heard(&self, now_us: u64) -> bool {
+        now_us >= self.awake_us + 4 * HEARTBEAT_US
+    }
+
     pub fn is_watching(&self, now_us: u64) -> bool {
         now_us >= self.awake_us + PATIENCE_US
     }
