@@ -32,7 +32,7 @@ median_seconds() {
 # measure PROFILE [PEER]...
 measure() {
     local profile=$1,taps=1,seed=$seed tools=(crosstap "${@:2}") tool made
-    made=$("$crosstap" gen "$profile" --out "$dir/in" 2>&1)
+    made=$("$crosstap" gen "$profile" --out "$dir/in")
     echo "$profile: ${made% at *}"
     mkdir "$dir/times" "$dir/out"
     for _ in $(seq "$runs"); do
@@ -52,7 +52,7 @@ measure() {
 
 measure carrier,packets=100,data=100%,pps=500k,established=30k,duration=20s "${peers[@]}"
 measure carrier,packets=10,data=100%,pps=300k,established=100k,duration=15s "${peers[@]}"
-measure carrier,packets=10,data=100%,pps=300k,established=300k,duration=15s "${peers[@]}"
+measure carrier,packets=10,data=100%,pps=900k,established=300k,duration=10s "${peers[@]}"
 measure lone-syns,pps=1M,duration=2s "${peers[@]}"
 # Too many for the peers' memory.
 measure lone-syns,pps=1M,duration=6s
