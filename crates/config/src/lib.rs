@@ -9,15 +9,23 @@ mod names;
 mod parse;
 mod render;
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use bytesize::ByteSize;
 pub use credentials::Credentials;
 pub use directory::{FILE_NAME, create, issue};
 pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
 
 /// The site of a node or tap that names none.
 pub const DEFAULT_SITE: &str = "main";
+
+/// Limits that hold for the file and the command line alike.
+pub const IDLE_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_secs(30 * 86_400);
+pub const MAX_SKEW: Duration = Duration::from_secs(60);
+pub const MIN_MEMORY: ByteSize = ByteSize::mib(32);
 
 /// A cluster's settings. The comments that [`create`] writes into the file explain each one.
 #[derive(Clone, Debug, PartialEq)]

@@ -11,13 +11,12 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use crate::names::{check_address, check_listen_address, check_name};
-use crate::{Config, DEFAULT_SITE, NodeEntry, TapEntry};
+use crate::{Config, DEFAULT_SITE, IDLE_TIMEOUTS, MAX_SKEW, MIN_MEMORY, NodeEntry, TapEntry};
 
 pub(crate) const VERSION: i64 = 1;
 const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
 const EXCERPT_CHARS: usize = 60;
-const MIN_MEMORY: ByteSize = ByteSize::mib(32);
 
 pub(crate) struct Fault {
     /// The byte of the text at which the fault lies, if it has a place.
@@ -101,13 +100,8 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
     let config = Config {
         shards: file.shards.as_ref().map_or(Ok(default.shards), shards)?,
         batch: duration("batch", &file.batch, default.batch, ms(1)..=s(10))?,
-        idle_timeout: duration(
-            "idle-timeout",
-            &file.idle_timeout,
-            default.idle_timeout,
-            ms(1)..=s(30 * 86_400),
-        )?,
-        max_skew: duration("max-skew", &file.max_skew, default.max_skew, ms(0)..=s(60))?,
+        idle_timeout: duration("idle-timeout", &file.idle_timeout, default.idle_timeout, IDLE_TIMEOUTS)?,
+        max_skew: duration("max-skew", &file.max_skew, default.max_skew, ms(0)..=MAX_SKEW)?,
         max_lag: duration("max-lag", &file.max_lag, default.max_lag, ms(1)..=s(3600))?,
         commit_interval: duration(
             "commit-interval",
@@ -135,15 +129,14 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
     one_spelling(
         file.node.iter().map(|node| &node.site).chain(file.tap.iter().map(|tap| &tap.site)).flatten(),
     )?;
-    let max_lag = ("max-lag", &file.max_lag, config.max_lag);
-    let max_skew = ("max-skew", &file.max_skew, config.max_skew);
-    shorter(("batch", &file.batch, config.batch), max_lag, "every tap would count as late")?;
+    let batch = Setting { key: "batch", written: &file.batch, value: config.batch };
+    let idle_timeout =
+        Setting { key: "idle-timeout", written: &file.idle_timeout, value: config.idle_timeout };
+    let max_lag = Setting { key: "max-lag", written: &file.max_lag, value: config.max_lag };
+    let max_skew = Setting { key: "max-skew", written: &file.max_skew, value: config.max_skew };
+    shorter(batch, max_lag, "every tap would count as late")?;
     shorter(max_skew, max_lag, "a tap with a slow clock would count as late")?;
-    shorter(
-        max_skew,
-        ("idle-timeout", &file.idle_timeout, config.idle_timeout),
-        "skew would split connections",
-    )?;
+    shorter(max_skew, idle_timeout, "skew would split connections")?;
     Ok(config)
 }
 
@@ -197,16 +190,21 @@ fn duration(
     Ok(duration)
 }
 
-type Setting<'a> = (&'a str, &'a Quantity, Duration);
+#[derive(Clone, Copy)]
+struct Setting<'a> {
+    key: &'a str,
+    written: &'a Quantity,
+    value: Duration,
+}
 
 fn shorter(short: Setting, long: Setting, otherwise: &str) -> Result<(), Fault> {
-    if short.2 < long.2 {
+    if short.value < long.value {
         return Ok(());
     }
     let [short_text, long_text] =
-        [short, long].map(|(key, _, value)| format!("{key} ({})", format_duration(value)));
+        [short, long].map(|Setting { key, value, .. }| format!("{key} ({})", format_duration(value)));
     Err(Fault {
-        offset: short.1.as_ref().or(long.1.as_ref()).map(|value| value.span().start),
+        offset: short.written.as_ref().or(long.written.as_ref()).map(|value| value.span().start),
         message: format!("{short_text} must be shorter than {long_text}, or {otherwise}"),
     })
 }

@@ -7,11 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use crosstap_cluster::ledger::{Ledger, NodeSpec, TapSpec};
 use crosstap_cluster::settings::{Layout, Tuning};
-use crosstap_config::{Config, NodeEntry};
+use crosstap_config::{Config, MIN_MEMORY, NodeEntry};
 
 use crate::NodeOptions;
-
-const MIN_MEMORY_BYTES: u64 = 32 << 20;
 
 /// Each worker has buffers of its own, so a small budget affords few.
 const MEMORY_BYTES_PER_WORKER: u64 = 64 << 20;
@@ -70,7 +68,7 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
         None => crosstap_memory::default_budget_bytes()
             .context("cannot tell how much memory there is; set --memory")?,
     };
-    ensure!(memory_bytes >= MIN_MEMORY_BYTES, "memory: a node needs at least 32 MiB");
+    ensure!(memory_bytes >= MIN_MEMORY.as_u64(), "memory: a node needs at least 32 MiB");
     let affordable = (memory_bytes / MEMORY_BYTES_PER_WORKER).max(1) as usize;
     let cores = std::thread::available_parallelism()?.get();
     let disk = rustix::fs::statvfs(&options.data_dir)?;

@@ -110,6 +110,11 @@ pub struct Found {
     pub labels: Labels,
 }
 
+struct OpenFile {
+    path: String,
+    records: RecordFile,
+}
+
 /// Searches file by file, roughly in the order of `last_seen`, and only as far as the stream is read.
 pub fn find_records(
     sink: &Sink,
@@ -125,12 +130,12 @@ pub fn find_records(
     let filter = Arc::new(filter);
     let open = move |path: String| async move {
         let file = RecordFile::open(sink.get(&path).await?).map_err(|error| sink.unreadable(&path, error))?;
-        let file = Arc::new((path, file));
-        Ok(stream::iter(0..file.1.row_groups()).map(move |row_group| Ok((file.clone(), row_group))))
+        let file = Arc::new(OpenFile { path, records: file });
+        Ok(stream::iter(0..file.records.row_groups()).map(move |row_group| Ok((file.clone(), row_group))))
     };
-    let search = move |(file, row_group): (Arc<(String, RecordFile)>, usize)| {
-        let (filter, path) = (filter.clone(), file.0.clone());
-        let found = off_thread(move || filter.search(&file.1, row_group));
+    let search = move |(file, row_group): (Arc<OpenFile>, usize)| {
+        let (filter, path) = (filter.clone(), file.path.clone());
+        let found = off_thread(move || filter.search(&file.records, row_group));
         async move { found.await.map_err(|error| sink.unreadable(&path, error)) }
     };
     let paths =

@@ -9,15 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, TapFiles, name_taps};
+use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW};
 use crosstap_export::text::{Format, RecordPrinter};
 use crosstap_slice::Books;
 use humantime::{format_duration, parse_duration};
 
 use crate::books::{MAX_TAPS_LISTED, describe_reading};
 use crate::{output, process};
-
-const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
-const MAX_SKEW: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -84,12 +82,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     fn settings(&self) -> anyhow::Result<Settings> {
-        let default = crosstap_config::Config::default();
+        let default = Config::default();
         let idle_timeout = self.idle_timeout.unwrap_or(default.idle_timeout);
         let max_skew = self.max_skew.unwrap_or(default.max_skew);
         let [idle_text, skew_text] = [idle_timeout, max_skew].map(format_duration);
         ensure!(
-            (Duration::from_millis(1)..=MAX_IDLE_TIMEOUT).contains(&idle_timeout),
+            IDLE_TIMEOUTS.contains(&idle_timeout),
             "--idle-timeout {idle_text} is not from 1ms to 30days"
         );
         ensure!(max_skew <= MAX_SKEW, "--max-skew {skew_text} is more than 60s");
