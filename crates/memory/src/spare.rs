@@ -36,6 +36,11 @@ pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
+/// Gives freed memory back to the system now.
+pub fn return_spare_memory() {
+    mimalloc::collect(true);
+}
+
 /// A process that was short needs more room, so that it does not switch back and forth.
 fn has_room(budget_bytes: u64, resident_bytes: u64, was_short: bool) -> bool {
     let margin_bytes = if was_short { resident_bytes / 4 } else { 0 };
@@ -48,7 +53,7 @@ fn keep_spare_memory(keep: bool) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(!keep)?;
     if !keep {
-        mimalloc::collect(true);
+        return_spare_memory();
     }
     Ok(())
 }

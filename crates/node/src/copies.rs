@@ -46,13 +46,7 @@ pub async fn serve(peer: &str, link: Link, store: Arc<Store>, sink: Sink) -> any
             let reply = match wire::decode(&frame)? {
                 Request::Store => {
                     let frame = reader.recv(MAX_BUNDLE_BYTES).await?.context("a bundle is missing")?;
-                    tokio::task::spawn_blocking(move || {
-                        let stored = bundle::unpack(frame).and_then(|blobs| Ok(store.write(&blobs)?));
-                        stored
-                            .inspect_err(|error| tracing::warn!("cannot store a copy for {peer}: {error}"))
-                            .ok()?;
-                        Some(Vec::new())
-                    })
+                    tokio::task::spawn_blocking(move || keep(frame, &store, &peer).then(Vec::new))
                 }
                 Request::Fetch(piece) => tokio::task::spawn_blocking(move || Some(vec![store.read(piece)?])),
                 Request::FindMark(mark) => {
@@ -72,10 +66,23 @@ pub async fn serve(peer: &str, link: Link, store: Arc<Store>, sink: Sink) -> any
     tokio::try_join!(read, write).map(drop)
 }
 
+/// Returns whether a peer's bundle is synced to this node's disk.
+fn keep(bundle: Bytes, store: &Store, peer: &str) -> bool {
+    let stored = bundle::unpack(bundle).and_then(|blobs| Ok(store.write(&blobs)?));
+    stored.inspect_err(|error| tracing::warn!("cannot store a copy for {peer}: {error}")).is_ok()
+}
+
 /// The asking side. Stores have their own link to each peer, so that a repair cannot hold up a commit.
 pub struct Peers {
     tls: Tls,
-    lines: HashMap<(String, String, bool), mpsc::UnboundedSender<Call>>,
+    lines: HashMap<Line, mpsc::UnboundedSender<Call>>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+struct Line {
+    name: String,
+    address: String,
+    for_stores: bool,
 }
 
 struct Call {
@@ -124,7 +131,11 @@ impl Peers {
     ) -> oneshot::Receiver<Bytes> {
         let line = self
             .lines
-            .entry((node.name.clone(), node.address.clone(), body.is_some()))
+            .entry(Line {
+                name: node.name.clone(),
+                address: node.address.clone(),
+                for_stores: body.is_some(),
+            })
             .or_insert_with(|| {
                 let (line, calls) = mpsc::unbounded_channel();
                 tokio::spawn(keep_line(self.tls.clone(), node.clone(), calls));

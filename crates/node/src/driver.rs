@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use crosstap_cluster::ledger::{Ledger, NodeId, Standing};
-use crosstap_cluster::node::{Input, LinkId, Node, Output};
+use bytes::Bytes;
+use crosstap_cluster::blob::Blob;
+use crosstap_cluster::ledger::{Ledger, NodeId, PieceId, Standing};
+use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::owner::Job;
 use crosstap_cluster::wire::ToTap;
 use crosstap_consensus::Consensus;
@@ -42,13 +44,15 @@ pub async fn await_log(
     events: &mut mpsc::UnboundedReceiver<Event>,
 ) -> Vec<Input> {
     let (mut standing, mut held) = (consensus.standing(), Vec::new());
+    let is_ready = |standing: &_| *standing == crosstap_consensus::Standing::Ready;
     loop {
-        tokio::select! {
-        biased;
-        Ok(_) = standing.wait_for(|standing| *standing == crosstap_consensus::Standing::Ready) => return held,
-        Some(event) = events.recv() => if let Event::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {
-        held.push(input);
-        },
+        let event = tokio::select! {
+            biased;
+            Ok(_) = standing.wait_for(is_ready) => return held,
+            Some(event) = events.recv() => event,
+        };
+        if let Event::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {
+            held.push(input);
         }
     }
 }
@@ -78,7 +82,6 @@ impl Driver {
                 }
                 Ok(()) = leaders.changed() => {
                     let leader = leaders.borrow_and_update().clone();
-
                     self.handle(Input::Leader(leader.and_then(|name| self.node.ledger().node_named(&name))));
                 }
             }
@@ -110,7 +113,6 @@ impl Driver {
         self.node.handle(self.started.elapsed().as_micros() as u64, input);
         let mut garbage = Vec::new();
         while let Some(output) = self.node.poll() {
-            let Services { consensus, store, sink, .. } = &self.services;
             match output {
                 Output::ToWorker { worker, job } => {
                     self.workers[worker].send(job).expect("workers outlive the driver")
@@ -123,52 +125,16 @@ impl Driver {
                 Output::CloseTap { link } => drop(self.taps.remove(&link)),
                 Output::Report(report) => self.reporter.send(self.node.ledger(), self.me, &report),
                 Output::Propose(command) => {
-                    let consensus = consensus.clone();
+                    let consensus = self.services.consensus.clone();
                     tokio::spawn(async move { consensus.propose(command).await.is_ok() });
                 }
-                Output::Store { request, node, blobs } => {
-                    let (began, bytes) = (Instant::now(), blobs.iter().map(|b| b.bytes.len()).sum::<usize>());
-                    let synced = if node == self.me {
-                        let store = store.clone();
-                        let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
-                        off_thread(move || store.write(&blobs).inspect_err(warn).is_ok()).boxed()
-                    } else {
-                        self.peers.store(&self.node.ledger().member(node).spec, &blobs).boxed()
-                    };
-                    self.answer(synced.map(move |synced| {
-                        tracing::debug!(node, bytes, synced, ms = began.elapsed().as_millis(), "stored");
-                        Input::Stored { request, synced }
-                    }));
-                }
-                Output::Fetch { request, node, piece, len } => {
-                    let blob = if node == self.me {
-                        let store = store.clone();
-                        off_thread(move || store.read(piece)).boxed()
-                    } else {
-                        self.peers.fetch(&self.node.ledger().member(node).spec, piece, len).boxed()
-                    };
-                    self.answer(blob.map(move |blob| Input::Fetched { request, blob }));
-                }
-                Output::Publish { request, path, bytes } => {
-                    let (sink, is_down) = (sink.clone(), self.sink_is_down.clone());
-                    self.answer(async move {
-                        let (began, len) = (Instant::now(), bytes.len());
-                        let result = sink.put(&path, bytes).await;
-                        tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
-                        match (&result, is_down.swap(result.is_err(), Ordering::Relaxed)) {
-                            (Err(error), false) => tracing::warn!("records wait in the outbox: {error}"),
-                            (Ok(()), true) => tracing::info!("the sink takes records again"),
-                            _ => {}
-                        }
-                        Input::Published { request, durable: result.is_ok() }
-                    });
-                }
+                Output::Store { request, node, blobs } => self.store(request, node, blobs),
+                Output::Fetch { request, node, piece, len } => self.fetch(request, node, piece, len),
+                Output::Publish { request, path, bytes } => self.publish(request, path, bytes),
                 Output::Scrub { bundles } => {
-                    let store = store.clone();
-                    self.answer(
-                        off_thread(move || store.scrub(|bundle| bundles.contains(&bundle)))
-                            .map(|()| Input::Scrubbed),
-                    );
+                    let store = self.services.store.clone();
+                    let scrubbed = off_thread(move || store.scrub(|bundle| bundles.contains(&bundle)));
+                    self.answer(scrubbed.map(|()| Input::Scrubbed));
                 }
                 Output::Delete { bundle } => garbage.push(bundle),
             }
@@ -177,6 +143,46 @@ impl Driver {
             let store = self.services.store.clone();
             tokio::task::spawn_blocking(move || store.delete(&garbage));
         }
+    }
+
+    fn store(&mut self, request: RequestId, node: NodeId, blobs: Vec<Blob>) {
+        let (began, bytes) = (Instant::now(), blobs.iter().map(|b| b.bytes.len()).sum::<usize>());
+        let synced = if node == self.me {
+            let store = self.services.store.clone();
+            let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
+            off_thread(move || store.write(&blobs).inspect_err(warn).is_ok()).boxed()
+        } else {
+            self.peers.store(&self.node.ledger().member(node).spec, &blobs).boxed()
+        };
+        self.answer(synced.map(move |synced| {
+            tracing::debug!(node, bytes, synced, ms = began.elapsed().as_millis(), "stored");
+            Input::Stored { request, synced }
+        }));
+    }
+
+    fn fetch(&mut self, request: RequestId, node: NodeId, piece: PieceId, len: u64) {
+        let blob = if node == self.me {
+            let store = self.services.store.clone();
+            off_thread(move || store.read(piece)).boxed()
+        } else {
+            self.peers.fetch(&self.node.ledger().member(node).spec, piece, len).boxed()
+        };
+        self.answer(blob.map(move |blob| Input::Fetched { request, blob }));
+    }
+
+    fn publish(&self, request: RequestId, path: String, bytes: Bytes) {
+        let (sink, is_down) = (self.services.sink.clone(), self.sink_is_down.clone());
+        self.answer(async move {
+            let (began, len) = (Instant::now(), bytes.len());
+            let result = sink.put(&path, bytes).await;
+            tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
+            match (&result, is_down.swap(result.is_err(), Ordering::Relaxed)) {
+                (Err(error), false) => tracing::warn!("records wait in the outbox: {error}"),
+                (Ok(()), true) => tracing::info!("the sink takes records again"),
+                _ => {}
+            }
+            Input::Published { request, durable: result.is_ok() }
+        });
     }
 
     fn answer(&self, input: impl Future<Output = Input> + Send + 'static) {

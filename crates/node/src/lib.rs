@@ -3,7 +3,7 @@
 mod admin;
 mod bundle;
 mod copies;
-mod direct;
+mod direct_io;
 mod driver;
 mod handle;
 mod listener;
@@ -23,20 +23,23 @@ use std::time::Instant;
 pub use admin::AdminClient;
 use anyhow::Context;
 use copies::Peers;
+use crosstap_cluster::ledger::Ledger;
 use crosstap_cluster::node::Node;
 use crosstap_cluster::owner::Worker;
+use crosstap_cluster::settings::Tuning;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Machine};
 use crosstap_export::{PrefixGroups, Sink};
 use crosstap_net::{Identity, Tls};
 use driver::Driver;
-use handle::Handle;
+use handle::{Event, Handle};
 use listener::Services;
 use replica::Replica;
 use reports::Reporter;
 pub use setup::node_spec;
 use store::Store;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 
 pub struct NodeOptions {
     pub config: Config,
@@ -65,7 +68,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let address = options.listen.as_ref().unwrap_or(&entry.address);
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
 
-    let (node, mut events) = Handle::new();
+    let (node, events) = Handle::new();
     let to_node = node.clone();
     let store =
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
@@ -82,49 +85,14 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         force_vote: options.force_vote,
     })
     .await?;
-    let services = Services { tls: tls.clone(), node, consensus: consensus.clone(), store, sink };
+    let services = Services { tls, node, consensus: consensus.clone(), store, sink };
     if let Some(address) = &entry.metrics {
         metrics::start(address, services.node.clone(), consensus.standing()).await?;
     }
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);
 
-    let serve = async {
-        let mut peers = Peers::new(tls.clone());
-        let others =
-            genesis.0.nodes().map(|(_, member)| member.spec.clone()).filter(|spec| spec.name != *name);
-        sink::check_shared(&services.sink, name, &others.collect::<Vec<_>>(), &mut peers).await?;
-
-        let held = driver::await_log(&consensus, &mut events).await;
-        let ledger = consensus.state().borrow().0.clone();
-        setup::check_layout(genesis.0.layout, ledger.layout)?;
-        let me =
-            ledger.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
-
-        let workers = (0..tuning.workers).map(|index| {
-            let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
-            workers::spawn(
-                index,
-                Worker::new(ledger.layout, credentials.hash_key(), budget_bytes),
-                services.node.clone(),
-            )
-        });
-        tokio::spawn(sink::keep_up(services.sink.clone(), services.node.clone()));
-        let driver = Driver {
-            me,
-            workers: workers.collect::<Result<_, _>>()?,
-            node: Node::new(me, ledger, tuning, options.groups.clone(), rand::random(), 0),
-            started: Instant::now(),
-            services,
-            peers,
-            reporter: Reporter::new(tls),
-            taps: Default::default(),
-            sink_is_down: Default::default(),
-        };
-        driver.run(held, events).await;
-        tracing::info!("node {name} is retired");
-        Ok(())
-    };
+    let serve = join_and_serve(&options, &genesis.0, tuning, credentials.hash_key(), services, events);
     let result = tokio::select! {
         result = serve => result,
         error = consensus.failed() => Err(error.into()),
@@ -132,4 +100,45 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     };
     consensus.shutdown().await;
     result
+}
+
+/// Waits until this node knows the cluster's ledger, and then does its work until it is retired.
+async fn join_and_serve(
+    options: &NodeOptions,
+    genesis: &Ledger,
+    tuning: Tuning,
+    hash_key: [u8; 16],
+    services: Services,
+    mut events: mpsc::UnboundedReceiver<Event>,
+) -> anyhow::Result<()> {
+    let (name, tls) = (&options.name, services.tls.clone());
+    let mut peers = Peers::new(tls.clone());
+    let others = genesis.nodes().map(|(_, member)| member.spec.clone()).filter(|spec| spec.name != *name);
+    sink::check_shared(&services.sink, name, &others.collect::<Vec<_>>(), &mut peers).await?;
+
+    let held = driver::await_log(&services.consensus, &mut events).await;
+    let ledger = services.consensus.state().borrow().0.clone();
+    setup::check_layout(genesis.layout, ledger.layout)?;
+    let me =
+        ledger.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
+
+    let workers = (0..tuning.workers).map(|index| {
+        let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
+        workers::spawn(index, Worker::new(ledger.layout, hash_key, budget_bytes), services.node.clone())
+    });
+    tokio::spawn(sink::keep_up(services.sink.clone(), services.node.clone()));
+    let driver = Driver {
+        me,
+        workers: workers.collect::<Result<_, _>>()?,
+        node: Node::new(me, ledger, tuning, options.groups.clone(), rand::random(), 0),
+        started: Instant::now(),
+        services,
+        peers,
+        reporter: Reporter::new(tls),
+        taps: Default::default(),
+        sink_is_down: Default::default(),
+    };
+    driver.run(held, events).await;
+    tracing::info!("node {name} is retired");
+    Ok(())
 }

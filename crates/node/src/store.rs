@@ -15,7 +15,7 @@ use crosstap_cluster::node::{BundleId, Input};
 use rustix::io::Errno;
 
 use crate::bundle::{self, Entry, HEADER_BYTES, Header};
-use crate::direct;
+use crate::direct_io;
 
 pub struct Store {
     dir: PathBuf,
@@ -71,7 +71,7 @@ impl Store {
         let (path, parts) = (self.path(bundle), bundle::pack(blobs));
         let unfinished = path.with_extension("part");
         let written = (|| {
-            direct::write(&unfinished, &parts)?;
+            direct_io::write(&unfinished, &parts)?;
             fs::rename(&unfinished, &path)?;
             File::open(&self.dir)?.sync_all()
         })();

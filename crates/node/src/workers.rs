@@ -58,7 +58,7 @@ fn handle(worker: &mut Worker, job: Job) {
 fn return_memory(peak_table_bytes: &mut u64, table_bytes: u64) {
     *peak_table_bytes = table_bytes.max(*peak_table_bytes);
     if *peak_table_bytes - table_bytes > RETURNED_AT_ONCE_BYTES.max(*peak_table_bytes / 4) {
-        mimalloc::collect(true);
+        crosstap_memory::return_spare_memory();
         *peak_table_bytes = table_bytes;
     }
 }
