@@ -41,7 +41,7 @@ enum Command {
 fn main() -> Result<()> {
     let args = Args::parse();
     let folder = |name: &str| {
-        let captures = args.captures.clone().or_else(crosstap_accuracy::captures);
+        let captures = args.captures.clone().or_else(crosstap_testkit::captures);
         captures.map(|captures| captures.join(name)).context("give the captures' folder with --captures")
     };
     match args.command.as_ref().unwrap_or(&Command::Table) {

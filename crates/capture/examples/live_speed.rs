@@ -5,17 +5,13 @@
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     use crosstap_capture::{Interface, InterfaceOptions};
     use crosstap_packet::{Packet, Parser};
-
-    fn cpu_ns() -> Result<u64, Box<dyn std::error::Error>> {
-        let statistics = std::fs::read_to_string("/proc/thread-self/schedstat")?;
-        Ok(statistics.split(' ').next().unwrap_or_default().parse()?)
-    }
+    use crosstap_testkit::thread_cpu_time;
 
     let name = std::env::args().nth(1).ok_or("name an interface")?;
     let mut interface = Interface::open(&name, InterfaceOptions::default())?;
     let (mut parser, mut packet) = (Parser::default(), Packet::default());
     let (mut frames, mut packets, mut stand_ins, mut dropped) = (0u64, 0, 0, 0);
-    let (start_ns, end_us) = (cpu_ns()?, interface.started_us() + 5_000_000);
+    let (start, end_us) = (thread_cpu_time(), interface.started_us() + 5_000_000);
     loop {
         let round = interface.poll()?;
         dropped += round.dropped;
@@ -28,7 +24,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             break;
         }
     }
-    let spent_ns = cpu_ns()? - start_ns;
+    let spent_ns = (thread_cpu_time() - start).as_nanos() as u64;
     println!("{frames} frames, {packets} TCP, {stand_ins} restamped, {dropped} dropped");
     println!("{} ms of CPU, {} ns a frame", spent_ns / 1_000_000, spent_ns / frames.max(1));
     Ok(())

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use crosstap_config::{Config, NodeEntry};
 use crosstap_net::{Identity, Service, Tls};
+use crosstap_testkit::thread_cpu_time;
 use tokio::net::TcpListener;
 
 const TOTAL_BYTES: usize = 2_000_000_000;
@@ -27,20 +28,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     for (parts, part_bytes) in [(50, 400), (50, 15_000), (1, 8_000_000)] {
         let frame = vec![Bytes::from(vec![1; part_bytes]); parts];
-        let began = cpu_seconds()?;
+        let began = thread_cpu_time();
         for _ in 0..TOTAL_BYTES / (parts * part_bytes) {
             let ((), received) = tokio::try_join!(writer.send(&frame), reader.recv(usize::MAX))?;
             assert_eq!(received.map(|frame| frame.len()), Some(parts * part_bytes));
         }
-        let rate = TOTAL_BYTES as f64 / 1e6 / (cpu_seconds()? - began);
+        let rate = TOTAL_BYTES as f64 / 1e6 / (thread_cpu_time() - began).as_secs_f64();
         println!(
             "frames of {parts} x {part_bytes} B: {rate:.0} MB per CPU-second, sender and receiver together"
         );
     }
     Ok(())
-}
-
-fn cpu_seconds() -> Result<f64, Box<dyn std::error::Error>> {
-    let stat = std::fs::read_to_string("/proc/thread-self/schedstat")?;
-    Ok(stat.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e9)
 }

@@ -6,9 +6,9 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use anyhow::ensure;
-use cpu_time::ThreadTime;
 use crosstap_packet::Segment;
 use crosstap_slice::{Batch, Feed, Sharding, check, runs};
+use crosstap_testkit::thread_cpu_time;
 use crosstap_traffic::{Block, Traffic};
 
 #[derive(Default)]
@@ -81,8 +81,8 @@ fn receive(batch: &Batch, step_us: u64, totals: &mut Totals) -> anyhow::Result<(
 }
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let start = ThreadTime::now();
+    let start = thread_cpu_time();
     let result = work();
-    *total += start.elapsed();
+    *total += thread_cpu_time() - start;
     result
 }

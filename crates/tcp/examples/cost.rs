@@ -109,8 +109,5 @@ fn time(name: &str, calls: usize, mut run: impl FnMut()) {
 }
 
 fn cpu_ns() -> i64 {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the pointer is to a live timespec, which the call only writes to.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
+    crosstap_testkit::thread_cpu_time().as_nanos() as i64
 }

@@ -1,10 +1,11 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use crosstap_accuracy::Records;
 use crosstap_accuracy::lab::{Scenario, Score};
 use crosstap_accuracy::variants::{Change, Variant};
-use crosstap_accuracy::{Records, captures};
 use crosstap_record::{Direction, Handshake, Record};
+use crosstap_testkit::captures;
 
 fn scenario(name: &str) -> Option<Scenario> {
     Some(Scenario::load(&captures()?.join("lab").join(name)).unwrap())

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
+use crosstap_accuracy::Records;
 use crosstap_accuracy::public::{self, Flow};
-use crosstap_accuracy::{Records, captures};
+use crosstap_testkit::captures;
 
 /// The files where tshark's classification is not the right one, with the retransmissions, reordered segments
 /// and gaps that are. `journal/public-captures.md` has the reasons.

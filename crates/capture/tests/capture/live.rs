@@ -8,29 +8,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_capture::{CaptureError, Fault, Interface, InterfaceOptions};
 use crosstap_packet::{Flags, Marks, Packet, Parser};
+use crosstap_testkit::{enter_namespace, ip};
 
 const SMALL: InterfaceOptions = InterfaceOptions { rings: 4, buffer_bytes: 64 << 20 };
 const PAYLOAD_BYTES: usize = 300_000;
-
-/// Moves the calling thread, and whatever it starts, to a new namespace that ends with them.
-fn enter_namespace() -> bool {
-    // SAFETY: the call takes no pointers.
-    let entered = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
-    let usable = entered && Command::new("ip").args(["link", "set", "lo", "up"]).status().is_ok();
-    if !usable {
-        eprintln!("skipped: this test needs root and iproute2");
-    }
-    usable
-}
-
-fn ip(commands: &str) {
-    for command in commands.split(';') {
-        assert!(
-            Command::new("ip").args(command.split_whitespace()).status().unwrap().success(),
-            "ip {command}"
-        );
-    }
-}
 
 /// Links `near` (10.9.0.1, fd09::1) to `far` (10.9.0.2, fd09::2) in a second namespace, and listens there.
 fn far_listener(far_setup: &str) -> TcpListener {

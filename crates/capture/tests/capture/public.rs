@@ -39,10 +39,8 @@ fn read(path: &Path) -> Totals {
 
 #[test]
 fn every_file_gives_the_expected_packets_and_bytes() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/captures/public");
-    let Ok(csv) = std::fs::read_to_string(folder.join("expected.csv")) else {
-        return eprintln!("skipped: {} is absent", folder.display());
-    };
+    let Some(folder) = crosstap_testkit::captures().map(|captures| captures.join("public")) else { return };
+    let csv = std::fs::read_to_string(folder.join("expected.csv")).unwrap();
     let mut expected: BTreeMap<&str, Totals> = BTreeMap::new();
     for line in csv.lines().skip(1) {
         let fields: Vec<&str> = line.split(',').collect();

@@ -2,6 +2,7 @@
 
 use crate::build::*;
 
+const NO_FRAMES: [usize; 0] = [];
 const DECADES_US: u64 = 40 * 365 * 86_400 * SECOND_US;
 
 /// A frame every millisecond, long enough for the reader to stop holding frames back in between events.
@@ -46,15 +47,15 @@ fn silences_are_kept() {
         vec![START_US + 2 * DECADES_US],
     ]
     .concat();
-    assert_eq!(changed(&stamps_us, &from_file(&stamps_us)), []);
-    assert_eq!(changed(&stamps_us, &from_pipe(&stamps_us)), []);
+    assert_eq!(changed(&stamps_us, &from_file(&stamps_us)), NO_FRAMES);
+    assert_eq!(changed(&stamps_us, &from_pipe(&stamps_us)), NO_FRAMES);
 }
 
 #[test]
 fn two_interfaces_written_in_turns_are_sorted() {
     let turn = |index: u64| steady(START_US + index / 2 * 250_000 + index % 2 * 500, 250);
     let stamps_us: Vec<_> = (0..40).flat_map(turn).collect();
-    assert_eq!(changed(&stamps_us, &from_file(&stamps_us)), []);
+    assert_eq!(changed(&stamps_us, &from_file(&stamps_us)), NO_FRAMES);
 }
 
 #[test]

@@ -7,8 +7,7 @@ use crosstap_testkit::DuckDb;
 use crate::harness::*;
 
 fn lab() -> Option<PathBuf> {
-    let lab = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/captures/lab").canonicalize();
-    lab.inspect_err(|_| eprintln!("skipped: there are no lab captures")).ok()
+    Some(crosstap_testkit::captures()?.join("lab"))
 }
 
 #[test]

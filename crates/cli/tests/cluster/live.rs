@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use crosstap_agent::wall_us;
 use crosstap_cluster::status::{Status, TapState};
 use crosstap_export::Labels;
 use crosstap_record::{Ending, Handshake, Path};
+use crosstap_testkit::ip;
 
 use crate::harness::*;
 
@@ -80,25 +81,15 @@ fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
     }
 }
 
-/// Moves the calling thread, and whatever it starts, to a new namespace that ends with them.
+/// Asymmetric routes need the reverse path filter off.
 fn enter_namespace() -> bool {
-    // SAFETY: the call takes no pointers.
-    let entered = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
-    if !entered || crosstap_testkit::find_program("ip").is_none() {
-        eprintln!("skipped: this test needs root and iproute2");
+    if !crosstap_testkit::enter_namespace() {
         return false;
     }
     for scope in ["all", "default"] {
         std::fs::write(format!("/proc/sys/net/ipv4/conf/{scope}/rp_filter"), "0").unwrap();
     }
-    ip("link set lo up");
     true
-}
-
-fn ip(commands: &str) {
-    for command in commands.split(';') {
-        succeed(Command::new("ip").args(command.split_whitespace()));
-    }
 }
 
 /// A server at 10.9.9.2 in a second namespace. Packets reach it over `out` and return over `back`.

@@ -32,10 +32,7 @@ fn main() {
 }
 
 fn thread_cpu_ns() -> u64 {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is a valid place for the result.
-    assert_eq!(unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) }, 0);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+    crosstap_testkit::thread_cpu_time().as_nanos() as u64
 }
 
 /// CPU time spent on one kind of call.
