@@ -86,7 +86,10 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             let (_, must, may) = slices.entry(id).or_insert((slice, false, false));
             let is_abandoned = step_us < world.abandoned_before_us;
             *must |= verdict == Some(&Verdict::Counted) && !is_abandoned;
-            *may |= verdict.is_none_or(|&verdict| verdict == Verdict::Counted) || is_abandoned;
+            // An abandoned shard has forgotten what it counted, and refuses it all.
+            *may |= verdict.is_none_or(|&verdict| {
+                verdict == Verdict::Counted || (verdict == Verdict::Refused && is_abandoned)
+            });
             if verdict == Some(&Verdict::Counted)
                 && world.scenario.is_live(agent.tap)
                 && !acknowledged.insert(id)

@@ -25,7 +25,7 @@ fn the_promises_hold_while_taps_come_and_go() {
 
 #[test]
 fn seeds_that_found_bugs_pass() {
-    check([1_000_073, 1_000_104, 1_000_217, 1_000_431].into_iter());
+    check([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431].into_iter());
 }
 
 #[test]
