@@ -9,6 +9,7 @@ use crosstap_cluster::wire::{Hello, NodeAddress, ToNode, ToTap};
 use crosstap_slice::Batch;
 use rand::Rng;
 
+use crate::host::ProcessId;
 use crate::network::Party;
 use crate::scenario::Kind;
 use crate::world::World;
@@ -51,7 +52,7 @@ enum Line {
 
 struct Connection {
     link: LinkId,
-    node: (usize, u64),
+    peer: ProcessId,
     heard_us: u64,
     /// A narrow link is busy with an offer until then.
     busy_until_us: u64,
@@ -129,14 +130,14 @@ impl World<'_> {
         let agent = &mut self.agents[agent];
         if let Line::Up(connection) = &mut agent.lines[line] {
             self.figures.tap_messages += 1;
-            let delay_us = self.network.delay_us(Party::Node(connection.node.0), Party::Tap(agent.tap));
+            let delay_us = self.network.delay_us(Party::Node(connection.peer.node), Party::Tap(agent.tap));
             connection.to_tap.push_back((self.now_us + delay_us, message));
         }
     }
 
     fn close(&mut self, connection: &Connection) {
         self.links.remove(&connection.link);
-        self.post(connection.node, 0, Input::TapClosed { link: connection.link });
+        self.post(connection.peer, 0, Input::TapClosed { link: connection.link });
     }
 
     pub fn step_agent(&mut self, index: usize) {
@@ -206,13 +207,13 @@ impl World<'_> {
             return Line::Down { retry_us: self.now_us + RECONNECT_US };
         }
         self.last_link += 1;
-        let (link, node) = (self.last_link, (node, host.life));
+        let (link, peer) = (self.last_link, self.current_process(node));
         self.links.insert(link, (index, slot));
-        self.post(node, 0, Input::TapOpened { link, name: self.workload.tap_names[tap].clone() });
+        self.post(peer, 0, Input::TapOpened { link, name: self.workload.tap_names[tap].clone() });
         buffer.handle_connected(slot);
         Line::Up(Connection {
             link,
-            node,
+            peer,
             heard_us: self.now_us,
             busy_until_us: 0,
             to_node: VecDeque::new(),
@@ -229,7 +230,7 @@ impl World<'_> {
         buffer: &mut TapBuffer,
     ) -> bool {
         let (tap, node, now_us) =
-            (Party::Tap(self.agents[index].tap), Party::Node(connection.node.0), self.now_us);
+            (Party::Tap(self.agents[index].tap), Party::Node(connection.peer.node), self.now_us);
         let (outward, inward) = (self.network.reaches(tap, node), self.network.reaches(node, tap));
         while inward && let Some((_, message)) = connection.to_tap.pop_front_if(|(at_us, _)| *at_us <= now_us)
         {
@@ -253,9 +254,9 @@ impl World<'_> {
             let frame = bytes::Bytes::from(message.encode().concat());
             self.figures.tap_bytes += frame.len() as u64;
             let message = ToNode::decode(&frame).expect("a tap's messages are well formed");
-            self.post(connection.node, 0, Input::FromTap { link: connection.link, message });
+            self.post(connection.peer, 0, Input::FromTap { link: connection.link, message });
         }
-        let was_reset = inward && self.hosts[connection.node.0].life != connection.node.1;
+        let was_reset = inward && self.has_died(connection.peer);
         !was_reset && now_us < connection.heard_us + LINK_TIMEOUT_US
     }
 }

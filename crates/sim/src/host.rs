@@ -59,12 +59,26 @@ impl Process {
 #[derive(Clone, Copy)]
 pub struct Call {
     request: RequestId,
-    /// Each as the node and its life.
-    from: (usize, u64),
-    to: (usize, u64),
+    from: ProcessId,
+    to: ProcessId,
+}
+
+/// A node's process in one of its host's lives.
+#[derive(Clone, Copy)]
+pub struct ProcessId {
+    pub node: usize,
+    life: u64,
 }
 
 impl World<'_> {
+    pub fn current_process(&self, node: usize) -> ProcessId {
+        ProcessId { node, life: self.hosts[node].life }
+    }
+
+    pub fn has_died(&self, process: ProcessId) -> bool {
+        self.hosts[process.node].life != process.life
+    }
+
     pub fn kill(&mut self, node: usize) {
         let host = &mut self.hosts[node];
         (host.powered, host.process, host.life, host.paused_until_us) = (false, None, host.life + 1, 0);
@@ -144,12 +158,8 @@ impl World<'_> {
     }
 
     fn carry_out(&mut self, node: usize, output: Output) {
-        let (me, life) = (Party::Node(node), self.hosts[node].life);
-        let call = |request, to: u16| Call {
-            request,
-            from: (node, life),
-            to: (to.into(), self.hosts[usize::from(to)].life),
-        };
+        let (me, from) = (Party::Node(node), self.current_process(node));
+        let call = |request, to: u16| Call { request, from, to: self.current_process(to.into()) };
         match output {
             Output::ToWorker { worker, job } => {
                 self.hosts[node].process.as_mut().expect("it is running").workers[worker].1.push_back(job);
@@ -162,7 +172,7 @@ impl World<'_> {
                 for voter in (0..self.scenario.voters()).filter(|&voter| voter != node) {
                     if self.network.reaches(me, Party::Node(voter)) {
                         self.figures.reports += 1;
-                        let to = (voter, self.hosts[voter].life);
+                        let to = self.current_process(voter);
                         let input = Input::Report { from: node as u16, report: report.clone() };
                         self.post(to, self.network.delay_us(me, Party::Node(voter)), input);
                     }
@@ -171,17 +181,17 @@ impl World<'_> {
             Output::Propose(command) => self.propose(node, command),
             Output::Store { request, node: to, blobs } => {
                 let call = call(request, to);
-                let delay_us = self.hosts[call.to.0].disk.delay_us
+                let delay_us = self.hosts[call.to.node].disk.delay_us
                     + self.rng.random_range(20 * MILLISECOND..80 * MILLISECOND);
                 self.schedule(delay_us, Event::Sync(call, blobs));
             }
             Output::Fetch { request, node: to, piece, .. } => {
                 let call = call(request, to);
-                self.schedule(self.network.delay_us(me, Party::Node(call.to.0)), Event::Read(call, piece));
+                self.schedule(self.network.delay_us(me, Party::Node(call.to.node)), Event::Read(call, piece));
             }
             Output::Publish { request, path, bytes } => {
                 let delay_us = self.rng.random_range(0..200 * MILLISECOND);
-                self.schedule(delay_us, Event::Upload { from: (node, life), request, path, bytes });
+                self.schedule(delay_us, Event::Upload { from, request, path, bytes });
             }
             Output::Scrub { bundles } => {
                 let disk = &self.hosts[node].disk;
@@ -194,13 +204,13 @@ impl World<'_> {
                 });
                 let (inputs, delay_us): (Vec<_>, _) =
                     (damaged.chain([Input::Scrubbed]).collect(), disk.delay_us);
-                inputs.into_iter().for_each(|input| self.post((node, life), delay_us, input));
+                inputs.into_iter().for_each(|input| self.post(from, delay_us, input));
             }
             Output::Delete { bundle } => drop(self.hosts[node].disk.bundles.remove(&bundle)),
         }
     }
 
-    pub fn post(&mut self, (node, life): (usize, u64), delay_us: u64, input: Input) {
+    pub fn post(&mut self, ProcessId { node, life }: ProcessId, delay_us: u64, input: Input) {
         let host = &mut self.hosts[node];
         if let Some(process) = host.process.as_mut().filter(|_| host.life == life) {
             process.post(self.now_us + delay_us, input);
@@ -209,17 +219,17 @@ impl World<'_> {
 
     /// How long the caller waits for its failure, if the call cannot be served.
     fn obstacle_us(&self, call: Call, timeout_us: u64) -> Option<u64> {
-        let host = &self.hosts[call.to.0];
-        if !self.network.reaches(Party::Node(call.from.0), Party::Node(call.to.0))
+        let host = &self.hosts[call.to.node];
+        if !self.network.reaches(Party::Node(call.from.node), Party::Node(call.to.node))
             || self.now_us < host.paused_until_us
         {
             return Some(timeout_us);
         }
-        (!host.powered || host.life != call.to.1).then_some(0)
+        (!host.powered || self.has_died(call.to)).then_some(0)
     }
 
     fn reply(&mut self, call: Call, success: Input, failure: Input, timeout_us: u64) {
-        let (from, to) = (Party::Node(call.to.0), Party::Node(call.from.0));
+        let (from, to) = (Party::Node(call.to.node), Party::Node(call.from.node));
         if self.network.reaches(from, to) {
             self.post(call.from, self.network.delay_us(from, to), success);
         } else {
@@ -230,11 +240,11 @@ impl World<'_> {
     pub fn sync(&mut self, call: Call, blobs: Vec<Blob>) {
         let (request, timeout_us) = (call.request, 5 * SECOND);
         let failure = Input::Stored { request, synced: false };
-        let full = self.hosts[call.to.0].disk.full;
+        let full = self.hosts[call.to.node].disk.full;
         if let Some(wait_us) = self.obstacle_us(call, timeout_us).or(full.then_some(0)) {
             return self.post(call.from, wait_us, failure);
         }
-        let host = &mut self.hosts[call.to.0];
+        let host = &mut self.hosts[call.to.node];
         let bundle = match &mut host.process {
             Some(process) => {
                 process.next_bundle += 1;
@@ -255,7 +265,7 @@ impl World<'_> {
             return self.post(call.from, wait_us, failure);
         }
         let (mut blob, mut damaged) = (None, Vec::new());
-        for (&bundle, blobs) in &self.hosts[call.to.0].disk.bundles {
+        for (&bundle, blobs) in &self.hosts[call.to.node].disk.bundles {
             match blobs.iter().find(|blob| blob.id == piece) {
                 Some(found) if is_intact(found) => blob = Some(found.clone()),
                 Some(_) => damaged.push(bundle),

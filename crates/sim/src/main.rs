@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use clap::Parser;
-use crosstap_sim::{Scenario, run};
+use crosstap_sim::{Figures, Scenario, run};
 
 #[derive(Parser)]
 enum Command {
@@ -29,29 +29,29 @@ fn main() -> ExitCode {
 
 fn seeds(first: u64, count: u64) -> ExitCode {
     let [taken, failed, worst_delay_us] = [0; 3].map(AtomicU64::new);
-    std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| {
-                while let offset = taken.fetch_add(1, Relaxed)
-                    && offset < count
-                {
-                    let seed = first + offset;
-                    let failure = match catch_unwind(|| run(&Scenario::from_seed(seed), false)) {
-                        Ok(Ok(figures)) => {
-                            worst_delay_us.fetch_max(figures.worst_delay_us, Relaxed);
-                            continue;
-                        }
-                        Ok(Err(violation)) => format!("{violation:?}"),
-                        Err(_) => "Panic".into(),
-                    };
+    let work = || {
+        while let offset = taken.fetch_add(1, Relaxed)
+            && offset < count
+        {
+            let seed = first + offset;
+            match check(seed) {
+                Ok(figures) => _ = worst_delay_us.fetch_max(figures.worst_delay_us, Relaxed),
+                Err(failure) => {
                     failed.fetch_add(1, Relaxed);
                     println!("seed {seed}: {failure:.200}");
                 }
-            });
+            }
         }
-    });
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
     let failed = failed.into_inner();
     println!("the worst record's delay was {:.1} s", worst_delay_us.into_inner() as f64 / 1e6);
     println!("{} passed, {failed} failed", count - failed);
     ExitCode::from(u8::from(failed > 0))
+}
+
+fn check(seed: u64) -> Result<Figures, String> {
+    let outcome = catch_unwind(|| run(&Scenario::from_seed(seed), false)).map_err(|_| "Panic")?;
+    outcome.map_err(|violation| format!("{violation:?}"))
 }

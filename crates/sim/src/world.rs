@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Violation;
 use crate::agent::Agent;
-use crate::host::{Call, Host};
+use crate::host::{Call, Host, ProcessId};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;
@@ -82,7 +82,7 @@ pub enum Event {
     Append(Command),
     Sync(Call, Vec<Blob>),
     Read(Call, PieceId),
-    Upload { from: (usize, u64), request: RequestId, path: String, bytes: Bytes },
+    Upload { from: ProcessId, request: RequestId, path: String, bytes: Bytes },
 }
 
 impl<'a> World<'a> {
@@ -201,7 +201,7 @@ impl<'a> World<'a> {
             Event::Read(call, piece) => self.read(call, piece),
             Event::Upload { from, request, path, bytes } => {
                 let cut_off = (0..self.scenario.voters()).all(|other| {
-                    other == from.0 || !self.network.connects(Party::Node(from.0), Party::Node(other))
+                    other == from.node || !self.network.connects(Party::Node(from.node), Party::Node(other))
                 });
                 let arrives = self.now_us >= self.sink_down_until_us && !(cut_off && self.scenario.nodes > 1);
                 if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes

@@ -89,7 +89,8 @@ pub enum Kind {
 }
 
 impl Kind {
-    const ALL: &[Kind] = {
+    /// What the first family of seeds draws from. Some stand more than once, to be drawn more often.
+    const DRAWN: &[Kind] = {
         use Kind::*;
         &[
             Kill,
@@ -161,7 +162,7 @@ impl Scenario {
         }
         let mut at_us = rng.random_range(8 * SECOND..25 * SECOND);
         while at_us < 75 * SECOND {
-            let kind = *Kind::ALL.choose(rng).expect("there are kinds");
+            let kind = *Kind::DRAWN.choose(rng).expect("there are kinds");
             let for_us = match rng.random_range(0..4) {
                 0 => rng.random_range(50 * MILLISECOND..SECOND),
                 1 => rng.random_range(SECOND..4 * SECOND),
