@@ -2,5 +2,6 @@
 
 mod awkward;
 mod drive;
+mod frames;
 mod independence;
 mod spools;
