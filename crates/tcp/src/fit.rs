@@ -114,6 +114,8 @@ impl Tracked {
             {
                 Place::Far
             }
+            // The receiver is waiting for just this, however far the sender has gone on.
+            Place::Near(_) if segment.len > 0 && peer.highest_ack() == Some(segment.seq) => Place::Near(0),
             Place::Near(cost) => {
                 let at_lanes = sender.lane_positions().map(|(next, _)| cost_from(next, segment.seq));
                 Place::Near(at_lanes.fold(cost, u32::min))

@@ -8,13 +8,14 @@
 //! | `short_cut` | Does it simply continue its stream, as nearly all do? |
 //! | `half_open` | Is it part of a bare handshake, which 36 bytes can hold? |
 //! | `mirror`, `lanes` | Is it a copy of a packet that was already counted? |
-//! | `stream`, `holes`, `tally` | Is it new, resent or overtaken? |
+//! | `stream`, `holes`, `cause`, `tail`, `tally` | Is it new, resent or overtaken? |
 //! | `rtt` | Does it time a round trip? |
 //! | `outcome` | What does the record say in the end? |
 //!
 //! Captures and stored state are untrusted, so all arithmetic wraps or saturates and nothing relies on
 //! an invariant to avoid a panic.
 
+mod cause;
 mod codec;
 mod connection;
 mod fit;
@@ -29,6 +30,7 @@ mod sender;
 mod seq;
 mod short_cut;
 mod stream;
+mod tail;
 mod tally;
 mod tracked;
 mod trouble;

@@ -17,6 +17,9 @@ pub const LATE_COPY_US: u32 = 50_000;
 /// Without the print to go by, a repeat must come sooner than any sender could react.
 const BURST_COPY_US: u32 = 200;
 
+/// After this many segments, it is known how often a mirror shows each.
+const STEADY: u8 = 4;
+
 /// How many packets can come between a packet and its copy.
 const MAX_RECENT: usize = 64;
 
@@ -33,6 +36,8 @@ pub struct Mirror {
     recent: VecDeque<Recent>,
     /// The most sightings that one packet has had.
     fold: u8,
+    /// Segments that have come since `fold` last rose.
+    steady: u8,
     /// When the first copy came. The packets just before it are not among the recent ones.
     found_us: Option<u32>,
 }
@@ -47,7 +52,7 @@ struct Recent {
 }
 
 wire_struct!(Print { ip_id, hash });
-wire_struct!(Mirror { recent, fold, found_us });
+wire_struct!(Mirror { recent, fold, steady, found_us });
 wire_struct!(Recent { hash, until_us, lane, sightings });
 
 impl Print {
@@ -101,6 +106,8 @@ pub struct Latest<'a> {
     pub time_us: u32,
     pub stream: &'a Stream,
     pub probe: &'a Probe,
+    /// It is the direction's first packet, which is seldom a duplicate ACK.
+    pub is_first: bool,
 }
 
 impl Latest<'_> {
@@ -112,12 +119,22 @@ impl Latest<'_> {
         }
         let time_us = seq::clock(segment);
         if print == self.print {
-            return time_us.wrapping_sub(self.time_us) <= patience_us(segment) && is_distinctive(segment);
+            return time_us.wrapping_sub(self.time_us) <= patience_us(segment)
+                && (is_distinctive(segment) || self.is_first)
+                && !self.may_meet_late_original(segment);
         }
         // Copies that interleave: the segment being timed, usually the first of its burst, comes again at once.
         segment.len > 0
             && !print.counts_up_from(self.print)
             && self.probe.age_of(segment).is_some_and(|age_us| age_us <= BURST_COPY_US)
+    }
+
+    /// Without an IP ID, an overtaken segment and its retransmission look like a packet and its copy.
+    fn may_meet_late_original(&self, segment: &Segment) -> bool {
+        let tally = self.stream.tally();
+        segment.ip_id == 0
+            && seq::end(segment) != self.stream.next
+            && (tally.reordered > 0 || tally.refills() > 0)
     }
 }
 
@@ -142,20 +159,25 @@ impl Mirror {
         while self.recent.front().is_some_and(|oldest| !is_fresh(oldest)) {
             self.recent.pop_front();
         }
-        let most = if is_distinctive(segment) { u8::MAX } else { self.fold };
+        let is_learning = is_distinctive(segment) && self.steady < STEADY;
+        let most = if segment.ip_id != 0 || is_learning { u8::MAX } else { self.fold };
         let original = self.recent.iter_mut().find(|recent| {
             recent.hash == hash && recent.lane == lane && recent.sightings < most && is_fresh(recent)
         });
         if let Some(original) = original {
             original.sightings += 1;
-            self.fold = self.fold.max(original.sightings);
+            if original.sightings > self.fold {
+                (self.fold, self.steady) = (original.sightings, 0);
+            }
             return true;
         }
+        self.steady = self.steady.saturating_add(is_distinctive(segment).into());
         if self.recent.len() >= MAX_RECENT {
             self.recent.pop_front();
         }
         self.found_us = self.found_us.filter(|&found_us| time_us.wrapping_sub(found_us) <= BURST_COPY_US);
-        let is_copy = obvious || (self.found_us.is_some() && seq::span(segment) > 0 && stream.holds(segment));
+        let is_copy = (obvious && (segment.ip_id != 0 || self.steady <= STEADY))
+            || (self.found_us.is_some() && seq::span(segment) > 0 && stream.holds(segment));
         let until_us = time_us.wrapping_add(patience_us(segment));
         self.recent.push_back(Recent { hash, until_us, lane, sightings: 1 + u8::from(is_copy) });
         is_copy

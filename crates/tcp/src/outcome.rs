@@ -189,8 +189,13 @@ fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
     if sender.sightings == 0 {
         return Direction { first_seq, last_seq, ..Direction::default() };
     }
-    let tally = sender.stream.tally();
+    let mut tally = sender.stream.tally();
     let lanes = sender.lanes.as_deref();
+    let (mut copies, mut copied_bytes) = lanes.map_or((0, 0), |lanes| (lanes.copies, lanes.copied_bytes));
+    if let bytes @ 1.. = sender.doubtful_copied_bytes() {
+        (copies, copied_bytes, tally.repeats) = (copies - 1, 0, tally.repeats.saturating_add(1));
+        tally.count_resent(1, bytes);
+    }
     let acks_seen = established && peer.has(Shown::ACK) && sender.has(Shown::POSITION);
     let spurious = acks_seen.then(|| tally.needless.max(peer.stream.tally().dsacks).min(tally.resent));
     let gaps = acks_seen.then(|| gaps(sender, peer));
@@ -199,8 +204,8 @@ fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
     Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
-        packets: sender.sightings.saturating_sub(lanes.map_or(0, |lanes| lanes.copies)),
-        bytes: sender.sighted_bytes.saturating_sub(lanes.map_or(0, |lanes| lanes.copied_bytes)),
+        packets: sender.sightings.saturating_sub(copies),
+        bytes: sender.sighted_bytes.saturating_sub(copied_bytes),
         taps: sender.taps(),
         retransmissions: Some(tally.resent),
         retransmitted_bytes: Some(tally.resent_bytes),

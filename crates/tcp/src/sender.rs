@@ -13,6 +13,9 @@ use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
 use crate::stream::{Context, Cover, Stream};
 use crate::tally::{Mss, is_zero_window};
 
+/// A direction that has shown this many packets and no copy is unlikely to cross a mirror.
+const PACKETS_WITHOUT_COPIES: u64 = 8;
+
 bitflags! {
     /// What an endpoint has shown so far.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +49,10 @@ bitflags! {
         const OVERFLOW = 1 << 16;
         /// An acknowledgement whose sequence number directly follows the SYN's.
         const FOLLOWS_SYN = 1 << 17;
+        /// IP IDs that skipped for no visible reason, so they do not count this connection's packets.
+        const LOOSE_IDS = 1 << 18;
+        /// A packet that looked like a mirror's copy, and was not believed to be one.
+        const TWIN = 1 << 19;
 
         const ANY_SYN = Shown::SYN.bits() | Shown::SYN_ACK.bits();
     }
@@ -129,14 +136,20 @@ impl Sender {
             self.tap = tap;
         }
         let print = Print::of(segment);
-        let latest =
-            Latest { print: self.print, time_us: self.last_us, stream: &self.stream, probe: &self.probe };
+        let latest = Latest {
+            print: self.print,
+            time_us: self.last_us,
+            stream: &self.stream,
+            probe: &self.probe,
+            is_first: self.sightings == 1,
+        };
         let alone = self.lanes.is_none()
             && tap == self.tap
             && (self.ttl == segment.ttl || self.ttl == 0)
-            && (first || !latest.is_copied_by(segment, print));
+            && (first || !latest.is_copied_by(segment, print) || self.excuses_twin(segment));
         let (seen, counted) = if alone {
             self.ttl = segment.ttl;
+            self.check_ip_id(segment, context);
             (self.observe_alone(segment, context), true)
         } else {
             self.observe_in_lanes(tap, segment, print, context)
@@ -148,6 +161,18 @@ impl Sender {
             self.note_latest(segment, print);
         }
         seen
+    }
+
+    /// Without an IP ID, a retransmission that queued behind its original looks like a copy. A mirror will
+    /// show more of them, so the first is let through.
+    #[cold]
+    fn excuses_twin(&mut self, segment: &Segment) -> bool {
+        let excused = segment.ip_id == 0
+            && self.sightings >= PACKETS_WITHOUT_COPIES
+            && self.has(Shown::ANY_SYN)
+            && !self.has(Shown::TWIN);
+        self.shown.set(Shown::TWIN, excused);
+        excused
     }
 
     /// The analysis of a segment that cannot be a copy.

@@ -79,7 +79,7 @@ impl Sides<'_> {
             }
             return true;
         }
-        if !sender.is_timed_by(tap, segment) {
+        if !sender.is_timed_by(tap, segment) || sender.skips_ip_ids(segment) {
             return false;
         }
         let repeats_print = || Print::of(segment) == unprinted.map_or(sender.print, Print::of);
@@ -87,7 +87,7 @@ impl Sides<'_> {
             return false;
         };
         (sender.stream.next, sender.ack) = (segment.seq.wrapping_add(segment.len), segment.ack);
-        *unprinted = Some(segment);
+        (*unprinted, sender.print.ip_id) = (Some(segment), segment.ip_id);
         sender.note_times(segment);
         sender.count_sighting(segment);
         self.time_ordinary(segment, acked, rules);

@@ -2,6 +2,7 @@
 
 use crosstap_packet::{Flags, Segment};
 
+use crate::cause::Newest;
 use crate::codec::{Reader, Wire, wire_struct};
 use crate::holes::{Gaps, Hole, Opener};
 use crate::rtt::Estimate;
@@ -42,6 +43,8 @@ pub struct Context {
     pub silence_us: u32,
     /// Stands in for the opener of everything below the stream's start.
     pub origin: Opener,
+    /// `None` if another tap may have shown the newest packets, so that their order proves nothing.
+    pub newest: Option<Newest>,
 }
 
 /// How a segment's sequence range relates to what had been seen.

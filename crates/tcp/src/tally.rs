@@ -1,17 +1,11 @@
-//! Why a segment is out of sequence, and the counts of each cause.
+//! The counts of segments that are out of the ordinary.
 
 use crosstap_packet::{Flags, Marks, Segment};
 
+use crate::cause::{Cause, Overtaken};
 use crate::codec::{Wire, wire_struct};
-use crate::holes::Opener;
-use crate::rtt::Estimate;
-use crate::seq::{self, after, past};
+use crate::seq::{self, after};
 use crate::stream::{Context, Cover};
-
-/// With no round-trip time to go by, a hole filled sooner than this was reordering...
-const SURELY_REORDERED_US: u32 = 3_000;
-/// ...and one filled later than this, Linux's shortest timeout, was loss.
-const SURELY_RESENT_US: u32 = 200_000;
 
 /// Counts of everything but ordinary segments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,13 +35,6 @@ wire_struct!(Tally {
     resent_bytes,
     repeated_bytes
 });
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Cause {
-    Resent,
-    Reordered,
-    Unknown,
-}
 
 /// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,34 +72,42 @@ impl Tally {
 
         let old_bytes = cover.repeated.saturating_add(cover.filled).min(segment.len);
         self.repeated_bytes = self.repeated_bytes.saturating_add(cover.repeated_bytes(segment).into());
+        let overtaken = context.newest.and_then(|newest| Overtaken::of(segment, &newest, context.rtt));
         let cause = match cover.opener {
             _ if cover.probe => return,
             _ if cover.repeated > 0 => {
                 let segments = context.mss.segments_in(cover.repeated_bytes(segment));
+                // The retransmission that filled its place has been counted.
+                let is_original = overtaken == Some(Overtaken::ByARoundTrip) && self.refills() >= segments;
                 add(&mut self.repeats, segments);
                 if context.ack_is_timely && context.ack.is_some_and(|ack| !after(seq::end(segment), ack)) {
                     add(&mut self.needless, segments);
                 }
-                Cause::Resent
+                if is_original { Cause::Reordered } else { Cause::Resent }
             }
-            Some(opener) => match by_headers(segment, &opener) {
+            Some(opener) => match Cause::by_headers(segment, &opener) {
                 Some(Cause::Resent) => Cause::Resent,
                 // Clocks and path lengths differ between taps, so their relative order proves nothing.
                 _ if in_order_here => return,
                 Some(cause) => cause,
-                None => by_age(seq::clock(segment).wrapping_sub(opener.time_us), context.rtt),
+                None => Cause::by_age(segment, &opener, context.rtt),
             },
             None => return,
         };
         let segments = context.mss.segments_in(old_bytes);
         match cause {
             Cause::Resent => {
-                add(&mut self.resent, segments);
-                self.resent_bytes = self.resent_bytes.saturating_add(old_bytes.into());
+                self.count_resent(segments, old_bytes.into());
+                add(&mut self.reordered, if overtaken.is_some() { segments } else { 0 });
             }
             Cause::Reordered => add(&mut self.reordered, segments),
             Cause::Unknown => add(&mut self.unclassified, segments),
         }
+    }
+
+    pub fn count_resent(&mut self, segments: u32, bytes: u64) {
+        add(&mut self.resent, segments);
+        self.resent_bytes = self.resent_bytes.saturating_add(bytes);
     }
 
     /// Resent segments whose first transmission was not seen.
@@ -143,41 +138,4 @@ fn add(count: &mut u32, more: u32) {
 #[inline]
 pub fn is_zero_window(segment: &Segment) -> bool {
     segment.window == 0 && !segment.flags.any(Flags::RST)
-}
-
-/// Whether a segment that fills a hole left its sender before or after the one that opened it.
-fn by_headers(segment: &Segment, opener: &Opener) -> Option<Cause> {
-    if let Some(ts_val) = opener.ts_val
-        && segment.marks.any(Marks::TIMESTAMPS)
-        && segment.ts_val != ts_val
-    {
-        return Some(if past(segment.ts_val, ts_val) > 0 { Cause::Resent } else { Cause::Reordered });
-    }
-    // An ID below the hole's own range proves nothing: some stacks repeat the first one when they resend.
-    let rise = segment.ip_id.wrapping_sub(opener.ip_id) as i16;
-    match opener.ip_id_step {
-        0 => None,
-        _ if rise > 0 => Some(Cause::Resent),
-        step if rise < 0 && rise > -i16::from(step) => Some(Cause::Reordered),
-        _ => None,
-    }
-}
-
-/// A sender needs about one round trip to learn of a hole.
-fn by_age(age_us: u32, rtt: Estimate) -> Cause {
-    let (reordered_us, resent_us) = match rtt {
-        Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
-        Estimate::AtMost(bound_us) => (
-            (bound_us / 4).clamp(SURELY_REORDERED_US, SURELY_REORDERED_US * 3),
-            (bound_us / 4 * 3).min(SURELY_RESENT_US),
-        ),
-        Estimate::Unknown => (SURELY_REORDERED_US, SURELY_RESENT_US),
-    };
-    if age_us >= resent_us {
-        Cause::Resent
-    } else if age_us < reordered_us {
-        Cause::Reordered
-    } else {
-        Cause::Unknown
-    }
 }

@@ -2,6 +2,7 @@
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
+use crate::cause::Newest;
 use crate::codec::{Reader, Wire};
 use crate::holes::Opener;
 use crate::rtt::{Awaits, Probe, Rtt};
@@ -14,6 +15,8 @@ use crate::{Rules, Sighting};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
+/// Two packets that were sent together cross parallel taps at most this far apart.
+const BACK_TO_BACK_US: u32 = 3_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tracked {
@@ -93,7 +96,8 @@ impl Tracked {
             sides.sender.shown.insert(Shown::SPOKE_FIRST);
         }
         let segment = &sides.follow_isn(segment);
-        let handshake_us = sides.handshake_rtt_us(segment);
+        let handshake_us =
+            sides.handshake_rtt_us(segment).or_else(|| sides.request_rtt_us(segment, first_us));
         let peer_next = sides.peer.has(Shown::POSITION).then_some(sides.peer.stream.next);
         let resent_before = segment.flags.any(Flags::SYN).then(|| sides.sender.stream.tally().resent);
         let mut seen = sides.sender.observe(tap, segment, peer_next, &context);
@@ -137,6 +141,7 @@ impl Sides<'_> {
             young: sender.is_young(),
             silence_us: seq::clock(segment).wrapping_sub(sender.last_us),
             origin: Opener { time_us: first_us, ts_val, ..Opener::default() },
+            newest: Some(Newest { next: sender.stream.next, ts_val, ip_id: sender.print.ip_id }),
         }
     }
 
@@ -190,6 +195,19 @@ impl Sides<'_> {
             _ => false,
         };
         (answered && is_ordinary(segment)).then_some(seq::clock(segment).wrapping_sub(sender.last_us))
+    }
+
+    /// The time since the client's SYN, if this is a request that was sent together with the bare
+    /// acknowledgement, and that one crossed another tap than the SYN.
+    #[inline]
+    fn request_rtt_us(&self, segment: &Segment, first_us: u32) -> Option<u32> {
+        let (sender, now_us) = (&*self.sender, seq::clock(segment));
+        let follows_at_once = sender.sightings == 2
+            && sender.lanes.is_some()
+            && sender.shown.contains(Shown::SYN | Shown::SPOKE_FIRST | Shown::FOLLOWS_SYN)
+            && (segment.seq, segment.ack) == (sender.stream.start.wrapping_add(1), sender.first_ack)
+            && now_us.wrapping_sub(sender.last_us) <= BACK_TO_BACK_US;
+        (follows_at_once && is_ordinary(segment)).then_some(now_us.wrapping_sub(first_us))
     }
 
     /// Starts, cancels and completes the two directions' probes.

@@ -247,13 +247,16 @@ impl HalfOpen {
             }
             // The time since this leg's last sighting is only known if the other leg has not come between.
             let repeat_us = if head.server_last() == at as u64 { since_us } else { span_us };
+            let leg_age_us =
+                if head.server_first() == at as u64 { span_us } else { span_us.saturating_sub(reply_us) };
+            let waited_us = if legs[at].packets() == 1 { leg_age_us } else { since_us };
             legs[at] = next_sighting(
                 legs[at],
                 tap,
                 segment,
                 abandons,
                 repeat_us,
-                since_us <= rules.lag_us().into(),
+                waited_us <= rules.lag_us().into(),
             )?;
             head.set_abandoned(head.abandoned() | u64::from(abandons));
         }

@@ -29,6 +29,11 @@ impl Evidence {
         self.0 > 0
     }
 
+    /// Whether it is no more than one echo at a lane that joined late.
+    pub fn is_slight(self) -> bool {
+        self.0 <= ECHO - MISSED_SYN
+    }
+
     #[inline]
     pub fn is_proof(self) -> bool {
         self.0 >= PROOF

@@ -155,7 +155,13 @@ impl Lanes {
     fn is_mirror_copy(&mut self, at: usize, segment: &Segment, print: Print, sender: &Sender) -> bool {
         let lane = &self.list[at];
         let stream = if self.active().count() > 1 { &lane.stream } else { &sender.stream };
-        let latest = Latest { print: lane.print, time_us: lane.since_us, stream, probe: &sender.probe };
+        let latest = Latest {
+            print: lane.print,
+            time_us: lane.since_us,
+            stream,
+            probe: &sender.probe,
+            is_first: sender.sightings == 1,
+        };
         let obvious = lane.active && latest.is_copied_by(segment, print);
         if obvious && self.mirror.is_none() {
             self.mirror = Some(Box::new(Mirror::found_by(segment)));
@@ -211,6 +217,14 @@ impl Sender {
     pub fn lane_positions(&self) -> impl Iterator<Item = (u32, u32)> {
         let lanes = self.lanes.iter().flat_map(|lanes| lanes.active());
         lanes.filter(|lane| lane.has_position).map(|lane| (lane.stream.next, lane.ack))
+    }
+
+    /// Bytes that were taken for a copy at another tap, although nothing bore it out. With neither IP IDs nor
+    /// timestamps, a retransmission on another route looks the same.
+    pub fn doubtful_copied_bytes(&self) -> u64 {
+        let is_bare = self.has(Shown::ANY_SYN) && !self.has(Shown::TIMESTAMPS) && self.print.ip_id == 0;
+        let lanes = self.lanes.as_ref().filter(|lanes| lanes.evidence.is_slight() && lanes.mirror.is_none());
+        lanes.filter(|lanes| is_bare && lanes.copies > 0).map_or(0, |lanes| lanes.copied_bytes)
     }
 
     /// Adds sightings that were copies at their own tap. With another TTL, they prove a lane in series.

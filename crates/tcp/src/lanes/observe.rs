@@ -171,7 +171,12 @@ impl Sender {
             self.stream.edit_tally(|tally| tally.repeats = tally.repeats.saturating_add(1));
         } else {
             let ack_is_timely = context.ack_is_timely && lane.tap == self.tap;
-            self.stream.count(segment, &cover, in_order_here, &Context { ack_is_timely, ..*context });
+            self.stream.count(
+                segment,
+                &cover,
+                in_order_here,
+                &Context { ack_is_timely, newest: None, ..*context },
+            );
         }
         let ack = Ack::of(segment, lane.highest_ack());
         if joins && sighting.is_newest() {
@@ -214,7 +219,8 @@ impl Sender {
         let timed = (lane.tap, lane.ttl) == (self.tap, self.ttl);
         // The direction's silence was broken by the leader, which has judged any keep-alive by it.
         let silence_us = if lane.missed > 0 { u32::MAX } else { context.silence_us };
-        let context = Context { ack_is_timely: context.ack_is_timely && timed, silence_us, ..*context };
+        let context =
+            Context { ack_is_timely: context.ack_is_timely && timed, silence_us, newest: None, ..*context };
         let own = lane.stream.cover(segment, lane.print.ip_id, false, &context);
         let mut new_bytes = segment.len - sighting.cover.repeated_bytes(segment);
         if Tally::concerns(segment, &own) {

@@ -208,3 +208,76 @@ fn a_little_loss_leaves_nothing_on_the_heap() {
     });
     assert_eq!(heap.collect::<Vec<_>>(), [false, false, true, false, false]);
 }
+
+/// Segments 0 and 1 with counting IP IDs, and their acknowledgement.
+fn counted_start() -> [Sighting; 3] {
+    [data(50.0, 0).id(10), data(50.1, 1).id(11), ack(60.0, 2)]
+}
+
+#[test]
+fn ip_ids_betray_a_tail_that_was_lost_before_the_tap() {
+    for resent in [data(300.0, 2).id(13), client(300.0, "FA", 1_200, 5_000, 0).id(13)] {
+        let direction = c2s(counted_start().into_iter().chain([resent]));
+        assert_eq!(causes(&direction), [1, 0, 0, 1, 0]);
+        assert_eq!(direction.retransmitted_bytes, Some(resent.segment.len.into()));
+    }
+}
+
+#[test]
+fn a_skipped_ip_id_with_another_explanation_is_no_loss() {
+    let resumed = data(300.0, 2).id(13);
+    let cases = [
+        ("a pause", vec![data(300.0, 2).id(12)]),
+        ("no timer", vec![data(90.0, 2).id(13)]),
+        ("a missed keep-alive", vec![data(9_000.0, 2).id(13)]),
+        ("a missed ACK", vec![server(61.0, "A", 5_000, 1_200, 9), resumed.with(|segment| segment.ack += 9)]),
+        ("a shared counter", vec![data(50.2, 2).id(14), data(300.0, 3).id(16)]),
+        ("a merged frame", vec![client(50.2, "A", 1_200, 5_000, 2_000).id(12), data(300.0, 22).id(14)]),
+    ];
+    for (case, rest) in cases {
+        assert_eq!(causes(&c2s(counted_start().into_iter().chain(rest))), [0; 5], "{case}");
+    }
+    let overtaken = [data(50.2, 3).id(13), data(50.3, 2).id(12), data(300.0, 4).id(14)];
+    assert_eq!(causes(&c2s(counted_start().into_iter().chain(overtaken))), [0, 1, 0, 0, 0]);
+    let mut from_windows = after_handshake(counted_start().into_iter().chain([resumed]));
+    from_windows.iter_mut().for_each(|sighting| sighting.segment.ttl = 120);
+    assert_eq!(causes(&record(&from_windows).c2s), [0; 5]);
+}
+
+#[test]
+fn an_original_that_its_retransmission_overtook_is_reordered() {
+    let stamped = [data(50.0, 1).stamped(50, 0), data(90.0, 0).stamped(90, 0), data(91.0, 0).stamped(49, 0)];
+    assert_eq!(causes(&c2s(stamped))[..4], [1, 1, 0, 0]);
+    let mut counted = after_handshake([
+        data(50.0, 0).id(10),
+        data(51.0, 2).id(12),
+        data(90.0, 1).id(13),
+        data(130.0, 1).id(11),
+    ]);
+    // Over a long round trip, it is a second retransmission by a stack that repeats its IDs.
+    assert_eq!(causes(&record(&counted).c2s)[..4], [2, 0, 0, 1]);
+    let start_us = counted[0].segment.time_us;
+    counted.iter_mut().for_each(|s| s.segment.time_us = start_us + (s.segment.time_us - start_us) / 1_000);
+    assert_eq!(causes(&record(&counted).c2s)[..4], [1, 1, 0, 0]);
+}
+
+#[test]
+fn a_retransmission_can_be_overtaken_too() {
+    let sent = [data(50.0, 0).stamped(50, 0), data(93.0, 1).stamped(93, 0), data(94.0, 0).stamped(91, 0)];
+    assert_eq!(causes(&c2s(sent)), [1, 1, 0, 0, 1]);
+}
+
+#[test]
+fn a_late_segment_from_its_openers_tick_is_reordered_however_short_the_round_trip() {
+    let handshake = [client(0.0, "S", 999, 0, 0), client(0.5, "A", 1_000, 5_000, 0)];
+    let late = [data(1.0, 1).stamped(7, 0), data(3.0, 0).stamped(7, 0)];
+    assert_eq!(causes(&record(&[handshake, late].concat()).c2s), [0, 1, 0, 0, 0]);
+}
+
+#[test]
+fn without_ip_ids_a_segment_and_its_retransmission_in_a_row_are_no_mirror() {
+    let behind = c2s([data(50.0, 1), data(90.0, 0), data(90.1, 0)]);
+    assert_eq!((behind.packets, behind.bytes), (5, 300));
+    let queued = c2s((0..9).map(|index| data(50.0 + f64::from(index), index)).chain([data(58.1, 8)]));
+    assert_eq!((queued.bytes, queued.retransmissions), (1_000, Some(1)));
+}

@@ -19,7 +19,7 @@ fn sightings(rng: &mut StdRng) -> Vec<Sighting> {
     let mut next = isns.map(|isn| isn.wrapping_add(1));
     let mut time_us =
         *[0, u64::from(u32::MAX) - 1_000_000, 1 << 51, u64::MAX - 9_000_000].choose(rng).unwrap();
-    let mut all = Vec::<Sighting>::new();
+    let (mut all, mut ip_id) = (Vec::<Sighting>::new(), 0);
     for index in 0..rng.random_range(1..200) {
         time_us = time_us.saturating_add(*[0, 10, 10, 900, 30_000, 700_000].choose(rng).unwrap());
         let from = rng.random_range(0..2);
@@ -32,6 +32,8 @@ fn sightings(rng: &mut StdRng) -> Vec<Sighting> {
             segment = all[index - 1 - rng.random_range(0..index.min(6))].segment;
         } else {
             segment.len = *[0, 0, 1, 1_448, 1_448, 90_000].choose(rng).unwrap();
+            ip_id += u16::from(from == 0) * *[1, 1, 1, 1, 1, 1, 2].choose(rng).unwrap();
+            segment.ip_id = if from == 0 { ip_id } else { 0 };
             (segment.ts_val, segment.marks) = ((time_us / 1_000) as u32, Marks::TIMESTAMPS);
             next[from] = seq.wrapping_add(segment.len * rng.random_range(5..11) / 5 / 1_448 * 1_448);
         }

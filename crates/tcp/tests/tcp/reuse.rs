@@ -115,3 +115,12 @@ fn after_a_long_silence_the_second_piece_starts_where_the_first_ended() {
     assert_eq!((records.len(), records[1].handshake), (2, Handshake::Midstream));
     assert_eq!(records[0].c2s.last_seq, records[1].c2s.first_seq);
 }
+
+#[test]
+fn a_retransmission_far_behind_its_stream_stays_out_of_a_predecessor_with_nearby_numbers() {
+    let rest = [data(41.0, 0), server(51.0, "A", 5_000, 1_100, 100), client(52.0, "A", 1_100, 5_100, 0)];
+    let recovery = [server(60.0, "A", 905_100, 1_100, 100), server(99.0, "A", 5_100, 1_100, 100)];
+    let successor = after_handshake(rest.into_iter().chain(recovery));
+    let sightings = [exchange(-200.0, 0u32.wrapping_sub(300)), successor].concat();
+    assert_eq!(records(&sightings).iter().map(|record| record.s2c.packets).collect::<Vec<_>>(), [2, 4]);
+}

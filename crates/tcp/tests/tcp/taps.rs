@@ -196,3 +196,39 @@ fn a_retried_handshake_at_six_taps_stays_compact() {
     assert_eq!((direction.sightings, direction.packets, direction.retransmissions), (18, 6, Some(5)));
     assert_eq!(direction.taps[..], [1, 3, 999]);
 }
+
+#[test]
+fn a_mirror_shows_a_retransmission_that_queued_behind_its_original() {
+    let segments = (0..9).map(|index| data(50.0 + f64::from(index), index)).chain([data(58.1, 8)]);
+    let mirrored: Vec<_> = after_handshake(segments).iter().flat_map(|&s| [s, s.later(0.02)]).collect();
+    let direction = record(&mirrored).c2s;
+    assert_eq!((direction.bytes, direction.retransmissions), (1_000, Some(1)));
+}
+
+#[test]
+fn a_mirror_is_found_by_the_first_bare_ack_if_the_syn_was_missed() {
+    let mirrored: Vec<_> = handshake()[1..].iter().flat_map(|&s| [s, s.later(0.02)]).collect();
+    assert_eq!(record(&mirrored).c2s.packets, 1);
+}
+
+#[test]
+fn a_mirror_that_starts_in_mid_connection_costs_one_segment() {
+    let plain = (0..9).map(|index| data(50.0 + f64::from(index), index));
+    let mirrored = (9..30).map(|index| data(50.0 + f64::from(index), index)).flat_map(|s| [s, s.later(0.02)]);
+    assert_eq!(record(&after_handshake(plain.chain(mirrored))).c2s.retransmissions, Some(1));
+}
+
+#[test]
+fn a_new_route_may_begin_with_a_retransmission_whose_headers_are_the_same() {
+    let sightings =
+        after_handshake([data(50.0, 0), data(130.0, 0).at(C), ack(140.0, 1), data(200.0, 1).at(C)]);
+    let direction = record(&sightings).c2s;
+    assert_eq!((direction.packets, direction.bytes, direction.retransmissions), (5, 300, Some(1)));
+}
+
+#[test]
+fn a_syn_ack_that_is_resent_over_another_route_is_no_copy() {
+    let [syn, syn_ack] = [handshake()[0], handshake()[1]];
+    let direction = record(&[syn, syn_ack, syn.later(1_000.0), syn_ack.later(1_000.0).at(C)]).s2c;
+    assert_eq!((direction.packets, direction.retransmissions), (2, Some(1)));
+}

@@ -75,3 +75,11 @@ fn stamps_that_cannot_be_right_time_nothing() {
         assert_eq!(record(&sightings).rtt_min_us, None);
     }
 }
+
+#[test]
+fn a_request_sent_with_the_ack_times_a_handshake_that_was_sprayed() {
+    let mut sightings = handshake();
+    sightings[2].tap = C;
+    let rtt_us = |request_ms| record(&[&sightings[..], &[data(request_ms, 0)]].concat()).handshake_rtt_us;
+    assert_eq!([40.5, 90.0].map(rtt_us), [Some(40_500), None]);
+}

@@ -1,0 +1,54 @@
+//! Retransmissions that only the IP IDs betray.
+
+use crosstap_packet::Segment;
+
+use crate::cause::fits_timer;
+use crate::sender::{Sender, Shown};
+use crate::seq::{self, after};
+use crate::stream::Context;
+
+/// IP IDs that have counted up by one for this many packets are taken to be the connection's own.
+const PACKETS_WITH_OWN_IDS: u64 = 3;
+/// The most segments that a lost tail is taken to have.
+const MAX_TAIL: u16 = 4;
+/// A longer frame may have been merged from several segments, each with its own IP ID.
+const MAX_UNMERGED_BYTES: u32 = 1_460;
+/// Linux starts at this TTL. Windows starts above it, and shares its IP IDs between connections.
+const LINUX_TTL: u8 = 64;
+
+impl Sender {
+    /// Whether the IP IDs had been counting this direction's frames, and this one breaks the count.
+    #[inline(always)]
+    pub fn skips_ip_ids(&self, segment: &Segment) -> bool {
+        let skips = (segment.ip_id.wrapping_sub(self.print.ip_id) > 1) | (segment.len > MAX_UNMERGED_BYTES);
+        skips & !self.has(Shown::LOOSE_IDS)
+    }
+
+    /// A burst's tail that is lost before the tap leaves no hole, but it uses up IP IDs. Unless there was
+    /// something to acknowledge, the missing packets held what a timer now sends again.
+    pub fn check_ip_id(&mut self, segment: &Segment, context: &Context) {
+        if segment.len > MAX_UNMERGED_BYTES {
+            self.shown.insert(Shown::LOOSE_IDS);
+        }
+        let at_edge = segment.seq == self.stream.next;
+        let step = segment.ip_id.wrapping_sub(self.print.ip_id);
+        // A step back is reordering, after which the latest ID is no longer the highest.
+        let hole_explains = step.cast_signed() > 0
+            && (after(segment.seq, self.stream.next) || (!at_edge && self.stream.has_holes()));
+        if !self.skips_ip_ids(segment) || self.print.ip_id == 0 || hole_explains {
+            return;
+        }
+        let is_resent = at_edge
+            && seq::span(segment) > 0
+            && step <= MAX_TAIL + 1
+            && self.highest_ack() == Some(segment.ack)
+            && self.sightings >= PACKETS_WITH_OWN_IDS
+            && segment.ttl <= LINUX_TTL
+            && fits_timer(context.silence_us, context.rtt);
+        if is_resent {
+            self.stream.edit_tally(|tally| tally.count_resent(1, segment.len.into()));
+        } else {
+            self.shown.insert(Shown::LOOSE_IDS);
+        }
+    }
+}
