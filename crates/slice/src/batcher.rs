@@ -82,7 +82,7 @@ impl Batcher {
     #[inline]
     pub fn push(&mut self, packet: &Packet) {
         *self.next_place() = *packet;
-        self.accept();
+        self.accept(packet.segment.time_us);
     }
 
     /// Where to put a packet for [`accept`](Self::accept).
@@ -91,9 +91,9 @@ impl Batcher {
         &mut self.group[self.pending % GROUP_PACKETS]
     }
 
+    /// Takes the packet in the next place, which is stamped `time_us`.
     #[inline(always)]
-    pub(crate) fn accept(&mut self) {
-        let time_us = self.next_place().segment.time_us;
+    pub(crate) fn accept(&mut self, time_us: u64) {
         let end_us = time_us.saturating_add(1);
         if end_us >= self.end_us && time_us.checked_sub(self.from_us).is_some_and(|us| us < self.step_us) {
             self.end_us = end_us;

@@ -68,7 +68,7 @@ impl Feed {
     #[inline(always)]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
         if self.intake.admit(frame, restamped, self.batcher.next_place()) {
-            self.batcher.accept();
+            self.batcher.accept(frame.time_us);
         }
     }
 
