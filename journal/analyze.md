@@ -27,11 +27,30 @@ depend on the threads. The price is that traffic aimed at one of them is evicted
 | code each round as slices, as a cluster does | 1.9 to 2.1 | 9e4b465 |
 | give the tracker the parsed packets | 1.45 | eef9e30 |
 | copy each block into shard order while it is cached | 1.35 to 1.45 | 8d5679e |
-| **index each block by shard; workers do it if taps are few** | 1.3 to 1.45 | |
+| index each block by shard; workers do it if taps are few | 1.3 to 1.45 | |
 
 Coding and decoding were 45% of the first. The tracker now has a second entrance, and a property test holds the two to the
 same records. Copying gained nothing that could be told from the noise, and it loaded the one thread that reads a file: with
 8 threads that file took 0.72 s, against 0.59 s with the index.
+
+## Second round
+User seconds on one thread, medians of three or six runs, each row run beside the one that it changes. System time is left out here: on this virtual machine the
+first touch of memory costs between nothing and 1 s a run, depending on what ran before.
+
+| change | 10.1 M packets, 100 a connection | 4.3 M, 10 a connection | 6 M lone SYNs |
+|---|---|---|---|
+| before | 1.27 | 1.52 | 3.79 |
+| the plain-frame parser, and the cluster's faster tracker | 1.11 | 1.51 | 3.87 |
+| keys compared in a list of their own; the last connections close without the index | 1.08 | 1.50 | 3.59 |
+| blocks in shard order | 1.11 | 1.44 | 3.37 |
+| hashing in a loop of its own; keys in groups of like shape; summaries add whole rows; blocks sorted in place | 1.06 | 1.26 | 3.29 |
+| **half-open records built in place** | **1.08** | **1.26** | **3.12** |
+| *not kept:* the fifth row with the index in place of shard order | 1.09 | 1.33 | 3.58 |
+| *not kept:* the fifth row with blocks of 1,024 packets | 1.12 | 1.31 | 3.45 |
+
+So copying into shard order, rejected above, came back. It still gains nothing on long runs, where the copy costs what it
+saves. But with an index each of a shard's packets lies on a page of its own, and the tracker returns to every key five
+times. The workers do the sorting, so the reader is no busier. Peak memory at budgets of 32 to 256 MiB did not change.
 
 ## Memory
 Tables that kept their budgets were not enough. With `--memory 64MiB`, 32 threads and 6 M SYNs, the process reached 243 MB.

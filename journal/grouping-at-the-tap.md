@@ -30,8 +30,49 @@ Nanoseconds a packet for the whole tap, parsing included.
 - A continuous prefetch ring in place of groups of 64 looked right for paced taps, whose caches are cold. It gave nothing:
   97 against 96 ns in `crosstap bench`, and it was up to 15% slower alone (`experiments/slice-codecs/ring-pipeline.patch`).
 
-What is left is spread thin. In `bench`, grouping and coding take about 44 ns: a sixth hashing, a third finding the run,
-and a third coding.
+## Second round: instructions, not cache misses
+The agents took 87 to 96 ns a packet in `crosstap bench`, and the aim was 60. The first guess was cache misses, and the
+cure would have been to stage packets in small partitions. So the most that could win was measured first, by scaling the
+same traffic until a step's runs fit in the core's own cache. With the code below, `tap_speed` gives:
+
+| runs in a step | their memory | ns a packet |
+|---|---|---|
+| 2 k | 0.4 MB | 49 |
+| 19 k, as in `bench` | 3.6 MB | 50 |
+| 190 k, a full tap | 36 MB | 60 |
+
+Perfect locality is worth 1 ns in `bench` and 11 at full load, and staging had cost about 40. It was not built again. The
+disassembly showed the real cost: several hundred instructions a packet, many of them bounds checks and register spills.
+
+Each row adds to the last row that was kept. Figures are for one of `bench`'s taps alone, from runs side by side, and scaled
+to the first row because the machine's load changed between them.
+
+| change | ns | commit |
+|---|---|---|
+| before | 67 | 651f672 |
+| plain frames read at fixed offsets, timestamps without a branch; keys as five words; the guessed run checked directly | 57 | 3d83750 |
+| long segments out of line, four fields compared in one load, varints without a branch | 53 | b549e23 |
+| all of a group's runs fetched in one tight loop, kept because it is simpler | 53 | b549e23 |
+| two more store-forwarding stalls removed, at a run's opening and in the directory | 51 | b549e23 |
+| no branch in guessing or in copying tails; the time kept in a register | 49 | 9b9d71f and its successor |
+| *not kept:* groups of 32 or 128 packets | no change | |
+| *not kept:* pairs of 32-bit fields subtracted as one word | no change | `experiments/tap-encoder/paired-fields.patch` |
+| *not kept:* known runs first, then new ones, to save a mispredicted branch | no change | `known-runs-first.patch` |
+| *not kept:* the same code built for AVX2 and BMI2 | 1% to 8% less | |
+| *not kept:* that, and packing a segment by one byte shuffle | 3% to 12% less | `byte-shuffle.patch` |
+
+The last two would need the encoder twice, chosen at run time, for about 3 ns. The last four rows' noise was about 3%: the
+machine has no counters, so the encoder's `perf` samples were divided by the generator's in the same process.
+
+In the whole `bench`, side by side at a load of 50, the agents fell from 87 to 69 ns. About 2 of that is slices being sent
+without a copy. **60 was missed on this machine.** The profile of such a run, in ns a packet:
+
+| parsing | hashing and fetching | short segments | long segments | opening runs | sealing | sending | page faults | rest |
+|---|---|---|---|---|---|---|---|---|
+| 19 | 9 | 14 | 5 | 8 | 5 | 5 | 2 | 4 |
+
+Traffic of one IP version parses only 2 to 3 ns faster, so mispredicting the version is not the cost. Opening, sealing and most
+long segments are paid once a run: about 140 ns, which only longer batches or naming connections across steps would cut.
 
 ## The hashes
 | shard hash | ns a key, 35% IPv6 |

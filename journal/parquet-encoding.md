@@ -63,6 +63,9 @@ compression at all saved 35 ns more and cost 17 bytes.
   because negative levels switch Huffman coding off, which is the part that works on digits. Turning it back on needs a
   parameter that zstd still calls experimental. The output is ordinary zstd.
 - A larger minimum match or a smaller hash table changed the time by under 5%.
+- Summaries skipped a direction's columns unless it had some event to add. That suits lone SYNs, but on connections with
+  data the columns were unpacked again for each of eight rows. Unpacking once and adding whole rows took the summaries from
+  about 270 to 130 ns a record at 10 packets a connection, and costs a lone SYN up to 10 ns more.
 
 ## What is left
 

@@ -33,9 +33,12 @@ own reader takes 8 MB for each file, 1.1 GB for 140 taps. Our framing is about 4
 - **Hiding the slow path's result behind `black_box`**, to keep the fast path's packet in registers: no change.
 - **Not tried:** `mmap`, which would save part of the 13 ns. A file cut while mapped kills the process, and pipes and
   gzip need the buffer anyway.
+- **Inlining the general parser for the common frame** left its lengths and options on the stack. Plain frames now have
+  a reader of their own at fixed offsets, and a test holds it to the general one on damaged frames. With the batcher's
+  bookkeeping it takes 19 ns in `crosstap bench`, where the first took 31.
 
 ## Result
-The 15 ns were missed: about 7 ns to read, 17 to 19 to parse, and 13 in the kernel for a file. The parser's profile is
+The 15 ns were missed: about 7 ns to read, 15 to parse, and 13 in the kernel for a file. The parser's profile is
 now flat. gzip costs about 250 ns a frame with zlib-rs on these nearly incompressible headers, so fast work needs plain
 files.
 

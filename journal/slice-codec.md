@@ -36,7 +36,7 @@ About 0.5 of the bytes saved come from IPv6 keys, which drop zero words and a re
 share 2001:db8::/32, so real traffic will save less, and **may be a little over 10 bytes**. With twice the established
 connections (`established=84M`, 5.5 packets a run) it is 12.1. A lone SYN costs 42 bytes, and a 40 Gb/s connection 2.1.
 
-Not built: a byte shuffle per segment (`pshufb`). Long runs decode in 10 ns, of which a shuffle would save only the field
+A byte shuffle per segment (`pshufb`) was [tried for writing](grouping-at-the-tap.md), and not built for reading. Long runs decode in 10 ns, of which a shuffle would save only the field
 extraction; the other 6 ns at full load are the starts and ends of runs. Also not built: naming connections across steps,
 which would save most of the 40 bytes. A slice would no longer stand alone, and resending, refusing and spooling all
 rely on that.
