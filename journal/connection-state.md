@@ -49,4 +49,4 @@ for long connections, with integers whose first byte gives their length, so that
   connection, and 1 MiB at another. With 1 MiB everywhere, SYNs behind a NAT joined their predecessors by chance; with 64 KiB
   everywhere, a route change onto an early clock split connections.
 - **Not built:** inferring tail losses from pauses. It could find at most 31 of the lab's 2,772 retransmissions, and an
-  application's pause looks the same.
+  application's pause looks the same. IP IDs find some of them: see [fresh-captures.md](fresh-captures.md).

@@ -27,12 +27,12 @@ COUNTS = [
 
 @dataclass
 class Row:
-    syn: Packet
+    first: Packet
     sent: int = 0
     packets: list[Packet] = field(default_factory=list)
 
     def offset(self, number: int) -> int:
-        return (number - self.syn.seq) % 2**32
+        return (number - self.first.seq) % 2**32
 
 
 def split(log: list[Packet]) -> list[Row]:
@@ -40,10 +40,13 @@ def split(log: list[Packet]) -> list[Row]:
     rows: defaultdict[tuple[Endpoint, Endpoint], list[Row]] = defaultdict(list)
     for packet in log:
         known = rows[(packet.source, packet.target) if packet.c2s else (packet.target, packet.source)]
-        if packet.c2s and packet.flags & SYN and all(row.syn.seq != packet.seq for row in known):
+        if packet.c2s and packet.flags & SYN and all(row.first.seq != packet.seq for row in known):
             known.append(Row(packet))
         number = packet.seq if packet.c2s else packet.ack
         row = next((row for row in reversed(known) if row.offset(number) <= row.sent), known[-1] if known else None)
+        if row and packet.c2s and packet.payload and row.offset(number) > row.sent:
+            # NAT forgot a connection, and gave its next packet another port.
+            known.append(row := Row(packet))
         if row:
             row.packets.append(packet)
             if packet.c2s and packet.span:
@@ -53,7 +56,8 @@ def split(log: list[Packet]) -> list[Row]:
 
 def count(packets: list[Packet], syn_sent_before: bool) -> Counter[str]:
     counts: Counter[str] = Counter()
-    isn, highest, highest_shown = 0, int(syn_sent_before), 0
+    isn = packets[0].seq - 1 if packets else 0
+    highest, highest_shown = int(syn_sent_before), 0
     data: list[tuple[int, int, bool]] = []
     for packet in packets:
         isn = packet.seq if packet.flags & SYN else isn
@@ -92,7 +96,7 @@ def plan_of(row: Row, plans: list[Plan]) -> Plan | None:
     for packet in row.packets:
         if packet.c2s and packet.payload and row.offset(packet.seq) == 1:
             return plans[int.from_bytes(packet.head[packet.size - packet.payload :][:4])]
-    return next((plan for plan in plans if plan.client_port == row.syn.source[1]), None)
+    return next((plan for plan in plans if plan.client_port == row.first.source[1]), None)
 
 
 def write(folder: Path, log: list[Packet], plans: list[Plan]) -> str:
@@ -106,13 +110,13 @@ def write(folder: Path, log: list[Packet], plans: list[Plan]) -> str:
         plan = plan_of(row, plans) if established else None
         midstream = all(packet.removed for packet in row.packets if packet.flags & SYN)
         # NAT may give a repeated SYN another port.
-        moved = row.syn.sent_s > first_syn_s[row.syn.seq]
+        moved = row.first.sent_s > first_syn_s.get(row.first.seq, row.first.sent_s)
         cells: dict[str, object] = {
-            "client_ip": ip_address(row.syn.source[0]),
-            "client_port": row.syn.source[1],
-            "server_ip": ip_address(row.syn.target[0]),
-            "server_port": row.syn.target[1],
-            "client_isn": None if midstream else row.syn.seq,
+            "client_ip": ip_address(row.first.source[0]),
+            "client_port": row.first.source[1],
+            "server_ip": ip_address(row.first.target[0]),
+            "server_port": row.first.target[1],
+            "client_isn": None if midstream else row.first.seq,
             "handshake": "midstream" if midstream else "established" if established else "failed",
             "c2s_min_rtt_us": plan.min_rtt_us if plan else None,
         }
