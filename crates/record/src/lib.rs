@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 pub type Taps = SmallVec<[TapId; 8]>;
 
 /// One connection. `docs/record.md` defines the columns; `None` means "cannot be known".
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Record {
     pub client: SocketAddr,
     pub server: SocketAddr,
@@ -40,7 +40,7 @@ pub struct Record {
 }
 
 /// What one endpoint sent.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Direction {
     pub sightings: u64,
     pub sighted_bytes: u64,

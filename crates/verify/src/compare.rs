@@ -4,13 +4,13 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crosstap_export::{Labels, Sink, SinkError};
-use crosstap_record::{Direction, Record};
+use crosstap_export::{Labels, Sink, SinkError, off_thread};
+use crosstap_record::Record;
 use rayon::slice::ParallelSliceMut;
 
 use crate::Totals;
 use crate::entry::key_of;
-use crate::scan::{Scanner, off_runtime};
+use crate::scan::Scanner;
 
 /// How many keys with differing records are described.
 const EXAMPLES: usize = 3;
@@ -50,7 +50,7 @@ pub async fn compare_sinks(first: &Sink, second: &Sink) -> Result<Difference, Si
     let scanner = Scanner::new(Labels::default());
     let (left, left_all) = scanner.collect(first, |record| Some(print(&record))).await?;
     let (right, right_all) = scanner.collect(second, |record| Some(print(&record))).await?;
-    let (mut difference, keys) = off_runtime(move || subtract(left, right)).await;
+    let (mut difference, keys) = off_thread(move || subtract(left, right)).await;
     (difference.first.all, difference.second.all) = (left_all, right_all);
     if !keys.is_empty() {
         let pick = move |record| keys.contains(&hash(key_of(&record))).then_some(record);
@@ -93,48 +93,7 @@ pub(crate) fn hash(value: impl Hash) -> u64 {
 }
 
 fn print(record: &Record) -> Print {
-    // Every field is named, so that a new one cannot be left out.
-    macro_rules! hash_fields {
-        ($value:expr, $type:ident { $($field:ident),* } $(, $nested:ident by $hash:expr)*) => {{
-            let $type { $($field,)* $($nested,)* } = $value;
-            let mut hasher = DefaultHasher::new();
-            $($field.hash(&mut hasher);)*
-            $(hasher.write_u64($hash($nested));)*
-            hasher.finish()
-        }};
-    }
-    let direction = |direction: &Direction| {
-        hash_fields!(
-            direction,
-            Direction {
-                sightings,
-                sighted_bytes,
-                packets,
-                bytes,
-                taps,
-                retransmissions,
-                retransmitted_bytes,
-                spurious_retransmissions,
-                reordered,
-                unclassified,
-                gaps,
-                gap_bytes,
-                lost_before_tap,
-                lost_between_taps,
-                lost_after_tap,
-                lost_between,
-                zero_windows,
-                first_seq,
-                last_seq
-            }
-        )
-    };
-    let columns = hash_fields!(record, Record {
-        client, server, roles_guessed, client_isn, first_seen_us, last_seen_us, handshake, ending, path,
-        partial_reasons, missing_taps, handshake_rtt_us, rtt_min_us, rtt_mean_us, rtt_max_us, rtt_samples,
-        client_rtt_us, server_rtt_us, rtt_mixes_clocks, rtt_taps
-    }, c2s by direction, s2c by direction);
-    Print { key: hash(key_of(record)), columns, partial: !record.partial_reasons.is_empty() }
+    Print { key: hash(key_of(record)), columns: hash(record), partial: !record.partial_reasons.is_empty() }
 }
 
 impl fmt::Display for Difference {

@@ -59,7 +59,7 @@ pub async fn check_sink(sink: &Sink, traffic: &Traffic, options: Options) -> Res
     let pick = move |record: Record| Entry::sampled(&record, options.sample);
     let (entries, all) = Scanner::new(labels(traffic)).collect(sink, pick).await?;
     let traffic = traffic.clone();
-    Ok(scan::off_runtime(move || check(entries, all, &traffic, options)).await)
+    Ok(crosstap_export::off_thread(move || check(entries, all, &traffic, options)).await)
 }
 
 /// Like [`check_sink`], for records whose tap ids are the traffic's tap indices.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use crosstap_export::{FormatError, Labels, PrefixGroups, RecordFile, Sink, SinkError, layout};
+use crosstap_export::{FormatError, Labels, PrefixGroups, RecordFile, Sink, SinkError, layout, off_thread};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use futures::{StreamExt, stream};
@@ -12,12 +12,6 @@ use crate::Totals;
 
 /// Row groups are decoded on all cores. Several files are needed only to hide the time of fetching.
 const FILES_AT_ONCE: usize = 8;
-
-/// Runs work that would block the async runtime.
-pub async fn off_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let outcome = tokio::task::spawn_blocking(work).await;
-    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-}
 
 /// Gives a tap the same id in every file and sink that it reads.
 #[derive(Clone)]
@@ -44,7 +38,7 @@ impl Scanner {
             let (scanner, pick) = (self.clone(), pick.clone());
             async move {
                 let file = sink.get(&path).await?;
-                let decoded = off_runtime(move || {
+                let decoded = off_thread(move || {
                     let file = RecordFile::open(file)?;
                     let row_groups = (0..file.row_groups()).into_par_iter();
                     row_groups.map(|index| scanner.decode(&file, index, &pick)).collect::<Result<Vec<_>, _>>()
