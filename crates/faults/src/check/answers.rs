@@ -10,8 +10,12 @@ use crosstap_packet::TapId;
 use super::{Check, Verdict, into_run};
 use crate::evidence::{Agent, Evidence};
 
-/// A tap, a shard, and the start of a step.
-pub type SliceId = (TapId, u16, u64);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SliceId {
+    pub tap: TapId,
+    pub shard: u16,
+    pub step_us: u64,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Sent {
@@ -57,11 +61,11 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                 watermark_us = to_us;
                 let step_us = (to_us - 1) / evidence.step_us() * evidence.step_us();
                 for &(shard, packets) in parts {
-                    slices.insert((tap, shard, step_us), Sent { packets, lossy, answer: None });
+                    slices.insert(SliceId { tap, shard, step_us }, Sent { packets, lossy, answer: None });
                 }
             }
             Event::Answer { shard, step_us, packets, verdict: answer, .. } => {
-                let id = (tap, shard, step_us);
+                let id = SliceId { tap, shard, step_us };
                 let sent = slices.get_mut(&id).filter(|sent| sent.packets == packets);
                 let was_awaited = sent.is_some_and(|sent| sent.answer.replace(answer).is_none());
                 verdict.require(was_awaited, Check::Books, || {
@@ -89,6 +93,6 @@ fn balances(books: &Books) -> bool {
     books.read == books.skipped.total() + books.counted + books.refused + books.dropped + books.pending
 }
 
-pub fn name(evidence: &Evidence, (tap, shard, step_us): SliceId) -> String {
+pub fn name(evidence: &Evidence, SliceId { tap, shard, step_us }: SliceId) -> String {
     format!("the slice of tap {tap} for shard {shard} at {}", into_run(evidence, step_us))
 }

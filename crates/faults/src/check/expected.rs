@@ -54,7 +54,7 @@ impl Expected {
             let declared_us = declared_us(evidence, tap, slices, excuses);
             for_each_slice(evidence, tap, |id, packets| {
                 let sent = unseen.remove(&id);
-                if declared_us.contains(&id.2) || sent.is_some_and(|sent| sent.answer.is_none()) {
+                if declared_us.contains(&id.step_us) || sent.is_some_and(|sent| sent.answer.is_none()) {
                     expected.take_slice(evidence, id, packets, sent, excuses, verdict);
                 }
             });
@@ -76,7 +76,7 @@ impl Expected {
     fn take_slice(
         &mut self,
         evidence: &Evidence,
-        id @ (tap, shard, step_us): SliceId,
+        id @ SliceId { tap, shard, step_us }: SliceId,
         packets: &[Packet],
         sent: Option<Sent>,
         excuses: &Excuses,
@@ -119,8 +119,8 @@ fn declared_us(
     slices: &HashMap<SliceId, Sent>,
     excuses: &Excuses,
 ) -> Range<u64> {
-    let counted = slices.iter().filter(|(id, sent)| id.0 == tap && sent.answer == Some(Answer::Counted));
-    let steps_us = counted.map(|(id, _)| id.2);
+    let counted = slices.iter().filter(|(id, sent)| id.tap == tap && sent.answer == Some(Answer::Counted));
+    let steps_us = counted.map(|(id, _)| id.step_us);
     let first_us = steps_us.clone().min().filter(|_| excuses.added.contains(&tap));
     let last_us = steps_us.max().filter(|_| excuses.retired.contains(&tap));
     first_us.unwrap_or(0)..last_us.map_or(u64::MAX, |last_us| last_us + evidence.step_us())
@@ -133,7 +133,7 @@ fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId,
     let (mut shards, mut step_us) = (vec![Vec::new(); evidence.config.shards.into()], 0);
     let mut flush = |shards: &mut [Vec<Packet>], step_us| {
         for (shard, packets) in (0..).zip(shards).filter(|(_, packets)| !packets.is_empty()) {
-            each((tap, shard, step_us), packets);
+            each(SliceId { tap, shard, step_us }, packets);
             packets.clear();
         }
     };
