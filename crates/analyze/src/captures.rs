@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use crosstap_capture::{CaptureError, CaptureFile, Fault};
 
-use crate::inputs::{Kind, STDIN};
+use crate::inputs::Kind;
 use crate::{Inlet, Tap};
 
 /// What an open capture holds, plain and gzipped: its buffer, and some frames that wait to be sorted.
@@ -33,7 +33,7 @@ pub fn open(name: String, files: Vec<(PathBuf, Kind)>) -> anyhow::Result<Tap> {
     starts.sort_by_key(|(time_us, _)| time_us.unwrap_or(u64::MAX));
     let mut captures = Captures { waiting: starts.into(), open: None, time_us: 0, previous: PathBuf::new() };
     if let [(path, Kind::Pipe)] = &files[..] {
-        captures.open = Some((open_file(path)?, path.clone()));
+        captures.open = Some((CaptureFile::open(path)?, path.clone()));
         captures.waiting.clear();
     }
     let mut tap = Tap::new(name, move |inlet| captures.read(inlet));
@@ -41,17 +41,9 @@ pub fn open(name: String, files: Vec<(PathBuf, Kind)>) -> anyhow::Result<Tap> {
     Ok(tap)
 }
 
-fn open_file(path: &Path) -> Result<CaptureFile, CaptureError> {
-    if path == STDIN {
-        CaptureFile::from_reader("standard input", Box::new(std::io::stdin()))
-    } else {
-        CaptureFile::open(path)
-    }
-}
-
 /// A file that is merely cut short must not stop the others from being read: it is reported in its turn.
 fn first_time_us(path: &Path) -> Result<Option<u64>, CaptureError> {
-    match open_file(path) {
+    match CaptureFile::open(path) {
         Ok(mut file) => Ok(file.next_frame().ok().flatten().map(|frame| frame.time_us)),
         Err(CaptureError { fault: Fault::Empty | Fault::Truncated { .. }, .. }) => Ok(None),
         Err(error) => Err(error),
@@ -107,7 +99,7 @@ impl Captures {
             ));
             return true;
         }
-        match open_file(&path) {
+        match CaptureFile::open(&path) {
             Ok(file) => self.open = Some((file, path)),
             Err(error) => inlet.fault(error.into()),
         }

@@ -8,11 +8,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use crosstap_capture::STDIN;
 
 use crate::{Tap, captures, spools};
-
-/// The file name that means standard input.
-pub const STDIN: &str = "-";
 
 /// One tap's files: consecutive captures, or spools.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -10,6 +10,9 @@ use crate::records::{Record, Records};
 use crate::timeline::{Patience, Timeline};
 use crate::{CaptureError, Fault};
 
+/// The file name that means standard input.
+pub const STDIN: &str = "-";
+
 /// A pcap or pcapng stream, plain or gzipped. Its frames come out with times that never decrease,
 /// and any repair of those times depends on the stream's bytes alone.
 pub struct CaptureFile {
@@ -22,8 +25,11 @@ pub struct CaptureFile {
 }
 
 impl CaptureFile {
-    /// Opens a file, or a named pipe, which is read as [`CaptureFile::from_reader`] reads.
+    /// Opens a file, or a named pipe or [`STDIN`], which are read as [`CaptureFile::from_reader`] reads.
     pub fn open(path: &Path) -> Result<CaptureFile, CaptureError> {
+        if path == STDIN {
+            return CaptureFile::from_reader("standard input", Box::new(std::io::stdin()));
+        }
         let name = path.display().to_string();
         match File::open(path).and_then(|file| Ok((file.metadata()?.is_file(), file))) {
             Ok((true, file)) => CaptureFile::new(name, Box::new(file), Patience::FILE),

@@ -10,6 +10,6 @@ mod sorter;
 mod timeline;
 
 pub use error::{CaptureError, Fault};
-pub use file::CaptureFile;
+pub use file::{CaptureFile, STDIN};
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};

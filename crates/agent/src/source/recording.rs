@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use anyhow::Context;
-use crosstap_capture::{CaptureError, CaptureFile};
+use crosstap_capture::{CaptureError, CaptureFile, STDIN};
 use crosstap_packet::Frame;
 use crosstap_traffic::{Profile, Traffic};
 use siphasher::sip::SipHasher13;
@@ -56,11 +56,10 @@ impl Recording {
 }
 
 fn file_id(path: &Path) -> io::Result<Option<u64>> {
-    let metadata = path.metadata()?;
-    if !metadata.is_file() {
+    if path == STDIN || !path.metadata()?.is_file() {
         return Ok(None);
     }
-    let mut bytes = metadata.len().to_le_bytes().to_vec();
+    let mut bytes = path.metadata()?.len().to_le_bytes().to_vec();
     File::open(path)?.take(ID_BYTES).read_to_end(&mut bytes)?;
     Ok(Some(hash(&bytes)))
 }
@@ -100,11 +99,8 @@ pub(super) struct Repair {
 impl Capture {
     /// Waits for the capture's header. The id is that of [`Recording`].
     pub fn open(path: &Path) -> anyhow::Result<(Option<u64>, Capture)> {
-        let (file, id) = if path == Path::new("-") {
-            (CaptureFile::from_reader("standard input", Box::new(io::stdin()))?, None)
-        } else {
-            (CaptureFile::open(path)?, file_id(path).with_context(|| path.display().to_string())?)
-        };
+        let file = CaptureFile::open(path)?;
+        let id = file_id(path).with_context(|| path.display().to_string())?;
         Ok((id, Capture { file, first: Ok(None) }))
     }
 
