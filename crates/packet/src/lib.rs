@@ -16,7 +16,7 @@ mod tunnel;
 pub use key::{FlowKey, KeyWords, Side};
 pub use link::link_type;
 pub use parser::Parser;
-pub use prefetch::prefetch;
+pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes};
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
 

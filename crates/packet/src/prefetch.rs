@@ -1,4 +1,6 @@
-//! A cache hint.
+//! Cache hints.
+
+pub const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts loading the cache line that holds `address`, which need not be valid.
 #[inline(always)]
@@ -15,4 +17,13 @@ pub fn prefetch<T>(address: *const T) {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
     }
     let _ = address;
+}
+
+/// Starts loading every cache line of the `len` bytes at `start`.
+#[inline(always)]
+pub fn prefetch_bytes(start: *const u8, len: usize) {
+    let last = len.saturating_sub(1);
+    for line in 0..=last.div_ceil(CACHE_LINE_BYTES) {
+        prefetch(start.wrapping_add((line * CACHE_LINE_BYTES).min(last)));
+    }
 }

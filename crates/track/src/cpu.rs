@@ -1,20 +1,13 @@
 //! Cache hints and bit tricks.
 
-const LINE: usize = 64;
+use crosstap_packet::CACHE_LINE_BYTES;
+pub(crate) use crosstap_packet::prefetch_bytes;
 
 /// Starts loading every cache line of `value`.
 #[inline(always)]
 pub(crate) fn prefetch<T>(value: &T) {
-    let is_one_line = size_of::<T>() <= align_of::<T>().min(LINE);
+    let is_one_line = size_of::<T>() <= align_of::<T>().min(CACHE_LINE_BYTES);
     prefetch_bytes(std::ptr::from_ref(value).cast(), if is_one_line { 1 } else { size_of::<T>() });
-}
-
-#[inline(always)]
-pub(crate) fn prefetch_bytes(start: *const u8, len: usize) {
-    let last = len.saturating_sub(1);
-    for line in 0..=last.div_ceil(LINE) {
-        crosstap_packet::prefetch(start.wrapping_add((line * LINE).min(last)));
-    }
 }
 
 /// `==` would call `memcmp` for an IPv6 key.

@@ -6,7 +6,6 @@
 mod books;
 mod cpu;
 mod delta;
-mod direct;
 mod entry;
 mod evict;
 mod family;
@@ -16,6 +15,7 @@ mod hash;
 mod index;
 mod interleave;
 mod merge;
+mod packets;
 mod pipeline;
 mod store;
 mod table;
@@ -28,10 +28,10 @@ pub use crosstap_tcp::Rules;
 
 use books::{Books, Cause, Sink};
 pub use delta::RestoreError;
-pub use direct::PacketScratch;
 use entry::Rank;
 use gaps::Gap;
 pub use merge::Scratch;
+pub use packets::PacketScratch;
 use store::Store;
 
 /// Turns one shard's slices into one record per connection.
@@ -131,8 +131,7 @@ impl Tracker {
         out: &mut impl FnMut(&Record),
     ) {
         debug_assert!(slices.is_sorted_by_key(|(tap, _)| tap));
-        self.advance(step.start, out);
-        self.books.clock_us = self.books.clock_us.max(step.end);
+        self.begin_step(&step, out);
         self.merge(scratch, step, slices, out);
     }
 
@@ -149,6 +148,11 @@ impl Tracker {
         self.books.removals.gone_before(Rank::Open, u64::MAX);
         self.v4.close_rest(Cause::EndOfFeed, &mut self.books, out);
         self.v6.close_rest(Cause::EndOfFeed, &mut self.books, out);
+    }
+
+    fn begin_step(&mut self, step: &Range<u64>, out: &mut impl FnMut(&Record)) {
+        self.advance(step.start, out);
+        self.books.clock_us = self.books.clock_us.max(step.end);
     }
 
     fn expire(&mut self, horizon_us: u64, out: Sink) {

@@ -136,13 +136,9 @@ impl Tracker {
                 match groups.get_mut(by_key[at] as usize) {
                     None => {
                         by_key[at] = groups.len() as u32;
-                        groups
-                            .push_mut(Group {
-                                look_up: LookUp { hash, ..LookUp::default() },
-                                first: run as u32,
-                                ..Group::default()
-                            })
-                            .add(run, &listed[run].run);
+                        let look_up = LookUp { hash, ..LookUp::default() };
+                        let group = groups.push_mut(Group { look_up, first: run as u32, ..Group::default() });
+                        group.add(run, &listed[run].run);
                         break;
                     }
                     Some(group)

@@ -74,9 +74,7 @@ impl<T> Calendar<T> {
 /// Starts loading the memory of `count` items.
 #[inline(always)]
 fn prefetch<T>(items: *const T, count: usize) {
-    for offset in (0..count * size_of::<T>() + 63).step_by(64) {
-        crosstap_packet::prefetch(items.cast::<u8>().wrapping_add(offset));
-    }
+    crosstap_packet::prefetch_bytes(items.cast(), count * size_of::<T>());
 }
 
 /// Starts loading the chunk after the one at `index`, which was filled too long ago to be in the cache.

@@ -46,8 +46,7 @@ impl Tracker {
         packets: &[(TapId, &Packet)],
         out: &mut impl FnMut(&Record),
     ) {
-        self.advance(step.start, out);
-        self.books.clock_us = self.books.clock_us.max(step.end);
+        self.begin_step(&step, out);
         let mut sightings = self.sort_by_key(packets, scratch);
         let PacketScratch { keys, spare_keys, slots, .. } = scratch;
         sort_by_shape::<_, 32>(keys, spare_keys, |key| {
