@@ -33,7 +33,7 @@ Connections were right from the start. Loss after the tap, series, clock offsets
 | In generated traffic, one retransmission went to the previous connection on its ports | It lay nearer to that one's numbers than to its own stream's edge | A segment that starts at the receiver's ACK fits exactly. |
 
 ## Losses that leave no hole
-With random loss before the tap, 4 to 8% of retransmissions are neither a repeat nor a hole fill, so the limit of 6% is a
+With random loss before the tap, 3 to 8% of retransmissions are neither a repeat nor a hole fill, so the limit of 6% is a
 matter of luck. Candidate rules ran on the relay's logs of two sets. The pairs are right and wrong calls, outside spraying.
 
 | rule for a segment that comes in sequence | right | wrong |
@@ -61,7 +61,7 @@ falls by exactly the 525 that are added. The generator's "against evident" line 
 - **Random loss before the tap:** 4.7, 7.5 and 2.6% in the final sets. Of the 95 traceless retransmissions, 37 are in IPv6, which
   has no ID, and 24 are SYNs or SYN-ACKs. A resent SYN-ACK echoes the first SYN's timestamp, but the 36-byte state has no room
   for one.
-- **NAT port reuse:** 15, 11 and 16 against a limit of 12. All are SYNs that NAT gave another port after they met TIME_WAIT.
+- **NAT port reuse:** 15, 11 and 16 against a limit of 12. All are SYNs that NAT gave another port when they were repeated.
   Their timestamp and IP ID start at random, so one SYN says nothing. Only the same ISN on another 4-tuple betrays them, and
   that tuple is in another shard. With loss as well, two of three runs miss.
 - **Spraying:** short connections often have no RTT. Timing across two taps would give one, but not free of clock offset.
