@@ -7,8 +7,9 @@ use std::time::Duration;
 use crosstap_traffic::{Block, Profile, Traffic};
 use rustix::time::{ClockId, clock_gettime};
 
-/// How many blocks a generator on its own thread may be ahead.
-const BLOCKS_AHEAD: usize = 8;
+/// How far a generator on its own thread may be ahead. It works in spurts of 17 ms of capture time, and the
+/// agent pauses to seal each batch, so with less than this the two threads would take turns.
+const AHEAD_US: u64 = 100_000;
 
 pub(super) struct Generator {
     traffic: Traffic,
@@ -43,14 +44,20 @@ impl Generator {
     /// encode a full tap in real time.
     pub fn run_beside(&self, mut each: impl FnMut(&Block) -> bool) -> Duration {
         let ((return_block, empty_blocks), (hand_over, full_blocks)) = (mpsc::channel(), mpsc::channel());
-        (0..BLOCKS_AHEAD).for_each(|_| _ = return_block.send(Block::default()));
         std::thread::scope(|scope| {
             let generator = scope.spawn(move || {
                 let mut tap = self.traffic.tap(self.tap);
-                for mut block in empty_blocks {
-                    if !tap.fill(&mut block) || hand_over.send(block).is_err() {
+                let fresh_until_us = self.span_us.start + AHEAD_US;
+                let mut next = Some(Block::default());
+                while let Some(mut block) = next {
+                    if !tap.fill(&mut block) {
                         break;
                     }
+                    let needs_more = block.watermark_us() < fresh_until_us;
+                    if hand_over.send(block).is_err() {
+                        break;
+                    }
+                    next = if needs_more { Some(Block::default()) } else { empty_blocks.recv().ok() };
                 }
                 thread_cpu()
             });
