@@ -25,7 +25,7 @@ use crosstap_packet::TapId;
 pub use frame::{Block, SNAP_LEN};
 use mix::Mix;
 pub use profile::{Profile, ProfileError};
-pub use tap::TapTraffic;
+pub use tap::{Draft, TapTraffic};
 pub use truth::{DirectionTruth, Sample, TapSightings, Truth, TruthPart, key_hash};
 
 const US: i64 = 1_000;

@@ -1,5 +1,6 @@
 //! One tap's share of the traffic, made without any knowledge of what other taps do.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
@@ -30,6 +31,25 @@ pub struct TapTraffic {
     /// A block is `1 << block_shift` microseconds long.
     block_shift: u32,
     scratch: Scratch,
+}
+
+/// A block's packets, not yet sorted or written as frames. Reuse it from one `draft` to the next.
+#[derive(Default)]
+pub struct Draft {
+    span_us: Range<u64>,
+    block_shift: u32,
+    chunks: Vec<Vec<Sighting>>,
+}
+
+impl Draft {
+    pub fn render(&self, block: &mut Block) {
+        block.render(self.span_us.clone(), in_time_order(&self.chunks, self.block_shift));
+    }
+
+    /// The watermark of its block.
+    pub fn watermark_us(&self) -> u64 {
+        self.span_us.end
+    }
 }
 
 /// The next arrival of a stream whose route crosses the tap.
@@ -65,6 +85,16 @@ impl TapTraffic {
     /// Puts the next frames in `block`; a quiet stretch gives a block without any.
     /// Returns false, and empties `block`, once the traffic has ended.
     pub fn fill(&mut self, block: &mut Block) -> bool {
+        let mut draft = Draft::default();
+        let more = self.draft(&mut draft);
+        draft.render(block);
+        self.recycle(&mut draft);
+        more
+    }
+
+    /// The first half of [`fill`](Self::fill). The second, [`Draft::render`], may run on another thread.
+    pub fn draft(&mut self, draft: &mut Draft) -> bool {
+        self.recycle(draft);
         let start_us = self.mix.settings.start.as_micros() as u64;
         let end_us = self.mix.end_ns / US;
         let from_us = (self.pending.next_slot() << self.block_shift).min(end_us);
@@ -72,11 +102,13 @@ impl TapTraffic {
         while self.sleeping.next_slot() << WAKE_SHIFT < until_us * US {
             self.wake_next_slot();
         }
-        let chunks = self.pending.pop();
         let span_us = start_us + from_us as u64..start_us + until_us as u64;
-        block.render(span_us, in_time_order(&chunks, self.block_shift));
-        chunks.into_iter().for_each(|chunk| self.pending.recycle(chunk));
+        *draft = Draft { span_us, block_shift: self.block_shift, chunks: self.pending.pop() };
         from_us < end_us
+    }
+
+    fn recycle(&mut self, draft: &mut Draft) {
+        draft.chunks.drain(..).for_each(|chunk| self.pending.recycle(chunk));
     }
 
     /// Sends every packet that is due in the next slot. The first slot holds all that precedes the start.
