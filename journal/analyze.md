@@ -69,22 +69,44 @@ more CPU. Each open capture also held about 300 KB, where 136 was assumed: it so
 space afterwards. It now gives it back. Peaks were then 82% to 89% of budgets from 64 to 512 MiB, and 102%
 of 32 MiB.
 
-## Beside Argus
-`experiments/beside-argus.sh`, seed 77: CPU seconds, median of three alternating runs, pcap to Parquet on one thread.
+## Beside the peers
+`scripts/beside-peers.sh`, pcap to Parquet on one thread, with every record checked, on seeds not used for tuning. Cells are
+CPU seconds, and in brackets the multiple of crosstap's in the same run. crosstap and Argus are medians of three alternating
+runs (seed 24); the others are one run (seed 23).
 
-| traffic | crosstap | Argus | ratio | target |
+| traffic | crosstap | Argus | nfpcapd | tcptrace | target |
+|---|---|---|---|---|---|
+| 9.9 M packets, 100 a connection | 1.25 | 5.54 (4.4) | 6.01 (4.8) | 16.1 (13) | 5 times Argus: **missed** |
+| 4.3 M packets, 10 a connection, 100 k open | 1.82 | 8.14 (4.5) | 8.49 (4.6) | 33.9 (18) | 15 times: **missed** |
+| 8.6 M packets, 10 a connection, 300 k open | 3.49 | 18.7 (5.3) | 24.3 (6.6) | 80.2 (22) | 15 times: **missed** |
+| 2 M lone SYNs | 1.20 | 21.8 (18) | 7.66 (7.2) | 97.2 (92) | 1.5 M a second: 1.67 M |
+| 6 M lone SYNs (seed 23) | 3.50 | | | | 1.5 M a second: 1.71 M |
+
+Other seeds gave 3.9 to 4.5 times Argus in the first row, and 3.2 to 3.9 in the second. Before the second round these were
+3.2 to 3.6, and 6 M lone SYNs went at 1.2 M a second. When the virtual machine has to find fresh memory, which adds up to
+1.8 s, that rate still falls to between 1.1 and 1.4 M.
+
+No one part stands in the way. These are shares of the profile, leaving out the first touch of memory:
+
+| traffic | kernel's copy | framing and parsing | grouping | tracker | TCP analysis | export | rest |
+|---|---|---|---|---|---|---|---|
+| 100 a connection | 12% | 16% | 25% | 9% | 17% | 5% | 16% |
+| 10 a connection | 4% | 7% | 10% | 18% | 26% | 21% | 14% |
+| lone SYNs | 3% | 6% | 7% | 37% | 1% | 31% | 15% |
+
+The first target is 12% away. Grouping is the part to cut, and it is bound by moving 88 bytes a packet to memory and back.
+The second allows about 1.1 µs a connection with 300 k open, and 3.0 are spent. The TCP analysis and export alone take more
+than it allows.
+
+## Threads
+Seconds on the clock for one file, the best of three, on a machine that was still oversubscribed:
+
+| threads | 1 | 2 | 4 | 8 |
 |---|---|---|---|---|
-| 9.9 M packets, 100 a connection | 1.72 | 5.54 | 3.2 | 5: **missed** |
-| 4.3 M packets, 10 a connection | 1.60 | 5.73 | 3.6 | 15: **missed** |
-| 2 M lone SYNs | 1.21 | 22.95 | 19 | 1.5 M a second: 1.65 M |
+| 100 packets a connection | 1.18 | 0.68 | 0.50 | 0.51 |
+| 10 packets a connection | 1.34 | 0.88 | 0.44 | 0.39 |
 
-Seed 78 gave ratios of 3.6 and 3.2. With 6 M lone SYNs the rate falls to 1.2 M a second, so that target is met only for
-the smaller table.
-
-No one part stands in the way. At 100 packets a connection, reading and parsing take a quarter, grouping a fifth, and the
-tracker and the TCP analysis most of the rest. At 10, export, the tracker, the TCP analysis and the kernel take about a
-fifth each, and reading and grouping 14% together. The target of 15 allows 700 ns a connection, and export alone takes
-about that.
-
-With 8 threads, 140 files were read about 4 times as fast as with one, and 6 M lone SYNs too. One file of ordinary traffic
-stops at about 2.3 times, because it has one reader. The machine was oversubscribed throughout, so these are lower bounds.
+Long connections still stop at 2.4 times, because a file has one reader, which takes 38 ns a packet. A second thread for the
+kernel's copy could save at most a third of that. Readers that start in the middle of a file would have to guess where a
+record begins, and the repair of timestamps and fragments both carry state. Neither was built. Several files do not have this
+limit: with 8 threads, 140 files were read about 4 times as fast as with one.
