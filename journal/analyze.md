@@ -80,11 +80,11 @@ runs (seed 24); the others are one run (seed 23).
 | 4.3 M packets, 10 a connection, 100 k open | 1.82 | 8.14 (4.5) | 8.49 (4.6) | 33.9 (18) | 15 times: **missed** |
 | 8.6 M packets, 10 a connection, 300 k open | 3.49 | 18.7 (5.3) | 24.3 (6.6) | 80.2 (22) | 15 times: **missed** |
 | 2 M lone SYNs | 1.20 | 21.8 (18) | 7.66 (7.2) | 97.2 (92) | 1.5 M a second: 1.67 M |
-| 6 M lone SYNs (seed 23) | 3.50 | | | | 1.5 M a second: 1.71 M |
+| 6 M lone SYNs | 4.10 | | | | 1.5 M a second: **missed**, 1.46 M; seed 23 gave 1.71 M |
 
 Other seeds gave 3.9 to 4.5 times Argus in the first row, and 3.2 to 3.9 in the second. Before the second round these were
-3.2 to 3.6, and 6 M lone SYNs went at 1.2 M a second. When the virtual machine has to find fresh memory, which adds up to
-1.8 s, that rate still falls to between 1.1 and 1.4 M.
+3.2 to 3.6, and 6 M lone SYNs went at 1.2 M a second. They take 3.1 s of user time, and the virtual machine's first touch
+of memory adds 0.3 to 1.8 s, which decides whether that target is met.
 
 No one part stands in the way. These are shares of the profile, leaving out the first touch of memory:
 
