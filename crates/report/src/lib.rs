@@ -1,4 +1,4 @@
-//! Answers operators' questions from a sink: [`report`] from its summaries, [`find_records`] from its records.
+//! Answers operators' questions from a sink: [`report()`] from its summaries, [`find_records`] from its records.
 
 mod clocks;
 mod community_id;
