@@ -16,7 +16,8 @@ A starting node checked only each bundle's index. The pieces of its own shards w
 again, which made the repair look complete in the log. Its second copies of other nodes' pieces were never read, so it
 went on claiming them. Two faults 10 s apart had become the loss of both copies.
 
-Fixed in 08e8e2e: a node reads every piece after it starts. `ready` is now false while a shard is stopped.
+Fixed in 08e8e2e: a node reads every piece after it starts, and later also
+[while it runs](commit-and-failover.md#damage-that-nobody-reads). `ready` is now false while a shard is stopped.
 
 The lesson shaped all the disk scenarios. A node that comes back proves little. Each of them kills a second node
 afterwards, so that the cluster has to rely on the first.

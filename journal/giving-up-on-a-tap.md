@@ -33,7 +33,8 @@ and is then waited for again. With 11 s in place of 5, 7 of 300 runs had late re
 
 A narrow uplink needed one more thing, since heartbeats get through it while slices do not. The tap subtracts from its
 watermark any backlog that has *grown* while the node was ready for it. A backlog that the cluster caused, and that is
-shrinking, is excused.
+shrinking, is excused. On separate machines that still blamed taps for a node's full link, so a backlog now counts only once it
+has [grown by 10 s](commit-and-failover.md#overload).
 
 ## What we got wrong
 

@@ -28,7 +28,7 @@ Nanoseconds a packet for the whole tap, parsing included.
 - **Coding at once** keeps 192 bytes a run and no packets. It is worse for lone SYNs, at about 5 M a second on one core.
   The 5 M SYN/s burst is spread over 140 taps, so that was accepted; a single tap that took all of it would only just keep up.
 - A continuous prefetch ring in place of groups of 64 looked right for paced taps, whose caches are cold. It gave nothing:
-  97 against 96 ns in `crosstap bench`, and it was up to 15% slower alone (`experiments/slice-codecs/ring-pipeline.patch`).
+  97 against 96 ns in `crosstap bench`, and it was up to 15% slower alone (`experiments/slice-codecs/ring-pipeline.patch`, which applies to d63b8ef).
 
 ## Second round: instructions, not cache misses
 The agents took 87 to 96 ns a packet in `crosstap bench`, and the aim was 60. The first guess was cache misses, and the
@@ -61,7 +61,7 @@ to the first row because the machine's load changed between them.
 | *not kept:* the same code built for AVX2 and BMI2 | 1% to 8% less | |
 | *not kept:* that, and packing a segment by one byte shuffle | 3% to 12% less | `byte-shuffle.patch` |
 
-The last two would need the encoder twice, chosen at run time, for about 3 ns. The last four rows' noise was about 3%: the
+The patches apply to 3952346. The last two would need the encoder twice, chosen at run time, for about 3 ns. The last four rows' noise was about 3%: the
 machine has no counters, so the encoder's `perf` samples were divided by the generator's in the same process.
 
 In the whole `bench`, side by side at a load of 50, the agents fell from 87 to 69 ns. About 2 of that is slices being sent

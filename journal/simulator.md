@@ -38,13 +38,17 @@ have already deleted as garbage, or so we read it; we did not trace those seeds.
 
 ## What it found, and what it missed
 
-It found one bug, the [trailing node](commit-and-failover.md). It missed those that real processes then showed:
+At first it found one bug, the [trailing node](commit-and-failover.md#what-testing-changed). Later the same family found two
+more: an exporter's fixed cost that [slowed catching up](commit-and-failover.md#overload), and
+[damage that nobody reads](commit-and-failover.md#damage-that-nobody-reads). The second family, below, found more still.
+It missed those that real processes showed:
 
 | missed | because |
 |---|---|
 | offers flooding a node's queue | handling a message takes no simulated time |
 | an added tap's first slices | its scenarios neither added nor retired taps |
 | damaged second copies going unnoticed | it loses one disk a run, and this needs a second failure after the first |
+| the [collapse under overload](full-load.md) | links between nodes have no bandwidth in it |
 | a restarted voter waiting for one that is down | the model's voters vote at once |
 
 So it is good at interleavings and blind to cost, and it does not replace the [fault tests](fault-test-findings.md).

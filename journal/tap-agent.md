@@ -24,7 +24,8 @@ load of 70 to 90, one run each:
 
 The first takes 20 s of one core for 15 s of traffic, so it cannot be live. Live generated taps use the second, and
 recorded ones keep the first. In the profile, parsing and encoding are about nine tenths of the agent; serialising and
-encrypting together are under 2 ns a packet, so sending slices without a copy was not worth building. A tighter
+encrypting together are under 2 ns a packet, so sending slices without a copy did not seem worth building. It was
+built later (9b76fdc), and saves about 2 ns. A tighter
 loop over a generated block, without the checks for outages and sealed batches, changed nothing: 82 to 89 ns a packet
 against 83 to 90, in three pairs of runs side by side.
 

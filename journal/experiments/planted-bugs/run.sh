@@ -30,5 +30,5 @@ plant "one copy is enough" cluster/src/node/replicate.rs 's/let needed = cx.ledg
 plant "deltas deleted too early" cluster/src/ledger/apply.rs 's/saturating_add\(idle_timeout_us\)/saturating_add(idle_timeout_us \/ 2)/'
 plant "each holder names a file its own way" cluster/src/node/outbox.rs 's/outgoing\(cx, blob.id\).path.clone\(\)/format!("{}{}", cx.me, outgoing(cx, blob.id).path)/'
 plant "waiting too long for a tap" cluster/src/settings.rs 's/PATIENCE_US: u64 = 5/PATIENCE_US: u64 = 11/'
-plant "one node may give up a tap" cluster/src/leader/mod.rs 's/deaf.len\(\) \* 2 > reports.len\(\)/true/'
+plant "one node may give up a tap" cluster/src/leader/hearing.rs 's/deaf.len\(\) \* 2 > reports.len\(\)/true/'
 plant "evictions go uncounted" cluster/src/owner/tally.rs 's/self.totals.evicted_records \+= [^;]*;//'
