@@ -64,6 +64,8 @@ Scaled to 875 M packets/s on 20 nodes, by arithmetic:
 | nodes that the disks alone need | 47 | 13 | |
 | recovery, CPU for one of 1,024 shards | 0.7 s | 0.06 s | |
 
+Among many such machines, each [later took in only 420 MB/s](full-load.md), which favours the choice further.
+
 ## A wrong guess
 
 We took a log of one idle timeout to be enough for recovery, because every open connection has a packet in it. It has only

@@ -65,7 +65,7 @@ Tables that kept their budgets were not enough. With `--memory 64MiB`, 32 thread
 | **and larger reserves** | 54 to 57 |
 
 So a budget allows one thread per 64 MiB, and under 2 GiB the allocator keeps nothing in hand, which costs about a quarter
-more CPU. Each open capture also held about 300 KB, where 136 was assumed: it sorts its first 1,024 frames, and kept the
+more CPU. Larger budgets later got the same [whenever they are nearly used](bursts-and-hot-spots.md). Each open capture also held about 300 KB, where 136 was assumed: it sorts its first 1,024 frames, and kept the
 space afterwards. It now gives it back. Peaks were then 82% to 89% of budgets from 64 to 512 MiB, and 102%
 of 32 MiB.
 
