@@ -9,7 +9,8 @@ use crate::filter::EvictionFilter;
 use crate::gaps::Gaps;
 use crate::hash::KeyHasher;
 
-pub(crate) type Sink<'a, 'b> = &'a mut (dyn FnMut(&Record) + 'b);
+/// Takes each record as it closes.
+pub(crate) type Emit<'a, 'b> = &'a mut (dyn FnMut(&Record) + 'b);
 
 pub(crate) struct Books {
     pub rules: Rules,
@@ -54,7 +55,7 @@ impl Books {
         entry: &Entry<N, S>,
         hash: u64,
         cause: Cause,
-        out: Sink,
+        out: Emit,
     ) {
         let mut record = entry.state.record(&flow_key(&entry.key), &self.rules);
         record.partial_reasons.0 |= entry.marks.0;

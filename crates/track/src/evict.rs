@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::Tracker;
-use crate::books::{Cause, Sink};
+use crate::books::{Cause, Emit};
 use crate::entry::{Compact, Full, Rank};
 use crate::store::{Store, in_table};
 use crate::table::{Due, Table};
@@ -13,16 +13,22 @@ const SLACK_SHARE: usize = 128;
 /// The most connections chosen at once, which bounds the working memory after a large cut of the budget.
 const ROUND_LIMIT: usize = 1 << 16;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Victim {
+    due: Due,
+    is_v6: bool,
+}
+
 impl Tracker {
     #[inline]
-    pub(crate) fn enforce_budget(&mut self, out: Sink) {
+    pub(crate) fn enforce_budget(&mut self, out: Emit) {
         if self.memory_bytes() > self.budget_bytes {
             self.evict(out);
         }
     }
 
     #[cold]
-    fn evict(&mut self, out: Sink) {
+    fn evict(&mut self, out: Emit) {
         for rank in Rank::ALL {
             loop {
                 self.fit_filter();
@@ -52,20 +58,22 @@ impl Tracker {
     }
 
     /// Evicts the `wanted` longest silent connections of `rank`, or all. False if there was none.
-    fn evict_oldest(&mut self, rank: Rank, wanted: usize, out: Sink) -> bool {
+    fn evict_oldest(&mut self, rank: Rank, wanted: usize, out: Emit) -> bool {
         let mut victims = self.oldest(rank, wanted);
-        let Some(newest_us) = victims.iter().map(|(due, _)| due.last_seen_us).max() else { return false };
+        let Some(newest_us) = victims.iter().map(|victim| victim.due.last_seen_us).max() else {
+            return false;
+        };
         self.books.removals.gone_before(rank, newest_us);
-        victims.sort_unstable_by_key(|&(due, is_v6)| u64::from(is_v6) << 32 | u64::from(!due.slot));
-        let v4_count = victims.partition_point(|&(_, is_v6)| !is_v6);
-        let due: Vec<Due> = victims.into_iter().map(|(due, _)| due).collect();
+        victims.sort_unstable_by_key(|&Victim { due, is_v6 }| u64::from(is_v6) << 32 | u64::from(!due.slot));
+        let v4_count = victims.partition_point(|victim| !victim.is_v6);
+        let due: Vec<Due> = victims.into_iter().map(|victim| victim.due).collect();
         self.v4.close_all(&due[..v4_count], Cause::Evicted, &mut self.books, out);
         self.v6.close_all(&due[v4_count..], Cause::Evicted, &mut self.books, out);
         true
     }
 
-    /// The `wanted` longest silent connections of `rank`, each with whether it is IPv6.
-    fn oldest(&mut self, rank: Rank, wanted: usize) -> Vec<(Due, bool)> {
+    /// The `wanted` longest silent connections of `rank`.
+    fn oldest(&mut self, rank: Rank, wanted: usize) -> Vec<Victim> {
         let mut found = Vec::new();
         let mut bounds_us = Vec::new();
         let mut listed_before_us = 0;
@@ -77,8 +85,10 @@ impl Tracker {
             let end_us =
                 if pages < bounds_us.len() { *bounds_us.select_nth_unstable(pages).1 + 1 } else { u64::MAX };
             let before = found.len();
-            self.v4.list_silent(rank, listed_before_us..end_us, |due| found.push((due, false)));
-            self.v6.list_silent(rank, listed_before_us..end_us, |due| found.push((due, true)));
+            self.v4
+                .list_silent(rank, listed_before_us..end_us, |due| found.push(Victim { due, is_v6: false }));
+            self.v6
+                .list_silent(rank, listed_before_us..end_us, |due| found.push(Victim { due, is_v6: true }));
             listed_before_us = end_us;
             pages = (wanted.saturating_sub(found.len()) * pages)
                 .div_ceil((found.len() - before).max(1))
@@ -87,7 +97,7 @@ impl Tracker {
         }
         if found.len() > wanted {
             found.select_nth_unstable(wanted);
-            for (Due { slot, .. }, is_v6) in found.drain(wanted..) {
+            for Victim { due: Due { slot, .. }, is_v6 } in found.drain(wanted..) {
                 match is_v6 {
                     false => in_table!(&mut self.v4.tables, slot, |table| table.spare(slot)),
                     true => in_table!(&mut self.v6.tables, slot, |table| table.spare(slot)),

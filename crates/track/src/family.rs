@@ -4,7 +4,7 @@ use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Connection, Fit, HalfOpen, Sighting};
 
-use crate::books::{Books, Cause, Sink};
+use crate::books::{Books, Cause, Emit};
 use crate::entry::{Compact, Entry, Full, LANES, State, flow_key, only};
 use crate::pipeline::LookUp;
 use crate::store::{Moved, Store, in_table, is_compact};
@@ -17,7 +17,7 @@ const ALWAYS_ASKED: usize = 3;
 pub(crate) struct Family<'a, 'b, const N: usize> {
     store: &'a mut Store<N>,
     books: &'a mut Books,
-    out: Sink<'a, 'b>,
+    out: Emit<'a, 'b>,
     key: &'a [u8; N],
     hash: u64,
     /// Oldest first.
@@ -37,7 +37,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     pub fn look_up(
         store: &'a mut Store<N>,
         books: &'a mut Books,
-        out: Sink<'a, 'b>,
+        out: Emit<'a, 'b>,
         key: &'a [u8; N],
         LookUp { hash, forecast }: LookUp,
         slots: &'a mut Vec<u32>,
@@ -224,7 +224,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
 
     #[inline]
     fn doubt(&mut self, member: usize, now_us: u64) -> Option<Doubt> {
-        let (marks, since_us) = self.standing(member);
+        let (marks, since_us) = (self.marks(member), self.exposed_since_us(member));
         let touched = self.books.gaps.overlap(self.books.silent_before_us(since_us)..now_us + 1);
         ((touched || !marks.is_empty()) && !self.is_over(member, now_us))
             .then_some(Doubt { marks, exposed_since_us: touched.then_some(since_us) })
@@ -245,7 +245,8 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
             return;
         }
         self.store.mark(self.slots[member], doubt.marks);
-        if let Some(since_us) = doubt.exposed_since_us.filter(|&since_us| since_us < self.standing(member).1)
+        if let Some(since_us) =
+            doubt.exposed_since_us.filter(|&since_us| since_us < self.exposed_since_us(member))
         {
             let slot = self.promote(member);
             self.store.tables.full.update(slot, |entry| entry.state.exposed_since_us = since_us);
@@ -306,11 +307,14 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     }
 
     #[inline]
-    fn standing(&self, member: usize) -> (PartialReasons, u64) {
+    fn marks(&self, member: usize) -> PartialReasons {
         let slot = self.slots[member];
-        in_table!(&self.store.tables, slot, |table| (
-            table.get(slot).marks,
-            table.get(slot).state.exposed_since_us()
-        ))
+        in_table!(&self.store.tables, slot, |table| table.get(slot).marks)
+    }
+
+    #[inline]
+    fn exposed_since_us(&self, member: usize) -> u64 {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).state.exposed_since_us())
     }
 }

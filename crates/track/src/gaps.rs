@@ -5,7 +5,7 @@ use std::ops::Range;
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
 
-use crate::books::Sink;
+use crate::books::Emit;
 
 /// Records close in the order of time, so every window still to be asked about ends at the horizon or
 /// later. Of a tap's gaps that began before the horizon only the last can matter, and the state is one
@@ -105,7 +105,7 @@ impl Gaps {
 
     /// Hands `record` to `out`, marked with the gaps that overlap `window`.
     #[inline]
-    pub fn export(&mut self, record: &mut Record, window: Range<u64>, out: Sink) {
+    pub fn export(&mut self, record: &mut Record, window: Range<u64>, out: Emit) {
         if !self.overlap(window) {
             return out(record);
         }

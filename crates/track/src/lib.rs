@@ -26,7 +26,7 @@ use crosstap_packet::TapId;
 use crosstap_record::Record;
 pub use crosstap_tcp::Rules;
 
-use books::{Books, Cause, Sink};
+use books::{Books, Cause, Emit};
 pub use delta::RestoreError;
 use entry::Rank;
 use gaps::Gap;
@@ -155,7 +155,7 @@ impl Tracker {
         self.books.clock_us = self.books.clock_us.max(step.end);
     }
 
-    fn expire(&mut self, horizon_us: u64, out: Sink) {
+    fn expire(&mut self, horizon_us: u64, out: Emit) {
         let books = &mut self.books;
         if horizon_us <= books.horizon_us {
             return;

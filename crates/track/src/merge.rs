@@ -6,7 +6,7 @@ use crosstap_packet::{FlowKey, TapId};
 use crosstap_slice::{Run, runs};
 
 use crate::Tracker;
-use crate::books::Sink;
+use crate::books::Emit;
 use crate::cpu::{prefetch, prefetch_bytes, same_key};
 use crate::interleave::Interleaver;
 use crate::pipeline::{LookUp, STAGE, sort_by_shape};
@@ -81,7 +81,7 @@ impl Tracker {
         scratch: &mut Scratch,
         step: Range<u64>,
         slices: &[(TapId, &[u8])],
-        out: Sink,
+        out: Emit,
     ) {
         // One IP version at a time, so that the branches on it are predictable.
         let mut lists = std::mem::take(&mut scratch.lists).map(recycle);
@@ -100,7 +100,7 @@ impl Tracker {
         scratch.lists = lists.map(recycle);
     }
 
-    fn absorb_groups(&mut self, listed: &[Listed], scratch: &mut Scratch, out: Sink) {
+    fn absorb_groups(&mut self, listed: &[Listed], scratch: &mut Scratch, out: Emit) {
         let Scratch { groups, interleaver, slots, .. } = scratch;
         let chain = |at: usize| {
             let first = groups.get(at).map(|group| &listed[group.first as usize]);

@@ -4,7 +4,7 @@ use crosstap_packet::FlowKey;
 use crosstap_tcp::Sighting;
 
 use crate::Tracker;
-use crate::books::Sink;
+use crate::books::Emit;
 use crate::family::Family;
 use crate::store::Forecast;
 
@@ -72,7 +72,7 @@ impl Tracker {
         key: impl Fn(usize) -> (&'k FlowKey, LookUp),
         mut feed: impl FnMut(usize, &mut dyn FnMut(&[Sighting])),
         slots: &mut Vec<u32>,
-        out: Sink,
+        out: Emit,
     ) {
         for at in 0..keys {
             let ahead = |stages: usize| Some(at + stages * STAGE).filter(|&ahead| ahead < keys).map(&key);

@@ -3,7 +3,7 @@
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::Rules;
 
-use crate::books::{Books, Cause, Sink};
+use crate::books::{Books, Cause, Emit};
 use crate::cpu::{prefetch, same_key};
 use crate::entry::{Compact, Entry, Full, State, only};
 use crate::hash::KeyHasher;
@@ -182,7 +182,7 @@ impl<const N: usize> Store<N> {
 
     /// Exports a connection's record and forgets it.
     #[inline]
-    pub fn close(&mut self, slot: u32, cause: Cause, books: &mut Books, out: Sink) -> Moved {
+    pub fn close(&mut self, slot: u32, cause: Cause, books: &mut Books, out: Emit) -> Moved {
         let key = *self.tables.key(slot);
         let hash = books.hasher.hash(&key);
         in_table!(&self.tables, slot, |table| books.close(table.get(slot), hash, cause, out));
@@ -208,7 +208,7 @@ impl<const N: usize> Store<N> {
 
     /// Closes the connections in `due`, which is sorted by descending slot, so that no removal moves
     /// one that is still to come.
-    pub fn close_all(&mut self, due: &[Due], cause: Cause, books: &mut Books, out: Sink) {
+    pub fn close_all(&mut self, due: &[Due], cause: Cause, books: &mut Books, out: Emit) {
         const LOOK_AHEAD: usize = 8;
         for (at, &Due { slot, .. }) in due.iter().enumerate() {
             if let Some(ahead) = due.get(at + LOOK_AHEAD) {
@@ -225,7 +225,7 @@ impl<const N: usize> Store<N> {
 
     /// Closes every connection last seen before `cutoff_us`.
     #[inline]
-    pub fn close_before(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Sink) {
+    pub fn close_before(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Emit) {
         if self.tables.compact.earliest_us().min(self.tables.full.earliest_us()) < cutoff_us {
             self.sweep::<Compact>(cutoff_us, cause, books, out);
             self.sweep::<Full>(cutoff_us, cause, books, out);
@@ -234,7 +234,7 @@ impl<const N: usize> Store<N> {
     }
 
     /// Closes every connection. That needs no work on the index.
-    pub fn close_rest(&mut self, cause: Cause, books: &mut Books, out: Sink) {
+    pub fn close_rest(&mut self, cause: Cause, books: &mut Books, out: Emit) {
         let Tables { compact, full } = std::mem::take(self).tables;
         compact.drain(|entry| books.close(entry, books.hasher.hash(&entry.key), cause, out));
         full.drain(|entry| books.close(entry, books.hasher.hash(&entry.key), cause, out));
@@ -244,7 +244,7 @@ impl<const N: usize> Store<N> {
         self.index.shrink(&(&self.tables, hasher));
     }
 
-    fn sweep<S: Stored>(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Sink) {
+    fn sweep<S: Stored>(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Emit) {
         /// Few enough to be still in the cache when they are closed.
         const BATCH: usize = 256;
         let mut due = Vec::new();

@@ -101,6 +101,13 @@ struct Piece {
 
 const _: () = assert!(size_of::<OpenRun>() == 192 && size_of::<Piece>() == 64);
 
+/// A slice with holes for the pieces in the log.
+struct Draft {
+    shard: u16,
+    packets: u32,
+    bytes: Vec<u8>,
+}
+
 /// Where a run starts.
 #[derive(Clone, Copy, Default)]
 struct Place {
@@ -161,20 +168,20 @@ impl StepEncoder {
         let mut start = 0;
         for (shard, end) in (0..=u16::MAX).zip(self.sort_by_shard()) {
             if end > start {
-                slices.push((shard, self.lay_out(start..end, slices.len() as u32)));
+                slices.push(self.lay_out(shard, start..end, slices.len() as u32));
             }
             start = end;
         }
         for (at, piece) in self.log.iter().enumerate() {
             if let Some(ahead) = self.log.get(at + LOOK_AHEAD) {
                 let place = self.places[ahead.run as usize];
-                let start = slices[place.slice as usize].1.0.as_ptr();
+                let start = slices[place.slice as usize].bytes.as_ptr();
                 let start = start.wrapping_add(place.offset as usize + ahead.offset as usize);
                 prefetch(start);
                 prefetch(start.wrapping_add(PIECE_BYTES));
             }
             let place = self.places[piece.run as usize];
-            let bytes = &mut slices[place.slice as usize].1.0[(place.offset + piece.offset) as usize..];
+            let bytes = &mut slices[place.slice as usize].bytes[(place.offset + piece.offset) as usize..];
             // A piece in the log is nearly full, so two copies of a fixed size cover it.
             for start in [0, usize::from(piece.len) - 32] {
                 bytes[start..][..32].copy_from_slice(&piece.bytes[start..][..32]);
@@ -188,7 +195,7 @@ impl StepEncoder {
         recycle(&mut self.places);
         slices
             .into_iter()
-            .map(|(shard, (bytes, packets))| Slice { shard, packets, bytes: bytes.into() })
+            .map(|Draft { shard, packets, bytes }| Slice { shard, packets, bytes: bytes.into() })
             .collect()
     }
 
@@ -205,8 +212,7 @@ impl StepEncoder {
         bounds
     }
 
-    /// A shard's slice, with holes for the pieces in the log, and its number of packets.
-    fn lay_out(&mut self, part: Range<usize>, slice: u32) -> (Vec<u8>, u32) {
+    fn lay_out(&mut self, shard: u16, part: Range<usize>, slice: u32) -> Draft {
         let numbers = &self.order[part.clone()];
         let (mut directory, mut offset, mut packets) = (Directory::default(), HEADER_BYTES as u32, 0);
         self.directory.len = 0;
@@ -236,7 +242,7 @@ impl StepEncoder {
         }
         bytes.truncate(end);
         bytes.extend_from_slice(&self.directory.bytes[..self.directory.len]);
-        (bytes, packets)
+        Draft { shard, packets, bytes }
     }
 }
 
