@@ -200,7 +200,9 @@ fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
     let spurious = acks_seen.then(|| tally.needless.max(peer.stream.tally().dsacks).min(tally.resent));
     let gaps = acks_seen.then(|| gaps(sender, peer));
     let between = lanes.and_then(|lanes| lanes.between()).filter(|_| established);
-    let explained = spurious.unwrap_or(0).saturating_add(between.map_or(0, |between| between.lost));
+    let unasked = if peer.lacks_sack() { tally.unasked } else { 0 };
+    let explained =
+        spurious.unwrap_or(0).max(unasked).saturating_add(between.map_or(0, |between| between.lost));
     Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,

@@ -53,6 +53,10 @@ bitflags! {
         const LOOSE_IDS = 1 << 18;
         /// A packet that looked like a mirror's copy, and was not believed to be one.
         const TWIN = 1 << 19;
+        /// A duplicate acknowledgement without SACK.
+        const PLAIN_DUPLICATE = 1 << 20;
+        /// A duplicate acknowledgement with SACK, or with options cut off that may have held one.
+        const SACK = 1 << 21;
 
         const ANY_SYN = Shown::SYN.bits() | Shown::SYN_ACK.bits();
     }
@@ -102,6 +106,12 @@ impl Sender {
     #[inline]
     pub fn highest_ack(&self) -> Option<u32> {
         self.has(Shown::ACK).then_some(self.ack)
+    }
+
+    /// Whether its duplicate acknowledgements never said what had arrived.
+    #[inline]
+    pub fn lacks_sack(&self) -> bool {
+        self.has(Shown::PLAIN_DUPLICATE) && !self.has(Shown::SACK)
     }
 
     /// Whether the stream is short enough for its start to be compared with new sequence numbers.

@@ -99,7 +99,7 @@ impl Sides<'_> {
         if segment.len > 0 {
             self.time_data(segment, true, rules);
         } else if acked == 0 {
-            self.note_duplicate_ack();
+            self.note_duplicate_ack(segment);
         }
         if acked > 0 {
             self.time_ack(segment, true);

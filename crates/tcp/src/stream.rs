@@ -36,6 +36,10 @@ pub struct Context {
     pub ack: Option<u32>,
     /// Whether `ack` is free of answers to segments that are yet to be shown.
     pub ack_is_timely: bool,
+    /// Neither direction's acknowledgements are stamped before their data.
+    pub clocks_agree: bool,
+    /// The receiver seems to lack SACK. Of taps in series, only the one that times the direction goes by this.
+    pub peer_lacks_sack: bool,
     pub peer_finished: bool,
     pub peer_ever_stalled: bool,
     /// The stream has not come near wrapping, so its start can still be compared with.
@@ -153,7 +157,8 @@ impl Stream {
     #[inline]
     pub fn count(&mut self, segment: &Segment, cover: &Cover, in_order_here: bool, context: &Context) {
         if Tally::concerns(segment, cover) {
-            self.edit_tally(|tally| tally.count(segment, cover, in_order_here, context));
+            let next = self.next;
+            self.edit_tally(|tally| tally.count(segment, cover, next, in_order_here, context));
         }
     }
 

@@ -15,6 +15,11 @@ pub struct Tally {
     pub repeats: u32,
     /// The repeats whose bytes had been acknowledged.
     pub needless: u32,
+    /// The repeats that no acknowledgement asked for, needless ones included. Counted while the receiver seems to
+    /// lack SACK.
+    pub unasked: u32,
+    /// Where a run of retransmissions would go on, as a [`run_mark`]. Kept only where `unasked` depends on it.
+    pub run: Option<u32>,
     pub reordered: u32,
     pub unclassified: u32,
     /// D-SACKs sent, each about a segment of the other direction.
@@ -28,6 +33,8 @@ wire_struct!(Tally {
     resent,
     repeats,
     needless,
+    unasked,
+    run,
     reordered,
     unclassified,
     dsacks,
@@ -64,7 +71,15 @@ impl Tally {
     }
 
     /// `in_order_here` says that the segment's own tap saw it in sequence, whatever other taps saw.
-    pub fn count(&mut self, segment: &Segment, cover: &Cover, in_order_here: bool, context: &Context) {
+    /// `next` is the stream's edge.
+    pub fn count(
+        &mut self,
+        segment: &Segment,
+        cover: &Cover,
+        next: u32,
+        in_order_here: bool,
+        context: &Context,
+    ) {
         add(&mut self.zero_windows, is_zero_window(segment).into());
         // A one-byte keep-alive draws a D-SACK too.
         let reports_segment = segment.sack_end.wrapping_sub(segment.sack_start) > 1 || context.peer_finished;
@@ -80,8 +95,13 @@ impl Tally {
                 // The retransmission that filled its place has been counted.
                 let is_original = overtaken == Some(Overtaken::ByARoundTrip) && self.refills() >= segments;
                 add(&mut self.repeats, segments);
-                if context.ack_is_timely && context.ack.is_some_and(|ack| !after(seq::end(segment), ack)) {
+                let is_needless =
+                    context.ack_is_timely && context.ack.is_some_and(|ack| !after(seq::end(segment), ack));
+                if is_needless {
                     add(&mut self.needless, segments);
+                }
+                if context.peer_lacks_sack && (is_needless || self.is_unasked(segment, next, context)) {
+                    add(&mut self.unasked, segments);
                 }
                 if is_original { Cause::Reordered } else { Cause::Resent }
             }
@@ -98,11 +118,23 @@ impl Tally {
         match cause {
             Cause::Resent => {
                 self.count_resent(segments, old_bytes.into());
+                let end = seq::end(segment);
+                self.run = (context.peer_lacks_sack && !context.clocks_agree && end != next)
+                    .then(|| run_mark(end, next));
                 add(&mut self.reordered, if overtaken.is_some() { segments } else { 0 });
             }
             Cause::Reordered => add(&mut self.reordered, segments),
             Cause::Unknown => add(&mut self.unclassified, segments),
         }
+    }
+
+    /// Without SACK a receiver can only ask for the segment at its acknowledgement. After a timeout the sender
+    /// goes on from there through all that it had sent, whether that arrived or not. If the clocks disagree, the
+    /// acknowledgement is from another moment, and only the start of such a run is believed.
+    fn is_unasked(&self, segment: &Segment, next: u32, context: &Context) -> bool {
+        let is_awaited = context.ack.is_some_and(|ack| ack.wrapping_sub(segment.seq) < seq::span(segment));
+        let goes_on = self.run == Some(run_mark(segment.seq, next));
+        !is_awaited && (context.clocks_agree || goes_on)
     }
 
     pub fn count_resent(&mut self, segments: u32, bytes: u64) {
@@ -121,6 +153,8 @@ impl Tally {
             resent: self.resent.max(other.resent),
             repeats: self.repeats.max(other.repeats),
             needless: self.needless.max(other.needless),
+            unasked: self.unasked.max(other.unasked),
+            run: self.run,
             reordered: self.reordered.max(other.reordered),
             unclassified: self.unclassified.max(other.unclassified),
             dsacks: self.dsacks.max(other.dsacks),
@@ -129,6 +163,11 @@ impl Tally {
             repeated_bytes: self.repeated_bytes.max(other.repeated_bytes),
         };
     }
+}
+
+/// Changes with the stream's edge, so that new data ends a run.
+fn run_mark(seq: u32, next: u32) -> u32 {
+    seq.wrapping_add(next)
 }
 
 fn add(count: &mut u32, more: u32) {

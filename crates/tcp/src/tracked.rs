@@ -136,6 +136,9 @@ impl Sides<'_> {
             mss: if peer.mss == Mss::default() { sender.mss } else { peer.mss },
             ack: peer.highest_ack(),
             ack_is_timely: sender.tap == peer.tap || self.rtt.side_us(self.side) > Some(TIMELY_SIDE_US),
+            clocks_agree: sender.tap == peer.tap
+                || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
+            peer_lacks_sack: peer.lacks_sack(),
             peer_finished: peer.has(Shown::FIN),
             peer_ever_stalled: peer.has(Shown::ZERO_WINDOW),
             young: sender.is_young(),
@@ -221,7 +224,7 @@ impl Sides<'_> {
         }
         match seen.ack {
             Ack::Advances => self.time_ack(segment, seen.timed),
-            Ack::Duplicate => self.note_duplicate_ack(),
+            Ack::Duplicate => self.note_duplicate_ack(segment),
             Ack::None => {}
         }
     }
@@ -255,8 +258,11 @@ impl Sides<'_> {
 
     /// The receiver is missing something, and the ACK that follows will have waited for it.
     #[inline(always)]
-    pub fn note_duplicate_ack(&mut self) {
-        self.sender.shown.insert(Shown::DUPLICATE_ACK);
+    pub fn note_duplicate_ack(&mut self, segment: &Segment) {
+        let may_sack = segment.marks.any(Marks::SACK | Marks::OPTIONS_CUT);
+        self.sender
+            .shown
+            .insert(Shown::DUPLICATE_ACK | if may_sack { Shown::SACK } else { Shown::PLAIN_DUPLICATE });
         if self.peer.probe.awaits == Awaits::Ack {
             self.peer.probe = Probe::default();
         }

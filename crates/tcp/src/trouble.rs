@@ -1,7 +1,7 @@
 //! Where a stream keeps its counts and holes.
 //!
 //! Most connections meet a little loss, so small counts stay in place. A box is held only while there are
-//! holes, or once there are gaps or large counts.
+//! holes, or once there are gaps, large counts or runs of retransmissions without SACK.
 
 use crate::codec::{Reader, Wire, wire_struct};
 use crate::holes::{Gaps, Holes};
@@ -59,6 +59,7 @@ impl Trouble {
                     zero_windows,
                     resent_bytes,
                     repeated_bytes,
+                    ..Tally::default()
                 }
             }
         }
@@ -96,6 +97,9 @@ fn boxed(tally: Tally) -> Trouble {
 
 #[inline]
 fn slight(tally: &Tally) -> Option<Trouble> {
+    if tally.unasked > 0 || tally.run.is_some() {
+        return None;
+    }
     let Tally { resent, repeats, needless, reordered, unclassified, dsacks, zero_windows, .. } = *tally;
     let counts = [resent, repeats, needless, reordered, unclassified, dsacks, zero_windows];
     u8::try_from(counts.iter().fold(0, |all, count| all | count)).ok()?;

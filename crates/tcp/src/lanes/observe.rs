@@ -219,8 +219,13 @@ impl Sender {
         let timed = (lane.tap, lane.ttl) == (self.tap, self.ttl);
         // The direction's silence was broken by the leader, which has judged any keep-alive by it.
         let silence_us = if lane.missed > 0 { u32::MAX } else { context.silence_us };
-        let context =
-            Context { ack_is_timely: context.ack_is_timely && timed, silence_us, newest: None, ..*context };
+        let context = Context {
+            ack_is_timely: context.ack_is_timely && timed,
+            peer_lacks_sack: context.peer_lacks_sack && timed,
+            silence_us,
+            newest: None,
+            ..*context
+        };
         let own = lane.stream.cover(segment, lane.print.ip_id, false, &context);
         let mut new_bytes = segment.len - sighting.cover.repeated_bytes(segment);
         if Tally::concerns(segment, &own) {

@@ -68,6 +68,40 @@ fn a_needless_retransmission_is_no_loss() {
     }
 }
 
+/// Segments 1 and 5 of 8 are lost after the tap. The sender times out, and resends all from segment 5 on.
+fn going_back(duplicate_ack: impl Fn(f64, u32) -> Sighting) -> Vec<Sighting> {
+    let first = (0..8).map(|index| data(50.0 + f64::from(index), index));
+    let recovery = [ack(60.0, 1), duplicate_ack(62.0, 1), data(300.0, 1), ack(310.0, 5)];
+    let run = [data(340.0, 5), data(341.0, 6), data(342.0, 7), ack(350.0, 8)];
+    after_handshake(first.chain(recovery).chain(run))
+}
+
+#[test]
+fn without_sack_only_what_the_receiver_asked_for_was_lost() {
+    let in_series = going_back(ack).into_iter().flat_map(|sighting| {
+        [Some(sighting), (sighting.tap == A).then(|| sighting.routed(C, 0.5))].into_iter().flatten()
+    });
+    for sightings in [going_back(ack), in_series.collect()] {
+        for offset_ms in [0.0, -25.0, -180.0, 45.0, 180.0] {
+            let direction = record(&shifted(&sightings, B, offset_ms)).c2s;
+            assert_eq!(causes(&direction), [4, 0, 0, 0, 2], "{offset_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn without_sack_a_run_that_follows_loss_before_the_tap_is_no_loss_after_it() {
+    let first = [data(50.0, 1), data(51.0, 2), data(52.0, 3), ack(60.0, 0), ack(61.0, 0)];
+    let run = [data(300.0, 0), data(301.0, 1), data(302.0, 2), ack(310.0, 4)];
+    assert_eq!(causes(&c2s(first.into_iter().chain(run))), [3, 0, 0, 1, 0]);
+}
+
+#[test]
+fn with_sack_a_run_of_retransmissions_is_loss() {
+    let sack = |ms, count| ack(ms, count).with(|segment| segment.marks = Marks::SACK);
+    assert_eq!(causes(&record(&going_back(sack)).c2s), [4, 0, 0, 0, 4]);
+}
+
 #[test]
 fn an_ack_captured_before_its_data_makes_no_gap_and_no_spurious_retransmission() {
     let sightings = after_handshake([
