@@ -51,6 +51,35 @@ wrong twice on the way. A merged frame uses up several IDs, which a GRO capture 
 is not the highest: about 150 false retransmissions in a generated run, and none in the captures. That run's error now
 falls by exactly the 525 that are added. The generator's "against evident" line counts these finds as errors.
 
+## Loss after the tap that never happened
+`lost_after_tap` was 251 for a truth of 0 behind a full queue, and 211 for 0 when that was run again. Sorted by error, the
+worst 20 directions of three new sets all had a client without SACK. After a timeout such a sender goes back to the
+acknowledgement and resends all that follows it. The receiver holds most of that already and has no way to say so, so the repeats
+were neither acknowledged nor reported by a D-SACK, and all that remained was called loss.
+
+Without SACK the one segment known to be missing is that at the acknowledgement. Any other repeat now stays in `retransmissions`
+and is put nowhere else: it is not known to be spurious either. A receiver lacks SACK if it has sent a duplicate ACK and never one with
+a SACK block. The errors are in `lost_after_tap`:
+
+| a repeat is no loss, without SACK, if it is not at the ACK and... | lab, of 1,353 | seeds 11 to 13, of 6,895 |
+|---|--:|--:|
+| never (before) | 94 | 1,716 |
+| it carries on from the last retransmission, with no new data between | 69 | 541 |
+| the same, unless a round trip's silence came first | 68 | 510 |
+| it carries on, or lies beyond the ACK | 69 | 485 |
+| **it carries on, or both sides' times are positive, so that the ACK is of the same moment** | 69 | 355 |
+| the same, counted only after the first duplicate ACK (**built**) | 69 | 361 |
+
+The last row costs six segments and keeps connections with a little loss off the heap. Seeds 21 to 23 were made afterwards and scored
+once: 1,079 of 7,123 before and 287 after, and behind the full queue 149 and 3 for a truth of 0. No other column changed, in the lab,
+`variants`, the public captures or these sets. Every row of `variants` improved. Of four generated profiles three are the same, and one
+went from 3,990 to 3,992 of 87,129. The short cut takes 23.8 ns a packet before and after.
+
+The price is an undercount: a segment that really was lost, and is resent before the ACK reaches it, is left out. With clocks 180 ms
+apart one direction has 16 for 33, where it had 262. Counting it would take a list of the resent ranges. A first version subtracted
+these repeats on top of the spurious ones, and gave 0 for 57 behind a mirror, because a following lane counts the same segments under
+the other name.
+
 ## Wrong guesses
 - The lane that leads a series seemed safe for the test of older timestamps. With a clock 120 ms early and loss between
   the taps it was not, and reported reordering that never happened. That test and the lost tails are left to directions
@@ -67,7 +96,7 @@ falls by exactly the 525 that are added. The generator's "against evident" line 
 - **Spraying:** short connections often have no RTT. Timing across two taps would give one, but not free of clock offset.
 - **Short paths with neither IDs nor timestamps:** two of the four first sets had 29 of 310 and 46 of 283 wrong in `reordered`,
   mostly there. Round trips of microseconds have only a hand-built test: the relay cannot go below about 1 ms.
-- **`lost_after_tap`** can be far too high, such as 251 for 0 behind a full queue and 141 too many of 160 with a clock offset.
-  The likely cause is needless retransmissions that no D-SACK reports; these cases were not traced.
+- **`lost_after_tap`** is still too high where the other direction is unseen (42 for 11 in one lab connection without SACK) and
+  under spraying (38 wrong of 103 in the worst run). One sprayed connection with SACK had 24 for 6 and no D-SACK; it was not traced.
 - **RTT on a stalling host:** one of the first sets was made while the machine was saturated, and seven scenarios had only 66 to
   89% of RTTs close. The kernel takes its minimum over far more samples than one probe for each direction gives.

@@ -18,7 +18,7 @@ pub struct Tally {
     /// The repeats that no acknowledgement asked for, needless ones included. Counted while the receiver seems to
     /// lack SACK.
     pub unasked: u32,
-    /// Where a run of retransmissions would go on, as a [`run_mark`]. Kept only where `unasked` depends on it.
+    /// Where a run of retransmissions would go on, as a `run_mark`. Kept only where `unasked` depends on it.
     pub run: Option<u32>,
     pub reordered: u32,
     pub unclassified: u32,
