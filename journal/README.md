@@ -42,7 +42,7 @@ Figures are those of the time and machine that an entry names. The [manual](../R
 | [Eviction filter](eviction-filter.md) | Remember evicted keys in generations of Bloom filters. |
 | [Partial records](partial-records.md) | Keep one gap for each tap, and pass doubt between connections on a key only on contact. |
 | [Commit deltas](commit-deltas.md) | Every 2 s, write each changed connection whole and uncompressed. |
-| [The nodes' CPU time](owner-speed.md) | Decode by table, and sort keys by shape. The aim of 70 ns a packet is missed, with no hot spot left. |
+| [The nodes' CPU time](node-cpu-time.md) | Decode by table, and sort keys by shape. The aim of 70 ns a packet is missed, with no hot spot left. |
 | [Analyze](analyze.md) | Cut files into rounds by count, and give the tracker packets, not slices. |
 
 ## The cluster
@@ -85,4 +85,4 @@ build. All of them compile at commit 5c2b2ad.
 | `planted-bugs` | [Simulator](simulator.md) |
 | `slice-codecs`, `tap-encoder` | [Slice codec](slice-codec.md), [grouping at the tap](grouping-at-the-tap.md) |
 | `tracker` | [Connection tables](connection-tables.md), [eviction filter](eviction-filter.md), [commit deltas](commit-deltas.md) |
-| `tracker-pair` | [The nodes' CPU time](owner-speed.md). Its `Cargo.toml` says how to set it up |
+| `tracker-pair` | [The nodes' CPU time](node-cpu-time.md). Its `Cargo.toml` says how to set it up |

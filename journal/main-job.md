@@ -43,7 +43,7 @@ On a busy Intel Xeon with 2 MB of L2 cache a core, the same commit gave 3.93 M a
 - We expected a quiet machine to beat a busy one. The processor mattered more: the work is bound by cache misses.
 - Each crate's own benchmark promised about half the cost that `bench` then showed. Those ran hot and alone. A paced
   tap or worker wakes four times a second to caches that others have used. Later profiles corrected both explanations:
-  the gap was mostly between [two machines](owner-speed.md), and the tap's cost is
+  the gap was mostly between [two machines](node-cpu-time.md), and the tap's cost is
   [instructions, not cache misses](grouping-at-the-tap.md#second-round-instructions-not-cache-misses).
 - The first generator put 28 packets of a connection into each batch, which flattered the codec and the tracker alike.
   It now puts 8 ([generator](traffic-generator.md)). We have no carrier trace to say which is right.

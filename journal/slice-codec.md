@@ -41,7 +41,7 @@ extraction; the other 6 ns at full load are the starts and ends of runs. Also no
 which would save most of the 40 bytes. A slice would no longer stand alone, and resending, refusing and spooling all
 rely on that.
 
-Decoding was [later made about a third faster](owner-speed.md), in the same format.
+Decoding was [later made about a third faster](node-cpu-time.md), in the same format.
 
 ## Batch length
 | batch | packets a run | bytes a packet | tap, ns | decode, ns |
