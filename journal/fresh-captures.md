@@ -94,6 +94,9 @@ the other name.
   Their timestamp and IP ID start at random, so one SYN says nothing. Only the same ISN on another 4-tuple betrays them, and
   that tuple is in another shard. With loss as well, two of three runs miss.
 - **Spraying:** short connections often have no RTT. Timing across two taps would give one, but not free of clock offset.
+  Six later sets, made three at a time on a busy machine, had only 68 to 82% close, and 90 to 100% without spraying or loss. Of 1,200
+  connections 153 had no RTT, 93 a high one and 15 a low one. Long transfers have none too: the quiet side sends about three segments,
+  and each is timed only if it and its ACK both cross the timing taps. Minima for each pair of taps would help, at the cost of more state.
 - **Short paths with neither IDs nor timestamps:** two of the four first sets had 29 of 310 and 46 of 283 wrong in `reordered`,
   mostly there. Round trips of microseconds have only a hand-built test: the relay cannot go below about 1 ms.
 - **`lost_after_tap`** is still too high where the other direction is unseen (42 for 11 in one lab connection without SACK) and
