@@ -56,3 +56,7 @@ Ten minutes for each target, on one core of a loaded machine, with AddressSaniti
 | `slice` | 3.2 M, and 1.6 M in five more minutes after changes to the codec |
 | `connection` | 2.9 M, on commit 44afdd7's inference |
 | `delta` | 0.36 M, likewise. It is slow and deserves a longer run |
+
+After the work on speed, each target ran for ten minutes at 5c2b2ad and, from that corpus, ten more at 624565d. None failed.
+In the order above, the two runs together took 30.2 M, 1.7 M, 3.4 M, 4.7 M and 1.3 M inputs. The first two targets were seeded
+with the public captures, and held to inputs of 8 KiB.
