@@ -129,7 +129,9 @@ pub fn find_records(
     let walk = RecordWalk::new(sink, filter.time.minutes(), order);
     let filter = Arc::new(filter);
     let open = move |path: String| async move {
-        let file = RecordFile::open(sink.get(&path).await?).map_err(|error| sink.unreadable(&path, error))?;
+        let (source, name) = (sink.clone(), path.clone());
+        let bytes = unattended(async move { source.get(&name).await }).await?;
+        let file = RecordFile::open(bytes).map_err(|error| sink.unreadable(&path, error))?;
         let file = Arc::new(OpenFile { path, records: file });
         Ok(stream::iter(0..file.records.row_groups()).map(move |row_group| Ok((file.clone(), row_group))))
     };
@@ -138,9 +140,15 @@ pub fn find_records(
         let found = off_thread(move || filter.search(&file.records, row_group));
         async move { found.await.map_err(|error| sink.unreadable(&path, error)) }
     };
-    let paths =
-        stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|path| (path, walk))) });
+    let paths = stream::try_unfold(walk, |mut walk| {
+        unattended(async { Ok(walk.next().await?.map(|path| (path, walk))) })
+    });
     let row_groups =
         paths.map_ok(open).try_buffered(FILES_AT_ONCE).map_err(|error: SinkError| error).try_flatten();
     Ok(row_groups.map_ok(search).try_buffered(ROW_GROUPS_AT_ONCE))
+}
+
+/// Lets a request finish while nobody reads the stream. Left to a slow reader, it would time out.
+async fn unattended<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
+    tokio::spawn(request).await.expect("a request neither panics nor is aborted")
 }
