@@ -41,12 +41,34 @@ last packet. Two earlier runs had passed.
 The cause is not confirmed. A node measures delay on its estimate of the slowest tap's clock, which may have run about a
 second behind. It also counted a file as on time if it had no such estimate at that moment, as after a start or a
 stall of over a second, which fits both figures. A node now waits until it has heard the taps before it reports a file.
+The scenario has passed both times that it was played since. It had also passed twice before the fix, so that is weak evidence.
 
 ### What found nothing
 
 After the first two fixes, all scenarios passed, and so did two runs on separate machines with real power loss. Fourteen more
 runs used loads that the test had not been written around, and passed too: 1.5 M packets a second, 140 taps with Zipf
 shares and 100 ms of clock skew, and NAT traffic in which every port is reused, under gaps, eviction and abandoning.
+
+## The last check
+
+The promises were listed again from the brief and the manual, and the finished code was tested against them. No limit,
+timing, load or seed was changed. `docs/faults.md` has the figures, and the promises that are checked loosely or not at all.
+
+| Code | Run | Result |
+|---|---|---|
+| 9613cbe | all 61 scenarios | all passed |
+| fb43123, which changes only look-ups | all 61 scenarios | 59 passed, and two failed before their cluster started |
+| fb43123 | those two, once | both passed |
+| fb43123 | separate machines: 98,234,176 packets, 502,923 records, eight faults | every check held |
+
+The two were `sink-outage` and `sink-outage-and-kill`. Each gave up after 60 s on its own SeaweedFS. The two servers'
+logs stop showing the readiness probe in the same tenth of a second, and the one that was asked later answered at once. The cause was not
+found. It is in the test's set-up, which the S3 tests share. In a release build the panic also leaves the server running.
+
+Two promises that the checker does not read were checked once on the separate machines' run:
+
+- `report loss --by total`, which reads summaries, equalled DuckDB's sums over the records in all 11 of its counts.
+- The four cut-off taps were refused 1,679,828 packets, and `analyze` read exactly that many from their spools.
 
 ## Faults in the test
 
