@@ -49,3 +49,12 @@ On a busy Intel Xeon with 2 MB of L2 cache a core, the same commit gave 3.93 M a
   It now puts 8 ([generator](traffic-generator.md)). We have no carrier trace to say which is right.
 - We feared commit traffic as the first limit. It is under a third of the packet traffic, and the burst adds 8% to it
   ([deltas](commit-deltas.md)).
+
+## Where it stands
+
+At `9613cbe`, in turn with the baseline on one quiet EPYC: 4.52, 4.56 and 4.80 M against 2.78, 2.81 and 2.99 M. That is 1.6
+times the baseline and two thirds of the target. No single hot spot is left ([nodes](node-cpu-time.md),
+[agents](grouping-at-the-tap.md)).
+
+On the Xeon, single runs gave 6.5 M while the machine was busy, a few commits earlier, and 5.35 M when it was idle. We did not
+find out why. The EPYC showed no loss over those commits.
