@@ -31,3 +31,10 @@ The first version's time was cache misses: other CPUs wrote the frames, and each
 run dropped or restamped a frame. In the one run where the senders' total was kept, both counts were 12,240,768.
 
 Not tested: a real network card, and a step of the system clock.
+
+## Rings that stayed out of use
+
+We assumed that a full ring always spills into the others. A reading of the kernel's `fanout_demux_rollover` showed that
+it marks a nearly full ring and passes it over until the socket is polled, and we never polled. With one sending CPU and
+four rings, a first stall kept 22,047 frames and a second only 6,889. The losses were declared as gaps, so no record was
+wrong. Each ring is now polled, without waiting, when it gives blocks back.

@@ -118,11 +118,15 @@ impl Ring {
 
     /// Gives back the oldest blocks, as far as all their frames are from before `time_ns`.
     pub fn release_before(&mut self, time_ns: u64) {
+        let held = self.held.len();
         while self.held.pop_front_if(|latest_ns| *latest_ns < time_ns).is_some() {
             // The kernel resets the count only when it gets to the block, and `collect` may look before.
             self.block_field(self.oldest_block, FRAME_COUNT).store(0, Ordering::Relaxed);
             self.block_field(self.oldest_block, STATUS).store(libc::TP_STATUS_KERNEL, Ordering::Release);
             self.oldest_block = (self.oldest_block + 1) % self.blocks;
+        }
+        if self.held.len() < held {
+            self.socket.announce_room();
         }
     }
 

@@ -28,6 +28,13 @@ impl Socket {
         }))
     }
 
+    /// Fanout stops spilling into a ring that was nearly full, until a poll shows the kernel its room.
+    pub fn announce_room(&self) {
+        let mut polled = libc::pollfd { fd: self.fd(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: the one entry outlives the call, which does not wait.
+        unsafe { libc::poll(&mut polled, 1, 0) };
+    }
+
     pub fn fd(&self) -> RawFd {
         self.0.as_raw_fd()
     }

@@ -179,6 +179,28 @@ fn overflow_is_counted_and_declared_as_a_gap() {
 }
 
 #[test]
+fn one_cpu_can_fill_every_ring_again_after_an_overflow() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut interface = Interface::open("lo", InterfaceOptions { rings: 4, buffer_bytes: 16 << 20 }).unwrap();
+    // SAFETY: an all-zero set is valid, and it outlives the call, which affects this thread only.
+    unsafe {
+        let mut cpus = std::mem::zeroed();
+        libc::CPU_SET(libc::sched_getcpu() as usize, &mut cpus);
+        assert_eq!(libc::sched_setaffinity(0, size_of_val(&cpus), &cpus), 0);
+    }
+    let [first, second] = [(); 2].map(|()| {
+        send_on_loopback(200_000);
+        let seen = catch_up(&mut interface).unwrap();
+        assert!(seen.dropped > 0);
+        catch_up(&mut interface).unwrap();
+        seen.frames
+    });
+    assert!(second * 2 > first, "the rings held {first} frames, and then {second}");
+}
+
+#[test]
 fn an_outage_is_a_gap_and_capture_resumes() {
     if !enter_namespace() {
         return;
