@@ -76,6 +76,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    crosstap_panic::abort_unless_contained();
     let cli = Cli::parse();
     start_logging(cli.log_format);
     match run(cli.command) {

@@ -1,0 +1,32 @@
+//! The hook belongs to the whole process, so the test runs itself as a child.
+
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+
+use crosstap_panic::{abort_unless_contained, contain};
+
+const IS_CHILD: &str = "CROSSTAP_PANIC_TEST_CHILD";
+const SIGABRT: i32 = 6;
+
+#[test]
+fn only_a_contained_panic_leaves_the_process_running() {
+    if std::env::var_os(IS_CHILD).is_some() {
+        abort_unless_contained();
+        let outer = contain(|| {
+            println!("{:?}", contain(|| panic!("inner {}", std::hint::black_box(1))));
+            panic!("outer")
+        });
+        println!("{outer:?}");
+        // Another thread's panic is not covered, and neither is it lost in a handle that nobody reads.
+        _ = contain(|| std::thread::spawn(|| panic!("elsewhere")).join());
+        return;
+    }
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    let dir = std::env::temp_dir();
+    let output = child.arg("--nocapture").env(IS_CHILD, "1").current_dir(dir).output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(stdout.contains("Err(\"inner 1 (at crates/panic/tests/abort.rs:"), "{stdout}");
+    assert!(stdout.contains("Err(\"outer (at "), "{stdout}");
+    assert!(stderr.contains("elsewhere") && !stderr.contains("outer"), "{stderr}");
+    assert_eq!(output.status.signal(), Some(SIGABRT));
+}
