@@ -3,10 +3,12 @@
 #![no_main]
 
 use crosstap_fuzz::{RULES, Script};
-use crosstap_tcp::Connection;
+use crosstap_tcp::{Connection, STATE_VERSION};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    Connection::decode(&mut &input[..]);
+    for version in 1..=STATE_VERSION {
+        Connection::decode(&mut &input[..], version);
+    }
 
     let script = Script::new(input);
     let Some(((tap, first), others)) = script.packets.split_first() else { return };
@@ -24,10 +26,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     play(&mut connection, before);
     let mut bytes = Vec::new();
     connection.encode(&mut bytes);
-    assert_eq!(Connection::decode(&mut &bytes[..]), Some(connection));
+    assert_eq!(Connection::decode(&mut &bytes[..], STATE_VERSION), Some(connection));
 
     script.damage(&mut bytes);
-    if let Some(mut damaged) = Connection::decode(&mut &bytes[..]) {
+    if let Some(mut damaged) = Connection::decode(&mut &bytes[..], STATE_VERSION) {
         play(&mut damaged, after);
     }
 });

@@ -106,6 +106,8 @@ text_enum!(PartialReason {
     AfterEviction = "after_eviction",
     Overflow = "overflow",
     StateLost = "state_lost",
+    Ambiguous = "ambiguous",
+    ClockSkew = "clock_skew",
 });
 
 impl Direction {
@@ -120,7 +122,9 @@ impl Direction {
 
 /// A set of [`PartialReason`]s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct PartialReasons(pub u8);
+pub struct PartialReasons(pub u16);
+
+const _: () = assert!(PartialReason::ALL.len() <= u16::BITS as usize);
 
 impl PartialReasons {
     pub fn insert(&mut self, reason: PartialReason) {

@@ -202,7 +202,8 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             PartialReason::TapGap => !records.iter().any(is_near_gap),
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
             PartialReason::StateLost => world.abandoned_before_us == 0,
-            PartialReason::Overflow => false,
+            PartialReason::Overflow | PartialReason::Ambiguous => false,
+            PartialReason::ClockSkew => true,
         };
         if let Some((record, _)) =
             records.iter().find(|(record, _)| record.partial_reasons.iter().any(lacks_cause))

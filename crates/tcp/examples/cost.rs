@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::hint::black_box;
 
 use crosstap_packet::{FlowKey, Parser, Segment, TapId};
-use crosstap_tcp::{Connection, HalfOpen, Rules};
+use crosstap_tcp::{Connection, HalfOpen, Rules, STATE_VERSION};
 use crosstap_traffic::{Block, Profile, Traffic};
 
 const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
@@ -59,7 +59,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     });
     time("Connection::decode", full.len(), || {
         let mut input = &bytes[..];
-        while black_box(Connection::decode(&mut input)).is_some() {}
+        while black_box(Connection::decode(&mut input, STATE_VERSION)).is_some() {}
     });
     let heap: usize = connections.iter().map(Connection::heap_bytes).sum();
     let (fixed, count) = (size_of::<Connection>(), full.len().max(1));

@@ -5,7 +5,19 @@
 
 use std::collections::VecDeque;
 
-pub type Reader<'a> = &'a [u8];
+/// Stored bytes, and the [`crate::STATE_VERSION`] of the release that wrote them.
+pub struct Reader<'a> {
+    pub bytes: &'a [u8],
+    pub version: u8,
+}
+
+#[allow(dead_code, reason = "no field has been added yet")]
+impl Reader<'_> {
+    /// Reads a field that has been stored since `version`. Older state gets the default.
+    pub fn since<T: Wire + Default>(&mut self, version: u8) -> Option<T> {
+        if self.version >= version { T::get(self) } else { Some(T::default()) }
+    }
+}
 
 pub trait Wire: Sized {
     fn put(&self, out: &mut Vec<u8>);
@@ -13,8 +25,9 @@ pub trait Wire: Sized {
 }
 
 /// Implements [`Wire`] for a struct. `a - b` stores field `a` as its distance from the earlier field `b`.
+/// `a @ 2` says that `a` has been stored since version 2.
 macro_rules! wire_struct {
-    ($name:ident { $($field:ident $(- $base:ident)?),* }) => {
+    ($name:ident { $($field:ident $(- $base:ident)? $(@ $since:literal)?),* }) => {
         impl Wire for $name {
             #[inline]
             fn put(&self, out: &mut Vec<u8>) {
@@ -22,7 +35,7 @@ macro_rules! wire_struct {
             }
 
             fn get(input: &mut $crate::codec::Reader) -> Option<$name> {
-                $(let $field = $crate::codec::wire_struct!(@get input $($base)?);)*
+                $(let $field = $crate::codec::wire_struct!(@get input $($base)? $(@ $since)?);)*
                 Some($name { $($field),* })
             }
         }
@@ -32,13 +45,14 @@ macro_rules! wire_struct {
         $crate::seq::past($this.$field, $this.$base).put($out)
     };
     (@get $input:ident) => { Wire::get($input)? };
+    (@get $input:ident @ $since:literal) => { $input.since($since)? };
     (@get $input:ident $base:ident) => { u32::wrapping_add_signed($base, Wire::get($input)?) };
 }
 pub(crate) use wire_struct;
 
 pub fn get_array<const N: usize>(input: &mut Reader) -> Option<[u8; N]> {
-    let (bytes, rest) = input.split_first_chunk()?;
-    *input = rest;
+    let (bytes, rest) = input.bytes.split_first_chunk()?;
+    input.bytes = rest;
     Some(*bytes)
 }
 
@@ -59,11 +73,11 @@ impl Wire for u64 {
     }
 
     fn get(input: &mut Reader) -> Option<u64> {
-        let len = input.first()?.trailing_zeros() as usize + 1;
-        let (bytes, rest) = input.split_at_checked(len)?;
-        *input = rest;
+        let len = input.bytes.first()?.trailing_zeros() as usize + 1;
+        let (bytes, rest) = input.bytes.split_at_checked(len)?;
+        input.bytes = rest;
         if len > 8 {
-            return get_array(&mut &bytes[1..]).map(u64::from_le_bytes);
+            return bytes.last_chunk().copied().map(u64::from_le_bytes);
         }
         Some(bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte)) >> len)
     }
@@ -175,9 +189,22 @@ mod tests {
         for value in (0..64).flat_map(|bits| [(1u64 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
             let mut bytes = Vec::new();
             (value, value as i32).put(&mut bytes);
-            let mut input = &bytes[..];
+            let mut input = Reader { bytes: &bytes, version: 1 };
             assert_eq!(Wire::get(&mut input), Some((value, value as i32)));
-            assert!(input.is_empty());
+            assert!(input.bytes.is_empty());
         }
+    }
+
+    #[test]
+    fn a_field_that_older_state_lacks_gets_its_default() {
+        #[derive(Debug, PartialEq)]
+        struct Grown {
+            added: u8,
+            old: u8,
+        }
+        wire_struct!(Grown { added @ 2, old });
+        let read = |version| Grown::get(&mut Reader { bytes: &[7, 9], version });
+        assert_eq!(read(1), Some(Grown { added: 0, old: 7 }));
+        assert_eq!(read(2), Some(Grown { added: 7, old: 9 }));
     }
 }

@@ -3,7 +3,7 @@
 use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::{Ending, Record};
 
-use crate::codec::Wire;
+use crate::codec::{Reader, Wire};
 use crate::sender::Shown;
 use crate::tracked::Tracked;
 use crate::{Fit, HalfOpen, Rules, Sighting};
@@ -164,12 +164,15 @@ impl Connection {
         }
     }
 
-    /// Reads what [`Connection::encode`] wrote, and moves `input` past it.
-    pub fn decode(input: &mut &[u8]) -> Option<Connection> {
-        Some(Connection(match bool::get(input)? {
-            true => State::Tracked(Tracked::get(input)?),
-            false => State::Opening(HalfOpen::decode(input)?),
-        }))
+    /// Reads what [`Connection::encode`] wrote in `version`, and moves `input` past it.
+    pub fn decode(input: &mut &[u8], version: u8) -> Option<Connection> {
+        let reader = &mut Reader { bytes: input, version };
+        let state = match bool::get(reader)? {
+            true => State::Tracked(Tracked::get(reader)?),
+            false => State::Opening(HalfOpen::decode(&mut reader.bytes, version)?),
+        };
+        *input = reader.bytes;
+        Some(Connection(state))
     }
 
     /// The record if the connection ended now. Without a FIN or reset, its ending is `Idle`.

@@ -44,7 +44,7 @@ pub use half_open::HalfOpen;
 pub type Sighting<'a> = (TapId, &'a Segment);
 
 /// The version of what [`Connection::encode`] and [`HalfOpen::encode`] write. Whoever stores those bytes
-/// stores this number with them.
+/// stores this number with them, and gives it to the decoders, which read every version from 1 on.
 pub const STATE_VERSION: u8 = 1;
 
 /// The longest that a packet takes from one tap to the next.

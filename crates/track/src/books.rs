@@ -58,7 +58,7 @@ impl Books {
         out: Emit,
     ) {
         let mut record = entry.state.record(&flow_key(&entry.key), &self.rules);
-        record.partial_reasons.0 |= entry.marks.0;
+        record.partial_reasons.0 |= entry.marks.reasons().0;
         let deadline_us = self.deadline_us(entry.state.last_seen_us());
         let closed_us = match cause {
             Cause::Idle => deadline_us,

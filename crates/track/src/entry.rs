@@ -14,9 +14,25 @@ pub(crate) struct Entry<const N: usize, S> {
     pub key: [u8; N],
     /// Tells the connections on one key apart. Key and lane name a connection in deltas.
     pub lane: u8,
-    /// Reasons for `partial` that are known before the record closes.
-    pub marks: PartialReasons,
+    pub marks: Marks,
     pub state: S,
+}
+
+/// Reasons for `partial` that are known before the record closes. They are among the first eight, so that an
+/// entry spends only a byte on them.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Marks(pub u8);
+
+impl Marks {
+    #[inline]
+    pub fn insert(&mut self, reasons: PartialReasons) {
+        self.0 |= u8::try_from(reasons.0).expect("only the first eight reasons are kept in an entry");
+    }
+
+    #[inline]
+    pub fn reasons(self) -> PartialReasons {
+        PartialReasons(self.0.into())
+    }
 }
 
 /// The order of eviction.

@@ -5,7 +5,7 @@ use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Connection, Fit, HalfOpen, Sighting};
 
 use crate::books::{Books, Cause, Emit};
-use crate::entry::{Compact, Entry, Full, LANES, State, flow_key, only};
+use crate::entry::{Compact, Entry, Full, LANES, Marks, State, flow_key, only};
 use crate::pipeline::LookUp;
 use crate::store::{Moved, Store, in_table, is_compact};
 
@@ -190,9 +190,9 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         let lane_of = |slot| in_table!(&self.store.tables, slot, |table| table.get(slot).lane);
         let lane =
             self.slots.iter().fold(0u64, |used, &slot| used | 1 << lane_of(slot)).trailing_ones() as u8;
-        let mut marks = PartialReasons::default();
+        let mut marks = Marks::default();
         if filter.contains(self.hash, segment.time_us) {
-            marks.insert(PartialReason::AfterEviction);
+            marks.insert(only(PartialReason::AfterEviction));
         }
         gaps.note_exposure(segment.time_us);
         let key = *self.key;
@@ -309,7 +309,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     #[inline]
     fn marks(&self, member: usize) -> PartialReasons {
         let slot = self.slots[member];
-        in_table!(&self.store.tables, slot, |table| table.get(slot).marks)
+        in_table!(&self.store.tables, slot, |table| table.get(slot).marks).reasons()
     }
 
     #[inline]

@@ -177,7 +177,7 @@ impl<const N: usize> Store<N> {
     }
 
     pub fn mark(&mut self, slot: u32, marks: PartialReasons) {
-        in_table!(&mut self.tables, slot, |table| table.update(slot, |entry| entry.marks.0 |= marks.0));
+        in_table!(&mut self.tables, slot, |table| table.update(slot, |entry| entry.marks.insert(marks)));
     }
 
     /// Exports a connection's record and forgets it.

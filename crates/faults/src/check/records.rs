@@ -141,8 +141,8 @@ impl Judge<'_> {
                 PartialReason::Evicted | PartialReason::AfterEviction => {
                     (Check::Evictions, excuses.memory_short)
                 }
-                // This comes from the packets themselves, so it takes missing packets to change it.
-                PartialReason::Overflow => (
+                // These come from the packets themselves, so it takes missing packets to change them.
+                PartialReason::Overflow | PartialReason::Ambiguous | PartialReason::ClockSkew => (
                     Check::PartialHasCause,
                     record.partial_reasons.iter().count() > 1 || reference.contains(&record),
                 ),

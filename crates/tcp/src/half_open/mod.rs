@@ -12,7 +12,7 @@ use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use self::packing::{
     Head, Leg, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, REPLY_BITS, SPAN_BITS, TAP_BITS, TIME_BITS,
 };
-use crate::codec::get_array;
+use crate::codec::{Reader, get_array};
 use crate::mirror::{COPY_US, LATE_COPY_US};
 use crate::sender::{is_ordinary, is_refusal};
 use crate::tally::Mss;
@@ -165,14 +165,14 @@ impl HalfOpen {
         out.truncate(end);
     }
 
-    /// Reads what [`HalfOpen::encode`] wrote, and moves `input` past it.
-    pub fn decode(input: &mut &[u8]) -> Option<HalfOpen> {
+    /// Reads what [`HalfOpen::encode`] wrote in `version`, and moves `input` past it.
+    pub fn decode(input: &mut &[u8], version: u8) -> Option<HalfOpen> {
         let len = *input.first().filter(|len| [21, 25, 37].contains(len))?;
         let (stored, rest) = input.split_at_checked(len.into())?;
         *input = rest;
         let mut bytes = [0; 37];
         bytes[..stored.len()].copy_from_slice(stored);
-        let input = &mut &bytes[1..];
+        let input = &mut Reader { bytes: &bytes[1..], version };
         let (head, client) = (u64::from_le_bytes(get_array(input)?), u64::from_le_bytes(get_array(input)?));
         let (client_isn, span) =
             (u32::from_le_bytes(get_array(input)?), u32::from_le_bytes(get_array(input)?));

@@ -1,7 +1,7 @@
 //! Properties that hold for any segments at all. `CROSSTAP_SEEDS` sets how many sequences are tried.
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
-use crosstap_tcp::{Connection, HalfOpen};
+use crosstap_tcp::{Connection, HalfOpen, STATE_VERSION};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::script::*;
@@ -96,7 +96,7 @@ fn storing_the_state_and_the_fused_call_change_nothing() {
             assert_eq!(stored.observe_fitting(&[(*tap, segment)], &RULES) == 1, fits, "seed {seed}");
             let bytes = encoded(&stored);
             let mut input = &bytes[..];
-            stored = Connection::decode(&mut input).unwrap();
+            stored = Connection::decode(&mut input, STATE_VERSION).unwrap();
             assert!(input.is_empty());
             assert_eq!(stored, plain, "seed {seed}");
         }
@@ -143,7 +143,7 @@ fn a_half_open_connection_equals_a_full_one_throughout() {
             assert_eq!(half_open.promote(&RULES), connection, "seed {seed}");
             let mut bytes = Vec::new();
             half_open.encode(&mut bytes);
-            assert_eq!(HalfOpen::decode(&mut &bytes[..]), Some(half_open));
+            assert_eq!(HalfOpen::decode(&mut &bytes[..], STATE_VERSION), Some(half_open));
             taken += 1;
         }
     }
@@ -159,19 +159,19 @@ fn damaged_state_is_refused_or_survived() {
         let mut connection = Connection::open(before[0].tap, &before[0].segment, &RULES);
         before[1..].iter().for_each(|sighting| connection.observe(sighting.tap, &sighting.segment, &RULES));
         let bytes = encoded(&connection);
-        assert_eq!(Connection::decode(&mut &bytes[..rng.random_range(0..bytes.len())]), None);
+        assert_eq!(Connection::decode(&mut &bytes[..rng.random_range(0..bytes.len())], STATE_VERSION), None);
         for _ in 0..12 {
             let mut damaged = bytes.clone();
             for _ in 0..rng.random_range(1..4) {
                 damaged[rng.random_range(0..bytes.len())] = *[0, 255, rng.random()].choose(&mut rng).unwrap();
             }
-            let Some(mut connection) = Connection::decode(&mut &damaged[..]) else { continue };
+            let Some(mut connection) = Connection::decode(&mut &damaged[..], STATE_VERSION) else { continue };
             for Sighting { tap, segment } in after {
                 connection.fit(*tap, segment, &RULES);
                 connection.observe(*tap, segment, &RULES);
             }
             connection.record(&KEY, &RULES);
-            assert!(Connection::decode(&mut &encoded(&connection)[..]).is_some());
+            assert!(Connection::decode(&mut &encoded(&connection)[..], STATE_VERSION).is_some());
             survived += 1;
         }
     }

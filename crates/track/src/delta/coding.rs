@@ -1,9 +1,8 @@
 //! Entries and numbers as bytes.
 
-use crosstap_record::PartialReasons;
 use crosstap_tcp::{Connection, HalfOpen};
 
-use crate::entry::{Compact, Entry, Full, LANES};
+use crate::entry::{Compact, Entry, Full, LANES, Marks};
 use crate::store::Stored;
 
 /// An entry starts with its lane and these flags, which announce optional fields in its body.
@@ -17,7 +16,7 @@ pub(super) trait Coded: Stored {
     const TYPICAL_BYTES: usize;
 
     fn encode(&self, out: &mut Vec<u8>);
-    fn decode(input: &mut &[u8], exposed_since_us: Option<u64>) -> Option<Self>;
+    fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Self>;
 }
 
 impl Coded for Compact {
@@ -28,8 +27,8 @@ impl Coded for Compact {
         { self.0 }.encode(out);
     }
 
-    fn decode(input: &mut &[u8], exposed_since_us: Option<u64>) -> Option<Compact> {
-        HalfOpen::decode(input).filter(|_| exposed_since_us.is_none()).map(Compact)
+    fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Compact> {
+        HalfOpen::decode(input, version).filter(|_| exposed_since_us.is_none()).map(Compact)
     }
 }
 
@@ -41,8 +40,8 @@ impl Coded for Full {
         self.connection.encode(out);
     }
 
-    fn decode(input: &mut &[u8], exposed_since_us: Option<u64>) -> Option<Full> {
-        let connection = Connection::decode(input)?;
+    fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Full> {
+        let connection = Connection::decode(input, version)?;
         Some(Full { exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()), connection })
     }
 }
@@ -50,7 +49,7 @@ impl Coded for Full {
 /// Writes lane and flags, key, length, and then the body.
 #[inline]
 pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, out: &mut Vec<u8>) {
-    let has_marks = !entry.marks.is_empty();
+    let has_marks = entry.marks != Marks::default();
     let has_exposure = entry.state.exposed_since_us() != entry.state.first_seen_us();
     out.push(entry.lane | (u8::from(has_marks) * HAS_MARKS) | (u8::from(has_exposure) * HAS_EXPOSURE));
     out.extend_from_slice(&entry.key);
@@ -91,11 +90,11 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
         self.head % LANES as u8
     }
 
-    pub fn decode<S: Coded>(&self) -> Option<Entry<N, S>> {
+    pub fn decode<S: Coded>(&self, version: u8) -> Option<Entry<N, S>> {
         let body = &mut &*self.body;
-        let marks = PartialReasons(if self.head & HAS_MARKS != 0 { *body.split_off_first()? } else { 0 });
+        let marks = Marks(if self.head & HAS_MARKS != 0 { *body.split_off_first()? } else { 0 });
         let exposed_since_us = if self.head & HAS_EXPOSURE != 0 { Some(take::<1>(body)?[0]) } else { None };
-        let state = S::decode(body, exposed_since_us)?;
+        let state = S::decode(body, version, exposed_since_us)?;
         body.is_empty().then_some(Entry { key: self.key, lane: self.lane(), marks, state })
     }
 }

@@ -28,6 +28,7 @@ use crate::filter::Generation;
 use crate::store::Store;
 use crate::table::Table;
 
+/// A restore reads every version from 1 on.
 const VERSION: u8 = 1;
 
 impl Tracker {

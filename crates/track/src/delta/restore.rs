@@ -17,10 +17,10 @@ use crate::store::{Store, in_table};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RestoreError {
-    #[error("a tracker delta has format version {0}, and this release reads only version {VERSION}")]
+    #[error("a tracker delta has format version {0}, and this release reads only versions 1 to {VERSION}")]
     UnknownVersion(u8),
     #[error(
-        "a tracker delta has connection state of version {0}, and this release reads only version {STATE_VERSION}"
+        "a tracker delta has connection state of version {0}, and this release reads only versions 1 to {STATE_VERSION}"
     )]
     UnknownStateVersion(u8),
     #[error("a tracker delta is damaged")]
@@ -85,6 +85,7 @@ impl Tracker {
 }
 
 struct Header<'a> {
+    state_version: u8,
     horizon_us: u64,
     clock_us: u64,
     evicted: u64,
@@ -96,16 +97,23 @@ struct Header<'a> {
 impl Header<'_> {
     fn read(mut input: &[u8]) -> Result<Header<'_>, RestoreError> {
         match *input.split_off_first().ok_or(RestoreError::Damaged)? {
-            VERSION => {}
+            1..=VERSION => {}
             other => return Err(RestoreError::UnknownVersion(other)),
         }
-        match *input.split_off_first().ok_or(RestoreError::Damaged)? {
-            STATE_VERSION => {}
+        let state_version = match *input.split_off_first().ok_or(RestoreError::Damaged)? {
+            known @ 1..=STATE_VERSION => known,
             other => return Err(RestoreError::UnknownStateVersion(other)),
-        }
+        };
         let [horizon_us, clock_us, evicted, compact_us, full_us] =
             take(&mut input).ok_or(RestoreError::Damaged)?;
-        Ok(Header { horizon_us, clock_us, evicted, voids_before_us: [compact_us, full_us], body: input })
+        Ok(Header {
+            state_version,
+            horizon_us,
+            clock_us,
+            evicted,
+            voids_before_us: [compact_us, full_us],
+            body: input,
+        })
     }
 }
 
@@ -130,8 +138,8 @@ impl<const N: usize> Store<N> {
         gone: &mut Gone<N>,
         books: &mut Books,
     ) -> Option<()> {
-        self.load_entries::<Compact>(input, gone.before_us[0], &gone.named, books)?;
-        self.load_entries::<Full>(input, gone.before_us[1], &gone.named, books)?;
+        self.load_entries::<Compact>(input, header, gone.before_us[0], &gone.named, books)?;
+        self.load_entries::<Full>(input, header, gone.before_us[1], &gone.named, books)?;
         let [bytes] = take(input)?;
         let mut named = input.split_off(..usize::try_from(bytes).ok()?)?;
         while !named.is_empty() {
@@ -144,6 +152,7 @@ impl<const N: usize> Store<N> {
     fn load_entries<S: Coded>(
         &mut self,
         input: &mut &[u8],
+        header: &Header,
         void_before_us: u64,
         void: &BTreeSet<([u8; N], u8)>,
         books: &mut Books,
@@ -165,7 +174,7 @@ impl<const N: usize> Store<N> {
                 if self.holds(&coded.key, hash, coded.lane()) || void.contains(&(coded.key, coded.lane())) {
                     continue;
                 }
-                let entry = coded.decode::<S>()?;
+                let entry = coded.decode::<S>(header.state_version)?;
                 if entry.state.last_seen_us() >= void_before_us {
                     books.gaps.note_exposure(entry.state.exposed_since_us());
                     self.insert(hash, entry, &books.hasher);
