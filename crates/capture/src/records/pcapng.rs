@@ -1,12 +1,15 @@
-//! The pcapng format. Only what a frame's bytes and time depend on is read, so that an odd block or
+//! The pcapng format. Only what a frame's bytes, time and interface depend on is read, with the drop counts, so that an odd block or
 //! option cannot cost a frame.
 
-use super::{Order, Other, Record, pcap};
+use std::collections::HashMap;
+
+use super::{Interfaces, Order, Other, Record, When, pcap};
 use crate::timeline::MAX_TIME_US;
 
 const INTERFACE_DESCRIPTION: u32 = 1;
 const OBSOLETE_PACKET: u32 = 2;
 const SIMPLE_PACKET: u32 = 3;
+const INTERFACE_STATISTICS: u32 = 5;
 const ENHANCED_PACKET: u32 = 6;
 const SECTION_HEADER: u32 = 0x0a0d_0d0a;
 
@@ -14,20 +17,27 @@ const SECTION_HEADER: u32 = 0x0a0d_0d0a;
 const MIN_BLOCK_LEN: usize = 12;
 /// Blocks of names and keys can be larger than any frame.
 const MAX_BLOCK_LEN: usize = 16 << 20;
-const MAX_INTERFACES: usize = 1 << 16;
 const TOO_SHORT: Other = Other::Damaged("a block is shorter than its content");
 
 pub(super) struct Section {
     order: Order,
     interfaces: Vec<Interface>,
+    /// How many of the interfaces have each name.
+    names: HashMap<Option<String>, u32>,
 }
 
+#[derive(Default)]
 struct Interface {
+    /// In the whole stream.
+    number: u32,
     link_type: u16,
     snap_len: u32,
     /// `if_tsresol`: a tick is 10^-n seconds, or 2^-n if the high bit is set.
     resolution: u8,
     offset_us: i64,
+    /// The totals of `isb_ifdrop` and `isb_osdrop`, and when they were last given.
+    dropped: [u64; 2],
+    statistics_us: Option<u64>,
 }
 
 pub(super) fn is_header(start: &[u8]) -> bool {
@@ -61,7 +71,7 @@ impl Section {
         if order.u16(header, 12) != 1 {
             return Err(Other::Damaged("the pcapng version is not 1"));
         }
-        Ok((Section { order, interfaces: Vec::new() }, block(order, unread)?.1))
+        Ok((Section { order, interfaces: Vec::new(), names: HashMap::new() }, block(order, unread)?.1))
     }
 
     #[inline(always)]
@@ -78,10 +88,26 @@ impl Section {
                 let id =
                     if kind == ENHANCED_PACKET { order.u32(header, 8) } else { order.u16(header, 8).into() };
                 let interface = self.interface(id)?;
-                let ticks = u64::from(order.u32(header, 12)) << 32 | u64::from(order.u32(header, 16));
                 let (data_len, wire_len) = (order.u32(header, 20) as usize, order.u32(header, 24));
-                let (time_us, link_type) = (interface.time_us(ticks), interface.link_type);
-                Record { time_us, link_type, wire_len, data_at: header.len(), data_len, len }
+                let (time_us, link_type) = (interface.time_us(ticks(order, header, 12)), interface.link_type);
+                let dropped = if kind == OBSOLETE_PACKET {
+                    Some(order.u16(header, 10)).filter(|&count| count != u16::MAX).unwrap_or(0).into()
+                } else {
+                    match block.get(header.len() + data_len.next_multiple_of(4)..) {
+                        None | Some([]) => 0,
+                        Some(options) => drop_count(order, options),
+                    }
+                };
+                Record {
+                    time_us,
+                    link_type,
+                    wire_len,
+                    interface: interface.number,
+                    dropped,
+                    data_at: header.len(),
+                    data_len,
+                    len,
+                }
             }
             SIMPLE_PACKET => {
                 let header = block.first_chunk::<12>().ok_or(TOO_SHORT)?;
@@ -91,6 +117,8 @@ impl Section {
                     time_us: None,
                     link_type: interface.link_type,
                     wire_len,
+                    interface: interface.number,
+                    dropped: 0,
                     data_at: header.len(),
                     data_len,
                     len,
@@ -109,40 +137,111 @@ impl Section {
     }
 
     /// Takes note of a whole block that holds no packet.
-    pub fn learn(&mut self, block: &[u8]) -> Result<(), Other> {
-        const END: u16 = 0;
+    pub fn learn(&mut self, block: &[u8], interfaces: &mut Interfaces) -> Result<(), Other> {
+        let block = &block[..block.len() - 4];
+        match self.order.u32(block, 0) {
+            INTERFACE_DESCRIPTION => self.describe_interface(block, interfaces)?,
+            INTERFACE_STATISTICS => _ = self.read_statistics(block, interfaces),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn describe_interface(&mut self, block: &[u8], interfaces: &mut Interfaces) -> Result<(), Other> {
+        const NAME: u16 = 2;
         const RESOLUTION: u16 = 9;
         const OFFSET: u16 = 14;
+        const MAX_NAME_LEN: usize = 256;
 
         let order = self.order;
-        if order.u32(block, 0) != INTERFACE_DESCRIPTION {
-            return Ok(());
-        }
-        if self.interfaces.len() == MAX_INTERFACES {
-            return Err(Other::Damaged("a section has more than 65536 interfaces"));
-        }
-        let (header, mut options) = block[..block.len() - 4].split_first_chunk::<16>().ok_or(TOO_SHORT)?;
+        let (header, bytes) = block.split_first_chunk::<16>().ok_or(TOO_SHORT)?;
         let snap_len = Some(order.u32(header, 12)).filter(|&len| len > 0).unwrap_or(u32::MAX);
         let mut interface =
-            Interface { link_type: order.u16(header, 8), snap_len, resolution: 6, offset_us: 0 };
-        while let Some((option, after)) = options.split_first_chunk::<4>() {
-            let len = usize::from(order.u16(option, 2));
-            match (order.u16(option, 0), after.get(..len).ok_or(TOO_SHORT)?) {
-                (END, _) => break,
+            Interface { link_type: order.u16(header, 8), snap_len, resolution: 6, ..Interface::default() };
+        let mut name = None;
+        for option in options(order, bytes) {
+            match option? {
+                (NAME, bytes) => {
+                    let bytes = bytes.split(|&byte| byte == 0).next().filter(|bytes| !bytes.is_empty());
+                    name = bytes.map(|bytes| {
+                        String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_LEN)]).into_owned()
+                    });
+                }
                 (RESOLUTION, &[resolution]) => interface.resolution = resolution,
-                (OFFSET, &[a, b, c, d, e, f, g, h]) => {
-                    let seconds = match order {
-                        Order::Little => i64::from_le_bytes([a, b, c, d, e, f, g, h]),
-                        Order::Big => i64::from_be_bytes([a, b, c, d, e, f, g, h]),
-                    };
-                    interface.offset_us = seconds.saturating_mul(1_000_000);
+                (OFFSET, value) if let Ok(seconds) = value.try_into() => {
+                    interface.offset_us = (order.u64(seconds) as i64).saturating_mul(1_000_000);
                 }
                 _ => {}
             }
-            options = after.get(len.next_multiple_of(4)..).unwrap_or_default();
         }
+        let namesakes = self.names.entry(name.clone()).or_default();
+        interface.number = interfaces.number(name, *namesakes)?;
+        *namesakes += 1;
         self.interfaces.push(interface);
         Ok(())
+    }
+
+    /// The counters run from the start of the capture, so what they add fell after the last statistics.
+    fn read_statistics(&mut self, block: &[u8], interfaces: &mut Interfaces) -> Option<()> {
+        const START_TIME: u16 = 2;
+        const END_TIME: u16 = 3;
+        const DROPPED_BY_INTERFACE: u16 = 5;
+        const DROPPED_BY_SYSTEM: u16 = 7;
+
+        let order = self.order;
+        let (header, bytes) = block.split_first_chunk::<20>()?;
+        let interface = self.interfaces.get_mut(order.u32(header, 8) as usize)?;
+        let time_us = |bytes: &[u8]| interface.time_us(ticks(order, bytes, 0)).filter(|&time_us| time_us > 0);
+        let (mut from_us, mut to_us) = (interface.statistics_us, time_us(&header[12..]));
+        let (mut totals, mut frames, mut has_counters) = (interface.dropped, 0u64, false);
+        for (code, value) in options(order, bytes).map_while(Result::ok) {
+            let Ok(value) = <[u8; 8]>::try_from(value) else { continue };
+            match code {
+                START_TIME => from_us = from_us.or(time_us(&value)),
+                END_TIME => to_us = to_us.max(time_us(&value)),
+                // Some writers give all ones for a counter that they do not have.
+                DROPPED_BY_INTERFACE | DROPPED_BY_SYSTEM if value != [0xff; 8] => {
+                    let (total, now) =
+                        (&mut totals[usize::from(code == DROPPED_BY_SYSTEM)], order.u64(value));
+                    // A counter that went down has started again.
+                    frames = frames.saturating_add(now.checked_sub(*total).unwrap_or(now));
+                    (*total, has_counters) = (now, true);
+                }
+                _ => {}
+            }
+        }
+        if has_counters {
+            (interface.dropped, interface.statistics_us) = (totals, to_us.or(from_us));
+            interfaces.dropped_in_statistics(interface.number, frames, When::Between { from_us, to_us });
+        }
+        Some(())
+    }
+}
+
+#[inline(always)]
+fn ticks(order: Order, bytes: &[u8], at: usize) -> u64 {
+    u64::from(order.u32(bytes, at)) << 32 | u64::from(order.u32(bytes, at + 4))
+}
+
+/// The code and value of each option.
+fn options(order: Order, mut bytes: &[u8]) -> impl Iterator<Item = Result<(u16, &[u8]), Other>> {
+    const END: u16 = 0;
+    std::iter::from_fn(move || {
+        let (header, after) = bytes.split_first_chunk::<4>()?;
+        let (code, len) = (order.u16(header, 0), usize::from(order.u16(header, 2)));
+        bytes = after.get(len.next_multiple_of(4)..).unwrap_or_default();
+        (code != END).then(|| after.get(..len).map(|value| (code, value)).ok_or(TOO_SHORT))
+    })
+}
+
+/// `epb_dropcount`, from an enhanced packet's options.
+#[inline(never)]
+fn drop_count(order: Order, bytes: &[u8]) -> u32 {
+    const DROP_COUNT: u16 = 4;
+    let count = options(order, bytes).map_while(Result::ok).find(|&(code, _)| code == DROP_COUNT);
+    match count.and_then(|(_, value)| value.try_into().ok()).map(|value| order.u64(value)) {
+        None | Some(u64::MAX) => 0,
+        Some(count) => count.try_into().unwrap_or(u32::MAX),
     }
 }
 

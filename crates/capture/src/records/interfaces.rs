@@ -1,0 +1,86 @@
+//! The interfaces that a stream's frames were captured on, and the frames that they dropped.
+
+use std::collections::HashMap;
+
+use super::Other;
+
+const MAX_INTERFACES: usize = 1 << 16;
+
+/// Frames that a capture says it lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Drops {
+    pub interface: u32,
+    pub frames: u64,
+    pub when: When,
+}
+
+/// Times are the capture's own, before any repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum When {
+    /// Between the record just taken and its interface's previous one.
+    BeforeRecord,
+    /// At any time in this span, which is open where the capture does not say.
+    Between { from_us: Option<u64>, to_us: Option<u64> },
+}
+
+/// Numbers interfaces from zero, in the order in which the stream describes them.
+#[derive(Default)]
+pub(crate) struct Interfaces {
+    all: Vec<Interface>,
+    numbers: HashMap<(Option<String>, u32), u32>,
+    drops: Vec<Drops>,
+}
+
+struct Interface {
+    name: Option<String>,
+    /// What records have reported that no statistics have included yet.
+    dropped_before_records: u64,
+}
+
+impl Interfaces {
+    #[allow(dead_code)]
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    #[allow(dead_code)]
+    pub fn name(&self, interface: u32) -> Option<&str> {
+        self.all[interface as usize].name.as_deref()
+    }
+
+    /// An interface is the same in every section that has its name. `nth` tells apart those of one
+    /// section that share a name or have none.
+    pub(super) fn number(&mut self, name: Option<String>, nth: u32) -> Result<u32, Other> {
+        let key = (name, nth);
+        if let Some(&number) = self.numbers.get(&key) {
+            return Ok(number);
+        }
+        if self.all.len() == MAX_INTERFACES {
+            return Err(Other::Damaged("it has more than 65536 interfaces"));
+        }
+        let number = self.all.len() as u32;
+        self.all.push(Interface { name: key.0.clone(), dropped_before_records: 0 });
+        self.numbers.insert(key, number);
+        Ok(number)
+    }
+
+    #[cold]
+    pub(super) fn dropped_before_record(&mut self, interface: u32, frames: u32) {
+        self.all[interface as usize].dropped_before_records += u64::from(frames);
+        self.drops.push(Drops { interface, frames: frames.into(), when: When::BeforeRecord });
+    }
+
+    /// Statistics count again what records have already reported at its exact place.
+    pub(super) fn dropped_in_statistics(&mut self, interface: u32, frames: u64, when: When) {
+        let reported = &mut self.all[interface as usize].dropped_before_records;
+        let repeated = frames.min(*reported);
+        *reported -= repeated;
+        if frames > repeated {
+            self.drops.push(Drops { interface, frames: frames - repeated, when });
+        }
+    }
+
+    pub(super) fn drain_drops(&mut self) -> impl Iterator<Item = Drops> {
+        self.drops.drain(..)
+    }
+}

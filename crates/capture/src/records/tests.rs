@@ -1,0 +1,127 @@
+//! Interfaces and drop counts, as the records of each format give them.
+
+use std::io::Cursor;
+
+use super::{Drops, Records, When};
+use crate::Fault;
+
+fn block(kind: u32, words: &[u32], options: &[(u16, &[u8])]) -> Vec<u8> {
+    let mut body: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+    for &(code, value) in options {
+        body.extend([&code.to_le_bytes(), &(value.len() as u16).to_le_bytes(), value].concat());
+        body.resize(body.len().next_multiple_of(4), 0);
+    }
+    let len = (body.len() as u32 + 12).to_le_bytes();
+    [&kind.to_le_bytes(), &len, &body[..], &len].concat()
+}
+
+fn section(names: &[&str]) -> Vec<u8> {
+    let interfaces = names.iter().flat_map(|name| block(1, &[1, 0], &[(2, name.as_bytes())]));
+    block(0x0a0d_0d0a, &[0x1a2b_3c4d, 1, 0, 0], &[]).into_iter().chain(interfaces).collect()
+}
+
+fn packet(interface: u32, dropped: u64) -> Vec<u8> {
+    block(6, &[interface, 0, 1, 3, 3, 0], &[(2, &[0; 4]), (4, &dropped.to_le_bytes())])
+}
+
+fn statistics(interface: u32, time_us: u32, by_interface: u64, by_system: u64) -> Vec<u8> {
+    block(5, &[interface, 0, time_us], &[(5, &by_interface.to_le_bytes()), (7, &by_system.to_le_bytes())])
+}
+
+fn erf(kind: u8, port: u8, lost: u8) -> Vec<u8> {
+    vec![0, 0, 0, 0, 0, 0, 0, 100, kind, 4 | port, 0, 24, 0, lost, 0, 60, 0, 0, 1, 2, 3, 4, 5, 6]
+}
+
+#[derive(Default)]
+struct Read {
+    /// Of each record.
+    interfaces: Vec<u32>,
+    names: Vec<String>,
+    /// Each with the number of records taken by then.
+    drops: Vec<(usize, Drops)>,
+    fault: Option<Fault>,
+}
+
+fn read(parts: &[Vec<u8>]) -> Read {
+    let mut records = Records::new(Box::new(Cursor::new(parts.concat()))).unwrap();
+    let mut read = Read::default();
+    loop {
+        let record = records.seek().unwrap_or_else(|fault| {
+            read.fault = Some(fault);
+            None
+        });
+        if let Some(record) = record {
+            records.take(&record);
+            read.interfaces.push(record.interface);
+        }
+        read.drops.extend(records.drain_drops().map(|drops| (read.interfaces.len(), drops)));
+        if record.is_none() {
+            let all = records.interfaces();
+            read.names = (0..all.count() as u32).map(|n| all.name(n).unwrap_or("none").to_owned()).collect();
+            return read;
+        }
+    }
+}
+
+fn before_record(interface: u32, frames: u64) -> Drops {
+    Drops { interface, frames, when: When::BeforeRecord }
+}
+
+#[test]
+fn an_interface_keeps_its_number_across_sections() {
+    let packets = |count| (0..count).flat_map(|interface| packet(interface, 0)).collect();
+    let read = read(&[
+        section(&["eth0", "eth1\0", ""]),
+        packets(3),
+        section(&["eth1", "", "eth0", "eth0", ""]),
+        packets(5),
+    ]);
+    assert_eq!(read.interfaces, [0, 1, 2, 1, 2, 0, 3, 4]);
+    assert_eq!(read.names, ["eth0", "eth1", "none", "eth0", "none"]);
+    assert!(read.drops.is_empty());
+}
+
+#[test]
+fn a_packets_drop_count_comes_with_that_packet() {
+    let obsolete = |count: u32| block(2, &[count << 16, 0, 1, 0, 0], &[]);
+    let packets = [packet(0, 0), packet(1, 2), packet(1, u64::MAX), obsolete(7), obsolete(0xffff)];
+    let read = read(&[section(&["a", "b"]), packets.concat()]);
+    assert_eq!(read.drops, [(2, before_record(1, 2)), (4, before_record(0, 7))]);
+}
+
+#[test]
+fn statistics_report_what_is_new_since_the_last() {
+    let read = read(&[
+        section(&["a", "b"]),
+        statistics(1, 10, 3, u64::MAX),
+        statistics(1, 20, 3, 0),
+        packet(1, 2),
+        statistics(1, 30, 3, 2),
+        statistics(0, 35, 0, 0),
+        statistics(1, 40, 4, 6),
+        statistics(9, 50, 1, 1),
+    ]);
+    let between =
+        |frames, from_us, to_us| Drops { interface: 1, frames, when: When::Between { from_us, to_us } };
+    let expected =
+        [(1, between(3, None, Some(10))), (1, before_record(1, 2)), (1, between(5, Some(30), Some(40)))];
+    assert_eq!(read.drops, expected);
+    assert!(read.fault.is_none());
+}
+
+#[test]
+fn erf_gives_ports_and_its_loss_counter_but_not_a_colour() {
+    let read = read(&[erf(2, 1, 0), erf(48, 3, 0), erf(2, 0, 9), erf(11, 1, 5)]);
+    assert_eq!((read.interfaces, read.names), (vec![0, 1, 0], vec!["port1".into(), "port0".into()]));
+    assert_eq!(read.drops, [(2, before_record(1, 9))]);
+}
+
+#[test]
+fn a_tail_of_zeros_is_damage() {
+    let pcap = [0xa1b2_c3d4u32, 0x4_0002, 0, 0, 96, 1, 1, 0, 4, 4, 0, 0, 0, 4, 4, 0];
+    let pcap = pcap.iter().flat_map(|word| word.to_le_bytes()).collect();
+    for start in [pcap, [section(&["a"]), packet(0, 0).repeat(2)].concat(), erf(2, 0, 0).repeat(2)] {
+        let fault = read(&[start, vec![0; 4096]]).fault.unwrap().to_string();
+        assert!(fault.starts_with("is damaged after 2 whole frames: zeros"), "{fault}");
+    }
+}
