@@ -1,0 +1,152 @@
+//! What an earlier release stored must open whole. `make-samples` made `v1/` with commit ea96e91.
+//!
+//! The samples are never changed. Later releases may add columns and infer differently, so stored values are compared
+//! in the columns that the sample has, and connections that are analysed anew in those that state plain facts.
+
+#[allow(dead_code)]
+#[path = "../cluster/harness.rs"]
+mod harness;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use harness::{Job, LIMIT, crosstap, succeed};
+use tempfile::TempDir;
+
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/v1");
+const FACTS: &str = "client_ip,client_port,server_ip,server_port,first_seen,last_seen,\
+                     c2s_sightings,s2c_sightings,c2s_bytes,s2c_bytes,c2s_taps,s2c_taps";
+
+/// A copy of the samples, which a test may change.
+struct Samples(TempDir);
+
+impl Samples {
+    fn copy() -> Samples {
+        let dir = TempDir::new().unwrap();
+        succeed(Command::new("cp").args(["-r", &format!("{SAMPLES}/.")]).arg(dir.path()));
+        Samples(dir)
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = crosstap(words);
+        command.current_dir(&self.0).env("CROSSTAP_CONFIG", "cluster");
+        command
+    }
+
+    #[track_caller]
+    fn print(&self, words: &str) -> Table {
+        let output = self.command(&format!("{words} --format csv")).output().unwrap();
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+        Table::parse(&output.stdout)
+    }
+
+    fn wait_until_finished(&self) {
+        let began = Instant::now();
+        loop {
+            let output = self.command("status --json").output().unwrap();
+            let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            if status["finished"] == true {
+                return;
+            }
+            assert!(began.elapsed() < LIMIT, "the cluster did not finish: {status}");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+}
+
+struct Table(Vec<BTreeMap<String, String>>);
+
+impl Table {
+    fn parse(csv: &[u8]) -> Table {
+        Table(csv::Reader::from_reader(csv).deserialize().map(Result::unwrap).collect())
+    }
+
+    /// What the release that made the samples printed.
+    fn answer(name: &str) -> Table {
+        let path = Path::new(SAMPLES).join("answers").join(name);
+        Table::parse(&Command::new("gzip").arg("-dcf").arg(path).output().unwrap().stdout)
+    }
+
+    fn columns(&self) -> Vec<&str> {
+        self.0[0].keys().map(String::as_str).collect()
+    }
+
+    fn rows(&self, columns: &[&str]) -> Vec<Vec<&str>> {
+        let mut rows: Vec<Vec<_>> =
+            self.0.iter().map(|row| columns.iter().map(|&name| row[name].as_str()).collect()).collect();
+        rows.sort();
+        rows
+    }
+
+    #[track_caller]
+    fn assert_equals(&self, expected: &Table, columns: &[&str]) {
+        let [found, expected] = [self, expected].map(|table| table.rows(columns));
+        assert_eq!(found.len(), expected.len());
+        found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected, "{columns:?}"));
+    }
+}
+
+fn facts() -> Vec<&'static str> {
+    FACTS.split(',').collect()
+}
+
+#[test]
+fn records_keep_every_value() {
+    let expected = Table::answer("records.csv.gz");
+    Samples::copy().print("records cluster/records").assert_equals(&expected, &expected.columns());
+}
+
+#[test]
+fn summaries_and_roll_ups_give_the_same_reports() {
+    let samples = Samples::copy();
+    for report in ["handshakes", "loss", "rtt"] {
+        let expected = Table::answer(&format!("report-{report}.csv"));
+        let found = samples.print(&format!("report {report} cluster/records --by tap"));
+        found.assert_equals(&expected, &expected.columns());
+    }
+}
+
+#[test]
+fn a_spool_is_analysed() {
+    let spool = Path::new(SAMPLES).join("spool").read_dir().unwrap().next().unwrap().unwrap().file_name();
+    let found = Samples::copy().print(&format!("analyze spool/{}", spool.display()));
+    found.assert_equals(&Table::answer("spool.csv"), &facts());
+}
+
+#[test]
+fn a_history_is_read() {
+    let lines = crosstap_agent::history::read(&Path::new(SAMPLES).join("history.jsonl")).unwrap();
+    assert_eq!(lines.len(), include_str!("v1/history.jsonl").lines().count());
+}
+
+#[test]
+fn the_configuration_and_credentials_pass_the_check() {
+    let text = succeed(&mut Samples::copy().command("check cluster"));
+    assert!(text.contains("20s") && text.contains("2 groups") && text.contains("8 of 8"), "{text}");
+}
+
+/// Covers the Raft log and snapshot, the bundles, the open connections in them, the outbox and a file's feed id.
+#[test]
+fn a_killed_cluster_carries_on_and_exports_every_packet_once() {
+    // The nodes' addresses are part of the stored state, so two checkouts take turns.
+    let turn = File::create(std::env::temp_dir().join("crosstap-formats.lock")).unwrap();
+    turn.lock().unwrap();
+    let samples = Samples::copy();
+    let start =
+        |name| Job::start(&mut samples.command(&format!("node --name {name} --memory 256MiB --workers 2")));
+    let _nodes = ["n1", "n2", "n3"].map(start);
+    let feed =
+        |name| Job::start(&mut samples.command(&format!("tap --name {name} --read captures/{name}.pcap.gz")));
+    for tap in ["a", "b", "c", "d"].map(feed) {
+        tap.succeeds();
+    }
+    samples.wait_until_finished();
+
+    let (found, expected) = (samples.print("records cluster/records"), Table::answer("whole-run.csv.gz"));
+    found.assert_equals(&expected, &facts());
+    let report = samples.print("report handshakes cluster/records --by total");
+    assert_eq!(report.rows(&["connections"]), [[expected.0.len().to_string()]]);
+}
