@@ -12,13 +12,13 @@ use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
 use crosstap_cluster::ledger::{NodeSpec, PieceId};
 use crosstap_cluster::wire;
-use crosstap_export::{Sink, off_thread};
+use crosstap_export::Sink;
 use crosstap_net::{Link, Service, Tls};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::store::Store;
+use crate::disk::Disk;
 use crate::{bundle, sink};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
@@ -26,6 +26,9 @@ const MAX_BUNDLE_BYTES: usize = u32::MAX as usize;
 
 /// How many of one peer's requests are worked on at once.
 const SERVED_AT_ONCE: usize = 8;
+
+/// One commit's deltas and its files. While the disk has not taken them, the peer's next bundle stays unread.
+const STORED_AT_ONCE: usize = 2;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -37,18 +40,23 @@ enum Request {
     FindMark(u64),
 }
 
-pub async fn serve(peer: &str, link: Link, store: Arc<Store>, sink: Sink) -> anyhow::Result<()> {
+pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let (started, mut replies) = mpsc::channel(SERVED_AT_ONCE);
+    let stores = Arc::new(Semaphore::new(STORED_AT_ONCE));
     let read = async move {
         while let Some(frame) = reader.recv(MAX_REQUEST_BYTES).await? {
-            let (store, sink, peer) = (store.clone(), sink.clone(), peer.to_owned());
+            let (disk, sink, peer) = (disk.clone(), sink.clone(), peer.to_owned());
             let reply = match wire::decode(&frame)? {
                 Request::Store => {
+                    let turn = stores.clone().acquire_owned().await?;
                     let frame = reader.recv(MAX_BUNDLE_BYTES).await?.context("a bundle is missing")?;
-                    tokio::task::spawn_blocking(move || keep(frame, &store, &peer).then(Vec::new))
+                    tokio::spawn(async move {
+                        let _turn = turn;
+                        keep(frame, &disk, &peer).await.then(Vec::new)
+                    })
                 }
-                Request::Fetch(piece) => tokio::task::spawn_blocking(move || Some(vec![store.read(piece)?])),
+                Request::Fetch(piece) => tokio::spawn(async move { Some(vec![disk.read(piece).await?]) }),
                 Request::FindMark(mark) => {
                     tokio::spawn(async move { sink::may_have_mark(&sink, &peer, mark).await.then(Vec::new) })
                 }
@@ -67,8 +75,8 @@ pub async fn serve(peer: &str, link: Link, store: Arc<Store>, sink: Sink) -> any
 }
 
 /// Returns whether a peer's bundle is synced to this node's disk.
-fn keep(bundle: Bytes, store: &Store, peer: &str) -> bool {
-    let stored = bundle::unpack(bundle).and_then(|blobs| Ok(store.write(&blobs)?));
+async fn keep(bundle: Bytes, disk: &Disk, peer: &str) -> bool {
+    let stored = async { anyhow::Ok(disk.write(bundle::unpack(bundle)?).await?) }.await;
     stored.inspect_err(|error| tracing::warn!("cannot store a copy for {peer}: {error}")).is_ok()
 }
 
@@ -110,10 +118,7 @@ impl Peers {
         len: u64,
     ) -> impl Future<Output = Option<Blob>> + use<> {
         let reply = self.call(node, Request::Fetch(piece), None, allowance(2, len));
-        async {
-            let frame = reply.await.ok()?;
-            off_thread(|| bundle::unpack(frame)).await.ok()?.pop()
-        }
+        async { bundle::unpack(reply.await.ok()?).ok()?.pop() }
     }
 
     /// `None` if the peer does not answer.

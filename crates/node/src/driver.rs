@@ -12,7 +12,6 @@ use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::owner::Job;
 use crosstap_cluster::wire::ToTap;
 use crosstap_consensus::Consensus;
-use crosstap_export::off_thread;
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
@@ -132,25 +131,22 @@ impl Driver {
                 Output::Fetch { request, node, piece, len } => self.fetch(request, node, piece, len),
                 Output::Publish { request, path, bytes } => self.publish(request, path, bytes),
                 Output::Scrub { bundles } => {
-                    let store = self.services.store.clone();
-                    let scrubbed = off_thread(move || store.scrub(|bundle| bundles.contains(&bundle)));
+                    let scrubbed = self.services.disk.scrub(move |bundle| bundles.contains(&bundle));
                     self.answer(scrubbed.map(|()| Input::Scrubbed));
                 }
                 Output::Delete { bundle } => garbage.push(bundle),
             }
         }
         if !garbage.is_empty() {
-            let store = self.services.store.clone();
-            tokio::task::spawn_blocking(move || store.delete(&garbage));
+            tokio::spawn(self.services.disk.delete(garbage));
         }
     }
 
     fn store(&mut self, request: RequestId, node: NodeId, blobs: Vec<Blob>) {
         let (began, bytes) = (Instant::now(), blobs.iter().map(|b| b.bytes.len()).sum::<usize>());
         let synced = if node == self.me {
-            let store = self.services.store.clone();
             let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
-            off_thread(move || store.write(&blobs).inspect_err(warn).is_ok()).boxed()
+            self.services.disk.write(blobs).map(move |written| written.inspect_err(warn).is_ok()).boxed()
         } else {
             self.peers.store(&self.node.ledger().member(node).spec, &blobs).boxed()
         };
@@ -162,8 +158,7 @@ impl Driver {
 
     fn fetch(&mut self, request: RequestId, node: NodeId, piece: PieceId, len: u64) {
         let blob = if node == self.me {
-            let store = self.services.store.clone();
-            off_thread(move || store.read(piece)).boxed()
+            self.services.disk.read(piece).boxed()
         } else {
             self.peers.fetch(&self.node.ledger().member(node).spec, piece, len).boxed()
         };

@@ -4,6 +4,7 @@ mod admin;
 mod bundle;
 mod copies;
 mod direct_io;
+mod disk;
 mod driver;
 mod handle;
 mod listener;
@@ -31,6 +32,7 @@ use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Machine};
 use crosstap_export::{PrefixGroups, Sink};
 use crosstap_net::{Identity, Tls};
+use disk::Disk;
 use driver::Driver;
 use handle::{Event, Handle};
 use listener::Services;
@@ -72,9 +74,8 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let to_node = node.clone();
     let store =
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
-    let store = Arc::new(store);
-    let found = store.clone();
-    tokio::task::spawn_blocking(move || found.scrub(|_| true));
+    let disk = Disk::new(store);
+    tokio::spawn(disk.scrub(|_| true));
     let genesis = Replica(Arc::new(setup::genesis(config)));
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),
@@ -85,7 +86,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         force_vote: options.force_vote,
     })
     .await?;
-    let services = Services { tls, node, consensus: consensus.clone(), store, sink };
+    let services = Services { tls, node, consensus: consensus.clone(), disk, sink };
     if let Some(address) = &entry.metrics {
         metrics::start(address, services.node.clone(), consensus.standing()).await?;
     }

@@ -1,6 +1,5 @@
 //! Accepts connections and serves each according to who is calling.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -12,9 +11,9 @@ use crosstap_net::{Identity, Link, Service, Tls};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
+use crate::disk::Disk;
 use crate::handle::{Event, Handle};
 use crate::replica::Replica;
-use crate::store::Store;
 use crate::{admin, copies, reports};
 
 /// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
@@ -25,7 +24,7 @@ pub struct Services {
     pub tls: Tls,
     pub node: Handle,
     pub consensus: Consensus<Replica>,
-    pub store: Arc<Store>,
+    pub disk: Disk,
     pub sink: Sink,
 }
 
@@ -42,7 +41,7 @@ pub async fn accept(listener: TcpListener, services: Services) {
 }
 
 async fn serve(socket: TcpStream, id: LinkId, services: Services) {
-    let Services { tls, node, consensus, store, sink } = services;
+    let Services { tls, node, consensus, disk, sink } = services;
     let address = socket.peer_addr();
     let (identity, service, link) = match tls.accept(socket).await {
         Ok(accepted) => accepted,
@@ -55,7 +54,7 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
             Ok(())
         }
         (Identity::Node(name), Service::Control) => reports::serve(name, link, &node).await,
-        (Identity::Node(name), Service::Copies) => copies::serve(name, link, store, sink).await,
+        (Identity::Node(name), Service::Copies) => copies::serve(name, link, disk, sink).await,
         (Identity::Admin, Service::Admin) => admin::serve(link, &node, &consensus).await,
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
