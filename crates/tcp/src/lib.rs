@@ -45,7 +45,7 @@ pub type Sighting<'a> = (TapId, &'a Segment);
 
 /// The version of what [`Connection::encode`] and [`HalfOpen::encode`] write. Whoever stores those bytes
 /// stores this number with them, and gives it to the decoders, which read every version from 1 on.
-pub const STATE_VERSION: u8 = 1;
+pub const STATE_VERSION: u8 = 2;
 
 /// The longest that a packet takes from one tap to the next.
 const MAX_TAP_DISTANCE_US: u64 = 100_000;

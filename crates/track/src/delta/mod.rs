@@ -29,7 +29,7 @@ use crate::store::Store;
 use crate::table::Table;
 
 /// A restore reads every version from 1 on.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 impl Tracker {
     /// Switches on the change tracking that [`Tracker::take_delta`] needs. Call it before the first delta.
