@@ -1,4 +1,4 @@
-//! For tests and benchmarks only: outside programs and captures, an S3 server on loopback, a network
+//! For tests and benchmarks only: outside programs and captures, S3 servers on loopback, a network
 //! namespace, made-up records and CPU clocks.
 
 mod cpu;
@@ -7,6 +7,7 @@ mod namespace;
 mod programs;
 mod records;
 mod s3;
+mod s3_mock;
 
 use std::path::{Path, PathBuf};
 
@@ -16,6 +17,7 @@ pub use namespace::{enter_namespace, ip};
 pub use programs::{DuckDb, find_program};
 pub use records::RecordMaker;
 pub use s3::S3Server;
+pub use s3_mock::{S3Fault, S3Mock};
 
 /// The `shared/captures` folder beside the repository, if it is there.
 pub fn captures() -> Option<PathBuf> {

@@ -1,4 +1,5 @@
 mod prefixes;
 mod records;
+mod s3_faults;
 mod sink;
 mod table;

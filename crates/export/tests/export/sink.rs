@@ -72,3 +72,37 @@ fn a_bad_address_or_missing_credentials_are_named_at_once() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[tokio::test]
+async fn a_directory_without_its_marker_is_neither_written_nor_taken_for_empty() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().join("sink");
+    let sink = Sink::open_marked(root.to_str().unwrap(), Some(".marker".into())).unwrap();
+    let is_away = async || {
+        assert!(!sink.put("a/b", Bytes::new()).await.unwrap_err().is_not_found());
+        assert!(!sink.get("a/b").await.unwrap_err().is_not_found());
+        assert!(sink.delete("a/b").await.is_err() && sink.list("a").await.is_err());
+    };
+    is_away().await;
+    assert!(!root.exists());
+    std::fs::create_dir(&root).unwrap();
+    is_away().await;
+    assert_eq!(std::fs::read_dir(&root).unwrap().count(), 0);
+    std::fs::write(root.join(".marker"), "").unwrap();
+    sink.put("a/b", Bytes::new()).await.unwrap();
+    assert_eq!(sink.list("").await.unwrap(), ["a/b"]);
+}
+
+#[tokio::test]
+async fn a_listing_leaves_out_hidden_files_but_fails_on_one_that_cannot_be_examined() {
+    let dir = tempfile::tempdir().unwrap();
+    let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+    for path in ["a/b", "a/._b", "a/.Trashes/b"] {
+        sink.put(path, Bytes::new()).await.unwrap();
+    }
+    assert_eq!(sink.list("a").await.unwrap(), ["a/b"]);
+    std::os::unix::fs::symlink(dir.path().join("gone"), dir.path().join("a/linked")).unwrap();
+    for error in [sink.list("").await.unwrap_err(), sink.folders("a").await.unwrap_err()] {
+        assert!(error.to_string().contains("a/linked"), "{error}");
+    }
+}

@@ -1,0 +1,176 @@
+//! A sink in a directory.
+//!
+//! A request opens the directory once and works relative to that handle. So an unmount or a move cannot
+//! divert the rest of a write to whatever has the directory's path afterwards. `object_store`'s local store
+//! resolves the whole path for each step, makes missing parents, and leaves out files that it cannot stat.
+
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags};
+use rustix::io::Errno;
+
+use super::{Entries, is_hidden};
+
+#[derive(Debug)]
+pub struct Directory {
+    pub root: PathBuf,
+    /// The name of a file without which the directory at `root` is not this sink.
+    pub marker: Option<String>,
+}
+
+impl Directory {
+    /// Never fails with `NotFound`, which would pass for a missing file in a sink that is there.
+    pub fn open(&self) -> io::Result<File> {
+        let root = open_folder(CWD, &self.root)
+            .map_err(|error| io::Error::other(format!("the sink's directory cannot be opened: {error}")))?;
+        if let Some(marker) = &self.marker {
+            // NFS may answer a stat from its cache, but asks the server when a file is opened.
+            open_file(&root, marker).map_err(|error| {
+                io::Error::other(format!(
+                    "the sink is unmounted, moved or replaced: its marker {marker} cannot be opened: {error}"
+                ))
+            })?;
+        }
+        Ok(root.into())
+    }
+
+    pub fn put(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let root = self.open()?;
+        write_file(&root, path, bytes)?;
+        self.check_unchanged(&root)
+    }
+
+    /// What is written to a lazily unmounted file system may vanish with its last handle.
+    fn check_unchanged(&self, root: &File) -> io::Result<()> {
+        let identity = |folder: &File| folder.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
+        if identity(root)? != identity(&self.open()?)? {
+            return Err(io::Error::other("the sink's directory was replaced during the write"));
+        }
+        Ok(())
+    }
+
+    pub fn get(&self, path: &str) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        open_file(self.open()?, path)?.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    pub fn modified(&self, path: &str) -> io::Result<SystemTime> {
+        open_file(self.open()?, path)?.metadata()?.modified()
+    }
+
+    pub fn delete(&self, path: &str) -> io::Result<()> {
+        let root = self.open()?;
+        let (folder, name) = path.rsplit_once('/').unwrap_or((".", path));
+        let folder = open_folder(&root, folder)?;
+        rustix::fs::unlinkat(&folder, name, AtFlags::empty())?;
+        Ok(rustix::fs::fsync(&folder)?)
+    }
+
+    /// The files at any depth under the folder.
+    pub fn files(&self, folder: &str) -> io::Result<Vec<String>> {
+        let root = self.open()?;
+        let mut all = entries(&root, folder)?;
+        while let Some(folder) = all.folders.pop() {
+            let inner = entries(&root, &folder)?;
+            all.files.extend(inner.files);
+            all.folders.extend(inner.folders);
+        }
+        Ok(all.files)
+    }
+
+    pub fn entries(&self, folder: &str) -> io::Result<Entries> {
+        entries(&self.open()?, folder)
+    }
+}
+
+/// A folder that does not exist is empty, as in S3.
+fn entries(root: &File, folder: &str) -> io::Result<Entries> {
+    let mut entries = Entries::default();
+    let handle = match open_folder(root, if folder.is_empty() { "." } else { folder }) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(entries),
+        handle => handle.map_err(|error| naming(folder, error))?,
+    };
+    for entry in Dir::read_from(&handle)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy();
+        if is_hidden(&name) {
+            continue;
+        }
+        let path = if folder.is_empty() { name.into_owned() } else { format!("{folder}/{name}") };
+        let kind = match entry.file_type() {
+            listed @ (FileType::Symlink | FileType::Unknown) => {
+                match rustix::fs::statat(&handle, entry.file_name(), AtFlags::empty()) {
+                    Ok(stat) => FileType::from_raw_mode(stat.st_mode),
+                    // Deleted since it was listed, as a replaced roll-up is.
+                    Err(Errno::NOENT) if listed == FileType::Unknown => continue,
+                    Err(error) => return Err(naming(&path, error.into())),
+                }
+            }
+            listed => listed,
+        };
+        if kind == FileType::Directory { &mut entries.folders } else { &mut entries.files }.push(path);
+    }
+    Ok(entries)
+}
+
+fn write_file(root: &File, path: &str, bytes: &[u8]) -> io::Result<()> {
+    let mut parts = path.split('/');
+    let name = parts.next_back().expect("a split has a last part");
+    let folder = parts.try_fold(root.try_clone()?.into(), make_folder)?;
+    // Two machines may write the same file at once.
+    let staged = format!(".{:016x}.tmp", RandomState::new().hash_one(path));
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let mut file = File::from(rustix::fs::openat(&folder, &staged, flags, Mode::from_raw_mode(0o666))?);
+    let written = file.write_all(bytes).and_then(|()| file.sync_all());
+    drop(file);
+    written
+        .and_then(|()| Ok(rustix::fs::renameat(&folder, &staged, &folder, name)?))
+        .inspect_err(|_| _ = rustix::fs::unlinkat(&folder, &staged, AtFlags::empty()))?;
+    Ok(rustix::fs::fsync(&folder)?)
+}
+
+fn make_folder(parent: OwnedFd, name: &str) -> io::Result<OwnedFd> {
+    match rustix::fs::mkdirat(&parent, name, Mode::from_raw_mode(0o777)) {
+        Ok(()) => rustix::fs::fsync(&parent)?,
+        Err(Errno::EXIST) => {}
+        Err(error) => return Err(error.into()),
+    }
+    open_folder(&parent, name)
+}
+
+fn open_folder(parent: impl rustix::fd::AsFd, path: impl rustix::path::Arg) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::openat(parent, path, OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+fn open_file(parent: impl rustix::fd::AsFd, path: &str) -> io::Result<File> {
+    Ok(rustix::fs::openat(parent, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+fn naming(path: &str, error: io::Error) -> io::Error {
+    io::Error::other(format!("{path}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_during_which_the_sink_is_swapped_fails_and_leaves_the_other_directory_empty() {
+        let dir = tempfile::tempdir().unwrap();
+        let sink = Directory { root: dir.path().join("sink"), marker: None };
+        std::fs::create_dir(&sink.root).unwrap();
+        let root = sink.open().unwrap();
+        std::fs::rename(&sink.root, dir.path().join("moved")).unwrap();
+        std::fs::create_dir(&sink.root).unwrap();
+        write_file(&root, "a/b", b"records").unwrap();
+        assert!(sink.check_unchanged(&root).unwrap_err().to_string().contains("replaced"));
+        assert_eq!(std::fs::read_dir(&sink.root).unwrap().count(), 0);
+    }
+}

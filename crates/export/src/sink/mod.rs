@@ -1,0 +1,228 @@
+//! The directory or S3 prefix that holds exported files.
+
+mod directory;
+mod s3;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use directory::Directory;
+use s3::Bucket;
+
+use crate::layout::{NODES, RECORDS, SUMMARIES};
+use crate::{FormatError, off_thread};
+
+/// Paths are relative to the sink, with `/` between their parts.
+#[derive(Clone, Debug)]
+pub struct Sink {
+    address: Arc<str>,
+    store: Store,
+}
+
+#[derive(Clone, Debug)]
+enum Store {
+    Directory(Arc<Directory>),
+    S3(Arc<Bucket>),
+}
+
+/// The paths of what lies directly in a folder.
+#[derive(Debug, Default)]
+pub struct Entries {
+    pub files: Vec<String>,
+    pub folders: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SinkError {
+    #[error("cannot open the sink {address}: {problem}")]
+    Open { address: String, problem: String },
+    #[error("cannot {action} {location}: {cause}")]
+    Request { action: &'static str, location: String, cause: io::Error },
+    #[error("cannot read {location}: {cause}")]
+    Unreadable { location: String, cause: FormatError },
+}
+
+impl SinkError {
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, SinkError::Request { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+}
+
+impl Sink {
+    /// Opens a directory, which is created if need be, or `s3://bucket/prefix` with the `AWS_*` variables.
+    pub fn open(address: &str) -> Result<Sink, SinkError> {
+        if !is_url(address) {
+            std::fs::create_dir_all(address).map_err(|error| open_error(address, error))?;
+        }
+        Sink::open_existing(address)
+    }
+
+    /// Like [`Sink::open`], but a missing directory is an error.
+    pub fn open_existing(address: &str) -> Result<Sink, SinkError> {
+        if !is_url(address)
+            && !std::fs::metadata(address).map_err(|error| open_error(address, error))?.is_dir()
+        {
+            return Err(open_error(address, "it is not a directory"));
+        }
+        Sink::open_marked(address, None)
+    }
+
+    /// Opens a sink that may be away. Requests to a directory fail while it lacks the file `marker`. A bucket
+    /// needs none, since nothing else can take its place.
+    pub fn open_marked(address: &str, marker: Option<String>) -> Result<Sink, SinkError> {
+        if is_url(address) {
+            let settings = std::env::vars_os();
+            let settings = settings
+                .filter_map(|(key, value)| Some((key.into_string().ok()?, value.into_string().ok()?)));
+            return Sink::open_s3(address, settings);
+        }
+        let root = std::path::absolute(address).map_err(|error| open_error(address, error))?;
+        Ok(Sink { address: address.into(), store: Store::Directory(Arc::new(Directory { root, marker })) })
+    }
+
+    /// Like [`Sink::open_existing`], but refuses a folder that holds other things and no exported files.
+    /// That is most often the sink's parent or child, and would pass for a sink without connections.
+    pub async fn open_for_reading(address: &str) -> Result<Sink, SinkError> {
+        let sink = Sink::open_existing(address)?;
+        let folders = sink.folders("").await?;
+        if folders.is_empty()
+            || folders.iter().any(|folder| [RECORDS, SUMMARIES, NODES].contains(&folder.as_str()))
+        {
+            return Ok(sink);
+        }
+        let hint =
+            if folders.iter().any(|folder| folder == "records") { "; try its records folder" } else { "" };
+        Err(open_error(address, format!("it has no {RECORDS} or {SUMMARIES} folder{hint}")))
+    }
+
+    /// Opens `s3://bucket/prefix` with `settings` in place of the environment's variables.
+    pub fn open_s3(
+        address: &str,
+        settings: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Sink, SinkError> {
+        let bucket = Bucket::open(address, settings).map_err(|problem| open_error(address, problem))?;
+        Ok(Sink { address: address.into(), store: Store::S3(Arc::new(bucket)) })
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(self.store, Store::Directory(_))
+    }
+
+    /// Stores the whole file durably or not at all, in place of any that has this path. Outlasts a short
+    /// outage of S3.
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<(), SinkError> {
+        let outcome = match &self.store {
+            Store::Directory(dir) => on_disk(dir, path, move |dir, path| dir.put(path, &bytes)).await,
+            Store::S3(bucket) => bucket.put(path, bytes).await,
+        };
+        self.describe("write", path, outcome)
+    }
+
+    /// Like [`Sink::put`], for a caller that tries again by itself. An upload to S3 may take `allowance` or
+    /// `AWS_TIMEOUT`, whichever is longer. A write to a directory cannot be cut short.
+    pub async fn try_put(&self, path: &str, bytes: Bytes, allowance: Duration) -> Result<(), SinkError> {
+        match &self.store {
+            Store::Directory(_) => self.put(path, bytes).await,
+            Store::S3(bucket) => self.describe("write", path, bucket.try_put(path, bytes, allowance).await),
+        }
+    }
+
+    pub async fn get(&self, path: &str) -> Result<Bytes, SinkError> {
+        let outcome = match &self.store {
+            Store::Directory(dir) => on_disk(dir, path, Directory::get).await.map(Bytes::from),
+            Store::S3(bucket) => bucket.get(path).await,
+        };
+        self.describe("read", path, outcome)
+    }
+
+    /// When the file was written, by the store's clock.
+    pub async fn modified(&self, path: &str) -> Result<SystemTime, SinkError> {
+        let outcome = match &self.store {
+            Store::Directory(dir) => on_disk(dir, path, Directory::modified).await,
+            Store::S3(bucket) => bucket.modified(path).await,
+        };
+        self.describe("read", path, outcome)
+    }
+
+    /// Succeeds also if the file is already gone.
+    pub async fn delete(&self, path: &str) -> Result<(), SinkError> {
+        let outcome = match &self.store {
+            Store::Directory(dir) => on_disk(dir, path, Directory::delete).await,
+            Store::S3(bucket) => bucket.delete(path).await,
+        };
+        self.describe("delete", path, outcome)
+            .or_else(|error| if error.is_not_found() { Ok(()) } else { Err(error) })
+    }
+
+    /// The paths of all files at any depth under the folder, sorted. `""` is the whole sink.
+    pub async fn list(&self, folder: &str) -> Result<Vec<String>, SinkError> {
+        let outcome = match &self.store {
+            Store::Directory(dir) => on_disk(dir, folder, Directory::files).await,
+            Store::S3(bucket) => bucket.files(folder).await,
+        };
+        self.describe("list", folder, outcome).map(visible_in_order)
+    }
+
+    /// What lies directly in the folder, sorted.
+    pub async fn entries(&self, folder: &str) -> Result<Entries, SinkError> {
+        let outcome = match &self.store {
+            Store::Directory(dir) => on_disk(dir, folder, Directory::entries).await,
+            Store::S3(bucket) => bucket.entries(folder).await,
+        };
+        let Entries { files, folders } = self.describe("list", folder, outcome)?;
+        Ok(Entries { files: visible_in_order(files), folders: visible_in_order(folders) })
+    }
+
+    /// The paths of the folders directly under the folder, sorted.
+    pub async fn folders(&self, folder: &str) -> Result<Vec<String>, SinkError> {
+        Ok(self.entries(folder).await?.folders)
+    }
+
+    /// The error for a file that was fetched but makes no sense.
+    pub fn unreadable(&self, path: &str, cause: FormatError) -> SinkError {
+        SinkError::Unreadable { location: self.location(path), cause }
+    }
+
+    /// A path as users know it.
+    pub fn location(&self, path: &str) -> String {
+        format!("{}/{path}", self.address.trim_end_matches('/'))
+    }
+
+    fn describe<T>(&self, action: &'static str, path: &str, outcome: io::Result<T>) -> Result<T, SinkError> {
+        outcome.map_err(|cause| SinkError::Request { action, location: self.location(path), cause })
+    }
+}
+
+async fn on_disk<T: Send + 'static>(
+    directory: &Arc<Directory>,
+    path: &str,
+    request: impl FnOnce(&Directory, &str) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (directory, path) = (directory.clone(), path.to_owned());
+    off_thread(move || request(&directory, &path)).await
+}
+
+/// Listings leave out files that are being written, and what other programs drop, such as macOS's `._*`.
+fn is_hidden(name: &str) -> bool {
+    name.starts_with('.')
+}
+
+fn visible_in_order(mut paths: Vec<String>) -> Vec<String> {
+    paths.retain(|path| !path.split('/').any(is_hidden));
+    paths.sort_unstable();
+    paths
+}
+
+fn is_url(address: &str) -> bool {
+    address.contains("://")
+}
+
+fn open_error(address: &str, problem: impl ToString) -> SinkError {
+    SinkError::Open { address: address.to_owned(), problem: problem.to_string() }
+}

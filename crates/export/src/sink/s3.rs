@@ -1,0 +1,164 @@
+//! A sink under an S3 prefix.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::time::Instant;
+
+use super::Entries;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a command keeps trying a store that answers with errors.
+const RETRY_TIME: Duration = Duration::from_secs(30);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A command's write is tried this often at least, each time with twice the time limit.
+const MIN_ATTEMPTS: u32 = 3;
+/// A command's first attempt at a write allows for a link this slow.
+const SLOW_BYTES_PER_SECOND: f64 = 100_000.0;
+
+#[derive(Debug)]
+pub struct Bucket {
+    /// Gives up on a request that is silent for `timeout`, however long a download takes.
+    reader: PrefixStore<AmazonS3>,
+    /// Has no time limit of its own, since the client counts a whole upload as silence.
+    writer: PrefixStore<AmazonS3>,
+    timeout: Duration,
+}
+
+impl Bucket {
+    pub fn open(
+        address: &str,
+        settings: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Bucket, String> {
+        let location =
+            address.strip_prefix("s3://").filter(|rest| !rest.is_empty() && !rest.starts_with('/'));
+        let location = location.ok_or("expected a directory or s3://bucket/prefix")?;
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let prefix = Path::parse(prefix).map_err(|error| error.to_string())?;
+        let mut settings: Vec<_> = settings
+            .into_iter()
+            .filter(|(key, value)| key.starts_with("AWS_") && !value.is_empty())
+            .collect();
+        let timeout = match settings.extract_if(.., |(key, _)| key == "AWS_TIMEOUT").last() {
+            Some((_, text)) => {
+                humantime::parse_duration(&text).map_err(|error| format!("AWS_TIMEOUT: {error}"))?
+            }
+            None => DEFAULT_TIMEOUT,
+        };
+        let client = ClientOptions::new().with_connect_timeout(CONNECT_TIMEOUT).with_timeout_disabled();
+        let store = |client, max_retries, retry_timeout| {
+            let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
+            let builder = builder(client, &settings)?.with_bucket_name(bucket);
+            let store = builder.with_retry(RetryConfig { backoff, max_retries, retry_timeout }).build();
+            Ok::<_, String>(PrefixStore::new(store.map_err(|error| error.to_string())?, prefix.clone()))
+        };
+        Ok(Bucket {
+            reader: store(
+                client.clone().with_read_timeout(timeout),
+                usize::MAX,
+                RETRY_TIME.max(2 * timeout),
+            )?,
+            // Brief, so that a node learns of an outage well within a record's deadline.
+            writer: store(client, 3, Duration::from_secs(3))?,
+            timeout,
+        })
+    }
+
+    pub async fn try_put(&self, path: &str, bytes: Bytes, allowance: Duration) -> io::Result<()> {
+        within(allowance.max(self.timeout), self.writer.put(&parse(path)?, bytes.into())).await.map(drop)
+    }
+
+    pub async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        let limit = self.timeout + Duration::from_secs_f64(bytes.len() as f64 / SLOW_BYTES_PER_SECOND);
+        let path = parse(path)?;
+        retry(limit, || self.writer.put(&path, bytes.clone().into())).await.map(drop)
+    }
+
+    pub async fn delete(&self, path: &str) -> io::Result<()> {
+        let path = parse(path)?;
+        retry(self.timeout, || self.writer.delete(&path)).await
+    }
+
+    pub async fn get(&self, path: &str) -> io::Result<Bytes> {
+        Ok(self.reader.get(&parse(path)?).await?.bytes().await?)
+    }
+
+    pub async fn modified(&self, path: &str) -> io::Result<SystemTime> {
+        Ok(self.reader.head(&parse(path)?).await?.last_modified.into())
+    }
+
+    /// The files at any depth under the folder.
+    pub async fn files(&self, folder: &str) -> io::Result<Vec<String>> {
+        let files = self.reader.list(Some(&parse(folder)?));
+        Ok(files.map_ok(|file| String::from(file.location)).try_collect().await?)
+    }
+
+    pub async fn entries(&self, folder: &str) -> io::Result<Entries> {
+        let listing = self.reader.list_with_delimiter(Some(&parse(folder)?)).await?;
+        Ok(Entries {
+            files: listing.objects.into_iter().map(|file| file.location.into()).collect(),
+            folders: listing.common_prefixes.into_iter().map(String::from).collect(),
+        })
+    }
+}
+
+fn builder(client: ClientOptions, settings: &[(String, String)]) -> Result<AmazonS3Builder, &'static str> {
+    // Not every store has DeleteObjects, and files are deleted one at a time anyway.
+    let mut builder = AmazonS3Builder::new().with_client_options(client).with_disable_bulk_delete(true);
+    for (key, value) in settings {
+        if let Ok(key) = key.to_ascii_lowercase().parse() {
+            builder = builder.with_config(key, value);
+        }
+    }
+    let setting = |key| builder.get_config_value(&key);
+    // With none of these, the library would ask the cloud's metadata address unbidden.
+    let credentials = setting(AmazonS3ConfigKey::AccessKeyId)
+        .or(setting(AmazonS3ConfigKey::WebIdentityTokenFile).and(setting(AmazonS3ConfigKey::RoleArn)))
+        .or(setting(AmazonS3ConfigKey::MetadataEndpoint));
+    if credentials.is_none() {
+        return Err("there are no S3 credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    }
+    let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
+    let plain = endpoint.is_some_and(|endpoint| endpoint.starts_with("http://"));
+    Ok(if plain { builder.with_allow_http(true) } else { builder })
+}
+
+fn parse(path: &str) -> io::Result<Path> {
+    Path::parse(path).map_err(io::Error::other)
+}
+
+async fn within<T>(limit: Duration, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    match tokio::time::timeout(limit, request).await {
+        Ok(Err(error @ (PermissionDenied { .. } | Unauthenticated { .. }))) => {
+            Err(io::Error::new(io::ErrorKind::PermissionDenied, error))
+        }
+        Ok(outcome) => Ok(outcome?),
+        Err(_) => Err(io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {limit:.1?}"))),
+    }
+}
+
+/// Repeats a write until it succeeds or is refused, or the store has had its time.
+async fn retry<T, R>(mut limit: Duration, request: impl Fn() -> R) -> io::Result<T>
+where
+    R: Future<Output = object_store::Result<T>>,
+{
+    let (began, mut attempts) = (Instant::now(), 0);
+    loop {
+        attempts += 1;
+        let outcome = within(limit, request()).await;
+        match outcome.as_ref().map_err(io::Error::kind).err() {
+            _ if attempts >= MIN_ATTEMPTS && began.elapsed() >= RETRY_TIME => return outcome,
+            Some(io::ErrorKind::TimedOut) => limit *= 2,
+            Some(io::ErrorKind::Other) => tokio::time::sleep(MAX_BACKOFF / 2).await,
+            _ => return outcome,
+        }
+    }
+}

@@ -1,0 +1,78 @@
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crosstap_export::Sink;
+use crosstap_testkit::{S3Fault, S3Mock};
+
+const TIMEOUT: Duration = Duration::from_millis(500);
+
+fn start() -> (S3Mock, Sink) {
+    let mock = S3Mock::start();
+    let timeout = ("AWS_TIMEOUT".to_owned(), format!("{}ms", TIMEOUT.as_millis()));
+    let sink = Sink::open_s3(S3Mock::SINK, mock.settings().into_iter().chain([timeout])).unwrap();
+    (mock, sink)
+}
+
+fn file() -> Bytes {
+    vec![7; 10_000].into()
+}
+
+#[tokio::test]
+async fn every_request_outlasts_a_few_seconds_of_503() {
+    let (mock, sink) = start();
+    for path in ["a/read", "a/deleted"] {
+        sink.put(path, file()).await.unwrap();
+    }
+    let until = Instant::now() + Duration::from_secs(4);
+    mock.set_faults(move |_, _| (Instant::now() < until).then_some(S3Fault::Status(503)));
+    let (read, folders, (), ()) = tokio::try_join!(
+        sink.get("a/read"),
+        sink.folders(""),
+        sink.put("a/written", file()),
+        sink.delete("a/deleted")
+    )
+    .unwrap();
+    assert_eq!((read, folders), (file(), vec!["a".to_owned()]));
+    assert_eq!(mock.keys(), ["a/read", "a/written"]);
+}
+
+#[tokio::test]
+async fn a_request_that_hangs_is_made_again() {
+    let (mock, sink) = start();
+    let mut hangs = false;
+    mock.set_faults(move |_, _| {
+        hangs = !hangs;
+        hangs.then_some(S3Fault::Hang)
+    });
+    sink.put("a", file()).await.unwrap();
+    assert_eq!(sink.get("a").await.unwrap(), file());
+    assert_eq!(sink.list("").await.unwrap(), ["a"]);
+    sink.delete("a").await.unwrap();
+    assert!(mock.keys().is_empty());
+}
+
+#[tokio::test]
+async fn a_download_may_take_any_time_while_bytes_keep_coming() {
+    let (mock, sink) = start();
+    sink.put("a", file()).await.unwrap();
+    mock.set_faults(|_, _| Some(S3Fault::Slow(2 * TIMEOUT)));
+    assert_eq!(sink.get("a").await.unwrap(), file());
+}
+
+#[tokio::test]
+async fn a_slow_upload_fails_only_beyond_its_allowance() {
+    let (mock, sink) = start();
+    mock.set_faults(|_, _| Some(S3Fault::Slow(2 * TIMEOUT)));
+    let error = sink.try_put("a", file(), Duration::ZERO).await.unwrap_err().to_string();
+    assert!(error.starts_with("cannot write s3://bucket/a: no answer"), "{error}");
+    sink.try_put("a", file(), 100 * TIMEOUT).await.unwrap();
+    sink.put("b", file()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_refused_write_is_not_repeated() {
+    let (mock, sink) = start();
+    let mut first = true;
+    mock.set_faults(move |_, _| std::mem::take(&mut first).then_some(S3Fault::Status(403)));
+    assert!(sink.put("a", file()).await.unwrap_err().to_string().contains("403"));
+}
