@@ -6,6 +6,7 @@ use super::fetch::Fetcher;
 use super::io::{BundleId, Context, Output, RequestId};
 use super::scrub::Scrubber;
 use crate::blob::Blob;
+use crate::copy_rule::{CopyRule, holders_where};
 use crate::ledger::{Command, Content, NodeId, Piece, PieceId, Standing};
 use crate::settings::SECOND;
 
@@ -80,11 +81,11 @@ impl Copies {
         let stuck: BTreeSet<_> = fetcher.unreadable().collect();
         self.fetching.retain(|id| stuck.contains(id));
         let on_disk: BTreeSet<_> = self.bundles.values().flatten().collect();
-        let wanted = ledger.nodes().filter(|(_, member)| member.standing == Standing::Active).take(2).count();
+        let rule = CopyRule::of(&ledger);
         let (mut copied, mut started) = (Vec::new(), 0);
         for piece in ledger.pieces() {
             let listed = piece.holders.contains(&cx.me);
-            if !listed && self.next_holder(cx, piece, wanted) != Some(cx.me) {
+            if !listed && self.next_holder(cx, piece, rule) != Some(cx.me) {
                 continue;
             }
             if on_disk.contains(&piece.id) {
@@ -100,24 +101,62 @@ impl Copies {
     }
 
     /// The node that should make another copy, if one is lacking. All nodes come to the same choice.
-    fn next_holder(&self, cx: &Context, piece: &Piece, wanted: usize) -> Option<NodeId> {
-        let counts = |&&node: &&NodeId| {
+    fn next_holder(&self, cx: &Context, piece: &Piece, rule: CopyRule) -> Option<NodeId> {
+        let counts = |node: NodeId| {
             cx.ledger.member(node).standing == Standing::Active
                 && self.down_since_us.get(&node).is_none_or(|&since_us| cx.now_us < since_us + ABSENCE_US)
         };
-        if piece.holders.iter().filter(counts).count() >= wanted {
+        let holders = holders_where(piece, counts);
+        if rule.is_met(&holders) {
             return None;
         }
         let (Content::Delta(index) | Content::File(index)) = piece.id.content;
         let turn = piece.id.commit.sequence + u64::from(index);
-        let candidates = cx.ledger.nodes().filter(|(node, member)| {
-            member.up && member.standing == Standing::Active && !piece.holders.contains(node)
+        let candidates = cx.ledger.nodes().filter(|&(node, member)| {
+            member.up
+                && member.standing == Standing::Active
+                && !piece.holders.contains(&node)
+                && rule.gains_from(&holders, node)
         });
-        let best = candidates.min_by_key(|&(node, member)| {
-            let shares_site =
-                piece.holders.iter().filter(counts).any(|&holder| cx.site(holder) == member.spec.site);
-            (shares_site, (u64::from(node) + turn) % cx.ledger.members.len() as u64)
+        let best = candidates.min_by_key(|&(node, _)| {
+            (rule.crowds(&holders, node), (u64::from(node) + turn) % cx.ledger.members.len() as u64)
         });
         best.map(|(node, _)| node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copy_rule::tests::cluster;
+    use crate::ledger::CommitId;
+
+    fn repairer(sites: &str, holders: &[NodeId], down: &[NodeId], down_for_us: u64) -> Option<NodeId> {
+        let mut ledger = cluster(sites);
+        down.iter()
+            .for_each(|&node| std::sync::Arc::make_mut(&mut ledger.members[usize::from(node)]).up = false);
+        let cx = Context { now_us: down_for_us, ..Context::for_test(0, ledger) };
+        let id = PieceId { commit: CommitId { node: 0, epoch: 1, sequence: 1 }, content: Content::File(0) };
+        let copies =
+            Copies { down_since_us: down.iter().map(|&node| (node, 0)).collect(), ..Copies::default() };
+        copies.next_holder(
+            &cx,
+            &Blob::new(id, Default::default()).piece(holders.into()),
+            CopyRule::of(&cx.ledger),
+        )
+    }
+
+    #[test]
+    fn two_copies_in_one_site_get_a_third_in_another() {
+        assert_eq!(repairer("aaab", &[0, 1], &[], 0), Some(3));
+        assert_eq!(repairer("aaab", &[0, 3], &[], 0), None);
+        assert_eq!(repairer("aaab", &[0, 1], &[3], 0), None);
+    }
+
+    #[test]
+    fn a_holder_is_replaced_once_it_has_stayed_away() {
+        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US - 1), None);
+        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US), Some(3));
+        assert_eq!(repairer("aab", &[0, 2], &[2], ABSENCE_US), Some(1));
     }
 }

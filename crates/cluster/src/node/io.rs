@@ -135,7 +135,8 @@ impl Context {
         self.last_request
     }
 
-    pub fn site(&self, node: NodeId) -> &str {
-        &self.ledger.member(node).spec.site
+    #[cfg(test)]
+    pub fn for_test(me: NodeId, ledger: Ledger) -> Context {
+        Context { me, now_us: 0, ledger: Arc::new(ledger), outputs: VecDeque::new(), last_request: 0 }
     }
 }

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::io::{Context, Output, RequestId};
 use crate::blob::Blob;
+use crate::copy_rule::CopyRule;
 use crate::ledger::{Content, NodeId, Piece, PieceId, Standing};
 use crate::settings::{HEARTBEAT_US, SECOND};
 
@@ -78,8 +79,9 @@ impl Replication {
 
     /// Starts whatever copies are lacking. Returns every piece once all have enough.
     pub fn poll(&mut self, cx: &mut Context, shunned: &mut Shunned) -> Option<BTreeMap<PieceId, Piece>> {
-        let needed = cx.ledger.copies_needed();
-        if self.groups.iter().all(|group| group.holders.len() >= needed) {
+        let ledger = cx.ledger.clone();
+        let rule = CopyRule::despite(&ledger, |node| is_shunned(shunned, node, cx.now_us));
+        if self.groups.iter().all(|group| rule.is_met(&group.holders)) {
             let pieces = self.groups.iter_mut().flat_map(|group| {
                 // The first holder that is up publishes, and this node has the bytes in its cache.
                 group.holders.sort_by_key(|&node| node != cx.me);
@@ -105,9 +107,7 @@ impl Replication {
         }
         let mut stores: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
         for (index, group) in self.groups.iter().enumerate() {
-            while hoped[index].len() < needed
-                && let Some(node) = group.next_holder(cx, shunned, &hoped[index], &tried[index])
-            {
+            while let Some(node) = group.next_holder(cx, rule, shunned, &hoped[index], &tried[index]) {
                 hoped[index].push(node);
                 tried[index].push(node);
                 stores.entry((node, group.is_files)).or_default().push(index);
@@ -127,6 +127,7 @@ impl Group {
     fn next_holder(
         &self,
         cx: &Context,
+        rule: CopyRule,
         shunned: &Shunned,
         hoped: &[NodeId],
         tried: &[NodeId],
@@ -134,11 +135,14 @@ impl Group {
         let members = cx.ledger.members.len() as u64;
         let commit = self.blobs[0].id.commit;
         let turn = commit.sequence + u64::from(commit.node) + u64::from(self.standby.unwrap_or(0));
-        let candidates = cx.ledger.nodes().filter(|(node, member)| member.up && !tried.contains(node));
+        let candidates = cx
+            .ledger
+            .nodes()
+            .filter(|&(node, member)| member.up && !tried.contains(&node) && rule.gains_from(hoped, node));
         let best = candidates.min_by_key(|&(node, member)| {
             (
-                hoped.iter().any(|&other| cx.site(other) == member.spec.site),
-                shunned.get(&node).is_some_and(|&until_us| cx.now_us < until_us),
+                rule.crowds(hoped, node),
+                is_shunned(shunned, node, cx.now_us),
                 member.standing != Standing::Active,
                 node != cx.me,
                 Some(node) != self.standby,
@@ -146,5 +150,89 @@ impl Group {
             )
         });
         best.map(|(node, _)| node)
+    }
+}
+
+fn is_shunned(shunned: &Shunned, node: NodeId, now_us: u64) -> bool {
+    shunned.get(&node).is_some_and(|&until_us| now_us < until_us)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copy_rule::tests::cluster;
+    use crate::ledger::CommitId;
+
+    /// Node 0 stores one file.
+    struct Case {
+        cx: Context,
+        replication: Replication,
+        shunned: Shunned,
+        requests: BTreeMap<NodeId, RequestId>,
+    }
+
+    impl Case {
+        fn new(sites: &str, sequence: u64) -> Case {
+            let cx = Context::for_test(0, cluster(sites));
+            let id = PieceId { commit: CommitId { node: 0, epoch: 1, sequence }, content: Content::File(0) };
+            let replication = Replication::new(&cx, vec![Blob::new(id, vec![0; 10].into())]);
+            Case { cx, replication, shunned: Shunned::new(), requests: BTreeMap::new() }
+        }
+
+        /// The file's holders, once it has enough.
+        fn poll(&mut self, now_us: u64) -> Option<Vec<NodeId>> {
+            self.cx.now_us = now_us;
+            let pieces = self.replication.poll(&mut self.cx, &mut self.shunned);
+            for output in self.cx.outputs.drain(..) {
+                let Output::Store { request, node, .. } = output else { panic!("it only stores") };
+                self.requests.insert(node, request);
+            }
+            Some(pieces?.into_values().next()?.holders.to_vec())
+        }
+
+        fn answer(&mut self, node: NodeId, synced: bool) {
+            self.replication.handle_stored(&self.cx, self.requests.remove(&node).unwrap(), synced);
+        }
+
+        fn asked(&self) -> Vec<NodeId> {
+            self.requests.keys().copied().collect()
+        }
+    }
+
+    #[test]
+    fn a_commit_goes_to_the_own_disk_and_one_in_another_site() {
+        let mut case = Case::new("aab", 1);
+        assert_eq!((case.poll(0), case.asked()), (None, vec![0, 2]));
+        case.answer(2, true);
+        assert_eq!(case.poll(1), None);
+        case.answer(0, true);
+        assert_eq!(case.poll(2), Some(vec![0, 2]));
+    }
+
+    #[test]
+    fn when_the_first_two_disks_are_slow_no_two_of_one_site_finish_the_commit() {
+        for sequence in 1..=21 {
+            let mut case = Case::new("aaabbbcccdddeeefffggg", sequence);
+            case.poll(0);
+            case.poll(1_100_000);
+            let asked = case.asked();
+            assert_eq!(asked.len(), 4);
+            for (answered, &node) in (1..).zip(&asked) {
+                case.answer(node, true);
+                let is_spread = asked[..answered].iter().any(|other| other / 3 != 0);
+                assert_eq!(case.poll(1_200_000).is_some(), is_spread, "{:?}", &asked[..answered]);
+            }
+        }
+    }
+
+    #[test]
+    fn the_only_disk_of_a_second_site_cannot_stop_commits() {
+        let mut case = Case::new("aab", 1);
+        case.poll(0);
+        case.answer(0, true);
+        case.answer(2, false);
+        assert_eq!((case.poll(1), case.asked()), (None, vec![1]));
+        case.answer(1, true);
+        assert_eq!(case.poll(2), Some(vec![0, 1]));
     }
 }

@@ -1,6 +1,7 @@
 //! Describes the cluster as this node sees it.
 
 use super::Node;
+use crate::copy_rule::{CopyRule, holders_where};
 use crate::ledger::{Piece, Tap};
 use crate::settings::{PATIENCE_US, SECOND};
 use crate::status::{NodeStatus, Status, TapState, TapStatus};
@@ -43,9 +44,8 @@ impl Node {
                 books: pace.last.as_ref().map(|beat| beat.books.clone()),
             }
         });
-        let needed = ledger.copies_needed();
-        let is_short =
-            |piece: &&Piece| piece.holders.iter().filter(|&&node| ledger.member(node).up).count() < needed;
+        let rule = CopyRule::of(ledger);
+        let is_short = |piece: &&Piece| !rule.is_met(&holders_where(piece, |node| ledger.member(node).up));
         let mut unreadable_files: Vec<_> =
             reports().flat_map(|report| report.unreadable_files.clone()).collect();
         unreadable_files.sort();

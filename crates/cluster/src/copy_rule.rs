@@ -1,0 +1,122 @@
+//! When a piece has enough copies. Commits, repair, draining and `status` all go by this one rule.
+
+use std::collections::BTreeSet;
+
+use smallvec::SmallVec;
+
+use crate::ledger::{Ledger, NodeId, Piece, Standing};
+
+/// Two disks, in two sites whenever two sites have a node that takes copies.
+#[derive(Clone, Copy)]
+pub(crate) struct CopyRule<'a> {
+    ledger: &'a Ledger,
+    disks: usize,
+    needs_two_sites: bool,
+}
+
+impl<'a> CopyRule<'a> {
+    pub fn of(ledger: &'a Ledger) -> CopyRule<'a> {
+        CopyRule::among(ledger, |_| true)
+    }
+
+    /// The rule as it will be once `leaving` is retired.
+    #[allow(dead_code)]
+    pub fn without(ledger: &'a Ledger, leaving: NodeId) -> CopyRule<'a> {
+        let disks = ledger.nodes().filter(|&(node, _)| node != leaving).take(2).count();
+        CopyRule { disks, ..CopyRule::among(ledger, |node| node != leaving) }
+    }
+
+    /// The rule for a commit that cannot wait for slow or failing disks.
+    ///
+    /// From three sites on, the loss of a site is within the promises, so nothing is relaxed: a single bad disk always
+    /// leaves two sites. With two, waiting for the other site's only disk would let that disk stop the cluster.
+    pub fn despite(ledger: &'a Ledger, is_slow: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
+        let outlasts_a_site = count_sites(ledger, |_| true) > 2;
+        CopyRule::among(ledger, |node| outlasts_a_site || !is_slow(node))
+    }
+
+    fn among(ledger: &'a Ledger, is_usable: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
+        let sites = count_sites(ledger, |node| ledger.member(node).up && is_usable(node));
+        CopyRule { ledger, disks: ledger.nodes().take(2).count(), needs_two_sites: sites > 1 }
+    }
+
+    pub fn is_met(&self, holders: &[NodeId]) -> bool {
+        holders.len() >= self.disks && holders.iter().any(|&node| !self.crowds(holders, node))
+    }
+
+    /// Whether a copy on `node` would leave all copies in one site, although they belong in two.
+    pub fn crowds(&self, holders: &[NodeId], node: NodeId) -> bool {
+        let site = |node: NodeId| &self.ledger.member(node).spec.site;
+        self.needs_two_sites && !holders.is_empty() && holders.iter().all(|&other| site(other) == site(node))
+    }
+
+    /// Whether a copy on `node` would bring `holders` closer to the rule.
+    pub fn gains_from(&self, holders: &[NodeId], node: NodeId) -> bool {
+        !self.is_met(holders) && (holders.len() < self.disks || !self.crowds(holders, node))
+    }
+}
+
+pub(crate) fn holders_where(piece: &Piece, counts: impl Fn(NodeId) -> bool) -> SmallVec<[NodeId; 2]> {
+    piece.holders.iter().copied().filter(|&node| counts(node)).collect()
+}
+
+/// The sites that have an active node which passes `test`.
+fn count_sites(ledger: &Ledger, test: impl Fn(NodeId) -> bool) -> usize {
+    let nodes = ledger.nodes().filter(|&(node, member)| member.standing == Standing::Active && test(node));
+    nodes.map(|(_, member)| &member.spec.site).collect::<BTreeSet<_>>().len()
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::ledger::NodeSpec;
+    use crate::settings::{Layout, SECOND};
+
+    /// One running node for each letter, which is its site.
+    pub fn cluster(sites: &str) -> Ledger {
+        let layout = Layout { shards: 1, step_us: SECOND, idle_timeout_us: 18 * SECOND, max_skew_us: 0 };
+        let spec = |(number, site): (usize, char)| NodeSpec {
+            name: format!("n{number}"),
+            site: site.into(),
+            address: number.to_string(),
+            voter: true,
+        };
+        let mut ledger = Ledger::genesis(layout, sites.chars().enumerate().map(spec).collect(), Vec::new());
+        ledger.members.iter_mut().for_each(|member| Arc::make_mut(member).up = true);
+        ledger
+    }
+
+    #[test]
+    fn two_disks_of_one_site_are_not_enough_while_another_site_is_up() {
+        let mut ledger = cluster("aab");
+        let rule = CopyRule::of(&ledger);
+        assert!(
+            !rule.is_met(&[0, 1]) && !rule.is_met(&[2]) && rule.is_met(&[0, 2]) && rule.is_met(&[0, 1, 2])
+        );
+        Arc::make_mut(&mut ledger.members[2]).up = false;
+        assert!(CopyRule::of(&ledger).is_met(&[0, 1]));
+    }
+
+    #[test]
+    fn a_single_node_needs_one_copy_and_a_single_site_two() {
+        let (one, three) = (cluster("a"), cluster("aaa"));
+        assert!(CopyRule::of(&one).is_met(&[0]) && !CopyRule::of(&one).is_met(&[]));
+        assert!(CopyRule::of(&three).is_met(&[0, 1]) && !CopyRule::of(&three).is_met(&[0]));
+    }
+
+    #[test]
+    fn slow_disks_excuse_one_site_only_in_a_cluster_of_two_sites() {
+        assert!(CopyRule::despite(&cluster("aab"), |node| node == 2).is_met(&[0, 1]));
+        assert!(!CopyRule::despite(&cluster("aabb"), |node| node == 2).is_met(&[0, 1]));
+        assert!(!CopyRule::despite(&cluster("aabc"), |node| node >= 2).is_met(&[0, 1]));
+    }
+
+    #[test]
+    fn a_node_may_leave_once_the_others_meet_the_rule() {
+        assert!(CopyRule::without(&cluster("ab"), 1).is_met(&[0]));
+        assert!(CopyRule::without(&cluster("aab"), 2).is_met(&[0, 1]));
+        assert!(!CopyRule::without(&cluster("aabc"), 2).is_met(&[0, 1]));
+    }
+}
