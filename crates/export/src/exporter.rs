@@ -58,8 +58,10 @@ impl Exporter {
         }
     }
 
-    /// `labels` must keep the earlier taps and the prefix groups as they were.
+    /// `labels` must keep the earlier taps' names in their order.
     pub fn set_labels(&mut self, labels: Arc<Labels>) {
+        // The summaries' rows are keyed by numbers that only the present labels explain.
+        self.summariser.encode(&self.labels);
         self.labels = labels;
     }
 

@@ -1,4 +1,4 @@
-use crosstap_export::{TapHealth, health_file, roll_up};
+use crosstap_export::{Exporter, Labels, TapHealth, health_file, roll_up, seal};
 use crosstap_report::{Kind, Query, parse_time};
 use crosstap_testkit::RecordMaker;
 use serde_json::json;
@@ -91,4 +91,28 @@ fn times_are_read_in_their_usual_forms() {
     for text in ["15/01/2027", "1800014400", "1969-12-31", ""] {
         assert!(parse_time(text).is_err(), "{text}");
     }
+}
+
+#[tokio::test]
+async fn a_tap_that_changes_site_within_a_commit_keeps_its_connections() {
+    let (steady, moved) = (Fixture::full().await, Fixture::empty());
+    let mut taps = RecordMaker::new(3, TAPS).tap_names_and_sites();
+    taps[0].1 = "annex".into();
+    let mut exporter = Exporter::new(moved.labels.clone());
+    let (before, after) = moved.records.split_at(4000);
+    before.iter().for_each(|record| exporter.push(record));
+    exporter.set_labels(Labels::new(taps, moved.labels.groups().clone()).into());
+    after.iter().for_each(|record| exporter.push(record));
+    moved.publish(&seal("n1", vec![exporter.cut()])).await;
+
+    for kind in [Kind::Handshakes, Kind::Loss] {
+        assert_eq!(
+            moved.report(kind, &options("--by tap")).await,
+            steady.report(kind, &options("--by tap")).await
+        );
+    }
+    let sites = moved.report(Kind::Handshakes, &options("--by site")).await;
+    let at_annex = after.iter().filter(|record| record.c2s.taps.contains(&0) || record.s2c.taps.contains(&0));
+    let whole = at_annex.filter(|record| record.partial_reasons.is_empty()).count();
+    assert_eq!(sites.iter().find(|row| row["site"] == "annex").unwrap()["connections"], whole);
 }
