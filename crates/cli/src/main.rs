@@ -90,6 +90,10 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    // `gen` writes made-up traffic, and `init` a file that services must read and keys that it closes itself.
+    if !matches!(command, Command::Gen(_) | Command::Init(_)) {
+        process::keep_files_private();
+    }
     match command {
         Command::Analyze(args) => analyze::run(args),
         Command::Demo(args) => demo::run(*args),

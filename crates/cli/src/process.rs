@@ -1,4 +1,4 @@
-//! This process's signals, limits and CPU time.
+//! This process's signals, limits, umask and CPU time.
 
 use std::io;
 use std::sync::Arc;
@@ -6,6 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Context;
+use rustix::fs::Mode;
+use rustix::process::umask;
 use rustix::time::{ClockId, clock_gettime};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,6 +36,16 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Closes what this process and its children create to other users, because it holds subscribers' addresses.
+///
+/// A umask that already shuts others out, such as 027, is the operator's choice about the group, and stays.
+pub fn keep_files_private() {
+    let inherited = umask(Mode::RWXG | Mode::RWXO);
+    if inherited.contains(Mode::RWXO) {
+        umask(inherited);
+    }
 }
 
 /// There is a socket for each pair of a tap and a node, and a file for each tap that is analysed.

@@ -11,22 +11,48 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 
-pub async fn guard(State(password): State<Arc<Option<String>>>, request: Request, next: Next) -> Response {
+/// What a request must show.
+pub enum Secret {
+    Password(String),
+    /// The first segment of every path. A cookie would not do, since browsers send it to every port of a host.
+    Token(String),
+}
+
+impl Secret {
+    pub fn random_token() -> Secret {
+        Secret::Token(format!("{:032x}", rand::random::<u128>()))
+    }
+
+    /// The path of the first page.
+    pub fn root(&self) -> String {
+        match self {
+            Secret::Password(_) => "/".into(),
+            Secret::Token(token) => format!("/{token}/"),
+        }
+    }
+}
+
+pub async fn guard(State(secret): State<Arc<Secret>>, request: Request, next: Next) -> Response {
     let headers = request.headers();
     let from_elsewhere =
         headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site" || site == "same-site");
-    let mut response = match &*password {
+    let (path, root) = (request.uri().path(), secret.root());
+    let mut response = match &*secret {
         // Another site's page can reach loopback under that site's own name, by changing its DNS record.
-        None if !names_loopback(headers) => {
+        Secret::Token(_) if !names_loopback(headers) => {
             (StatusCode::FORBIDDEN, "Without a password, the console answers only as localhost.")
                 .into_response()
         }
-        Some(password) if !carries(headers, password) => {
+        Secret::Token(_) if !path.get(..root.len()).is_some_and(|offered| is_same(offered, &root)) => {
+            (StatusCode::FORBIDDEN, "Open the whole address that the console printed when it started.")
+                .into_response()
+        }
+        Secret::Password(password) if !carries(headers, password) => {
             let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="crosstap", charset="UTF-8""#)];
             (StatusCode::UNAUTHORIZED, challenge, "The console needs its password.").into_response()
         }
         // Such a page could not read the answer, but it could start searches. Links to pages are welcome.
-        _ if from_elsewhere && request.uri().path().starts_with("/api/") => {
+        _ if from_elsewhere && path.starts_with(&format!("{root}api/")) => {
             (StatusCode::FORBIDDEN, "Other sites may not query the console.").into_response()
         }
         _ => next.run(request).await,
@@ -58,5 +84,10 @@ fn carries(headers: &HeaderMap, password: &str) -> bool {
         let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
         scheme.eq_ignore_ascii_case("basic").then_some(decoded.split_once(':')?.1.to_owned())
     };
-    offered().is_some_and(|offered| verify_slices_are_equal(offered.as_bytes(), password.as_bytes()).is_ok())
+    offered().is_some_and(|offered| is_same(&offered, password))
+}
+
+/// Compares in constant time.
+fn is_same(offered: &str, secret: &str) -> bool {
+    verify_slices_are_equal(offered.as_bytes(), secret.as_bytes()).is_ok()
 }

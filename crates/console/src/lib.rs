@@ -13,6 +13,8 @@ use crosstap_export::Sink;
 use futures::future::BoxFuture;
 use tokio::net::TcpListener;
 
+use crate::access::Secret;
+
 /// Fetches the cluster's status, as `crosstap status --json` prints it, or says why it cannot.
 pub type StatusSource = Box<dyn Fn() -> BoxFuture<'static, Result<serde_json::Value, String>> + Send + Sync>;
 
@@ -20,6 +22,7 @@ pub struct Options {
     pub sink: Sink,
     /// Must be a loopback address unless there is a password.
     pub listen: SocketAddr,
+    /// Without one, the console's address holds a random token.
     pub password: Option<String>,
     pub status: Option<StatusSource>,
 }
@@ -39,7 +42,7 @@ const MIN_PASSWORD_CHARS: usize = 12;
 
 pub struct Console {
     listener: TcpListener,
-    address: SocketAddr,
+    url: String,
     router: Router,
 }
 
@@ -56,16 +59,18 @@ impl Console {
         let listener =
             TcpListener::bind(listen).await.map_err(|error| ConsoleError::Listen(listen, error))?;
         let address = listener.local_addr().map_err(|error| ConsoleError::Listen(listen, error))?;
-        let guard = axum::middleware::from_fn_with_state(Arc::new(password), access::guard);
-        Ok(Console {
-            listener,
-            address,
-            router: api::routes(sink, status).merge(assets::routes()).layer(guard),
-        })
+        let secret = password.map_or_else(Secret::random_token, Secret::Password);
+        let (root, mut router) = (secret.root(), api::routes(sink, status).merge(assets::routes()));
+        if root != "/" {
+            router = Router::new().nest(&root, router);
+        }
+        let guard = axum::middleware::from_fn_with_state(Arc::new(secret), access::guard);
+        Ok(Console { listener, url: format!("http://{address}{root}"), router: router.layer(guard) })
     }
 
-    pub fn address(&self) -> SocketAddr {
-        self.address
+    /// The first page's address, which is a secret if there is no password.
+    pub fn url(&self) -> &str {
+        &self.url
     }
 
     /// Serves until the future is dropped.

@@ -44,23 +44,23 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     })
     .await?;
     let stop = crate::process::stop_signal()?;
-    println!("The console is at http://{}/", console.address());
+    println!("The console is at {}", console.url());
     tokio::select! {
         result = console.serve() => Ok(result?),
         () = stop => Ok(()),
     }
 }
 
-/// Serves a cluster's console on a free loopback port for as long as the process lives.
-pub fn start_in_background(config: &Config) -> anyhow::Result<SocketAddr> {
+/// Serves a cluster's console on a free loopback port for as long as the process lives, and returns its address.
+pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen = SocketAddr::from(([127, 0, 0, 1], 0));
     let status = Some(status_source(config)?);
     let options = Options { sink: Sink::open(&config.sink)?, listen, password: None, status };
     let console = runtime.block_on(Console::bind(options))?;
-    let address = console.address();
+    let url = console.url().to_owned();
     std::thread::spawn(move || runtime.block_on(console.serve()));
-    Ok(address)
+    Ok(url)
 }
 
 fn status_source(config: &Config) -> anyhow::Result<StatusSource> {

@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let taps = cluster.status()?.taps;
     let is_expected = |tap: &&TapStatus| !matches!(tap.state, TapState::Finished | TapState::Retired);
     print_guide(&cluster, &taps.iter().filter(is_expected).map(|tap| &*tap.name).collect::<Vec<_>>());
-    println!("The web console is at http://{console}/");
+    println!("The web console is at {console}");
     let mut ended = vec![false; cluster.nodes.len()];
     while !stop.load(Ordering::Relaxed) {
         // The others carry on, as in a real cluster, so that a failure can be tried out.

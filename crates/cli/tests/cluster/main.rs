@@ -8,3 +8,4 @@ mod harness;
 mod lab;
 mod live;
 mod monitoring;
+mod privacy;

@@ -23,6 +23,22 @@ async fn without_a_password_it_answers_only_as_localhost() {
 }
 
 #[tokio::test]
+async fn without_a_password_every_path_needs_the_token_in_the_printed_address() {
+    let (server, other) = (Server::start(None, None).await, Server::start(None, None).await);
+    for path in ["", "app.js", "api/records", "api/report/loss", "api/status", "api/sink"] {
+        for (root, expected) in
+            [(server.address_and_root().1, 200), (other.address_and_root().1, 403), ("", 403)]
+        {
+            assert_eq!(
+                server.get_absolute(&format!("/{root}{path}"), "Host: localhost").await.0,
+                expected,
+                "{root}{path}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn with_a_password_every_path_needs_it() {
     let server = Server::start(Some("correct:horse battery"), None).await;
     let with = |credentials| {

@@ -16,7 +16,7 @@ async fn render(chromium: &Path, server: &Server, link: &str) -> String {
     command.args(["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking"]);
     command.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=10000"]);
     command.arg(format!("--user-data-dir={}", profile.path().display())).arg("--dump-dom");
-    command.arg(format!("http://{}/{link}", server.address)).kill_on_drop(true);
+    command.arg(format!("{}{link}", server.url)).kill_on_drop(true);
     let output = tokio::time::timeout(Duration::from_secs(120), command.output()).await.unwrap().unwrap();
     let document = String::from_utf8(output.stdout).unwrap();
     assert!(document.contains("<section>") && !document.contains("cannot be shown"), "{link}: {document}");

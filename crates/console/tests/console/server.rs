@@ -1,6 +1,5 @@
 //! A console on loopback, over a few minutes of records from 140 taps.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crosstap_console::{Console, Options, StatusSource};
@@ -14,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 pub const MARKUP_TAP: &str = "<b id=tap>&";
 
 pub struct Server {
-    pub address: SocketAddr,
+    pub url: String,
     pub records: Vec<Record>,
     _dir: TempDir,
 }
@@ -36,14 +35,22 @@ impl Server {
         let console = Console::bind(Options { sink, listen, password: password.map(String::from), status })
             .await
             .unwrap();
-        let address = console.address();
+        let url = console.url().to_owned();
         tokio::spawn(console.serve());
-        Server { address, records, _dir: dir }
+        Server { url, records, _dir: dir }
     }
 
     /// The answer's status code, and the whole answer.
     pub async fn get(&self, path: &str, headers: &str) -> (u16, String) {
-        let mut stream = tokio::net::TcpStream::connect(self.address).await.unwrap();
+        self.get_absolute(&format!("/{}{}", self.address_and_root().1, &path[1..]), headers).await
+    }
+
+    pub fn address_and_root(&self) -> (&str, &str) {
+        self.url.trim_start_matches("http://").split_once('/').unwrap()
+    }
+
+    pub async fn get_absolute(&self, path: &str, headers: &str) -> (u16, String) {
+        let mut stream = tokio::net::TcpStream::connect(self.address_and_root().0).await.unwrap();
         stream.write_all(format!("GET {path} HTTP/1.0\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
         let mut answer = String::new();
         stream.read_to_string(&mut answer).await.unwrap();
