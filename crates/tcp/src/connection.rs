@@ -84,6 +84,15 @@ impl Connection {
         }
     }
 
+    /// As [`Connection::observe`], without the fast path. Tests hold the two against each other.
+    #[doc(hidden)]
+    pub fn observe_by_general_path(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        match &mut self.0 {
+            State::Tracked(tracked) => tracked.observe_any(tap, segment, rules),
+            _ => self.observe(tap, segment, rules),
+        }
+    }
+
     #[inline(never)]
     fn observe_opening(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         if let State::Opening(half_open) = &mut self.0

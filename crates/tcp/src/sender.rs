@@ -215,6 +215,12 @@ impl Sender {
                 && after(segment.ts_val, self.ts_val))
     }
 
+    #[inline(always)]
+    pub fn is_first_to_follow_syn(&self, segment: &Segment) -> bool {
+        self.shown & (Shown::SYN | Shown::FOLLOWS_SYN) == Shown::SYN
+            && segment.seq == self.stream.start.wrapping_add(1)
+    }
+
     /// Settles rival SYN-ACKs in favour of the one that `next` follows.
     pub fn adopt_isn(&mut self, next: u32) {
         self.shown.remove(Shown::RIVAL_ISNS);
@@ -266,7 +272,7 @@ impl Sender {
             }
         } else if acks && (after(segment.seq, self.stream.start) || !self.has(Shown::ANY_SYN)) {
             self.shown.insert(Shown::PLAIN_ACK);
-            if self.has(Shown::SYN) && segment.seq == self.stream.start.wrapping_add(1) {
+            if self.is_first_to_follow_syn(segment) {
                 self.shown.insert(Shown::FOLLOWS_SYN);
             }
         }

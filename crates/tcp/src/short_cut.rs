@@ -115,6 +115,7 @@ impl Sender {
         is_ordinary(segment)
             && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
             && segment.window != 0
+            && !self.is_first_to_follow_syn(segment)
             && (stage == Shown::PLAIN_ACK
                 || stage == Shown::PLAIN_ACK | Shown::FIN && !after(seq::end(segment), self.stream.next))
     }

@@ -185,7 +185,9 @@ impl Stream {
         } else {
             self.cover_behind(segment, lagging, context)
         };
-        if (offset != 0 || (before ^ self.next) >> SWEEP_BITS != 0) && self.has_holes() {
+        // Bytes that come again settle nothing, or else the number of taps would decide when a hole is given up.
+        let moves_holes = cover.jumped || cover.filled > 0;
+        if (moves_holes || (before ^ self.next) >> SWEEP_BITS != 0) && self.has_holes() {
             let next = self.next;
             self.trouble.edit_holes(|holes, gaps| {
                 holes.sweep(next, context.ack, seq::clock(segment), context.lag_us, gaps)

@@ -80,7 +80,7 @@ impl Tracked {
     }
 
     #[inline(never)]
-    fn observe_any(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+    pub fn observe_any(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         let opens = self.senders.iter().all(|sender| sender.sightings == 0);
         let misfits = segment.flags.any(Flags::SYN | Flags::RST)
             && !opens

@@ -89,10 +89,29 @@ impl Lane {
         }
     }
 
+    /// Whether a sighting is the copy of a packet that was counted at another lane in series. It is `timely` if
+    /// it comes soon enough after the direction's latest packet.
+    #[inline(always)]
+    fn is_owed(&self, is_new: bool, timely: bool) -> bool {
+        !is_new && timely && self.owed > 0
+    }
+
+    /// What a lane has `passed` without showing, it never will show.
+    #[inline(always)]
+    fn settle(&mut self, is_copy: bool, passed: bool) {
+        self.owed = if is_copy { self.owed - 1 } else { self.owed * u32::from(!passed) };
+    }
+
     #[inline]
     fn is_gone(&self, evidence: Evidence, now_us: u32, lag_us: u32) -> bool {
         let patience = if evidence.says_series() { MISSES_TO_RETIRE } else { 1 };
-        self.active && self.missed >= patience && now_us.wrapping_sub(self.since_us) > lag_us
+        self.active && self.missed >= patience && self.is_overdue(now_us, lag_us)
+    }
+
+    /// Whether it should by now have shown a packet that another lane did.
+    #[inline(always)]
+    fn is_overdue(&self, now_us: u32, lag_us: u32) -> bool {
+        self.missed > 0 && now_us.wrapping_sub(self.since_us) > lag_us
     }
 
     #[inline]
@@ -174,6 +193,7 @@ impl Lanes {
             .is_some_and(|mirror| mirror.is_copy(segment, at as u8, stream, obvious) && active)
     }
 
+    #[inline(always)]
     fn count_copy(&mut self, is_copy: bool, bytes: u32) {
         self.copies = self.copies.wrapping_add(is_copy.into());
         self.copied_bytes = self.copied_bytes.wrapping_add(bytes.into());
@@ -213,6 +233,12 @@ impl Lanes {
 }
 
 impl Sender {
+    /// Whether a segment comes soon enough after the latest packet to be a copy at another tap.
+    #[inline(always)]
+    fn is_timely(&self, segment: &Segment, lag_us: u32) -> bool {
+        seq::clock(segment).wrapping_sub(self.last_us) <= lag_us
+    }
+
     /// The next sequence number and the highest acknowledgement at each lane, which may lag the direction's.
     pub fn lane_positions(&self) -> impl Iterator<Item = (u32, u32)> {
         let lanes = self.lanes.iter().flat_map(|lanes| lanes.active());

@@ -146,7 +146,7 @@ impl Sender {
             was_behind,
             in_order_on_lane: joins || !is_past(own),
             in_order_here,
-            timely: seq::clock(segment).wrapping_sub(self.last_us) <= context.lag_us,
+            timely: self.is_timely(segment, context.lag_us),
             has_newer_numbers: self.has_older_numbers_than(segment),
             cover: self.cover(segment, lagging, context),
         }
@@ -235,12 +235,8 @@ impl Sender {
             new_bytes =
                 new_bytes.saturating_add((self.stream.tally().repeated_bytes - repeated_before) as u32);
         }
-        // What a lane has passed without showing, it never will show.
-        if !sighting.timely || (sighting.is_newest() && !own.jumped) {
-            lane.owed = 0;
-        }
-        let counted = sighting.is_new() || lane.owed == 0;
-        lane.owed -= u32::from(!counted);
+        let counted = !lane.is_owed(sighting.is_new(), sighting.timely);
+        lane.settle(!counted, !sighting.timely || (sighting.is_newest() && !own.jumped));
         if segment.flags.any(Flags::RST) && !counted {
             new_bytes = 0;
         }

@@ -1,11 +1,11 @@
 //! The common case among lanes in series: the leader brings the next segment, or a follower its copy.
 
-use crosstap_packet::{Marks, Segment, TapId};
+use crosstap_packet::{Segment, TapId};
 
 use super::Lane;
 use crate::mirror::Print;
-use crate::sender::{Sender, Shown};
-use crate::seq::{self, after};
+use crate::sender::Sender;
+use crate::seq::{self, MAX_JUMP, after};
 use crate::short_cut::newly_acked;
 
 impl Sender {
@@ -24,8 +24,8 @@ impl Sender {
     #[inline(always)]
     fn try_among<const LANES: usize>(&mut self, tap: TapId, segment: &Segment, lag_us: u32) -> Option<u32> {
         let lanes =
-            self.lanes.as_deref_mut().filter(|lanes| lanes.evidence.is_proof() && lanes.mirror.is_none())?;
-        let list: &mut [Lane; LANES] = lanes.list.as_mut_slice().try_into().ok()?;
+            self.lanes.as_deref().filter(|lanes| lanes.evidence.is_proof() && lanes.mirror.is_none())?;
+        let list: &[Lane; LANES] = lanes.list.as_slice().try_into().ok()?;
         let now_us = seq::clock(segment);
         let at = list.iter().position(|lane| (lane.tap, lane.ttl) == (tap, segment.ttl))?;
         let lane = &list[at];
@@ -36,34 +36,38 @@ impl Sender {
         let acked = newly_acked(segment, &lane.stream, lane.ack, || print == lane.print)?;
         let end = segment.seq.wrapping_add(segment.len);
         let at_edge = segment.seq == self.stream.next;
-        let is_newest = (at_edge && segment.len > 0)
-            || after(segment.ack, self.ack)
-            || (segment.marks.any(Marks::TIMESTAMPS)
-                && self.shown.contains(Shown::TIMESTAMPS)
-                && after(segment.ts_val, self.ts_val));
-        let is_copy = !is_newest && lane.owed > 0 && now_us.wrapping_sub(self.last_us) <= lag_us;
-        if is_copy {
-            if after(end, self.stream.next) || (segment.len > 0 && !self.stream.holds(segment)) {
-                return None;
-            }
-            list[at].owed -= 1;
-            lanes.copies = lanes.copies.wrapping_add(1);
-            lanes.copied_bytes = lanes.copied_bytes.wrapping_add(segment.len.into());
+        let is_new = (at_edge && segment.len > 0) || self.has_older_numbers_than(segment);
+        let is_copy = lane.is_owed(is_new, self.is_timely(segment, lag_us));
+        let is_plain = if is_copy {
+            !after(end, self.stream.next) && (segment.len == 0 || self.holds(segment))
         } else {
-            let is_overdue = |lane: &Lane| lane.missed > 0 && now_us.wrapping_sub(lane.since_us) > lag_us;
-            if !at_edge || after(self.ack, segment.ack) || list.iter().any(is_overdue) {
-                return None;
-            }
+            let is_overdue = |lane: &Lane| lane.is_overdue(now_us, lag_us);
+            at_edge && segment.ack.wrapping_sub(self.ack) <= MAX_JUMP && !list.iter().any(is_overdue)
+        };
+        if !is_plain {
+            return None;
+        }
+
+        let lanes = self.lanes.as_deref_mut()?;
+        lanes.count_copy(is_copy, if is_copy { segment.len } else { 0 });
+        let list: &mut [Lane; LANES] = lanes.list.as_mut_slice().try_into().ok()?;
+        if !is_copy {
             list.iter_mut().for_each(|lane| lane.miss(now_us));
-            list[at].owed = 0;
         }
         let lane = &mut list[at];
-        (lane.stream.next, lane.ack) = (end, segment.ack);
-        (lane.print, lane.since_us, lane.missed) = (print, now_us, 0);
+        lane.settle(is_copy, true);
+        lane.stream.next = end;
+        lane.note_latest(segment, print);
         if !is_copy {
             (self.stream.next, self.ack) = (end, segment.ack);
             self.note_latest(segment, print);
         }
         Some(acked)
+    }
+
+    /// Whether all of a segment has been seen. Below a young stream's start, nothing has.
+    #[inline(always)]
+    pub fn holds(&self, segment: &Segment) -> bool {
+        self.stream.holds(segment) && !(after(self.stream.start, segment.seq) && self.is_young())
     }
 }

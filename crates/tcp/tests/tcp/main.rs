@@ -1,3 +1,4 @@
+mod fast_path;
 mod handshakes;
 mod loss;
 mod random;

@@ -6,13 +6,13 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::script::*;
 
-fn seeds() -> impl Iterator<Item = (u64, StdRng)> {
+pub fn seeds() -> impl Iterator<Item = (u64, StdRng)> {
     let count = std::env::var("CROSSTAP_SEEDS").map_or(1_500, |count| count.parse().expect("a number"));
     (0..count).map(|seed| (seed, StdRng::seed_from_u64(seed)))
 }
 
 /// Mostly a plausible connection, so that deep states are reached, with copies and with nonsense mixed in.
-fn sightings(rng: &mut StdRng) -> Vec<Sighting> {
+pub fn sightings(rng: &mut StdRng) -> Vec<Sighting> {
     let nonsense = *[0.0, 0.02, 0.3].choose(rng).unwrap();
     let (taps, opening): (TapId, _) = (*[1, 2, 3, 300].choose(rng).unwrap(), rng.random_range(0..8));
     let isns: [u32; 2] = [rng.random(), u32::MAX - rng.random_range(0..9_000)];

@@ -1,0 +1,133 @@
+//! The fast path must leave exactly the state that the general path would.
+
+use crosstap_packet::{Flags, Marks, Side, TapId};
+use crosstap_tcp::Connection;
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::random::{self, seeds};
+use crate::script::*;
+
+/// Returns how many sightings the fast path took.
+fn compare_paths(mut sightings: Vec<Sighting>, seed: u64) -> usize {
+    sightings.sort_by_key(|sighting| sighting.segment.time_us);
+    let Some((first, rest)) = sightings.split_first() else { return 0 };
+    let mut fast = Connection::open(first.tap, &first.segment, &RULES);
+    let (mut general, mut taken) = (fast.clone(), 0);
+    for Sighting { tap, segment } in rest {
+        let fits = general.fit(*tap, segment, &RULES).is_some();
+        if fits {
+            general.observe_by_general_path(*tap, segment, &RULES);
+        }
+        let at_once = fast.observe_ordinary(&[(*tap, segment)], &RULES) == 1;
+        taken += usize::from(at_once);
+        assert_eq!(at_once || fast.observe_fitting(&[(*tap, segment)], &RULES) == 1, fits, "seed {seed}");
+        assert_eq!(fast, general, "seed {seed}, tap {tap}, {segment:?}");
+    }
+    taken
+}
+
+/// What two endpoints send: data in both directions, acknowledgements that lag, retransmissions of anything,
+/// keep-alives and pauses, with or without a handshake, IP IDs and timestamps.
+fn conversation(rng: &mut StdRng) -> Vec<Sighting> {
+    let mut sent = if rng.random_bool(0.8) { handshake() } else { Vec::new() };
+    let (has_ids, has_stamps, upload_share) = (rng.random(), rng.random(), rng.random_range(0.0..1.0));
+    let size = *[1, 100, 1_448, 30_000].choose(rng).unwrap();
+    let (mut ms, mut next, mut acked, mut ids) = (50.0, [1_000u32, 5_000], [5_000, 1_000], [7u16, 65_500]);
+    let mut stamps = [0, 0];
+    for _ in 0..rng.random_range(20..150) {
+        ms += if rng.random_bool(0.05) { 700.0 } else { *[0.0, 0.01, 0.4, 3.0, 30.0].choose(rng).unwrap() };
+        let from = usize::from(rng.random_bool(0.5));
+        let has_data = rng.random_bool(if from == 0 { upload_share } else { 1.0 - upload_share });
+        let (seq, len) = match rng.random_range(0..20) {
+            0 | 1 => (next[from].wrapping_sub(size * rng.random_range(1..12)), size),
+            2 => (next[from] - 1, rng.random_range(0..2)),
+            _ => (next[from], size * u32::from(has_data)),
+        };
+        next[from] += if seq == next[from] { len } else { 0 };
+        acked[from] = if rng.random_bool(0.6) { next[1 - from] } else { acked[from] };
+        ids[from] = ids[from].wrapping_add(1);
+        let mut sighting = [client, server][from](ms, "A", seq, acked[from], len);
+        if has_ids {
+            sighting = sighting.id(ids[from]);
+        }
+        if has_stamps {
+            let echo = stamps[1 - from] - rng.random_range(0..=stamps[1 - from].min(40));
+            stamps[from] = ms as u32;
+            sighting = sighting.stamped(stamps[from], echo);
+        }
+        match rng.random_range(0..60) {
+            0 => sighting.segment.window = 0,
+            1..=4 => sighting.segment.marks = sighting.segment.marks | Marks::SACK,
+            5 if rng.random_bool(0.1) => sighting.segment.flags = Flags::FIN | Flags::ACK,
+            _ => {}
+        }
+        sent.push(sighting);
+    }
+    sent
+}
+
+/// One direction's packets as its taps show them: in series or sprayed, with their own clocks, missing some,
+/// delaying some and repeating some, and with taps that come and go.
+fn capture(sent: &[Sighting], side: Side, rng: &mut StdRng) -> Vec<Sighting> {
+    let packets: Vec<_> = sent.iter().filter(|sighting| sighting.segment.sender == side).collect();
+    let (taps, is_sprayed): (TapId, _) = (rng.random_range(1..=4), rng.random_bool(0.2));
+    let routes: Vec<_> = packets.iter().map(|_| rng.random_range(0..taps)).collect();
+    let unseen: Vec<_> = packets.iter().map(|_| rng.random_bool(0.04)).collect();
+    let mut shown = Vec::new();
+    for hop in 0..taps {
+        let tap = if rng.random_bool(0.2) { A } else { 4 * side as TapId + hop };
+        let offset_ms = *[0.0, 0.2, 0.2, -3.0, 40.0, -250.0, 250.0].choose(rng).unwrap();
+        let (misses, delays) = (*[0.0, 0.0, 0.05].choose(rng).unwrap(), *[0.0, 0.05].choose(rng).unwrap());
+        let copy_ms = rng.random_bool(0.1).then(|| *[0.02, 2.0, 45.0].choose(rng).unwrap());
+        let cut = rng.random_range(0..=packets.len());
+        let present = [0..usize::MAX, 0..usize::MAX, 0..cut, cut..usize::MAX].choose(rng).unwrap().clone();
+        for (at, packet) in packets.iter().enumerate().filter(|(at, _)| present.contains(at)) {
+            if unseen[at] || (is_sprayed && routes[at] != hop) || rng.random_bool(misses) {
+                continue;
+            }
+            let late_ms = offset_ms + if rng.random_bool(delays) { 4.0 } else { 0.0 };
+            let sighting = packet.at(tap).later(late_ms).with(|segment| segment.ttl -= hop as u8);
+            shown.push(sighting);
+            shown.extend(copy_ms.map(|ms| sighting.later(ms)));
+        }
+    }
+    shown
+}
+
+#[test]
+fn both_paths_agree_on_lossy_traffic_at_many_taps() {
+    let (mut taken, mut all) = (0, 0);
+    for (seed, mut rng) in seeds() {
+        let sent = conversation(&mut rng);
+        let sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
+        all += sightings.len();
+        taken += compare_paths(sightings, seed);
+    }
+    assert!(taken * 10 > all, "the fast path took only {taken} of {all}");
+}
+
+#[test]
+fn both_paths_agree_on_nonsense() {
+    let taken: usize = seeds().map(|(seed, mut rng)| compare_paths(random::sightings(&mut rng), seed)).sum();
+    assert!(taken > 1_000);
+}
+
+/// The fast path serves up to three taps in series, and the general path more.
+#[test]
+fn a_further_tap_in_series_changes_nothing() {
+    // Every tap misses segment 1, which is acknowledged, and sent again much later.
+    let mut sent = after_handshake([data(50.0, 0), data(52.0, 2), ack(62.0, 3), data(1_500.0, 1)]);
+    sent.extend((3..14).map(|index| data(f64::from(index) * 100.0, index)));
+    for further in 0..4 {
+        let mut sightings = sent.clone();
+        for mut sighting in sent.iter().copied().filter(|sighting| sighting.tap == A) {
+            for hop in 0..further {
+                sighting = sighting.routed(C + hop, 0.2);
+                sightings.push(sighting);
+            }
+        }
+        let direction = record(&sightings).c2s;
+        let found = (direction.packets, direction.bytes, direction.gaps, direction.retransmissions);
+        assert_eq!(found, (16, 1_400, Some(0), Some(1)), "{further} further taps");
+    }
+}
