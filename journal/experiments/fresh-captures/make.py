@@ -59,8 +59,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--rtt-ms", type=float, nargs=2, required=True, help="the shortest and the longest path")
     parser.add_argument("--loss", type=float, required=True, help="each path gets 0, 0.5, 1 or 3 times this")
+    parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=SCENARIOS, metavar="SCENARIO")
     args = parser.parse_args()
-    runs = [Process(target=make, args=(name, args)) for name in SCENARIOS]
+    runs = [Process(target=make, args=(name, args)) for name in args.only]
     for run in runs:
         run.start()
     for run in runs:

@@ -82,7 +82,7 @@ class Relay:
     def new_links(self) -> list[Link]:
         least, most = self.rtt_ms
         one_way_s = least * (most / least) ** self.random.random() / 2000
-        rate = self.random.choice([10e6, 30e6, 80e6, 200e6]) / 8
+        rate = self.random.choice([4e6, 10e6] if self.scenario.uploads else [10e6, 30e6, 80e6, 200e6]) / 8
         loss = self.loss * self.random.choice([0, 0.5, 1, 3])
         splits = [one_way_s * self.random.uniform(0.1, 0.9) for _ in range(2)]
         return [Link(s, one_way_s - s, rate, loss, min(s * self.random.uniform(0, 0.3), 0.003)) for s in splits]

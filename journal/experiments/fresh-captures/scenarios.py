@@ -19,6 +19,8 @@ class Scenario:
     nat: bool = False
     failures: bool = False
     idle: bool = False
+    # Every connection is a long upload over a slow link, whose queue lies before the tap.
+    uploads: bool = False
     # The rest alters only the files.
     mirror_ttl_drop: int | None = None
     gaps: bool = False
@@ -46,5 +48,6 @@ SCENARIOS = {
     "capture-gaps": Scenario(gaps=True),
     "clock-offset": Scenario(loss_after=1, offset_b_s=-0.18),
     "idle-and-keepalive": Scenario(connections=60, idle=True),
+    "upload-through-queue": Scenario(connections=24, uploads=True, queue_s=0.15),
     "offload-gro": Scenario(gro=True, loss_after=0.5),
 }

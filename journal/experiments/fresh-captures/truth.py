@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from ipaddress import ip_address
 from pathlib import Path
+from statistics import fmean
 
 from relay import ACK, RST, SYN, Endpoint, Packet
 from workload import Plan
@@ -119,6 +120,7 @@ def write(folder: Path, log: list[Packet], plans: list[Plan]) -> str:
             "client_isn": None if midstream else row.first.seq,
             "handshake": "midstream" if midstream else "established" if established else "failed",
             "c2s_min_rtt_us": plan.min_rtt_us if plan else None,
+            "c2s_mean_rtt_us": round(fmean(plan.smoothed_rtts_us)) if plan and plan.smoothed_rtts_us else None,
         }
         for name in ("c2s", "s2c"):
             packets = [packet for packet in row.packets if packet.c2s == (name == "c2s")]

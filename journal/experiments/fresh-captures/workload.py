@@ -4,7 +4,7 @@ import asyncio
 import socket
 import struct
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
 from hosts import Host
@@ -13,7 +13,8 @@ from scenarios import Scenario
 
 OPEN_PORT, CLOSED_PORT = 443, 81
 START_WITHIN_S, GIVE_UP_S = 10, 28
-TCPI_MIN_RTT, TCPI_BYTES_RETRANS = 148, 208
+TCPI_UNACKED, TCPI_RTT, TCPI_MIN_RTT, TCPI_BYTES_RETRANS = 24, 68, 148, 208
+RTT_POLL_S = 0.02
 
 
 @dataclass
@@ -28,10 +29,12 @@ class Plan:
     rounds: list[tuple[int, int, float]]
     close: str
     idle: str
+    polls_rtt: bool
     # From the client's kernel.
     client_port: int = 0
     min_rtt_us: int | None = None
     bytes_retrans: int | None = None
+    smoothed_rtts_us: list[int] = field(default_factory=list)
 
 
 def make_plan(random: Random, scenario: Scenario, clients: list[Host], server: Host) -> Plan:
@@ -50,6 +53,8 @@ def make_plan(random: Random, scenario: Scenario, clients: list[Host], server: H
     if idle:
         pause_s = {"stall": 0, "keepalive": random.uniform(3, 8), "silence": 20}[idle]
         rounds = [(200, 400_000 if idle == "stall" else 3000, pause_s), (200, 3000, 0)]
+    if scenario.uploads:
+        rounds = [(size(1_000_000, 3_000_000), size(50, 500), 0.0)]
     host = random.choices(clients, [6, 3, 1])[0]
     ours, theirs = (host.v6, server.v6) if random.random() < 0.45 else (host.v4, server.v4)
     return Plan(
@@ -62,6 +67,7 @@ def make_plan(random: Random, scenario: Scenario, clients: list[Host], server: H
         rounds=rounds,
         close=random.choices(["client", "server", "reset"], [5, 4, 1])[0] if rounds else "client",
         idle=idle,
+        polls_rtt=scenario.uploads,
     )
 
 
@@ -103,6 +109,8 @@ async def ask(index: int, plan: Plan) -> None:
         with suppress(OSError):
             async with asyncio.timeout(GIVE_UP_S if plan.port == OPEN_PORT else 8):
                 await loop.sock_connect(connection, (plan.server, plan.port))
+                if plan.polls_rtt:
+                    poll_rtt(connection, plan)
                 for up, down, pause_s in plan.rounds:
                     await loop.sock_sendall(connection, index.to_bytes(4) + bytes(up - 4))
                     await asyncio.sleep(2 * (plan.idle == "stall"))
@@ -115,6 +123,16 @@ async def ask(index: int, plan: Plan) -> None:
                     connection.shutdown(socket.SHUT_WR)
                 await loop.sock_recv(connection, 1)
         read_counters(connection, plan)
+
+
+def poll_rtt(connection: socket.socket, plan: Plan) -> None:
+    """Notes the kernel's smoothed RTT whenever data is in flight, until the socket is closed."""
+    if connection.fileno() < 0:
+        return
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256)
+    if struct.unpack_from("I", info, TCPI_UNACKED)[0]:
+        plan.smoothed_rtts_us += struct.unpack_from("I", info, TCPI_RTT)
+    asyncio.get_running_loop().call_later(RTT_POLL_S, poll_rtt, connection, plan)
 
 
 def read_counters(connection: socket.socket, plan: Plan) -> None:
