@@ -2,21 +2,22 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Admin, PieceId, ShardId, Standing, Totals};
+use crate::ledger::{AdminCommand, AdminOutcome, PieceId, ShardId, Standing, Totals};
 use crate::wire::{Books, Load};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminRequest {
     Status,
-    Change(Admin),
+    /// Which sequence number the next change must have.
+    NextSequence,
+    Change(AdminCommand),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminReply {
     Status(Box<Status>),
-    Done,
-    /// The change is not allowed, for this reason.
-    Refused(String),
+    NextSequence(u64),
+    Decided(AdminOutcome),
     /// This node cannot help now, for this reason; another may.
     Unavailable(String),
 }

@@ -27,6 +27,9 @@ use crate::machine::StateMachine;
 use crate::store::Store;
 
 /// The replicated state. It and its commands are stored and sent in the postcard format.
+///
+/// So that they can change, both should be enums with a variant for each version. What a version 1 log holds is
+/// read as the first variant.
 pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     type Command: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static;
 

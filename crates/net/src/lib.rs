@@ -4,6 +4,7 @@
 //! [`Link`] whose far end is known, and allowed to use the [`Service`] that it asked for.
 
 mod link;
+mod outdated;
 mod service;
 mod tls;
 

@@ -22,11 +22,11 @@ impl Service {
     /// The ALPN name, which ends in the protocol's version.
     pub(crate) fn protocol(self) -> &'static str {
         match self {
-            Self::Raft => "crosstap-raft/1",
-            Self::Control => "crosstap-control/1",
-            Self::Copies => "crosstap-copies/1",
-            Self::Feed => "crosstap-feed/1",
-            Self::Admin => "crosstap-admin/1",
+            Self::Raft => "crosstap-raft/2",
+            Self::Control => "crosstap-control/2",
+            Self::Copies => "crosstap-copies/2",
+            Self::Feed => "crosstap-feed/2",
+            Self::Admin => "crosstap-admin/2",
         }
     }
 

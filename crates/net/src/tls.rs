@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Link, Service};
+use crate::{Link, Service, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
@@ -79,7 +79,8 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain(), key())?;
-        server.alpn_protocols = Service::ALL.map(|service| service.protocol().into()).into();
+        let protocols = Service::ALL.map(Service::protocol).into_iter().chain(outdated::PROTOCOLS);
+        server.alpn_protocols = protocols.map(Vec::from).collect();
         server.send_tls13_tickets = 0;
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
     }
@@ -112,6 +113,10 @@ impl Tls {
             let mut stream = TlsAcceptor::from(self.server.clone()).accept(tune(socket)?).await?;
             let identity = peer_identity(stream.get_ref().1)?;
             let protocol = stream.get_ref().1.alpn_protocol();
+            if outdated::PROTOCOLS.iter().any(|old| Some(old.as_bytes()) == protocol) {
+                stream.write_u8(ADMITTED).await?;
+                return Err(outdated::turn_away(&identity, Link(Box::new(stream.into()))).await);
+            }
             let service =
                 Service::ALL.into_iter().find(|service| Some(service.protocol().as_bytes()) == protocol);
             let service = service.ok_or_else(|| denied(format!("{identity} named no service")))?;
@@ -171,7 +176,10 @@ async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Resul
             Some(
                 rustls::Error::NoApplicationProtocol
                 | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
-            ) => io::Error::new(ErrorKind::Unsupported, "the peer speaks another version of the protocol"),
+            ) => io::Error::new(
+                ErrorKind::Unsupported,
+                "the peer runs another release of crosstap; install the same on all nodes and taps",
+            ),
             _ => error,
         }
     })

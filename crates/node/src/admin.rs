@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use crosstap_cluster::ledger::{Admin, Command};
+use anyhow::{Context, bail, ensure};
+use crosstap_cluster::ledger::{Admin, AdminCommand, AdminOutcome, Command, StoredCommand};
 use crosstap_cluster::status::{AdminReply, AdminRequest, Status};
 use crosstap_cluster::wire;
 use crosstap_config::{Config, NodeEntry};
@@ -34,9 +34,8 @@ pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) ->
         };
         let reply = match wire::decode(&frame)? {
             AdminRequest::Status => AdminReply::Status(Box::new(status)),
-            // Only the leader's ledger is new enough to object by.
-            AdminRequest::Change(_) if !status.is_leaders_view() => {
-                AdminReply::Unavailable("it does not lead".into())
+            AdminRequest::NextSequence => {
+                AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
             }
             AdminRequest::Change(change) => make_change(change, consensus).await,
         };
@@ -45,15 +44,14 @@ pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) ->
     Ok(())
 }
 
-async fn make_change(change: Admin, consensus: &Consensus<Replica>) -> AdminReply {
-    let objection = consensus.state().borrow().0.objection(&change);
-    if let Some(objection) = objection {
-        return AdminReply::Refused(objection);
+async fn make_change(command: AdminCommand, consensus: &Consensus<Replica>) -> AdminReply {
+    let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
+    if outcome().is_none()
+        && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(command.clone()))).await
+    {
+        return AdminReply::Unavailable(error.to_string());
     }
-    match consensus.propose(Command::Admin(change)).await {
-        Ok(()) => AdminReply::Done,
-        Err(error) => AdminReply::Unavailable(error.to_string()),
-    }
+    outcome().map_or_else(|| AdminReply::Unavailable("it no longer leads".into()), AdminReply::Decided)
 }
 
 #[derive(Clone)]
@@ -110,24 +108,43 @@ impl AdminClient {
         }
     }
 
-    /// Returns once the change is committed.
+    /// Returns once the change is committed. However often it has to be sent, it takes effect at most once.
     pub async fn change(&self, change: Admin) -> anyhow::Result<()> {
-        let (request, deadline) = (AdminRequest::Change(change), Instant::now() + CHANGE_TIMEOUT);
+        let (id, mut deadline, mut sequence) = (rand::random(), Instant::now() + CHANGE_TIMEOUT, None);
         loop {
-            let status = self.status().await?;
-            let reply = match status.leading_node() {
-                Some(leader) => self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await,
-                None => Ok(AdminReply::Unavailable("there is no leader".into())),
+            let request = sequence.map_or(AdminRequest::NextSequence, |sequence| {
+                AdminRequest::Change(AdminCommand { sequence, id, change: change.clone() })
+            });
+            let reply = match self.status().await {
+                Ok(status) => match status.leading_node() {
+                    Some(leader) => self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await,
+                    None => Ok(AdminReply::Unavailable("there is no leader".into())),
+                },
+                Err(error) if sequence.is_none() => return Err(error),
+                Err(error) => Err(error),
             };
             let reason = match reply {
-                Ok(AdminReply::Done) => return Ok(()),
-                Ok(AdminReply::Refused(objection)) => bail!(objection),
+                Ok(AdminReply::NextSequence(next_sequence))
+                | Ok(AdminReply::Decided(AdminOutcome::Overtaken { next_sequence })) => {
+                    (sequence, deadline) = (Some(next_sequence), Instant::now() + CHANGE_TIMEOUT);
+                    continue;
+                }
+                Ok(AdminReply::Decided(AdminOutcome::Done)) => return Ok(()),
+                Ok(AdminReply::Decided(AdminOutcome::Refused(objection))) => bail!(objection),
+                Ok(AdminReply::Decided(AdminOutcome::Forgotten)) => {
+                    bail!(
+                        "so many other changes have followed that this one's outcome is lost; see `crosstap status`"
+                    )
+                }
                 Ok(AdminReply::Unavailable(reason)) => reason,
                 Ok(AdminReply::Status(_)) => bail!("the leader answered with its status"),
                 Err(error) => format!("{error:#}"),
             };
             if Instant::now() > deadline {
-                bail!("the change was not confirmed, though it may yet take effect: {reason}");
+                ensure!(sequence.is_some(), "the change was not made: {reason}");
+                bail!(
+                    "the change was not confirmed, and may yet take effect unless another comes first: {reason}"
+                );
             }
             sleep(Duration::from_millis(200)).await;
         }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{Ledger, NodeId, PieceId, Standing};
+use crosstap_cluster::ledger::{Ledger, NodeId, PieceId, Standing, StoredCommand};
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::owner::Job;
 use crosstap_cluster::wire::ToTap;
@@ -70,7 +70,7 @@ impl Driver {
                 Some(event) = events.recv() => self.handle_event(event),
                 _ = ticks.tick() => self.handle(Input::Tick),
                 Ok(()) = states.changed() => {
-                    let ledger = states.borrow_and_update().0.clone();
+                    let ledger = states.borrow_and_update().0.current();
                     if ledger.version > self.node.ledger().version {
                         if ledger.members.len() != self.node.ledger().members.len() {
                             leaders.mark_changed();
@@ -125,7 +125,7 @@ impl Driver {
                 Output::Report(report) => self.reporter.send(self.node.ledger(), self.me, &report),
                 Output::Propose(command) => {
                     let consensus = self.services.consensus.clone();
-                    tokio::spawn(async move { consensus.propose(command).await.is_ok() });
+                    tokio::spawn(async move { consensus.propose(StoredCommand::V2(command)).await.is_ok() });
                 }
                 Output::Store { request, node, blobs } => self.store(request, node, blobs),
                 Output::Fetch { request, node, piece, len } => self.fetch(request, node, piece, len),

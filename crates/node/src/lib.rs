@@ -24,7 +24,7 @@ use std::time::Instant;
 pub use admin::AdminClient;
 use anyhow::Context;
 use copies::Peers;
-use crosstap_cluster::ledger::Ledger;
+use crosstap_cluster::ledger::{Ledger, StoredLedger};
 use crosstap_cluster::node::Node;
 use crosstap_cluster::owner::Worker;
 use crosstap_cluster::settings::Tuning;
@@ -76,13 +76,14 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
     let disk = Disk::new(store);
     tokio::spawn(disk.scrub(|_| true));
-    let genesis = Replica(Arc::new(setup::genesis(config)));
+    let genesis = Arc::new(setup::genesis(config));
+    let replica = Replica(StoredLedger::V2(genesis.clone()));
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),
         name: name.clone(),
         tls: tls.clone(),
-        seeds: genesis.peers(),
-        genesis: genesis.clone(),
+        seeds: replica.peers(),
+        genesis: replica,
         force_vote: options.force_vote,
     })
     .await?;
@@ -93,7 +94,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);
 
-    let serve = join_and_serve(&options, &genesis.0, tuning, credentials.hash_key(), services, events);
+    let serve = join_and_serve(&options, &genesis, tuning, credentials.hash_key(), services, events);
     let result = tokio::select! {
         result = serve => result,
         error = consensus.failed() => Err(error.into()),
@@ -118,7 +119,7 @@ async fn join_and_serve(
     sink::check_shared(&services.sink, name, &others.collect::<Vec<_>>(), &mut peers).await?;
 
     let held = driver::await_log(&services.consensus, &mut events).await;
-    let ledger = services.consensus.state().borrow().0.clone();
+    let ledger = services.consensus.state().borrow().0.current();
     setup::check_layout(genesis.layout, ledger.layout)?;
     let me =
         ledger.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;

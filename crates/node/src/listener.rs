@@ -1,5 +1,8 @@
 //! Accepts connections and serves each according to who is calling.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -18,6 +21,8 @@ use crate::{admin, copies, reports};
 
 /// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
 const TAP_BACKLOG: usize = 1024;
+
+const MAX_HOSTS_NAMED: usize = 4096;
 
 #[derive(Clone)]
 pub struct Services {
@@ -45,6 +50,9 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
     let address = socket.peer_addr();
     let (identity, service, link) = match tls.accept(socket).await {
         Ok(accepted) => accepted,
+        Err(error) if error.kind() == std::io::ErrorKind::Unsupported => {
+            return address.into_iter().for_each(|address| warn_of_other_release(address.ip(), &error));
+        }
         Err(error) => return tracing::debug!("turned {address:?} away: {error}"),
     };
     let served = match (&identity, service) {
@@ -68,6 +76,15 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         }
         Err(error) => tracing::debug!("lost a link from {identity}: {error:#}"),
         Ok(()) => {}
+    }
+}
+
+/// Such a peer tries again several times a second, so each host is named once.
+fn warn_of_other_release(host: IpAddr, error: &std::io::Error) {
+    static NAMED: Mutex<BTreeSet<IpAddr>> = Mutex::new(BTreeSet::new());
+    let mut named = NAMED.lock().expect("no panic happens under this lock");
+    if named.len() < MAX_HOSTS_NAMED && named.insert(host) {
+        tracing::warn!("turned {host} away: {error}");
     }
 }
 

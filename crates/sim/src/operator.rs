@@ -1,6 +1,6 @@
 //! The operator, who gives orders and clears up what the cluster cannot decide by itself.
 
-use crosstap_cluster::ledger::{Admin, Command, TapSpec};
+use crosstap_cluster::ledger::{Admin, AdminCommand, Command, TapSpec};
 use crosstap_cluster::settings::SECOND;
 
 use crate::scenario::Kind;
@@ -35,7 +35,12 @@ impl World<'_> {
             self.feeds[tap] += 1;
             self.schedule(SECOND, Event::StartAgent(tap));
         }
-        self.append(&Command::Admin(order));
+        self.give(order);
+    }
+
+    fn give(&mut self, change: Admin) {
+        let sequence = self.raft.ledger.admin_log.next_sequence();
+        self.append(&Command::Admin(AdminCommand { sequence, id: sequence, change }));
     }
 
     pub fn tap_spec(&self, tap: usize) -> TapSpec {
@@ -53,7 +58,7 @@ impl World<'_> {
         let (shards, files) = (status.unreadable_shards, status.unreadable_files);
         if !(shards.is_empty() && files.is_empty()) {
             self.abandoned_before_us = self.raft.ledger.highest_position_us();
-            self.append(&Command::Admin(Admin::Abandon { shards, files }));
+            self.give(Admin::Abandon { shards, files });
         }
     }
 

@@ -110,7 +110,7 @@ impl World<'_> {
         self.figures.log_entries += 1;
         self.figures.log_bytes += crosstap_cluster::wire::encode(command).len() as u64;
         Arc::make_mut(&mut self.raft.ledger).apply(command);
-        if matches!(command, Command::Taps(_) | Command::Admin(_)) {
+        if matches!(command, Command::Taps { .. } | Command::Admin(_)) {
             self.declarations.follow(&self.raft.ledger);
         }
     }

@@ -96,7 +96,7 @@ impl Steward {
         let mut commands = Vec::new();
         if !waivers.is_empty() && now_us >= self.next_waiver_us {
             self.next_waiver_us = now_us + HEARTBEAT_US;
-            commands.push(Command::Taps(waivers));
+            commands.push(Command::Taps { seen_version: ledger.version, changes: waivers });
         }
 
         let fitness = self.assess(ledger, &deaf, now_us - leading_since_us, now_us);

@@ -90,10 +90,18 @@ impl Ledger {
                 .all(|p| !p.holders.contains(&node) || p.holders.iter().filter(stays).count() >= needed)
     }
 
-    pub(super) fn administer(&mut self, admin: &Admin) {
-        if self.objection(admin).is_some() {
+    pub(super) fn administer(&mut self, command: &AdminCommand) {
+        if command.sequence != self.admin_log.next_sequence() {
             return;
         }
+        let objection = self.objection(&command.change);
+        if objection.is_none() {
+            self.carry_out(&command.change);
+        }
+        Arc::make_mut(&mut self.admin_log).record(command.id, objection);
+    }
+
+    fn carry_out(&mut self, admin: &Admin) {
         match admin {
             Admin::AddNode(spec) => self.add_node(spec.clone()),
             Admin::DrainNode(name) => self.set_standing(name, Standing::Draining),
@@ -148,7 +156,7 @@ impl Ledger {
         for spec in specs {
             match self.tap_named(&spec.name) {
                 Some(id) => {
-                    let tap = self.tap_mut(id);
+                    let tap = self.changed_tap_mut(id);
                     (tap.spec, tap.retired) = (spec, false);
                     // Waiting for it from now on keeps taps that are added together from missing each other's start.
                     if tap.is_over(lowest_us) {
@@ -160,6 +168,7 @@ impl Ledger {
                     from_us,
                     until_us: None,
                     declared_version,
+                    changed_version: declared_version,
                     waived_us: 0,
                     broken: false,
                     retired: false,
@@ -174,7 +183,7 @@ impl Ledger {
     fn retire_tap(&mut self, name: &str) {
         let Some(id) = self.tap_named(name) else { return };
         let highest_us = self.highest_position_us();
-        let tap = self.tap_mut(id);
+        let tap = self.changed_tap_mut(id);
         let until_us = tap.until_us.map_or(highest_us, |until_us| until_us.min(highest_us));
         (tap.retired, tap.broken, tap.until_us, tap.waived_us) = (true, false, Some(until_us), until_us);
     }

@@ -16,7 +16,7 @@ impl Ledger {
     pub fn apply(&mut self, command: &Command) {
         self.version += 1;
         match command {
-            Command::Boot { node, nonce } => self.boot(*node, *nonce),
+            Command::Boot { node, epoch, nonce } => self.boot(*node, *epoch, *nonce),
             Command::Commit(commit) => self.commit(commit),
             Command::Published { file, delay_us, late_records } => {
                 if self.member_mut(file.commit.node).outbox.remove(file).is_some() {
@@ -32,8 +32,10 @@ impl Ledger {
                     self.placed_version = self.version;
                 }
             }
-            Command::Taps(changes) => changes.iter().for_each(|&(tap, change)| self.change_tap(tap, change)),
-            Command::Admin(admin) => self.administer(admin),
+            Command::Taps { seen_version, changes } => {
+                changes.iter().for_each(|&(tap, change)| self.change_tap(tap, *seen_version, change))
+            }
+            Command::Admin(command) => self.administer(command),
         }
     }
 
@@ -49,9 +51,17 @@ impl Ledger {
         &mut Arc::make_mut(&mut self.taps)[usize::from(tap)]
     }
 
-    fn boot(&mut self, node: NodeId, nonce: u64) {
+    /// For a change after which earlier proposals about the tap must be void.
+    pub(super) fn changed_tap_mut(&mut self, tap: TapId) -> &mut Tap {
+        let version = self.version;
+        let tap = self.tap_mut(tap);
+        tap.changed_version = version;
+        tap
+    }
+
+    fn boot(&mut self, node: NodeId, epoch: u64, nonce: u64) {
         let member = self.member(node);
-        if member.boot_nonce == nonce || member.standing == Standing::Retired {
+        if member.epoch != epoch || member.boot_nonce == nonce || member.standing == Standing::Retired {
             return;
         }
         self.fence(node);
@@ -144,13 +154,16 @@ impl Ledger {
         }
     }
 
-    fn change_tap(&mut self, id: TapId, change: TapChange) {
+    fn change_tap(&mut self, id: TapId, seen_version: u64, change: TapChange) {
         let tap = &self.taps[usize::from(id)];
+        if tap.changed_version > seen_version {
+            return;
+        }
         match change {
             TapChange::Register { feed, live } => self.register(id, feed, live),
             TapChange::Finish { feed, end } => {
                 if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
-                    let tap = self.tap_mut(id);
+                    let tap = self.changed_tap_mut(id);
                     (tap.until_us, tap.broken) = (Some(end.until_us), end.broken);
                 }
             }
@@ -173,7 +186,7 @@ impl Ledger {
             return;
         }
         let (from_us, version) = (self.new_tap_start_us(), self.version);
-        let tap = self.tap_mut(id);
+        let tap = self.changed_tap_mut(id);
         if tap.broken {
             // It has been missing ever since, so it stays declared and the new feed takes over.
             (tap.until_us, tap.broken) = (None, false);

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
-use super::{Admin, CommitId, Delta, NodeId, Outgoing, PieceId, ShardId, Totals};
+use super::{AdminCommand, CommitId, Delta, NodeId, Outgoing, PieceId, ShardId, Totals};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// Starts a new epoch for a node, which voids its commits in flight.
+    /// Starts a new epoch for a node, which voids its commits in flight, unless `epoch` is out of date.
     Boot {
         node: NodeId,
+        epoch: u64,
         nonce: u64,
     },
     Commit(Commit),
@@ -32,8 +33,12 @@ pub enum Command {
         fence: Vec<NodeId>,
         shards: Vec<Placement>,
     },
-    Taps(Vec<(TapId, TapChange)>),
-    Admin(Admin),
+    /// Each change is void if its tap has changed since the ledger's `seen_version`.
+    Taps {
+        seen_version: u64,
+        changes: Vec<(TapId, TapChange)>,
+    },
+    Admin(AdminCommand),
 }
 
 /// One node's work since its last commit. It is accepted whole or not at all, because its record file

@@ -2,22 +2,28 @@
 //!
 //! It names every stored piece with its checksum and holders, but contains no packet or record.
 //! Commands have no replies. A proposer watches the ledger and repeats its command until the effect
-//! shows, so every command is harmless when it is applied twice or late.
+//! shows, and a copy may arrive at any later time. So each command names the state that it was made for,
+//! and is void once that has changed.
 
 mod admin;
+mod admin_log;
 mod apply;
 mod command;
+mod stored;
 #[cfg(test)]
 mod tests;
+mod v1;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use admin::Admin;
+pub use admin_log::{AdminCommand, AdminLog, AdminOutcome};
 pub use command::{Command, Commit, FeedEnd, Placement, ShardCommit, TapChange};
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+pub use stored::{StoredCommand, StoredLedger};
 
 use crate::settings::Layout;
 
@@ -42,6 +48,7 @@ pub struct Ledger {
     pub totals: Totals,
     /// For each tap that has had gaps, their length summed over all shards.
     pub gaps_us: BTreeMap<TapId, u64>,
+    pub admin_log: Arc<AdminLog>,
 }
 
 /// A node as the operator declares it.
@@ -91,6 +98,8 @@ pub struct Tap {
     pub until_us: Option<u64>,
     /// The ledger version that set `from_us`.
     pub declared_version: u64,
+    /// The ledger version at which it was last declared or retired, or a feed began or ended.
+    pub changed_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap.
     pub waived_us: u64,
     /// Whether its input broke off, so that it counts as missing after `until_us`.
@@ -220,6 +229,7 @@ impl Ledger {
             shards: (0..layout.shards).map(|_| Arc::default()).collect(),
             totals: Totals::default(),
             gaps_us: BTreeMap::new(),
+            admin_log: Arc::default(),
         };
         nodes.into_iter().for_each(|spec| ledger.add_node(spec));
         ledger.add_taps(taps);

@@ -13,12 +13,32 @@ impl Ledger {
             voter: true,
         };
         let mut ledger = Ledger::genesis(layout, vec![node("a"), node("b")], vec![tap()]);
-        ledger.apply(&Command::Taps(vec![(0, TapChange::Register { feed: 1, live: true })]));
+        ledger.change_tap_now(0, TapChange::Register { feed: 1, live: true });
         for (id, &position_us) in (0..).zip(positions_us) {
             let shard = ledger.shard_mut(id);
             (shard.owner, shard.position_us) = (Some(id * 2 / shards), position_us);
         }
         ledger
+    }
+
+    /// Applies the change as one who knows this ledger would propose it, and returns that command.
+    pub(crate) fn change_tap_now(&mut self, tap: TapId, change: TapChange) -> Command {
+        let command = Command::Taps { seen_version: self.version, changes: vec![(tap, change)] };
+        self.apply(&command);
+        command
+    }
+
+    pub(crate) fn administer_now(&mut self, change: Admin) -> AdminCommand {
+        let command = AdminCommand { sequence: self.admin_log.next_sequence(), id: self.version, change };
+        self.apply(&Command::Admin(command.clone()));
+        command
+    }
+
+    #[track_caller]
+    fn assert_ignores(&self, command: Command) {
+        let mut after = self.clone();
+        after.apply(&command);
+        assert_eq!(Ledger { version: self.version, ..after }, *self, "{command:?}");
     }
 }
 
@@ -29,12 +49,86 @@ fn tap() -> TapSpec {
 #[test]
 fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
     let mut ledger = Ledger::sample(&[10 * SECOND, 12 * SECOND]);
-    ledger.apply(&Command::Admin(Admin::RetireTap("t".into())));
+    ledger.administer_now(Admin::RetireTap("t".into()));
     let add = Admin::AddTaps(vec![tap()]);
     assert!(ledger.objection(&add).is_some(), "a shard has yet to reach the tap's end");
 
     ledger.shard_mut(0).position_us = 12 * SECOND;
-    ledger.apply(&Command::Admin(add));
+    ledger.administer_now(add);
     let tap = &ledger.taps[0];
     assert_eq!((tap.retired, tap.from_us, tap.until_us), (false, 12 * SECOND, None));
+}
+
+#[test]
+fn a_copy_of_an_admin_command_does_not_undo_a_later_one() {
+    let mut ledger = Ledger::sample(&[SECOND, SECOND]);
+    let node = ledger.member(1).spec.clone();
+    let moved = NodeSpec { address: "elsewhere".into(), ..node.clone() };
+    let pairs = [
+        (Admin::RetireTap("t".into()), Admin::AddTaps(vec![tap()])),
+        (Admin::AddTaps(vec![tap()]), Admin::RetireTap("t".into())),
+        (Admin::DrainNode("b".into()), Admin::AddNode(node.clone())),
+        (Admin::AddNode(node.clone()), Admin::DrainNode("b".into())),
+        (Admin::AddNode(node), Admin::AddNode(moved)),
+    ];
+    for (first, second) in pairs {
+        let commands = [ledger.administer_now(first), ledger.administer_now(second)];
+        assert!(commands.iter().all(|command| ledger.admin_log.outcome(command) == Some(AdminOutcome::Done)));
+        commands.into_iter().for_each(|command| ledger.assert_ignores(Command::Admin(command)));
+    }
+}
+
+#[test]
+fn a_refused_admin_command_stays_refused() {
+    let mut ledger = Ledger::sample(&[0, 0]);
+    let early = ledger.administer_now(Admin::RetireTap("u".into()));
+    ledger.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
+    assert_eq!(ledger.admin_log.outcome(&early), Some(AdminOutcome::Refused("there is no tap u".into())));
+    ledger.assert_ignores(Command::Admin(early));
+}
+
+#[test]
+fn the_sender_of_an_overtaken_admin_command_can_tell_until_the_log_forgets() {
+    let mut ledger = Ledger::sample(&[0, 0]);
+    let slow = AdminCommand { sequence: 0, id: u64::MAX, change: Admin::RetireTap("t".into()) };
+    assert_eq!(ledger.admin_log.outcome(&slow), None);
+    ledger.administer_now(Admin::AddTaps(vec![tap()]));
+    assert_eq!(ledger.admin_log.outcome(&slow), Some(AdminOutcome::Overtaken { next_sequence: 1 }));
+    ledger.assert_ignores(Command::Admin(slow.clone()));
+
+    (0..5000).for_each(|_| drop(ledger.administer_now(Admin::AddTaps(vec![tap()]))));
+    assert_eq!(ledger.admin_log.outcome(&slow), Some(AdminOutcome::Forgotten));
+    ledger.assert_ignores(Command::Admin(slow));
+    assert!(crate::wire::encode(&ledger).len() < 1000);
+}
+
+#[test]
+fn a_copy_of_an_earlier_boot_does_not_fence_the_running_node() {
+    let mut ledger = Ledger::sample(&[0, 0]);
+    let first = Command::Boot { node: 0, epoch: 0, nonce: 11 };
+    ledger.apply(&first);
+    ledger.apply(&Command::Boot { node: 0, epoch: 1, nonce: 22 });
+    assert_eq!(ledger.member(0).boot_nonce, 22);
+    ledger.assert_ignores(first);
+}
+
+#[test]
+fn a_delayed_registration_does_not_oust_a_later_agent() {
+    let register = |feed| TapChange::Register { feed, live: true };
+    let mut ledger = Ledger::sample(&[0, 0]);
+    let never_applied = ledger.clone().change_tap_now(0, register(2));
+    let applied = ledger.change_tap_now(0, register(3));
+    (4..20).for_each(|feed| drop(ledger.change_tap_now(0, register(feed))));
+    assert_eq!(ledger.taps[0].feed.map(|feed| feed.id), Some(19));
+    ledger.assert_ignores(never_applied);
+    ledger.assert_ignores(applied);
+}
+
+#[test]
+fn a_copy_of_a_waiver_does_not_outlive_the_taps_retirement() {
+    let mut ledger = Ledger::sample(&[SECOND, SECOND]);
+    let waiver = ledger.change_tap_now(0, TapChange::Waive { before_us: 9 * SECOND });
+    ledger.administer_now(Admin::RetireTap("t".into()));
+    ledger.administer_now(Admin::AddTaps(vec![tap()]));
+    ledger.assert_ignores(waiver);
 }

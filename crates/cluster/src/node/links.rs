@@ -125,7 +125,10 @@ impl Links {
             Review { shards, credit, leads, nodes: &self.nodes, nodes_changed, changes: Vec::new() };
         self.links.retain(|&id, link| link.review(cx, id, &mut review));
         if !review.changes.is_empty() {
-            cx.emit(Output::Propose(Command::Taps(review.changes)));
+            cx.emit(Output::Propose(Command::Taps {
+                seen_version: cx.ledger.version,
+                changes: review.changes,
+            }));
         }
     }
 

@@ -190,7 +190,8 @@ impl Node {
         let (now_us, cx) = (self.cx.now_us, &mut self.cx);
         if self.epoch.is_none() && now_us >= self.next_boot_us && self.leader.is_some() {
             self.next_boot_us = now_us + RETRY_US;
-            cx.emit(Output::Propose(Command::Boot { node: cx.me, nonce: self.nonce }));
+            let epoch = cx.ledger.member(cx.me).epoch;
+            cx.emit(Output::Propose(Command::Boot { node: cx.me, epoch, nonce: self.nonce }));
         }
         self.fetcher.tick(cx);
         if self.epoch.is_some() {

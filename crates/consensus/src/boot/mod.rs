@@ -95,11 +95,13 @@ pub struct Boot<'a, M: Machine> {
     force_vote: bool,
     began: Instant,
     rounds: usize,
+    /// The peers that spoke another version of the protocol when they were last asked.
+    other_release: BTreeSet<Name>,
 }
 
 impl<'a, M: Machine> Boot<'a, M> {
     pub fn new(local: &'a Local<M>, force_vote: bool) -> Self {
-        Self { local, force_vote, began: Instant::now(), rounds: 0 }
+        Self { local, force_vote, began: Instant::now(), rounds: 0, other_release: BTreeSet::new() }
     }
 
     /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
@@ -148,6 +150,12 @@ impl<'a, M: Machine> Boot<'a, M> {
 
     /// Why this node waits, in words for the operator.
     fn explain(&self, obstacle: Obstacle, poll: &Poll) -> String {
+        if !self.other_release.is_empty() {
+            let names = list(&Vec::from_iter(self.other_release.iter().cloned()));
+            return format!(
+                "another release of crosstap runs on {names}; stop it and install the same on all nodes"
+            );
+        }
         match obstacle {
             Obstacle::NoCluster => match &self.missing_consent(poll)[..] {
                 [] => "the cluster is about to be founded".into(),
@@ -206,7 +214,15 @@ impl<'a, M: Machine> Boot<'a, M> {
                     });
                 }
             }
-            match answers.next().await {
+            let answer = answers.next().await;
+            match &answer {
+                Some((Err(error), name)) if error.kind() == io::ErrorKind::Unsupported => {
+                    self.other_release.insert(name.clone());
+                }
+                Some((_, name)) => _ = self.other_release.remove(name),
+                None => {}
+            }
+            match answer {
                 Some((Ok(Response::Report(report)), name)) => {
                     if own_cluster.zip(report.cluster).is_some_and(|(own, theirs)| own != theirs) {
                         poll.met_another_cluster = true;

@@ -4,13 +4,20 @@
 //! CRC-32 of those eight bytes, all little-endian) and a body. The first body is the format's name and
 //! version. Every later one is a list of [`Record`]s in postcard, written with one `fsync`. A file is
 //! renamed into place with its first two frames, so only a later frame, and only the last, can be torn.
+//!
+//! Version 1 did not say which release's rules a command or a snapshot follows. It is upgraded in memory as it is
+//! read, and the first write then replaces the file as a whole, so a crash leaves one version or the other.
 
 use std::io;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
 
 use super::image::{Image, Record};
 use crate::types::{decode, encode};
 
-const FORMAT: &[u8] = b"crosstap raft log, version 1";
+const FORMAT: &[u8] = b"crosstap raft log, version 2";
+const FORMAT_1: &[u8] = b"crosstap raft log, version 1";
 const HEADER_BYTES: usize = 12;
 
 pub struct Loaded {
@@ -30,20 +37,37 @@ pub fn batch(records: &[Record]) -> io::Result<Vec<u8>> {
 
 pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
     let mut image = Image::default();
-    let mut frames = 0;
+    let (mut frames, mut is_version_1) = (0, false);
     while let Some((body, rest)) = split_frame(bytes) {
         if frames > 0 {
             decode::<Vec<Record>>(body)?.into_iter().for_each(|record| image.apply(record));
+        } else if body == FORMAT_1 {
+            is_version_1 = true;
         } else if body != FORMAT {
             let [found, known] = [body, FORMAT].map(String::from_utf8_lossy);
-            let message = format!("this is {found:?}, and this release reads only {known:?}");
+            let message =
+                format!("this is {found:?}, and this release reads only up to {known:?}; use a later one");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         frames += 1;
         bytes = rest;
     }
+    if is_version_1 {
+        upgrade(&mut image);
+    }
     let damaged = frames < 2 || (1..bytes.len()).any(|at| split_frame(&bytes[at..]).is_some());
     Ok(Loaded { image, damaged })
+}
+
+/// Makes each command and the snapshot the first variant of an enum, as [`Machine`](crate::Machine) describes.
+fn upgrade(image: &mut Image) {
+    let commands = image.entries.values_mut().filter_map(|entry| match &mut entry.payload {
+        EntryPayload::Normal(command) => Some(&mut command.0),
+        _ => None,
+    });
+    for bytes in commands.chain(image.snapshot.as_mut().map(|(_, data)| &mut data.state)) {
+        *bytes = Bytes::from([&[0], &bytes[..]].concat());
+    }
 }
 
 fn frame(body: &[u8]) -> io::Result<Vec<u8>> {

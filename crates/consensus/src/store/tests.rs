@@ -5,7 +5,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::machine::StateMachine;
-use crate::types::{Command, Name};
+use crate::types::{Command, Name, SnapshotData};
 use crate::{Machine, Peer};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,18 +87,46 @@ fn a_flipped_bit_ends_the_log_and_before_the_last_frame_is_known_as_damage() {
     }
 }
 
+fn first_frame(version: u32) -> Vec<u8> {
+    let body = format!("crosstap raft log, version {version}").into_bytes();
+    let header = [(body.len() as u32).to_le_bytes(), crc32fast::hash(&body).to_le_bytes()].concat();
+    [&header, &crc32fast::hash(&header).to_le_bytes()[..], &body].concat()
+}
+
+#[tokio::test]
+async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
+    let snapshot =
+        Record::Snapshot(Default::default(), SnapshotData { cluster: 9, state: vec![8; 5].into() });
+    let frames = [vec![snapshot, append(0..2), Record::Committed(Some(log_id(0)))], vec![append(2..3)]];
+    let old =
+        [first_frame(1), format::batch(&frames[0]).unwrap(), format::batch(&frames[1]).unwrap()].concat();
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("raft.log");
+    std::fs::write(&path, &old).unwrap();
+    // What a crash before the rename leaves.
+    std::fs::write(dir.path().join("raft.log.new"), &first_frame(2)[..30]).unwrap();
+
+    for (writes, version) in [(false, 1), (true, 2), (true, 2)] {
+        let store = Store::open(dir.path()).unwrap();
+        let image = store.image().clone();
+        assert!(!store.damaged && image.committed == Some(log_id(0)));
+        assert_eq!(image.snapshot.unwrap().1.state[..], [0, 8, 8, 8, 8, 8]);
+        let is_marked = |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0 == [&[0], &[7; 20][..]].concat());
+        assert_eq!(image.entries.values().filter(is_marked).count(), 3);
+        if writes {
+            store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+        }
+        store.close().await;
+        assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(version)));
+    }
+}
+
 #[test]
 fn an_unknown_version_is_refused() {
-    let body = b"crosstap raft log, version 2";
-    let header = [(body.len() as u32).to_le_bytes(), crc32fast::hash(body).to_le_bytes()].concat();
     let dir = TempDir::new().unwrap();
-    std::fs::write(
-        dir.path().join("raft.log"),
-        [&header, &crc32fast::hash(&header).to_le_bytes()[..], body].concat(),
-    )
-    .unwrap();
+    std::fs::write(dir.path().join("raft.log"), first_frame(3)).unwrap();
     let message = Store::open(dir.path()).err().unwrap().to_string();
-    assert!(message.contains("raft.log") && message.contains("version 2"), "{message}");
+    assert!(message.contains("raft.log") && message.contains("version 3"), "{message}");
 }
 
 #[tokio::test]

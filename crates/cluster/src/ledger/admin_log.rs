@@ -1,0 +1,67 @@
+//! Makes each of the operator's changes apply once, and remembers how the latest ones ended.
+//!
+//! Changes are numbered. A request names the number that its sender found to be next, and only the first request to
+//! arrive with that number counts. So a copy of it is void for ever, and one counter is all that this takes.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use super::Admin;
+
+/// A sender that has been away for more changes than this cannot learn how its own ended.
+const OUTCOMES_KEPT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdminCommand {
+    /// [`AdminLog::next_sequence`], as the sender last saw it.
+    pub sequence: u64,
+    /// Random. It tells apart two senders that chose the same sequence number.
+    pub id: u64,
+    pub change: Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminOutcome {
+    Done,
+    /// The change is not allowed, for this reason.
+    Refused(String),
+    /// Another change took its sequence number. It had no effect, and may be sent again with this one.
+    Overtaken {
+        next_sequence: u64,
+    },
+    /// It can no longer take effect, but whether it did is not known.
+    Forgotten,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AdminLog {
+    next_sequence: u64,
+    /// The latest commands' ids, each with the reason if it was refused. The newest is first.
+    latest: VecDeque<(u64, Option<String>)>,
+}
+
+impl AdminLog {
+    pub fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    /// `None` while the command may yet be applied.
+    pub fn outcome(&self, command: &AdminCommand) -> Option<AdminOutcome> {
+        let age = self.next_sequence.checked_sub(command.sequence)?.checked_sub(1)?;
+        Some(match self.latest.get(age as usize) {
+            None => AdminOutcome::Forgotten,
+            Some((id, _)) if *id != command.id => {
+                AdminOutcome::Overtaken { next_sequence: self.next_sequence }
+            }
+            Some((_, objection)) => objection.clone().map_or(AdminOutcome::Done, AdminOutcome::Refused),
+        })
+    }
+
+    /// A refusal uses up its number too, or a copy could succeed after the operator was told that it failed.
+    pub(super) fn record(&mut self, id: u64, objection: Option<String>) {
+        self.next_sequence += 1;
+        self.latest.push_front((id, objection));
+        self.latest.truncate(OUTCOMES_KEPT);
+    }
+}

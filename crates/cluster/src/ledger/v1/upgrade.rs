@@ -1,0 +1,87 @@
+//! From version 1's ledger to today's. A field that is new gets its first value here.
+//!
+//! Every replica must compute the same, so a value may follow from the old ledger, but never from a node's
+//! configuration or clock.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::{ledger, settings};
+
+impl Ledger {
+    pub fn upgrade(&self) -> ledger::Ledger {
+        let Layout { shards, step_us, idle_timeout_us, max_skew_us } = self.layout;
+        ledger::Ledger {
+            layout: settings::Layout { shards, step_us, idle_timeout_us, max_skew_us },
+            version: self.version,
+            placed_version: self.placed_version,
+            members: self.members.iter().map(|member| Arc::new(member.upgrade())).collect(),
+            taps: Arc::new(self.taps.iter().map(Tap::upgrade).collect()),
+            shards: self.shards.iter().map(|shard| Arc::new(shard.upgrade())).collect(),
+            totals: self.totals.upgrade(),
+            gaps_us: self.gaps_us.clone(),
+            admin_log: Arc::default(),
+        }
+    }
+}
+
+impl Member {
+    fn upgrade(&self) -> ledger::Member {
+        let Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox } = self.clone();
+        let outbox = outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade()))).collect();
+        ledger::Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox }
+    }
+}
+
+impl Outgoing {
+    fn upgrade(self) -> ledger::Outgoing {
+        ledger::Outgoing { piece: self.piece, path: self.path, last_seen: self.last_seen }
+    }
+}
+
+impl Tap {
+    fn upgrade(&self) -> ledger::Tap {
+        ledger::Tap {
+            spec: self.spec.clone(),
+            from_us: self.from_us,
+            until_us: self.until_us,
+            declared_version: self.declared_version,
+            changed_version: self.declared_version,
+            waived_us: self.waived_us,
+            broken: self.broken,
+            retired: self.retired,
+            feed: self.feed,
+            incarnation: self.incarnation,
+            fenced: self.fenced.clone(),
+        }
+    }
+}
+
+impl Shard {
+    fn upgrade(&self) -> ledger::Shard {
+        let Shard { owner, epoch, standby, moving_to, position_us, chain } = self.clone();
+        let chain = chain.into_iter().map(Delta::upgrade).collect();
+        ledger::Shard { owner, epoch, standby, moving_to, position_us, chain }
+    }
+}
+
+impl Delta {
+    fn upgrade(self) -> ledger::Delta {
+        let Delta { piece, position_us, open_connections } = self;
+        ledger::Delta { piece, position_us, open_connections }
+    }
+}
+
+impl Totals {
+    fn upgrade(self) -> ledger::Totals {
+        ledger::Totals {
+            packets: self.packets,
+            records: self.records,
+            partial_records: self.partial_records,
+            evicted_records: self.evicted_records,
+            late_records: self.late_records,
+            worst_delay_us: self.worst_delay_us,
+            committed_bytes: self.committed_bytes,
+        }
+    }
+}
