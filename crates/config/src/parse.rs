@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use crosstap_timing::{MAX_LAG_MARGIN_US, MIN_FAILURE_TIMEOUT_US};
 use humantime::format_duration;
 use serde::Deserialize;
 use toml::Spanned;
@@ -113,7 +114,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
             "failure-timeout",
             &file.failure_timeout,
             default.failure_timeout,
-            ms(100)..=s(600),
+            Duration::from_micros(MIN_FAILURE_TIMEOUT_US)..=s(600),
         )?,
         sink: match &file.sink {
             Some(sink) => self::sink(sink, &dir)?,
@@ -134,9 +135,9 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
         Setting { key: "idle-timeout", written: &file.idle_timeout, value: config.idle_timeout };
     let max_lag = Setting { key: "max-lag", written: &file.max_lag, value: config.max_lag };
     let max_skew = Setting { key: "max-skew", written: &file.max_skew, value: config.max_skew };
-    shorter(batch, max_lag, "every tap would count as late")?;
-    shorter(max_skew, max_lag, "a tap with a slow clock would count as late")?;
-    shorter(max_skew, idle_timeout, "skew would split connections")?;
+    shorter(batch, MAX_LAG_MARGIN_US, max_lag, "every tap would count as late")?;
+    shorter(max_skew, 0, max_lag, "a tap with a slow clock would count as late")?;
+    shorter(max_skew, 0, idle_timeout, "skew would split connections")?;
     Ok(config)
 }
 
@@ -197,15 +198,17 @@ struct Setting<'a> {
     value: Duration,
 }
 
-fn shorter(short: Setting, long: Setting, otherwise: &str) -> Result<(), Fault> {
-    if short.value < long.value {
+fn shorter(short: Setting, margin_us: u64, long: Setting, otherwise: &str) -> Result<(), Fault> {
+    let margin = Duration::from_micros(margin_us);
+    if short.value + margin < long.value {
         return Ok(());
     }
+    let by = if margin.is_zero() { String::new() } else { format!(" by over {}", format_duration(margin)) };
     let [short_text, long_text] =
         [short, long].map(|Setting { key, value, .. }| format!("{key} ({})", format_duration(value)));
     Err(Fault {
         offset: short.written.as_ref().or(long.written.as_ref()).map(|value| value.span().start),
-        message: format!("{short_text} must be shorter than {long_text}, or {otherwise}"),
+        message: format!("{short_text} must be shorter than {long_text}{by}, or {otherwise}"),
     })
 }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crosstap_net::Tls;
+use crosstap_timing::{ELECTION_MAX_US, ELECTION_MIN_US, MILLISECOND, RAFT_HEARTBEAT_US};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
@@ -17,10 +18,9 @@ use crate::store::Store;
 use crate::types::{Name, Raft};
 use crate::{Error, Machine, Peer, Standing, membership};
 
-const HEARTBEAT_MS: u64 = 100;
-/// A follower campaigns after silence of the longer time (the leader's lease) plus a time between the two.
-const ELECTION_MIN_MS: u64 = 250;
-const ELECTION_MAX_MS: u64 = 550;
+const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT_US / MILLISECOND;
+const ELECTION_MIN_MS: u64 = ELECTION_MIN_US / MILLISECOND;
+const ELECTION_MAX_MS: u64 = ELECTION_MAX_US / MILLISECOND;
 /// After this much silence, every follower has begun to look for another leader.
 const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);

@@ -17,7 +17,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time for a retired node to learn of it, and for a new voter to catch up before the old one leaves.
 const GRACE: Duration = Duration::from_secs(2);
 /// A peer is in step if it answered this recently and lacks at most this many entries.
-const IN_STEP_SILENCE: Duration = Duration::from_millis(600);
+const IN_STEP_SILENCE: Duration = Duration::from_micros(crosstap_timing::ELECTION_MAX_US);
 const IN_STEP_ENTRIES: u64 = 100;
 
 pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>>) -> Infallible {

@@ -12,8 +12,7 @@ use crate::types::{self, Command};
 use crate::{Error, Machine};
 
 const MAX_COMMAND_BYTES: usize = 16 << 20;
-/// Long enough for two elections.
-const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 pub fn encode(command: &impl Serialize) -> Result<Command, Error> {

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use crate::handle::{Event, Handle};
 
 const MAX_REPORT_BYTES: usize = 16 << 20;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
 
 pub async fn serve(from: &str, link: Link, node: &Handle) -> anyhow::Result<()> {
     let (mut reader, _writer) = link.split();

@@ -72,6 +72,8 @@ fn a_fault_is_named_with_its_line() {
         ("batch = '0s'", "batch: 0s is not from 1ms to 10s"),
         ("batch = '1000001ns'", "whole number of microseconds"),
         ("max-lag = '100ms'", "batch (250ms) must be shorter than max-lag (100ms)"),
+        ("max-lag = '600ms'", "shorter than max-lag (600ms) by over 500ms"),
+        ("failure-timeout = '100ms'", "failure-timeout: 100ms is not from 400ms to 10m"),
         ("idle-timeout = '100ms'", "max-skew (250ms) must be shorter than idle-timeout"),
         ("shards = 70000", "shards: 70000 is not from 1"),
         ("memory = '24'", "less than 32.0 MiB"),

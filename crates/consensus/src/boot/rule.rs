@@ -12,11 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::{ClusterId, LogId, Membership, Name, Vote};
 
-/// A candidate counts only the votes that arrive this soon after it first asked for one.
-pub const CAMPAIGN_LIMIT: Duration = Duration::from_millis(1500);
-/// This long after a boot, every campaign that the node voted in before it is over.
-pub const QUARANTINE: Duration = Duration::from_millis(2000);
-const _: () = assert!(QUARANTINE.as_millis() * 4 > CAMPAIGN_LIMIT.as_millis() * 5, "allow for clocks' rates");
+pub const CAMPAIGN_LIMIT: Duration = Duration::from_micros(crosstap_timing::CAMPAIGN_LIMIT_US);
+pub const QUARANTINE: Duration = Duration::from_micros(crosstap_timing::QUARANTINE_US);
 
 /// What a node holds at the moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,0 +1,106 @@
+//! The time constants that depend on each other, in microseconds. Each relation between them is asserted at
+//! compile time, with its reason. A constant that stands alone stays beside its use.
+
+pub const MILLISECOND: u64 = 1_000;
+pub const SECOND: u64 = 1_000_000;
+
+/// The longest round trip between two machines at which a cluster has to form and run.
+pub const ROUND_TRIP_US: u64 = 300 * MILLISECOND;
+
+// Links
+
+/// Connecting takes a round trip each for TCP, TLS and the node's verdict.
+pub const HANDSHAKE_ROUND_TRIPS: u64 = 3;
+/// How long a caller waits for a new link and a first answer on it, before it tries afresh.
+pub const NEW_LINK_US: u64 = 1500 * MILLISECOND;
+/// A link ends when its other end has been silent for this long.
+pub const LINK_TIMEOUT_US: u64 = 5 * SECOND;
+
+const _: () = assert!(NEW_LINK_US > (HANDSHAKE_ROUND_TRIPS + 1) * ROUND_TRIP_US, "or no first call succeeds");
+
+// Raft
+
+pub const RAFT_HEARTBEAT_US: u64 = 100 * MILLISECOND;
+/// A follower campaigns after silence of the longer time (the leader's lease) plus a time between the two.
+pub const ELECTION_MIN_US: u64 = 400 * MILLISECOND;
+pub const ELECTION_MAX_US: u64 = 800 * MILLISECOND;
+/// How long a call waits on an old link before it tries a new one as well.
+pub const OLD_LINK_US: u64 = 500 * MILLISECOND;
+/// A candidate counts only the votes that arrive this soon after it first asked for one.
+pub const CAMPAIGN_LIMIT_US: u64 = 1500 * MILLISECOND;
+/// This long after a boot, every campaign that the node voted in before it is over.
+pub const QUARANTINE_US: u64 = 2 * SECOND;
+/// How long a proposal looks for a leader that takes it.
+pub const PROPOSAL_US: u64 = 5 * SECOND;
+
+const _: () = {
+    assert!(ELECTION_MIN_US > ROUND_TRIP_US, "or a candidate starts over before its votes are in");
+    assert!(
+        ELECTION_MAX_US > 2 * ROUND_TRIP_US + RAFT_HEARTBEAT_US,
+        "the lease runs from when the last answered heartbeat was sent, and one is sent after the other"
+    );
+    assert!(OLD_LINK_US > ROUND_TRIP_US, "or every call throws away the links that work");
+    assert!(CAMPAIGN_LIMIT_US >= NEW_LINK_US, "a vote may have to be asked for on a new link");
+    assert!(4 * QUARANTINE_US > 5 * CAMPAIGN_LIMIT_US, "the two are measured by clocks whose rates differ");
+    assert!(PROPOSAL_US > 3 * ELECTION_MAX_US + NEW_LINK_US, "it must outlast a lease and two elections");
+};
+
+// Nodes
+
+/// How often a node's logic looks at the clock.
+pub const TICK_US: u64 = 50 * MILLISECOND;
+/// How often taps tell nodes, and nodes tell voters and taps, that they are alive.
+pub const HEARTBEAT_US: u64 = 250 * MILLISECOND;
+/// The least `failure-timeout`. A report leaves at the first tick after it is due, and may be held up on its way.
+pub const MIN_FAILURE_TIMEOUT_US: u64 = HEARTBEAT_US + TICK_US + 100 * MILLISECOND;
+pub const DEFAULT_FAILURE_TIMEOUT_US: u64 = 1500 * MILLISECOND;
+pub const DEFAULT_COMMIT_INTERVAL_US: u64 = 2 * SECOND;
+
+const _: () = assert!(
+    DEFAULT_FAILURE_TIMEOUT_US > MIN_FAILURE_TIMEOUT_US + 2 * ROUND_TRIP_US,
+    "a report that TCP has to send again must not get a node fenced"
+);
+
+// Taps
+
+/// A tap that a node has not heard for this long is silent.
+pub const SILENT_US: u64 = 3 * HEARTBEAT_US;
+/// A running agent has a link to a node again within this time of the way being clear.
+pub const RECONNECT_US: u64 = 3 * SECOND;
+/// A link that closes within this time of a heartbeat was closed by the agent's end, and did not time out.
+pub const LAST_WORD_US: u64 = 3 * SECOND;
+/// By how much `max-lag` must exceed `batch`. A healthy tap's watermark is a batch old when it moves, and
+/// nodes learn of that with a heartbeat and judge it with their next report.
+pub const MAX_LAG_MARGIN_US: u64 = 2 * HEARTBEAT_US;
+pub const DEFAULT_MAX_LAG_US: u64 = 30 * SECOND;
+/// By how much a tap's default buffer outlasts `max-lag`.
+pub const BUFFER_MARGIN_US: u64 = 20 * SECOND;
+
+const _: () = {
+    assert!(RECONNECT_US > NEW_LINK_US + SILENT_US, "or a tap is blamed while it connects");
+    assert!(LAST_WORD_US + 2 * SILENT_US < LINK_TIMEOUT_US, "or a cut link passes for a dead agent");
+    assert!(
+        DEFAULT_MAX_LAG_US > LINK_TIMEOUT_US + RECONNECT_US,
+        "replacing a dead link must cost no packets"
+    );
+    assert!(
+        BUFFER_MARGIN_US > RECONNECT_US + FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US,
+        "a tap also holds what was not committed when the wait began, and until a commit after its end"
+    );
+};
+
+// The deadline
+
+pub const DEFAULT_IDLE_TIMEOUT_US: u64 = 18 * SECOND;
+/// How long after its idle timeout a record is late.
+pub const EXPORT_ALLOWANCE_US: u64 = 12 * SECOND;
+/// From the leader's death until its shards run elsewhere, with a split vote on the way.
+const FAILOVER_US: u64 = 3 * ELECTION_MAX_US + DEFAULT_FAILURE_TIMEOUT_US;
+
+const _: () = {
+    assert!(DEFAULT_IDLE_TIMEOUT_US + EXPORT_ALLOWANCE_US == 30 * SECOND, "the promised deadline");
+    assert!(
+        RECONNECT_US + FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US < EXPORT_ALLOWANCE_US,
+        "records are on time although an agent dies, and then the leader in the middle of a commit"
+    );
+};
