@@ -20,7 +20,6 @@ impl<'a> CopyRule<'a> {
     }
 
     /// The rule as it will be once `leaving` is retired.
-    #[allow(dead_code)]
     pub fn without(ledger: &'a Ledger, leaving: NodeId) -> CopyRule<'a> {
         let disks = ledger.nodes().filter(|&(node, _)| node != leaving).take(2).count();
         CopyRule { disks, ..CopyRule::among(ledger, |node| node != leaving) }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{PieceId, Standing};
+use crosstap_cluster::ledger::{Command, PieceId, Standing};
 use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
 use crosstap_cluster::owner::{Job, Worker};
 use crosstap_cluster::settings::{MILLISECOND, SECOND};
@@ -178,7 +178,12 @@ impl World<'_> {
                     }
                 }
             }
-            Output::Propose(command) => self.propose(node, command),
+            Output::Propose(command) => {
+                if let (Command::Commit(commit), Some(process)) = (&command, &self.hosts[node].process) {
+                    crate::copies::assert_two_sites(process.node.ledger(), commit);
+                }
+                self.propose(node, command)
+            }
             Output::Store { request, node: to, blobs } => {
                 let call = call(request, to);
                 let delay_us = self.hosts[call.to.node].disk.delay_us

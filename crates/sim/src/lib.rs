@@ -5,6 +5,7 @@
 
 mod agent;
 mod check;
+mod copies;
 mod faults;
 mod host;
 mod network;

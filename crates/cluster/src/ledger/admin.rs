@@ -6,6 +6,7 @@ use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
 use super::*;
+use crate::copy_rule::{CopyRule, holders_where};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Admin {
@@ -81,13 +82,11 @@ impl Ledger {
 
     /// Whether a node can be switched off with no piece left short of copies.
     pub fn is_drained(&self, node: NodeId) -> bool {
-        let needed = self.nodes().filter(|&(other, _)| other != node).take(2).count();
-        let stays = |&&holder: &&NodeId| holder != node && self.member(holder).standing == Standing::Active;
+        let rule = CopyRule::without(self, node);
+        let stays = |holder: NodeId| holder != node && self.member(holder).standing == Standing::Active;
         self.member(node).standing == Standing::Draining
             && self.shards.iter().all(|shard| shard.owner != Some(node))
-            && self
-                .pieces()
-                .all(|p| !p.holders.contains(&node) || p.holders.iter().filter(stays).count() >= needed)
+            && self.pieces().all(|p| !p.holders.contains(&node) || rule.is_met(&holders_where(p, stays)))
     }
 
     pub(super) fn administer(&mut self, command: &AdminCommand) {

@@ -291,11 +291,6 @@ impl Ledger {
             && self.outbox().next().is_none()
     }
 
-    /// On how many disks a piece must be before it is committed.
-    pub fn copies_needed(&self) -> usize {
-        self.nodes().take(2).count()
-    }
-
     pub fn outbox(&self) -> impl Iterator<Item = &Outgoing> {
         self.members.iter().flat_map(|member| member.outbox.values().map(|file| &**file))
     }

@@ -1,0 +1,22 @@
+//! Checks, as each commit is proposed, that the loss of a site could not take both copies of a piece.
+
+use std::collections::BTreeSet;
+
+use crosstap_cluster::ledger::{Commit, Ledger, Member, Standing};
+
+/// `ledger` is the proposer's. A commit during which nodes came or went is left to repair.
+pub fn assert_two_sites(ledger: &Ledger, commit: &Commit) {
+    let sites = |test: fn(&Member) -> bool| {
+        let members =
+            ledger.members.iter().filter(|member| member.standing == Standing::Active && test(member));
+        members.map(|member| &member.spec.site).collect::<BTreeSet<_>>().len()
+    };
+    if sites(|_| true) < 3 || sites(|member| member.up) < 2 || ledger.placed_version > commit.ledger_version {
+        return;
+    }
+    let deltas = commit.shards.iter().map(|shard| &shard.delta.piece);
+    for piece in deltas.chain(commit.files.iter().map(|file| &file.piece)) {
+        let sites: BTreeSet<_> = piece.holders.iter().map(|&node| &ledger.member(node).spec.site).collect();
+        assert!(sites.len() >= 2, "all copies of {piece:?} are in one site");
+    }
+}
