@@ -157,7 +157,13 @@ impl Worker {
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Budget { shard_bytes } => {
                 self.shard_budget_bytes = shard_bytes;
-                self.shards.values_mut().for_each(|shard| shard.tracker.set_budget(shard_bytes));
+                self.shards
+                    .keys()
+                    .copied()
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|id| self.apply_budget(id));
+                self.report_progress();
             }
             Job::Load { shard, position_us, deltas } => {
                 let accounts = self.load(shard, position_us, &deltas);
@@ -249,14 +255,21 @@ impl Worker {
 
     fn load(&mut self, id: ShardId, position_us: u64, deltas: &[Bytes]) -> Result<Vec<Account>, String> {
         let mut shard = Box::new(Shard::load(self.layout, self.hash_key, position_us, deltas)?);
-        shard.tracker.set_budget(self.shard_budget_bytes);
         shard.coverage.grow(self.taps.len(), position_us);
         if shard.is_ready(&self.taps) {
             self.ready.insert((position_us, id));
         }
         let accounts = shard.coverage.accounts(position_us);
         self.shards.insert(id, shard);
+        self.apply_budget(id);
         Ok(accounts)
+    }
+
+    fn apply_budget(&mut self, id: ShardId) {
+        let shard = self.shards.get_mut(&id).expect("the shard is loaded");
+        self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
+        shard.set_budget(self.shard_budget_bytes, &mut self.exporter, &mut self.tally);
+        self.delta_bytes += shard.tracker.delta_bytes_estimate();
     }
 
     fn cut(&mut self, commit: CommitId, release: &[ShardId]) {

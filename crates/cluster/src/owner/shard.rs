@@ -113,10 +113,7 @@ impl Shard {
             self.tracker.declare_gap(tap, gap);
         });
         tally.totals.packets += next.as_ref().map_or(0, |(_, step)| step.packets);
-        let out = &mut |record: &Record| {
-            tally.count(record);
-            exporter.push(record);
-        };
+        let out = &mut export(exporter, tally);
 
         let mut analysed_us = self.position_us;
         if let Some((step_us, mut step)) = next {
@@ -140,6 +137,17 @@ impl Shard {
         self.position_us = to_us;
     }
 
+    /// Evicts at once what no longer fits. Waiting for the next step would leave the shards that a node takes
+    /// over no room to load in.
+    pub fn set_budget(&mut self, bytes: usize, exporter: &mut Exporter, tally: &mut Tally) {
+        self.tracker.set_budget(bytes);
+        if self.tracker.memory_bytes() > bytes {
+            let records = tally.totals.records;
+            self.tracker.advance(self.position_us, &mut export(exporter, tally));
+            self.changed |= tally.totals.records > records;
+        }
+    }
+
     pub fn open_connections(&self) -> u64 {
         let stats = self.tracker.stats();
         stats.half_open + stats.established
@@ -154,5 +162,13 @@ impl Shard {
         self.tracker.take_delta(&mut delta);
         self.changed = false;
         (delta.into(), accounts)
+    }
+}
+
+#[inline]
+fn export(exporter: &mut Exporter, tally: &mut Tally) -> impl FnMut(&Record) {
+    |record| {
+        tally.count(record);
+        exporter.push(record);
     }
 }
