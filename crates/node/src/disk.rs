@@ -1,36 +1,41 @@
-//! The store for async callers, on a bounded number of threads.
+//! The store for async callers, on a fixed number of threads.
 //!
 //! A failover asks for thousands of pieces at once, and each thread has a stack and a heap of its own.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, mpsc};
 
 use crosstap_cluster::blob::Blob;
 use crosstap_cluster::ledger::PieceId;
 use crosstap_cluster::node::BundleId;
-use crosstap_export::off_thread;
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 
 use crate::store::Store;
 
 const READS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 4;
 
-/// Each kind of work has its own queue, so that loading shards cannot hold up a commit.
+type Queue = mpsc::Sender<Box<dyn FnOnce() + Send>>;
+
+/// Each kind of work has its own threads, so that loading shards cannot hold up a commit.
 #[derive(Clone)]
 pub struct Disk {
     store: Arc<Store>,
-    reads: Arc<Semaphore>,
-    writes: Arc<Semaphore>,
-    scrubs: Arc<Semaphore>,
-    deletions: Arc<Semaphore>,
+    reads: Queue,
+    writes: Queue,
+    scrubs: Queue,
+    deletions: Queue,
 }
 
 impl Disk {
-    pub fn new(store: Store) -> Disk {
-        let [reads, writes, scrubs, deletions] =
-            [READS_AT_ONCE, WRITES_AT_ONCE, 1, 1].map(|threads| Arc::new(Semaphore::new(threads)));
-        Disk { store: Arc::new(store), reads, writes, scrubs, deletions }
+    pub fn new(store: Store) -> io::Result<Disk> {
+        Ok(Disk {
+            store: Arc::new(store),
+            reads: start_threads("disk-read", READS_AT_ONCE)?,
+            writes: start_threads("disk-write", WRITES_AT_ONCE)?,
+            scrubs: start_threads("disk-scrub", 1)?,
+            deletions: start_threads("disk-delete", 1)?,
+        })
     }
 
     pub fn read(&self, piece: PieceId) -> impl Future<Output = Option<Blob>> + use<> {
@@ -52,15 +57,28 @@ impl Disk {
         self.run(&self.deletions, move |store| store.delete(&bundles))
     }
 
-    fn run<T, F>(&self, queue: &Arc<Semaphore>, work: F) -> impl Future<Output = T> + use<T, F>
+    /// Queues the work at once. It is done whether or not its result is awaited.
+    fn run<T, F>(&self, queue: &Queue, work: F) -> impl Future<Output = T> + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce(&Store) -> T + Send + 'static,
     {
-        let (store, queue) = (self.store.clone(), queue.clone());
-        async move {
-            let _turn = queue.acquire().await.expect("the queue is never closed");
-            off_thread(move || work(&store)).await
-        }
+        let (store, (sender, result)) = (self.store.clone(), oneshot::channel());
+        queue
+            .send(Box::new(move || drop(sender.send(work(&store)))))
+            .expect("the threads outlive their queue");
+        async { result.await.expect("the threads finish their queue") }
     }
+}
+
+fn start_threads(name: &str, count: usize) -> io::Result<Queue> {
+    let (queue, jobs): (Queue, _) = mpsc::channel();
+    let jobs = Arc::new(Mutex::new(jobs));
+    for index in 0..count {
+        let jobs = jobs.clone();
+        let next = move || jobs.lock().expect("no panic under the lock").recv().ok();
+        let serve = move || std::iter::from_fn(next).for_each(|job| job());
+        std::thread::Builder::new().name(format!("{name}-{index}")).spawn(serve)?;
+    }
+    Ok(queue)
 }

@@ -74,7 +74,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let to_node = node.clone();
     let store =
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
-    let disk = Disk::new(store);
+    let disk = Disk::new(store)?;
     tokio::spawn(disk.scrub(|_| true));
     let genesis = Arc::new(setup::genesis(config));
     let replica = Replica(StoredLedger::V2(genesis.clone()));

@@ -5,12 +5,12 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Context;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::PieceId;
+use crosstap_cluster::ledger::{CommitId, Content, PieceId};
 use crosstap_cluster::node::{BundleId, Input};
 use rustix::io::Errno;
 
@@ -20,16 +20,20 @@ use crate::direct_io;
 pub struct Store {
     dir: PathBuf,
     next_bundle: AtomicU64,
-    /// A piece can be in several bundles, after a retry or a repair.
-    places: Mutex<BTreeMap<PieceId, Vec<Place>>>,
+    places: Mutex<Places>,
     notify: Box<dyn Fn(Input) + Send + Sync>,
 }
 
+/// A piece can be in several bundles, after a retry or a repair. A node can hold a piece for every shard and
+/// step of an idle timeout, so what the pieces of one commit share is kept once.
+type Places = BTreeMap<(CommitId, BundleId), Vec<Place>>;
+
 #[derive(Clone, Copy)]
 struct Place {
-    bundle: BundleId,
+    content: Content,
+    checksum: u32,
     offset: u64,
-    entry: Entry,
+    len: u64,
 }
 
 impl Store {
@@ -84,33 +88,32 @@ impl Store {
     }
 
     pub fn read(&self, piece: PieceId) -> Option<Blob> {
-        let places = self.places.lock().expect("no panic under the lock").get(&piece)?.clone();
-        places.into_iter().find_map(|place| self.read_place(place))
+        let places: Vec<_> = (self.places().range((piece.commit, 0)..=(piece.commit, BundleId::MAX)))
+            .filter_map(|(&key, places)| Some((key, *places.iter().find(|p| p.content == piece.content)?)))
+            .collect();
+        places.into_iter().find_map(|(key, place)| self.read_place(key, place))
     }
 
     /// Reads back every piece of the chosen bundles.
     pub fn scrub(&self, is_chosen: impl Fn(BundleId) -> bool) {
-        let mut places: Vec<_> = self
-            .places
-            .lock()
-            .expect("no panic under the lock")
-            .values()
-            .flatten()
-            .filter(|place| is_chosen(place.bundle))
-            .copied()
-            .collect();
-        places.sort_by_key(|place| (place.bundle, place.offset));
-        places.into_iter().for_each(|place| drop(self.read_place(place)));
+        let mut keys: Vec<_> =
+            self.places().keys().copied().filter(|&(_, bundle)| is_chosen(bundle)).collect();
+        keys.sort_by_key(|&(_, bundle)| bundle);
+        for key in keys {
+            let places = self.places().get(&key).cloned().unwrap_or_default();
+            places.into_iter().for_each(|place| drop(self.read_place(key, place)));
+        }
     }
 
-    fn read_place(&self, Place { bundle, offset, entry }: Place) -> Option<Blob> {
-        let (path, piece, mut bytes) = (self.path(bundle), entry.id, vec![0; entry.len as usize]);
-        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, offset));
+    fn read_place(&self, (commit, bundle): (CommitId, BundleId), place: Place) -> Option<Blob> {
+        let (path, piece) = (self.path(bundle), PieceId { commit, content: place.content });
+        let mut bytes = vec![0; place.len as usize];
+        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, place.offset));
         let warn = |error: &_| tracing::warn!("cannot read {}: {error}", path.display());
         let read = unless_damaged(read).inspect_err(warn).ok()?;
-        let blob = read.map(|()| Blob::new(piece, bytes.into())).filter(|b| b.checksum == entry.checksum);
+        let blob = read.map(|()| Blob::new(piece, bytes.into())).filter(|b| b.checksum == place.checksum);
         // A piece that is already forgotten was deleted meanwhile, which is no damage.
-        if blob.is_none() && self.forget(|place| (place.bundle, place.entry.id) == (bundle, piece)) {
+        if blob.is_none() && self.forget(bundle, piece) {
             tracing::warn!("a piece in {} cannot be read back; it will be fetched afresh", path.display());
             (self.notify)(Input::Damaged { bundle, piece });
         }
@@ -118,7 +121,7 @@ impl Store {
     }
 
     pub fn delete(&self, bundles: &[BundleId]) {
-        self.forget(|place| bundles.contains(&place.bundle));
+        self.places().retain(|(_, bundle), _| !bundles.contains(bundle));
         for path in bundles.iter().map(|&bundle| self.path(bundle)) {
             if let Err(error) = fs::remove_file(&path) {
                 tracing::warn!("cannot remove {}: {error}", path.display());
@@ -130,24 +133,26 @@ impl Store {
         self.dir.join(format!("{bundle}.bundle"))
     }
 
+    fn places(&self) -> MutexGuard<'_, Places> {
+        self.places.lock().expect("no panic under the lock")
+    }
+
     fn register(&self, bundle: BundleId, head_bytes: usize, entries: Vec<Entry>) {
-        let mut places = self.places.lock().expect("no panic under the lock");
-        let mut offset = head_bytes as u64;
-        for &entry in &entries {
-            places.entry(entry.id).or_default().push(Place { bundle, offset, entry });
-            offset += entry.len;
+        let (mut added, mut offset) = (Places::new(), head_bytes as u64);
+        for &Entry { id: PieceId { commit, content }, len, checksum } in &entries {
+            added.entry((commit, bundle)).or_default().push(Place { content, checksum, offset, len });
+            offset += len;
         }
+        added.values_mut().for_each(Vec::shrink_to_fit);
+        let mut places = self.places();
+        places.extend(added);
         (self.notify)(Input::Holding { bundle, pieces: entries.iter().map(|entry| entry.id).collect() });
     }
 
-    /// Returns whether any place was forgotten.
-    fn forget(&self, is_gone: impl Fn(&Place) -> bool) -> bool {
-        let mut forgot = false;
-        self.places.lock().expect("no panic under the lock").retain(|_, places| {
-            forgot |= places.extract_if(.., |place| is_gone(place)).count() > 0;
-            !places.is_empty()
-        });
-        forgot
+    /// Returns whether the piece was still known to be in the bundle.
+    fn forget(&self, bundle: BundleId, piece: PieceId) -> bool {
+        (self.places().get_mut(&(piece.commit, bundle)))
+            .is_some_and(|places| places.extract_if(.., |place| place.content == piece.content).count() > 0)
     }
 }
 
@@ -175,8 +180,6 @@ fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
-
-    use crosstap_cluster::ledger::{CommitId, Content};
 
     use super::*;
 
