@@ -9,9 +9,12 @@ pub const SECOND: u64 = 1_000_000;
 /// How often taps tell nodes, and nodes tell voters, that they are alive.
 pub const HEARTBEAT_US: u64 = 250 * MILLISECOND;
 
-/// How much time a live tap may lose before the cluster goes on without it. Of the 30 s deadline, the
-/// idle timeout takes 18 and this 5, which leaves 7 for a commit, the export and one failover.
-pub const PATIENCE_US: u64 = 5 * SECOND;
+/// A tap that a node has not heard for this long is silent.
+pub const SILENT_US: u64 = 3 * HEARTBEAT_US;
+/// A running agent has a link to a node again within this time of the way being clear.
+pub const RECONNECT_US: u64 = 3 * SECOND;
+/// A link that closes within this time of a heartbeat was closed by the agent's end, and did not time out.
+pub const LAST_WORD_US: u64 = 3 * SECOND;
 
 /// How long after its idle timeout a record is late.
 pub const EXPORT_ALLOWANCE_US: u64 = 12 * SECOND;

@@ -133,20 +133,21 @@ pub struct Report {
     pub shards: usize,
     /// How long its commit in flight has taken so far, beyond what its size excuses.
     pub commit_age_us: u64,
-    /// Whether it has been awake long enough for a tap's silence to mean something.
-    pub watching: bool,
-    pub lapses: Vec<Lapse>,
+    pub lags: Vec<LagReport>,
     /// Shards and outbox files for which every holder has been asked in vain.
     pub unreadable_shards: Vec<ShardId>,
     pub unreadable_files: Vec<PieceId>,
     pub load: Load,
 }
 
-/// A tap that one node finds silent or falling behind.
+/// A tap that one node finds silent or too far behind.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Lapse {
+pub struct LagReport {
     pub tap: TapId,
-    pub behind_us: u64,
+    /// Zero while the node hears it.
+    pub silent_us: u64,
+    /// Whether `waive_us` rests only on the agent's having closed its link.
+    pub hung_up: bool,
     /// The time up to which this node would go on without the tap; zero while it would wait.
     pub waive_us: u64,
 }

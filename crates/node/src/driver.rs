@@ -196,9 +196,8 @@ fn log_changes(old: &Ledger, new: &Ledger, me: NodeId) {
             tracing::info!("this node owns {after} shards");
         }
     }
-    let waived = old.taps.iter().zip(new.taps.iter()).filter(|(was, is)| {
-        is.waived_us > was.waived_us + crosstap_cluster::settings::PATIENCE_US && !is.retired
-    });
+    let waived =
+        old.taps.iter().zip(new.taps.iter()).filter(|(was, is)| is.was_given_up_since(was) && !is.retired);
     let names: Vec<_> = waived.map(|(_, tap)| tap.spec.name.as_str()).collect();
     if !names.is_empty() {
         let names = crosstap_config::some_of(&names);

@@ -18,6 +18,9 @@ use crate::world::World;
 /// What the promised 30 s leave after the default idle timeout and batch length.
 const ALLOWANCE_US: u64 = 30 * SECOND - 18 * SECOND - SECOND / 4;
 
+/// How much of what a tap has sent may not be committed yet, and so be needed from it again.
+const UNCOMMITTED_US: u64 = 4 * SECOND;
+
 #[derive(Debug)]
 pub enum Violation {
     /// A connection's records lack packets that were acknowledged, or hold some that were not.
@@ -138,27 +141,35 @@ fn whole_records_are_right(world: &World, exported: &Exported) -> Result<(), Vio
     Ok(())
 }
 
-/// The capture time in which the scenario may have made a gap.
-fn possible_gaps(world: &World) -> Vec<Range<u64>> {
+/// Each tap with the capture time in which the scenario may have made it a gap.
+fn possible_gaps(world: &World) -> Vec<(usize, Range<u64>)> {
     let scenario = world.scenario;
-    let gaps = scenario.faults.iter().filter(|_| scenario.live).filter_map(|fault| {
-        // With other faults beside it, a few cut links can be most of the cluster's.
-        let is_cut =
-            matches!(fault.kind, Kind::CutFromTaps | Kind::CutFromOneTap | Kind::Isolate | Kind::OneWay);
-        let is_harmless = fault.kind == Kind::TapStall && fault.for_us < 4 * SECOND && !scenario.storm;
-        if is_harmless || !(fault.kind.can_make_a_gap() || (scenario.storm && is_cut)) {
-            return None;
+    let silences = world.silences();
+    let around = |tap: usize, mut span_us: Range<u64>| {
+        // A tap that was given up on is back only when it is heard.
+        for silence in silences.iter().filter(|silence| silence.tap == tap) {
+            if silence.span_us.start < span_us.end + 2 * SECOND {
+                span_us.end = span_us.end.max(silence.span_us.end);
+            }
         }
         // Slices that were not yet committed may be lost with the tap, and it may have been late.
         let lag_us = world.tap_lag_us.iter().max().copied().unwrap_or(0);
         let from_us =
-            if scenario.storm { 0 } else { world.capture_time_us(fault.at_us) - lag_us - 4 * SECOND };
-        let pace_window_us = scenario.layout.idle_timeout_us + 5 * SECOND;
-        let for_us = if fault.kind == Kind::TapVeryLate { pace_window_us } else { fault.for_us };
-        Some(from_us..world.capture_time_us(fault.at_us + for_us) + 2 * SECOND)
-    });
-    let fates = scenario.faults.iter().filter_map(|fault| gap_of_fate(world, fault));
-    gaps.chain(fates).chain(world.agents.iter().flat_map(gaps_of_overflow)).collect()
+            if scenario.storm { 0 } else { world.capture_time_us(span_us.start) - lag_us - UNCOMMITTED_US };
+        (tap, from_us..world.capture_time_us(span_us.end) + 2 * SECOND)
+    };
+    let mut gaps = Vec::new();
+    for fault in &scenario.faults {
+        if scenario.live && fault.kind.can_make_a_gap() {
+            gaps.push(around(fault.tap, fault.at_us..fault.at_us + fault.for_us));
+        }
+        let taps = (0..scenario.taps).filter(|&tap| tap == fault.tap || fault.kind == Kind::AllTapsDie);
+        gaps.extend(taps.filter_map(|tap| Some((tap, gap_of_fate(world, fault)?))));
+    }
+    let too_long = silences.iter().filter(|silence| silence.is_too_long);
+    gaps.extend(too_long.map(|silence| around(silence.tap, silence.span_us.clone())));
+    gaps.extend(world.agents.iter().flat_map(|agent| gaps_of_overflow(agent).map(|gap| (agent.tap, gap))));
+    gaps
 }
 
 fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
@@ -169,7 +180,10 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
         // No new agent starts once the other traffic has ended.
         Kind::TapBreaks if fault.at_us + fault.for_us > 80 * SECOND => u64::MAX / 2,
         Kind::TapBreaks | Kind::TapRetired | Kind::TapAdded => fault.for_us + 8 * SECOND,
-        Kind::TapNarrow if scenario.is_live(fault.tap) && fault.for_us > 4 * SECOND => {
+        // A tap on a narrow link falls behind by half of the time that passes.
+        Kind::TapNarrow
+            if scenario.is_live(fault.tap) && fault.for_us / 2 + 2 * SECOND > scenario.tuning.max_lag_us =>
+        {
             fault.for_us + 2 * SECOND
         }
         _ => return None,
@@ -179,7 +193,7 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
         return Some(0..u64::MAX / 2);
     }
     let (at_us, slack_us) = (world.capture_time_us(fault.at_us), 2 * scenario.layout.step_us);
-    Some(at_us - 4 * SECOND - slack_us..at_us + after_us + slack_us)
+    Some(at_us - UNCOMMITTED_US - slack_us..at_us + after_us + slack_us)
 }
 
 /// A dropped slice leaves a gap that reaches to the next slice of its shard.
@@ -194,12 +208,17 @@ fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
     let (gaps, idle_us) = (possible_gaps(world), world.scenario.layout.idle_timeout_us);
-    let is_near_gap = |(r, _): &(Record, u64)| {
-        gaps.iter().any(|gap| gap.start < r.last_seen_us + idle_us && r.first_seen_us < gap.end + idle_us)
-    };
     for records in exported.values() {
+        let has_gap = |tap: usize| {
+            let is_near = |gap: &Range<u64>, r: &Record| {
+                gap.start < r.last_seen_us + idle_us && r.first_seen_us < gap.end + idle_us
+            };
+            gaps.iter().any(|(of, gap)| *of == tap && records.iter().any(|(record, _)| is_near(gap, record)))
+        };
+        let mut named = records.iter().flat_map(|(record, _)| record.missing_taps.iter());
+        let names_a_healthy_tap = named.any(|&tap| !has_gap(tap.into()));
         let lacks_cause = |reason| match reason {
-            PartialReason::TapGap => !records.iter().any(is_near_gap),
+            PartialReason::TapGap => names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap),
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
             PartialReason::StateLost => world.abandoned_before_us == 0,
             PartialReason::Overflow | PartialReason::Ambiguous => false,
@@ -229,7 +248,8 @@ fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Viola
     Ok(())
 }
 
-/// Stricter than the promise: a tap that is stalled or dead extends no deadline; only a late one does.
+/// A deadline runs from when the slowest tap was heard past the last packet, or was due to be given up on. A
+/// killed agent extends none. A record that could not be committed before a silence has the allowance after it.
 fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violation> {
     let scenario = world.scenario;
     if !scenario.live || scenario.storm {
@@ -239,15 +259,29 @@ fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violat
     let narrow = scenario.faults.iter().filter(|fault| fault.kind == Kind::TapNarrow);
     let lags_us = world.tap_lag_us.iter().copied().chain(narrow.map(|fault| fault.for_us / 2));
     let (lag_us, mut worst_us) = (lags_us.max().unwrap_or(0), 0);
+    let closing_us = scenario.layout.idle_timeout_us + scenario.layout.step_us;
+    let waits_us = world.silences().into_iter().map(|silence| {
+        let until_us = silence.span_us.end.min(silence.span_us.start + scenario.tuning.max_lag_us + SECOND);
+        world.capture_time_us(silence.span_us.start) - scenario.layout.step_us
+            ..world.capture_time_us(until_us)
+    });
+    let waits_us: Vec<_> = waits_us.collect();
     for (record, arrived_us) in exported.values().flatten() {
         let arrived_us = world.capture_time_us(*arrived_us);
+        let passed_us = record.last_seen_us + lag_us;
+        let start_after = |wait_us: &Range<u64>| match wait_us.start {
+            from_us if from_us <= passed_us => wait_us.end,
+            from_us if from_us <= passed_us + closing_us + UNCOMMITTED_US => wait_us.end - closing_us,
+            _ => 0,
+        };
+        let start_us = waits_us.iter().map(start_after).fold(passed_us, u64::max);
         let was_held = scenario.faults.iter().filter(|fault| fault.kind.stops_export()).any(|fault| {
             let from_us = world.capture_time_us(fault.at_us);
             (from_us..from_us + fault.for_us + 10 * SECOND).contains(&arrived_us)
         });
-        let delay_us = if was_held { 0 } else { arrived_us.saturating_sub(record.last_seen_us + lag_us) };
-        if delay_us > scenario.layout.idle_timeout_us + scenario.layout.step_us + ALLOWANCE_US {
-            return Err(Violation::Late(format!("{delay_us} us after its last packet: {record:?}")));
+        let delay_us = if was_held { 0 } else { arrived_us.saturating_sub(start_us) };
+        if delay_us > closing_us + ALLOWANCE_US {
+            return Err(Violation::Late(format!("{delay_us} us after its deadline began: {record:?}")));
         }
         worst_us = worst_us.max(delay_us);
     }

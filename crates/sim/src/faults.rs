@@ -12,6 +12,7 @@ impl World<'_> {
     pub fn begin(&mut self, mut fault: Fault) {
         let node = *fault.node.get_or_insert(self.raft.leader.unwrap_or(0));
         let until_us = self.now_us + fault.for_us;
+        self.begun.push(fault);
         if matches!(fault.kind, Kind::TapAbsent | Kind::TapAdded) {
             if fault.kind == Kind::TapAdded && self.others_feed(fault.tap) {
                 self.orders.push(Admin::AddTaps(vec![self.tap_spec(fault.tap)]));
@@ -131,6 +132,7 @@ impl World<'_> {
             Kind::OneWay => Some(Cut::Towards(node)),
             Kind::CutFromTaps => Some(Cut::NodeFromTaps(node)),
             Kind::CutFromOneTap => Some(Cut::NodeFromTap(node, fault.tap)),
+            Kind::CutTapsOff => Some(Cut::Taps),
             Kind::CutSite => Some(Cut::Site(self.network.site(Party::Node(node)))),
             _ => None,
         }

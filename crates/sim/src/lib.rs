@@ -13,11 +13,14 @@ mod operator;
 mod raft;
 mod reference;
 mod scenario;
+mod silence;
+#[cfg(test)]
+mod waiting;
 mod workload;
 mod world;
 
 pub use check::Violation;
-pub use scenario::{FIRST_OPERATIONS_SEED, Scenario};
+pub use scenario::{FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario};
 pub use world::Figures;
 
 /// Plays a scenario to its end. With `trace`, prints what happens.
@@ -54,6 +57,7 @@ mod tests {
                 faults: vec![fault(Kind::SinkOutage, 10, 60), fault(Kind::TapStall, 55, 7)],
                 ..Scenario::calm(seed, 3, 3, 8)
             };
+            scenario.tuning.max_lag_us = 5 * SECOND;
             (scenario.tuning.outbox_bytes, scenario.tuning.memory_bytes) = (5000, 150_000);
             let workload = workload::Workload::new(&scenario);
             let mut world = world::World::new(&scenario, &workload, false);

@@ -15,6 +15,7 @@ pub enum Cut {
     NodeFromTaps(usize),
     NodeFromTap(usize, usize),
     Site(usize),
+    Taps,
 }
 
 pub struct Network {
@@ -42,6 +43,7 @@ impl Network {
                     .iter()
                     .any(|&tap| matches!(tap, Party::Tap(_)) && between(tap, Party::Node(node))),
                 Cut::NodeFromTap(node, tap) => between(Party::Node(node), Party::Tap(tap)),
+                Cut::Taps => matches!(from, Party::Tap(_)) || matches!(to, Party::Tap(_)),
                 Cut::Site(site) => (self.site(from) == site) != (self.site(to) == site),
             })
     }

@@ -24,7 +24,7 @@ use crate::workload::Workload;
 const QUANTUM_US: u64 = 10 * MILLISECOND;
 
 /// The traffic starts once the cluster has had time to form.
-const TRAFFIC_STARTS_US: u64 = 6 * SECOND;
+pub const TRAFFIC_STARTS_US: u64 = 6 * SECOND;
 
 /// Every fault is over long before this.
 const GIVE_UP_US: u64 = 300 * SECOND;
@@ -43,6 +43,8 @@ pub struct World<'a> {
     pub hosts: Vec<Host>,
     /// Every agent that has run.
     pub agents: Vec<Agent>,
+    /// The faults so far, each with the node that it befell.
+    pub begun: Vec<Fault>,
     pub tap_lag_us: Vec<u64>,
     /// By tap, the id of the file that its next agent would read.
     pub feeds: Vec<u64>,
@@ -101,6 +103,7 @@ impl<'a> World<'a> {
                 .map(|node| Host { powered: node < scenario.nodes, ..Host::default() })
                 .collect(),
             agents: Vec::new(),
+            begun: Vec::new(),
             tap_lag_us: vec![0; scenario.taps],
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),

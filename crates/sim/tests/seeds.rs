@@ -1,4 +1,4 @@
-use crosstap_sim::{FIRST_OPERATIONS_SEED, Scenario, run};
+use crosstap_sim::{FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario, run};
 
 fn check(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
@@ -21,6 +21,11 @@ fn the_promises_hold_for_the_second_hundred_seeds() {
 #[test]
 fn the_promises_hold_while_taps_come_and_go() {
     check(FIRST_OPERATIONS_SEED..FIRST_OPERATIONS_SEED + 60);
+}
+
+#[test]
+fn the_promises_hold_while_taps_are_silent_for_long() {
+    check(FIRST_WAITING_SEED..FIRST_WAITING_SEED + 20);
 }
 
 #[test]

@@ -1,42 +1,125 @@
 //! Whose fault it is when nodes miss a tap.
+//!
+//! Where most nodes miss it, it is the tap's, and it is given up on once most say so. Where few do, those
+//! nodes are deaf and lose their shards, long before `max-lag` is over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 
 use crate::ledger::{Ledger, NodeId, TapChange};
-use crate::wire::{Lapse, Report};
+use crate::settings::RECONNECT_US;
+use crate::wire::{LagReport, Report};
 
+#[derive(Default)]
 pub struct Hearing {
+    /// When each tap was last silent at most nodes. On its return it does not reach them all at once.
+    away_us: BTreeMap<TapId, u64>,
+}
+
+pub struct Judgement {
     pub waivers: Vec<(TapId, TapChange)>,
     pub deaf: BTreeSet<NodeId>,
 }
 
-/// Where most nodes miss a tap, it is the tap's fault and it is waived. Where few do, they are deaf.
-pub fn judge(ledger: &Ledger, reports: &[(NodeId, &Report)], failure_timeout_us: u64) -> Hearing {
-    let mut lapses: BTreeMap<TapId, Vec<(NodeId, Lapse)>> = BTreeMap::new();
-    for &(node, report) in reports {
-        report.lapses.iter().for_each(|lapse| lapses.entry(lapse.tap).or_default().push((node, *lapse)));
-    }
-    let minority = lapses.values().filter(|lapses| lapses.len() * 2 <= reports.len()).flatten();
-    let mut deaf: BTreeSet<_> =
-        minority.filter(|(_, lapse)| lapse.behind_us > failure_timeout_us).map(|&(node, _)| node).collect();
+impl Hearing {
+    pub fn judge(
+        &mut self,
+        ledger: &Ledger,
+        reports: &[(NodeId, &Report)],
+        failure_timeout_us: u64,
+        now_us: u64,
+    ) -> Judgement {
+        // A node that comes back from a partition has missed every tap on the other side, and has no say.
+        let mut reports: BTreeMap<_, _> = reports.iter().copied().collect();
+        reports.retain(|&node, report| report.epoch == Some(ledger.member(node).epoch));
+        let is_most = |count: usize| count * 2 > reports.len();
+        let mut by_tap: BTreeMap<TapId, Vec<(NodeId, LagReport)>> = BTreeMap::new();
+        for (&node, report) in &reports {
+            report.lags.iter().for_each(|lag| by_tap.entry(lag.tap).or_default().push((node, *lag)));
+        }
 
-    let watching: BTreeSet<_> =
-        reports.iter().filter(|(_, report)| report.watching).map(|&(node, _)| node).collect();
-    let mut votes_needed = (watching.len() / 2 + 1).max(reports.len().div_ceil(2));
-    if deaf.len() * 2 > reports.len() {
-        // Too few nodes would be left to take over, so the taps have to give way.
-        deaf.clear();
-        votes_needed = 1;
+        let mut deaf = BTreeSet::new();
+        for (&tap, lags) in &by_tap {
+            if is_most(lags.iter().filter(|(_, lag)| lag.silent_us > 0).count()) {
+                self.away_us.insert(tap, now_us);
+            } else if self.away_us.get(&tap).is_none_or(|away_us| now_us >= away_us + RECONNECT_US) {
+                deaf.extend(
+                    lags.iter().filter(|(_, lag)| lag.silent_us > failure_timeout_us).map(|(n, _)| n),
+                );
+            }
+        }
+        // Too few nodes would be left to take over, so the owners stay, and a tap that one of them lacks gives way.
+        let owners_stay = is_most(deaf.len());
+        let owns_shards = |node: &NodeId| reports[node].shards > 0;
+        deaf.retain(|node| !(owners_stay && owns_shards(node)));
+
+        let waivers = by_tap.iter().filter_map(|(&tap, lags)| {
+            // An agent that any node still hears has only lost some links.
+            let is_unheard = lags.iter().filter(|(_, lag)| lag.silent_us > 0).count() == reports.len();
+            let votes = lags.iter().filter(|(_, lag)| lag.waive_us > 0 && (is_unheard || !lag.hung_up));
+            let is_carried =
+                is_most(votes.clone().count()) || (owners_stay && votes.clone().any(|(n, _)| owns_shards(n)));
+            let before_us = ledger.layout.floor(crate::median(votes.map(|(_, lag)| lag.waive_us))?);
+            (is_carried && before_us > ledger.taps.get(usize::from(tap))?.waived_us)
+                .then_some((tap, TapChange::Waive { before_us }))
+        });
+        Judgement { waivers: waivers.collect(), deaf }
     }
-    let waivers = lapses.iter().filter_map(|(&tap, lapses)| {
-        let mut votes: Vec<_> =
-            lapses.iter().filter(|(node, _)| watching.contains(node)).map(|(_, l)| l.waive_us).collect();
-        votes.sort_by(|a, b| b.cmp(a));
-        let before_us = ledger.layout.floor(*votes.get(votes_needed - 1)?);
-        (before_us > ledger.taps.get(usize::from(tap))?.waived_us)
-            .then_some((tap, TapChange::Waive { before_us }))
-    });
-    Hearing { waivers: waivers.collect(), deaf }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::settings::SECOND;
+
+    const SILENT: LagReport = LagReport { tap: 0, silent_us: 20 * SECOND, hung_up: false, waive_us: 0 };
+    const OVERDUE: LagReport = LagReport { waive_us: 50 * SECOND, ..SILENT };
+    const HUNG_UP: LagReport = LagReport { hung_up: true, ..OVERDUE };
+
+    /// Whether the tap is given up on, and who is deaf. Three nodes report, each with its epoch; 0 is current.
+    fn judge(hearing: &mut Hearing, second: u64, said: [(u64, Option<LagReport>); 3]) -> (bool, Vec<NodeId>) {
+        let mut ledger = Ledger::sample(&[SECOND; 2]);
+        ledger.members.push(ledger.members[0].clone());
+        let reports = said.map(|(epoch, lag)| Report {
+            epoch: Some(epoch),
+            shards: 1,
+            lags: lag.into_iter().collect(),
+            ..Report::default()
+        });
+        let reports: Vec<_> = (0..).zip(&reports).collect();
+        let Judgement { waivers, deaf } = hearing.judge(&ledger, &reports, SECOND, second * SECOND);
+        (!waivers.is_empty(), deaf.into_iter().collect())
+    }
+
+    fn judge_once(said: [Option<LagReport>; 3]) -> (bool, Vec<NodeId>) {
+        judge(&mut Hearing::default(), 0, said.map(|lag| (0, lag)))
+    }
+
+    #[test]
+    fn most_nodes_give_a_tap_up_and_one_is_deaf() {
+        assert_eq!(judge_once([Some(OVERDUE), Some(OVERDUE), None]), (true, vec![]));
+        assert_eq!(judge_once([Some(OVERDUE), None, None]), (false, vec![0]));
+    }
+
+    #[test]
+    fn an_agent_is_gone_only_if_no_node_hears_it() {
+        assert_eq!(judge_once([Some(HUNG_UP), Some(HUNG_UP), Some(SILENT)]), (true, vec![]));
+        assert_eq!(judge_once([Some(HUNG_UP), Some(HUNG_UP), None]), (false, vec![]));
+        assert_eq!(judge_once([Some(HUNG_UP), Some(SILENT), Some(SILENT)]), (false, vec![]));
+    }
+
+    #[test]
+    fn nodes_that_were_fenced_have_no_say() {
+        let said = [(7, Some(OVERDUE)), (7, Some(OVERDUE)), (0, None)];
+        assert_eq!(judge(&mut Hearing::default(), 0, said), (false, vec![]));
+    }
+
+    #[test]
+    fn the_last_node_that_a_returning_tap_reaches_is_not_deaf_at_once() {
+        let (hearing, one) = (&mut Hearing::default(), [(0, Some(SILENT)), (0, None), (0, None)]);
+        judge(hearing, 10, [(0, Some(SILENT)); 3]);
+        assert_eq!(judge(hearing, 12, one), (false, vec![]));
+        assert_eq!(judge(hearing, 13, one), (false, vec![0]));
+    }
 }

@@ -10,7 +10,7 @@ mod watched;
 use std::collections::{BTreeMap, BTreeSet};
 
 use handicap::Handicaps;
-use hearing::Hearing;
+use hearing::{Hearing, Judgement};
 use placement::Fitness;
 use watched::{Heard, STALL_US, Symptoms, Watched};
 
@@ -41,6 +41,7 @@ pub struct Steward {
     next_move_us: u64,
     respite_until_us: u64,
     handicaps: Handicaps,
+    hearing: Hearing,
 }
 
 impl Steward {
@@ -48,6 +49,7 @@ impl Steward {
         Steward {
             failure_timeout_us: tuning.failure_timeout_us,
             handicaps: Handicaps::new(tuning.commit_interval_us),
+            hearing: Hearing::default(),
             awake_us: 0,
             leading_since_us: None,
             nodes: BTreeMap::new(),
@@ -90,9 +92,10 @@ impl Steward {
         if now_us < leading_since_us + HEARTBEAT_US {
             return Vec::new();
         }
-        let reports: Vec<_> =
-            ledger.nodes().filter_map(|(node, _)| Some((node, self.fresh_report(node, now_us)?))).collect();
-        let Hearing { waivers, deaf } = hearing::judge(ledger, &reports, self.failure_timeout_us);
+        let timeout_us = self.failure_timeout_us;
+        let report_of = |node| Some((node, self.nodes.get(&node)?.fresh_report(now_us, timeout_us)?));
+        let reports: Vec<_> = ledger.nodes().filter_map(|(node, _)| report_of(node)).collect();
+        let Judgement { waivers, deaf } = self.hearing.judge(ledger, &reports, timeout_us, now_us);
         let mut commands = Vec::new();
         if !waivers.is_empty() && now_us >= self.next_waiver_us {
             self.next_waiver_us = now_us + HEARTBEAT_US;

@@ -5,9 +5,9 @@ mod copies;
 mod credit;
 mod fetch;
 mod io;
+mod lag;
 mod links;
 mod outbox;
-mod pace;
 mod replicate;
 mod report;
 mod scrub;
@@ -24,9 +24,9 @@ use crosstap_packet::TapId;
 use fetch::Fetcher;
 use io::Context;
 pub use io::{BundleId, Input, LinkId, Output, RequestId};
+use lag::Lags;
 use links::{Links, Speaker};
 use outbox::Outbox;
-use pace::Paces;
 use replicate::Shunned;
 use shards::Shards;
 
@@ -73,7 +73,7 @@ pub struct Node {
     shunned: Shunned,
     shards: Shards,
     links: Links,
-    paces: Paces,
+    lags: Lags,
     fetcher: Fetcher,
     copies: Copies,
     outbox: Outbox,
@@ -111,7 +111,7 @@ impl Node {
             shunned: Shunned::new(),
             shards: Shards::new(tuning),
             links: Links::default(),
-            paces: Paces::default(),
+            lags: Lags::new(tuning.max_lag_us),
             fetcher: Fetcher::default(),
             copies: Copies::default(),
             outbox: Outbox::new(tuning.commit_bytes()),
@@ -144,7 +144,12 @@ impl Node {
             }
             Input::TapOpened { link, name } => self.links.open(link, name),
             Input::FromTap { link, message } => self.handle_tap(link, message),
-            Input::TapClosed { link } => self.links.close(link),
+            Input::TapClosed { link } => {
+                if let Some(Speaker { tap, .. }) = self.links.speaker(link) {
+                    self.lags.handle_closed(now_us, tap);
+                }
+                self.links.close(link)
+            }
             Input::Report { from, report } => self.steward.handle_report(from, report, now_us),
             Input::FromWorker { worker, done } => self.handle_worker(worker, done),
             Input::Holding { bundle, pieces } => self.copies.handle_holding(bundle, pieces),
@@ -164,13 +169,13 @@ impl Node {
             }
             Input::Published { request, durable } => {
                 self.outbox.handle_published(cx, request, durable);
-                self.outbox.poll(cx, &mut self.fetcher, &self.paces);
+                self.outbox.poll(cx, &mut self.fetcher, &self.lags);
             }
         }
     }
 
     fn wake(&mut self) {
-        self.paces.wake(self.cx.now_us);
+        self.lags.wake(self.cx.now_us);
         self.steward.wake(self.cx.now_us);
     }
 
@@ -199,7 +204,7 @@ impl Node {
             let spare_bytes =
                 self.tuning.commit_bytes().saturating_sub(self.shards.loading_bytes(cx, &self.fetcher));
             self.copies.tick(cx, &mut self.fetcher, spare_bytes);
-            self.outbox.poll(cx, &mut self.fetcher, &self.paces);
+            self.outbox.poll(cx, &mut self.fetcher, &self.lags);
         }
         self.links.send_claims(cx, &self.shards, &std::mem::take(&mut self.unclaimed));
         if now_us >= self.next_report_us {
@@ -237,7 +242,7 @@ impl Node {
             return self.start_over();
         }
         self.shards.start_loading(&mut self.cx, &mut self.fetcher);
-        self.outbox.poll(&mut self.cx, &mut self.fetcher, &self.paces);
+        self.outbox.poll(&mut self.cx, &mut self.fetcher, &self.lags);
         self.drive_commit();
     }
 
@@ -247,7 +252,7 @@ impl Node {
         if before.len() != taps.len() || pairs.clone().any(|(old, new)| old.spec != new.spec) {
             self.labels = labels(taps, &self.groups);
         }
-        if pairs.any(|(old, new)| new.waived_us > old.waived_us + 2 * SECOND) {
+        if pairs.any(|(old, new)| new.was_given_up_since(old)) {
             self.hurry_until_us = self.cx.now_us + HURRY_US;
         }
         self.share_taps();
@@ -259,7 +264,7 @@ impl Node {
         if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
             self.epoch = Some(me.epoch);
             if !std::mem::replace(&mut self.has_booted, true) {
-                self.paces.wake(self.cx.now_us);
+                self.lags.wake(self.cx.now_us);
             }
         } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
             tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
@@ -270,7 +275,7 @@ impl Node {
     fn share_taps(&mut self) {
         let running = self.cx.ledger.taps.iter().filter(|tap| !tap.retired).count();
         self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
-        self.paces.sync(&self.cx.ledger, self.cx.now_us);
+        self.lags.sync(&self.cx.ledger, self.cx.now_us);
         let mut taps = self.cx.ledger.taps.clone();
         self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].waived_us = 0);
         for worker in 0..self.tuning.workers {
@@ -292,7 +297,7 @@ impl Node {
             (ToNode::Hello(hello), _) => self.links.handle_hello(cx, link, hello),
             (ToNode::Heartbeat(beat), Some(Speaker { tap, .. })) => {
                 self.links.handle_end(link, beat.end);
-                self.paces.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
+                self.lags.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
             }
             (ToNode::Offer(offer), Some(Speaker { tap, incarnation })) => {
                 if self.links.admits(cx, link, &offer, credit) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
-use super::pace::Paces;
+use super::lag::Lags;
 use crate::blob::Blob;
 use crate::ledger::{Command, Outgoing, PieceId};
 use crate::settings::{EXPORT_ALLOWANCE_US, RETRY_US, SECOND};
@@ -43,7 +43,7 @@ impl Outbox {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, paces: &Paces) {
+    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, lags: &Lags) {
         let stuck: Vec<_> = fetcher.unreadable().collect();
         let is_busy = |(id, state): &(&PieceId, &State)| {
             matches!(state, State::Fetching | State::Uploading(_)) && !stuck.contains(id)
@@ -63,11 +63,9 @@ impl Outbox {
                         fetcher.want(cx, id);
                     }
                 }
-                State::Published { at_us, due_us } if cx.now_us >= *due_us && paces.has_heard(cx.now_us) => {
+                State::Published { at_us, due_us } if cx.now_us >= *due_us && lags.has_heard(cx.now_us) => {
                     *due_us = cx.now_us + RETRY_US;
-                    let clock_us =
-                        paces.deadline_clock_us(cx.now_us).unwrap_or(0).saturating_sub(cx.now_us - *at_us);
-                    cx.emit(Output::Propose(published(cx, id, clock_us)));
+                    cx.emit(Output::Propose(published(cx, id, lags, *at_us)));
                 }
                 _ => {}
             }
@@ -95,11 +93,11 @@ impl Outbox {
     }
 }
 
-/// `clock_us` is the capture time at which the file arrived, or zero if no tap is live.
-fn published(cx: &Context, file: PieceId, clock_us: u64) -> Command {
+/// `at_us` is when the file arrived.
+fn published(cx: &Context, file: PieceId, lags: &Lags, at_us: u64) -> Command {
     let deadline_us = cx.ledger.layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
     let last_seen = outgoing(cx, file).last_seen.iter();
-    let delays = last_seen.map(|&(seen_us, records)| (clock_us.saturating_sub(seen_us), records));
+    let delays = last_seen.map(|&(seen_us, records)| (lags.delay_us(seen_us, at_us), records));
     Command::Published {
         file,
         delay_us: delays.clone().map(|(delay_us, _)| delay_us).max().unwrap_or(0),

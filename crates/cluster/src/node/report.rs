@@ -13,8 +13,7 @@ impl Node {
             epoch: self.epoch,
             shards: self.shards.len(),
             commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now_us)),
-            watching: self.has_booted && self.paces.is_watching(now_us),
-            lapses: self.paces.lapses(&cx.ledger, now_us, self.tuning.max_lag_us),
+            lags: self.lags.review(&cx.ledger, now_us, self.epoch.is_some() && self.leader.is_some()),
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
             unreadable_files: self
                 .fetcher
@@ -23,7 +22,7 @@ impl Node {
                 .collect(),
             load,
         };
-        let returned = self.paces.returned(&cx.ledger, now_us, &report.lapses);
+        let returned = self.lags.returned(&cx.ledger, now_us);
         self.steward.handle_report(cx.me, report.clone(), now_us);
         cx.emit(Output::Report(report));
         if returned != self.returned {

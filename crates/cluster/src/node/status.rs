@@ -3,7 +3,7 @@
 use super::Node;
 use crate::copy_rule::{CopyRule, holders_where};
 use crate::ledger::{Piece, Tap};
-use crate::settings::{PATIENCE_US, SECOND};
+use crate::settings::SECOND;
 use crate::status::{NodeStatus, Status, TapState, TapStatus};
 
 impl Node {
@@ -22,18 +22,17 @@ impl Node {
             shards: counts[usize::from(node)],
             load: self.steward.fresh_report(node, now_us).map(|report| report.load),
         });
-        let (typical_us, highest_us) =
-            (self.paces.typical_watermark_us(ledger), ledger.highest_position_us());
+        let (typical_us, highest_us) = (self.lags.typical_watermark_us(ledger), ledger.highest_position_us());
         let taps = ledger.taps.iter().enumerate().map(|(id, tap)| {
-            let pace = self.paces.of(id);
+            let lag = self.lags.of(id);
             TapStatus {
                 name: tap.spec.name.clone(),
                 site: tap.spec.site.clone(),
-                state: tap_state(tap, self.paces.silence_us(id, now_us), pace.watermark_us(), highest_us),
+                state: tap_state(tap, self.lags.silence_us(id, now_us), lag.watermark_us(), highest_us),
                 feed: tap.feed.map(|feed| feed.id),
-                watermark_us: pace.watermark_us(),
+                watermark_us: lag.watermark_us(),
                 lag_us: typical_us
-                    .zip(pace.watermark_us())
+                    .zip(lag.watermark_us())
                     .filter(|_| tap.until_us.is_none())
                     .map(|(typical_us, own_us)| typical_us.saturating_sub(own_us)),
                 waived_us: (tap.waived_us > 0 && !tap.retired).then_some(tap.waived_us),
@@ -41,7 +40,7 @@ impl Node {
                     .gaps_us
                     .get(&(id as u16))
                     .map_or(0, |sum_us| sum_us / u64::from(ledger.layout.shards)),
-                books: pace.last.as_ref().map(|beat| beat.books.clone()),
+                books: lag.last.as_ref().map(|beat| beat.books.clone()),
             }
         });
         let rule = CopyRule::of(ledger);
@@ -77,12 +76,11 @@ impl Node {
 }
 
 fn tap_state(tap: &Tap, silence_us: u64, watermark_us: Option<u64>, position_us: u64) -> TapState {
-    let waived_lately = tap.waived_us > 0 && tap.waived_us + PATIENCE_US > position_us;
     match tap.feed {
         _ if tap.retired => TapState::Retired,
         _ if tap.broken => TapState::Missing,
         _ if tap.until_us.is_some() => TapState::Finished,
-        _ if waived_lately && tap.waived_us > watermark_us.unwrap_or(0) => TapState::Missing,
+        _ if tap.is_given_up(watermark_us, position_us) => TapState::Missing,
         None => TapState::Awaited,
         Some(_) if silence_us > SECOND => TapState::Silent,
         Some(feed) if feed.live => TapState::Live,

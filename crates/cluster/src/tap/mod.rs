@@ -11,7 +11,7 @@ use lane::{Lane, cost_bytes};
 
 use crate::credit::Outstanding;
 use crate::ledger::{FeedEnd, ShardId};
-use crate::settings::{HEARTBEAT_US, SECOND};
+use crate::settings::HEARTBEAT_US;
 use crate::wire::{Books, Claim, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToNode, ToTap};
 
 /// An offer takes no further slices past this size, so that heartbeats get their turn.
@@ -21,9 +21,6 @@ const OFFER_BYTES: usize = 2 << 20;
 /// them a tap sends ahead only as much as sparse traffic needs.
 const STEPS_AHEAD: u64 = 4;
 const FAR_AHEAD_BYTES: u64 = 256 << 10;
-
-/// A backlog may grow by this much before it counts as the tap's lag, since the narrow link may be the node's.
-const BACKLOG_GRACE_US: u64 = 10 * SECOND;
 
 /// A tap's buffer and its conversation with every node.
 ///
@@ -264,9 +261,7 @@ impl TapBuffer {
         let backlog_us = self.captured_us - sent_us;
         let excused_us = link.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
         link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
-
-        let owed_us = (backlog_us - excused_us).saturating_sub(BACKLOG_GRACE_US);
-        Some(Heartbeat { watermark_us: self.captured_us - owed_us, end: self.end, books: self.books.clone() })
+        Some(Heartbeat { watermark_us: sent_us + excused_us, end: self.end, books: self.books.clone() })
     }
 
     /// Offers the oldest step that any of the node's shards lacks, so resends go first.

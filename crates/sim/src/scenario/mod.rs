@@ -1,6 +1,7 @@
 //! What a seed stands for: a cluster, its traffic, and what goes wrong when.
 
 mod operations;
+mod waiting;
 
 use crosstap_cluster::settings::{Layout, MILLISECOND, SECOND, Tuning};
 use rand::rngs::StdRng;
@@ -9,6 +10,8 @@ use rand::{Rng, SeedableRng};
 
 /// Seeds from this one on add the operator's work and other settings to the faults.
 pub const FIRST_OPERATIONS_SEED: u64 = 1_000_000;
+/// Seeds from this one on keep taps silent for long.
+pub const FIRST_WAITING_SEED: u64 = 2_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -56,6 +59,8 @@ pub enum Kind {
     RolledBackDisk,
     DamagedDisk,
     CutSite,
+    /// No tap reaches any node.
+    CutTapsOff,
     PowerCut,
     SinkOutage,
     /// Three seconds late, from then on.
@@ -122,13 +127,10 @@ impl Kind {
         ]
     };
 
-    /// Whether a live tap may really miss something.
+    /// Whether a live tap misses something, however long the cluster waits.
     pub fn can_make_a_gap(self) -> bool {
         use Kind::*;
-        matches!(
-            self,
-            CutSite | TapVeryLate | TapStall | TapRestart | TapUsurped | TapAndNodeDie | TapLosesPackets
-        )
+        matches!(self, TapRestart | TapUsurped | TapAndNodeDie | TapLosesPackets)
     }
 
     /// Whether nothing can reach the sink while it lasts.
@@ -143,6 +145,9 @@ impl Kind {
 
 impl Scenario {
     pub fn from_seed(seed: u64) -> Scenario {
+        if seed >= FIRST_WAITING_SEED {
+            return waiting::scenario(seed);
+        }
         let rng = &mut StdRng::seed_from_u64(seed);
         let nodes = *[1, 3, 3, 3, 4, 5, 6, 7].choose(rng).expect("there are sizes");
         let taps = rng.random_range(3..=6);
@@ -227,7 +232,7 @@ impl Scenario {
                 max_skew_us: 250 * MILLISECOND,
             },
             tuning: Tuning {
-                max_lag_us: 10 * SECOND,
+                max_lag_us: 30 * SECOND,
                 commit_interval_us: 2 * SECOND,
                 failure_timeout_us: 1500 * MILLISECOND,
                 workers: 1,

@@ -1,0 +1,251 @@
+//! How far behind each tap is, as one node hears it.
+//!
+//! A packet cannot be captured again, so the cluster waits for a live tap until it is `max-lag` behind or its
+//! agent is gone. From then on it waits for none of the tap's time until the tap is back. A node only
+//! reports what it hears; the leader decides (`leader/hearing.rs`).
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use crosstap_packet::TapId;
+
+use crate::ledger::{Ledger, Tap};
+use crate::median;
+use crate::settings::{LAST_WORD_US, RECONNECT_US, SILENT_US};
+use crate::wire::{Heartbeat, LagReport};
+
+/// Over an hour of them, at one for each review.
+const PASSES_KEPT: usize = 1 << 14;
+
+pub(super) struct Lags {
+    max_lag_us: u64,
+    taps: Vec<Lag>,
+    /// Since when the process has run without a pause.
+    awake_us: u64,
+    /// When this node last lacked a leader or an epoch. Its own links were in doubt until then.
+    out_of_touch_us: u64,
+    /// The present in capture time. It runs on by itself while no tap is heard.
+    present: Option<Reading>,
+    /// The progress of the slowest live tap, in ascending order.
+    passes: VecDeque<Pass>,
+}
+
+/// A capture time, and when this node learnt of it.
+#[derive(Clone, Copy)]
+struct Reading {
+    capture_us: u64,
+    at_us: u64,
+}
+
+impl Reading {
+    /// Where capture time is now if it has run on like the wall clock.
+    fn advanced_to(self, now_us: u64) -> u64 {
+        self.capture_us + (now_us - self.at_us)
+    }
+}
+
+/// Every live tap had passed a capture time, or had been given up on.
+struct Pass {
+    reading: Reading,
+    /// Whether the node was listening before, so that earlier time was not passed any sooner either.
+    witnessed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Lag {
+    declared_version: u64,
+    pub last: Option<Heartbeat>,
+    heard_us: u64,
+    /// A live feed's watermark, and when it last moved.
+    watermark: Option<Reading>,
+    /// Stands in for the watermark of a tap that has shown none: the present when it was first missed.
+    expected_us: Option<u64>,
+    /// Whether the agent's end closed the link while it was still speaking, as happens when a process dies.
+    /// A cut or a stall is silent first.
+    hung_up: bool,
+}
+
+impl Lag {
+    pub fn watermark_us(&self) -> Option<u64> {
+        self.last.as_ref().map(|beat| beat.watermark_us).filter(|&watermark_us| watermark_us > 0)
+    }
+
+    fn has_ended(&self) -> bool {
+        self.last.as_ref().is_some_and(|beat| beat.end.is_some_and(|end| end.until_us == beat.watermark_us))
+    }
+
+    fn behind_us(&self, present_us: u64, now_us: u64) -> u64 {
+        match self.watermark {
+            // It has no more to capture, and only has to stay until the cluster has what it holds.
+            _ if self.has_ended() => now_us - self.heard_us,
+            Some(own) => present_us.max(own.advanced_to(now_us)) - own.capture_us,
+            None => self.expected_us.map_or(0, |expected_us| present_us.saturating_sub(expected_us)),
+        }
+    }
+}
+
+impl Lags {
+    pub fn new(max_lag_us: u64) -> Lags {
+        let (taps, passes) = Default::default();
+        Lags { max_lag_us, taps, awake_us: 0, out_of_touch_us: 0, present: None, passes }
+    }
+
+    /// While this node could not listen, it learnt nothing against any tap.
+    pub fn wake(&mut self, now_us: u64) {
+        (self.awake_us, self.out_of_touch_us, self.present) = (now_us, now_us, None);
+        self.taps.iter_mut().for_each(|lag| lag.expected_us = None);
+    }
+
+    /// Makes room for new taps, and forgets the past of those that were declared anew.
+    pub fn sync(&mut self, ledger: &Ledger, now_us: u64) {
+        self.taps.resize_with(ledger.taps.len(), Lag::default);
+        for (lag, tap) in self.taps.iter_mut().zip(ledger.taps.iter()) {
+            if lag.declared_version != tap.declared_version {
+                *lag = Lag { declared_version: tap.declared_version, heard_us: now_us, ..Lag::default() };
+            }
+        }
+    }
+
+    pub fn handle_heartbeat(&mut self, ledger: &Ledger, now_us: u64, tap: TapId, beat: Heartbeat) {
+        let is_live = ledger.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
+        let lag = &mut self.taps[usize::from(tap)];
+        let capture_us = beat.watermark_us;
+        if capture_us > 0 && lag.watermark.is_none_or(|known| known.capture_us != capture_us) {
+            lag.watermark = is_live.then_some(Reading { capture_us, at_us: now_us });
+        }
+        (lag.last, lag.heard_us, lag.hung_up) = (Some(beat), now_us, false);
+    }
+
+    pub fn handle_closed(&mut self, now_us: u64, tap: TapId) {
+        let lag = &mut self.taps[usize::from(tap)];
+        // What a node reads just after a pause has waited in its sockets for any length of time.
+        lag.hung_up |= now_us - lag.heard_us < LAST_WORD_US && now_us >= self.awake_us + SILENT_US;
+    }
+
+    pub fn of(&self, tap: usize) -> &Lag {
+        &self.taps[tap]
+    }
+
+    pub fn silence_us(&self, tap: usize, now_us: u64) -> u64 {
+        now_us - self.taps[tap].heard_us.max(self.awake_us)
+    }
+
+    /// Whether the running taps have had time to show their watermarks since the node woke.
+    pub fn has_heard(&self, now_us: u64) -> bool {
+        now_us >= self.awake_us + RECONNECT_US
+    }
+
+    /// The watermark of the rest: a median, so that a few wrong clocks cannot drag it along.
+    pub fn typical_watermark_us(&self, ledger: &Ledger) -> Option<u64> {
+        let running = self.taps.iter().zip(ledger.taps.iter()).filter(|(_, tap)| tap.until_us.is_none());
+        median(running.filter_map(|(lag, _)| lag.watermark_us()))
+    }
+
+    /// How much of a record's deadline had gone by at `at_us`. It runs from when the slowest live tap's
+    /// watermark passed `last_seen_us`, or that tap was given up on. Recorded traffic has none.
+    pub fn delay_us(&self, last_seen_us: u64, at_us: u64) -> u64 {
+        let index = self.passes.partition_point(|pass| pass.reading.capture_us <= last_seen_us);
+        self.passes.get(index).map_or(0, |Pass { reading, witnessed }| {
+            let earlier_us = if *witnessed && index > 0 { 0 } else { reading.capture_us - last_seen_us };
+            (at_us + earlier_us).saturating_sub(reading.at_us)
+        })
+    }
+
+    /// The taps that have a waiver, and that this node hears within `max-lag` again.
+    pub fn returned(&self, ledger: &Ledger, now_us: u64) -> Vec<TapId> {
+        let present_us = self.present.map_or(0, |present| present.advanced_to(now_us));
+        let is_back = |&(_, (lag, tap)): &(TapId, (&Lag, &Tap))| {
+            tap.waived_us > 0
+                && !tap.retired
+                && now_us - lag.heard_us <= SILENT_US
+                && lag.watermark_us().is_some()
+                && lag.behind_us(present_us, now_us) <= self.max_lag_us
+        };
+        (0..).zip(self.taps.iter().zip(ledger.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
+    }
+
+    /// Names the taps that are silent or too far behind. `in_touch` says that this node has a leader and an epoch.
+    pub fn review(&mut self, ledger: &Ledger, now_us: u64, in_touch: bool) -> Vec<LagReport> {
+        if !in_touch {
+            self.out_of_touch_us = now_us;
+        }
+        let (lowest_us, highest_us) = (ledger.lowest_position_us(), ledger.highest_position_us());
+        let open: Vec<_> = (0..self.taps.len()).filter(|&id| !ledger.taps[id].is_over(lowest_us)).collect();
+        self.present = self.find_present(ledger, &open, highest_us, now_us);
+        self.note_pass(ledger, now_us);
+        open.into_iter().filter_map(|id| self.report(&ledger.taps[id], id, highest_us, now_us)).collect()
+    }
+
+    /// `None` while no open tap is known to be live, since one that was never heard may turn out to be a file.
+    fn find_present(
+        &self,
+        ledger: &Ledger,
+        open: &[usize],
+        position_us: u64,
+        now_us: u64,
+    ) -> Option<Reading> {
+        let was_live = |tap: &Tap| tap.feed.map_or(tap.waived_us > 0, |feed| feed.live);
+        if !open.iter().any(|&id| was_live(&ledger.taps[id])) {
+            return None;
+        }
+        let watermarks = open.iter().filter_map(|&id| self.taps[id].watermark);
+        let recent = watermarks.filter(|watermark| now_us - watermark.at_us <= self.max_lag_us);
+        let reading = |capture_us| Reading { capture_us, at_us: now_us };
+        let heard = median(recent.map(|watermark| watermark.advanced_to(now_us))).map(reading);
+        heard.or(self.present).or((position_us > 0).then(|| reading(position_us)))
+    }
+
+    fn note_pass(&mut self, ledger: &Ledger, now_us: u64) {
+        let Some(present) = self.present else { return };
+        let awaited = self.taps.iter().zip(ledger.taps.iter()).filter(|(lag, tap)| {
+            tap.until_us.is_none() && !lag.has_ended() && tap.feed.is_none_or(|feed| feed.live)
+        });
+        let reach_us = |(lag, tap): (&Lag, &Tap)| {
+            lag.watermark.map_or(0, |watermark| watermark.capture_us).max(tap.waived_us).max(tap.from_us)
+        };
+        let capture_us = awaited.map(reach_us).min().unwrap_or(present.advanced_to(now_us));
+        if capture_us > self.passes.back().map_or(0, |pass| pass.reading.capture_us) {
+            let reading = Reading { capture_us, at_us: now_us };
+            self.passes.push_back(Pass { reading, witnessed: self.has_heard(now_us) });
+            self.passes.drain(..self.passes.len().saturating_sub(PASSES_KEPT));
+        }
+    }
+
+    fn report(&mut self, tap: &Tap, id: usize, position_us: u64, now_us: u64) -> Option<LagReport> {
+        let silence_us = self.silence_us(id, now_us);
+        let silent_us = if tap.feed.is_some() && silence_us > SILENT_US { silence_us } else { 0 };
+        let mut report = LagReport { tap: id as TapId, silent_us, hung_up: false, waive_us: 0 };
+        // Recorded traffic can wait, so it is never given up on.
+        if let Some(present) = self.present.filter(|_| tap.feed.is_none_or(|feed| feed.live)) {
+            let (lag, present_us) = (&mut self.taps[id], present.advanced_to(now_us));
+            lag.expected_us.get_or_insert(present_us);
+            let is_far_behind = lag.behind_us(present_us, now_us) > self.max_lag_us;
+            let is_away = silence_us > RECONNECT_US;
+            let is_overdue = if tap.is_given_up(lag.watermark_us(), position_us) {
+                is_away || (is_far_behind && now_us >= self.awake_us + RECONNECT_US)
+            } else {
+                // When a partition heals, a leader may be found before the taps have their links again.
+                is_far_behind && now_us >= self.out_of_touch_us + RECONNECT_US
+            };
+            report.hung_up = lag.hung_up && is_away && !is_overdue;
+            if is_overdue || report.hung_up {
+                report.waive_us = present_us;
+            }
+        }
+        (report.silent_us > 0 || report.waive_us > 0).then_some(report)
+    }
+}
+
+impl Tap {
+    /// Whether it has a waiver that neither its watermark nor any shard has got beyond.
+    pub(super) fn is_given_up(&self, watermark_us: Option<u64>, highest_position_us: u64) -> bool {
+        self.waived_us > watermark_us.unwrap_or(0) && self.waived_us >= highest_position_us
+    }
+
+    /// Whether its waiver is a new one. One that stands is extended with every heartbeat.
+    pub fn was_given_up_since(&self, before: &Tap) -> bool {
+        self.waived_us > before.waived_us + RECONNECT_US
+    }
+}

@@ -1,0 +1,140 @@
+use std::sync::Arc;
+
+use super::*;
+use crate::ledger::TapChange;
+use crate::settings::{HEARTBEAT_US, SECOND};
+
+const MAX_LAG_US: u64 = 30 * SECOND;
+/// Capture time less this node's own clock.
+const OFFSET_US: u64 = 1_000 * SECOND;
+
+/// A node that has heard three live taps for 10 s. The last is the one that things happen to.
+struct Listener {
+    ledger: Ledger,
+    lags: Lags,
+    now_us: u64,
+    in_touch: bool,
+}
+
+impl Listener {
+    fn new() -> Listener {
+        let mut ledger = Ledger::sample(&[OFFSET_US; 2]);
+        ledger.taps = Arc::new(vec![ledger.taps[0].clone(); 3]);
+        let mut lags = Lags::new(MAX_LAG_US);
+        lags.sync(&ledger, 0);
+        let mut listener = Listener { ledger, lags, now_us: 0, in_touch: true };
+        assert_eq!(listener.listen(10, Some(0)), None);
+        listener
+    }
+
+    /// Returns the last tap's report in the end. It is silent, or else this many seconds late.
+    fn listen(&mut self, seconds: u64, late: Option<u64>) -> Option<LagReport> {
+        let mut reports = Vec::new();
+        for _ in 0..seconds * SECOND / HEARTBEAT_US {
+            self.now_us += HEARTBEAT_US;
+            for (tap, late) in [(0, Some(0)), (1, Some(0)), (2, late)] {
+                let Some(late) = late else { continue };
+                let beat =
+                    Heartbeat { watermark_us: self.present_us() - late * SECOND, ..Default::default() };
+                self.lags.handle_heartbeat(&self.ledger, self.now_us, tap, beat);
+            }
+            reports = self.lags.review(&self.ledger, self.now_us, self.in_touch);
+            assert!(reports.iter().all(|report| report.tap == 2), "a healthy tap is reported: {reports:?}");
+        }
+        reports.pop()
+    }
+
+    fn waiver_us(&mut self, seconds: u64, late: Option<u64>) -> u64 {
+        self.listen(seconds, late).map_or(0, |report| report.waive_us)
+    }
+
+    fn give_up(&mut self) {
+        self.ledger.change_tap_now(2, TapChange::Waive { before_us: self.present_us() });
+    }
+
+    fn present_us(&self) -> u64 {
+        OFFSET_US + self.now_us
+    }
+}
+
+#[test]
+fn a_silent_tap_is_waited_for_until_max_lag_and_then_not_at_all() {
+    let mut node = Listener::new();
+    assert_eq!(node.waiver_us(30, None), 0);
+    assert_eq!(node.waiver_us(1, None), node.present_us());
+}
+
+#[test]
+fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
+    let mut node = Listener::new();
+    assert_eq!(node.waiver_us(5, Some(31)), node.present_us());
+    node.give_up();
+    assert!(node.lags.returned(&node.ledger, node.now_us).is_empty());
+    assert_eq!(node.listen(1, Some(29)), None);
+    assert_eq!(node.lags.returned(&node.ledger, node.now_us), [2]);
+}
+
+#[test]
+fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
+    let mut node = Listener::new();
+    node.lags.handle_closed(node.now_us, 2);
+    assert_eq!(node.waiver_us(2, None), 0);
+    let report = node.listen(2, None).unwrap();
+    assert_eq!((report.hung_up, report.waive_us), (true, node.present_us()));
+
+    assert_eq!(node.listen(1, Some(0)), None);
+    assert_eq!(node.waiver_us(20, None), 0);
+}
+
+#[test]
+fn a_link_that_times_out_is_no_sign_that_the_agent_is_gone() {
+    let mut node = Listener::new();
+    node.listen(5, None);
+    node.lags.handle_closed(node.now_us, 2);
+    assert_eq!(node.waiver_us(20, None), 0);
+}
+
+#[test]
+fn taps_have_time_to_reconnect_after_a_long_partition() {
+    let mut node = Listener::new();
+    node.in_touch = false;
+    assert_eq!(node.waiver_us(60, None), 0);
+    node.in_touch = true;
+    assert_eq!(node.waiver_us(2, None), 0);
+    assert_eq!(node.waiver_us(2, None), node.present_us());
+}
+
+#[test]
+fn a_restarted_node_does_not_wait_again_for_a_tap_that_was_given_up_on() {
+    let mut node = Listener::new();
+    node.give_up();
+    node.lags = Lags::new(MAX_LAG_US);
+    node.lags.wake(node.now_us);
+    node.lags.sync(&node.ledger, node.now_us);
+    assert_eq!(node.waiver_us(4, None), node.present_us());
+}
+
+#[test]
+fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given_up_on() {
+    let mut node = Listener::new();
+    let delay_us = |node: &Listener, second| node.lags.delay_us(OFFSET_US + second * SECOND - 1, node.now_us);
+    node.listen(20, None);
+    node.listen(5, Some(0));
+    assert_eq!(delay_us(&node, 8), 27 * SECOND);
+    assert_eq!(delay_us(&node, 15), 5 * SECOND - HEARTBEAT_US);
+    assert_eq!(delay_us(&node, 33), 2 * SECOND);
+
+    node.listen(31, None);
+    node.give_up();
+    node.listen(2, None);
+    assert_eq!(delay_us(&node, 40), 2 * SECOND - HEARTBEAT_US);
+}
+
+#[test]
+fn a_pause_of_the_node_extends_no_deadline() {
+    let mut node = Listener::new();
+    node.now_us += 40 * SECOND;
+    node.lags.wake(node.now_us);
+    node.listen(5, Some(0));
+    assert_eq!(node.lags.delay_us(OFFSET_US + 15 * SECOND, node.now_us), 40 * SECOND);
+}

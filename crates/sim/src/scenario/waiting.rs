@@ -1,0 +1,42 @@
+//! The third family of seeds: one long silence of a tap, a site or all taps, on either side of `max-lag`.
+
+use crosstap_cluster::settings::SECOND;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{Fault, Kind, Scenario};
+
+const SILENCES: &[Kind] =
+    &[Kind::CutSite, Kind::CutSite, Kind::CutSite, Kind::TapStall, Kind::CutTapsOff, Kind::TapNarrow];
+
+/// What may befall the cluster meanwhile. None of it is a reason to give up on any tap.
+const BESIDES: &[Kind] = &[Kind::Kill, Kind::Pause, Kind::PowerCut, Kind::SinkOutage, Kind::SlowDisk];
+
+pub fn scenario(seed: u64) -> Scenario {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let (nodes, taps) = (*[3, 5, 6, 7, 9].choose(rng).expect("there are sizes"), rng.random_range(3..=9));
+    let mut scenario = Scenario {
+        sites: 3,
+        profile: format!("carrier,packets=20,data=30%,seed={seed},taps={taps},pps=150,duration=100s"),
+        storm: rng.random_bool(0.3),
+        ..Scenario::calm(seed, nodes, taps, rng.random_range(9..=18))
+    };
+    scenario.tuning.max_lag_us = [10, 30, 30].choose(rng).expect("there are limits") * SECOND;
+    let (at_us, for_us) =
+        (rng.random_range(10 * SECOND..30 * SECOND), rng.random_range(4 * SECOND..55 * SECOND));
+    let mut fault = |kinds: &[Kind]| Fault {
+        at_us,
+        for_us,
+        kind: *kinds.choose(rng).expect("there are kinds"),
+        node: rng.random_bool(0.5).then(|| rng.random_range(0..nodes)),
+        tap: rng.random_range(0..taps),
+    };
+    let (silence, beside) = (fault(SILENCES), fault(BESIDES));
+    scenario.faults.push(silence);
+    if scenario.storm {
+        let (at_us, for_us) = (at_us + rng.random_range(0..for_us), rng.random_range(SECOND..45 * SECOND));
+        scenario.faults.push(Fault { at_us, for_us, ..beside });
+    }
+    scenario
+}
