@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use crosstap_packet::Side;
+
 /// Stored bytes, and the [`crate::STATE_VERSION`] of the release that wrote them.
 pub struct Reader<'a> {
     pub bytes: &'a [u8],
@@ -129,6 +131,16 @@ impl Wire for bool {
 
     fn get(input: &mut Reader) -> Option<bool> {
         u8::get(input).filter(|&byte| byte <= 1).map(|byte| byte == 1)
+    }
+}
+
+impl Wire for Side {
+    fn put(&self, out: &mut Vec<u8>) {
+        (*self == Side::High).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Side> {
+        bool::get(input).map(|is_high| if is_high { Side::High } else { Side::Low })
     }
 }
 

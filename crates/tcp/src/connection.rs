@@ -4,6 +4,7 @@ use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::{Ending, Record};
 
 use crate::codec::{Reader, Wire};
+use crate::middlebox::Intercepted;
 use crate::sender::Shown;
 use crate::tracked::Tracked;
 use crate::{Fit, HalfOpen, Rules, Sighting};
@@ -19,6 +20,7 @@ pub struct Connection(State);
 enum State {
     Opening(HalfOpen),
     Tracked(Tracked),
+    Intercepted(Box<Intercepted>),
 }
 
 const _: () = assert!(size_of::<Connection>() <= 224);
@@ -41,34 +43,42 @@ impl Connection {
     #[inline]
     pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
         match &self.0 {
-            State::Tracked(tracked) if rules.has_expired(tracked.last_us, segment.time_us) => None,
-            State::Tracked(tracked) => tracked.fit(tap, segment, rules),
             State::Opening(half_open) => half_open.fit(tap, segment, rules),
+            _ if rules.has_expired(self.last_seen_us(), segment.time_us) => None,
+            State::Tracked(tracked) => tracked.fit(tap, segment, rules),
+            State::Intercepted(intercepted) => intercepted.fit(tap, segment, rules),
         }
     }
 
     #[inline]
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        match &mut self.0 {
-            State::Tracked(tracked) => tracked.observe(tap, segment, rules),
-            State::Opening(_) => self.observe_opening(tap, segment, rules),
+        if let State::Tracked(tracked) = &mut self.0
+            && tracked.short_cut(&[(tap, segment)], rules) == 1
+        {
+            return;
         }
+        self.observe_by_general_path(tap, segment, rules);
     }
 
     /// Observes `sightings`, which are in time order, up to the first that has no [`Connection::fit`]. Returns
     /// how many it took. It is much faster than the two calls for each.
     #[inline]
     pub fn observe_fitting(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
-        for (taken, &(tap, segment)) in sightings.iter().enumerate() {
-            match &mut self.0 {
-                State::Tracked(tracked) => {
-                    return taken + tracked.observe_fitting(&sightings[taken..], rules);
-                }
-                State::Opening(half_open) if half_open.fit(tap, segment, rules).is_none() => return taken,
-                State::Opening(_) => self.observe_opening(tap, segment, rules),
+        let mut taken = 0;
+        loop {
+            if let State::Tracked(tracked) = &mut self.0 {
+                taken += tracked.observe_ordinary(&sightings[taken..], rules);
+            }
+            match sightings.get(taken) {
+                Some(&(tap, segment)) if self.try_observe(tap, segment, rules) => taken += 1,
+                _ => return taken,
             }
         }
-        sightings.len()
+    }
+
+    #[inline(never)]
+    fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        self.fit(tap, segment, rules).map(|_| self.observe_by_general_path(tap, segment, rules)).is_some()
     }
 
     /// As [`Connection::observe_fitting`], but it may stop early, and takes only segments that simply
@@ -85,57 +95,58 @@ impl Connection {
     }
 
     /// As [`Connection::observe`], without the fast path. Tests hold the two against each other.
-    #[doc(hidden)]
+    #[inline(never)]
     pub fn observe_by_general_path(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        match &mut self.0 {
-            State::Tracked(tracked) => tracked.observe_any(tap, segment, rules),
-            _ => self.observe(tap, segment, rules),
+        if let State::Opening(half_open) = &mut self.0 {
+            if half_open.try_observe(tap, segment, rules) {
+                return;
+            }
+            self.0 = State::Tracked(half_open.expand(rules));
+        }
+        if let State::Tracked(tracked) = &mut self.0 {
+            if !tracked.shows_middlebox(tap, segment, rules) {
+                return tracked.observe_any(tap, segment, rules);
+            }
+            self.0 = State::Intercepted(Box::new(Intercepted::new(std::mem::take(tracked))));
+        }
+        if let State::Intercepted(intercepted) = &mut self.0 {
+            intercepted.observe(tap, segment, rules);
+            if intercepted.is_settled() {
+                self.0 = State::Tracked(std::mem::take(&mut intercepted.tracked));
+            }
         }
     }
 
-    #[inline(never)]
-    fn observe_opening(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        if let State::Opening(half_open) = &mut self.0
-            && !half_open.try_observe(tap, segment, rules)
-        {
-            let mut tracked = half_open.expand(rules);
-            tracked.observe(tap, segment, rules);
-            self.0 = State::Tracked(tracked);
+    /// The full state, or else the compact one.
+    #[inline(always)]
+    fn tracked(&self) -> Result<&Tracked, &HalfOpen> {
+        match &self.0 {
+            State::Tracked(tracked) => Ok(tracked),
+            State::Intercepted(intercepted) => Ok(&intercepted.tracked),
+            State::Opening(half_open) => Err(half_open),
         }
     }
 
     #[inline]
     pub fn first_seen_us(&self) -> u64 {
-        match &self.0 {
-            State::Tracked(tracked) => tracked.first_us,
-            State::Opening(half_open) => half_open.first_seen_us(),
-        }
+        self.tracked().map_or_else(HalfOpen::first_seen_us, |tracked| tracked.first_us)
     }
 
     #[inline]
     pub fn last_seen_us(&self) -> u64 {
-        match &self.0 {
-            State::Tracked(tracked) => tracked.last_us,
-            State::Opening(half_open) => half_open.last_seen_us(),
-        }
+        self.tracked().map_or_else(HalfOpen::last_seen_us, |tracked| tracked.last_us)
     }
 
     /// Whether it was reset, or closed by both sides.
     #[inline]
     pub fn is_closed(&self) -> bool {
-        match &self.0 {
-            State::Tracked(tracked) => tracked.ending() != Ending::Idle,
-            State::Opening(half_open) => half_open.is_closed(),
-        }
+        self.tracked().map_or_else(HalfOpen::is_closed, |tracked| tracked.ending() != Ending::Idle)
     }
 
     /// Whether nothing but handshake segments and resets has been seen.
     #[inline]
     pub fn is_half_open(&self) -> bool {
-        match &self.0 {
-            State::Tracked(tracked) => tracked.is_half_open(),
-            State::Opening(_) => true,
-        }
+        self.tracked().map_or(true, Tracked::is_half_open)
     }
 
     /// The memory that it holds beyond its own size.
@@ -143,6 +154,7 @@ impl Connection {
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
             State::Tracked(tracked) => tracked.heap_bytes(),
+            State::Intercepted(intercepted) => intercepted.heap_bytes(),
             State::Opening(_) => 0,
         }
     }
@@ -163,12 +175,16 @@ impl Connection {
     pub fn encode(&self, out: &mut Vec<u8>) {
         match &self.0 {
             State::Tracked(tracked) => {
-                true.put(out);
+                1u8.put(out);
                 tracked.put(out);
             }
             State::Opening(half_open) => {
-                false.put(out);
+                0u8.put(out);
                 half_open.encode(out);
+            }
+            State::Intercepted(intercepted) => {
+                2u8.put(out);
+                intercepted.put(out);
             }
         }
     }
@@ -176,9 +192,11 @@ impl Connection {
     /// Reads what [`Connection::encode`] wrote in `version`, and moves `input` past it.
     pub fn decode(input: &mut &[u8], version: u8) -> Option<Connection> {
         let reader = &mut Reader { bytes: input, version };
-        let state = match bool::get(reader)? {
-            true => State::Tracked(Tracked::get(reader)?),
-            false => State::Opening(HalfOpen::decode(&mut reader.bytes, version)?),
+        let state = match u8::get(reader)? {
+            1 => State::Tracked(Tracked::get(reader)?),
+            0 => State::Opening(HalfOpen::decode(&mut reader.bytes, version)?),
+            2 => State::Intercepted(Wire::get(reader)?),
+            _ => return None,
         };
         *input = reader.bytes;
         Some(Connection(state))
@@ -188,6 +206,7 @@ impl Connection {
     pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
         match &self.0 {
             State::Tracked(tracked) => tracked.record(key),
+            State::Intercepted(intercepted) => intercepted.record(key),
             State::Opening(half_open) => half_open.record(key, rules),
         }
     }

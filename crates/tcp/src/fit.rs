@@ -8,7 +8,7 @@ use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past, within};
 use crate::tracked::Tracked;
 
 /// A number this close to where it is expected vouches for a segment whose other number is far off.
-const CLOSE: u32 = 1 << 20;
+pub const CLOSE: u32 = 1 << 20;
 /// The cost of a number that cannot be checked.
 const UNCHECKED: u32 = 1;
 /// A segment at most this far from the last one is in sequence: it acknowledges one merged frame or less.
@@ -23,7 +23,7 @@ const SAME_CLOCK: u32 = 1 << 26;
 /// On one clock, a SYN is stamped at most this long after what followed it.
 const OVERTAKEN_US: u64 = 5_000;
 /// How long a SYN waits for the other side's SYN, or for a SYN-ACK that does not match.
-const ANSWER_US: u64 = 1_000_000;
+pub const ANSWER_US: u64 = 1_000_000;
 
 /// How well a segment matches a connection. Greater is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -153,6 +153,8 @@ impl Tracked {
                 && !after(segment.ack, peer.stream.next)
         } else if sender.has(Shown::ANY_SYN) {
             !acks && segment.seq == sender.stream.start
+        } else if !acks && is_split_handshake(segment, sender, peer) {
+            true
         } else if answered_by(peer) {
             !acks && within(peer.first_ack, segment.seq, seq::end(segment))
         } else if !(sender.shown | peer.shown).intersects(Shown::POSITION | Shown::ACK) {
@@ -189,7 +191,9 @@ impl Tracked {
     fn tolerates(&self, tap: TapId, segment: &Segment) -> bool {
         let (sender, peer) = self.pair(segment.sender);
         if segment.flags.any(Flags::RST) {
-            return !segment.flags.any(Flags::ACK);
+            // A client ignores a refusal that does not acknowledge its SYN (RFC 9293, section 3.10.7.3).
+            return !segment.flags.any(Flags::ACK)
+                || (peer.has(Shown::SYN) && segment.ack == peer.stream.start);
         }
         // At the SYN's own tap, a SYN-ACK cannot be the early answer to a SYN that is yet to come.
         segment.flags.any(Flags::SYN)
@@ -199,6 +203,13 @@ impl Tracked {
             && tap == peer.tap
             && segment.time_us.saturating_sub(self.last_us) <= ANSWER_US
     }
+}
+
+/// Whether a bare SYN belongs to a handshake in which the server acknowledges first and sends its SYN after.
+fn is_split_handshake(segment: &Segment, sender: &Sender, peer: &Sender) -> bool {
+    let is_servers = sender.has(Shown::PLAIN_ACK)
+        && (sender.stream.start, sender.stream.next) == (segment.seq, segment.seq);
+    is_servers || (peer.has(Shown::SYN) && peer.has(Shown::ACK) && peer.first_ack == seq::end(segment))
 }
 
 fn is_other_clock(segment: &Segment, sender: &Sender) -> bool {

@@ -7,10 +7,11 @@
 //! | `fit` | Does it belong to this connection, or to another one on the same ports? |
 //! | `short_cut` | Does it simply continue its stream, as nearly all do? |
 //! | `half_open` | Is it part of a bare handshake, which 36 bytes can hold? |
+//! | `middlebox` | Has a proxy or firewall shifted its numbers? Does it show that a reset was ignored? |
 //! | `mirror`, `lanes` | Is it a copy of a packet that was already counted? |
-//! | `stream`, `holes`, `cause`, `tail`, `tally` | Is it new, resent or overtaken? |
+//! | `stream`, `holes`, `jump`, `cause`, `tail`, `tally` | Is it new, resent or overtaken? |
 //! | `rtt` | Does it time a round trip? |
-//! | `outcome` | What does the record say in the end? |
+//! | `handshake`, `outcome` | What does the record say in the end? |
 //!
 //! Captures and stored state are untrusted, so all arithmetic wraps or saturates and nothing relies on
 //! an invariant to avoid a panic.
@@ -20,11 +21,15 @@ mod codec;
 mod connection;
 mod fit;
 mod half_open;
+mod handshake;
 mod holes;
+mod jump;
 mod lanes;
+mod middlebox;
 mod mirror;
 mod outcome;
 mod rtt;
+mod sack;
 mod seen;
 mod sender;
 mod seq;
@@ -32,6 +37,7 @@ mod short_cut;
 mod stream;
 mod tail;
 mod tally;
+mod timestamps;
 mod tracked;
 mod trouble;
 

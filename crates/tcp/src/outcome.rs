@@ -3,10 +3,11 @@
 use crosstap_packet::{FlowKey, Side};
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps};
 
-use crate::holes::Gaps;
+use crate::handshake::handshake;
+use crate::holes::{Gaps, Hole};
 use crate::rtt::Samples;
 use crate::sender::{Sender, Shown};
-use crate::seq::{MAX_JUMP, after, past};
+use crate::seq::{MAX_JUMP, after};
 use crate::tracked::Tracked;
 
 impl Tracked {
@@ -35,6 +36,9 @@ impl Tracked {
         let mut partial_reasons = PartialReasons::default();
         if client.has(Shown::OVERFLOW) || server.has(Shown::OVERFLOW) {
             partial_reasons.insert(PartialReason::Overflow);
+        }
+        if client.has(Shown::AMBIGUOUS) || server.has(Shown::AMBIGUOUS) {
+            partial_reasons.insert(PartialReason::Ambiguous);
         }
         Record {
             client: key.endpoint(side),
@@ -87,14 +91,6 @@ impl Tracked {
         shown.intersects(Shown::ANY_SYN | Shown::REFUSAL) && !shown.contains(Shown::PLAIN_ACK)
     }
 
-    fn client(&self) -> Option<Side> {
-        let showing =
-            |what| [Side::Low, Side::High].into_iter().filter(move |&side| self.pair(side).0.has(what));
-        showing(Shown::SYN)
-            .max_by_key(|&side| self.pair(side).0.has(Shown::SPOKE_FIRST))
-            .or_else(|| showing(Shown::SYN_ACK | Shown::REFUSAL).next().map(Side::other))
-    }
-
     /// Services have the lower port. Between equal ports, whoever spoke first is taken for the client.
     fn guess_client(&self, key: &FlowKey) -> Side {
         let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(Shown::SPOKE_FIRST));
@@ -110,34 +106,6 @@ pub fn path(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
         _ if c2s == s2c => Path::Symmetric,
         _ => Path::Asymmetric,
     }
-}
-
-fn handshake(client: &Sender, server: &Sender) -> Handshake {
-    // The client's segments carry on from its SYN, or the server has acknowledged what lies between.
-    let carries_on = if client.has(Shown::SYN) {
-        let after_syn = client.stream.start.wrapping_add(1);
-        client.has(Shown::FOLLOWS_SYN)
-            || client.stream.holes().next().is_none_or(|hole| hole.start != after_syn)
-            || server.highest_ack().is_none_or(|ack| after(ack, after_syn))
-    } else {
-        client.stream.start == server.first_ack || server.ack != server.first_ack
-    };
-    let client_went_on = client.has(Shown::PLAIN_ACK) && carries_on;
-    if !server.has(Shown::SYN_ACK) {
-        let server_went_on = server.has(Shown::PLAIN_ACK);
-        return match (client_went_on || server_went_on) && !server.has(Shown::WRONG_SYN_ACK) {
-            true => Handshake::Inferred,
-            false if server.has(Shown::RESET) => Handshake::Refused,
-            false => Handshake::Unanswered,
-        };
-    }
-    let first_acked = past(client.first_ack, server.stream.start);
-    if client_went_on && first_acked == 1 {
-        return if client.has(Shown::SYN) { Handshake::Complete } else { Handshake::Inferred };
-    }
-    let server_went_on = server.has(Shown::PLAIN_ACK)
-        && (server.stream.next != server.stream.start.wrapping_add(1) || server.ack != server.first_ack);
-    if server_went_on { Handshake::Inferred } else { Handshake::HalfOpen }
 }
 
 /// Whether the stream's last sequence number was never shown although the peer, which has sent its own
@@ -162,8 +130,9 @@ fn gaps(sender: &Sender, peer: &Sender) -> Gaps {
     }
     let mut open = 0;
     let mut previous_end = None;
-    let acked_holes =
-        sender.stream.holes().filter(|hole| !hole.predates_capture && after(peer.ack, hole.start));
+    // A hole of gigabytes can start too far back to be compared.
+    let is_acked = |hole: &Hole| after(peer.ack, hole.start) || !after(hole.end, peer.ack);
+    let acked_holes = sender.stream.holes().filter(|hole| !hole.predates_capture && is_acked(hole));
     let ranges = acked_holes.map(|hole| (hole.start, crate::seq::earlier(hole.end, peer.ack)));
     // An acknowledgement of one more than was seen answers an unseen FIN or a keep-alive.
     let tail = (sender.stream.next, peer.ack);
@@ -196,7 +165,9 @@ fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
         (copies, copied_bytes, tally.repeats) = (copies - 1, 0, tally.repeats.saturating_add(1));
         tally.count_resent(1, bytes);
     }
-    let acks_seen = established && peer.has(Shown::ACK) && sender.has(Shown::POSITION);
+    // An assumed shift is borne out if the acknowledgements end where the stream does.
+    let acks_match = !peer.has(Shown::ASSUMED_SHIFT) || peer.ack == sender.stream.next;
+    let acks_seen = established && acks_match && peer.has(Shown::ACK) && sender.has(Shown::POSITION);
     let spurious = acks_seen.then(|| tally.needless.max(peer.stream.tally().dsacks).min(tally.resent));
     let gaps = acks_seen.then(|| gaps(sender, peer));
     let between = lanes.and_then(|lanes| lanes.between()).filter(|_| established);

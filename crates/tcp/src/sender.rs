@@ -39,7 +39,7 @@ bitflags! {
         const SYN_DATA = 1 << 11;
         /// This side sent the first of two SYNs that crossed, or the first segment of a connection picked up midway.
         const SPOKE_FIRST = 1 << 12;
-        /// SYN-ACKs with different sequence numbers, none of them taken up yet.
+        /// SYN-ACKs with different sequence numbers, none of them taken up yet. Only state of version 1 has it.
         const RIVAL_ISNS = 1 << 13;
         /// A SYN-ACK that does not answer the SYN.
         const WRONG_SYN_ACK = 1 << 14;
@@ -57,6 +57,14 @@ bitflags! {
         const PLAIN_DUPLICATE = 1 << 20;
         /// A duplicate acknowledgement with SACK, or with options cut off that may have held one.
         const SACK = 1 << 21;
+        /// Its acknowledgements are in another numbering than the peer's segments, by an offset that was assumed.
+        const ASSUMED_SHIFT = 1 << 28;
+        /// A SACK block in another numbering than its acknowledgement.
+        const UNSHIFTED_SACK = 1 << 29;
+        /// Packets of this connection and of another on the same ports may have been mixed up.
+        const AMBIGUOUS = 1 << 30;
+        /// A FIN far from the stream, which nothing has borne out yet.
+        const STRAY_FIN = 1 << 31;
 
         const ANY_SYN = Shown::SYN.bits() | Shown::SYN_ACK.bits();
     }
@@ -117,7 +125,7 @@ impl Sender {
     /// Whether the stream is short enough for its start to be compared with new sequence numbers.
     #[inline]
     pub fn is_young(&self) -> bool {
-        self.sighted_bytes < u64::from(MAX_WINDOW)
+        self.sighted_bytes.saturating_add(self.stream.gaps().bytes) < u64::from(MAX_WINDOW)
             && self.stream.next.wrapping_sub(self.stream.start) < MAX_WINDOW
     }
 
@@ -260,6 +268,9 @@ impl Sender {
                 self.shown.insert(Shown::REFUSAL);
             }
         } else if segment.flags.any(Flags::SYN) {
+            if acks && self.has(Shown::REFUSAL) {
+                self.shown.remove(Shown::REFUSAL | Shown::RESET);
+            }
             if acks && !self.has(Shown::SYN_ACK) {
                 self.first_ack = segment.ack;
             }

@@ -5,6 +5,9 @@ use crosstap_packet::{Flags, Segment};
 /// The farthest that one segment is believed to move a sequence or acknowledgement number on its own.
 pub const MAX_JUMP: u32 = 1 << 24;
 
+/// More than senders have in flight in practice: 5 Gb/s over a round trip of 100 ms.
+pub const LARGEST_FLIGHT: u32 = 1 << 26;
+
 /// TCP's largest window (RFC 7323, section 2.3). Nothing farther back can be sent again.
 pub const MAX_WINDOW: u32 = 1 << 30;
 

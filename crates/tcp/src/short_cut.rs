@@ -111,7 +111,7 @@ impl Sender {
     /// Whether the handshake is over, and the segment says nothing but its numbers.
     #[inline(always)]
     fn is_flowing_with(&self, segment: &Segment) -> bool {
-        let stage = self.shown & (Shown::PLAIN_ACK | Shown::RIVAL_ISNS | Shown::FIN);
+        let stage = self.shown & (Shown::PLAIN_ACK | Shown::RIVAL_ISNS | Shown::RESET | Shown::FIN);
         is_ordinary(segment)
             && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
             && segment.window != 0

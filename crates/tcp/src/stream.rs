@@ -1,12 +1,12 @@
 //! Which sequence numbers of one direction have been seen.
 
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::{Flags, Marks, Segment};
 
 use crate::cause::Newest;
 use crate::codec::{Reader, Wire, wire_struct};
 use crate::holes::{Gaps, Hole, Opener};
 use crate::rtt::Estimate;
-use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
+use crate::seq::{self, LARGEST_FLIGHT, MAX_JUMP, MAX_WINDOW, after, past};
 use crate::tally::{Mss, Tally};
 use crate::trouble::Trouble;
 
@@ -21,7 +21,7 @@ const KEEP_ALIVE_SILENCE_US: u32 = 1_000_000;
 pub struct Stream {
     pub start: u32,
     pub next: u32,
-    trouble: Trouble,
+    pub trouble: Trouble,
 }
 
 wire_struct!(Stream { start, next - start, trouble });
@@ -222,7 +222,13 @@ impl Stream {
             true => self.start.wrapping_sub(start) > MAX_JUMP,
             false => self.next.wrapping_sub(start) > MAX_WINDOW,
         };
-        if too_far && !lagging {
+        // No sender goes back so far behind what is acknowledged, so the numbers have jumped most of the way round.
+        let is_newer = |newest: Newest| newest.ts_val.is_some_and(|ts_val| after(segment.ts_val, ts_val));
+        let has_wrapped = segment.marks.any(Marks::TIMESTAMPS)
+            && context.newest.is_some_and(is_newer)
+            && context.ack_is_timely
+            && context.ack.is_some_and(|ack| past(ack, end) > LARGEST_FLIGHT as i32);
+        if (too_far && !lagging) || has_wrapped {
             return self.cover_stray(segment);
         }
         let mut cover = Cover { ahead: past(end, self.next).max(0) as u32, ..Cover::default() };
@@ -259,35 +265,5 @@ impl Stream {
                 Some(ack) => context.peer_ever_stalled || !after(self.next, ack),
                 None => context.silence_us >= KEEP_ALIVE_SILENCE_US,
             }
-    }
-
-    /// One segment far from the stream may be corrupt or forged. The stream moves only when a second follows.
-    #[cold]
-    fn cover_stray(&mut self, segment: &Segment) -> Cover {
-        let (next, end) = (self.next, seq::end(segment));
-        let opener = Opener::of(segment, 0);
-        let confirmed = self.trouble.edit_holes(|holes, gaps| {
-            let previous = holes.stray.replace((segment.seq, end));
-            let Some((first, first_end)) = previous.filter(|&(first, first_end)| {
-                first != segment.seq && segment.seq.wrapping_sub(first_end) <= MAX_JUMP
-            }) else {
-                return false;
-            };
-            holes.stray = None;
-            if after(first, next) {
-                holes.insert(Hole::new(next, first, opener), gaps);
-            } else {
-                holes.give_up(gaps);
-                gaps.add(first.wrapping_sub(next));
-            }
-            if first_end != segment.seq {
-                holes.insert(Hole::new(first_end, segment.seq, opener), gaps);
-            }
-            true
-        });
-        if confirmed {
-            self.next = end;
-        }
-        Cover { ahead: seq::span(segment), jumped: true, ..Cover::default() }
     }
 }

@@ -2,16 +2,16 @@
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
+use crate::Rules;
 use crate::cause::Newest;
 use crate::codec::{Reader, Wire};
 use crate::holes::Opener;
 use crate::rtt::{Awaits, Probe, Rtt};
 use crate::seen::{Ack, Data, Seen};
 use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
-use crate::seq::{self, after};
+use crate::seq::{self, MAX_JUMP, after};
 use crate::stream::{Context, Stream};
 use crate::tally::Mss;
-use crate::{Rules, Sighting};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
@@ -59,26 +59,6 @@ impl Tracked {
         }
     }
 
-    /// Takes in segments until one does not fit, and returns how many it took.
-    #[inline]
-    pub fn observe_fitting(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
-        let mut taken = 0;
-        loop {
-            taken += self.observe_ordinary(&sightings[taken..], rules);
-            let Some(&(tap, segment)) = sightings.get(taken) else { return taken };
-            if rules.has_expired(self.last_us, segment.time_us) || !self.try_observe_any(tap, segment, rules)
-            {
-                return taken;
-            }
-            taken += 1;
-        }
-    }
-
-    #[inline(never)]
-    fn try_observe_any(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        self.fit(tap, segment, rules).map(|_| self.observe_any(tap, segment, rules)).is_some()
-    }
-
     #[inline(never)]
     pub fn observe_any(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         let opens = self.senders.iter().all(|sender| sender.sightings == 0);
@@ -95,12 +75,19 @@ impl Tracked {
         if opens {
             sides.sender.shown.insert(Shown::SPOKE_FIRST);
         }
-        let segment = &sides.follow_isn(segment);
+        let mut segment = *segment;
+        sides.follow_isn(&segment);
+        sides.sender.check_crossing_syns(&mut segment);
+        sides.sender.check_sack(&mut segment, sides.peer);
+        let segment = &segment;
+        let ack_jumps = segment.flags.any(Flags::ACK)
+            && sides.sender.highest_ack().is_some_and(|ack| seq::distance(segment.ack, ack) > MAX_JUMP);
         let handshake_us =
             sides.handshake_rtt_us(segment).or_else(|| sides.request_rtt_us(segment, first_us));
         let peer_next = sides.peer.has(Shown::POSITION).then_some(sides.peer.stream.next);
         let resent_before = segment.flags.any(Flags::SYN).then(|| sides.sender.stream.tally().resent);
         let mut seen = sides.sender.observe(tap, segment, peer_next, &context);
+        sides.sender.follow_jumps(segment, ack_jumps, sides.peer);
         seen.timed &= !segment.marks.any(Marks::RESTAMPED);
         if seen.moved {
             sides.rtt.forget(Side::Low);
@@ -118,6 +105,10 @@ impl Tracked {
             sides.rtt.note_handshake(handshake_us, sides.sender.has(Shown::SYN));
         }
         sides.time(segment, seen, rules);
+    }
+
+    pub fn mark_ambiguous(&mut self) {
+        self.senders[0].shown.insert(Shown::AMBIGUOUS);
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -160,31 +151,18 @@ impl Sides<'_> {
         }
     }
 
-    /// A retried SYN can draw SYN-ACKs with different sequence numbers. They count as one SYN-ACK resent,
-    /// and the first segment that takes one of them up decides where the stream starts.
+    /// The first segment that takes up one of several SYN-ACKs decides where the stream starts.
     #[inline]
-    fn follow_isn(&mut self, segment: &Segment) -> Segment {
-        let (sender, peer) = (&mut *self.sender, &mut *self.peer);
-        if segment.flags.any(Flags::RST) {
-            return *segment;
+    fn follow_isn(&mut self, segment: &Segment) {
+        if segment.flags.any(Flags::SYN | Flags::RST) {
+            return;
         }
-        if !segment.flags.any(Flags::SYN) {
-            if sender.has(Shown::RIVAL_ISNS) {
-                sender.adopt_isn(segment.seq);
-            }
-            if peer.has(Shown::RIVAL_ISNS) && segment.flags.any(Flags::ACK) {
-                peer.adopt_isn(segment.ack);
-            }
-            return *segment;
+        if self.sender.has(Shown::RIVAL_ISNS) {
+            self.sender.adopt_isn(segment.seq);
         }
-        if sender.has(Shown::SYN_ACK) && segment.seq != sender.stream.start && !sender.has(Shown::PLAIN_ACK) {
-            sender.shown.insert(Shown::RIVAL_ISNS);
-            if peer.has(Shown::PLAIN_ACK) {
-                sender.adopt_isn(peer.first_ack);
-            }
+        if self.peer.has(Shown::RIVAL_ISNS) && segment.flags.any(Flags::ACK) {
+            self.peer.adopt_isn(segment.ack);
         }
-        let seq = if sender.has(Shown::SYN_ACK) { sender.stream.start } else { segment.seq };
-        Segment { seq, ..*segment }
     }
 
     /// The time since the sender's SYN, if this segment shows that the answer to it has arrived: the client's

@@ -1,0 +1,76 @@
+//! A connection that a middlebox has interfered with.
+//!
+//! Few connections are, so this state wraps the ordinary one and costs the others nothing.
+
+mod reset;
+mod shifts;
+
+use crosstap_packet::{FlowKey, Segment, TapId};
+use crosstap_record::Record;
+
+use self::reset::DisputedReset;
+use self::shifts::Shifts;
+use crate::codec::{Wire, wire_struct};
+use crate::tracked::Tracked;
+use crate::{Fit, Rules};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Intercepted {
+    pub tracked: Tracked,
+    shifts: Option<Shifts>,
+    reset: Option<DisputedReset>,
+}
+
+wire_struct!(Intercepted { tracked, shifts, reset });
+
+impl Tracked {
+    /// Whether it takes an [`Intercepted`] to understand a segment. That is never so on the fast path.
+    #[inline]
+    pub fn shows_middlebox(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        shifts::shifted_side(self, tap, segment, rules).is_some() || reset::is_disputed_by(self, segment)
+    }
+}
+
+impl Intercepted {
+    pub fn new(tracked: Tracked) -> Intercepted {
+        Intercepted { tracked, shifts: None, reset: None }
+    }
+
+    /// Whether the ordinary state says everything again.
+    pub fn is_settled(&self) -> bool {
+        self.shifts.is_none() && self.reset.is_none()
+    }
+
+    pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
+        let translate = |shifts: &Shifts| shifts.translate(&self.tracked, tap, segment);
+        self.tracked.fit(tap, &self.shifts.as_ref().map_or(*segment, translate), rules)
+    }
+
+    pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        let Intercepted { tracked, shifts, reset } = self;
+        if shifts.is_none() {
+            *shifts =
+                shifts::shifted_side(tracked, tap, segment, rules).map(|side| Shifts::new(tracked, side));
+        }
+        let segment = &shifts.as_mut().map_or(*segment, |shifts| shifts.learn(tracked, tap, segment, rules));
+        DisputedReset::update(reset, tracked, segment, rules);
+        tracked.observe(tap, segment, rules);
+        if let Some(shifts) = shifts {
+            shifts.qualify(tracked);
+        }
+    }
+
+    pub fn record(&self, key: &FlowKey) -> Record {
+        let mut record = self.tracked.record(key);
+        if let Some(shifts) = &self.shifts {
+            shifts.restore_numbers(key, &mut record);
+        }
+        record
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Intercepted>()
+            + self.tracked.heap_bytes()
+            + self.shifts.as_ref().map_or(0, Shifts::heap_bytes)
+    }
+}

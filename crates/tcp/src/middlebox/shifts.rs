@@ -1,0 +1,340 @@
+//! A server whose sequence numbers come in more than one numbering.
+//!
+//! A SYN proxy, or a firewall that randomises initial sequence numbers, shifts the server's numbers between two
+//! taps. A repeated SYN can draw SYN-ACKs with different ones. Either way the client's ISN stays, so it is one
+//! connection, and each segment is translated into the numbering that was seen first.
+
+use std::collections::VecDeque;
+
+use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
+use crosstap_record::Record;
+
+use crate::Rules;
+use crate::codec::{Wire, wire_struct};
+use crate::fit::{ANSWER_US, CLOSE};
+use crate::sender::{Sender, Shown, is_ordinary};
+use crate::seq::{self, MAX_JUMP, after};
+use crate::timestamps::Timestamps;
+use crate::tracked::Tracked;
+
+const MAX_NUMBERINGS: usize = 8;
+const MAX_VIEWS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shifts {
+    server: Side,
+    /// The first is the one that the connection is tracked in.
+    numberings: VecDeque<Numbering>,
+    views: VecDeque<View>,
+    /// The numbering that the record reports: the first with a SYN-ACK that a later segment was in.
+    reported: Option<u8>,
+    /// A proxy made the handshake with each end, so it did not time the whole path.
+    proxied: bool,
+    /// The latest segment was a step of a handshake.
+    in_handshake: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Numbering {
+    offset: u32,
+    /// Without a SYN-ACK, the offset assumes that the client's first acknowledgement was of the SYN alone.
+    has_syn_ack: bool,
+    is_acknowledged: bool,
+}
+
+/// The numbering of one direction at one tap and TTL. It decides where numberings are too close to tell apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct View {
+    sender: Side,
+    tap: TapId,
+    ttl: u8,
+    numbering: u8,
+    /// It has shown more than SYN-ACKs.
+    is_settled: bool,
+}
+
+wire_struct!(Shifts { server, numberings, views, reported, proxied, in_handshake });
+wire_struct!(Numbering { offset, has_syn_ack, is_acknowledged });
+wire_struct!(View { sender, tap, ttl, numbering, is_settled });
+
+/// The server's side, if a segment is in a new numbering or is a proxy's SYN.
+#[inline]
+pub fn shifted_side(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Side> {
+    let (sender, peer) = tracked.pair(segment.sender);
+    if !segment.flags.any(Flags::SYN) {
+        return acknowledges_other_syn_ack(tracked, tap, segment, rules).then_some(segment.sender.other());
+    }
+    if segment.flags.any(Flags::RST) || tracked.mismatch(tap, segment, rules).is_none() {
+        return None;
+    }
+    if !segment.flags.any(Flags::ACK) {
+        return is_proxys_syn(tracked, tap, segment, rules).then_some(segment.sender.other());
+    }
+    let is_new = if sender.has(Shown::SYN_ACK) {
+        segment.seq != sender.stream.start && !sender.has(Shown::SYN)
+    } else {
+        !sender.has(Shown::POSITION)
+            && peer.has(Shown::PLAIN_ACK)
+            && peer.stream.start.wrapping_add(peer.has(Shown::SYN).into()) == segment.ack
+            && peer.first_ack.wrapping_sub(seq::end(segment)) > CLOSE
+    };
+    is_new.then_some(segment.sender)
+}
+
+/// Whether the client's first acknowledgement at some tap has nothing to do with the known numbers.
+#[inline]
+fn acknowledges_other_syn_ack(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    let (client, server) = tracked.pair(segment.sender);
+    let follows_syn = match client.has(Shown::SYN) {
+        true => segment.seq == client.stream.start.wrapping_add(1),
+        false => server.has(Shown::SYN_ACK) && segment.seq == server.first_ack,
+    };
+    if !follows_syn || !is_ordinary(segment) || server.has(Shown::RIVAL_ISNS) {
+        return false;
+    }
+    let is_far_from = |number, reach| seq::distance(segment.ack, number) > reach;
+    let silence_us = segment.time_us.saturating_sub(tracked.last_us);
+    // After a longer silence, the taps may just have missed a large transfer.
+    if client.has(Shown::PLAIN_ACK) {
+        is_other_view(client, tap, segment)
+            && silence_us <= rules.lag_us().into()
+            && is_far_from(client.ack, MAX_JUMP)
+            && is_far_from(first_number(server, client), MAX_JUMP)
+            && is_far_from(server.stream.next, MAX_JUMP)
+    } else {
+        server.has(Shown::SYN_ACK)
+            && silence_us <= ANSWER_US + u64::from(rules.lag_us())
+            && (after(server.stream.start, segment.ack) && server.is_young()
+                || is_far_from(server.stream.next, CLOSE))
+            && segment.ack.wrapping_sub(server.stream.start) > CLOSE
+    }
+}
+
+/// A proxy's own SYN has the client's ISN and a later timestamp. No client repeats its SYN so soon, or after
+/// the handshake.
+fn is_proxys_syn(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    let (client, server) = tracked.pair(segment.sender);
+    let is_early = segment.time_us.saturating_sub(tracked.first_us) <= rules.lag_us().into();
+    client.has(Shown::SYN)
+        && !server.has(Shown::SYN)
+        && is_other_view(client, tap, segment)
+        && (is_early || client.has(Shown::PLAIN_ACK))
+        && (client.has_older_numbers_than(segment)
+            || Timestamps::of(segment, client, server) == Timestamps::OtherClock)
+}
+
+fn is_other_view(sender: &Sender, tap: TapId, segment: &Segment) -> bool {
+    tap != sender.tap || (sender.ttl != 0 && segment.ttl != sender.ttl)
+}
+
+/// The number that follows the server's SYN, in the first numbering.
+fn first_number(server: &Sender, client: &Sender) -> u32 {
+    if server.has(Shown::SYN_ACK) { server.stream.start.wrapping_add(1) } else { client.first_ack }
+}
+
+impl Shifts {
+    pub fn new(tracked: &Tracked, side: Side) -> Shifts {
+        let (server, client) = tracked.pair(side);
+        let (has_syn_ack, is_acknowledged) = (server.has(Shown::SYN_ACK), client.has(Shown::PLAIN_ACK));
+        Shifts {
+            server: side,
+            numberings: [Numbering { offset: 0, has_syn_ack, is_acknowledged }].into(),
+            views: VecDeque::new(),
+            reported: (has_syn_ack && is_acknowledged).then_some(0),
+            proxied: false,
+            in_handshake: false,
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.numberings.capacity() * size_of::<Numbering>() + self.views.capacity() * size_of::<View>()
+    }
+
+    /// The segment as it would be in the first numbering.
+    pub fn translate(&self, tracked: &Tracked, tap: TapId, segment: &Segment) -> Segment {
+        self.translate_from(self.numbering_of(tracked, tap, segment), tracked, segment)
+    }
+
+    /// Notes what a segment says about the numberings, and translates it.
+    pub fn learn(&mut self, tracked: &mut Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> Segment {
+        let (is_syn, from_server) = (segment.flags.any(Flags::SYN), segment.sender == self.server);
+        let mut at = self.numbering_of(tracked, tap, segment);
+        let translated = self.translate_from(at, tracked, segment);
+        self.in_handshake = is_syn;
+        if segment.flags.any(Flags::RST) || (is_syn && tracked.mismatch(tap, segment, rules).is_none()) {
+            return translated;
+        }
+        if !segment.flags.any(Flags::ACK) {
+            if is_syn && !from_server && is_proxys_syn(tracked, tap, segment, rules) {
+                self.proxied = true;
+                return without_timestamps(segment);
+            }
+            return translated;
+        }
+        if is_syn && from_server {
+            self.follow_early_ack(tracked, segment);
+            at = self.add_syn_ack(tracked, segment);
+        } else if !from_server && acknowledges_other_syn_ack(tracked, tap, &translated, rules) {
+            let (server, client) = tracked.pair(self.server);
+            at = self.add(segment.ack.wrapping_sub(first_number(server, client)));
+            self.in_handshake = true;
+        }
+        if let Some(numbering) = self.numberings.get_mut(usize::from(at)).filter(|_| !is_syn) {
+            numbering.is_acknowledged |= !from_server;
+            self.reported = self.reported.or(numbering.has_syn_ack.then_some(at));
+        }
+        if !self.note_view(View {
+            sender: segment.sender,
+            tap,
+            ttl: segment.ttl,
+            numbering: at,
+            is_settled: !is_syn,
+        }) {
+            tracked.mark_ambiguous();
+        }
+        self.translate_from(at, tracked, segment)
+    }
+
+    /// After each segment, tells `tracked` how far its handshake is to be believed.
+    pub fn qualify(&self, tracked: &mut Tracked) {
+        let any = |test: fn(&Numbering) -> bool| self.numberings.iter().any(test);
+        let is_assumed = any(|numbering| numbering.has_syn_ack)
+            && any(|numbering| numbering.is_acknowledged)
+            && !any(|numbering| numbering.has_syn_ack && numbering.is_acknowledged);
+        tracked.senders[self.server.other() as usize].shown.set(Shown::ASSUMED_SHIFT, is_assumed);
+        // With each direction tapped on its own side, a proxy cannot be told from a firewall.
+        if self.in_handshake && (self.proxied || is_assumed) {
+            tracked.rtt = Default::default();
+            for sender in &mut tracked.senders {
+                sender.probe = Default::default();
+                sender.shown.insert(Shown::SYN_UNTIMED);
+            }
+        }
+    }
+
+    /// Gives the record sequence numbers that the server's segments really had.
+    pub fn restore_numbers(&self, key: &FlowKey, record: &mut Record) {
+        let announced = || self.numberings.iter().find(|numbering| numbering.has_syn_ack);
+        let numbering = self.reported.and_then(|at| self.numberings.get(usize::from(at))).or_else(announced);
+        let direction =
+            if record.server == key.endpoint(self.server) { &mut record.s2c } else { &mut record.c2s };
+        for number in [&mut direction.first_seq, &mut direction.last_seq].into_iter().flatten() {
+            *number = number.wrapping_add(numbering.map_or(0, |numbering| numbering.offset));
+        }
+    }
+
+    fn numbering_of(&self, tracked: &Tracked, tap: TapId, segment: &Segment) -> u8 {
+        let (server, client) = tracked.pair(self.server);
+        let number = if segment.sender == self.server { segment.seq } else { segment.ack };
+        let first = first_number(server, client);
+        let distance_in = |at: u8| {
+            let number = number.wrapping_sub(self.offset(at));
+            let next = if server.has(Shown::POSITION) { server.stream.next } else { client.ack };
+            seq::distance(number, first).min(seq::distance(number, next))
+        };
+        let nearest = (0..self.numberings.len() as u8).min_by_key(|&at| distance_in(at)).unwrap_or(0);
+        match self.views.iter().find(|view| view.shows(segment.sender, tap, segment.ttl)) {
+            Some(view) if !view.is_settled && distance_in(nearest) == 0 => nearest,
+            // A mirror of a transparent firewall's both sides shows two numberings with one TTL. Otherwise a
+            // number that is far from all of them has followed a gap.
+            Some(view) if distance_in(view.numbering) <= CLOSE || distance_in(nearest) > MAX_JUMP => {
+                view.numbering
+            }
+            _ => nearest,
+        }
+    }
+
+    fn offset(&self, at: u8) -> u32 {
+        self.numberings.get(usize::from(at)).map_or(0, |numbering| numbering.offset)
+    }
+
+    fn translate_from(&self, at: u8, tracked: &Tracked, segment: &Segment) -> Segment {
+        let (offset, (sender, peer)) = (self.offset(at), tracked.pair(segment.sender));
+        // Proxies shift the timestamps as well.
+        let mut translated = match Timestamps::of(segment, sender, peer) {
+            Timestamps::OtherClock | Timestamps::OtherEcho => without_timestamps(segment),
+            _ => *segment,
+        };
+        if segment.sender == self.server {
+            translated.seq = segment.seq.wrapping_sub(offset);
+        } else if segment.flags.any(Flags::ACK) {
+            translated.ack = segment.ack.wrapping_sub(offset);
+            if segment.marks.any(Marks::SACK) {
+                translated.sack_start = segment.sack_start.wrapping_sub(offset);
+                translated.sack_end = segment.sack_end.wrapping_sub(offset);
+            }
+        }
+        translated
+    }
+
+    /// The client's acknowledgement of this SYN-ACK was stamped before it, and was close enough to an earlier
+    /// SYN-ACK to be taken for that one's. So the first numbering is this one's.
+    fn follow_early_ack(&mut self, tracked: &mut Tracked, segment: &Segment) {
+        let (server, client) = tracked.pair(self.server);
+        let (earlier, next) = (first_number(server, client), segment.seq.wrapping_add(1));
+        let is_early =
+            client.has(Shown::PLAIN_ACK) && client.first_ack == next && !server.has(Shown::PLAIN_ACK);
+        if is_early && earlier != next && self.numberings.len() == 1 {
+            tracked.senders[self.server as usize].adopt_isn(next);
+            self.numberings.push_back(Numbering {
+                offset: earlier.wrapping_sub(next),
+                has_syn_ack: true,
+                is_acknowledged: false,
+            });
+        }
+    }
+
+    /// Finds or adds a SYN-ACK's numbering. It corrects an offset that an acknowledgement only suggested.
+    fn add_syn_ack(&mut self, tracked: &Tracked, segment: &Segment) -> u8 {
+        let (server, client) = tracked.pair(self.server);
+        let is_first = !server.has(Shown::SYN_ACK) && !client.has(Shown::ACK);
+        let offset = segment.seq.wrapping_add(1).wrapping_sub(first_number(server, client));
+        let known = self.numberings.iter().position(|known| match known.has_syn_ack {
+            true => known.offset == offset,
+            false => is_first || known.offset.wrapping_sub(offset) <= CLOSE,
+        });
+        let at = known.map_or_else(|| self.add(offset), |at| at as u8);
+        if let Some(numbering) = self.numberings.get_mut(usize::from(at)) {
+            numbering.has_syn_ack = true;
+            numbering.offset = if at == 0 { 0 } else { offset };
+        }
+        at
+    }
+
+    /// The latest of too many SYN-ACKs is the likeliest to be taken up.
+    fn add(&mut self, offset: u32) -> u8 {
+        self.numberings.truncate(MAX_NUMBERINGS - 1);
+        self.numberings.push_back(Numbering { offset, ..Numbering::default() });
+        self.numberings.len() as u8 - 1
+    }
+
+    /// Returns false if one view shows two numberings that may be taken for each other.
+    fn note_view(&mut self, new: View) -> bool {
+        let Some(at) = self.views.iter().position(|view| view.shows(new.sender, new.tap, new.ttl)) else {
+            if self.views.len() < MAX_VIEWS {
+                self.views.push_back(new);
+            }
+            return true;
+        };
+        let old = self.views[at];
+        if new.is_settled || !old.is_settled {
+            self.views[at] = new;
+        }
+        let is_announced =
+            |view: View| self.numberings.get(usize::from(view.numbering)).is_some_and(|n| n.has_syn_ack);
+        let are_apart = seq::distance(self.offset(old.numbering), self.offset(new.numbering)) > MAX_JUMP;
+        old.numbering == new.numbering
+            || (is_announced(new) && (!old.is_settled || !new.is_settled || (is_announced(old) && are_apart)))
+    }
+}
+
+impl View {
+    fn shows(&self, sender: Side, tap: TapId, ttl: u8) -> bool {
+        (self.sender, self.tap, self.ttl) == (sender, tap, ttl)
+    }
+}
+
+fn without_timestamps(segment: &Segment) -> Segment {
+    let marks = Marks(segment.marks.0 & !Marks::TIMESTAMPS.0) | Marks::OPTIONS_CUT;
+    Segment { marks, ts_val: 0, ts_ecr: 0, ..*segment }
+}
