@@ -20,7 +20,7 @@ const MAX_LANE_BYTES: usize = 32 << 20;
 const HELD_RECORDS: u64 = 512;
 /// Records between two looks at a lane's memory.
 const CHECK_RECORDS: u64 = 256;
-const PROBE: &str = ".analyze-probe";
+const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
 
 pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
     let destination = Destination::claim(address)?;
@@ -48,6 +48,7 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
     let chunks = lanes.iter_mut().map(|lane| lane.exporter.cut()).chain([exporter.cut()]);
     destination.write("analyze", chunks.collect())?;
     destination.runtime.block_on(roll_up(&destination.sink))?;
+    destination.runtime.block_on(destination.sink.delete(layout::UNFINISHED))?;
     Ok(outcome)
 }
 
@@ -70,16 +71,23 @@ impl Destination {
             lock = Some(directory);
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let folders = runtime.block_on(sink.folders(""))?;
+        let found = runtime.block_on(sink.entries(""))?;
+        let run = if found.files.iter().any(|path| path == layout::UNFINISHED) {
+            "an unfinished"
+        } else {
+            "another"
+        };
         ensure!(
-            !folders.iter().any(|folder| [layout::RECORDS, layout::SUMMARIES].contains(&folder.as_str())),
-            "{address} already holds another run's records; choose another place, or remove its {} and {}",
+            !found
+                .folders
+                .iter()
+                .any(|folder| [layout::RECORDS, layout::SUMMARIES].contains(&folder.as_str())),
+            "{address} already holds {run} run's records; choose another place, or remove its {} and {}",
             layout::RECORDS,
             layout::SUMMARIES,
         );
-        // The first real file may be hours away.
-        runtime.block_on(sink.put(PROBE, Default::default()))?;
-        runtime.block_on(sink.delete(PROBE))?;
+        // This also shows that the sink can be written, although the first real file may be hours away.
+        runtime.block_on(sink.put(layout::UNFINISHED, UNFINISHED_TEXT.into()))?;
         Ok(Destination { sink, runtime, _lock: lock })
     }
 

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::io::IsTerminal;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_export::Sink;
+use crosstap_export::{Problem, Sink};
 
 /// The width of standard output, if it is a terminal that knows it.
 pub fn screen_width() -> Option<usize> {
@@ -48,6 +48,15 @@ impl ProgressTimer {
         }
         is_due
     }
+}
+
+/// Fails if an answer that has been printed is in doubt, and says why.
+pub fn check_whole(mut problems: Vec<Problem>) -> anyhow::Result<()> {
+    Problem::keep_first_of_each_file(&mut problems);
+    problems.iter().for_each(|problem| eprintln!("crosstap: {problem}"));
+    let files = counted(problems.len() as u64, "file");
+    anyhow::ensure!(problems.is_empty(), "the answer may not be whole, because of the {files} named above");
+    Ok(())
 }
 
 /// Says that an answer is empty, with what tells an empty or old sink from a wrong filter.

@@ -4,10 +4,11 @@ import { connections } from "./connections.js";
 import { card, hideTip, html } from "./dom.js";
 import { health } from "./health.js";
 import { overview } from "./overview.js";
-import { MINUTE_MS, ask, cancelRequests, changed, go, linkTo, minuteText, state } from "./query.js";
+import { MINUTE_MS, ask, cancelRequests, changed, go, linkTo, minuteText, problems, state } from "./query.js";
 
 const VIEWS = new Map([["overview", overview], ["health", health], ["connections", connections]]);
 const RANGE_MINUTES = new Map([["15m", 15], ["1h", 60], ["6h", 360], ["24h", 1440]]);
+const PROBLEMS_SHOWN = 10;
 const REFRESH_MS = 30_000;
 
 let refresh;
@@ -38,6 +39,12 @@ function showHeader(view, time) {
     time ? `${plain(time.from)} to ${plain(time.to).replace(`${time.from.slice(0, 10)} `, "")} UTC` : "";
 }
 
+function problemCard() {
+  const more = problems.size - PROBLEMS_SHOWN;
+  return card("This view may not be whole", more > 0 ? `${more} more files are not listed.` : "",
+    [...problems].slice(0, PROBLEMS_SHOWN).map((problem) => html("p", { class: "bad" }, problem)));
+}
+
 async function show() {
   const main = document.getElementById("main");
   const view = VIEWS.has(state().view) ? state().view : "overview";
@@ -54,7 +61,7 @@ async function show() {
   }
   showHeader(view, time);
   hideTip();
-  main.replaceChildren(...content);
+  main.replaceChildren(...(problems.size ? [problemCard()] : []), ...content);
   main.removeAttribute("aria-busy");
   if (view !== "connections" && !state().to) refresh = setTimeout(showWhenVisible, REFRESH_MS);
 }

@@ -27,10 +27,14 @@ export function go(link) {
 
 let requests = new AbortController();
 
+// Why the answers for the current view may not be whole.
+export const problems = new Set();
+
 // Drops the requests of a view that is no longer wanted.
 export function cancelRequests() {
   requests.abort();
   requests = new AbortController();
+  problems.clear();
 }
 
 export async function ask(path, parameters = {}) {
@@ -38,7 +42,9 @@ export async function ask(path, parameters = {}) {
   const address = new URL(`api/${path}${search(parameters)}`, location.origin + location.pathname);
   const response = await fetch(address, { signal: requests.signal });
   if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  const answer = await response.json();
+  answer?.problems?.forEach((problem) => problems.add(problem));
+  return answer;
 }
 
 export const objects = ({ columns, rows }) =>

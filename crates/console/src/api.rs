@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use clap::ValueEnum;
 use crosstap_export::layout::Order;
 use crosstap_export::text::{record_columns, record_values};
-use crosstap_export::{Sink, SinkError};
+use crosstap_export::{Problem, Sink, SinkError};
 use crosstap_report::{Kind, ReportError, Table, Value, community_id, find_records, latest_minute_us};
 use futures::TryStreamExt;
 use serde_json::json;
@@ -72,9 +72,11 @@ async fn records(
     let mut search = Box::pin(find_records(&api.sink, options(parameters)?, Order::NewestFirst)?);
     let _turn = api.turns.acquire().await;
     let (mut rows, deadline) = (Vec::new(), Instant::now() + SEARCH_TIME);
+    let mut problems = Vec::new();
     let stopped_by = loop {
         let Ok(found) = timeout_at(deadline, search.try_next()).await else { break Some("time") };
         let Some(found) = found? else { break None };
+        problems.extend(found.problems);
         let room = RECORDS_SHOWN - rows.len();
         rows.extend(found.records.iter().rev().take(room).map(|record| {
             let id = Value::Text(community_id(record.client, record.server));
@@ -85,7 +87,8 @@ async fn records(
         }
     };
     let columns: Vec<&str> = record_columns().chain(["community_id"]).collect();
-    Ok(Json(json!({ "columns": columns, "rows": rows, "stopped_by": stopped_by })))
+    Problem::keep_first_of_each_file(&mut problems);
+    Ok(Json(json!({ "columns": columns, "rows": rows, "stopped_by": stopped_by, "problems": problems })))
 }
 
 /// Reads `name=value` as `--name=value`, and `name` alone as `--name`.

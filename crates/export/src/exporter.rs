@@ -8,7 +8,7 @@ use crosstap_record::Record;
 use serde::{Deserialize, Serialize};
 
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
-use crate::summary::{Summariser, merged_file, summary_path};
+use crate::summary::{Summariser, commit_file};
 use crate::{Labels, layout};
 
 /// A finished file, and its path relative to the sink.
@@ -123,9 +123,9 @@ pub fn seal(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
     let Some((&first, &last)) = minutes.keys().next().zip(minutes.keys().next_back()) else {
         return Vec::new();
     };
-    let records =
-        ExportFile { path: layout::record_path(name, first..last + 1), bytes: write_file(row_groups) };
-    let summary =
-        |(minute, files)| ExportFile { path: summary_path(minute, name), bytes: merged_file(files).into() };
+    let path = layout::record_path(name, first..last + 1);
+    let bytes = write_file(&path, &minutes.keys().copied().collect::<Vec<_>>(), row_groups);
+    let records = ExportFile { path, bytes };
+    let summary = |(minute, files)| commit_file(minute, name, files);
     [records].into_iter().chain(minutes.into_iter().map(summary)).collect()
 }

@@ -4,18 +4,20 @@
 
 use std::ops::Range;
 
-use chrono::{DateTime, NaiveDateTime};
+use chrono::{DateTime, NaiveDateTime, Utc};
 
 use crate::{Sink, SinkError};
 
 pub const RECORDS: &str = "connections";
 /// Holds the record files that span more than [`USUAL_SPAN_MINUTES`], which a look-up by time could not
 /// otherwise find without listing every earlier folder.
-const LONG_RECORDS: &str = "connections/long";
+pub(crate) const LONG_RECORDS: &str = "connections/long";
 const USUAL_SPAN_MINUTES: u64 = 2;
 pub const SUMMARIES: &str = "summaries";
 /// Each node leaves a mark here as it starts, so a new cluster's sink holds only this.
 pub const NODES: &str = "nodes";
+/// A file that is there while `analyze` writes to the sink, and stays if the run is cut short.
+pub const UNFINISHED: &str = "analyze-unfinished";
 
 pub const MINUTE_US: u64 = 60_000_000;
 /// The last minute of the year 9999. Later times are filed under it.
@@ -26,10 +28,20 @@ pub fn minute_of(time_us: u64) -> u64 {
     (time_us / MINUTE_US).min(LAST_MINUTE)
 }
 
+fn start_of(minute: u64) -> DateTime<Utc> {
+    DateTime::from_timestamp(minute.min(LAST_MINUTE) as i64 * 60, 0).expect("minutes end with the year 9999")
+}
+
 /// `ROOT/2027-01-05/09/41`
 pub(crate) fn minute_folder(root: &str, minute: u64) -> String {
-    let time = DateTime::from_timestamp(minute as i64 * 60, 0).expect("minutes end with the year 9999");
-    format!("{root}/{}", time.format("%Y-%m-%d/%H/%M"))
+    format!("{root}/{}", start_of(minute).format("%Y-%m-%d/%H/%M"))
+}
+
+/// `2027-01-05 09:41`, or `2027-01-05 09:41 to 2027-01-05 09:43` with both ends included.
+pub fn minutes_text(minutes: Range<u64>) -> String {
+    let [first, last] =
+        [minutes.start, minutes.end - 1].map(|minute| start_of(minute).format("%Y-%m-%d %H:%M"));
+    if minutes.end - minutes.start == 1 { first.to_string() } else { format!("{first} to {last}") }
 }
 
 /// The minutes that a folder holds, given as `2027-01-05`, `2027-01-05/09` or `2027-01-05/09/41`.
@@ -37,7 +49,8 @@ fn folder_minutes(time: &str) -> Option<Range<u64>> {
     let (rest, minutes) = [("/00/00", 24 * 60), ("/00", 60), ("", 1)].get(time.matches('/').count())?;
     let start = NaiveDateTime::parse_from_str(&format!("{time}{rest}"), "%Y-%m-%d/%H/%M").ok()?;
     let start = u64::try_from(start.and_utc().timestamp() / 60).ok()?;
-    Some(start..start + minutes)
+    // The parser also takes `9` for `09`, which would make a stray folder count the minute twice.
+    (minute_folder("", start)[1..] == format!("{time}{rest}")).then_some(start..start + minutes)
 }
 
 /// A record file lies under the minute of its earliest `last_seen`, and its name ends with the number of
@@ -48,11 +61,45 @@ pub(crate) fn record_path(name: &str, minutes: Range<u64>) -> String {
     format!("{}/{name}.{span}m.parquet", minute_folder(root, minutes.start))
 }
 
-fn record_minutes(path: &str, root: &str) -> Option<Range<u64>> {
-    let (folder, name) = path.strip_prefix(root)?.strip_prefix('/')?.rsplit_once('/')?;
-    let span: u64 = name.strip_suffix("m.parquet")?.rsplit_once('.')?.1.parse().ok()?;
-    let start = folder_minutes(folder)?.start;
-    Some(start..start.saturating_add(span))
+/// What a record file's path says.
+pub struct RecordPath {
+    pub path: String,
+    /// Its commit's name.
+    pub name: String,
+    pub minutes: Range<u64>,
+}
+
+impl RecordPath {
+    /// `None` unless crosstap could have given a file this path.
+    pub(crate) fn parse(path: &str) -> Option<RecordPath> {
+        let rest = path.strip_prefix(LONG_RECORDS).or(path.strip_prefix(RECORDS))?;
+        let (folder, file) = rest.strip_prefix('/')?.rsplit_once('/')?;
+        let (name, span) = file.strip_suffix("m.parquet")?.rsplit_once('.')?;
+        let start = folder_minutes(folder)?.start;
+        let minutes = start..start.checked_add(span.parse().ok()?)?;
+        (is_name(name) && !minutes.is_empty() && record_path(name, minutes.clone()) == path)
+            .then(|| RecordPath { path: path.to_owned(), name: name.to_owned(), minutes })
+    }
+}
+
+/// Whether a commit could have this name. File managers name copies with spaces and brackets.
+pub(crate) fn is_name(name: &str) -> bool {
+    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte))
+}
+
+/// Whether the name has the form `NODE-BOOT-EPOCH-SEQUENCE`, unlike those that `analyze` gives.
+pub(crate) fn is_nodes_commit(name: &str) -> bool {
+    let parts: Vec<_> = name.rsplitn(4, '-').collect();
+    parts.len() == 4 && parts[..3].iter().all(|number| u64::from_str_radix(number, 16).is_ok())
+}
+
+/// The minutes whose folders under `root` may hold something about `minutes`.
+pub(crate) fn folder_range(root: &str, minutes: &Range<u64>) -> Range<u64> {
+    match root {
+        RECORDS => minutes.start.saturating_sub(USUAL_SPAN_MINUTES - 1)..minutes.end,
+        LONG_RECORDS => 0..minutes.end,
+        _ => minutes.clone(),
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,35 +149,30 @@ pub struct RecordWalk {
     long: MinuteWalk,
     minutes: Range<u64>,
     /// The next one last.
-    paths: Vec<String>,
+    files: Vec<RecordPath>,
 }
 
 impl RecordWalk {
     pub fn new(sink: &Sink, minutes: Range<u64>, order: Order) -> RecordWalk {
-        let earliest = minutes.start.saturating_sub(USUAL_SPAN_MINUTES - 1);
-        RecordWalk {
-            usual: MinuteWalk::new(sink, RECORDS, earliest..minutes.end, order),
-            long: MinuteWalk::new(sink, LONG_RECORDS, 0..minutes.end, order),
-            minutes,
-            paths: Vec::new(),
-        }
+        let [usual, long] = [RECORDS, LONG_RECORDS]
+            .map(|root| MinuteWalk::new(sink, root, folder_range(root, &minutes), order));
+        RecordWalk { usual, long, minutes, files: Vec::new() }
     }
 
-    pub async fn next(&mut self) -> Result<Option<String>, SinkError> {
+    pub async fn next(&mut self) -> Result<Option<RecordPath>, SinkError> {
         for walk in [&mut self.usual, &mut self.long] {
-            while self.paths.is_empty()
+            while self.files.is_empty()
                 && let Some(minute) = walk.next().await?
             {
-                self.paths = walk.sink.list(&minute_folder(walk.root, minute)).await?;
-                self.paths.retain(|path| {
-                    record_minutes(path, walk.root).is_some_and(|held| overlap(&held, &self.minutes))
-                });
+                let paths = walk.sink.list(&minute_folder(walk.root, minute)).await?;
+                let files = paths.iter().filter_map(|path| RecordPath::parse(path));
+                self.files = files.filter(|file| overlap(&file.minutes, &self.minutes)).collect();
                 if walk.order == Order::OldestFirst {
-                    self.paths.reverse();
+                    self.files.reverse();
                 }
             }
         }
-        Ok(self.paths.pop())
+        Ok(self.files.pop())
     }
 }
 

@@ -4,29 +4,13 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use crosstap_record::{Record, Taps};
-use parquet::column::reader::{ColumnReader, get_typed_column_reader};
+use parquet::column::reader::{ColumnReader, get_column_reader, get_typed_column_reader};
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, Int64Type};
-use parquet::errors::ParquetError;
-use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use crate::columns::{self, COLUMNS, Kind, Vocabulary};
-use crate::encode::{FORMAT_KEY, FORMAT_VERSION, SCHEMA};
-use crate::{Labels, Sink, SinkError, layout};
-
-/// Why a file in a sink cannot be read.
-#[derive(Debug, thiserror::Error)]
-pub enum FormatError {
-    #[error("its format is version {0}, which this release does not read")]
-    Version(String),
-    #[error("it is damaged, or crosstap did not write it: {0}")]
-    Damaged(String),
-}
-
-impl From<ParquetError> for FormatError {
-    fn from(error: ParquetError) -> FormatError {
-        FormatError::Damaged(error.to_string())
-    }
-}
+use crate::footer::Footer;
+use crate::pages::CheckedPages;
+use crate::{FormatError, Labels, Sink, SinkError, layout};
 
 /// Calls `each` with every record in the sink. Tap ids follow `labels`, which gains the taps that it lacks.
 pub async fn read_records(
@@ -35,40 +19,44 @@ pub async fn read_records(
     mut each: impl FnMut(Record),
 ) -> Result<(), SinkError> {
     for path in sink.list(layout::RECORDS).await?.iter().filter(|path| path.ends_with(".parquet")) {
-        decode_records(sink.get(path).await?, labels, &mut each)
-            .map_err(|error| sink.unreadable(path, error))?;
+        let file = RecordFile::fetch(sink, path).await?;
+        file.decode_all(labels, &mut each).map_err(|error| sink.unreadable(path, error))?;
     }
     Ok(())
 }
 
 /// Like [`read_records`], for one file.
-pub fn decode_records(
-    file: Bytes,
-    labels: &mut Labels,
-    mut each: impl FnMut(Record),
-) -> Result<(), FormatError> {
-    let file = RecordFile::open(file)?;
-    (0..file.row_groups()).try_for_each(|row_group| file.decode(row_group, labels, |record, _| each(record)))
+pub fn decode_records(file: Bytes, labels: &mut Labels, each: impl FnMut(Record)) -> Result<(), FormatError> {
+    RecordFile::open(file)?.decode_all(labels, each)
 }
 
 /// A record file whose row groups can be decoded one by one, on any thread.
-pub struct RecordFile(SerializedFileReader<Bytes>);
+pub struct RecordFile {
+    bytes: Bytes,
+    footer: Footer,
+}
 
 impl RecordFile {
-    pub fn open(file: Bytes) -> Result<RecordFile, FormatError> {
-        let reader = SerializedFileReader::new(file)?;
-        let metadata = reader.metadata().file_metadata();
-        let version =
-            metadata.key_value_metadata().into_iter().flatten().find(|entry| entry.key == FORMAT_KEY);
-        match version.and_then(|entry| entry.value.as_deref()) {
-            Some(FORMAT_VERSION) if metadata.schema() == SCHEMA.root_schema() => Ok(RecordFile(reader)),
-            Some(FORMAT_VERSION) | None => Err(FormatError::Damaged("these are not records".into())),
-            Some(other) => Err(FormatError::Version(other.to_owned())),
+    pub fn open(bytes: Bytes) -> Result<RecordFile, FormatError> {
+        if !bytes.starts_with(b"PAR1") {
+            return Err(FormatError::damaged("it is not Parquet"));
         }
+        Ok(RecordFile { footer: Footer::parse(&bytes)?, bytes })
+    }
+
+    /// Refuses a file that was written under another path.
+    pub async fn fetch(sink: &Sink, path: &str) -> Result<RecordFile, SinkError> {
+        let file = RecordFile::open(sink.get(path).await?);
+        file.and_then(|file| file.footer.check_path(path).map(|()| file))
+            .map_err(|error| sink.unreadable(path, error))
     }
 
     pub fn row_groups(&self) -> usize {
-        self.0.num_row_groups()
+        self.footer.metadata.num_row_groups()
+    }
+
+    fn decode_all(&self, labels: &mut Labels, mut each: impl FnMut(Record)) -> Result<(), FormatError> {
+        (0..self.row_groups()).try_for_each(|index| self.decode(index, labels, |record, _| each(record)))
     }
 
     pub fn decode(
@@ -116,19 +104,32 @@ impl RecordFile {
         labels: &mut Labels,
         mut each: impl FnMut(&[Batch], usize, &Labels),
     ) -> Result<(), FormatError> {
-        let row_group = self.0.get_row_group(row_group)?;
-        let mut readers = Vec::new();
-        for (index, column) in COLUMNS.iter().enumerate().filter(|(_, column)| wanted(column.kind)) {
-            readers.push((TypedReader::new(row_group.get_column_reader(index)?), column.kind));
-        }
-        let mut remaining = row_group.metadata().num_rows().max(0) as usize;
-        while remaining > 0 {
-            let rows = remaining.min(BATCH_ROWS);
-            let columns = readers.iter_mut().map(|(reader, kind)| reader.read(rows, *kind, labels));
-            each(&columns.collect::<Result<Vec<_>, _>>()?, rows, labels);
-            remaining -= rows;
-        }
-        Ok(())
+        let decode = || {
+            let mut readers = Vec::new();
+            let mut remaining = self.footer.metadata.row_group(row_group).num_rows().max(0) as usize;
+            for (index, column) in COLUMNS.iter().enumerate().filter(|(_, column)| wanted(column.kind)) {
+                readers.push((TypedReader::new(self.column(row_group, index, remaining)?), column.kind));
+            }
+            while remaining > 0 {
+                let rows = remaining.min(BATCH_ROWS);
+                let columns = readers.iter_mut().map(|(reader, kind)| reader.read(rows, *kind, labels));
+                each(&columns.collect::<Result<Vec<_>, _>>()?, rows, labels);
+                remaining -= rows;
+            }
+            Ok(())
+        };
+        // The decoders panic on some damage that a version 1 file has no checksum to reveal.
+        crosstap_panic::contain(decode).map_err(FormatError::Damaged)?
+    }
+
+    fn column(&self, row_group: usize, column: usize, rows: usize) -> Result<ColumnReader, FormatError> {
+        let chunk = self.footer.metadata.row_group(row_group).column(column);
+        let (start, length) = chunk.byte_range();
+        let bytes = self.bytes.get(start as usize..).and_then(|rest| rest.get(..length as usize));
+        let bytes = bytes.ok_or_else(|| FormatError::damaged("a column lies outside it"))?;
+        self.footer.check_chunk(row_group, column, bytes)?;
+        let pages = CheckedPages::new(self.bytes.clone(), chunk, rows)?;
+        Ok(get_column_reader(chunk.column_descr_ptr(), Box::new(pages)))
     }
 }
 

@@ -4,8 +4,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use crosstap_export::layout::{Order, RecordWalk};
-use crosstap_export::{FormatError, Labels, RecordFile, Sink, SinkError, off_thread, parse_prefix};
+use crosstap_export::layout::{Order, RecordPath, RecordWalk, minutes_text};
+use crosstap_export::{
+    FormatError, Labels, Problem, RecordFile, Sink, SinkError, Source, audit, off_thread, parse_prefix,
+};
 use crosstap_record::{Direction, Handshake, Path, Record, Taps};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
@@ -108,14 +110,15 @@ impl RecordFilter {
 pub struct Found {
     pub records: Vec<Record>,
     pub labels: Labels,
+    /// Why the answer may not be whole.
+    pub problems: Vec<Problem>,
 }
 
-struct OpenFile {
-    path: String,
-    records: RecordFile,
-}
+/// A row group to search, or why a file has none.
+type Part = Result<(Arc<RecordFile>, usize), FormatError>;
 
 /// Searches file by file, roughly in the order of `last_seen`, and only as far as the stream is read.
+/// Unreadable files are passed over as problems. The last item has the problems of missing files.
 pub fn find_records(
     sink: &Sink,
     filter: RecordFilter,
@@ -126,26 +129,44 @@ pub fn find_records(
     } else if filter.addresses.len() > 2 {
         return Err(ReportError::Question("a connection has two endpoints, so give at most two addresses"));
     }
-    let walk = RecordWalk::new(sink, filter.time.minutes(), order);
+    let minutes = filter.time.minutes();
+    let walk = RecordWalk::new(sink, minutes.clone(), order);
     let filter = Arc::new(filter);
-    let open = move |path: String| async move {
-        let (source, name) = (sink.clone(), path.clone());
-        let bytes = unattended(async move { source.get(&name).await }).await?;
-        let file = RecordFile::open(bytes).map_err(|error| sink.unreadable(&path, error))?;
-        let file = Arc::new(OpenFile { path, records: file });
-        Ok(stream::iter(0..file.records.row_groups()).map(move |row_group| Ok((file.clone(), row_group))))
+    let open = move |file: RecordPath| async move {
+        let (source, path) = (sink.clone(), file.path.clone());
+        let parts: Vec<Part> = match unattended(async move { RecordFile::fetch(&source, &path).await }).await
+        {
+            Ok(records) => {
+                let records = Arc::new(records);
+                (0..records.row_groups()).map(|row_group| Ok((records.clone(), row_group))).collect()
+            }
+            Err(SinkError::Unreadable { cause, .. }) => vec![Err(cause)],
+            Err(error) => return Err(error),
+        };
+        let file = Arc::new(file);
+        Ok(stream::iter(parts).map(move |part| Ok((file.clone(), part))))
     };
-    let search = move |(file, row_group): (Arc<OpenFile>, usize)| {
-        let (filter, path) = (filter.clone(), file.path.clone());
-        let found = off_thread(move || filter.search(&file.records, row_group));
-        async move { found.await.map_err(|error| sink.unreadable(&path, error)) }
+    let search = move |(file, part): (Arc<RecordPath>, Part)| {
+        let filter = filter.clone();
+        let found =
+            off_thread(move || part.and_then(|(records, row_group)| filter.search(&records, row_group)));
+        async move {
+            Ok(found.await.unwrap_or_else(|cause| {
+                let text =
+                    format!("{cause}. Its records of {} are left out", minutes_text(file.minutes.clone()));
+                Found { problems: vec![Problem::new(sink, &file.path, text)], ..Found::default() }
+            }))
+        }
     };
-    let paths = stream::try_unfold(walk, |mut walk| {
-        unattended(async { Ok(walk.next().await?.map(|path| (path, walk))) })
+    let files = stream::try_unfold(walk, |mut walk| {
+        unattended(async { Ok(walk.next().await?.map(|file| (file, walk))) })
     });
-    let row_groups =
-        paths.map_ok(open).try_buffered(FILES_AT_ONCE).map_err(|error: SinkError| error).try_flatten();
-    Ok(row_groups.map_ok(search).try_buffered(ROW_GROUPS_AT_ONCE))
+    let parts =
+        files.map_ok(open).try_buffered(FILES_AT_ONCE).map_err(|error: SinkError| error).try_flatten();
+    let missing = async move {
+        Ok(Found { problems: audit(sink, minutes, Source::Records).await?, ..Found::default() })
+    };
+    Ok(parts.map_ok(search).try_buffered(ROW_GROUPS_AT_ONCE).chain(stream::once(missing)))
 }
 
 /// Lets a request finish while nobody reads the stream. Left to a slow reader, it would time out.

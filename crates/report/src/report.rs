@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::{HealthSample, Key, Link, NO_NAME, NameId, Scope, Summary, Tally, Wanted};
 use crosstap_export::text::RowPrinter;
-use crosstap_export::{Sink, SinkError};
+use crosstap_export::{Problem, Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 
 use crate::measures::{Cells, count, measures, weight};
@@ -33,6 +33,8 @@ pub enum ReportError {
 pub struct Table {
     pub columns: Vec<&'static str>,
     pub rows: Vec<Vec<Value>>,
+    /// Why the rows may not be the whole answer.
+    pub problems: Vec<Problem>,
 }
 
 impl Table {
@@ -48,7 +50,21 @@ impl Table {
 
 /// Answers from the sink's summaries alone. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
-    let (by, scope) = query.plan(kind)?;
+    let plan = query.plan(kind)?;
+    let missing = audit(sink, query.time.minutes(), Source::Summaries);
+    let (mut table, missing) = futures::try_join!(tabulate(sink, kind, query, plan), missing)?;
+    table.problems.extend(missing);
+    Problem::keep_first_of_each_file(&mut table.problems);
+    Ok(table)
+}
+
+async fn tabulate(
+    sink: &Sink,
+    kind: Kind,
+    query: &Query,
+    (by, scope): (By, Scope),
+) -> Result<Table, SinkError> {
+    let mut problems = Vec::new();
     let links = kind == Kind::Taps || (kind == Kind::Loss && matches!(by, By::Total | By::Tap | By::Link));
     let (minutes, wanted) = (query.time.minutes(), Wanted { scope: Some(scope), links });
     let nothing = Summary::default();
@@ -58,17 +74,20 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
             [vec![("minute", Value::Time((minute * MINUTE_US) as i64))], measures(kind, tally)].concat()
         };
         let rows = load::each_minute(sink, minutes, wanted).try_filter_map(|(minute, summary)| {
+            problems.extend_from_slice(&summary.problems);
             let tally = View { summary: &summary, ..blank }.tallies().next();
             std::future::ready(Ok(tally.map(|(_, tally)| row(minute, tally))))
         });
         (row(0, &Tally::default()), rows.try_collect().await?)
     } else {
         let summary = load::merged(sink, minutes.clone(), wanted).await?;
+        problems.extend_from_slice(&summary.problems);
         let view = View { summary: &summary, ..blank };
         match (kind, by) {
             (Kind::Taps, _) => {
                 let before =
                     load::latest_before(sink, minutes.start, Wanted { links: false, ..wanted }).await?;
+                problems.extend(before.iter().flat_map(|before| before.problems.clone()));
                 (blank.tap_row(NO_NAME, None, None), view.tap_rows(before.as_ref()))
             }
             (_, By::Link) => (blank.link_row(NO_KEY, &Link::default()), view.link_rows()),
@@ -79,6 +98,7 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
     Ok(Table {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.map(|row: Cells| row.into_iter().map(|(_, value)| value).collect()).collect(),
+        problems,
     })
 }
 

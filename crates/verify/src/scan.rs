@@ -37,9 +37,8 @@ impl Scanner {
         let files = stream::iter(paths).map(move |path| {
             let (scanner, pick) = (self.clone(), pick.clone());
             async move {
-                let file = sink.get(&path).await?;
+                let file = RecordFile::fetch(sink, &path).await?;
                 let decoded = off_thread(move || {
-                    let file = RecordFile::open(file)?;
                     let row_groups = (0..file.row_groups()).into_par_iter();
                     row_groups.map(|index| scanner.decode(&file, index, &pick)).collect::<Result<Vec<_>, _>>()
                 });

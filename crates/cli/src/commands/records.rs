@@ -36,10 +36,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         RecordPrinter::with_extra(BufWriter::new(std::io::stdout().lock()), args.format, extra)?;
     printer.fit(output::screen_width());
     let limit = args.limit.unwrap_or(usize::MAX);
-    let mut wanted = limit;
+    let (mut wanted, mut problems) = (limit, Vec::new());
     while wanted > 0
         && let Some(found) = search.try_next().await?
     {
+        problems.extend(found.problems);
         for record in found.records.iter().take(wanted) {
             let id = args.community_id.then(|| Value::Text(community_id(record.client, record.server)));
             printer.print_with_extra(record, &found.labels, id)?;
@@ -47,6 +48,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     printer.finish()?;
+    output::check_whole(problems)?;
     if wanted == limit && limit > 0 {
         output::explain_empty(&sink, &args.sink).await?;
     }

@@ -23,6 +23,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
     let table = report(&sink, args.kind, &args.query).await?;
     table.print(std::io::stdout().lock(), args.format, output::screen_width())?;
+    output::check_whole(table.problems)?;
     if table.rows.is_empty() {
         output::explain_empty(&sink, &args.sink).await?;
         if args.query.by == Some(By::Group) || args.query.group.is_some() {

@@ -67,3 +67,17 @@ async fn the_health_view_shows_a_dead_node_a_missing_tap_and_a_wrong_clock() {
     let wrong_clock = taps.iter().find(|tap| tap.contains(">dc2-tap01<")).unwrap();
     assert!(wrong_clock.rsplit("<td").next().unwrap().contains("class=\"warn\""), "{wrong_clock}");
 }
+
+#[tokio::test]
+async fn damaged_files_are_named_above_the_rest_of_the_view() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    let summary = "summaries/2027-01-15/08/01/n1.summary";
+    let records = "connections/long/2027-01-15/08/00/n1.5m.parquet";
+    for (path, link) in [(summary, ""), (records, "?view=connections")] {
+        std::fs::write(server.dir.path().join(path), "PAR1").unwrap();
+        let page = render(&chromium, &server, link).await;
+        assert!(page.contains(&format!("{path}: it is damaged")), "{page}");
+        assert!(page.matches("<section>").count() > 1, "{page}");
+    }
+}

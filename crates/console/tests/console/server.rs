@@ -15,7 +15,7 @@ pub const MARKUP_TAP: &str = "<b id=tap>&";
 pub struct Server {
     pub url: String,
     pub records: Vec<Record>,
-    _dir: TempDir,
+    pub dir: TempDir,
 }
 
 impl Server {
@@ -37,7 +37,7 @@ impl Server {
             .unwrap();
         let url = console.url().to_owned();
         tokio::spawn(console.serve());
-        Server { url, records, _dir: dir }
+        Server { url, records, dir }
     }
 
     /// The answer's status code, and the whole answer.

@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -13,10 +12,7 @@ use parquet::schema::types::SchemaDescriptor;
 
 use super::RowGroup;
 use crate::columns::{COLUMNS, Column, Kind};
-
-/// The key, in a file's metadata, of its format's version.
-pub const FORMAT_KEY: &str = "crosstap.format";
-pub const FORMAT_VERSION: &str = "1";
+use crate::footer;
 
 pub const IN_MEMORY: &str = "writing well-formed pages to memory cannot fail";
 
@@ -36,18 +32,22 @@ pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     SchemaDescriptor::new(Arc::new(parse_message_type(&message).expect("the schema is well formed")))
 });
 
-pub fn write_file(row_groups: Vec<RowGroup>) -> Bytes {
-    try_write_file(row_groups).expect(IN_MEMORY).into_boxed_slice().into()
+/// `minutes` are those in which the records ended, in order.
+pub fn write_file(path: &str, minutes: &[u64], row_groups: Vec<RowGroup>) -> Bytes {
+    try_write_file(path, minutes, row_groups).expect(IN_MEMORY).into_boxed_slice().into()
 }
 
-fn try_write_file(row_groups: Vec<RowGroup>) -> Result<Vec<u8>, ParquetError> {
-    let version = KeyValue::new(FORMAT_KEY.to_owned(), FORMAT_VERSION.to_owned());
-    let properties = WriterProperties::builder().set_key_value_metadata(Some(vec![version])).build();
+fn try_write_file(path: &str, minutes: &[u64], row_groups: Vec<RowGroup>) -> Result<Vec<u8>, ParquetError> {
+    let key_values = footer::key_values(path, minutes);
+    let properties = WriterProperties::builder().set_key_value_metadata(Some(key_values)).build();
+    let mut checksums = Vec::new();
     let out = Vec::with_capacity(row_groups.iter().map(RowGroup::memory_bytes).sum());
     let mut file = SerializedFileWriter::new(out, SCHEMA.root_schema_ptr(), Arc::new(properties))?;
     for RowGroup { rows, bytes, columns } in row_groups {
         let mut row_group = file.next_row_group()?;
         for metadata in columns {
+            let (start, length) = metadata.byte_range();
+            checksums.push(crc32fast::hash(&bytes[start as usize..][..length as usize]));
             let column = ColumnCloseResult {
                 bytes_written: metadata.compressed_size() as u64,
                 rows_written: rows as u64,
@@ -60,5 +60,8 @@ fn try_write_file(row_groups: Vec<RowGroup>) -> Result<Vec<u8>, ParquetError> {
         }
         row_group.close()?;
     }
-    file.into_inner()
+    let footer_start = file.bytes_written();
+    let mut file = file.into_inner()?;
+    footer::insert_checksums(&mut file, footer_start, &checksums);
+    Ok(file)
 }

@@ -9,5 +9,5 @@ mod column;
 mod file;
 mod row_group;
 
-pub use file::{FORMAT_KEY, FORMAT_VERSION, SCHEMA, write_file};
+pub use file::{SCHEMA, write_file};
 pub use row_group::{RowGroup, RowGroupBuilder, Scratch};

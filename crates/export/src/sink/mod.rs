@@ -141,6 +141,17 @@ impl Sink {
         self.describe("read", path, outcome)
     }
 
+    /// The file's last bytes, or all of a shorter file.
+    pub(crate) async fn get_tail(&self, path: &str, length: u64) -> Result<Bytes, SinkError> {
+        let outcome = match &self.store {
+            Store::Directory(dir) => {
+                on_disk(dir, path, move |dir, path| dir.get_tail(path, length)).await.map(Bytes::from)
+            }
+            Store::S3(bucket) => bucket.get_tail(path, length).await,
+        };
+        self.describe("read", path, outcome)
+    }
+
     /// When the file was written, by the store's clock.
     pub async fn modified(&self, path: &str) -> Result<SystemTime, SinkError> {
         let outcome = match &self.store {

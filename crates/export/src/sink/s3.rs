@@ -8,7 +8,9 @@ use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    BackoffConfig, ClientOptions, GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use tokio::time::Instant;
 
 use super::Entries;
@@ -88,6 +90,11 @@ impl Bucket {
 
     pub async fn get(&self, path: &str) -> io::Result<Bytes> {
         Ok(self.reader.get(&parse(path)?).await?.bytes().await?)
+    }
+
+    pub async fn get_tail(&self, path: &str, length: u64) -> io::Result<Bytes> {
+        let options = GetOptions::new().with_range(Some(GetRange::Suffix(length)));
+        Ok(self.reader.get_opts(&parse(path)?, options).await?.bytes().await?)
     }
 
     pub async fn modified(&self, path: &str) -> io::Result<SystemTime> {

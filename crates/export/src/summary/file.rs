@@ -13,7 +13,8 @@ const VERSION: u8 = 1;
 /// Keys are positions in `names` plus one, or zero for no name.
 #[derive(Serialize, Deserialize)]
 struct Contents<'a> {
-    /// For a roll-up: the names of the files that it stands for.
+    /// For a roll-up: the names of the files that it stands for. For any other file: its own path in the sink,
+    /// which older files lack.
     covers: Vec<&'a str>,
     names: Vec<&'a str>,
     sites: Vec<Key>,
@@ -53,23 +54,30 @@ pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
         });
     }
     let path = summary_path(layout::minute_of(time_us), &format!("{name}.health"));
-    ExportFile { path, bytes: summary.encode(&[]).into() }
+    ExportFile { bytes: summary.encode(&[&path]).into(), path }
 }
 
 pub fn summary_path(minute: u64, name: &str) -> String {
     format!("{}/{name}.summary", layout::minute_folder(layout::SUMMARIES, minute))
 }
 
-/// One file in place of several that this process has just encoded.
-pub fn merged_file(mut files: Vec<Vec<u8>>) -> Vec<u8> {
-    if files.len() == 1 {
-        return files.remove(0);
-    }
-    let mut summary = Summary::default();
-    for file in files {
-        summary.add_file(&file, Wanted::ALL).expect("a summary decodes as it was encoded");
-    }
-    summary.encode(&[])
+/// A commit's summary of a minute, from those that its workers have just encoded.
+pub fn commit_file(minute: u64, name: &str, files: Vec<Vec<u8>>) -> ExportFile {
+    const JUST_ENCODED: &str = "a summary decodes as it was encoded";
+    let path = summary_path(minute, name);
+    let bytes = if let [file] = &files[..] {
+        Contents { covers: vec![&path], ..decode(file).expect(JUST_ENCODED) }.encode()
+    } else {
+        let mut summary = Summary::default();
+        files.iter().for_each(|file| _ = summary.add_file(file, None, Wanted::ALL).expect(JUST_ENCODED));
+        summary.encode(&[&path])
+    };
+    ExportFile { path, bytes: bytes.into() }
+}
+
+/// The names of the files that a roll-up stands for.
+pub(super) fn covers(file: &[u8]) -> Result<Vec<&str>, FormatError> {
+    Ok(decode(file)?.covers)
 }
 
 impl Summary {
@@ -77,13 +85,16 @@ impl Summary {
         encode(&self.tables, &self.names, |tap| self.sites.get(&tap).copied(), covers)
     }
 
-    /// Adds the file's rows, and returns the names of the files that it covers.
+    /// Adds the file's rows, and returns the names of the files that it covers. `path` is where a commit's file
+    /// was found.
     pub(super) fn add_file<'a>(
         &mut self,
         file: &'a [u8],
+        path: Option<&str>,
         wanted: Wanted,
     ) -> Result<Vec<&'a str>, FormatError> {
         let contents = decode(file)?;
+        path.map_or(Ok(()), |path| FormatError::check_path(contents.covers.first().copied(), path))?;
         let ids: Vec<NameId> =
             [NO_NAME].into_iter().chain(contents.names.iter().map(|name| self.names.id(name))).collect();
         for key in contents.sites {
@@ -122,10 +133,16 @@ pub(super) fn encode(
         links: &links,
         health: &health,
     };
-    let mut file = postcard::to_extend(&contents, [MAGIC, &[VERSION]].concat()).expect(PLAIN_DATA);
-    file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
-    file.shrink_to_fit();
-    file
+    contents.encode()
+}
+
+impl Contents<'_> {
+    fn encode(&self) -> Vec<u8> {
+        let mut file = postcard::to_extend(self, [MAGIC, &[VERSION]].concat()).expect(PLAIN_DATA);
+        file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
+        file.shrink_to_fit();
+        file
+    }
 }
 
 const PLAIN_DATA: &str = "numbers and strings always serialise";
@@ -157,14 +174,15 @@ fn encode_rows<V: Serialize>(table: &Table<V>, used: &mut UsedNames) -> Vec<u8> 
 }
 
 fn decode(file: &[u8]) -> Result<Contents<'_>, FormatError> {
-    let (checked, checksum) = file.split_last_chunk().ok_or_else(|| damaged("it is too short"))?;
+    let (checked, checksum) =
+        file.split_last_chunk().ok_or_else(|| FormatError::damaged("it is too short"))?;
     match checked.strip_prefix(MAGIC) {
         Some([VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
-            Err(damaged("its checksum is wrong"))
+            Err(FormatError::damaged("its checksum is wrong"))
         }
-        Some([VERSION, contents @ ..]) => postcard::from_bytes(contents).map_err(damaged),
+        Some([VERSION, contents @ ..]) => postcard::from_bytes(contents).map_err(FormatError::damaged),
         Some([version, ..]) => Err(FormatError::Version(version.to_string())),
-        _ => Err(damaged("it is not a summary")),
+        _ => Err(FormatError::damaged("it is not a summary")),
     }
 }
 
@@ -173,7 +191,7 @@ where
     V: Merge + DeserializeOwned,
 {
     while !rows.is_empty() {
-        let ((key, row), rest) = postcard::take_from_bytes::<(Key, V)>(rows).map_err(damaged)?;
+        let ((key, row), rest) = postcard::take_from_bytes::<(Key, V)>(rows).map_err(FormatError::damaged)?;
         table.row(own_key(key, ids)?).merge(&row);
         rows = rest;
     }
@@ -182,9 +200,5 @@ where
 
 fn own_key((first, second): Key, ids: &[NameId]) -> Result<Key, FormatError> {
     let id = |place| ids.get(place as usize).copied();
-    id(first).zip(id(second)).ok_or_else(|| damaged("a row has no name"))
-}
-
-fn damaged(problem: impl ToString) -> FormatError {
-    FormatError::Damaged(problem.to_string())
+    id(first).zip(id(second)).ok_or_else(|| FormatError::damaged("a row has no name"))
 }

@@ -12,10 +12,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use file::{TapHealth, health_file};
-pub(crate) use file::{merged_file, summary_path};
+pub(crate) use file::{commit_file, summary_path};
 pub use rows::{Flow, HealthSample, Link, Merge, Tally};
+pub(crate) use store::Listing;
 pub use store::{read_minute, roll_up};
 pub(crate) use summariser::Summariser;
+
+use crate::Problem;
 
 /// A name's number in a [`Names`].
 pub type NameId = u32;
@@ -58,6 +61,8 @@ pub struct Summary {
     /// Each tap's site.
     pub sites: BTreeMap<NameId, NameId>,
     pub tables: Tables,
+    /// The files that it should hold and does not.
+    pub problems: Vec<Problem>,
 }
 
 #[derive(Default)]
@@ -92,6 +97,7 @@ impl Summary {
         for (table, other) in self.tables.tallies.iter_mut().zip(&other.tables.tallies) {
             table.merge(other, own);
         }
+        self.problems.extend_from_slice(&other.problems);
         self.tables.links.merge(&other.tables.links, own);
         self.tables.health.merge(&other.tables.health, own);
     }

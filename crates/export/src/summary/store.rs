@@ -3,19 +3,19 @@
 //! Commits' files are never changed or deleted here, and a reader uses at most one roll-up. So whatever
 //! runs at the same time, stops halfway or arrives late, every commit is counted exactly once.
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Summary, Wanted};
-use crate::{Sink, SinkError, layout, off_thread};
+use super::{Summary, Wanted, file};
+use crate::{FormatError, Problem, Sink, SinkError, layout, off_thread};
 
 const FILES_AT_ONCE: usize = 8;
 /// [`roll_up`] looks back until it has passed this many minutes in a row that need nothing.
 const SETTLED_MINUTES: usize = 3;
 
-/// Everything that the sink holds for the minute.
+/// Everything that the sink holds for the minute. Files that make no sense are left out, and named as problems.
 pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Summary, SinkError> {
     let mut attempts = 0;
     loop {
@@ -23,7 +23,22 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
         match Listing::of(sink, minute).await?.read(sink, wanted).await {
             // A larger roll-up has replaced the one listed.
             Err(error) if error.is_not_found() && attempts < 4 => {}
-            result => return result.map(|(summary, _)| summary),
+            Err(error) => return Err(error),
+            Ok(Reading { mut summary, unreadable, .. }) => {
+                let problems = unreadable.into_iter().map(|(path, cause)| {
+                    let minute = layout::minutes_text(minute..minute + 1);
+                    let effect = if path.ends_with(".rollup") {
+                        format!(
+                            "Only the other files of {minute} are counted; delete it if they are all there"
+                        )
+                    } else {
+                        format!("Its share of {minute} is not counted")
+                    };
+                    Problem::new(sink, &path, format!("{cause}. {effect}"))
+                });
+                summary.problems.extend(problems);
+                return Ok(summary);
+            }
         }
     }
 }
@@ -60,11 +75,13 @@ pub async fn roll_up(sink: &Sink) -> Result<usize, SinkError> {
 
 async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
     let listing = Listing::of(sink, minute).await?;
-    let (summary, covers) = listing.read(sink, Wanted::ALL).await?;
+    let Reading { summary, covers, unreadable } = listing.read(sink, Wanted::ALL).await?;
+    if let Some((path, cause)) = unreadable.into_iter().next() {
+        return Err(sink.unreadable(&path, cause));
+    }
     let (name, file) = off_thread(move || {
         let covers: Vec<&str> = covers.iter().map(String::as_str).collect();
-        let name = format!("{}-{:08x}.rollup", covers.len(), crc32fast::hash(covers.join("/").as_bytes()));
-        (name, summary.encode(&covers))
+        (RollUp::name_for(&covers), summary.encode(&covers))
     })
     .await;
     sink.put(&listing.path(&name), file.into()).await?;
@@ -75,7 +92,7 @@ async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
 }
 
 /// The names of a minute's files.
-struct Listing {
+pub struct Listing {
     folder: String,
     summaries: Vec<String>,
     roll_ups: Vec<RollUp>,
@@ -89,7 +106,7 @@ struct RollUp {
 }
 
 impl Listing {
-    async fn of(sink: &Sink, minute: u64) -> Result<Listing, SinkError> {
+    pub async fn of(sink: &Sink, minute: u64) -> Result<Listing, SinkError> {
         let folder = layout::minute_folder(layout::SUMMARIES, minute);
         let (mut summaries, mut roll_ups) = (Vec::new(), Vec::new());
         for path in sink.list(&folder).await? {
@@ -118,37 +135,77 @@ impl Listing {
         self.summaries.len() <= self.best_roll_up().map_or(1, |best| best.files_covered)
     }
 
-    /// The minute's summary, and the names of the commits' files in it.
-    async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<(Summary, BTreeSet<String>), SinkError> {
-        let (mut summary, mut covered) = (Summary::default(), BTreeSet::new());
+    /// The names of the commits that have a summary here, be it only inside the roll-up.
+    pub async fn commits(&self, sink: &Sink) -> Result<BTreeSet<String>, SinkError> {
+        let mut files = self.summaries.clone();
+        if let Some(roll_up) = self.best_roll_up().filter(|roll_up| !roll_up.stands_for(&self.summaries)) {
+            match sink.get(&self.path(&roll_up.name)).await {
+                // A damaged one is named by whoever reads the minute.
+                Ok(file) => {
+                    files.extend(file::covers(&file).unwrap_or_default().into_iter().map(String::from))
+                }
+                // A larger one has replaced it, so the minute is too young to have lost its summaries.
+                Err(error) if error.is_not_found() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let names = files.iter().filter_map(|file| file.strip_suffix(".summary"));
+        Ok(names.filter(|name| !name.ends_with(".health")).map(String::from).collect())
+    }
+
+    async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<Reading, SinkError> {
+        let mut reading = Reading::default();
         if let Some(RollUp { name, .. }) = self.best_roll_up() {
             let path = self.path(name);
             let file = sink.get(&path).await?;
-            let covers;
-            (summary, covers) = add_file(summary, sink, &path, file, wanted).await?;
-            covered.extend(covers);
+            reading = off_thread(move || reading.with_roll_up(path, &file, wanted)).await;
         }
-        let rest = self.summaries.iter().filter(|&name| covered.insert(name.clone()));
+        let rest = self.summaries.iter().filter(|&name| reading.covers.insert(name.clone()));
         let paths: Vec<String> = rest.map(|name| self.path(name)).collect();
         let fetch = |path: String| async move { Ok::<_, SinkError>((sink.get(&path).await?, path)) };
         let mut files = stream::iter(paths).map(fetch).buffer_unordered(FILES_AT_ONCE);
         while let Some((file, path)) = files.try_next().await? {
-            summary = add_file(summary, sink, &path, file, wanted).await?.0;
+            reading = off_thread(move || reading.with_summary(path, &file, wanted)).await;
         }
-        Ok((summary, covered))
+        Ok(reading)
     }
 }
 
-async fn add_file(
-    mut summary: Summary,
-    sink: &Sink,
-    path: &str,
-    file: Bytes,
-    wanted: Wanted,
-) -> Result<(Summary, Vec<String>), SinkError> {
-    let added = off_thread(move || {
-        let covers = summary.add_file(&file, wanted)?.into_iter().map(String::from).collect();
-        Ok((summary, covers))
-    });
-    added.await.map_err(|error| sink.unreadable(path, error))
+impl RollUp {
+    /// `covers` are in order.
+    fn name_for(covers: &[impl Borrow<str>]) -> String {
+        format!("{}-{:08x}.rollup", covers.len(), crc32fast::hash(covers.join("/").as_bytes()))
+    }
+
+    fn stands_for(&self, summaries: &[String]) -> bool {
+        self.name == RollUp::name_for(summaries)
+    }
+}
+
+/// What has been read of a minute.
+#[derive(Default)]
+struct Reading {
+    summary: Summary,
+    /// The names of the commits' files that it accounts for.
+    covers: BTreeSet<String>,
+    unreadable: Vec<(String, FormatError)>,
+}
+
+impl Reading {
+    fn with_roll_up(mut self, path: String, file: &[u8], wanted: Wanted) -> Reading {
+        match self.summary.add_file(file, None, wanted) {
+            Ok(covers) => self.covers.extend(covers.into_iter().map(String::from)),
+            Err(cause) => self.unreadable.push((path, cause)),
+        }
+        self
+    }
+
+    fn with_summary(mut self, path: String, file: &[u8], wanted: Wanted) -> Reading {
+        if !path.rsplit('/').next().is_some_and(layout::is_name) {
+            self.unreadable.push((path, FormatError::Misnamed));
+        } else if let Err(cause) = self.summary.add_file(file, Some(&path), wanted) {
+            self.unreadable.push((path, cause));
+        }
+        self
+    }
 }

@@ -4,3 +4,4 @@ mod queries;
 mod reports;
 mod roll_ups;
 mod taps;
+mod wholeness;

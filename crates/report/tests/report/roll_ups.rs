@@ -60,7 +60,7 @@ async fn late_repeated_and_racing_files_are_counted_once_in_s3() {
 }
 
 #[tokio::test]
-async fn a_damaged_or_newer_summary_is_named_and_never_skipped() {
+async fn a_damaged_or_newer_summary_is_named_and_never_rolled_up() {
     let fixture = Fixture::full().await;
     let path = paths_ending(&fixture.sink, ".summary").await.remove(0);
     let intact = fixture.sink.get(&path).await.unwrap();
@@ -68,7 +68,8 @@ async fn a_damaged_or_newer_summary_is_named_and_never_skipped() {
         let mut damaged = intact.to_vec();
         damaged[at] ^= 2;
         fixture.sink.put(&path, damaged.into()).await.unwrap();
-        let error = report(&fixture.sink, Kind::Rtt, &Query::default()).await.unwrap_err().to_string();
+        let error =
+            report(&fixture.sink, Kind::Rtt, &Query::default()).await.unwrap().problems[0].to_string();
         assert!(error.contains(&path) && error.contains(problem), "{error}");
     }
     assert!(roll_up(&fixture.sink).await.is_err());

@@ -1,0 +1,221 @@
+//! Tells from a sink's listings whether files are missing or do not belong.
+//!
+//! A commit's record file and its summaries share a name, so each shows that the other should be there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+
+use crate::footer::Footer;
+use crate::layout::{self, LONG_RECORDS, MinuteWalk, Order, RECORDS, RecordPath, SUMMARIES, UNFINISHED};
+use crate::summary::{Listing, summary_path};
+use crate::{FormatError, Problem, Sink, SinkError};
+
+const REQUESTS_AT_ONCE: usize = 16;
+/// The audit stops once it has found this many.
+const MAX_PROBLEMS: usize = 1000;
+/// A node publishes a commit's files one by one, so a young file's counterpart may be on its way.
+const PUBLISHING_TIME: Duration = Duration::from_secs(30);
+/// Expiry by age takes the oldest day's record files in no particular order.
+const EXPIRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The files from which an answer comes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Records,
+    Summaries,
+}
+
+/// The problems of the sink's files for these minutes. What is older than the oldest record file has expired,
+/// and the same goes for summaries unless they are the source.
+pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Vec<Problem>, SinkError> {
+    let first =
+        |root| async move { MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst).next().await };
+    let (top, usual, long, summaries) =
+        futures::try_join!(sink.entries(""), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
+    let mut audit = Audit {
+        sink,
+        began: SystemTime::now(),
+        minutes: minutes.start.max(usual.into_iter().chain(long).min().unwrap_or(u64::MAX))..minutes.end,
+        first_usual_minute: usual.unwrap_or(0),
+        summaries_from: if source == Source::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) },
+        open: Vec::new(),
+        problems: Vec::new(),
+    };
+    if top.files.iter().any(|path| path == UNFINISHED) {
+        let text = "the run of `crosstap analyze` that writes here has not finished, so records are missing";
+        audit.problems.push(Problem::new(sink, UNFINISHED, text));
+    }
+    if !audit.minutes.is_empty() {
+        audit.run().await?;
+    }
+    Ok(audit.problems)
+}
+
+struct Audit<'a> {
+    sink: &'a Sink,
+    began: SystemTime,
+    minutes: Range<u64>,
+    first_usual_minute: u64,
+    /// Summaries before this minute have expired.
+    summaries_from: u64,
+    /// The record files that reach beyond the minutes checked so far.
+    open: Vec<OpenFile>,
+    problems: Vec<Problem>,
+}
+
+struct OpenFile {
+    file: RecordPath,
+    /// The minutes checked so far in which it has a summary.
+    summarised: BTreeSet<u64>,
+}
+
+/// A file whose counterpart is not listed.
+enum Unpaired {
+    Summary { name: String, minute: u64 },
+    Records(OpenFile),
+}
+
+impl Audit<'_> {
+    async fn run(&mut self) -> Result<(), SinkError> {
+        let sink = self.sink;
+        let mut folders = BTreeMap::<u64, Vec<&str>>::new();
+        for root in [RECORDS, LONG_RECORDS, SUMMARIES] {
+            let minutes = layout::folder_range(root, &self.minutes);
+            let mut walk = MinuteWalk::new(sink, root, minutes, Order::OldestFirst);
+            while let Some(minute) = walk.next().await? {
+                folders.entry(minute).or_default().push(root);
+            }
+        }
+        let listings = folders.into_iter().map(|(minute, roots)| list_minute(sink, minute, roots));
+        let mut listings = stream::iter(listings.collect::<Vec<_>>()).buffered(REQUESTS_AT_ONCE);
+        while let Some((minute, records, summaries)) = listings.try_next().await? {
+            let mut unpaired = self.close_before(minute);
+            unpaired.extend(self.pair(minute, records, summaries));
+            self.judge_all(unpaired).await?;
+            if self.problems.len() >= MAX_PROBLEMS {
+                return Ok(());
+            }
+        }
+        let unpaired = self.close_before(u64::MAX);
+        self.judge_all(unpaired).await
+    }
+
+    /// Takes in a minute's files, and returns the summaries that no record file accounts for.
+    fn pair(&mut self, minute: u64, records: Vec<String>, mut summaries: BTreeSet<String>) -> Vec<Unpaired> {
+        for path in records.into_iter().filter(|path| path.ends_with(".parquet")) {
+            match RecordPath::parse(&path) {
+                Some(file) => self.open.push(OpenFile { file, summarised: BTreeSet::new() }),
+                None => {
+                    let text = format!("{}. It was not read", FormatError::Misnamed);
+                    self.problems.push(Problem::new(self.sink, &path, text));
+                }
+            }
+        }
+        for open in self.open.iter_mut().filter(|open| summaries.remove(&open.file.name)) {
+            open.summarised.insert(minute);
+        }
+        summaries.into_iter().map(|name| Unpaired::Summary { name, minute }).collect()
+    }
+
+    /// Drops the record files that end before the minute, and returns those with fewer summaries than minutes.
+    fn close_before(&mut self, minute: u64) -> Vec<Unpaired> {
+        let closed: Vec<_> = self.open.extract_if(.., |open| open.file.minutes.end <= minute).collect();
+        let lacks_some = |open: &OpenFile| self.lacking(open, open.file.minutes.clone()).is_some();
+        closed.into_iter().filter(lacks_some).map(Unpaired::Records).collect()
+    }
+
+    /// The first of the minutes that is checked, and has no summary of the file.
+    fn lacking(&self, open: &OpenFile, minutes: Range<u64>) -> Option<u64> {
+        let start = minutes.start.max(self.minutes.start).max(self.summaries_from);
+        (start..minutes.end.min(self.minutes.end)).find(|minute| !open.summarised.contains(minute))
+    }
+
+    async fn judge_all(&mut self, unpaired: Vec<Unpaired>) -> Result<(), SinkError> {
+        let judged: Vec<_> = unpaired.iter().map(|file| self.judge(file)).collect();
+        let problems = stream::iter(judged).buffered(REQUESTS_AT_ONCE).filter_map(|outcome| {
+            // A file that has gone since it was listed needs no counterpart.
+            future::ready(
+                outcome.transpose().filter(|found| !found.as_ref().is_err_and(SinkError::is_not_found)),
+            )
+        });
+        let problems: Vec<_> = problems.try_collect().await?;
+        self.problems.extend(problems);
+        Ok(())
+    }
+
+    async fn judge(&self, unpaired: &Unpaired) -> Result<Option<Problem>, SinkError> {
+        match unpaired {
+            Unpaired::Summary { name, minute } => self.judge_summary(name, *minute).await,
+            Unpaired::Records(open) => self.judge_records(open).await,
+        }
+    }
+
+    async fn judge_summary(&self, name: &str, minute: u64) -> Result<Option<Problem>, SinkError> {
+        let path = summary_path(minute, name);
+        if layout::is_nodes_commit(name) {
+            if minute < self.first_usual_minute {
+                return Ok(None);
+            }
+            let is_oldest_day = minute - self.first_usual_minute < EXPIRY_TIME.as_secs() / 60;
+            let age = self.age(&path).await?;
+            if age < PUBLISHING_TIME || (is_oldest_day && age > EXPIRY_TIME) {
+                return Ok(None);
+            }
+        }
+        let text = format!(
+            "its record file is missing, or it is a copy. Reports count records of {} that look-ups do not find",
+            layout::minutes_text(minute..minute + 1)
+        );
+        Ok(Some(Problem::new(self.sink, &path, text)))
+    }
+
+    async fn judge_records(&self, open: &OpenFile) -> Result<Option<Problem>, SinkError> {
+        let RecordPath { path, name, minutes } = &open.file;
+        if layout::is_nodes_commit(name) && self.age(path).await? < PUBLISHING_TIME {
+            return Ok(None);
+        }
+        let mut lacking = self
+            .lacking(open, minutes.start..minutes.start + 1)
+            .or(self.lacking(open, minutes.end - 1..minutes.end));
+        // No record may have ended in a minute between those two.
+        if lacking.is_none() {
+            lacking = match Footer::fetch(self.sink, path).await {
+                Ok(footer) => footer.minutes().find_map(|minutes| self.lacking(open, minutes)),
+                Err(SinkError::Unreadable { cause, .. }) => {
+                    return Ok(Some(Problem::new(self.sink, path, cause)));
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(lacking.map(|minute| {
+            let text = format!(
+                "its summary is missing, or it is a copy. Look-ups find records of {} that reports do not count",
+                layout::minutes_text(minute..minute + 1)
+            );
+            Problem::new(self.sink, path, text)
+        }))
+    }
+
+    async fn age(&self, path: &str) -> Result<Duration, SinkError> {
+        Ok(self.began.duration_since(self.sink.modified(path).await?).unwrap_or_default())
+    }
+}
+
+/// The paths in the minute's record folders, and the names of the commits that have a summary for it.
+async fn list_minute(
+    sink: &Sink,
+    minute: u64,
+    roots: Vec<&str>,
+) -> Result<(u64, Vec<String>, BTreeSet<String>), SinkError> {
+    let (mut records, mut summaries) = (Vec::new(), BTreeSet::new());
+    for root in roots {
+        match root {
+            SUMMARIES => summaries = Listing::of(sink, minute).await?.commits(sink).await?,
+            _ => records.extend(sink.list(&layout::minute_folder(root, minute)).await?),
+        }
+    }
+    Ok((minute, records, summaries))
+}

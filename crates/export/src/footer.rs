@@ -1,0 +1,129 @@
+//! The end of a record file: Parquet's footer, and the checksums that stand just before it.
+//!
+//! ```text
+//! CRC-32 of all that follows | a CRC-32 for each column chunk | their number | MAGIC | Parquet's footer
+//! ```
+//!
+//! Numbers are 32 bits, little-endian. Other Parquet readers never look at these bytes. A column chunk is what a
+//! reader of some columns fetches, and unlike Parquet's page checksums, its checksum covers the page headers.
+//! Version 1 files have none of this.
+
+use std::ops::Range;
+
+use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader};
+
+use crate::encode::SCHEMA;
+use crate::{FormatError, Sink, SinkError};
+
+const FORMAT_KEY: &str = "crosstap.format";
+const FORMAT_VERSION: &str = "2";
+/// The file's own path in the sink, by which a copy is told from the original.
+const PATH_KEY: &str = "crosstap.path";
+/// The minutes in which the file has a summary, as ranges such as `5..8 9..10`.
+const MINUTES_KEY: &str = "crosstap.minutes";
+const MAGIC: &[u8] = b"crosstap checksums";
+
+pub struct Footer {
+    pub metadata: ParquetMetaData,
+    /// By row group and then by column. `None` in version 1.
+    checksums: Option<Vec<u32>>,
+}
+
+impl Footer {
+    /// `tail` is the file, or enough of its end.
+    pub fn parse(tail: &[u8]) -> Result<Footer, FormatError> {
+        let parquet = tail.strip_suffix(b"PAR1").and_then(split_last_number);
+        let (before, thrift) = parquet
+            .and_then(|(rest, length)| split_last(rest, length as usize))
+            .ok_or_else(|| FormatError::damaged("it has no Parquet footer"))?;
+        let checksums = before.strip_suffix(MAGIC).map(|before| verify(tail, before)).transpose()?;
+        let metadata = crosstap_panic::contain(|| ParquetMetaDataReader::decode_metadata(thrift));
+        let footer = Footer { metadata: metadata.map_err(FormatError::Damaged)??, checksums };
+        match (footer.value(FORMAT_KEY), &footer.checksums) {
+            (Some("1"), None) | (Some(FORMAT_VERSION), Some(_)) => {}
+            (Some("1" | FORMAT_VERSION), _) => return Err(FormatError::damaged("its checksums are missing")),
+            (Some(other), _) => return Err(FormatError::Version(other.to_owned())),
+            (None, _) => return Err(FormatError::damaged("these are not records")),
+        }
+        if footer.metadata.file_metadata().schema() != SCHEMA.root_schema() {
+            return Err(FormatError::damaged("these are not records"));
+        }
+        Ok(footer)
+    }
+
+    /// Reads little more of the file than its footer.
+    pub async fn fetch(sink: &Sink, path: &str) -> Result<Footer, SinkError> {
+        let mut wanted_bytes = 1 << 16;
+        loop {
+            let tail = sink.get_tail(path, wanted_bytes).await?;
+            match Footer::parse(&tail) {
+                Err(_) if tail.len() as u64 == wanted_bytes => wanted_bytes *= 8,
+                footer => return footer.map_err(|error| sink.unreadable(path, error)),
+            }
+        }
+    }
+
+    pub fn check_path(&self, path: &str) -> Result<(), FormatError> {
+        FormatError::check_path(self.value(PATH_KEY), path)
+    }
+
+    pub fn check_chunk(&self, row_group: usize, column: usize, chunk: &[u8]) -> Result<(), FormatError> {
+        let index = row_group * SCHEMA.num_columns() + column;
+        if self.checksums.as_ref().is_some_and(|all| all.get(index) != Some(&crc32fast::hash(chunk))) {
+            let name = &SCHEMA.column(column).path().parts()[0].clone();
+            return Err(FormatError::damaged(format!("the checksum of {name} is wrong")));
+        }
+        Ok(())
+    }
+
+    /// The minutes in which the file has a summary. Version 1 does not say.
+    pub fn minutes(&self) -> impl Iterator<Item = Range<u64>> {
+        self.value(MINUTES_KEY).unwrap_or_default().split(' ').filter_map(|range| {
+            let (start, end) = range.split_once("..")?;
+            Some(start.parse().ok()?..end.parse().ok()?)
+        })
+    }
+
+    fn value(&self, key: &str) -> Option<&str> {
+        let entries = self.metadata.file_metadata().key_value_metadata()?;
+        entries.iter().find(|entry| entry.key == key)?.value.as_deref()
+    }
+}
+
+/// What a new file says about itself. `minutes` are in order.
+pub fn key_values(path: &str, minutes: &[u64]) -> Vec<KeyValue> {
+    let runs = minutes.chunk_by(|minute, next| minute + 1 == *next);
+    let ranges: Vec<_> = runs.map(|run| format!("{}..{}", run[0], run[0] + run.len() as u64)).collect();
+    [(FORMAT_KEY, FORMAT_VERSION), (PATH_KEY, path), (MINUTES_KEY, &ranges.join(" "))]
+        .map(|(key, value)| KeyValue::new(key.to_owned(), value.to_owned()))
+        .into()
+}
+
+/// Puts the checksums into a finished file, whose footer starts at `footer_start`.
+pub fn insert_checksums(file: &mut Vec<u8>, footer_start: usize, chunks: &[u32]) {
+    let numbers = chunks.iter().copied().chain([chunks.len() as u32]).flat_map(u32::to_le_bytes);
+    let checked = [&numbers.collect::<Vec<_>>(), MAGIC, &file[footer_start..]].concat();
+    file.truncate(footer_start);
+    file.reserve_exact(4 + checked.len());
+    file.extend(crc32fast::hash(&checked).to_le_bytes());
+    file.extend(checked);
+}
+
+/// Checks the footer, and returns the chunks' checksums. `before` is `tail` up to the magic word.
+fn verify(tail: &[u8], before: &[u8]) -> Result<Vec<u32>, FormatError> {
+    let verified = || {
+        let (rest, count) = split_last_number(before)?;
+        let (rest, chunks) = split_last(rest, 4 * count as usize)?;
+        let is_intact = split_last_number(rest)?.1 == crc32fast::hash(&tail[rest.len()..]);
+        is_intact.then(|| chunks.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes)).collect())
+    };
+    verified().ok_or_else(|| FormatError::damaged("its footer's checksum is wrong"))
+}
+
+fn split_last(bytes: &[u8], length: usize) -> Option<(&[u8], &[u8])> {
+    Some(bytes.split_at(bytes.len().checked_sub(length)?))
+}
+
+fn split_last_number(bytes: &[u8]) -> Option<(&[u8], u32)> {
+    bytes.split_last_chunk().map(|(rest, &number)| (rest, u32::from_le_bytes(number)))
+}

@@ -1,0 +1,172 @@
+//! Sinks with files that are damaged, missing, renamed or copied.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use crosstap_export::layout::Order;
+use crosstap_export::{Problem, roll_up};
+use crosstap_report::{Kind, Value, find_records, report};
+use futures::TryStreamExt;
+
+use crate::fixture::{Fixture, options};
+
+const ALL: usize = 8400;
+const RECORDS: &str = "connections/2027-01-15/08/02/n1-0-4.1m.parquet";
+const SUMMARY: &str = "summaries/2027-01-15/08/02/n1-0-4.summary";
+/// The records in those two.
+const COMMIT: usize = 700;
+
+/// How many records an answer has, and its problems.
+type Answer = (usize, Vec<String>);
+
+impl Fixture {
+    fn path(&self, path: &str) -> PathBuf {
+        self.dir.path().join(path)
+    }
+
+    fn texts(&self, mut problems: Vec<Problem>) -> Vec<String> {
+        Problem::keep_first_of_each_file(&mut problems);
+        problems.iter().map(|problem| problem.to_string().replace(&self.sink.location(""), "")).collect()
+    }
+
+    async fn reported(&self, range: &str) -> Answer {
+        let table =
+            report(&self.sink, Kind::Handshakes, &options(&format!("--by minute {range}"))).await.unwrap();
+        let counts = table.rows.iter().flat_map(|row| table.columns.iter().zip(row)).map(|cell| match cell {
+            (&("connections" | "partial"), &Value::Number(count)) => count as usize,
+            _ => 0,
+        });
+        (counts.sum(), self.texts(table.problems))
+    }
+
+    async fn found(&self, range: &str) -> Answer {
+        let search = find_records(&self.sink, options(range), Order::OldestFirst).unwrap();
+        let found: Vec<_> = search.try_collect().await.unwrap();
+        let count = found.iter().map(|found| found.records.len()).sum();
+        (count, self.texts(found.into_iter().flat_map(|found| found.problems).collect()))
+    }
+
+    fn flip_a_bit(&self, path: &str) {
+        let mut bytes = fs::read(self.path(path)).unwrap();
+        bytes[100] ^= 1;
+        fs::write(self.path(path), bytes).unwrap();
+    }
+
+    fn set_age(&self, path: &str, age: Duration) {
+        fs::File::open(self.path(path)).unwrap().set_modified(SystemTime::now() - age).unwrap();
+    }
+}
+
+#[track_caller]
+fn assert_answer((count, problems): Answer, expected: usize, path: &str, words: &[&str]) {
+    assert_eq!(count, expected, "{problems:?}");
+    let is_it =
+        |problem: &String| problem.starts_with(path) && words.iter().all(|word| problem.contains(word));
+    assert!(problems.len() == 1 && is_it(&problems[0]), "{problems:#?}");
+}
+
+#[tokio::test]
+async fn a_whole_sink_has_no_problems_in_any_range_despite_hidden_files() {
+    let fixture = Fixture::full().await;
+    fs::write(fixture.path(&RECORDS.replace("n1", "._n1")), "x").unwrap();
+    fs::write(fixture.path(&SUMMARY.replace("n1", "._n1")), "x").unwrap();
+    fs::create_dir(fixture.path("summaries/2027-01-15/08/1")).unwrap();
+    assert_eq!([fixture.reported("").await, fixture.found("").await], [(ALL, vec![]), (ALL, vec![])]);
+    for minute in 0..7 {
+        let range = format!("--from 2027-01-15T08:0{minute} --to 2027-01-15T08:0{}", minute + 1);
+        let (reported, found) = (fixture.reported(&range).await, fixture.found(&range).await);
+        assert_eq!((reported.0, reported.1, found.1), (found.0, vec![], vec![]));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_named_with_its_minute_and_the_rest_is_answered() {
+    let fixture = Fixture::full().await;
+    fixture.flip_a_bit(SUMMARY);
+    assert_answer(fixture.reported("").await, ALL - COMMIT, SUMMARY, &["checksum", "2027-01-15 08:02"]);
+    fs::write(fixture.path(RECORDS), "PAR1").unwrap();
+    assert_answer(fixture.found("").await, ALL - COMMIT, RECORDS, &["damaged", "2027-01-15 08:02"]);
+}
+
+#[tokio::test]
+async fn a_damaged_roll_up_is_named_and_its_summaries_are_read_instead() {
+    let fixture = Fixture::full().await;
+    roll_up(&fixture.sink).await.unwrap();
+    let paths = fixture.sink.list("summaries").await.unwrap();
+    let path = paths.iter().find(|path| path.ends_with(".rollup")).unwrap();
+    fixture.flip_a_bit(path);
+    assert_answer(fixture.reported("").await, ALL, path, &["checksum"]);
+}
+
+#[tokio::test]
+async fn a_copy_is_named_and_not_counted_whatever_it_is_called() {
+    let fixture = Fixture::full().await;
+    for (old, new) in [("n1-0-4", "Copy of n1-0-4"), ("n1-0-4", "n1-0-44"), ("08/02", "08/03")] {
+        let [records, summary] = [RECORDS, SUMMARY].map(|path| path.replace(old, new));
+        fs::copy(fixture.path(SUMMARY), fixture.path(&summary)).unwrap();
+        assert_answer(fixture.reported("").await, ALL, &summary, &["copy"]);
+        fs::remove_file(fixture.path(&summary)).unwrap();
+        fs::copy(fixture.path(RECORDS), fixture.path(&records)).unwrap();
+        assert_answer(fixture.found("").await, ALL, &records, &["copy"]);
+        fs::remove_file(fixture.path(&records)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_missing_file_is_noticed_by_its_counterpart() {
+    let fixture = Fixture::full().await;
+    fs::rename(fixture.path(RECORDS), fixture.path("aside")).unwrap();
+    assert_answer(fixture.found("").await, ALL - COMMIT, SUMMARY, &["record file is missing"]);
+    assert_answer(fixture.reported("").await, ALL, SUMMARY, &["record file is missing"]);
+    fs::rename(fixture.path("aside"), fixture.path(RECORDS)).unwrap();
+    fs::remove_file(fixture.path(SUMMARY)).unwrap();
+    assert_answer(fixture.reported("").await, ALL - COMMIT, RECORDS, &["summary is missing", "08:02"]);
+    assert_eq!(fixture.reported("--from 2027-01-15T08:03").await.1, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_minute_without_records_is_told_from_a_missing_summary_in_a_long_file() {
+    let mut fixture = Fixture::empty();
+    fixture
+        .records
+        .retain(|record| record.client.port() % 10 == 0 && record.last_seen_us / 60_000_000 % 60 != 2);
+    let files = fixture.commits().concat();
+    fixture.publish(&files).await;
+    assert_eq!(fixture.reported("").await, (fixture.records.len(), vec![]));
+    fs::remove_dir_all(fixture.path("summaries/2027-01-15/08/03")).unwrap();
+    let left = fixture.records.iter().filter(|record| record.last_seen_us / 60_000_000 % 60 != 3).count();
+    assert_answer(fixture.reported("").await, left, &files[0].path, &["summary is missing", "08:03"]);
+}
+
+#[tokio::test]
+async fn the_documented_retention_is_no_problem() {
+    let fixture = Fixture::full().await;
+    roll_up(&fixture.sink).await.unwrap();
+    for path in fixture.sink.list("summaries").await.unwrap().iter().filter(|path| path.ends_with(".summary"))
+    {
+        fixture.sink.delete(path).await.unwrap();
+    }
+    assert_eq!(fixture.found("").await, (ALL, vec![]));
+    for folder in ["connections/long", "connections"] {
+        fs::remove_dir_all(fixture.path(folder)).unwrap();
+    }
+    assert_eq!([fixture.reported("").await, fixture.found("").await], [(ALL, vec![]), (0, vec![])]);
+}
+
+#[tokio::test]
+async fn a_nodes_file_may_be_on_its_way_or_among_the_first_to_expire() {
+    let fixture = Fixture::full().await;
+    let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
+    exporter.push(&fixture.records[2000]);
+    let [records, summary] = crosstap_export::seal("n1-f6ae-3-17", vec![exporter.cut()]).try_into().unwrap();
+    for (file, can_expire) in [(records, false), (summary, true)] {
+        fixture.publish(std::slice::from_ref(&file)).await;
+        assert_eq!(fixture.reported("").await.1, [""; 0]);
+        fixture.set_age(&file.path, Duration::from_secs(60));
+        assert_eq!(fixture.reported("").await.1.len(), 1);
+        fixture.set_age(&file.path, Duration::from_hours(25));
+        assert_eq!(fixture.reported("").await.1.is_empty(), can_expire);
+        fixture.sink.delete(&file.path).await.unwrap();
+    }
+}
