@@ -27,6 +27,7 @@ pub enum AdminReply {
 pub struct Status {
     /// The node that answered.
     pub node: String,
+    /// `None` also if the node that was elected no longer hears a majority of the voters.
     pub leader: Option<String>,
     /// Whether that node has joined, there is a leader, and every shard has an owner that is up
     /// and can read it.
@@ -44,6 +45,8 @@ pub struct Status {
     /// Shards, with their epochs, that have stopped because no copy of their state can be read.
     pub unreadable_shards: Vec<(ShardId, u64)>,
     pub unreadable_files: Vec<PieceId>,
+    /// They leave `ready` as it is, so that a release with the fix can be rolled out node by node.
+    pub stopped_shards: Vec<StoppedShard>,
     pub nodes: Vec<NodeStatus>,
     pub taps: Vec<TapStatus>,
 }
@@ -59,12 +62,24 @@ impl Status {
     }
 }
 
+/// A shard that refuses all packets, because its analysis panicked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoppedShard {
+    pub shard: ShardId,
+    pub epoch: u64,
+    pub since_us: u64,
+    pub reason: String,
+    /// Whether its open connections are held back too.
+    pub frozen: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
     pub site: String,
     pub address: String,
     pub voter: bool,
+    /// Whether the cluster counts on it. With no leader to decide that, whether it is also heard from.
     pub up: bool,
     pub standing: Standing,
     /// Whether a draining node holds nothing that the others lack.

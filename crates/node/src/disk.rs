@@ -57,6 +57,11 @@ impl Disk {
         self.run(&self.deletions, move |store| store.delete(&bundles))
     }
 
+    /// For a small write beside the store that nothing waits for.
+    pub fn in_background<F: FnOnce() + Send + 'static>(&self, work: F) -> impl Future<Output = ()> + use<F> {
+        self.run(&self.deletions, |_| work())
+    }
+
     /// Queues the work at once. It is done whether or not its result is awaited.
     fn run<T, F>(&self, queue: &Queue, work: F) -> impl Future<Output = T> + use<T, F>
     where

@@ -1,6 +1,8 @@
 //! Feeds the node's logic and carries out what it asks for.
 
 use std::collections::HashMap;
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -27,6 +29,7 @@ const TICK: Duration = Duration::from_millis(50);
 pub struct Driver {
     pub me: NodeId,
     pub node: Node,
+    pub data_dir: PathBuf,
     pub started: Instant,
     pub services: Services,
     pub workers: Vec<std::sync::mpsc::Sender<Job>>,
@@ -134,6 +137,7 @@ impl Driver {
                     let scrubbed = self.services.disk.scrub(move |bundle| bundles.contains(&bundle));
                     self.answer(scrubbed.map(|()| Input::Scrubbed));
                 }
+                Output::Keep { name, bytes } => self.keep(name, bytes),
                 Output::Delete { bundle } => garbage.push(bundle),
             }
         }
@@ -180,6 +184,17 @@ impl Driver {
         });
     }
 
+    fn keep(&self, name: String, bytes: Bytes) {
+        let dir = self.data_dir.join("stopped");
+        tokio::spawn(self.services.disk.in_background(move || {
+            let path = dir.join(name);
+            match fs::create_dir_all(&dir).and_then(|()| fs::write(&path, &bytes)) {
+                Ok(()) => tracing::error!("a slice that was being analysed is kept in {}", path.display()),
+                Err(error) => tracing::error!("cannot keep a slice in {}: {error}", path.display()),
+            }
+        }));
+    }
+
     fn answer(&self, input: impl Future<Output = Input> + Send + 'static) {
         let node = self.services.node.clone();
         tokio::spawn(async move { node.input(input.await) });
@@ -195,6 +210,10 @@ fn log_changes(old: &Ledger, new: &Ledger, me: NodeId) {
         if before != after {
             tracing::info!("this node owns {after} shards");
         }
+    }
+    for (shard, stop) in new.stopped.iter().filter(|(shard, stop)| old.stopped.get(shard) != Some(stop)) {
+        let reason = &stop.reason;
+        tracing::error!("shard {shard} refuses its packets until `crosstap admin resume-shards`: {reason}");
     }
     let waived =
         old.taps.iter().zip(new.taps.iter()).filter(|(was, is)| is.was_given_up_since(was) && !is.retired);

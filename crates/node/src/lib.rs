@@ -133,6 +133,7 @@ async fn join_and_serve(
         me,
         workers: workers.collect::<Result<_, _>>()?,
         node: Node::new(me, ledger, tuning, options.groups.clone(), rand::random(), 0),
+        data_dir: options.data_dir.clone(),
         started: Instant::now(),
         services,
         peers,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
 use crosstap_cluster::ledger::{Command, PieceId, Standing};
 use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
@@ -31,6 +32,8 @@ pub struct Host {
 #[derive(Default)]
 pub struct Disk {
     pub bundles: BTreeMap<BundleId, Vec<Blob>>,
+    /// The slices that were being analysed when a shard panicked.
+    pub kept: BTreeMap<String, Bytes>,
     pub delay_us: u64,
     pub full: bool,
 }
@@ -211,6 +214,7 @@ impl World<'_> {
                     (damaged.chain([Input::Scrubbed]).collect(), disk.delay_us);
                 inputs.into_iter().for_each(|input| self.post(from, delay_us, input));
             }
+            Output::Keep { name, bytes } => drop(self.hosts[node].disk.kept.insert(name, bytes)),
             Output::Delete { bundle } => drop(self.hosts[node].disk.bundles.remove(&bundle)),
         }
     }

@@ -41,7 +41,9 @@ enum Action {
     },
     /// Stop waiting for a tap, so that its absence no longer makes records partial
     RetireTap { name: String },
-    /// Give up the shard state and unpublished records of which no copy can be read
+    /// Let the shards that a panic has stopped analyse again
+    ResumeShards,
+    /// Give up the shard state and unpublished records that cannot be read, and the state of frozen shards
     Abandon {
         /// Confirm that the nodes that held them will not come back with their disks
         #[arg(long)]
@@ -84,6 +86,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             client.change(Admin::RetireTap(name.clone())).await?;
             println!("Tap {name} is retired.");
         }
+        Action::ResumeShards => {
+            let stopped = client.status().await?.stopped_shards.len();
+            client.change(Admin::ResumeShards).await?;
+            println!("Resumed {stopped} shards.");
+        }
         Action::Abandon { lose_data } => abandon(&client, lose_data).await?,
     }
     Ok(())
@@ -102,7 +109,9 @@ fn tap_spec(config: &Config, name: &str, site: Option<&str>) -> anyhow::Result<T
 
 async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {
     let status = client.status().await?;
-    let (shards, files) = (status.unreadable_shards, status.unreadable_files);
+    let (mut shards, files) = (status.unreadable_shards, status.unreadable_files);
+    shards
+        .extend(status.stopped_shards.iter().filter(|stop| stop.frozen).map(|stop| (stop.shard, stop.epoch)));
     let loss =
         format!("the open connections of {} shards, and {} unpublished files", shards.len(), files.len());
     if shards.is_empty() && files.is_empty() {

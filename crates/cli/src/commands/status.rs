@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use bytesize::ByteSize;
 use crosstap_cluster::ledger::Standing;
-use crosstap_cluster::status::{NodeStatus, Status, TapState, TapStatus};
+use crosstap_cluster::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus};
 use crosstap_export::text::{Format, RowPrinter, Value};
 use crosstap_node::AdminClient;
 
@@ -89,7 +89,22 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             status.unreadable_files.len()
         )?;
     }
-    Ok(())
+    print_stopped(out, &status.stopped_shards)
+}
+
+fn print_stopped(out: &mut impl Write, shards: &[StoppedShard]) -> io::Result<()> {
+    let Some(first) = shards.iter().min_by_key(|stop| stop.since_us) else { return Ok(()) };
+    let list = |frozen_only: bool| {
+        let chosen = shards.iter().filter(|stop| stop.frozen || !frozen_only);
+        let numbers: Vec<_> = chosen.map(|stop| stop.shard.to_string()).collect();
+        crosstap_config::some_of(&numbers.iter().map(String::as_str).collect::<Vec<_>>())
+    };
+    writeln!(out, "STOPPED    shard {}: packets are refused, and spooled at the taps", list(false))?;
+    writeln!(out, "           Shard {} panicked: {}", first.shard, first.reason)?;
+    if shards.iter().any(|stop| stop.frozen) {
+        writeln!(out, "           The open connections of shard {} are frozen on disk.", list(true))?;
+    }
+    writeln!(out, "           Go on with `crosstap admin resume-shards`.")
 }
 
 fn print_table(

@@ -22,6 +22,8 @@ pub enum Admin {
     RetireTap(String),
     /// Gives up data whose copies are all gone. Each shard, named with its epoch, restarts empty.
     Abandon { shards: Vec<(ShardId, u64)>, files: Vec<PieceId> },
+    /// Lets the shards that a panic has stopped analyse again.
+    ResumeShards,
 }
 
 impl Ledger {
@@ -72,6 +74,7 @@ impl Ledger {
             Admin::RetireTap(name) => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
+            Admin::ResumeShards => None,
             Admin::Abandon { shards, files } => {
                 (shards.iter().any(|&(shard, _)| shard >= self.layout.shards)
                     || files.iter().any(|file| usize::from(file.commit.node) >= self.members.len()))
@@ -107,10 +110,12 @@ impl Ledger {
             Admin::RetireNode(name) => self.set_standing(name, Standing::Retired),
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
+            Admin::ResumeShards => self.resume_shards(),
             Admin::Abandon { shards, files } => {
                 for &(shard, epoch) in shards {
                     if self.shard(shard).epoch == epoch {
                         self.shard_mut(shard).chain.clear();
+                        self.stopped.remove(&shard);
                         self.hand_over(shard, self.shard(shard).owner);
                     }
                 }

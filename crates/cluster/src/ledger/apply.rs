@@ -36,6 +36,7 @@ impl Ledger {
                 changes.iter().for_each(|&(tap, change)| self.change_tap(tap, *seen_version, change))
             }
             Command::Admin(command) => self.administer(command),
+            Command::Stop(failures) => failures.iter().for_each(|failure| self.stop_shard(failure)),
         }
     }
 
@@ -107,12 +108,8 @@ impl Ledger {
             // The node's memory has run ahead on a false premise, so it must start over.
             return self.fence(node);
         }
-        let idle_timeout_us = self.layout.idle_timeout_us;
         for ShardCommit { shard, delta, .. } in &commit.shards {
-            let shard = self.shard_mut(*shard);
-            shard.position_us = delta.position_us;
-            shard.chain.retain(|old| old.position_us.saturating_add(idle_timeout_us) > delta.position_us);
-            shard.chain.push(delta.clone());
+            self.append_delta(*shard, delta.clone());
         }
         for &shard in &commit.released {
             let heir = self.shard(shard).moving_to.filter(|&heir| self.member(heir).up);

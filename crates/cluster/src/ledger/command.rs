@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminCommand, CommitId, Delta, NodeId, Outgoing, PieceId, ShardId, Totals};
+use super::{AdminCommand, CommitId, Delta, NodeId, Outgoing, PieceId, ShardFailure, ShardId, Totals};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -39,6 +39,8 @@ pub enum Command {
         changes: Vec<(TapId, TapChange)>,
     },
     Admin(AdminCommand),
+    /// Stops shards whose analysis has panicked, and has their owner load them again.
+    Stop(Vec<ShardFailure>),
 }
 
 /// One node's work since its last commit. It is accepted whole or not at all, because its record file

@@ -9,6 +9,7 @@ mod admin;
 mod admin_log;
 mod apply;
 mod command;
+mod stop;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ pub use command::{Command, Commit, FeedEnd, Placement, ShardCommit, TapChange};
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+pub use stop::{ShardFailure, ShardMode, Stop};
 pub use stored::{StoredCommand, StoredLedger};
 
 use crate::settings::Layout;
@@ -49,6 +51,7 @@ pub struct Ledger {
     /// For each tap that has had gaps, their length summed over all shards.
     pub gaps_us: BTreeMap<TapId, u64>,
     pub admin_log: Arc<AdminLog>,
+    pub stopped: BTreeMap<ShardId, Stop>,
 }
 
 /// A node as the operator declares it.
@@ -230,6 +233,7 @@ impl Ledger {
             totals: Totals::default(),
             gaps_us: BTreeMap::new(),
             admin_log: Arc::default(),
+            stopped: BTreeMap::new(),
         };
         nodes.into_iter().for_each(|spec| ledger.add_node(spec));
         ledger.add_taps(taps);

@@ -106,6 +106,11 @@ pub enum Output {
         path: String,
         bytes: Bytes,
     },
+    /// Write this file where the operator can find it. It is evidence only, so it may be lost.
+    Keep {
+        name: String,
+        bytes: Bytes,
+    },
     Delete {
         bundle: BundleId,
     },

@@ -3,6 +3,7 @@
 mod commit;
 mod copies;
 mod credit;
+mod failures;
 mod fetch;
 mod io;
 mod lag;
@@ -21,6 +22,7 @@ use copies::Copies;
 use credit::Credits;
 use crosstap_export::{Labels, PrefixGroups};
 use crosstap_packet::TapId;
+use failures::Failures;
 use fetch::Fetcher;
 use io::Context;
 pub use io::{BundleId, Input, LinkId, Output, RequestId};
@@ -70,6 +72,7 @@ pub struct Node {
     /// would otherwise pass over all that they have kept for it.
     returned: Vec<TapId>,
     commit: Option<InFlight>,
+    failures: Failures,
     shunned: Shunned,
     shards: Shards,
     links: Links,
@@ -108,6 +111,7 @@ impl Node {
             unclaimed: Vec::new(),
             returned: Vec::new(),
             commit: None,
+            failures: Failures::default(),
             shunned: Shunned::new(),
             shards: Shards::new(tuning),
             links: Links::default(),
@@ -182,7 +186,7 @@ impl Node {
     /// Drops everything that is not committed, and asks for a new epoch.
     fn start_over(&mut self) {
         self.nonce = self.nonce.wrapping_add(1).max(1);
-        (self.epoch, self.commit) = (None, None);
+        (self.epoch, self.commit, self.failures) = (None, None, Failures::default());
         self.shards = Shards::new(self.tuning);
         self.progress = vec![Progress::default(); self.tuning.workers];
         self.unclaimed.clear();
@@ -198,6 +202,7 @@ impl Node {
             let epoch = cx.ledger.member(cx.me).epoch;
             cx.emit(Output::Propose(Command::Boot { node: cx.me, epoch, nonce: self.nonce }));
         }
+        self.failures.tick(cx);
         self.fetcher.tick(cx);
         if self.epoch.is_some() {
             self.shards.start_loading(cx, &mut self.fetcher);
@@ -238,7 +243,7 @@ impl Node {
             self.shards.handle_committed(commit.shards);
             self.links.send_claims(&mut self.cx, &self.shards, &ids);
         }
-        if !self.shards.sync(&mut self.cx) {
+        if self.failures.are_decided(&ledger) || !self.shards.sync(&mut self.cx) {
             return self.start_over();
         }
         self.shards.start_loading(&mut self.cx, &mut self.fetcher);
@@ -325,6 +330,12 @@ impl Node {
                 self.renew_credit();
             }
             Outcome::Overtaken => return self.start_over(),
+            Outcome::Failed(failure) => {
+                let epoch = self.shards.epoch_of(failure.shard);
+                self.failures.add(cx, failure, epoch);
+                self.commit = None;
+            }
+            Outcome::Cut(_) | Outcome::Sealed(_) if !self.failures.is_empty() => {}
             Outcome::Cut(cut) => {
                 self.commit.as_mut().expect("cuts are asked for").handle_cut(cx, worker, *cut)
             }
@@ -339,7 +350,7 @@ impl Node {
         if let Some(commit) = &mut self.commit {
             return commit.poll(&mut self.cx, &mut self.shunned, |shard| self.shards.epoch_of(shard));
         }
-        let Some(epoch) = self.epoch else { return };
+        let Some(epoch) = self.epoch.filter(|_| self.failures.is_empty()) else { return };
         let (now_us, cx) = (self.cx.now_us, &mut self.cx);
         let interval_us = self.tuning.commit_interval_us;
         let early_us =

@@ -135,7 +135,7 @@ impl Shards {
         let worker = (0..counts.len()).min_by_key(|&worker| counts[worker]).expect("there is a worker");
         cx.emit(Output::ToWorker {
             worker,
-            job: Job::Load { shard: id, position_us: shard.position_us, deltas },
+            job: Job::Load { shard: id, position_us: shard.position_us, deltas, mode: cx.ledger.mode(id) },
         });
         self.set_state(id, State::Loading { worker });
     }

@@ -2,21 +2,27 @@
 
 use super::Node;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::ledger::{Piece, Tap};
+use crate::ledger::{Piece, ShardMode, Tap};
 use crate::settings::SECOND;
-use crate::status::{NodeStatus, Status, TapState, TapStatus};
+use crate::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus};
 
 impl Node {
     pub fn status(&self) -> Status {
         let (ledger, now_us) = (&*self.cx.ledger, self.cx.now_us);
         let (committed_us, counts) = (ledger.lowest_position_us(), ledger.shard_counts());
         let reports = || ledger.nodes().filter_map(|(node, _)| self.steward.fresh_report(node, now_us));
+        // Without a majority nobody can be fenced, so the ledger goes on calling dead nodes up.
+        let leader =
+            self.leader.filter(|&node| node != self.cx.me || self.steward.hears_quorum(ledger, now_us));
+        let is_up = |node| {
+            ledger.member(node).up && (leader.is_some() || self.steward.fresh_report(node, now_us).is_some())
+        };
         let nodes = ledger.nodes().map(|(node, member)| NodeStatus {
             name: member.spec.name.clone(),
             site: member.spec.site.clone(),
             address: member.spec.address.clone(),
             voter: member.spec.voter,
-            up: member.up,
+            up: is_up(node),
             standing: member.standing,
             drained: ledger.is_drained(node),
             shards: counts[usize::from(node)],
@@ -44,17 +50,24 @@ impl Node {
             }
         });
         let rule = CopyRule::of(ledger);
-        let is_short = |piece: &&Piece| !rule.is_met(&holders_where(piece, |node| ledger.member(node).up));
+        let is_short = |piece: &&Piece| !rule.is_met(&holders_where(piece, is_up));
         let mut unreadable_files: Vec<_> =
             reports().flat_map(|report| report.unreadable_files.clone()).collect();
         unreadable_files.sort();
         unreadable_files.dedup();
         let served = ledger.shards().all(|(_, shard)| shard.owner.is_some_and(|node| ledger.member(node).up));
+        let stopped_shards = ledger.stopped.iter().map(|(&shard, stop)| StoppedShard {
+            shard,
+            epoch: ledger.shard(shard).epoch,
+            since_us: stop.since_us,
+            reason: stop.reason.clone(),
+            frozen: ledger.mode(shard) == ShardMode::Frozen,
+        });
         Status {
             node: ledger.member(self.cx.me).spec.name.clone(),
-            leader: self.leader.map(|node| ledger.member(node).spec.name.clone()),
+            leader: leader.map(|node| ledger.member(node).spec.name.clone()),
             ready: self.epoch.is_some()
-                && self.leader.is_some()
+                && leader.is_some()
                 && served
                 && reports().all(|report| report.unreadable_shards.is_empty()),
             finished: self.epoch.is_some() && ledger.is_finished(),
@@ -69,6 +82,7 @@ impl Node {
                 .map(|&shard| (shard, ledger.shard(shard).epoch))
                 .collect(),
             unreadable_files,
+            stopped_shards: stopped_shards.collect(),
             nodes: nodes.collect(),
             taps: taps.collect(),
         }

@@ -96,6 +96,11 @@ impl Coverage {
         declared
     }
 
+    /// Refuses what has just been received of a tap.
+    pub fn refuse(&mut self, tap: TapId, span: Range<u64>) {
+        self.accounts[usize::from(tap)].uncounted.insert(span);
+    }
+
     /// Forgets refusals that the tap has taken note of.
     pub fn settle(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
         let account = &mut self.accounts[usize::from(tap)];

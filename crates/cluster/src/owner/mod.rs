@@ -11,12 +11,13 @@ use bytes::Bytes;
 pub use coverage::Account;
 use crosstap_export::{Chunk, Exporter, Labels};
 use crosstap_packet::TapId;
+use crosstap_slice::Slice;
 use crosstap_track::Scratch;
 use shard::Shard;
 pub use tally::Tally;
 
 use crate::blob::Blob;
-use crate::ledger::{CommitId, Content, PieceId, ShardId, Tap};
+use crate::ledger::{CommitId, Content, PieceId, ShardId, ShardMode, Tap};
 use crate::settings::Layout;
 use crate::wire::{Load, Offer};
 
@@ -40,6 +41,7 @@ pub enum Job {
         shard: ShardId,
         position_us: u64,
         deltas: Vec<Bytes>,
+        mode: ShardMode,
     },
     Offer {
         tap: TapId,
@@ -72,9 +74,20 @@ pub enum Outcome {
     Progress(Progress),
     /// A new tap starts in time that a shard has passed or received, so what is not committed must be done again.
     Overtaken,
+    /// The worker makes no further cut until it is reset.
+    Failed(Failure),
     Cut(Box<Cut>),
     /// Each file with its path in the sink. The record file comes first.
     Sealed(Vec<(String, Blob)>),
+}
+
+/// A panic in one shard's work.
+pub struct Failure {
+    pub shard: ShardId,
+    pub reason: String,
+    pub step_us: u64,
+    /// Those of that step, if it was being analysed.
+    pub slices: Vec<(TapId, Slice)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -121,6 +134,8 @@ pub struct Worker {
     delta_bytes: usize,
     /// Packets analysed before the last cut.
     packets: u64,
+    /// Whether a panic has spoilt the work since the last cut.
+    has_failed: bool,
     done: VecDeque<Done>,
 }
 
@@ -142,6 +157,7 @@ impl Worker {
             tally: Tally::default(),
             delta_bytes: 0,
             packets: 0,
+            has_failed: false,
             done: VecDeque::new(),
         }
     }
@@ -151,24 +167,24 @@ impl Worker {
             Job::Reset { generation } => {
                 self.shards.clear();
                 self.ready.clear();
-                self.exporter = Exporter::new(self.labels.clone());
-                (self.generation, self.tally, self.delta_bytes) = (generation, Tally::default(), 0);
+                self.discard_output();
+                (self.generation, self.has_failed) = (generation, false);
             }
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Budget { shard_bytes } => {
                 self.shard_budget_bytes = shard_bytes;
-                self.shards
-                    .keys()
-                    .copied()
-                    .collect::<Vec<_>>()
-                    .into_iter()
-                    .for_each(|id| self.apply_budget(id));
+                for id in self.shard_ids(|_| true) {
+                    self.contain(id, |worker| worker.apply_budget(id));
+                }
                 self.report_progress();
             }
-            Job::Load { shard, position_us, deltas } => {
-                let accounts = self.load(shard, position_us, &deltas);
-                self.report_progress();
-                self.emit(Outcome::Loaded { shard, accounts });
+            Job::Load { shard, position_us, deltas, mode } => {
+                if let Some(accounts) =
+                    self.contain(shard, |worker| worker.load(shard, position_us, &deltas, mode))
+                {
+                    self.report_progress();
+                    self.emit(Outcome::Loaded { shard, accounts });
+                }
             }
             Job::Offer { tap, incarnation, offer } => {
                 for part in offer.parts {
@@ -197,14 +213,7 @@ impl Worker {
             return false;
         }
         let Some((position_us, id)) = self.ready.pop_first() else { return false };
-        let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
-        self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
-        shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.tally);
-        self.delta_bytes += shard.tracker.delta_bytes_estimate();
-
-        if shard.is_ready(&self.taps) {
-            self.ready.insert((shard.position_us, id));
-        }
+        self.contain(id, |worker| worker.step(id));
         if self.is_full() || self.ready.first().is_none_or(|&(next_us, _)| next_us > position_us) {
             self.report_progress();
         }
@@ -213,6 +222,42 @@ impl Worker {
 
     pub fn poll(&mut self) -> Option<Done> {
         self.done.pop_front()
+    }
+
+    fn step(&mut self, id: ShardId) {
+        let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
+        self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
+        shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.tally);
+        self.delta_bytes += shard.tracker.delta_bytes_estimate();
+
+        if shard.is_ready(&self.taps) {
+            self.ready.insert((shard.position_us, id));
+        }
+    }
+
+    /// Runs `work` on one shard, and after a panic drops all that it may have left half done. The other shards
+    /// go on only to find further panics, since their records are dropped too.
+    fn contain<T>(&mut self, id: ShardId, work: impl FnOnce(&mut Worker) -> T) -> Option<T> {
+        let reason = match crosstap_panic::contain(|| work(self)) {
+            Ok(result) => return Some(result),
+            Err(reason) => reason,
+        };
+        let (step_us, slices) =
+            self.shards.remove(&id).map(|shard| shard.into_suspects()).unwrap_or_default();
+        self.ready.retain(|&(_, other)| other != id);
+        self.discard_output();
+        (self.scratch, self.has_failed) = (Scratch::default(), true);
+        self.emit(Outcome::Failed(Failure { shard: id, reason, step_us, slices }));
+        None
+    }
+
+    fn discard_output(&mut self) {
+        self.exporter = Exporter::new(self.labels.clone());
+        (self.tally, self.delta_bytes) = (Tally::default(), 0);
+    }
+
+    fn shard_ids(&self, is_chosen: impl Fn(&Shard) -> bool) -> Vec<ShardId> {
+        self.shards.iter().filter(|(_, shard)| is_chosen(shard)).map(|(&id, _)| id).collect()
     }
 
     /// A worker with nothing to commit is never full, or no cut would come to free it.
@@ -253,8 +298,14 @@ impl Worker {
         }
     }
 
-    fn load(&mut self, id: ShardId, position_us: u64, deltas: &[Bytes]) -> Result<Vec<Account>, String> {
-        let mut shard = Box::new(Shard::load(self.layout, self.hash_key, position_us, deltas)?);
+    fn load(
+        &mut self,
+        id: ShardId,
+        position_us: u64,
+        deltas: &[Bytes],
+        mode: ShardMode,
+    ) -> Result<Vec<Account>, String> {
+        let mut shard = Box::new(Shard::load(self.layout, self.hash_key, position_us, deltas, mode)?);
         shard.coverage.grow(self.taps.len(), position_us);
         if shard.is_ready(&self.taps) {
             self.ready.insert((position_us, id));
@@ -273,17 +324,11 @@ impl Worker {
     }
 
     fn cut(&mut self, commit: CommitId, release: &[ShardId]) {
-        let mut shards = Vec::new();
-        for (&id, shard) in self.shards.iter_mut().filter(|(_, shard)| shard.changed) {
-            let (bytes, accounts) = shard.take_delta();
-            let delta = Blob::new(PieceId { commit, content: Content::Delta(id) }, bytes);
-            shards.push(ShardCut {
-                shard: id,
-                position_us: shard.position_us,
-                open_connections: shard.open_connections(),
-                delta,
-                accounts,
-            });
+        let changed = self.shard_ids(|shard| shard.changed).into_iter();
+        let shards =
+            changed.filter_map(|id| self.contain(id, |worker| worker.cut_shard(commit, id))).collect();
+        if self.has_failed {
+            return;
         }
         self.shards.retain(|id, _| !release.contains(id));
         self.ready.retain(|(_, id)| !release.contains(id));
@@ -292,6 +337,18 @@ impl Worker {
         let cut = Cut { shards, chunk: self.exporter.cut(), tally: std::mem::take(&mut self.tally) };
         self.emit(Outcome::Cut(Box::new(cut)));
         self.report_progress();
+    }
+
+    fn cut_shard(&mut self, commit: CommitId, id: ShardId) -> ShardCut {
+        let shard = self.shards.get_mut(&id).expect("the shard is loaded");
+        let (bytes, accounts) = shard.take_delta();
+        ShardCut {
+            shard: id,
+            position_us: shard.position_us,
+            open_connections: shard.open_connections(),
+            delta: Blob::new(PieceId { commit, content: Content::Delta(id) }, bytes),
+            accounts,
+        }
     }
 
     fn report_progress(&mut self) {

@@ -6,23 +6,28 @@ use bytes::Bytes;
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
 use crosstap_record::Record;
+use crosstap_slice::Slice;
 use crosstap_track::{Scratch, Tracker};
 
 use super::coverage::{Account, Coverage, Horizon};
 use super::tally::Tally;
-use crate::ledger::{Tap, add_gaps};
+use crate::ledger::{ShardMode, Tap, add_gaps};
 use crate::settings::Layout;
 use crate::wire::Part;
 
-/// A delta is this byte, the accounts in postcard encoding, and the tracker's changes.
+/// A delta is this byte, the accounts in postcard encoding, and the tracker's changes, which a frozen shard
+/// leaves out.
 const DELTA_FORMAT: u8 = 1;
 
 pub struct Shard {
     layout: Layout,
+    mode: ShardMode,
     pub tracker: Tracker,
     pub coverage: Coverage,
     /// By the start of their step.
     queue: BTreeMap<u64, Step>,
+    /// The step that `work` has in hand, and so the suspect after a panic.
+    current: Option<(u64, Step)>,
     pub queued_bytes: u64,
     /// All time before this has been analysed. It is on the grid.
     pub position_us: u64,
@@ -34,7 +39,7 @@ pub struct Shard {
 
 #[derive(Default)]
 struct Step {
-    slices: Vec<(TapId, Bytes)>,
+    slices: Vec<(TapId, Slice)>,
     packets: u64,
 }
 
@@ -45,6 +50,7 @@ impl Shard {
         hash_key: [u8; 16],
         position_us: u64,
         deltas: &[Bytes],
+        mode: ShardMode,
     ) -> Result<Shard, String> {
         let (mut accounts, mut changes) = (Vec::new(), Vec::new());
         for delta in deltas {
@@ -55,16 +61,21 @@ impl Shard {
             (accounts, rest) = postcard::take_from_bytes(body).map_err(|error| error.to_string())?;
             changes.push(rest);
         }
+        // With no delta its state was abandoned, and with an empty one it has been frozen.
+        let has_missed_time = changes.last().is_none_or(|change| change.is_empty());
+        changes.retain(|change| !change.is_empty() && mode != ShardMode::Frozen);
         let mut tracker =
             Tracker::restore(layout.rules(), hash_key, &changes).map_err(|error| error.to_string())?;
-        if deltas.is_empty() && position_us > 0 {
-            tracker.declare_state_lost(position_us - 1..position_us);
+        if has_missed_time {
+            tracker.declare_state_lost(0..position_us);
         }
         Ok(Shard {
             layout,
+            mode,
             tracker,
             coverage: Coverage::new(accounts, position_us),
             queue: BTreeMap::new(),
+            current: None,
             queued_bytes: 0,
             position_us,
             ended: false,
@@ -79,12 +90,14 @@ impl Shard {
         else {
             return;
         };
-
+        if self.mode != ShardMode::Running {
+            return self.coverage.refuse(tap, new);
+        }
         if self.coverage.confine(tap, &taps[usize::from(tap)], new).contains(&step_us) && part.packets > 0 {
             self.queued_bytes += part.slice.len() as u64;
             let step = self.queue.entry(step_us).or_default();
             step.packets += u64::from(part.packets);
-            step.slices.push((tap, part.slice));
+            step.slices.push((tap, Slice { shard: part.shard, packets: part.packets, bytes: part.slice }));
         }
     }
 
@@ -101,24 +114,27 @@ impl Shard {
             Horizon::Open(reach_us) => (self.layout.floor(reach_us), self.layout.floor(reach_us)),
             Horizon::Ended(end_us) => (u64::MAX, self.layout.ceil(end_us).max(self.position_us)),
         };
-        let next = self
+        self.current = self
             .queue
             .first_entry()
             .filter(|entry| *entry.key() < limit_us)
             .map(|entry| entry.remove_entry());
-        let to_us = next.as_ref().map_or(quiet_us, |(step_us, _)| step_us + self.layout.step_us);
+        let to_us = self.current.as_ref().map_or(quiet_us, |(step_us, _)| step_us + self.layout.step_us);
         self.coverage.pass(taps, to_us, |tap, gap| {
             // The time before a tap's first start reaches back to 1970, and is no outage.
             add_gaps(&mut tally.gaps_us, (gap.start > 0).then_some((tap, gap.end - gap.start)));
             self.tracker.declare_gap(tap, gap);
         });
-        tally.totals.packets += next.as_ref().map_or(0, |(_, step)| step.packets);
+        if self.mode != ShardMode::Running {
+            self.tracker.declare_state_lost(self.position_us..to_us);
+        }
+        tally.totals.packets += self.current.as_ref().map_or(0, |(_, step)| step.packets);
         let out = &mut export(exporter, tally);
 
         let mut analysed_us = self.position_us;
-        if let Some((step_us, mut step)) = next {
+        if let Some((step_us, ref mut step)) = self.current {
             step.slices.sort_by_key(|&(tap, _)| tap);
-            let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice[..])).collect();
+            let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
             self.tracker.analyse(scratch, step_us..to_us, &slices, out);
             self.queued_bytes -= slices.iter().map(|(_, slice)| slice.len() as u64).sum::<u64>();
             analysed_us = step_us;
@@ -134,7 +150,12 @@ impl Shard {
         }
         self.tracker.advance(to_us, out);
         self.changed |= to_us > self.position_us;
-        self.position_us = to_us;
+        (self.position_us, self.current) = (to_us, None);
+    }
+
+    /// After a panic: the start of the step that was being analysed, and its slices, if there was one.
+    pub fn into_suspects(self) -> (u64, Vec<(TapId, Slice)>) {
+        self.current.map_or((self.position_us, Vec::new()), |(step_us, step)| (step_us, step.slices))
     }
 
     /// Evicts at once what no longer fits. Waiting for the next step would leave the shards that a node takes
@@ -159,7 +180,9 @@ impl Shard {
         let mut delta = Vec::with_capacity(self.tracker.delta_bytes_estimate() + 4 * accounts.len());
         delta.push(DELTA_FORMAT);
         let mut delta = postcard::to_extend(&accounts, delta).expect("accounts have no unserialisable parts");
-        self.tracker.take_delta(&mut delta);
+        if self.mode != ShardMode::Frozen {
+            self.tracker.take_delta(&mut delta);
+        }
         self.changed = false;
         (delta.into(), accounts)
     }

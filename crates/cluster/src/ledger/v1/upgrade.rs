@@ -21,6 +21,7 @@ impl Ledger {
             totals: self.totals.upgrade(),
             gaps_us: self.gaps_us.clone(),
             admin_log: Arc::default(),
+            stopped: BTreeMap::new(),
         }
     }
 }

@@ -1,0 +1,114 @@
+//! Shards that are stopped because their analysis panicked.
+//!
+//! The taps would resend the same slices to every later owner, so the stop is part of the ledger. A stopped shard
+//! keeps pace with the others and refuses all that it is sent, which the taps then spool.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Delta, Ledger, ShardId};
+
+/// A panic, as the shard's owner reports it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardFailure {
+    pub shard: ShardId,
+    /// The shard's epoch when the node loaded it.
+    pub epoch: u64,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stop {
+    /// The capture time from which its slices are refused.
+    pub since_us: u64,
+    /// The message of the latest panic.
+    pub reason: String,
+    /// Set once it is [`ShardMode::Frozen`]: how many deltas at the start of its chain hold its connections.
+    frozen_deltas: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardMode {
+    Running,
+    /// It refuses slices. Its open connections time out and are exported as partial.
+    Stopped,
+    /// It panicked again while stopped, so the fault is in its connections. They stay on disk, unread.
+    Frozen,
+}
+
+impl Ledger {
+    pub fn mode(&self, shard: ShardId) -> ShardMode {
+        match self.stopped.get(&shard) {
+            None => ShardMode::Running,
+            Some(Stop { frozen_deltas: None, .. }) => ShardMode::Stopped,
+            Some(_) => ShardMode::Frozen,
+        }
+    }
+
+    pub(super) fn stop_shard(&mut self, failure: &ShardFailure) {
+        let shard = self.shard(failure.shard);
+        if shard.epoch != failure.epoch {
+            return;
+        }
+        let stop = match self.stopped.get(&failure.shard) {
+            None => Stop { since_us: shard.position_us, reason: failure.reason.clone(), frozen_deltas: None },
+            Some(stop) => Stop {
+                since_us: stop.since_us,
+                reason: failure.reason.clone(),
+                frozen_deltas: stop.frozen_deltas.or(Some(shard.chain.len())),
+            },
+        };
+        self.hand_over(failure.shard, shard.owner);
+        self.stopped.insert(failure.shard, stop);
+    }
+
+    pub(super) fn resume_shards(&mut self) {
+        for shard in std::mem::take(&mut self.stopped).into_keys() {
+            self.hand_over(shard, self.shard(shard).owner);
+        }
+    }
+
+    /// Adds a committed delta to a shard's chain, and drops those that it makes needless.
+    pub(super) fn append_delta(&mut self, id: ShardId, mut delta: Delta) {
+        let frozen_deltas = self.stopped.get(&id).and_then(|stop| stop.frozen_deltas);
+        let idle_timeout_us = self.layout.idle_timeout_us;
+        let shard = self.shard_mut(id);
+        if let Some(count) = frozen_deltas {
+            // The new delta has only the answers to the taps, so it replaces only its like.
+            shard.chain.truncate(count);
+            delta.open_connections = shard.chain.last().map_or(0, |last| last.open_connections);
+        } else {
+            shard.chain.retain(|old| old.position_us.saturating_add(idle_timeout_us) > delta.position_us);
+        }
+        shard.position_us = delta.position_us;
+        // The chain has just been cloned, and `push` alone would double its size.
+        shard.chain.reserve_exact(1);
+        shard.chain.push(delta);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::{Admin, Command};
+
+    #[test]
+    fn a_copy_of_a_failure_neither_freezes_the_shard_nor_undoes_its_resumption() {
+        let mut ledger = Ledger::sample(&[0, 0]);
+        let failure = |ledger: &Ledger| {
+            Command::Stop(vec![ShardFailure { shard: 1, epoch: ledger.shard(1).epoch, reason: "bug".into() }])
+        };
+        let first = failure(&ledger);
+        ledger.apply(&first);
+        ledger.apply(&first);
+        assert_eq!([ledger.mode(0), ledger.mode(1)], [ShardMode::Running, ShardMode::Stopped]);
+
+        let second = failure(&ledger);
+        ledger.apply(&second);
+        assert_eq!(ledger.mode(1), ShardMode::Frozen);
+
+        ledger.administer_now(Admin::ResumeShards);
+        ledger.apply(&first);
+        ledger.apply(&second);
+        assert_eq!(ledger.mode(1), ShardMode::Running);
+    }
+}

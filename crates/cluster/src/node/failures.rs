@@ -1,0 +1,61 @@
+//! What a node does when a shard's analysis has panicked: it commits nothing more, has the ledger stop the
+//! shard, and then loads all its shards afresh. The records since the last commit mix all of a worker's shards.
+
+use crosstap_slice::{Batch, SpoolWriter};
+
+use super::io::{Context, Output};
+use crate::ledger::{Command, Ledger, ShardFailure};
+use crate::owner::Failure;
+use crate::settings::{HEARTBEAT_US, RETRY_US};
+
+/// The ledger keeps this much of a panic's message. The log has all of it.
+const REASON_CHARS: usize = 300;
+
+/// The panics since the node last started over.
+#[derive(Default)]
+pub(super) struct Failures {
+    shards: Vec<ShardFailure>,
+    due_us: u64,
+}
+
+impl Failures {
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    /// `epoch` is the one in which the shard was loaded.
+    pub fn add(&mut self, cx: &mut Context, Failure { shard, reason, step_us, slices }: Failure, epoch: u64) {
+        tracing::error!("shard {shard} is being stopped, because its analysis panicked: {reason}");
+        let length_us = cx.ledger.layout.step_us;
+        for (tap, slice) in slices {
+            let batch =
+                Batch { from_us: step_us, to_us: step_us + length_us, lossy: true, slices: vec![slice] };
+            let mut bytes = Vec::new();
+            SpoolWriter::new(&mut bytes, length_us)
+                .and_then(|mut spool| spool.append(&batch))
+                .expect("a slice fits in a frame, and so in a spool");
+            let tap = &cx.ledger.taps[usize::from(tap)].spec.name;
+            cx.emit(Output::Keep {
+                name: format!("{tap}.{step_us}.shard{shard}.spool"),
+                bytes: bytes.into(),
+            });
+        }
+        if self.is_empty() {
+            // A bug that strikes many shards then costs one reload for all that reach it together.
+            self.due_us = cx.now_us + HEARTBEAT_US;
+        }
+        self.shards.push(ShardFailure { shard, epoch, reason: reason.chars().take(REASON_CHARS).collect() });
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        if !self.is_empty() && cx.now_us >= self.due_us {
+            self.due_us = cx.now_us + RETRY_US;
+            cx.emit(Output::Propose(Command::Stop(self.shards.clone())));
+        }
+    }
+
+    /// Whether the ledger has stopped a failed shard, or taken it from this node.
+    pub fn are_decided(&self, ledger: &Ledger) -> bool {
+        self.shards.iter().any(|failure| ledger.shard(failure.shard).epoch != failure.epoch)
+    }
+}
