@@ -44,7 +44,6 @@ fn handle(worker: &mut Worker, job: Job) {
     let kind = match job {
         Job::Cut { .. } => "cut",
         Job::Seal { .. } => "seal",
-        Job::Load { .. } => "load",
         _ => "other",
     };
     let began = Instant::now();

@@ -9,7 +9,7 @@ use super::fetch::Fetcher;
 use super::io::{Context, Output};
 use crate::blob::Blob;
 use crate::ledger::{Content, PieceId, ShardId};
-use crate::owner::{Account, Job, ShardCut};
+use crate::owner::{Account, Job, ShardCut, ShardState};
 use crate::settings::Tuning;
 use crate::wire::{Claim, Offer};
 
@@ -135,7 +135,12 @@ impl Shards {
         let worker = (0..counts.len()).min_by_key(|&worker| counts[worker]).expect("there is a worker");
         cx.emit(Output::ToWorker {
             worker,
-            job: Job::Load { shard: id, position_us: shard.position_us, deltas, mode: cx.ledger.mode(id) },
+            job: Job::Load(ShardState {
+                shard: id,
+                position_us: shard.position_us,
+                deltas,
+                mode: cx.ledger.mode(id),
+            }),
         });
         self.set_state(id, State::Loading { worker });
     }

@@ -37,12 +37,7 @@ pub enum Job {
     Budget {
         shard_bytes: usize,
     },
-    Load {
-        shard: ShardId,
-        position_us: u64,
-        deltas: Vec<Bytes>,
-        mode: ShardMode,
-    },
+    Load(ShardState),
     Offer {
         tap: TapId,
         incarnation: u32,
@@ -59,6 +54,15 @@ pub enum Job {
         name: String,
         chunks: Vec<Chunk>,
     },
+}
+
+/// What the ledger has of a shard.
+pub struct ShardState {
+    pub shard: ShardId,
+    pub position_us: u64,
+    /// Oldest first.
+    pub deltas: Vec<Bytes>,
+    pub mode: ShardMode,
 }
 
 pub struct Done {
@@ -128,6 +132,10 @@ pub struct Worker {
     shards: BTreeMap<ShardId, Box<Shard>>,
     /// Shards that can work, by position, so that the oldest goes first.
     ready: BTreeSet<(u64, ShardId)>,
+    /// Shards above their budget. They evict before any more are loaded, since a node that takes shards over
+    /// has no other room for them.
+    oversized: Vec<ShardId>,
+    loads: VecDeque<ShardState>,
     scratch: Scratch,
     exporter: Exporter,
     tally: Tally,
@@ -153,6 +161,8 @@ impl Worker {
             labels,
             shards: BTreeMap::new(),
             ready: BTreeSet::new(),
+            oversized: Vec::new(),
+            loads: VecDeque::new(),
             scratch: Scratch::default(),
             tally: Tally::default(),
             delta_bytes: 0,
@@ -167,25 +177,18 @@ impl Worker {
             Job::Reset { generation } => {
                 self.shards.clear();
                 self.ready.clear();
+                self.oversized.clear();
+                self.loads.clear();
                 self.discard_output();
                 (self.generation, self.has_failed) = (generation, false);
             }
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Budget { shard_bytes } => {
                 self.shard_budget_bytes = shard_bytes;
-                for id in self.shard_ids(|_| true) {
-                    self.contain(id, |worker| worker.apply_budget(id));
-                }
-                self.report_progress();
+                self.shards.values_mut().for_each(|shard| shard.tracker.set_budget(shard_bytes));
+                self.oversized = self.shard_ids(|shard| shard.tracker.memory_bytes() > shard_bytes);
             }
-            Job::Load { shard, position_us, deltas, mode } => {
-                if let Some(accounts) =
-                    self.contain(shard, |worker| worker.load(shard, position_us, &deltas, mode))
-                {
-                    self.report_progress();
-                    self.emit(Outcome::Loaded { shard, accounts });
-                }
-            }
+            Job::Load(state) => self.loads.push_back(state),
             Job::Offer { tap, incarnation, offer } => {
                 for part in offer.parts {
                     let id = part.shard;
@@ -207,10 +210,24 @@ impl Worker {
         }
     }
 
-    /// Moves one shard on by one step. Returns false if there was nothing to do.
+    /// Loads one shard, shrinks one, or moves one on by a step. Returns false if there was nothing to do.
     pub fn work(&mut self) -> bool {
+        if let Some(state) = self.loads.pop_front_if(|_| self.oversized.is_empty()) {
+            if let Some(accounts) = self.contain(state.shard, |worker| worker.load(&state)) {
+                self.report_progress();
+                self.emit(Outcome::Loaded { shard: state.shard, accounts });
+            }
+            return true;
+        }
         if self.is_full() {
             return false;
+        }
+        if let Some(id) = self.oversized.pop() {
+            self.contain(id, |worker| worker.shrink(id));
+            if self.is_full() || self.oversized.is_empty() {
+                self.report_progress();
+            }
+            return true;
         }
         let Some((position_us, id)) = self.ready.pop_first() else { return false };
         self.contain(id, |worker| worker.step(id));
@@ -298,28 +315,27 @@ impl Worker {
         }
     }
 
-    fn load(
-        &mut self,
-        id: ShardId,
-        position_us: u64,
-        deltas: &[Bytes],
-        mode: ShardMode,
-    ) -> Result<Vec<Account>, String> {
+    fn load(&mut self, state: &ShardState) -> Result<Vec<Account>, String> {
+        let ShardState { shard: id, position_us, ref deltas, mode } = *state;
         let mut shard = Box::new(Shard::load(self.layout, self.hash_key, position_us, deltas, mode)?);
+        shard.tracker.set_budget(self.shard_budget_bytes);
+        if shard.tracker.memory_bytes() > self.shard_budget_bytes {
+            self.oversized.push(id);
+        }
         shard.coverage.grow(self.taps.len(), position_us);
         if shard.is_ready(&self.taps) {
             self.ready.insert((position_us, id));
         }
         let accounts = shard.coverage.accounts(position_us);
         self.shards.insert(id, shard);
-        self.apply_budget(id);
         Ok(accounts)
     }
 
-    fn apply_budget(&mut self, id: ShardId) {
-        let shard = self.shards.get_mut(&id).expect("the shard is loaded");
+    fn shrink(&mut self, id: ShardId) {
+        // It may have been released, or have failed.
+        let Some(shard) = self.shards.get_mut(&id) else { return };
         self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
-        shard.set_budget(self.shard_budget_bytes, &mut self.exporter, &mut self.tally);
+        shard.evict(&mut self.exporter, &mut self.tally);
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
     }
 

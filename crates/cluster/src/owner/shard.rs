@@ -158,15 +158,11 @@ impl Shard {
         self.current.map_or((self.position_us, Vec::new()), |(step_us, step)| (step_us, step.slices))
     }
 
-    /// Evicts at once what no longer fits. Waiting for the next step would leave the shards that a node takes
-    /// over no room to load in.
-    pub fn set_budget(&mut self, bytes: usize, exporter: &mut Exporter, tally: &mut Tally) {
-        self.tracker.set_budget(bytes);
-        if self.tracker.memory_bytes() > bytes {
-            let records = tally.totals.records;
-            self.tracker.advance(self.position_us, &mut export(exporter, tally));
-            self.changed |= tally.totals.records > records;
-        }
+    /// Evicts what does not fit its budget, without waiting for the next step.
+    pub fn evict(&mut self, exporter: &mut Exporter, tally: &mut Tally) {
+        let records = tally.totals.records;
+        self.tracker.advance(self.position_us, &mut export(exporter, tally));
+        self.changed |= tally.totals.records > records;
     }
 
     pub fn open_connections(&self) -> u64 {
