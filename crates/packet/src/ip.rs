@@ -12,11 +12,20 @@ pub(crate) mod protocol {
     pub const ROUTING: u8 = 43;
     pub const FRAGMENT: u8 = 44;
     pub const GRE: u8 = 47;
+    pub const ESP: u8 = 50;
     pub const AUTHENTICATION: u8 = 51;
     pub const DESTINATION_OPTIONS: u8 = 60;
     pub const ETHER_IP: u8 = 97;
+    pub const L2TP: u8 = 115;
     pub const MPLS: u8 = 137;
     pub const ETHERNET: u8 = 143;
+    pub const NSH: u8 = 145;
+
+    /// Besides TCP. ICMP is 1 and 58, and SCTP is 132.
+    #[rustfmt::skip]
+    pub const COMMON: [u8; 15] = [
+        1, IPV4, UDP, IPV6, ROUTING, FRAGMENT, GRE, ESP, AUTHENTICATION, 58, DESTINATION_OPTIONS, L2TP, 132, MPLS, ETHERNET,
+    ];
 }
 
 /// Source, then destination.
@@ -37,6 +46,8 @@ pub(crate) struct Datagram<'a> {
     pub protocol: u8,
     pub fragment: Option<Fragment>,
     pub payload: Rest<'a>,
+    /// The bytes on the wire after the end that the header states.
+    pub excess: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +65,7 @@ impl Fragment {
     }
 }
 
+#[inline(always)]
 pub(crate) fn any_version(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
     match rest.peek::<1>()?[0] >> 4 {
         4 => v4(rest),
@@ -71,14 +83,41 @@ pub(crate) fn v4(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
     let header_len = usize::from(header[0] & 0x0f) * 4;
     let id = be16(header, 4);
     let flags_and_offset = be16(header, 6);
+    let mut addresses = *header.last_chunk().expect("the header is longer");
+    if let Some(options @ [_, ..]) = rest.data.get(header.len()..header_len) {
+        addresses = with_final_destination(addresses, options);
+    }
+    let (packet, excess) = with_length(rest, be16(header, 2))?;
     Ok(Datagram {
-        addresses: Addresses::V4(*header.last_chunk().expect("the header is longer")),
+        addresses: Addresses::V4(addresses),
         ttl: header[8],
         id,
         protocol: header[9],
         fragment: Fragment::new(id.into(), flags_and_offset << 3, flags_and_offset & 0x2000 != 0),
-        payload: with_length(rest, be16(header, 2))?.skip(header_len),
+        payload: packet.skip(header_len),
+        excess,
     })
+}
+
+/// Until a source route is used up, the endpoint is its last address (RFC 791, 3.1).
+#[cold]
+fn with_final_destination(mut addresses: [u8; 8], mut options: &[u8]) -> [u8; 8] {
+    const NOP: u8 = 1;
+    const LOOSE_ROUTE: u8 = 131;
+    const STRICT_ROUTE: u8 = 137;
+    loop {
+        let len = match *options {
+            [NOP, ..] => 1,
+            [1..=u8::MAX, len @ 2..=u8::MAX, ..] if usize::from(len) <= options.len() => len.into(),
+            _ => return addresses,
+        };
+        if let [LOOSE_ROUTE | STRICT_ROUTE, _, pointer, .., a, b, c, d] = options[..len]
+            && usize::from(pointer) < len
+        {
+            addresses[4..].copy_from_slice(&[a, b, c, d]);
+        }
+        options = &options[len..];
+    }
 }
 
 #[inline(always)]
@@ -87,29 +126,32 @@ pub(crate) fn v6(rest: Rest<'_>) -> Result<Datagram<'_>, Skip> {
     if header[0] >> 4 != 6 {
         return Err(Skip::Malformed);
     }
+    let (payload, excess) = with_length(rest.skip(40), be16(header, 4))?;
     Ok(Datagram {
         addresses: Addresses::V6(*header.last_chunk().expect("the header is longer")),
         ttl: header[7],
         id: 0,
         protocol: header[6],
         fragment: None,
-        payload: with_length(rest.skip(40), be16(header, 4))?,
+        payload,
+        excess,
     })
 }
 
 /// Applies a length field. Segmentation offload and jumbograms leave it zero: the wire length holds.
 #[inline(always)]
-fn with_length(rest: Rest<'_>, claimed: u16) -> Result<Rest<'_>, Skip> {
+fn with_length(rest: Rest<'_>, claimed: u16) -> Result<(Rest<'_>, u32), Skip> {
     let claimed = u32::from(claimed);
     let len = match rest.len {
         Some(len) if claimed == 0 || (rest.binding && len < claimed) => len,
         None if claimed == 0 => return Err(Skip::Truncated),
         _ => claimed,
     };
-    Ok(rest.limit(len))
+    Ok((rest.limit(len), rest.len.unwrap_or(0).saturating_sub(len)))
 }
 
 impl Datagram<'_> {
+    #[inline(always)]
     pub fn starts_with_extension(&self) -> bool {
         use protocol::*;
         match self.protocol {
@@ -134,10 +176,27 @@ impl Datagram<'_> {
         };
         if self.protocol == protocol::ROUTING && header[3] > 0 {
             self.take_final_destination(header[2], len)?;
+        } else if self.protocol == protocol::DESTINATION_OPTIONS {
+            self.take_home_address(len);
         }
         self.protocol = header[0];
         self.payload = self.payload.skip(len);
         Ok(())
+    }
+
+    /// A mobile node sends from its care-of address, but its connections have its home address (RFC 6275, 6.3).
+    fn take_home_address(&mut self, header_len: usize) {
+        const PAD_1: u8 = 0;
+        const HOME_ADDRESS: u8 = 0xc9;
+        let mut options = self.payload.limit(header_len as u32).skip(2);
+        while let Ok(&[kind, len]) = options.peek() {
+            if let (HOME_ADDRESS, 16, Ok(home)) = (kind, len, options.skip(2).peek::<16>())
+                && let Addresses::V6(addresses) = &mut self.addresses
+            {
+                addresses[..16].copy_from_slice(home);
+            }
+            options = options.skip(if kind == PAD_1 { 1 } else { 2 + usize::from(len) });
+        }
     }
 
     /// While segments are left, the header's destination is only the next waypoint. The endpoint,

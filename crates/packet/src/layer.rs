@@ -1,6 +1,8 @@
 //! The parser's position in a frame: which header comes next, and the bytes from there on.
 
-use crate::Skip;
+use crate::ip::{self, Datagram};
+use crate::tag::{self, ether_type};
+use crate::{Skip, link};
 
 /// A header that may lie between the start of a frame and its innermost IP header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -8,12 +10,51 @@ pub(crate) enum Layer {
     Ethernet,
     /// Whatever this EtherType announces.
     Typed(u16),
-    Ppp,
+    /// PPP or Cisco HDLC.
+    Serial,
     /// IPv4 or IPv6, told apart by the version field.
     Ip,
 }
 
+impl Layer {
+    /// Reads this layer, if it is IP.
+    #[inline(always)]
+    pub fn datagram(self, rest: Rest<'_>) -> Option<Result<Datagram<'_>, Skip>> {
+        match self {
+            Layer::Typed(ether_type::IPV4) => Some(ip::v4(rest)),
+            Layer::Typed(ether_type::IPV6) => Some(ip::v6(rest)),
+            Layer::Ip => Some(ip::any_version(rest)),
+            _ => None,
+        }
+    }
+
+    /// Steps over this layer, which is not IP.
+    #[inline(always)]
+    pub fn enter(self, rest: Rest<'_>) -> Next<'_> {
+        match self {
+            Layer::Ethernet => typed::<14>(rest, 12),
+            Layer::Typed(kind) => tag::enter(kind, rest),
+            Layer::Serial => out_of_line(link::serial(rest)),
+            Layer::Ip => Ok((self, rest)),
+        }
+    }
+}
+
+/// Steps over a header of `N` bytes that has an EtherType at `type_at`.
+#[inline(always)]
+pub(crate) fn typed<const N: usize>(rest: Rest<'_>, type_at: usize) -> Next<'_> {
+    Ok((Layer::Typed(be16(rest.peek::<N>()?, type_at)), rest.skip(N)))
+}
+
 pub(crate) type Next<'a> = Result<(Layer, Rest<'a>), Skip>;
+
+/// For the result of a call that is not inlined. Read field by field, it does not drag the results of
+/// the inlined paths beside it through memory, which costs a stalled load for every header.
+#[inline(always)]
+pub(crate) fn out_of_line(next: Next<'_>) -> Next<'_> {
+    let (layer, rest) = next?;
+    Ok((layer, rest.skip(0)))
+}
 
 /// What is left of a frame.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +72,17 @@ impl<'a> Rest<'a> {
     #[inline(always)]
     pub fn new(data: &'a [u8], len: Option<u32>) -> Rest<'a> {
         Rest { data, len, binding: false }
+    }
+
+    /// A whole frame.
+    #[inline(always)]
+    pub fn of(data: &'a [u8], wire_len: u32) -> Rest<'a> {
+        Rest::new(data, Some(wire_len.max(data.len() as u32)))
+    }
+
+    /// Whether there was more than was captured.
+    pub fn is_cut(&self) -> bool {
+        self.len.is_none_or(|len| len as usize > self.data.len())
     }
 
     #[inline(always)]

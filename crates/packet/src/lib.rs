@@ -1,17 +1,21 @@
 //! Turns captured frames into TCP segment summaries.
 
 mod fragments;
+mod guess;
 mod ip;
 mod key;
 mod layer;
 mod link;
+mod mirror;
 mod parser;
 mod plain;
 mod prefetch;
 mod segment;
 mod skip;
+mod tag;
 mod tcp;
 mod tunnel;
+mod unread;
 
 pub use key::{FlowKey, KeyWords, Side};
 pub use link::link_type;
@@ -19,6 +23,7 @@ pub use parser::Parser;
 pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes};
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
+pub use unread::{Obstacle, Unread};
 
 /// One captured frame, borrowed from the file buffer or ring that holds it.
 #[derive(Clone, Copy, Debug)]

@@ -1,7 +1,8 @@
-//! Link-layer headers, tags and labels.
+//! The header that a capture's frames start with, by link type, and the framing of serial links.
 
 use crate::Skip;
-use crate::layer::{Layer, Next, Rest, be16};
+use crate::layer::{Layer, Next, Rest, be16, out_of_line, typed};
+use crate::tag::ether_type;
 
 /// The pcap `LINKTYPE_` numbers that the parser knows.
 pub mod link_type {
@@ -13,127 +14,148 @@ pub mod link_type {
     pub const OPENBSD_RAW: u16 = 14;
     pub const PPP_HDLC: u16 = 50;
     pub const PPP_ETHER: u16 = 51;
+    pub const ATM_RFC1483: u16 = 100;
     pub const RAW: u16 = 101;
     pub const CISCO_HDLC: u16 = 104;
+    pub const FRAME_RELAY: u16 = 107;
     pub const LOOP: u16 = 108;
+    pub const ENC: u16 = 109;
     pub const LINUX_SLL: u16 = 113;
+    pub const PFLOG: u16 = 117;
+    pub const JUNIPER_PPPOE: u16 = 167;
+    pub const JUNIPER_ETHER: u16 = 178;
+    pub const JUNIPER_PPP: u16 = 179;
+    pub const JUNIPER_CISCO_HDLC: u16 = 181;
+    pub const PPI: u16 = 192;
+    pub const PPP_WITH_DIRECTION: u16 = 204;
+    pub const CISCO_HDLC_WITH_DIRECTION: u16 = 205;
+    pub const MPLS: u16 = 219;
+    pub const IPNET: u16 = 226;
     pub const IPV4: u16 = 228;
     pub const IPV6: u16 = 229;
+    pub const NFLOG: u16 = 239;
+    pub const PKTAP: u16 = 258;
     pub const LINUX_SLL2: u16 = 276;
 }
 
-pub(crate) mod ether_type {
-    /// Values up to this one are IEEE 802.3 lengths.
-    pub const MAX_LENGTH: u16 = 1500;
-    pub const IPV4: u16 = 0x0800;
-    pub const BRIDGED_ETHERNET: u16 = 0x6558;
-    pub const VLAN: u16 = 0x8100;
-    pub const IPV6: u16 = 0x86dd;
-    pub const PPP: u16 = 0x880b;
-    pub const MPLS: u16 = 0x8847;
-    pub const MPLS_MULTICAST: u16 = 0x8848;
-    pub const PPPOE_SESSION: u16 = 0x8864;
-    pub const SERVICE_VLAN: u16 = 0x88a8;
-    pub const BACKBONE_BRIDGE: u16 = 0x88e7;
-    pub const VN_TAG: u16 = 0x8926;
-    pub const OLD_QINQ: u16 = 0x9100;
+/// Steps over the header that a capture of this link type starts with.
+#[inline(always)]
+pub(crate) fn first(link: u16, rest: Rest<'_>) -> Next<'_> {
+    if link == link_type::ETHERNET {
+        Ok((Layer::Ethernet, rest))
+    } else {
+        out_of_line(other_than_ethernet(link, rest))
+    }
 }
 
-/// Steps over the header that a capture of this link type starts with.
-pub(crate) fn first(link: u16, rest: Rest<'_>) -> Next<'_> {
+#[inline(never)]
+fn other_than_ethernet(link: u16, rest: Rest<'_>) -> Next<'_> {
     use link_type::*;
     Ok(match link {
-        ETHERNET => (Layer::Ethernet, rest),
         RAW | OLD_RAW | OPENBSD_RAW | IPV4 | IPV6 => (Layer::Ip, rest),
         // The address family's value and byte order vary by system; the IP version does not.
         NULL | LOOP => (Layer::Ip, rest.skip(4)),
-        PPP | PPP_HDLC => (Layer::Ppp, rest),
+        ENC => (Layer::Ip, rest.skip(12)),
+        IPNET => (Layer::Ip, rest.skip(24)),
+        PFLOG => (Layer::Ip, rest.skip(usize::from(rest.peek::<1>()?[0]).next_multiple_of(4))),
+        PPP | PPP_HDLC | CISCO_HDLC => (Layer::Serial, rest),
+        PPP_WITH_DIRECTION | CISCO_HDLC_WITH_DIRECTION => (Layer::Serial, rest.skip(1)),
         PPP_ETHER => (Layer::Typed(ether_type::PPPOE_SESSION), rest),
-        CISCO_HDLC => typed::<4>(rest, 2)?,
+        MPLS => (Layer::Typed(ether_type::MPLS), rest),
+        ATM_RFC1483 => (Layer::Typed(ether_type::LLC), rest),
+        FRAME_RELAY => frame_relay(rest)?,
         LINUX_SLL => typed::<16>(rest, 14)?,
         LINUX_SLL2 => typed::<20>(rest, 0)?,
+        NFLOG => nflog(rest)?,
+        JUNIPER_ETHER | JUNIPER_PPPOE => juniper(rest, Layer::Ethernet)?,
+        JUNIPER_PPP | JUNIPER_CISCO_HDLC => juniper(rest, Layer::Serial)?,
+        PPI => {
+            let &[_, _, low, high, a, b, c, d] = rest.peek()?;
+            wrapped(u32::from_le_bytes([a, b, c, d]), rest.skip(u16::from_le_bytes([low, high]).into()))?
+        }
+        PKTAP => {
+            let &[a, b, c, d, _, _, _, _, e, f, g, h] = rest.peek()?;
+            wrapped(u32::from_le_bytes([e, f, g, h]), rest.skip(u32::from_le_bytes([a, b, c, d]) as usize))?
+        }
         _ => return Err(Skip::UnknownLink),
     })
 }
 
-/// Steps over a header of `N` bytes that has an EtherType at `type_at`.
-#[inline(always)]
-fn typed<const N: usize>(rest: Rest<'_>, type_at: usize) -> Next<'_> {
-    Ok((Layer::Typed(be16(rest.peek::<N>()?, type_at)), rest.skip(N)))
+/// The frame after a header that names its link type.
+fn wrapped(link: u32, rest: Rest<'_>) -> Next<'_> {
+    match link.try_into() {
+        Ok(link_type::PPI | link_type::PKTAP) | Err(_) => Err(Skip::UnknownLink),
+        Ok(link) => first(link, rest),
+    }
 }
 
-#[inline(always)]
-pub(crate) fn ethernet(rest: Rest<'_>) -> Next<'_> {
-    typed::<14>(rest, 12)
-}
-
-#[inline(always)]
-pub(crate) fn vlan(rest: Rest<'_>) -> Next<'_> {
-    typed::<4>(rest, 2)
-}
-
-/// Steps over the header that `kind` announces, which is not IP.
-pub(crate) fn shim(kind: u16, rest: Rest<'_>) -> Next<'_> {
-    use ether_type::*;
-    match kind {
-        VLAN | SERVICE_VLAN | OLD_QINQ => vlan(rest),
-        VN_TAG => typed::<6>(rest, 4),
-        MPLS | MPLS_MULTICAST => mpls(rest),
-        PPPOE_SESSION => {
-            let len = be16(rest.peek::<6>()?, 4);
-            Ok((Layer::Ppp, Rest { binding: true, ..rest.skip(6).limit(len.into()) }))
+/// Netlink attributes, in the byte order of the machine that logged them.
+fn nflog(rest: Rest<'_>) -> Next<'_> {
+    const PAYLOAD: u16 = 9;
+    let mut rest = rest.skip(4);
+    // The first attribute's type is below 256.
+    let read = if rest.peek::<4>()?[3] == 0 { u16::from_le_bytes } else { u16::from_be_bytes };
+    while rest.len != Some(0) {
+        let &[a, b, c, d] = rest.peek()?;
+        match (read([a, b]), read([c, d])) {
+            (0..4, _) => return Err(Skip::Malformed),
+            (len, PAYLOAD) => return Ok((Layer::Ip, rest.limit(len.into()).skip(4))),
+            (len, _) => rest = rest.skip(usize::from(len).next_multiple_of(4)),
         }
-        PPP => Ok((Layer::Ppp, rest)),
-        BRIDGED_ETHERNET => Ok((Layer::Ethernet, rest)),
-        BACKBONE_BRIDGE => Ok((Layer::Ethernet, rest.skip(4))),
-        // LLC with a SNAP header (RFC 1042).
-        0..=MAX_LENGTH if rest.data.starts_with(&[0xaa, 0xaa, 3, 0, 0, 0]) => typed::<8>(rest, 6),
+    }
+    Err(Skip::NotIp)
+}
+
+/// What Junos writes. A packet for the routing engine has lost its link header, and a number says what is left.
+fn juniper(rest: Rest<'_>, link: Layer) -> Next<'_> {
+    const EXTENSIONS: u8 = 0x80;
+    const NO_LINK_HEADER: u8 = 0x02;
+    let header = rest.peek::<6>()?;
+    let [b'M', b'G', b'C', flags, ..] = *header else { return Err(Skip::Malformed) };
+    let rest = rest.skip(if flags & EXTENSIONS == 0 { 4 } else { 6 + usize::from(be16(header, 4)) });
+    if flags & NO_LINK_HEADER == 0 {
+        return Ok((link, rest));
+    }
+    match u32::from_le_bytes(*rest.peek()?) {
+        2 | 3 | 6 | 7 => Ok((Layer::Ip, rest.skip(4))),
+        4 | 5 | 8 => Ok((Layer::Typed(ether_type::MPLS), rest.skip(4))),
         _ => Err(Skip::NotIp),
     }
 }
 
-/// RFC 1661. The address and control bytes, and the protocol's high byte, may be compressed away.
-pub(crate) fn ppp(rest: Rest<'_>) -> Next<'_> {
-    let rest = if rest.data.starts_with(&[0xff, 0x03]) { rest.skip(2) } else { rest };
+/// RFC 2427, or Cisco's EtherType after the two bytes of address.
+fn frame_relay(rest: Rest<'_>) -> Next<'_> {
     match *rest.peek()? {
-        [0x21 | 0x57, _] => Ok((Layer::Ip, rest.skip(1))),
-        [0x00, 0x21 | 0x57] => Ok((Layer::Ip, rest.skip(2))),
-        [0x02, 0x81 | 0x83] => Ok((Layer::Typed(ether_type::MPLS), rest.skip(2))),
+        [_, _, 0x03, 0xcc | 0x8e] => Ok((Layer::Ip, rest.skip(4))),
+        [_, _, 0x03, 0x00] if rest.skip(4).peek()? == &[0x80, 0, 0, 0] => typed::<10>(rest, 8),
+        _ => typed::<4>(rest, 2),
+    }
+}
+
+/// PPP (RFC 1661) or Cisco HDLC. Captures of either are labelled as the other, and the first byte
+/// tells them apart. PPP's address and control bytes, and its protocol's high byte, may be compressed away.
+pub(crate) fn serial(rest: Rest<'_>) -> Next<'_> {
+    const FIRST_FRAGMENT: u8 = 0x80;
+    const ETHERNET: u8 = 1;
+    let rest = match *rest.peek()? {
+        [0x0f | 0x8f, 0x00] => return typed::<4>(rest, 2),
+        [0xff, 0x03] => rest.skip(2),
+        _ => rest,
+    };
+    let (protocol, rest) = match *rest.peek()? {
+        [low, _] if low & 1 == 1 => (low.into(), rest.skip(1)),
+        bytes => (u16::from_be_bytes(bytes), rest.skip(2)),
+    };
+    match protocol {
+        0x0021 | 0x0057 => Ok((Layer::Ip, rest)),
+        0x0281 | 0x0283 => Ok((Layer::Typed(ether_type::MPLS), rest)),
+        // Bridging (RFC 3518).
+        0x0031 if rest.peek::<2>()?[1] == ETHERNET => Ok((Layer::Ethernet, rest.skip(2))),
+        // Multilink with long sequence numbers (RFC 1990). The packet inside states its own length.
+        0x003d => match rest.peek::<4>()?[0] {
+            flags if flags & FIRST_FRAGMENT == 0 => Err(Skip::Fragment),
+            _ => Ok((Layer::Serial, Rest::new(rest.skip(4).data, None))),
+        },
         _ => Err(Skip::NotIp),
     }
-}
-
-/// A label stack does not say what it carries: IP, or an Ethernet pseudowire with or without a
-/// control word (RFC 4448). The first four bits tell, unless they begin a MAC address (RFC 4928).
-fn mpls(mut rest: Rest<'_>) -> Next<'_> {
-    while rest.peek::<4>()?[2] & 1 == 0 {
-        rest = rest.skip(4);
-    }
-    let rest = rest.skip(4);
-    let start = rest.peek::<6>()?;
-    let ip_len = match start[0] >> 4 {
-        0 if looks_like_ethernet(rest.skip(4)) => return Ok((Layer::Ethernet, rest.skip(4))),
-        4 => Some(u32::from(be16(start, 2))),
-        6 => Some(u32::from(be16(start, 4)) + 40),
-        _ => None,
-    };
-    const MAX_PADDING: u32 = 32;
-    let ip_fits = ip_len.zip(rest.len).is_some_and(|(ip, wire)| ip.abs_diff(wire) <= MAX_PADDING);
-    if !ip_fits && looks_like_ethernet(rest) {
-        Ok((Layer::Ethernet, rest))
-    } else if ip_len.is_some() {
-        Ok((Layer::Ip, rest))
-    } else {
-        Err(Skip::NotIp)
-    }
-}
-
-fn looks_like_ethernet(rest: Rest<'_>) -> bool {
-    use ether_type::*;
-    rest.peek::<15>().is_ok_and(|start| {
-        matches!(
-            (be16(start, 12), start[14] >> 4),
-            (IPV4, 4) | (IPV6, 6) | (PPPOE_SESSION, 1) | (VLAN | SERVICE_VLAN | OLD_QINQ | MPLS, _)
-        )
-    })
 }

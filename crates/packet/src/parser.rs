@@ -1,13 +1,12 @@
 //! Walks a frame's headers down to the innermost TCP header.
 
 use crate::fragments::{Fragments, HEAD_LEN};
-use crate::ip::{self, Datagram, Fragment, protocol};
+use crate::ip::{Datagram, Fragment, protocol};
 use crate::layer::{Layer, Rest};
-use crate::link::{self, ether_type};
-use crate::{Frame, Packet, Skip, plain, tcp, tunnel};
+use crate::{Frame, Packet, Skip, link, plain, tcp, tunnel};
 
 /// The most headers that one frame may have. It bounds the work and the recursion.
-const MAX_HEADERS: u32 = 64;
+pub(crate) const MAX_HEADERS: u32 = 64;
 
 /// Turns one tap's frames into packets. Its only state is the fragments that it is waiting to complete.
 #[derive(Debug, Default)]
@@ -32,63 +31,82 @@ impl Parser {
             return Ok(());
         }
         // Passing the fields one by one lets the caller keep the frame in registers.
-        *out = self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us)?;
-        Ok(())
+        self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us, out)
     }
 
     #[inline(never)]
-    fn parse_any(&mut self, link: u16, data: &[u8], wire_len: u32, time_us: u64) -> Result<Packet, Skip> {
-        let (layer, rest) = link::first(link, Rest::new(data, Some(wire_len.max(data.len() as u32))))?;
-        Walk { fragments: &mut self.fragments, time_us, headers: 0 }.layer(layer, rest)
+    fn parse_any(
+        &mut self,
+        link: u16,
+        data: &[u8],
+        wire_len: u32,
+        time_us: u64,
+        out: &mut Packet,
+    ) -> Outcome {
+        let (layer, rest) = link::first(link, Rest::of(data, wire_len))?;
+        Walk { fragments: &mut self.fragments, time_us, headers: 0, out }.layers(layer, rest)
     }
 }
+
+type Outcome = Result<(), Skip>;
 
 /// The way through one frame.
 struct Walk<'a> {
     fragments: &'a mut Fragments,
     time_us: u64,
     headers: u32,
+    out: &'a mut Packet,
 }
 
 impl Walk<'_> {
+    #[inline(always)]
     fn count_header(&mut self) -> Result<(), Skip> {
         self.headers += 1;
         if self.headers > MAX_HEADERS { Err(Skip::Malformed) } else { Ok(()) }
     }
 
-    fn layer(&mut self, mut layer: Layer, mut rest: Rest<'_>) -> Result<Packet, Skip> {
-        let mut datagram = loop {
+    /// The common headers are all read in this one loop, so that what is left of the frame stays in registers.
+    #[inline(always)]
+    fn layers(&mut self, mut layer: Layer, mut rest: Rest<'_>) -> Outcome {
+        let mut excess = 0;
+        loop {
             self.count_header()?;
-            (layer, rest) = match layer {
-                Layer::Typed(ether_type::IPV4) => break ip::v4(rest)?,
-                Layer::Typed(ether_type::IPV6) => break ip::v6(rest)?,
-                Layer::Ip => break ip::any_version(rest)?,
-                Layer::Typed(kind) => link::shim(kind, rest)?,
-                Layer::Ethernet => link::ethernet(rest)?,
-                Layer::Ppp => link::ppp(rest)?,
+            (layer, rest) = match layer.datagram(rest) {
+                None => layer.enter(rest)?,
+                Some(datagram) => {
+                    let mut datagram = datagram?;
+                    excess += datagram.excess;
+                    datagram.excess = excess;
+                    if datagram.fragment.is_some() || datagram.starts_with_extension() {
+                        return self.with_extensions(datagram);
+                    } else if datagram.protocol == protocol::TCP {
+                        return tcp::read(&datagram, self.time_us, self.out);
+                    }
+                    tunnel::enter(datagram.protocol, datagram.payload)?
+                }
             };
-        };
-        self.datagram(&mut datagram)
+        }
     }
 
-    fn datagram(&mut self, datagram: &mut Datagram<'_>) -> Result<Packet, Skip> {
+    #[inline(never)]
+    fn with_extensions(&mut self, mut datagram: Datagram<'_>) -> Outcome {
         while datagram.fragment.is_none() && datagram.starts_with_extension() {
             self.count_header()?;
             datagram.read_extension()?;
         }
         if let Some(fragment) = datagram.fragment {
-            return self.fragment(datagram, fragment);
+            return self.fragment(&Datagram { excess: 0, ..datagram }, fragment);
         }
         if datagram.protocol == protocol::TCP {
-            return tcp::read(datagram, self.time_us);
+            return tcp::read(&datagram, self.time_us, self.out);
         }
         let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)?;
-        self.layer(layer, rest)
+        self.layers(layer, rest)
     }
 
     /// A datagram is counted with the fragment that makes its TCP header and length known.
     #[cold]
-    fn fragment(&mut self, datagram: &Datagram<'_>, fragment: Fragment) -> Result<Packet, Skip> {
+    fn fragment(&mut self, datagram: &Datagram<'_>, fragment: Fragment) -> Outcome {
         if fragment.offset == 0 {
             // A tunnel's first fragment is enough, because the packet inside states its own length.
             if let Some(outcome) = self.reassembled(datagram, Rest::new(datagram.payload.data, None)) {
@@ -110,8 +128,8 @@ impl Walk<'_> {
     }
 
     /// Parses what is known of a fragmented datagram's payload. `None` if that is too little.
-    fn reassembled(&mut self, datagram: &Datagram<'_>, payload: Rest<'_>) -> Option<Result<Packet, Skip>> {
-        let outcome = self.datagram(&mut Datagram { fragment: None, payload, ..*datagram });
+    fn reassembled(&mut self, datagram: &Datagram<'_>, payload: Rest<'_>) -> Option<Outcome> {
+        let outcome = self.with_extensions(Datagram { fragment: None, payload, ..*datagram });
         (outcome != Err(Skip::Truncated)).then_some(outcome)
     }
 }

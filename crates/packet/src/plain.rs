@@ -2,7 +2,8 @@
 
 use crate::ip::protocol;
 use crate::layer::be16;
-use crate::link::{ether_type, link_type};
+use crate::link::link_type;
+use crate::tag::ether_type;
 use crate::{Frame, Packet, tcp};
 
 /// Parses TCP in Ethernet with at most one VLAN tag, if IP has no options, extensions or fragments and
@@ -22,7 +23,7 @@ pub(crate) fn parse(frame: &Frame<'_>, out: &mut Packet) -> Option<()> {
     if kind == ether_type::IPV4 {
         let (ip, rest) = rest.split_first_chunk::<20>()?;
         let is_fragment = be16(ip, 6) & 0x3fff != 0;
-        if ip[0] != 0x45 || ip[9] != protocol::TCP || is_fragment {
+        if ip[0] != 0x45 || ip[9] != protocol::TCP || is_fragment || holds_more(frame, be16(ip, 2)) {
             return None;
         }
         let (header, len) = tcp::Header::whole(rest, u32::from(be16(ip, 2)).checked_sub(20)?)?;
@@ -31,7 +32,11 @@ pub(crate) fn parse(frame: &Frame<'_>, out: &mut Packet) -> Option<()> {
             .read(tcp::Envelope { time_us: frame.time_us, len, ip_id: be16(ip, 4), ttl: ip[8], sender }, out);
     } else {
         let (ip, rest) = rest.split_first_chunk::<40>()?;
-        if kind != ether_type::IPV6 || ip[0] >> 4 != 6 || ip[6] != protocol::TCP {
+        if kind != ether_type::IPV6
+            || ip[0] >> 4 != 6
+            || ip[6] != protocol::TCP
+            || holds_more(frame, be16(ip, 4))
+        {
             return None;
         }
         let (header, len) = tcp::Header::whole(rest, be16(ip, 4).into())?;
@@ -39,4 +44,10 @@ pub(crate) fn parse(frame: &Frame<'_>, out: &mut Packet) -> Option<()> {
         header.read(tcp::Envelope { time_us: frame.time_us, len, ip_id: 0, ttl: ip[7], sender }, out);
     }
     Some(())
+}
+
+/// Whether the frame may hold more segments than its IP length says.
+#[inline(always)]
+fn holds_more(frame: &Frame<'_>, ip_len: u16) -> bool {
+    frame.wire_len.max(frame.data.len() as u32) >= u32::from(ip_len) + tcp::MIN_OFFLOADED_LEN
 }

@@ -7,6 +7,8 @@ use crate::layer::{be16, be32};
 use crate::{Flags, Marks, Packet, Segment, Side, Skip};
 
 const FIXED_LEN: usize = 20;
+/// No padding or trailer is this long, and no segment of a bulk transfer is shorter.
+pub(crate) const MIN_OFFLOADED_LEN: u32 = 128;
 
 mod option {
     pub const END: u8 = 0;
@@ -18,22 +20,31 @@ mod option {
 
 /// Summarises the TCP segment that is the payload of `datagram`.
 #[inline(always)]
-pub(crate) fn read(datagram: &Datagram<'_>, time_us: u64) -> Result<Packet, Skip> {
+pub(crate) fn read(datagram: &Datagram<'_>, time_us: u64, out: &mut Packet) -> Result<(), Skip> {
     let rest = datagram.payload;
     let len = rest.len.ok_or(Skip::Truncated)?;
     if len < FIXED_LEN as u32 {
         return Err(Skip::Malformed);
     }
     let fields = rest.peek()?;
-    let (header_len, len) = lengths(fields, len).ok_or(Skip::Malformed)?;
-    let mut packet = Packet::default();
+    let (header_len, mut len) = lengths(fields, len).ok_or(Skip::Malformed)?;
+    // With Linux's partial segmentation offload, the headers describe the first of several equal segments.
+    if datagram.excess >= MIN_OFFLOADED_LEN && len >= MIN_OFFLOADED_LEN && datagram.excess.is_multiple_of(len)
+    {
+        len = len.saturating_add(datagram.excess);
+    }
     let sender = match &datagram.addresses {
-        Addresses::V4(addresses) => packet.key.set_v4(addresses, ports(fields)),
-        Addresses::V6(addresses) => packet.key.set_v6(addresses, ports(fields)),
+        Addresses::V4(addresses) => out.key.set_v4(addresses, ports(fields)),
+        Addresses::V6(addresses) => out.key.set_v6(addresses, ports(fields)),
     };
-    packet.segment = Envelope { time_us, len, ip_id: datagram.id, ttl: datagram.ttl, sender }.segment(fields);
-    read_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, &mut packet.segment);
-    Ok(packet)
+    let envelope = Envelope { time_us, len, ip_id: datagram.id, ttl: datagram.ttl, sender };
+    if let Some(bytes) = rest.data.get(..header_len) {
+        Header { fields, bytes }.read(envelope, out);
+    } else {
+        out.segment = envelope.segment(fields);
+        read_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, &mut out.segment);
+    }
+    Ok(())
 }
 
 /// The start of a header. The checksum and urgent pointer are not needed, so a capture may end before them.

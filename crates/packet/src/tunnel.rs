@@ -1,35 +1,52 @@
 //! Tunnels over IP. Their addresses and identifiers stay out of the key.
 
-use crate::Skip;
 use crate::ip::protocol;
-use crate::layer::{Layer, Next, Rest, be16};
-use crate::link::ether_type;
+use crate::layer::{Layer, Next, Rest, be16, out_of_line};
+use crate::tag::{self, ether_type};
+use crate::{Skip, guess, mirror};
 
 mod port {
     pub const L2TP: u16 = 1701;
     pub const GTP_U: u16 = 2152;
+    pub const TEREDO: u16 = 3544;
+    pub const LISP: u16 = 4341;
     pub const GRE: u16 = 4754;
     pub const VXLAN: u16 = 4789;
     pub const VXLAN_GPE: u16 = 4790;
+    pub const CAPWAP_DATA: u16 = 5247;
     pub const GENEVE: u16 = 6081;
     pub const MPLS: u16 = 6635;
     /// Linux's default, from before the standard.
     pub const LINUX_VXLAN: u16 = 8472;
+    pub const JUNIPER_MIRROR: u16 = 30030;
+    pub const TZSP: u16 = 37008;
 }
 
 /// Steps over the tunnel header that an IP payload of this protocol starts with.
+#[inline(always)]
 pub(crate) fn enter(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
     match ip_protocol {
-        protocol::IPV4 | protocol::IPV6 => Ok((Layer::Ip, rest)),
         protocol::UDP => udp(rest),
+        _ => out_of_line(other_than_udp(ip_protocol, rest)),
+    }
+}
+
+#[inline(never)]
+fn other_than_udp(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
+    match ip_protocol {
+        protocol::IPV4 | protocol::IPV6 => Ok((Layer::Ip, rest)),
         protocol::GRE => gre(rest),
         protocol::MPLS => Ok((Layer::Typed(ether_type::MPLS), rest)),
         protocol::ETHER_IP => Ok((Layer::Ethernet, rest.skip(2))),
         protocol::ETHERNET => Ok((Layer::Ethernet, rest)),
+        protocol::NSH => Ok((Layer::Typed(ether_type::NSH), rest)),
+        // Session zero is for control messages (RFC 3931, 4.1.1).
+        protocol::L2TP if rest.peek::<4>()? != &[0; 4] => l2tp_v3(rest.skip(4)),
         _ => Err(Skip::NotTcp),
     }
 }
 
+#[inline(always)]
 fn udp(rest: Rest<'_>) -> Next<'_> {
     let ports = rest.peek::<4>()?;
     let rest = rest.skip(8);
@@ -37,12 +54,25 @@ fn udp(rest: Rest<'_>) -> Next<'_> {
         (_, port::VXLAN | port::LINUX_VXLAN | port::VXLAN_GPE) => vxlan(rest),
         (_, port::GENEVE) => geneve(rest),
         (_, port::MPLS) => Ok((Layer::Typed(ether_type::MPLS), rest)),
-        (_, port::GRE) => gre(rest),
-        // These two answer to whichever port the peer sent from.
+        (_, port::GRE) => out_of_line(gre(rest)),
+        // These answer to whichever port the peer sent from.
         (_, port::GTP_U) | (port::GTP_U, _) => gtp_u(rest),
-        (_, port::L2TP) | (port::L2TP, _) => l2tp(rest),
-        _ => Err(Skip::NotTcp),
+        (_, port::L2TP) | (port::L2TP, _) => out_of_line(l2tp(rest)),
+        (source, destination) => out_of_line(on_rare_port(source, destination, rest)),
     }
+}
+
+/// A client may have picked any of these ports for DNS or QUIC, and the headers are too plain to tell.
+#[inline(never)]
+fn on_rare_port(source: u16, destination: u16, rest: Rest<'_>) -> Next<'_> {
+    guess::confirmed(match (source, destination) {
+        (_, port::TZSP) => mirror::tzsp(rest),
+        (_, port::JUNIPER_MIRROR) => mirror::juniper(rest),
+        (_, port::LISP) => Ok((Layer::Ip, rest.skip(8))),
+        (_, port::CAPWAP_DATA) | (port::CAPWAP_DATA, _) => capwap(rest),
+        (_, port::TEREDO) | (port::TEREDO, _) => teredo(rest),
+        _ => Err(Skip::NotTcp),
+    }?)
 }
 
 /// The bytes taken by optional fields of `each` bytes, one for every bit of `mask` set in `flags`.
@@ -59,6 +89,7 @@ fn gre(rest: Rest<'_>) -> Next<'_> {
     const ACKNOWLEDGMENT: u8 = 0x80;
     const ERSPAN_I_OR_II: u16 = 0x88be;
     const ERSPAN_III: u16 = 0x22eb;
+    const WCCP: u16 = 0x883e;
 
     let header = rest.peek::<4>()?;
     let (flags, version) = (header[0], header[1] & 7);
@@ -69,37 +100,35 @@ fn gre(rest: Rest<'_>) -> Next<'_> {
     let rest = rest.skip(4 + optional(flags, CHECKSUM | KEY | SEQUENCE, 4) + acknowledgment);
     match be16(header, 2) {
         // Type I has no header of its own, and is known by having no sequence number.
-        ERSPAN_I_OR_II => Ok((Layer::Ethernet, rest.skip(optional(flags, SEQUENCE, 8)))),
-        ERSPAN_III => erspan_iii(rest),
+        ERSPAN_I_OR_II if flags & SEQUENCE == 0 => Ok((Layer::Ethernet, rest)),
+        ERSPAN_I_OR_II | ERSPAN_III => mirror::erspan(rest),
+        // Version 2 puts a redirect header before the packet.
+        WCCP => Ok((Layer::Ip, rest.skip(if rest.peek::<1>()?[0] >> 4 == 4 { 0 } else { 4 }))),
+        // In GRE, the EtherType comes before the metadata.
+        ether_type::CISCO_METADATA => {
+            let header = rest.peek::<4>()?;
+            Ok((Layer::Typed(be16(header, 0)), rest.skip(4 + 4 * usize::from(header[3].max(1)))))
+        }
         kind => Ok((Layer::Typed(kind), rest)),
     }
 }
 
-fn erspan_iii(rest: Rest<'_>) -> Next<'_> {
-    const PLATFORM_HEADER: u8 = 0x01;
-    let header = rest.peek::<12>()?;
-    let rest = rest.skip(12 + optional(header[11], PLATFORM_HEADER, 8));
-    match (header[10] >> 2) & 0x1f {
-        0 => Ok((Layer::Ethernet, rest)),
-        2 => Ok((Layer::Ip, rest)),
-        _ => Err(Skip::NotTcp),
-    }
-}
-
 /// RFC 7348, with the generic protocol extension.
+#[inline(always)]
 fn vxlan(rest: Rest<'_>) -> Next<'_> {
     const VALID: u8 = 0x08;
     const NEXT_PROTOCOL: u8 = 0x04;
     let header = rest.peek::<8>()?;
     let layer = match (header[0] & (VALID | NEXT_PROTOCOL), header[3]) {
-        (VALID, _) | (0x0c, 3) => Layer::Ethernet,
-        (0x0c, 1 | 2) => Layer::Ip,
+        (VALID, _) => Layer::Ethernet,
+        (0x0c, protocol) => tag::next_protocol(protocol).ok_or(Skip::NotTcp)?,
         _ => return Err(Skip::NotTcp),
     };
     Ok((layer, rest.skip(8)))
 }
 
 /// RFC 8926.
+#[inline(always)]
 fn geneve(rest: Rest<'_>) -> Next<'_> {
     let header = rest.peek::<8>()?;
     if header[0] >> 6 != 0 {
@@ -109,6 +138,7 @@ fn geneve(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// 3GPP TS 29.281.
+#[inline(always)]
 fn gtp_u(rest: Rest<'_>) -> Next<'_> {
     const VERSION_1: u8 = 0x30;
     const USER_DATA: u8 = 0xff;
@@ -120,23 +150,23 @@ fn gtp_u(rest: Rest<'_>) -> Next<'_> {
         return Err(Skip::NotTcp);
     }
     if flags & ANY_OPTIONAL_FIELD == 0 {
-        return Ok((Layer::Ip, rest.skip(8)));
+        return guess::in_gtp(rest.skip(8));
     }
     if flags & EXTENSION == 0 {
-        return Ok((Layer::Ip, rest.skip(12)));
+        return guess::in_gtp(rest.skip(12));
     }
     // Each extension ends in the type of the next, as the fixed header does. Stand on that byte.
     let mut rest = rest.skip(11);
     loop {
         match *rest.peek()? {
-            [0, _] => return Ok((Layer::Ip, rest.skip(1))),
+            [0, _] => return guess::in_gtp(rest.skip(1)),
             [_, 0] => return Err(Skip::Malformed),
             [_, words] => rest = rest.skip(usize::from(words) * 4),
         }
     }
 }
 
-/// Data messages of version 2 (RFC 2661).
+/// Data messages of version 2 (RFC 2661) and version 3 (RFC 3931, 4.1.2).
 fn l2tp(rest: Rest<'_>) -> Next<'_> {
     const CONTROL: u8 = 0x80;
     const LENGTH: u8 = 0x40;
@@ -144,10 +174,34 @@ fn l2tp(rest: Rest<'_>) -> Next<'_> {
     const OFFSET: u8 = 0x02;
 
     let &[flags, version] = rest.peek()?;
-    if flags & CONTROL != 0 || version != 2 {
-        return Err(Skip::NotTcp);
+    match (flags & CONTROL, version) {
+        (0, 2) => {}
+        (0, 3) => return l2tp_v3(rest.skip(8)),
+        _ => return Err(Skip::NotTcp),
     }
     let rest = rest.skip(6 + optional(flags, LENGTH, 2) + optional(flags, SEQUENCE, 4));
     let padding = if flags & OFFSET == 0 { 0 } else { 2 + usize::from(be16(rest.peek::<2>()?, 0)) };
-    Ok((Layer::Ppp, rest.skip(padding)))
+    Ok((Layer::Serial, rest.skip(padding)))
+}
+
+fn l2tp_v3(after_session: Rest<'_>) -> Next<'_> {
+    guess::in_l2tp_v3(after_session).map_err(|skip| if skip == Skip::NotIp { Skip::NotTcp } else { skip })
+}
+
+/// RFC 5415, 4.3: unencrypted data with an Ethernet frame, or with the first fragment of one.
+fn capwap(rest: Rest<'_>) -> Next<'_> {
+    const NATIVE_FRAME: u8 = 0x01;
+    const KEEP_ALIVE: u8 = 0x08;
+    let header = rest.peek::<8>()?;
+    let offset = be16(header, 6) >> 3;
+    if header[0] != 0 || header[2] & NATIVE_FRAME != 0 || header[3] & KEEP_ALIVE != 0 || offset != 0 {
+        return Err(Skip::NotTcp);
+    }
+    Ok((Layer::Ethernet, rest.skip(usize::from(header[1] >> 3) * 4)))
+}
+
+/// RFC 4380, 5.1.1. Authentication comes only with router solicitations and their answers.
+fn teredo(rest: Rest<'_>) -> Next<'_> {
+    let has_origin = rest.peek()? == &[0, 0];
+    Ok((Layer::Ip, rest.skip(if has_origin { 8 } else { 0 })))
 }

@@ -135,6 +135,46 @@ fn a_routing_header_names_the_final_destination() {
 }
 
 #[test]
+fn a_mobile_node_is_known_by_its_home_address() {
+    let segment = tcp(&[], 10);
+    let mut at_home = ipv6(TCP, &segment);
+    at_home[8..24].fill(7);
+    for padding in [&[1, 2, 0, 0][..], &[0; 4]] {
+        let options = [&[TCP, 2], padding, &[0xc9, 16], &[7; 16], &segment].concat();
+        assert_eq!(parse_ip(&ipv6(60, &options)), parse_ip(&at_home));
+    }
+}
+
+#[test]
+fn an_ipv4_source_route_names_the_final_destination_until_it_is_used_up() {
+    for (kind, pointer, destination) in
+        [(131, 4, [8; 4]), (137, 8, [8; 4]), (131, 12, [192, 0, 2, 1]), (7, 4, [192, 0, 2, 1])]
+    {
+        let mut routed = ipv4(TCP, &[&[1, kind, 11, pointer][..], &[7; 4], &[8; 4], &tcp(&[], 10)].concat());
+        routed[0] = 0x48;
+        let mut direct = ipv4(TCP, &tcp(&[], 10));
+        direct[16..20].copy_from_slice(&destination);
+        assert_eq!(parse_ip(&routed), parse_ip(&direct));
+    }
+}
+
+#[test]
+fn partial_offload_leaves_several_segments_behind_the_lengths_of_one() {
+    for (kind, ip) in [(IPV4, ipv4(TCP, &tcp(&TIMESTAMPS, 1400))), (IPV6, ipv6(TCP, &tcp(&TIMESTAMPS, 1400)))]
+    {
+        let plain = ethernet(kind, &ip);
+        let geneve =
+            ethernet(IPV4, &ipv4(UDP, &udp(9, 6081, &join(&[0, 0, 0x65, 0x58, 0, 0, 1, 0], &plain))));
+        for first in [plain, geneve] {
+            let len = |more| parse_first(200, &join(&first, &vec![0; more])).unwrap().segment.len;
+            assert_eq!([0, 4, 1400, 5600, 5601].map(len), [1400, 1400, 2800, 7000, 1400]);
+        }
+    }
+    let padded = join(&ethernet(IPV4, &ipv4(TCP, &tcp(&[], 2))), &[0; 4]);
+    assert_eq!(parse(&padded).unwrap().segment.len, 2);
+}
+
+#[test]
 fn padding_is_not_payload() {
     assert_eq!(parse(&join(&ethernet(IPV4, &ipv4(TCP, &tcp(&[], 1))), &[0; 9])).unwrap().segment.len, 1);
 }

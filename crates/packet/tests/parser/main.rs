@@ -1,4 +1,6 @@
 mod build;
 mod fragments;
+mod guesses;
 mod headers;
+mod unread;
 mod wrappings;

@@ -68,6 +68,10 @@ impl Inner {
         join(header, &ethernet(self.ether_type, &self.ip))
     }
 
+    fn nsh(&self) -> Vec<u8> {
+        self.after(&join(&[0x0f, 0xc6, 1, if self.protocol == 4 { 1 } else { 2 }, 0, 0, 1, 9], &[0; 16]))
+    }
+
     fn pppoe(&self) -> Vec<u8> {
         self.after(&[0x11, 0, 0, 1, 0, self.ip.len() as u8 + 2, 0, self.ppp])
     }
@@ -96,6 +100,212 @@ fn link_types() {
         ]
     });
     assert_eq!(Parser::default().parse(&frame(127, &[0; 100])), Err(Skip::UnknownLink));
+}
+
+#[test]
+fn link_types_of_routers_and_firewalls() {
+    check(|inner| {
+        let (is_v4, len) = (inner.protocol == 4, inner.ip.len() as u8 + 4);
+        let family = if is_v4 { 2 } else { 10 };
+        let [high, low] = inner.ether_type.to_be_bytes();
+        let juniper = b"MGC\x81\0\x03\x03\x01\x01";
+        let pktap = [&[108, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0][..], &[0; 96]].concat();
+        vec![
+            ("Cisco HDLC as PPP", link_type::PPP, inner.typed(&[0x0f, 0])),
+            ("Cisco HDLC broadcast as PPP", link_type::PPP_HDLC, inner.typed(&[0x8f, 0])),
+            ("PPP as Cisco HDLC", link_type::CISCO_HDLC, inner.after(&[0xff, 3, 0, inner.ppp])),
+            ("MPLS in Cisco HDLC", link_type::PPP, inner.after(&[0x0f, 0, 0x88, 0x47, 0, 2, 1, 64])),
+            ("PPP with a direction", link_type::PPP_WITH_DIRECTION, inner.after(&[1, 0xff, 3, 0, inner.ppp])),
+            ("Cisco HDLC with a direction", link_type::CISCO_HDLC_WITH_DIRECTION, inner.typed(&[1, 0x0f, 0])),
+            ("PPP bridging", link_type::PPP, inner.bridged(&[0xff, 3, 0, 0x31, 0, 1])),
+            ("multilink PPP", link_type::PPP, inner.after(&[0xff, 3, 0, 0x3d, 0xc0, 0, 0, 1, 0, inner.ppp])),
+            ("Frame Relay", link_type::FRAME_RELAY, inner.after(&[4, 1, 3, if is_v4 { 0xcc } else { 0x8e }])),
+            ("Frame Relay with SNAP", link_type::FRAME_RELAY, inner.typed(&[4, 1, 3, 0, 0x80, 0, 0, 0])),
+            ("Cisco's Frame Relay", link_type::FRAME_RELAY, inner.typed(&[4, 1])),
+            ("routed ATM", link_type::ATM_RFC1483, inner.typed(&[0xaa, 0xaa, 3, 0, 0, 0])),
+            (
+                "bridged ATM",
+                link_type::ATM_RFC1483,
+                inner.bridged(&[0xaa, 0xaa, 3, 0, 0x80, 0xc2, 0, 7, 0, 0]),
+            ),
+            ("MPLS", link_type::MPLS, inner.after(&[0, 2, 1, 64])),
+            (
+                "NFLOG",
+                link_type::NFLOG,
+                inner.after(&[
+                    family, 0, 0, 0, 8, 0, 1, 0, high, low, 1, 0, 5, 0, 10, 0, 0, 0, 0, 0, len, 0, 9, 0,
+                ]),
+            ),
+            (
+                "big-endian NFLOG",
+                link_type::NFLOG,
+                inner.after(&[family, 0, 0, 0, 0, 8, 0, 1, high, low, 1, 0, 0, len, 0, 9]),
+            ),
+            ("pflog", link_type::PFLOG, inner.after(&join(&[61, if is_v4 { 2 } else { 24 }], &[0; 62]))),
+            ("enc", link_type::ENC, inner.after(&join(&[if is_v4 { 2 } else { 24 }], &[0; 11]))),
+            (
+                "ipnet",
+                link_type::IPNET,
+                inner.after(&join(&[2, if is_v4 { 2 } else { 26 }, 0, 0, 0, 0, 0, len - 4], &[0; 16])),
+            ),
+            ("PPI", link_type::PPI, inner.bridged(&[0, 0, 12, 0, 1, 0, 0, 0, 99, 0, 0, 0])),
+            ("PKTAP", link_type::PKTAP, inner.bridged(&pktap)),
+            ("Junos", link_type::JUNIPER_ETHER, inner.bridged(juniper)),
+            ("Junos without extensions", link_type::JUNIPER_ETHER, inner.bridged(b"MGC\0")),
+            (
+                "Junos without Ethernet",
+                link_type::JUNIPER_ETHER,
+                inner.after(&join(b"MGC\x03", &[if is_v4 { 2 } else { 6 }, 0, 0, 0])),
+            ),
+            (
+                "Junos with MPLS",
+                link_type::JUNIPER_ETHER,
+                inner.after(&join(b"MGC\x03", &[5, 0, 0, 0, 0, 2, 1, 64])),
+            ),
+            (
+                "Junos with PPP",
+                link_type::JUNIPER_PPP,
+                inner.after(&join(b"MGC\0", &[0xff, 3, 0, inner.ppp])),
+            ),
+            ("Junos with Cisco HDLC", link_type::JUNIPER_CISCO_HDLC, inner.typed(b"MGC\0\x0f\0")),
+        ]
+    });
+}
+
+#[test]
+fn vendors_tags_and_fabrics() {
+    check(|inner| {
+        on_ethernet(vec![
+            ("0x9200", 0x9200, inner.typed(&[0, 5])),
+            ("0x9300 and 802.1Q", 0x9300, inner.typed(&[0, 5, 0x81, 0, 0, 6])),
+            ("E-tag", 0x893f, inner.typed(&[0; 6])),
+            ("E-tag and 802.1Q", 0x893f, inner.typed(&[0, 0, 0, 1, 0, 0, 0x81, 0, 0, 6])),
+            ("congestion tag", 0x22e9, inner.typed(&[0, 5])),
+            ("HSR", 0x892f, inner.typed(&[0, 0, 0, 1])),
+            ("redundancy tag", 0xf1c1, inner.typed(&[0, 0, 0, 1])),
+            ("Cisco metadata", 0x8909, inner.typed(&[1, 1, 0, 1, 0, 5])),
+            ("longer Cisco metadata", 0x8909, inner.typed(&[1, 2, 0, 1, 0, 5, 0, 2, 0, 0])),
+            ("Arista, 64 bits of TAI", 0xd28b, inner.typed(&join(&[0, 1, 0, 0x10], &[9; 8]))),
+            ("Arista, 64 bits of UTC", 0xd28b, inner.typed(&join(&[0, 1, 1, 0x11], &[9; 8]))),
+            ("Arista, 48 bits", 0xd28b, inner.typed(&join(&[0, 1, 1, 0x20], &[9; 6]))),
+            ("MACsec", 0x88e5, inner.typed(&[0, 0, 0, 0, 0, 1])),
+            ("MACsec with a channel", 0x88e5, inner.typed(&join(&[0x20, 0, 0, 0, 0, 1], &[9; 8]))),
+            ("FabricPath", 0x8903, inner.bridged(&[0, 0x60])),
+            ("TRILL", 0x22f3, inner.bridged(&[0, 9, 0, 1, 0, 2])),
+            ("TRILL with options", 0x22f3, inner.bridged(&[0, 0x49, 0, 1, 0, 2, 0, 0, 0, 0])),
+            ("jumbo LLC", 0x8870, inner.typed(&[0xaa, 0xaa, 3, 0, 0, 0])),
+            ("802.1H", 200, inner.typed(&[0xaa, 0xaa, 3, 0, 0, 0xf8])),
+            ("NSH", 0x894f, inner.nsh()),
+            (
+                "NSH of type 2 with Ethernet",
+                0x894f,
+                inner.bridged(&[0x0f, 0xc4, 2, 3, 0, 0, 1, 9, 0, 1, 1, 4, 9, 9, 9, 9]),
+            ),
+            ("NSH with MPLS", 0x894f, inner.after(&[0x0f, 0xc2, 2, 5, 0, 0, 1, 9, 0, 2, 1, 64])),
+        ])
+    });
+}
+
+#[test]
+fn pseudowires_of_every_kind() {
+    check(|inner| {
+        let label = [0, 2, 1, 64];
+        let backbone = join(&ethernet(0x88e7, &[0, 0, 0, 1]), &inner.bridged(&[]));
+        let payloads = [
+            ("802.1ah", backbone.clone()),
+            ("802.1ah in a tag", [&backbone[..12], &[0x88, 0xa8, 0, 5], &backbone[12..]].concat()),
+            ("802.1Q", ethernet(0x8100, &inner.typed(&[0, 5]))),
+            ("0x9200", ethernet(0x9200, &inner.typed(&[0, 5]))),
+            ("E-tag", ethernet(0x893f, &inner.typed(&[0; 6]))),
+            ("SNAP", ethernet(200, &inner.typed(&[0xaa, 0xaa, 3, 0, 0, 0]))),
+            ("PPPoE", ethernet(0x8864, &inner.pppoe())),
+            ("MPLS", ethernet(0x8847, &inner.after(&label))),
+            ("another pseudowire", ethernet(0x8847, &inner.bridged(&join(&label, &[0; 4])))),
+            ("PPP", inner.after(&[0, inner.ppp])),
+            ("PPP in HDLC", inner.after(&[0xff, 3, 0, inner.ppp])),
+            ("Cisco HDLC", inner.typed(&[0x0f, 0])),
+            ("IP", inner.after(&[])),
+        ];
+        let words = [&[][..], &[0, 0, 0x12, 0x34]];
+        let with_words =
+            |(name, bytes): (_, Vec<u8>)| words.map(|word| (name, 0x8847, [&label, word, &bytes].concat()));
+        on_ethernet(payloads.into_iter().flat_map(with_words).collect())
+    });
+}
+
+#[test]
+fn l2tp_version_3_with_any_cookie_and_sublayer() {
+    check(|inner| {
+        let payloads = [
+            ("Ethernet", inner.bridged(&[])),
+            ("802.1Q", ethernet(0x8100, &inner.typed(&[0, 5]))),
+            ("PPP", inner.after(&[0xff, 3, 0, inner.ppp])),
+            ("Cisco HDLC", inner.typed(&[0x0f, 0])),
+            ("IP", inner.after(&[])),
+        ];
+        let mut cases = Vec::new();
+        for (name, payload) in payloads {
+            for cookie in [&[][..], &[0x45, 0, 0x12, 0x34], &[0x60, 1, 2, 3, 4, 5, 6, 7]] {
+                for sublayer in [&[][..], &[0x40, 0, 0, 9]] {
+                    let session = [&[0, 0, 0, 7], cookie, sublayer, &payload].concat();
+                    cases.push((name, UDP, udp(1701, 1701, &join(&[0, 3, 0, 0], &session))));
+                    cases.push((name, 115, session));
+                }
+            }
+        }
+        over_ip(cases)
+    });
+}
+
+#[test]
+fn mirrors_and_overlays() {
+    check(|inner| {
+        let to = |port, bytes: Vec<u8>| udp(50_000, port, &bytes);
+        let [high, low] = inner.ether_type.to_be_bytes();
+        let erspan_iii = [&[0x10, 0, 0x88, 0xbe, 0, 0, 0, 1, 0x20][..], &[0; 10]].concat();
+        let gpe = |protocol| [0x0c, 0, 0, protocol, 0, 0, 1, 0];
+        let mut cases = vec![
+            ("ERSPAN III as II", 47, inner.bridged(&join(&erspan_iii, &[0]))),
+            ("ERSPAN III as II, with a platform header", 47, inner.bridged(&join(&erspan_iii, &[1; 9]))),
+            (
+                "ERSPAN II as III",
+                47,
+                inner.bridged(&[0x10, 0, 0x22, 0xeb, 0, 0, 0, 1, 0x10, 0, 0, 1, 0, 0, 0, 0]),
+            ),
+            ("Cisco metadata in GRE", 47, inner.after(&[0, 0, 0x89, 0x09, high, low, 1, 1, 0, 1, 0, 5])),
+            ("WCCP", 47, inner.after(&[0, 0, 0x88, 0x3e, 0, 0, 0, 9])),
+            ("NSH in GRE", 47, join(&[0, 0, 0x89, 0x4f], &inner.nsh())),
+            ("NSH in IP", 145, inner.nsh()),
+            ("NSH in VXLAN-GPE", UDP, to(4790, join(&gpe(4), &inner.nsh()))),
+            ("NSH in Geneve", UDP, to(6081, join(&[0, 0, 0x89, 0x4f, 0, 0, 1, 0], &inner.nsh()))),
+            ("MPLS in VXLAN-GPE", UDP, to(4790, inner.after(&join(&gpe(5), &[0, 2, 1, 64])))),
+            (
+                "Ethernet in GTP-U",
+                UDP,
+                to(2152, inner.bridged(&[0x30, 0xff, 0, inner.ip.len() as u8 + 14, 0, 0, 0, 1])),
+            ),
+            ("TZSP", UDP, to(37008, inner.bridged(&[1, 0, 0, 1, 1]))),
+            ("TZSP with fields", UDP, to(37008, inner.bridged(&[1, 1, 0, 1, 0, 40, 4, 0, 0, 1, 1, 0, 1]))),
+            ("TZSP of IP", UDP, to(37008, inner.after(&[1, 0, 0, 7, 1]))),
+            ("Juniper's mirror", UDP, to(30030, inner.after(&[0, 0, 0, 1, 0, 0, 0, 2]))),
+            (
+                "Juniper's mirror of PPP",
+                UDP,
+                to(30030, inner.after(&[0, 0, 0, 1, 0, 0, 0, 2, 0xff, 3, 0, inner.ppp])),
+            ),
+            ("LISP", UDP, to(4341, inner.after(&[0x80, 1, 2, 3, 0, 0, 0, 0]))),
+            ("CAPWAP", UDP, udp(5247, 50_000, &inner.bridged(&[0, 0x10, 0x42, 0, 0, 0, 0, 0]))),
+        ];
+        if inner.ether_type == IPV6 {
+            cases.push(("Teredo", UDP, to(3544, inner.after(&[]))));
+            cases.push((
+                "Teredo with an origin",
+                UDP,
+                udp(3544, 50_000, &inner.after(&[0, 0, 1, 2, 3, 4, 5, 6])),
+            ));
+        }
+        over_ip(cases)
+    });
 }
 
 #[test]
@@ -151,7 +361,9 @@ fn tunnels_over_udp() {
         let [high, low] = inner.ether_type.to_be_bytes();
         let to = |port, bytes: Vec<u8>| udp(50_000, port, &bytes);
         let vxlan = |bytes: &[u8]| to(4789, join(&[8, 0, 0, 0, 0, 0, 1, 0], bytes));
-        let gtp = |flags: u8, more: &[u8]| inner.after(&join(&[flags, 0xff, 0, 0, 0, 0, 0, 1], more));
+        let gtp = |flags: u8, more: &[u8]| {
+            inner.after(&join(&[flags, 0xff, 0, (inner.ip.len() + more.len()) as u8, 0, 0, 0, 1], more))
+        };
         let gpe = [0x0c, 0, 0, if inner.protocol == 4 { 1 } else { 2 }, 0, 0, 1, 0];
         let l2tp = [0x4a, 2, 0, 0, 0, 1, 0, 1, 0, 0, 0, 0, 0, 1, 9, 0xff, 3, 0, inner.ppp];
         over_ip(vec![
@@ -187,7 +399,10 @@ fn tunnels_own_messages_are_not_tcp() {
     let packet = ipv4(TCP, &tcp(&[], 0));
     let gtp_error_indication = udp(2152, 2152, &join(&[0x30, 26, 0, 0, 0, 0, 0, 0], &packet));
     let l2tp_control = udp(1701, 1701, &join(&[0xc8, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x21], &packet));
-    for message in [gtp_error_indication, l2tp_control] {
+    let l2tp_v3_control = udp(1701, 1701, &join(&[0xc8, 3, 0, 0, 0, 0, 0, 0], &packet));
+    let capwap_keep_alive = udp(5247, 5247, &join(&[0, 0x10, 0, 0x08, 0, 0, 0, 0], &ethernet(IPV4, &packet)));
+    assert_eq!(parse_ip(&ipv4(115, &join(&[0; 4], &packet))), Err(Skip::NotTcp));
+    for message in [gtp_error_indication, l2tp_control, l2tp_v3_control, capwap_keep_alive] {
         assert_eq!(parse_ip(&ipv4(UDP, &message)), Err(Skip::NotTcp));
     }
 }

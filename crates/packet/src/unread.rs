@@ -1,0 +1,169 @@
+//! Why a capture gave no TCP at all: because it has none, or because it is wrapped in something unknown.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::ip::protocol;
+use crate::layer::{Layer, Rest, be16};
+use crate::parser::MAX_HEADERS;
+use crate::tag::ether_type;
+use crate::{Frame, Packet, Skip, guess, link, tcp, tunnel};
+
+/// Where the parser stopped in a frame that may hold TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    LinkType(u16),
+    EtherType(u16),
+    IpProtocol(u8),
+    GreType(u16),
+    UdpPort(u16),
+    SnapLength,
+    Malformed,
+}
+
+/// Looks into a sample of the frames that were skipped.
+#[derive(Debug, Default)]
+pub struct Unread {
+    frames: u64,
+    sampled: u64,
+    obstacles: BTreeMap<Obstacle, u64>,
+}
+
+impl Unread {
+    #[inline(never)]
+    pub fn add(&mut self, frame: Frame<'_>) {
+        self.frames += 1;
+        if self.frames <= 1024 || self.frames.is_multiple_of(61) {
+            self.sampled += 1;
+            if let Some(obstacle) = obstacle(&frame) {
+                *self.obstacles.entry(obstacle).or_default() += 1;
+            }
+        }
+    }
+
+    /// The most frequent obstacle. `None` if nearly all frames plainly hold no TCP, as ARP and DNS do.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let (&obstacle, &count) = self.obstacles.iter().max_by_key(|&(_, count)| count)?;
+        (count * 100 >= self.sampled).then_some(obstacle)
+    }
+}
+
+fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
+    let stopped = |skip, otherwise| match skip {
+        Skip::UnknownLink => Some(Obstacle::LinkType(frame.link_type)),
+        Skip::Truncated => Some(Obstacle::SnapLength),
+        Skip::Malformed => Some(Obstacle::Malformed),
+        Skip::Fragment => None,
+        Skip::NotIp | Skip::NotTcp => otherwise,
+    };
+    let mut next = link::first(frame.link_type, Rest::of(frame.data, frame.wire_len));
+    let mut unknown = None;
+    for _ in 0..MAX_HEADERS {
+        let (layer, rest) = match next {
+            Ok(next) => next,
+            Err(skip) => return stopped(skip, unknown),
+        };
+        (next, unknown) = match layer.datagram(rest) {
+            None => (layer.enter(rest), unknown_layer(layer, unknown)),
+            Some(Err(skip)) => return stopped(skip, Some(Obstacle::Malformed)),
+            Some(Ok(mut datagram)) => {
+                while datagram.fragment.is_none() && datagram.starts_with_extension() {
+                    if let Err(skip) = datagram.read_extension() {
+                        return stopped(skip, None);
+                    }
+                }
+                if datagram.fragment.is_some_and(|fragment| fragment.offset > 0) {
+                    return None;
+                } else if datagram.protocol == protocol::TCP {
+                    return stopped(tcp::read(&datagram, 0, &mut Packet::default()).err()?, None);
+                }
+                let (protocol, payload) = (datagram.protocol, datagram.payload);
+                (tunnel::enter(protocol, payload), unknown_tunnel(protocol, payload))
+            }
+        };
+    }
+    Some(Obstacle::Malformed)
+}
+
+/// GRE announces its payload with an EtherType, and is the better name for an unknown one.
+fn unknown_layer(layer: Layer, before: Option<Obstacle>) -> Option<Obstacle> {
+    match layer {
+        Layer::Typed(kind) if kind > ether_type::MAX_LENGTH && !ether_type::WITHOUT_IP.contains(&kind) => {
+            before.filter(|&before| before == Obstacle::GreType(kind)).or(Some(Obstacle::EtherType(kind)))
+        }
+        _ => None,
+    }
+}
+
+fn unknown_tunnel(ip_protocol: u8, payload: Rest<'_>) -> Option<Obstacle> {
+    /// ICMP, IGMP, RSVP, ICMPv6, no next header, EIGRP, OSPF, PIM, VRRP and SCTP.
+    const WITHOUT_TCP: [u8; 10] = [1, 2, 46, 58, 59, 88, 89, 103, 112, 132];
+    match (ip_protocol, payload.peek::<4>()) {
+        (protocol::UDP, Ok(ports)) => {
+            let encrypted =
+                [be16(ports, 2), be16(ports, 0)].into_iter().find(|&port| udp_name(port).is_some());
+            encrypted.or(guess::hides_ip(payload).then_some(be16(ports, 2))).map(Obstacle::UdpPort)
+        }
+        (protocol::GRE, Ok(header)) => Some(Obstacle::GreType(be16(header, 2))),
+        _ => (!WITHOUT_TCP.contains(&ip_protocol)).then_some(Obstacle::IpProtocol(ip_protocol)),
+    }
+}
+
+fn udp_name(port: u16) -> Option<&'static str> {
+    match port {
+        1194 => Some("OpenVPN, which is encrypted"),
+        4500 => Some("IPsec ESP, which is encrypted"),
+        51820 => Some("WireGuard, which is encrypted"),
+        _ => None,
+    }
+}
+
+fn link_name(link_type: u16) -> Option<&'static str> {
+    match link_type {
+        6 => Some("Token Ring"),
+        10 => Some("FDDI"),
+        105 | 119 | 163 => Some("802.11"),
+        127 => Some("802.11 with radiotap"),
+        147..=162 => Some("private use"),
+        189 | 220 | 249 => Some("USB"),
+        link::link_type::PPI => Some("PPI around an unknown link type"),
+        197 => Some("ERF of an unknown type"),
+        252 => Some("Wireshark's exported PDUs"),
+        253 => Some("Netlink"),
+        _ => None,
+    }
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (what, name) = match *self {
+            Obstacle::SnapLength => return f.write_str("the snap length ends before the TCP header does"),
+            Obstacle::Malformed => {
+                return f.write_str("the headers are malformed, or the link type is wrong");
+            }
+            Obstacle::LinkType(number) => (format!("link type {number}"), link_name(number)),
+            Obstacle::EtherType(kind) => {
+                let name = match kind {
+                    ether_type::MACSEC => Some("encrypted MACsec"),
+                    ether_type::MPLS => Some("MPLS with an unknown payload"),
+                    _ => None,
+                };
+                (format!("EtherType {kind:#06x}"), name)
+            }
+            Obstacle::IpProtocol(number) => {
+                let name = match number {
+                    protocol::ESP => Some("IPsec ESP, which is encrypted"),
+                    protocol::L2TP => Some("L2TPv3 with an unknown payload"),
+                    _ => None,
+                };
+                (format!("IP protocol {number}"), name)
+            }
+            Obstacle::GreType(kind) => (format!("a GRE tunnel of type {kind:#06x}"), None),
+            Obstacle::UdpPort(port) => (format!("a tunnel on UDP port {port}"), udp_name(port)),
+        };
+        match name {
+            Some(name) => write!(f, "{what} ({name}) is not supported"),
+            None => write!(f, "{what} is not supported"),
+        }
+    }
+}
