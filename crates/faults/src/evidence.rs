@@ -36,8 +36,10 @@ pub enum Note {
     Traffic { version: u32, profile: String },
     /// `failover` says that every shard must answer taps again within the failover limit.
     Fault { what: String, wall_us: u64, failover: bool },
-    /// The tap was dead, stalled or cut off.
+    /// The tap had no agent, or lost packets by itself.
     TapDown { tap: String, from_us: u64, until_us: u64 },
+    /// The tap was stalled or cut off, and kept its packets. That excuses a gap only if it lasted for `max-lag`.
+    TapSilent { tap: String, from_us: u64, until_us: u64 },
     /// The tap ran throughout, but more than `max-lag` behind the others.
     TapTooLate { tap: String },
     /// The tap was not declared before its first counted packet.

@@ -9,9 +9,11 @@ use crosstap_packet::TapId;
 use crate::evidence::{Evidence, Note};
 
 /// What was sent but not committed can go down with a tap or a shard: a commit interval and some slack.
-const UNCOMMITTED_US: u64 = 5 * SECOND;
+pub const UNCOMMITTED_US: u64 = 5 * SECOND;
 /// How long a tap or shard may take to get back in.
 const RETURN_US: u64 = 3 * SECOND;
+/// How far from `max-lag` the cluster may give up: a watermark moves by batches, and the news takes time.
+const GIVE_UP_SLACK_US: u64 = SECOND;
 /// The traffic must go on for this long after a fault.
 const AFTERMATH_US: u64 = 10 * SECOND;
 
@@ -19,8 +21,7 @@ const AFTERMATH_US: u64 = 10 * SECOND;
 pub struct Excuses {
     /// The capture time that a tap may have lost by being down.
     gaps: Vec<(TapId, Range<u64>)>,
-    /// Taps that may have a gap at any time, though their watermarks still set the deadline.
-    too_late: Vec<TapId>,
+    pub silences: Vec<Silence>,
     pub added: Vec<TapId>,
     pub retired: Vec<TapId>,
     pub outages: Vec<Range<u64>>,
@@ -28,12 +29,27 @@ pub struct Excuses {
     pub memory_short: bool,
 }
 
+/// A time in which the cluster could not hear a running tap, or only far too late.
+pub struct Silence {
+    pub tap: TapId,
+    pub span_us: Range<u64>,
+    /// Until when the cluster had to wait: to its end, or until the tap was `max-lag` behind.
+    pub waited_us: u64,
+    may_be_given_up: bool,
+}
+
 impl Excuses {
     pub fn new(evidence: &Evidence) -> anyhow::Result<Excuses> {
         let labels = crosstap_verify::labels(&evidence.traffic);
         let id =
             |tap: &str| labels.tap_id(tap).with_context(|| format!("a note names the unknown tap {tap}"));
-        let widen = |from_us: u64, until_us: u64| from_us - UNCOMMITTED_US..until_us + RETURN_US;
+        let max_lag_us = evidence.config.max_lag.as_micros() as u64;
+        let silence = |tap, from_us: u64, until_us: u64| Silence {
+            tap,
+            span_us: from_us..until_us,
+            waited_us: until_us.min(from_us + max_lag_us + GIVE_UP_SLACK_US),
+            may_be_given_up: until_us + GIVE_UP_SLACK_US > from_us + max_lag_us,
+        };
         let mut excuses = Excuses::default();
         for note in &evidence.notes {
             match note {
@@ -45,7 +61,12 @@ impl Excuses {
                 Note::TapDown { tap, from_us, until_us } => {
                     excuses.gaps.push((id(tap)?, widen(*from_us, *until_us)));
                 }
-                Note::TapTooLate { tap } => excuses.too_late.push(id(tap)?),
+                Note::TapSilent { tap, from_us, until_us } => {
+                    excuses.silences.push(silence(id(tap)?, *from_us, *until_us));
+                }
+                Note::TapTooLate { tap } => {
+                    excuses.silences.push(silence(id(tap)?, evidence.profile.start_us(), u64::MAX / 2));
+                }
                 Note::TapAdded { tap } => excuses.added.push(id(tap)?),
                 Note::TapRetired { tap } => excuses.retired.push(id(tap)?),
                 Note::Outage { from_us, until_us } => excuses.outages.push(*from_us..*until_us),
@@ -57,7 +78,10 @@ impl Excuses {
     }
 
     pub fn allows_gap(&self, tap: TapId, window: &Range<u64>) -> bool {
-        self.too_late.contains(&tap) || self.was_down(tap, window)
+        let mut silences =
+            self.silences.iter().filter(|silence| silence.tap == tap && silence.may_be_given_up);
+        self.was_down(tap, window)
+            || silences.any(|Silence { span_us, .. }| overlap(&widen(span_us.start, span_us.end), window))
     }
 
     pub fn was_down(&self, tap: TapId, window: &Range<u64>) -> bool {
@@ -67,6 +91,10 @@ impl Excuses {
     pub fn allows_lost_state(&self, window: &Range<u64>) -> bool {
         self.lost_state.iter().any(|lost| overlap(lost, window))
     }
+}
+
+fn widen(from_us: u64, until_us: u64) -> Range<u64> {
+    from_us - UNCOMMITTED_US..until_us + RETURN_US
 }
 
 pub fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {

@@ -31,7 +31,7 @@ pub enum Check {
     WholeIsRight,
     /// A record whose time lacks some tap's packets is partial, and names the tap.
     GapIsMarked,
-    /// Only a tap that was down loses packets, and only near its gap are records partial.
+    /// Only a tap that was down or `max-lag` behind loses packets or is given up on, and only near its gap are records partial.
     PartialHasCause,
     /// Evictions happen only when memory is short, and show in the record and in `status`.
     Evictions,
@@ -50,6 +50,8 @@ pub struct Verdict {
     pub partial_records: u64,
     /// From a record's last packet to the sink.
     pub worst_delay_us: u64,
+    /// Records that were open when a tap fell silent, and missed their deadline by the wait for it.
+    pub held_records: u64,
     pub faults: Vec<Recovery>,
     /// For each check that failed: how often, and the first few cases.
     pub failures: BTreeMap<Check, (u64, Vec<String>)>,
@@ -100,6 +102,9 @@ impl fmt::Display for Verdict {
             if self.passed() { "passed" } else { "FAILED" },
             seconds(self.worst_delay_us)
         )?;
+        if self.held_records > 0 {
+            write!(f, "\n  {} records were open when a tap fell silent, and late for it", self.held_records)?;
+        }
         for Recovery { what, silence_us, worst_delay_us } in &self.faults {
             let (silence, delay) = (seconds(*silence_us), seconds(*worst_delay_us));
             write!(f, "\n  {what}: no answers for {silence:.1} s, worst delay {delay:.1} s")?;

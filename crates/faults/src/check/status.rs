@@ -5,7 +5,7 @@ use crosstap_record::Ending;
 
 use super::excuses::Excuses;
 use super::timing::{ClockStarts, DEADLINE_US};
-use super::{Check, Verdict};
+use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// The watcher sees a file a little after the node has written it.
@@ -31,6 +31,16 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
             "packets, records and partial records are {in_status:?} in status, and {in_sink:?} in the sink"
         )
     });
+
+    let labels = crosstap_verify::labels(&evidence.traffic);
+    for tap in evidence.samples.iter().flat_map(|sample| &sample.status.taps) {
+        let Some((id, waived_us)) = labels.tap_id(&tap.name).zip(tap.waived_us) else { continue };
+        // A tap that stays away is given up on for as long as the cluster runs.
+        let until_us = waived_us.min(evidence.profile.end_us());
+        verdict.require(excuses.allows_gap(id, &(until_us - 1..until_us)), Check::PartialHasCause, || {
+            format!("{} was given up on until {}", tap.name, into_run(evidence, waived_us))
+        });
+    }
 
     let starts = ClockStarts::new(evidence, excuses);
     let late = evidence.records.iter().filter(|(record, arrival_us)| {

@@ -6,14 +6,14 @@ use crosstap_agent::history::Event;
 use crosstap_cluster::settings::SECOND;
 use crosstap_cluster::tap::Verdict as Answer;
 
-use super::excuses::{Excuses, overlap};
+use super::excuses::{Excuses, UNCOMMITTED_US, overlap};
 use super::records::brief;
 use super::{Check, Recovery, Verdict, into_run, seconds};
 use crate::evidence::{Evidence, Note};
 
 pub const DEADLINE_US: u64 = 30 * SECOND;
 const FAILOVER_US: u64 = 4 * SECOND;
-/// How long after an outage the records that it held up may take.
+/// How long after an outage or a wait for a tap the records that it held up may take.
 const CATCH_UP_US: u64 = 12 * SECOND;
 
 pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
@@ -23,14 +23,21 @@ pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verd
         let start_us = starts.of(record.last_seen_us);
         let outages = excuses.outages.iter().filter(|outage| overlap(outage, &(start_us..*arrival_us)));
         let due_us = outages.map(|outage| outage.end + CATCH_UP_US).fold(start_us + DEADLINE_US, u64::max);
-        verdict.require(*arrival_us <= due_us, Check::Deadline, || {
+        // The tap had passed this record's last packet, but not the end of its idle timeout. It can be on time
+        // only by being partial, so it is counted apart, and due soon after the wait.
+        let committed_us = start_us + evidence.idle_us() + UNCOMMITTED_US;
+        let waits =
+            excuses.silences.iter().filter(|wait| (start_us..committed_us).contains(&wait.span_us.start));
+        let held_us = waits.map(|wait| wait.waited_us + CATCH_UP_US).fold(due_us, u64::max);
+        verdict.held_records += u64::from((due_us + 1..=held_us).contains(arrival_us));
+        verdict.require(*arrival_us <= held_us, Check::Deadline, || {
             format!("{} arrived at {}", brief(evidence, record), into_run(evidence, *arrival_us))
         });
     }
 }
 
-/// When a record's 30 s begin: when the last tap's watermark passed its last packet.
-/// A tap that is down does not count.
+/// When a record's 30 s begin: when the last tap's watermark passed its last packet, or that tap was
+/// due to be given up on. A silent tap's watermark passes when it can be heard. A tap that is down does not count.
 pub struct ClockStarts {
     /// Watermarks in order, each with the latest wall time at which a tap reached it or a lower one.
     passes_us: Vec<(u64, u64)>,
@@ -44,7 +51,17 @@ impl ClockStarts {
                 if let Event::Pushed { from_us, to_us, wall_us, .. } = *event
                     && !excuses.was_down(agent.tap, &(from_us..to_us))
                 {
-                    passes_us.push((from_us, wall_us));
+                    let silence = excuses.silences.iter().find(|silence| {
+                        silence.tap == agent.tap
+                            && silence.span_us.start <= wall_us
+                            && from_us < silence.span_us.end
+                    });
+                    let pass_us = match silence {
+                        Some(silence) if silence.waited_us < silence.span_us.end => silence.waited_us,
+                        Some(silence) => wall_us.max(silence.waited_us),
+                        None => wall_us,
+                    };
+                    passes_us.push((from_us, pass_us));
                 }
             }
         }

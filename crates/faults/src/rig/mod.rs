@@ -24,7 +24,7 @@ use tokio::runtime::Runtime;
 
 use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line};
 
-/// The process of the last tap, which is the one that things happen to. [`TAPS`] runs the others.
+/// The process and host of the last tap, which is the one that things happen to. [`TAPS`] runs the others.
 pub const TAP: &str = "tap";
 /// The option of a tap with nothing special about it.
 pub const ON_TIME: &str = "--lag=0s";
@@ -49,6 +49,9 @@ pub struct Setup {
     pub s3: bool,
     /// One more option for the last tap's agent. With `None` it is not declared, and does not run.
     pub last_tap: Option<&'static str>,
+    /// Whether a whole site's share of the taps runs with the last tap.
+    pub tap_site: bool,
+    pub max_lag: Duration,
 }
 
 pub struct Rig {
@@ -73,6 +76,7 @@ impl Rig {
         let profile = profile.with(&format!("duration={}s{}", setup.seconds, setup.traffic))?;
         let mut network = if setup.isolated { Network::routed()? } else { Network::Loopback(Vec::new()) };
         network.add_host(TAPS)?;
+        network.add_host(TAP)?;
         let s3 = setup.s3.then(|| S3Server::start().context("this needs SeaweedFS's `weed`")).transpose()?;
 
         let traffic = Traffic::new(&profile);
@@ -80,6 +84,7 @@ impl Rig {
         let taps = taps.take(profile.taps() - usize::from(setup.last_tap.is_none()));
         let mut config = Config {
             shards: SHARDS,
+            max_lag: setup.max_lag,
             nodes: (0..setup.nodes).map(|at| node_entry(at, &mut network)).collect::<Result<_, _>>()?,
             taps: taps.map(|(name, site)| TapEntry { name, site }).collect(),
             ..Config::default()
@@ -141,13 +146,13 @@ impl Rig {
         watcher.arg("watch").arg(&self.dir).arg(format!("--until={until}"));
         watcher.envs(self.s3.iter().flat_map(S3Server::settings));
         self.launch(WATCHER, watcher)?;
-        let names = Traffic::new(&self.profile).tap_names();
-        self.launch_taps(TAPS, &names[..names.len() - 1].join(","), ON_TIME)?;
-        self.setup.last_tap.map_or(Ok(()), |option| self.launch_taps(TAP, &self.last_tap(), option))
+        let (names, last) = (Traffic::new(&self.profile).tap_names(), self.last_taps());
+        self.launch_taps(TAPS, &names[..names.len() - last.len()].join(","), ON_TIME)?;
+        self.setup.last_tap.map_or(Ok(()), |option| self.launch_taps(TAP, &last.join(","), option))
     }
 
     pub fn launch_taps(&mut self, process: &str, names: &str, option: &str) -> anyhow::Result<()> {
-        let mut command = self.crosstap(TAPS);
+        let mut command = self.crosstap(if process == TAP { TAP } else { TAPS });
         command.args(["tap", "--live", "--name", names, option, "--generate", &self.profile.to_string()]);
         command.arg("--history").arg(self.dir.join(HISTORIES).join(format!("{process}.jsonl")));
         self.launch(process, command)
@@ -233,6 +238,19 @@ impl Rig {
 
     pub fn last_tap(&self) -> String {
         Traffic::new(&self.profile).tap_names().pop().expect("a profile has taps")
+    }
+
+    /// Those that [`TAP`] runs.
+    pub fn last_taps(&self) -> Vec<String> {
+        let mut names = Traffic::new(&self.profile).tap_names();
+        let count = if self.setup.tap_site { names.len().div_ceil(SITES) } else { 1 };
+        names.split_off(names.len() - count)
+    }
+
+    /// Notes that [`TAP`] has been silent from then until now.
+    pub fn note_silent(&self, from_us: u64) -> anyhow::Result<()> {
+        let until_us = wall_us();
+        self.last_taps().into_iter().try_for_each(|tap| self.note(Note::TapSilent { tap, from_us, until_us }))
     }
 
     pub fn data_dir(&self, node: &str) -> PathBuf {

@@ -7,6 +7,8 @@ mod series;
 mod strangers;
 mod taps;
 
+use std::time::Duration;
+
 use anyhow::Context;
 
 use crate::rig::{ON_TIME, Rig, Setup};
@@ -25,9 +27,13 @@ const USUAL: Setup = Setup {
     isolated: false,
     s3: false,
     last_tap: Some(ON_TIME),
+    tap_site: false,
+    max_lag: Duration::from_secs(30),
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
+const SITE: Setup = Setup { tap_site: true, seconds: 85, ..ISOLATED };
+const SITE_AWAY: Setup = Setup { seconds: 125, ..SITE };
 const SERIES: Setup = Setup { seconds: series::SECONDS, ..ISOLATED };
 const SYN_BURST: Setup =
     Setup { nodes: 3, memory: "32MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
@@ -46,6 +52,11 @@ pub const ALL: &[Scenario] = &[
     scenario("series-leader", SERIES, |rig| series::play(rig, Leader)),
     scenario("series-follower", SERIES, |rig| series::play(rig, Follower)),
     scenario("series-member", SERIES, |rig| series::play(rig, Member)),
+    scenario("site-away-leader", SITE_AWAY, |rig| partitions::cut_site_with_taps(rig, Leader, 70)),
+    scenario("site-away-follower", SITE_AWAY, |rig| partitions::cut_site_with_taps(rig, Follower, 70)),
+    scenario("site-20s-leader", SITE, |rig| partitions::cut_site_with_taps(rig, Leader, 20)),
+    scenario("site-20s-follower", SITE, |rig| partitions::cut_site_with_taps(rig, Follower, 20)),
+    scenario("tap-stalled-45s", LONG, |rig| taps::stall(rig, 45)),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),
@@ -96,10 +107,15 @@ pub const ALL: &[Scenario] = &[
         Setup { last_tap: Some("--lag=3s"), ..USUAL },
         taps::late_and_leader_dies,
     ),
-    scenario("tap-stalled-12s", USUAL, taps::stall),
+    scenario("tap-stalled-12s", USUAL, |rig| taps::stall(rig, 12)),
     scenario("tap-stalled-3s", USUAL, taps::hiccup),
     scenario("tap-9s-late", Setup { last_tap: Some("--lag=9s"), ..USUAL }, leave_alone),
-    scenario("tap-12s-late", Setup { last_tap: Some("--lag=12s"), ..USUAL }, taps::too_late),
+    scenario("tap-25s-late", Setup { last_tap: Some("--lag=25s"), ..USUAL }, leave_alone),
+    scenario(
+        "tap-12s-late",
+        Setup { last_tap: Some("--lag=12s"), max_lag: Duration::from_secs(10), ..USUAL },
+        taps::too_late,
+    ),
     scenario("tap-replaced", USUAL, taps::replace),
     scenario("tap-overflows", Setup { last_tap: Some("--buffer=1500KiB"), ..USUAL }, taps::overflow),
     scenario("tap-dead", USUAL, taps::dead),

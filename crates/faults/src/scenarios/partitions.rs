@@ -1,8 +1,8 @@
-//! Links that drop every packet for 25 s, with no reset to tell anyone.
+//! Links that drop every packet for a while, with no reset to tell anyone.
 
 use super::{FAULT_AT, Role, await_return, pick};
-use crate::rig::Rig;
 use crate::rig::network::TAPS;
+use crate::rig::{Rig, TAP};
 
 const HEAL_AT: u64 = FAULT_AT + 25;
 
@@ -29,8 +29,8 @@ pub fn cut_now(rig: &Rig, role: Role, cut: Cut) -> anyhow::Result<String> {
     let mut others = others(rig, &node);
     match cut {
         Cut::Everything | Cut::Outbound | Cut::Inbound => {}
-        Cut::Nodes => others.retain(|host| host != TAPS),
-        Cut::Taps => others = vec![TAPS.into()],
+        Cut::Nodes => others.retain(|host| host != TAPS && host != TAP),
+        Cut::Taps => others = vec![TAPS.into(), TAP.into()],
         Cut::Leader => others = vec![pick(rig, Role::Leader)?],
     }
     let both = [(&node[..], &others[..]), (&others[..], &node[..])];
@@ -54,8 +54,27 @@ pub fn cut_site(rig: &mut Rig) -> anyhow::Result<()> {
     heal(rig, &site)
 }
 
-fn others(rig: &Rig, nodes: &[String]) -> Vec<String> {
-    rig.nodes().into_iter().filter(|node| !nodes.contains(node)).chain([TAPS.into()]).collect()
+/// The site of a node in this role goes, with its nodes and a third of the taps.
+pub fn cut_site_with_taps(rig: &mut Rig, role: Role, seconds: u64) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let (node, nodes) = (pick(rig, role)?, &rig.config.nodes);
+    let site = nodes.iter().find(|entry| entry.name == node).map(|entry| &entry.site);
+    let nodes: Vec<_> =
+        nodes.iter().filter(|entry| Some(&entry.site) == site).map(|entry| entry.name.clone()).collect();
+    let hosts = [&nodes[..], &[TAP.into()]].concat();
+    let others = others(rig, &hosts);
+    let from_us =
+        rig.fault(&format!("cut off {} ({role:?}) and their taps for {seconds} s", nodes.join(" and ")))?;
+    rig.network.cut(&[(&hosts, &others), (&others, &hosts)])?;
+    rig.at(FAULT_AT + seconds);
+    rig.failure("heal")?;
+    rig.network.heal()?;
+    rig.note_silent(from_us)?;
+    nodes.iter().try_for_each(|node| await_return(rig, node))
+}
+
+fn others(rig: &Rig, hosts: &[String]) -> Vec<String> {
+    rig.nodes().into_iter().chain([TAPS.into(), TAP.into()]).filter(|host| !hosts.contains(host)).collect()
 }
 
 fn heal(rig: &Rig, nodes: &[String]) -> anyhow::Result<()> {

@@ -17,16 +17,16 @@ pub fn late_and_leader_dies(rig: &mut Rig) -> anyhow::Result<()> {
     super::nodes::kill(rig, Role::Leader).map(drop)
 }
 
-pub fn stall(rig: &mut Rig) -> anyhow::Result<()> {
+pub fn stall(rig: &mut Rig, seconds: u64) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
-    let from_us = rig.fault("pause a tap for 12 s")?;
+    let from_us = rig.fault(&format!("pause a tap for {seconds} s"))?;
     rig.process(TAP).signal(Signal::STOP)?;
-    rig.at(FAULT_AT + 12);
+    rig.at(FAULT_AT + seconds);
     rig.process(TAP).signal(Signal::CONT)?;
-    note_down(rig, from_us)
+    rig.note_silent(from_us)
 }
 
-/// Nothing excuses a gap, since the cluster waits for longer.
+/// So short that it excuses no delay either.
 pub fn hiccup(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     rig.fault("pause a tap for 3 s")?;
@@ -91,7 +91,7 @@ pub fn dead(rig: &mut Rig) -> anyhow::Result<()> {
 pub fn dead_before_leader(rig: &mut Rig) -> anyhow::Result<()> {
     dead(rig)?;
     let node = pick(rig, Role::Leader)?;
-    std::thread::sleep(Duration::from_millis(4500));
+    std::thread::sleep(Duration::from_millis(2500));
     rig.fault(&format!("kill {node} (Leader)"))?;
     rig.process(&node).kill()
 }

@@ -51,6 +51,23 @@ const LIES: &[Lie] = &[
     ("a healthy tap is given up on", Check::PartialHasCause, |evidence| {
         evidence.notes.retain(|note| !matches!(note, Note::TapDown { .. }));
     }),
+    ("a tap is given up on before max-lag", Check::PartialHasCause, |evidence| {
+        for note in &mut evidence.notes {
+            if let Note::TapDown { tap, from_us, until_us } = note.clone() {
+                *note = Note::TapSilent { tap, from_us, until_us };
+            }
+        }
+    }),
+    ("a healthy tap has a waiver", Check::PartialHasCause, |evidence| {
+        let sample = evidence.samples.last_mut().unwrap();
+        sample.status.taps[0].waived_us = Some(sample.wall_us);
+    }),
+    ("a record is held for long after a silence", Check::Deadline, |evidence| {
+        let (tap, from_us) =
+            (evidence.config.taps[0].name.clone(), evidence.records[0].0.last_seen_us + 10 * SECOND);
+        evidence.notes.push(Note::TapSilent { tap, from_us, until_us: from_us + 20 * SECOND });
+        evidence.records[0].1 = from_us + 33 * SECOND;
+    }),
     ("an eviction is not counted", Check::Evictions, |evidence| {
         evidence.notes.push(Note::MemoryShort);
         let record = records(evidence, true).next().unwrap();
