@@ -42,7 +42,8 @@ idle-timeout = {idle_timeout}
 # How far two taps' clocks may differ. Fixed once the cluster has started.
 max-skew = {max_skew}
 
-# How far a tap may fall behind the others before its feed counts as missing.
+# How long to wait for a tap that is silent or behind. After that its packets are refused, and
+# records are partial. The taps' default buffer grows with it.
 max-lag = {max_lag}
 
 # Each node's memory budget. Without it, a node takes a share of its machine or cgroup.
