@@ -3,6 +3,7 @@
 mod agents;
 mod analyze;
 mod commands;
+mod distance;
 mod generated;
 mod harness;
 mod lab;

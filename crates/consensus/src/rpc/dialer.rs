@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crosstap_net::{Reader, Service, Tls, Writer};
+use crosstap_timing::{NEW_LINK_US, OLD_LINK_US, PROPOSAL_US, SECOND};
 use futures::future::{Either, select, select_ok};
 use tokio::time::timeout;
 
@@ -31,13 +32,15 @@ impl Request {
     ///
     /// TCP backs off during a partition, so an old link can stay silent for seconds after it has healed.
     fn patience(&self) -> (Duration, Duration) {
-        let (old_link_ms, in_all_ms) = match self {
-            Self::Report => (300, 1000),
-            Self::Propose(_) => (1000, 5000),
-            Self::Snapshot(..) => (1000, 10_000),
-            Self::Append(_) | Self::PreVote(_) | Self::Vote(_) | Self::TransferLeader(_) => (300, 3000),
+        let (old_link_us, in_all_us) = match self {
+            Self::Report => (OLD_LINK_US, NEW_LINK_US),
+            Self::Propose(_) => (2 * OLD_LINK_US, PROPOSAL_US),
+            Self::Snapshot(..) => (2 * OLD_LINK_US, 10 * SECOND),
+            Self::Append(_) | Self::PreVote(_) | Self::Vote(_) | Self::TransferLeader(_) => {
+                (OLD_LINK_US, 2 * NEW_LINK_US)
+            }
         };
-        (Duration::from_millis(old_link_ms), Duration::from_millis(in_all_ms))
+        (Duration::from_micros(old_link_us), Duration::from_micros(in_all_us))
     }
 }
 
