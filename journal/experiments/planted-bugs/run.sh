@@ -1,20 +1,23 @@
 #!/usr/bin/env bash
 # Plants one bug at a time in a scratch clone, and prints which checkers catch it in 300 seeds.
+# With an argument, only those whose names contain it.
 set -euo pipefail
+only=${1:-}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 git clone -q "$(git rev-parse --show-toplevel)" "$scratch"
 cd "$scratch"
 
 plant() {
-    local name=$1 file=crates/$2 edit=$3
+    local name=$1 file=crates/$2 edit=$3 first=${4:-0}
+    [[ $name == *"$only"* ]] || return 0
     perl -0pi -e "$edit" "$file"
     if git diff --quiet; then
         echo "$name: the code has changed, and the edit no longer applies"
         return
     fi
     RUSTFLAGS=-Awarnings cargo build -q --profile checked -p crosstap-sim
-    echo "$name:" $( (target/checked/crosstap-sim seeds 0 300 2>/dev/null || true) |
+    echo "$name:" $( (target/checked/crosstap-sim seeds "$first" 300 2>/dev/null || true) |
         sed -nE 's/^seed [0-9]+: ([A-Za-z]+).*/\1/p' | sort | uniq -c)
     git checkout -q .
 }
@@ -29,6 +32,12 @@ plant "a new feed inherits the old account" cluster/src/owner/coverage.rs 's/unc
 plant "one copy is enough" cluster/src/node/replicate.rs 's/let needed = cx.ledger.copies_needed\(\);/let needed = 1;/'
 plant "deltas deleted too early" cluster/src/ledger/apply.rs 's/saturating_add\(idle_timeout_us\)/saturating_add(idle_timeout_us \/ 2)/'
 plant "each holder names a file its own way" cluster/src/node/outbox.rs 's/outgoing\(cx, blob.id\).path.clone\(\)/format!("{}{}", cx.me, outgoing(cx, blob.id).path)/'
-plant "waiting too long for a tap" cluster/src/settings.rs 's/PATIENCE_US: u64 = 5/PATIENCE_US: u64 = 11/'
-plant "one node may give up a tap" cluster/src/leader/hearing.rs 's/deaf.len\(\) \* 2 > reports.len\(\)/true/'
+lag=cluster/src/node/lag/mod.rs hearing=cluster/src/leader/hearing.rs silent=2000000
+plant "waiting: only 5 s" $lag 's/> self.max_lag_us;/> 5_000_000;/' $silent
+plant "waiting: 12 s too long" $lag 's/> self.max_lag_us;/> self.max_lag_us + 12_000_000;/' $silent
+plant "waiting: the waiver trails by max-lag" $lag 's/waive_us = present_us;/waive_us = present_us - self.max_lag_us;/' $silent
+plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_up &= /'
+plant "waiting: any closed link means a dead agent" $lag 's/now_us - lag.heard_us < LAST_WORD_US/true/' $silent
+plant "waiting: one node may give up a tap" $hearing 's/is_most\(votes.clone\(\).count\(\)\)/true/' $silent
+plant "waiting: a node without a leader may vote" $lag 's/if !in_touch/if false/' $silent
 plant "evictions go uncounted" cluster/src/owner/tally.rs 's/self.totals.evicted_records \+= [^;]*;//'
