@@ -79,7 +79,7 @@ impl AdminClient {
         });
         let mut attempts: FuturesUnordered<_> = attempts.collect();
         let mut failures = Vec::new();
-        let status = loop {
+        let mut status = loop {
             match attempts.next().await {
                 Some(Ok(status)) => break status,
                 Some(Err(error)) => failures.push(format!("{error:#}")),
@@ -89,6 +89,20 @@ impl AdminClient {
                 ),
             }
         };
+        // The quickest node may be one that is cut off. If none has a leader, each knows who else is running.
+        let deadline = Instant::now() + STATUS_TIMEOUT / 3;
+        while status.leader.is_none()
+            && let Ok(Some(attempt)) = timeout_at(deadline, attempts.next()).await
+        {
+            match attempt {
+                Ok(other) if other.leader.is_some() => status = other,
+                Ok(other) => {
+                    let is_up = |name: &str| other.nodes.iter().any(|node| node.name == name && node.up);
+                    status.nodes.iter_mut().for_each(|node| node.up |= is_up(&node.name));
+                }
+                Err(_) => {}
+            }
+        }
         let leader = status.leading_node().filter(|_| !status.is_leaders_view());
         let leaders_view = match leader {
             Some(leader) => {

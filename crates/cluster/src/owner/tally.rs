@@ -8,10 +8,10 @@ use crosstap_record::{Ending, Record};
 use crate::ledger::{Totals, add_gaps};
 
 /// Last packets are counted in buckets of about a quarter of a second.
-const BUCKET_MASK_US: u64 = !((1 << 18) - 1);
+const BUCKET_BITS: u32 = 18;
 
-/// Only the oldest records of a file can be late, so the buckets of the rest are let go.
-const BUCKETS_KEPT: usize = 64;
+/// Over half a minute's worth. A commit that spans more gets wider buckets, since the ledger holds them all.
+const MAX_BUCKETS: usize = 128;
 
 #[derive(Debug, Default)]
 pub struct Tally {
@@ -19,6 +19,8 @@ pub struct Tally {
     pub gaps_us: BTreeMap<TapId, u64>,
     /// Pairs of a time and a number of records, oldest first.
     pub last_seen: Vec<(u64, u64)>,
+    /// How often the buckets' width has been doubled.
+    doublings: u32,
 }
 
 impl Tally {
@@ -27,7 +29,7 @@ impl Tally {
         self.totals.records += 1;
         self.totals.partial_records += u64::from(!record.partial_reasons.is_empty());
         self.totals.evicted_records += u64::from(record.ending == Ending::Evicted);
-        self.count_last_seen(record.last_seen_us & BUCKET_MASK_US, 1);
+        self.count_last_seen(record.last_seen_us, 1);
     }
 
     pub fn add(&mut self, other: &Tally) {
@@ -37,13 +39,40 @@ impl Tally {
     }
 
     #[inline]
-    fn count_last_seen(&mut self, bucket_us: u64, records: u64) {
+    fn count_last_seen(&mut self, time_us: u64, records: u64) {
+        let bucket_us = time_us & u64::MAX << (BUCKET_BITS + self.doublings);
         match self.last_seen.binary_search_by_key(&bucket_us, |&(time_us, _)| time_us) {
             Ok(index) => self.last_seen[index].1 += records,
-            Err(index) => {
-                self.last_seen.insert(index, (bucket_us, records));
-                self.last_seen.truncate(BUCKETS_KEPT);
+            Err(index) => self.add_bucket(index, bucket_us, records),
+        }
+    }
+
+    #[cold]
+    fn add_bucket(&mut self, index: usize, bucket_us: u64, records: u64) {
+        self.last_seen.insert(index, (bucket_us, records));
+        if self.last_seen.len() > MAX_BUCKETS {
+            self.doublings += 1;
+            for (time_us, records) in std::mem::take(&mut self.last_seen) {
+                self.count_last_seen(time_us, records);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::settings::{MILLISECOND, SECOND};
+
+    #[test]
+    fn every_record_of_a_file_can_be_counted_late() {
+        let (mut first, mut second) = (Tally::default(), Tally::default());
+        (0..60_000).for_each(|ms| first.count_last_seen(ms * MILLISECOND, 1));
+        (0..100).for_each(|second_of| second.count_last_seen(second_of * SECOND, 1));
+        first.add(&second);
+        let before = |time_us| first.last_seen.iter().filter(|b| b.0 < time_us).map(|b| b.1).sum::<u64>();
+        assert_eq!(before(u64::MAX), 60_100);
+        assert!((30_030..31_200).contains(&before(30 * SECOND)));
+        assert!(first.last_seen.len() <= MAX_BUCKETS);
     }
 }
