@@ -18,8 +18,8 @@ pub enum Fault {
     Empty,
     #[error("is not a pcap or pcapng capture")]
     Foreign,
-    #[error("is compressed with {0}; only gzip can be read, so decompress it first")]
-    Compressed(&'static str),
+    #[error("is a capture in {0}'s format; convert it with `editcap -F pcapng`")]
+    OtherFormat(&'static str),
     #[error("is truncated after {frames} whole frames")]
     Truncated { frames: u64 },
     #[error("is damaged after {frames} whole frames: {detail}")]

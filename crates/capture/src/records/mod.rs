@@ -1,19 +1,24 @@
-//! The packet records of a pcap, pcapng or ERF stream, in file order and with their own timestamps.
+//! The packet records of a pcap, pcapng, ERF or snoop stream, in file order and with their own timestamps.
 
 mod erf;
 mod interfaces;
 mod pcap;
 mod pcapng;
+mod snoop;
 #[cfg(test)]
 mod tests;
 
 use std::io::{self, Read};
 
 pub(crate) use self::interfaces::{Drops, Interfaces, When};
-use self::pcap::Pcap;
+use self::pcap::{Dialect, Pcap};
 use self::pcapng::Section;
+use self::snoop::Snoop;
 use crate::Fault;
 use crate::input::Input;
+
+/// Twice the largest frame that Linux merges.
+const MAX_FRAME_LEN: usize = 1 << 20;
 
 /// One record. Its bytes are in the reader's buffer until the next record is read.
 #[derive(Clone, Copy, Default)]
@@ -36,7 +41,7 @@ pub(crate) struct Record {
 #[derive(Clone, Copy)]
 enum Other {
     Incomplete,
-    /// A pcap file header or a pcapng section header.
+    /// A file header or a pcapng section header.
     Header,
     /// A whole pcapng block of this length, without a packet.
     Block(usize),
@@ -50,7 +55,9 @@ enum Other {
 enum Format {
     Pcap(Pcap),
     PcapNg(Section),
+    PcapDialect(Pcap, Dialect),
     Erf,
+    Snoop(Snoop),
     /// Before the first header.
     Unknown,
 }
@@ -64,13 +71,27 @@ pub(crate) struct Records {
 }
 
 fn is_header(start: &[u8]) -> bool {
-    pcap::is_header(start) || pcapng::is_header(start)
+    pcap::is_header(start) || pcapng::is_header(start) || snoop::is_header(start)
+}
+
+/// Formats that Wireshark reads and this crate does not.
+fn foreign_format(start: &[u8]) -> Option<&'static str> {
+    match start.first_chunk()? {
+        b"GMBU" | b"RTSS" => Some("Network Monitor"),
+        b"XCP\0" | b"TRSN" => Some("Sniffer"),
+        b"\x7fver" => Some("OmniPeek"),
+        b"Obse" => Some("Observer"),
+        _ => None,
+    }
 }
 
 impl Records {
     pub fn new(reader: Box<dyn Read + Send>) -> Result<Records, Fault> {
         let mut records = Records {
-            input: Input::new(reader)?,
+            input: Input::new(reader).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => Fault::Truncated { frames: 0 },
+                _ => Fault::Io(error),
+            })?,
             format: Format::Unknown,
             frames: 0,
             interfaces: Interfaces::default(),
@@ -80,10 +101,7 @@ impl Records {
         match records.input.unread() {
             [] => Err(Fault::Empty),
             start if is_header(start) => Ok(records),
-            [0x28, 0xb5, 0x2f, 0xfd, ..] => Err(Fault::Compressed("zstd")),
-            [0xfd, b'7', b'z', b'X', ..] => Err(Fault::Compressed("xz")),
-            [0x04, 0x22, 0x4d, 0x18, ..] => Err(Fault::Compressed("lz4")),
-            [b'B', b'Z', b'h', ..] => Err(Fault::Compressed("bzip2")),
+            start if let Some(format) = foreign_format(start) => Err(Fault::OtherFormat(format)),
             _ => records.into_erf(),
         }
     }
@@ -114,7 +132,19 @@ impl Records {
     /// The next record, if it is already at the front of the buffer and reports no drops.
     #[inline(always)]
     pub fn buffered(&self) -> Option<Record> {
-        self.front().ok().filter(|record| record.dropped == 0)
+        let unread = self.input.unread();
+        let record = match &self.format {
+            Format::Pcap(pcap) => return pcap.record(unread).ok(),
+            Format::PcapNg(section) => {
+                section.record(unread).ok().filter(|record| record.link_type != erf::LINK_TYPE)?
+            }
+            // Taken apart, or the copy of it would keep the records above out of registers too.
+            _ => {
+                let record = self.front().ok()?;
+                Record { time_us: Some(record.time_us?), ..record }
+            }
+        };
+        (record.dropped == 0).then_some(record)
     }
 
     /// Moves past the record at the front, and returns its frame's bytes.
@@ -122,31 +152,34 @@ impl Records {
     pub fn take(&mut self, record: &Record) -> &[u8] {
         self.frames += 1;
         if record.dropped > 0 {
-            self.interfaces.dropped_before_record(record.interface, record.dropped);
+            self.note_drops(record.interface, record.dropped);
         }
         &self.input.take(record.len)[record.data_at..][..record.data_len]
     }
 
-    #[inline(always)]
-    fn front(&self) -> Result<Record, Other> {
-        let record = self.outer_record()?;
-        if record.link_type == erf::LINK_TYPE { self.erf_record() } else { Ok(record) }
-    }
-
-    #[inline(always)]
-    fn outer_record(&self) -> Result<Record, Other> {
-        match &self.format {
-            Format::Pcap(pcap) => pcap.record(self.input.unread()),
-            Format::PcapNg(section) => section.record(self.input.unread()),
-            Format::Erf => erf::record(self.input.unread()),
-            Format::Unknown => Err(Other::Header),
+    #[cold]
+    fn note_drops(&mut self, interface: u32, frames: u32) {
+        self.interfaces.dropped_before_record(interface, frames);
+        if let Format::Snoop(snoop) = &mut self.format {
+            snoop.dropped += frames;
         }
     }
 
-    /// Reads the outer record again: passing it here would keep every record out of registers.
     #[inline(never)]
-    fn erf_record(&self) -> Result<Record, Other> {
-        let (record, port) = erf::unwrap(self.outer_record()?, self.input.unread())?;
+    fn front(&self) -> Result<Record, Other> {
+        let unread = self.input.unread();
+        let record = match &self.format {
+            Format::Pcap(pcap) => pcap.record(unread),
+            Format::PcapNg(section) => section.record(unread),
+            Format::PcapDialect(pcap, dialect) => pcap.record_in(*dialect, unread),
+            Format::Erf => erf::record(unread),
+            Format::Snoop(snoop) => snoop.record(unread),
+            Format::Unknown => Err(Other::Header),
+        }?;
+        if record.link_type != erf::LINK_TYPE {
+            return Ok(record);
+        }
+        let (record, port) = erf::unwrap(record, unread)?;
         match self.format {
             Format::PcapNg(_) => Ok(record),
             _ => Ok(Record { interface: self.erf_ports[port].ok_or(Other::NewPort(port))?, ..record }),
@@ -182,7 +215,12 @@ impl Records {
         let unread = self.input.unread();
         let len;
         (self.format, len) = if pcap::is_header(unread) {
-            (Format::Pcap(Pcap::new(unread, &mut self.interfaces)?), pcap::FILE_HEADER_LEN)
+            match Pcap::new(unread, &mut self.interfaces)? {
+                (pcap, len, None) => (Format::Pcap(pcap), len),
+                (pcap, len, Some(dialect)) => (Format::PcapDialect(pcap, dialect), len),
+            }
+        } else if snoop::is_header(unread) {
+            (Format::Snoop(Snoop::new(unread, &mut self.interfaces)?), snoop::FILE_HEADER_LEN)
         } else {
             Section::new(unread).map(|(section, len)| (Format::PcapNg(section), len))?
         };
@@ -204,7 +242,10 @@ impl Records {
     fn fill(&mut self) -> Result<bool, Fault> {
         self.input.fill().map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => Fault::Truncated { frames: self.frames },
-            io::ErrorKind::InvalidInput => self.damaged(&error.to_string()),
+            // The decompressors' complaints. The system's own errors have other kinds.
+            io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData | io::ErrorKind::Other => {
+                self.damaged(&error.to_string())
+            }
             _ => Fault::Io(error),
         })
     }

@@ -1,11 +1,9 @@
-//! The classic pcap format.
+//! The classic pcap format, and its dialects.
 
-use super::{Interfaces, Order, Other, Record, erf};
+use super::{Interfaces, MAX_FRAME_LEN, Order, Other, Record, erf};
 
-pub(super) const FILE_HEADER_LEN: usize = 24;
+const FILE_HEADER_LEN: usize = 24;
 const RECORD_HEADER_LEN: usize = 16;
-/// Twice the largest frame that Linux merges.
-const MAX_FRAME_LEN: usize = 1 << 20;
 
 pub(super) struct Pcap {
     order: Order,
@@ -14,15 +12,38 @@ pub(super) struct Pcap {
     interface: u32,
 }
 
-/// The byte order, and whether fractions of a second are nanoseconds.
-fn magic(start: &[u8]) -> Option<(Order, bool)> {
-    match start.first_chunk()? {
-        [0xd4, 0xc3, 0xb2, 0xa1] => Some((Order::Little, false)),
-        [0x4d, 0x3c, 0xb2, 0xa1] => Some((Order::Little, true)),
-        [0xa1, 0xb2, 0xc3, 0xd4] => Some((Order::Big, false)),
-        [0xa1, 0xb2, 0x3c, 0x4d] => Some((Order::Big, true)),
-        _ => None,
-    }
+/// How the records of an old or patched libpcap differ.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Dialect {
+    header_len: usize,
+    lengths: Lengths,
+}
+
+/// Before version 2.3 the wire length came first, and files of 2.3 have it either way.
+#[derive(Clone, Copy, PartialEq)]
+enum Lengths {
+    CapturedFirst,
+    WireFirst,
+    Either,
+}
+
+const STANDARD: Dialect = Dialect { header_len: RECORD_HEADER_LEN, lengths: Lengths::CapturedFirst };
+
+mod magic {
+    pub const MICROSECONDS: u32 = 0xa1b2_c3d4;
+    pub const NANOSECONDS: u32 = 0xa1b2_3c4d;
+    /// Alexey Kuznetzov's patch, which FRITZ!Box routers still use, adds 8 bytes to each record.
+    pub const MODIFIED: u32 = 0xa1b2_cd34;
+    /// Ixia adds 4 bytes to the file header.
+    pub const IXIA_MICROSECONDS: u32 = 0x1c00_01ab;
+    pub const IXIA_NANOSECONDS: u32 = 0x1c00_01ac;
+    pub const ALL: [u32; 5] = [MICROSECONDS, NANOSECONDS, MODIFIED, IXIA_MICROSECONDS, IXIA_NANOSECONDS];
+}
+
+fn magic(start: &[u8]) -> Option<(Order, u32)> {
+    let start = start.first_chunk::<4>()?;
+    let readings = [Order::Little, Order::Big].map(|order| (order, order.u32(start, 0)));
+    readings.into_iter().find(|(_, number)| magic::ALL.contains(number))
 }
 
 pub(super) fn is_header(start: &[u8]) -> bool {
@@ -30,36 +51,55 @@ pub(super) fn is_header(start: &[u8]) -> bool {
 }
 
 impl Pcap {
-    pub fn new(unread: &[u8], interfaces: &mut Interfaces) -> Result<Pcap, Other> {
-        let header = unread.first_chunk::<FILE_HEADER_LEN>().ok_or(Other::Incomplete)?;
-        match magic(header) {
-            Some((order, nanoseconds)) if order.u16(header, 4) == 2 => {
-                // The high bits describe the frame check sequence, which IP lengths leave out anyway.
-                let link_type = order.u32(header, 20) as u16;
-                // ERF records name their own ports.
-                let interface = if link_type == erf::LINK_TYPE { 0 } else { interfaces.number(None, 0)? };
-                Ok(Pcap { order, nanoseconds, link_type, interface })
-            }
-            _ => Err(Other::Damaged("the pcap version is not 2")),
-        }
+    /// Reads a file header. Returns its length too, and a dialect unless [`Pcap::record`] gives the frames.
+    pub fn new(unread: &[u8], interfaces: &mut Interfaces) -> Result<(Pcap, usize, Option<Dialect>), Other> {
+        let (order, magic) = magic(unread).ok_or(Other::Incomplete)?;
+        let is_ixia = matches!(magic, magic::IXIA_MICROSECONDS | magic::IXIA_NANOSECONDS);
+        let header = unread.get(..FILE_HEADER_LEN + 4 * usize::from(is_ixia)).ok_or(Other::Incomplete)?;
+        let lengths = match (order.u16(header, 4), order.u16(header, 6)) {
+            (2, 0..=2) => Lengths::WireFirst,
+            (2, 3) => Lengths::Either,
+            (2, _) => Lengths::CapturedFirst,
+            _ => return Err(Other::Damaged("the pcap version is not 2")),
+        };
+        let dialect =
+            Dialect { header_len: RECORD_HEADER_LEN + 8 * usize::from(magic == magic::MODIFIED), lengths };
+        let nanoseconds = matches!(magic, magic::NANOSECONDS | magic::IXIA_NANOSECONDS);
+        // The high bits describe the frame check sequence, which IP lengths leave out anyway.
+        let link_type = order.u32(header, 20) as u16;
+        // ERF records name their own ports.
+        let is_erf = link_type == erf::LINK_TYPE;
+        let interface = if is_erf { 0 } else { interfaces.number(None, 0)? };
+        let pcap = Pcap { order, nanoseconds, link_type, interface };
+        Ok((pcap, header.len(), (is_erf || dialect != STANDARD).then_some(dialect)))
+    }
+
+    #[inline(always)]
+    pub fn record(&self, unread: &[u8]) -> Result<Record, Other> {
+        self.record_in(STANDARD, unread)
     }
 
     /// A record may exceed the snap length or its own wire length: real files have both.
     #[inline(always)]
-    pub fn record(&self, unread: &[u8]) -> Result<Record, Other> {
+    pub fn record_in(&self, dialect: Dialect, unread: &[u8]) -> Result<Record, Other> {
         let header = unread.first_chunk::<RECORD_HEADER_LEN>().ok_or(Other::Incomplete)?;
-        let data_len = self.order.u32(header, 8) as usize;
+        let (first, second) = (self.order.u32(header, 8), self.order.u32(header, 12));
+        let (data_len, wire_len) = match dialect.lengths {
+            Lengths::CapturedFirst => (first as usize, second),
+            Lengths::WireFirst => (second as usize, first),
+            Lengths::Either => (first.min(second) as usize, first.max(second)),
+        };
         // Read as a record, a pcap header has length zero and a pcapng header a huge one.
-        if !(1..=MAX_FRAME_LEN).contains(&data_len) {
+        if !(1..=MAX_FRAME_LEN).contains(&data_len) || dialect != STANDARD {
             if super::is_header(header) {
                 return Err(Other::Header);
-            } else if data_len > 0 {
+            } else if data_len > MAX_FRAME_LEN {
                 return Err(Other::Damaged("a record claims to be longer than 1 MiB"));
             } else if header == &[0; RECORD_HEADER_LEN] {
                 return Err(Other::Damaged("a record is all zeros"));
             }
         }
-        let len = RECORD_HEADER_LEN + data_len;
+        let len = dialect.header_len + data_len;
         if unread.len() < len {
             return Err(Other::Incomplete);
         }
@@ -68,10 +108,10 @@ impl Pcap {
         Ok(Record {
             time_us: Some(u64::from(self.order.u32(header, 0)) * 1_000_000 + u64::from(micros)),
             link_type: self.link_type,
-            wire_len: self.order.u32(header, 12),
+            wire_len,
             interface: self.interface,
             dropped: 0,
-            data_at: RECORD_HEADER_LEN,
+            data_at: dialect.header_len,
             data_len,
             len,
         })

@@ -125,3 +125,10 @@ fn a_tail_of_zeros_is_damage() {
         assert!(fault.starts_with("is damaged after 2 whole frames: zeros"), "{fault}");
     }
 }
+
+#[test]
+fn snoops_running_total_gives_the_drops_before_each_record() {
+    let record = |total: u32| [0, 0, 24, total, 1, 0].iter().flat_map(|word| word.to_be_bytes()).collect();
+    let read = read(&[b"snoop\0\0\0\0\0\0\x02\0\0\0\x04".into(), record(0), record(2), record(2), record(5)]);
+    assert_eq!(read.drops, [(2, before_record(0, 2)), (4, before_record(0, 3))]);
+}

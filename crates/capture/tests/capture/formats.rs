@@ -63,6 +63,72 @@ fn pcapng_with_several_sections_interfaces_and_clocks() {
 }
 
 #[test]
+fn old_and_patched_pcap() {
+    for writer in [LITTLE, BIG] {
+        let file = |magic, minor, header_extra, fraction, [first, second]: [u64; 2], record_extra| {
+            let header =
+                writer.fields(&[(magic, 4), (2, 2), (minor, 2), (0, 8), (96, 4), (1, 4), (0, header_extra)]);
+            let record =
+                writer.fields(&[(START_S, 4), (fraction, 4), (first, 4), (second, 4), (0, record_extra)]);
+            [header, [&record, &b"abc"[..]].concat().repeat(2)].concat()
+        };
+        let files = [
+            file(0xa1b2_c3d4, 2, 0, 7, [1500, 3], 0),
+            file(0xa1b2_c3d4, 3, 0, 7, [1500, 3], 0),
+            file(0xa1b2_c3d4, 3, 0, 7, [3, 1500], 0),
+            file(0xa1b2_cd34, 4, 0, 7, [3, 1500], 8),
+            file(0x1c00_01ab, 4, 4, 7, [3, 1500], 0),
+            file(0x1c00_01ac, 4, 4, 7000, [3, 1500], 0),
+        ];
+        for bytes in &files {
+            assert_eq!(whole(read_file(bytes)), vec![seen(7, 1, b"abc"); 2]);
+        }
+        assert_eq!(whole(read_pipe(&files.concat())).len(), 12);
+    }
+}
+
+#[test]
+fn erf_alone_and_inside_pcap_and_pcapng() {
+    // Half a second, as a fraction of 2^32, and then one microsecond more, rounded down.
+    let record = |kind, fraction: u64, before_frame: &[u8]| {
+        let len = 16 + before_frame.len() as u64 + 6;
+        let header = BIG.fields(&[(kind, 1), (4, 1), (len, 2), (0, 2), (1500, 2)]);
+        [&LITTLE.fields(&[(START_S << 32 | fraction, 8)]), &header, before_frame, b"abcdef"].concat()
+    };
+    let two_extensions = [&[0x80 | 17][..], &[0; 7], &[16], &[0; 7], &[0; 2]].concat();
+    let records = [
+        record(27, 0, &[]),
+        record(2, 1 << 31, &[0; 2]),
+        record(0x80 | 20, (1 << 31) + 4294, &two_extensions),
+        record(48, 0, &[]),
+        record(1, 3 << 30, &[]),
+        record(5, 3 << 30, &[0; 4]),
+        record(23, 3 << 30, &[]),
+        record(3, 3 << 30, &[]),
+    ];
+    let expected = [(500_000, 1), (500_001, 1), (750_000, 50), (750_000, 50), (750_000, 101), (750_000, 197)];
+    let in_pcap = records.iter().flat_map(|record| BIG.pcap_record(START_S, 0, record));
+    let in_pcapng = records.iter().flat_map(|record| BIG.packet(0, START_US, record));
+    for bytes in [
+        records.concat(),
+        gzip(&records.concat()),
+        [BIG.pcap_header(false, 197), in_pcap.collect()].concat(),
+        [BIG.section(), BIG.interface(197, 6, 0), in_pcapng.collect()].concat(),
+    ] {
+        assert_eq!(whole(read_file(&bytes)), expected.map(|(us, link_type)| seen(us, link_type, b"abcdef")));
+        assert!(matches!(read_pipe(&bytes[..bytes.len() - 1]).1.unwrap().fault, Fault::Truncated { .. }));
+    }
+}
+
+#[test]
+fn snoop_with_its_padding() {
+    let record =
+        [&BIG.fields(&[(1500, 4), (3, 4), (28, 4), (0, 4), (START_S, 4), (7, 4)])[..], b"abc\0"].concat();
+    let bytes = [&b"snoop\0\0\0"[..], &BIG.fields(&[(2, 4), (4, 4)]), &record, &record].concat();
+    assert_eq!(whole(read_file(&bytes.repeat(2))), vec![seen(7, 1, b"abc"); 4]);
+}
+
+#[test]
 fn gzip_members_may_end_anywhere() {
     let bytes = LITTLE.pcap(&times(20_000));
     let members: Vec<u8> = bytes.chunks(70_001).flat_map(gzip).collect();
@@ -122,7 +188,7 @@ fn errors_name_the_file_and_the_cause() {
     assert_eq!(message(b""), "pipe: is empty");
     assert_eq!(message(&gzip(b"")), "pipe: is empty");
     assert_eq!(message(b"time,source\n"), "pipe: is not a pcap or pcapng capture");
-    assert!(message(&[0x28, 0xb5, 0x2f, 0xfd, 0]).contains("compressed with zstd"));
+    assert!(message(b"GMBU\0\x02").contains("Network Monitor's format; convert it"));
     assert!(
         message(&[LITTLE.section(), LITTLE.packet(0, 0, b"")].concat())
             .contains("interface that is not described")

@@ -1,4 +1,5 @@
 mod build;
+mod compression;
 mod formats;
 #[cfg(target_os = "linux")]
 mod live;

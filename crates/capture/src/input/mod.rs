@@ -1,8 +1,10 @@
-//! A buffer over a byte stream that may be gzipped.
+//! A buffer over a byte stream that may be compressed.
 
-use std::io::{self, BufReader, Cursor, Read};
+mod compression;
 
-use flate2::bufread::MultiGzDecoder;
+use std::io::{self, Read};
+
+use self::compression::decompressed;
 
 /// Small enough to stay in the core's own cache between the read and the parse, and to have
 /// a thousand files open.
@@ -16,17 +18,8 @@ pub(crate) struct Input {
 }
 
 impl Input {
-    pub fn new(mut reader: Box<dyn Read + Send>) -> io::Result<Input> {
-        let mut magic = Vec::new();
-        reader.by_ref().take(2).read_to_end(&mut magic)?;
-        let gzipped = magic == [0x1f, 0x8b];
-        let reader = Cursor::new(magic).chain(reader);
-        let reader: Box<dyn Read + Send> = if gzipped {
-            Box::new(MultiGzDecoder::new(BufReader::with_capacity(BUFFER_BYTES / 2, reader)))
-        } else {
-            Box::new(reader)
-        };
-        Ok(Input { reader, buffer: vec![0; BUFFER_BYTES], start: 0, end: 0 })
+    pub fn new(reader: Box<dyn Read + Send>) -> io::Result<Input> {
+        Ok(Input { reader: decompressed(reader)?, buffer: vec![0; BUFFER_BYTES], start: 0, end: 0 })
     }
 
     #[inline]
