@@ -1,4 +1,5 @@
-//! The third family of seeds: one long silence of a tap, a site or all taps, on either side of `max-lag`.
+//! The third family of seeds: one long silence of a tap, a site or all taps, at one node or all, on either side
+//! of `max-lag`.
 
 use crosstap_cluster::settings::SECOND;
 use rand::rngs::StdRng;
@@ -7,8 +8,16 @@ use rand::{Rng, SeedableRng};
 
 use super::{Fault, Kind, Scenario};
 
-const SILENCES: &[Kind] =
-    &[Kind::CutSite, Kind::CutSite, Kind::CutSite, Kind::TapStall, Kind::CutTapsOff, Kind::TapNarrow];
+const SILENCES: &[Kind] = &[
+    Kind::CutSite,
+    Kind::CutSite,
+    Kind::CutSite,
+    Kind::TapStall,
+    Kind::CutTapsOff,
+    Kind::TapNarrow,
+    Kind::CutFromTaps,
+    Kind::CutFromOneTap,
+];
 
 /// What may befall the cluster meanwhile. None of it is a reason to give up on any tap.
 const BESIDES: &[Kind] = &[Kind::Kill, Kind::Pause, Kind::PowerCut, Kind::SinkOutage, Kind::SlowDisk];
