@@ -1,26 +1,8 @@
 //! The numbers that the logic runs by.
 
 use crosstap_tcp::Rules;
+pub use crosstap_timing::*;
 use serde::{Deserialize, Serialize};
-
-pub const MILLISECOND: u64 = 1_000;
-pub const SECOND: u64 = 1_000_000;
-
-/// How often taps tell nodes, and nodes tell voters, that they are alive.
-pub const HEARTBEAT_US: u64 = 250 * MILLISECOND;
-
-/// A tap that a node has not heard for this long is silent.
-pub const SILENT_US: u64 = 3 * HEARTBEAT_US;
-/// A running agent has a link to a node again within this time of the way being clear.
-pub const RECONNECT_US: u64 = 3 * SECOND;
-/// A link that closes within this time of a heartbeat was closed by the agent's end, and did not time out.
-pub const LAST_WORD_US: u64 = 3 * SECOND;
-
-/// How long after its idle timeout a record is late.
-pub const EXPORT_ALLOWANCE_US: u64 = 12 * SECOND;
-
-/// How long a proposal may stay without effect before it is made again.
-pub const RETRY_US: u64 = 500 * MILLISECOND;
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

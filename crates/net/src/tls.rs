@@ -22,12 +22,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Link, Service, outdated};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
-const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(5);
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::SYN_TIMEOUT_US);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_micros(crosstap_timing::KEEPALIVE_US);
 
 /// The kernel would queue megabytes. On a busy link a heartbeat behind them arrives seconds old.
 #[cfg(target_os = "linux")]

@@ -16,10 +16,10 @@ use crate::handle::Handle;
 use crate::replica::Replica;
 
 const MAX_FRAME_BYTES: usize = 64 << 20;
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::STATUS_TIMEOUT_US);
 
 /// Long enough to outlast an election.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+const CHANGE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::CHANGE_TIMEOUT_US);
 
 pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();

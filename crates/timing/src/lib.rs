@@ -15,8 +15,16 @@ pub const HANDSHAKE_ROUND_TRIPS: u64 = 3;
 pub const NEW_LINK_US: u64 = 1500 * MILLISECOND;
 /// A link ends when its other end has been silent for this long.
 pub const LINK_TIMEOUT_US: u64 = 5 * SECOND;
+pub const KEEPALIVE_US: u64 = SECOND;
+/// How long one SYN is waited for. Further ones are sent meanwhile.
+pub const SYN_TIMEOUT_US: u64 = SECOND;
 
-const _: () = assert!(NEW_LINK_US > (HANDSHAKE_ROUND_TRIPS + 1) * ROUND_TRIP_US, "or no first call succeeds");
+const _: () = {
+    assert!(NEW_LINK_US > (HANDSHAKE_ROUND_TRIPS + 1) * ROUND_TRIP_US, "or no first call succeeds");
+    assert!(LINK_TIMEOUT_US > NEW_LINK_US, "it also bounds the handshake");
+    assert!(LINK_TIMEOUT_US > 3 * KEEPALIVE_US + ROUND_TRIP_US, "two lost probes must not end an idle link");
+    assert!(SYN_TIMEOUT_US > ROUND_TRIP_US, "or no connection is ever made");
+};
 
 // Raft
 
@@ -55,11 +63,81 @@ pub const HEARTBEAT_US: u64 = 250 * MILLISECOND;
 pub const MIN_FAILURE_TIMEOUT_US: u64 = HEARTBEAT_US + TICK_US + 100 * MILLISECOND;
 pub const DEFAULT_FAILURE_TIMEOUT_US: u64 = 1500 * MILLISECOND;
 pub const DEFAULT_COMMIT_INTERVAL_US: u64 = 2 * SECOND;
+/// A longer break between two inputs means that the process was paused.
+pub const PAUSE_US: u64 = SECOND;
+/// How long a proposal may stay without effect before it is made again.
+pub const RETRY_US: u64 = 500 * MILLISECOND;
+/// Every node hears the same request from a tap. The leader proposes it; the others wait this long first.
+pub const LEADER_FIRST_US: u64 = SECOND;
+/// How long a disk may take with a small commit before another is tried too.
+pub const STORE_WAIT_US: u64 = SECOND;
+/// How long `status` waits for one node, and `admin` for its change.
+pub const STATUS_TIMEOUT_US: u64 = 3 * SECOND;
+pub const CHANGE_TIMEOUT_US: u64 = 15 * SECOND;
 
-const _: () = assert!(
-    DEFAULT_FAILURE_TIMEOUT_US > MIN_FAILURE_TIMEOUT_US + 2 * ROUND_TRIP_US,
-    "a report that TCP has to send again must not get a node fenced"
-);
+const _: () = {
+    assert!(
+        DEFAULT_FAILURE_TIMEOUT_US > MIN_FAILURE_TIMEOUT_US + 2 * ROUND_TRIP_US,
+        "a report that TCP has to send again must not get a node fenced"
+    );
+    assert!(PAUSE_US > 4 * TICK_US, "or a busy node takes itself for paused, and forgets what it has heard");
+    assert!(
+        PAUSE_US + HEARTBEAT_US < LINK_TIMEOUT_US,
+        "a node must notice any pause that has cost it its links"
+    );
+    assert!(RETRY_US > ROUND_TRIP_US, "or even the leader makes every proposal twice");
+    assert!(LEADER_FIRST_US > RETRY_US + ROUND_TRIP_US, "the leader gets two tries");
+    assert!(STORE_WAIT_US > 2 * ROUND_TRIP_US, "or a disk counts as slow for being far away");
+    assert!(STATUS_TIMEOUT_US > NEW_LINK_US, "`status` asks on a new link");
+    assert!(
+        CHANGE_TIMEOUT_US > NEW_LINK_US + 2 * PROPOSAL_US,
+        "a change must outlast a proposal that is lost"
+    );
+};
+
+// The leader's judgement of nodes
+
+/// How long a new cluster's leader waits for all nodes, to save moving shards afterwards.
+pub const MUSTER_US: u64 = 3 * SECOND;
+/// How long a node must be deaf to a tap, beyond the failure timeout, while most others hear it.
+pub const DEAF_US: u64 = 750 * MILLISECOND;
+/// How long a commit may take, or a node may be unaware of its shards, while others are doing fine.
+pub const STALL_US: u64 = 5 * SECOND;
+/// How long a node must be fit before shards are moved to it, and how long if it has stalled.
+pub const PROBATION_US: u64 = 3 * SECOND;
+pub const STALLED_PROBATION_US: u64 = 30 * SECOND;
+/// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
+/// node has gone down, only silence gets another one fenced, and no shards move to even the load.
+pub const RESPITE_US: u64 = 10 * SECOND;
+/// How far a node's commits may trail the rest, beyond the commit interval.
+pub const TRAIL_US: u64 = 1500 * MILLISECOND;
+/// How often a trailing node sheds shards, and how often it gets one back.
+pub const SHED_US: u64 = 2 * SECOND;
+pub const RECOVER_US: u64 = 20 * SECOND;
+
+const _: () = {
+    assert!(MUSTER_US > NEW_LINK_US + 3 * ROUND_TRIP_US, "a far node has to connect, boot and report");
+    assert!(DEAF_US > HEARTBEAT_US + ROUND_TRIP_US, "the first node to report a dead tap is not deaf");
+    assert!(
+        STALL_US > 2 * STORE_WAIT_US + NEW_LINK_US + 3 * ROUND_TRIP_US,
+        "a commit may try two more disks, connect to one, and pass through Raft"
+    );
+    assert!(
+        PROBATION_US > DEFAULT_FAILURE_TIMEOUT_US + DEAF_US,
+        "a node that is still deaf shows it in time"
+    );
+    assert!(
+        STALLED_PROBATION_US > RESPITE_US + STALL_US,
+        "a node that stalls whenever it has shards mostly has none"
+    );
+    assert!(RESPITE_US > FAILOVER_US + STALL_US, "it covers the survivors' first commit");
+    assert!(TRAIL_US > STORE_WAIT_US, "another node's slow disk must not cost this one shards");
+    assert!(SHED_US >= DEFAULT_COMMIT_INTERVAL_US, "shedding is judged by the next commit");
+    assert!(
+        RECOVER_US > SHED_US + TRAIL_US + DEFAULT_COMMIT_INTERVAL_US,
+        "each returned shard's effect shows first"
+    );
+};
 
 // Taps
 
@@ -75,8 +153,16 @@ pub const MAX_LAG_MARGIN_US: u64 = 2 * HEARTBEAT_US;
 pub const DEFAULT_MAX_LAG_US: u64 = 30 * SECOND;
 /// By how much a tap's default buffer outlasts `max-lag`.
 pub const BUFFER_MARGIN_US: u64 = 20 * SECOND;
+/// How often an agent's idle link looks for a heartbeat to send.
+pub const TRANSMIT_POLL_US: u64 = 100 * MILLISECOND;
+/// How long an agent that has stopped waits for its answers, and then stays to send its final counts.
+pub const LAST_ANSWERS_US: u64 = 15 * SECOND;
+pub const LAST_HEARTBEAT_US: u64 = 400 * MILLISECOND;
 
 const _: () = {
+    assert!(SILENT_US > 2 * (HEARTBEAT_US + TRANSMIT_POLL_US), "one late heartbeat is not silence");
+    assert!(LAST_ANSWERS_US > FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US, "a failover must fit in it");
+    assert!(LAST_HEARTBEAT_US > HEARTBEAT_US + TRANSMIT_POLL_US, "one more heartbeat must leave");
     assert!(RECONNECT_US > NEW_LINK_US + SILENT_US, "or a tap is blamed while it connects");
     assert!(LAST_WORD_US + 2 * SILENT_US < LINK_TIMEOUT_US, "or a cut link passes for a dead agent");
     assert!(

@@ -1,17 +1,10 @@
 //! Takes load off a node that falls behind the others, be it for its processor, disk or network.
 
 use crate::ledger::{Ledger, Tap};
-use crate::settings::SECOND;
+use crate::settings::{RECOVER_US, SHED_US, TRAIL_US};
 
-/// How far a node's commits may trail the rest, beyond the commit interval.
-const TRAIL_US: u64 = 3 * SECOND / 2;
-
-/// A trailing node sheds one shard in this many, this often.
+/// A trailing node sheds one shard in this many.
 const SHED_ONE_IN: usize = 8;
-const SHED_US: u64 = 2 * SECOND;
-
-/// It gets them back one at a time, this often.
-const RECOVER_US: u64 = 20 * SECOND;
 
 pub struct Handicaps {
     limit_us: u64,
@@ -73,6 +66,7 @@ impl Handicaps {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::settings::SECOND;
 
     /// As in a sink outage, when its outbox fills before the others'.
     #[test]

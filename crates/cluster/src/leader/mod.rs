@@ -12,18 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use handicap::Handicaps;
 use hearing::{Hearing, Judgement};
 use placement::Fitness;
-use watched::{Heard, STALL_US, Symptoms, Watched};
+use watched::{Heard, Symptoms, Watched};
 
 use crate::ledger::{Command, Ledger, NodeId, Standing};
-use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND, Tuning};
+use crate::settings::{HEARTBEAT_US, MUSTER_US, RESPITE_US, RETRY_US, SECOND, STALL_US, Tuning};
 use crate::wire::Report;
-
-/// How long a new cluster's leader waits for all nodes, to save moving shards afterwards.
-const MUSTER_US: u64 = 3 * SECOND;
-
-/// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
-/// node has gone down, only silence gets another one fenced, and no shards move to even the load.
-const RESPITE_US: u64 = 10 * SECOND;
 
 /// The pace at which shards move between running nodes. Their state shares the heir's link with its packets.
 const MOVE_BYTES_PER_US: u64 = 50;

@@ -1,18 +1,8 @@
 //! One node as the leader has seen it over time.
 
 use super::placement::Fitness;
-use crate::settings::SECOND;
+use crate::settings::{DEAF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US};
 use crate::wire::Report;
-
-/// How long a node must be deaf to a tap, beyond the failure timeout, while most others hear it.
-const DEAF_US: u64 = SECOND * 3 / 4;
-
-/// How long a commit may take, or a node may be unaware of its shards, while others are doing fine.
-pub const STALL_US: u64 = 5 * SECOND;
-
-/// How long a node must be fit before shards are moved to it, and how long if it has stalled.
-const PROBATION_US: u64 = 3 * SECOND;
-const STALLED_PROBATION_US: u64 = 30 * SECOND;
 
 #[derive(Default)]
 pub struct Watched {

@@ -8,10 +8,9 @@ use super::io::{Context, Output, RequestId};
 use crate::blob::Blob;
 use crate::copy_rule::CopyRule;
 use crate::ledger::{Content, NodeId, Piece, PieceId, Standing};
-use crate::settings::{HEARTBEAT_US, SECOND};
+use crate::settings::{HEARTBEAT_US, SECOND, STORE_WAIT_US};
 
-/// How long a disk may take before another is tried too, and what each byte of the commit adds to that.
-const STORE_WAIT_US: u64 = SECOND;
+/// What each byte of a commit adds to the time that a disk may take before another is tried too.
 const STORE_BYTES_PER_US: u64 = 50;
 
 /// How long a disk that was slow or failed is the last choice.
