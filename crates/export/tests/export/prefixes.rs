@@ -21,6 +21,29 @@ fn a_list_may_be_typed_or_saved_from_a_spreadsheet() {
 }
 
 #[test]
+fn netmasks_and_ranges_are_understood() {
+    for line in [
+        "10.0.0.0 255.0.0.0 my home",
+        "10.0.0.0/255.0.0.0 my home",
+        "\"10.0.0.0\",\"255.0.0.0\",\"my home\"",
+        "10.0.0.0 0.255.255.255 my home",
+        "10.0.0.0 /8 my home",
+        "10.0.0.0 / 8 my home",
+        "10.0.0.0 - 10.255.255.255 my home",
+        "10.0.0.0-10.255.255.255;my home",
+        "10.0.0.0 \u{2013} 10.255.255.255 my home",
+    ] {
+        let groups = PrefixGroups::parse(&format!("Network,Mask,Name\n{line}")).unwrap();
+        let found = ["9.255.255.255", "10.0.0.0", "10.255.255.255", "11.0.0.0"].map(|a| group(&groups, a));
+        assert_eq!(found, [None, Some("my home"), Some("my home"), None], "{line}");
+    }
+    let groups =
+        PrefixGroups::parse("::5 - ::9 inner\n::3-::a outer\n::8/127 pair\n::b/128 2 floor").unwrap();
+    let found = ["::2", "::4", "::5", "::9", "::a", "::b"].map(|a| group(&groups, a));
+    assert_eq!(found, [None, Some("outer"), Some("inner"), Some("pair"), Some("outer"), Some("2 floor")]);
+}
+
+#[test]
 fn a_doubtful_line_is_refused_by_number() {
     for (line, cause) in [
         ("10.0.0.1/8 a", "did you mean 10.0.0.0/8"),
@@ -29,6 +52,24 @@ fn a_doubtful_line_is_refused_by_number() {
         ("10.0.0.0/8", "a group's name"),
         ("10.0.0.0/8,a,b", "one name"),
         ("192.0.2.0/24 other", "line 1 already puts"),
+        ("192.0.2.0 255.255.255.0 other", "line 1 already puts"),
+        ("10.0.0.1 255.0.0.0 a", "did you mean 10.0.0.0/8"),
+        ("10.0.0.0 255.0.0.0", "a group's name"),
+        ("10.0.0.0 255.0.255.0 a", "not a netmask"),
+        ("10.0.0.0,10.0.0.9,a", "not a netmask"),
+        ("10.0.0.9 - 10.0.0.1 a", "to a higher one"),
+        ("10.0.0.9 - ffff:: a", "of its family"),
+        ("10.0.0.1-20 a", "not an address"),
+        ("10.0.0.* a", "not an address"),
+        ("192.0.1.0 - 192.0.2.9 a", "partly overlaps line 1"),
+        ("10.0.0.0 8 a", "where the name begins"),
+        ("10.0.0.1 - 20 a", "where the name begins"),
+        ("10.0.0.0 mask 255.0.0.0 a", "where the name begins"),
+        ("10.0.0.0 0xff000000 a", "where the name begins"),
+        ("10.0.0.0 255.000.000.000 a", "where the name begins"),
+        ("10.0.0.0 to 10.0.0.9 a", "where the name begins"),
+        ("10.0.0.0/8 172.16.0.0/12 a", "where the name begins"),
+        ("10.0.0.0/8 - 11.0.0.0/8 a", "where the name begins"),
     ] {
         let error = PrefixGroups::parse(&format!("192.0.2.0/24 first\n{line}")).unwrap_err().to_string();
         assert!(error.starts_with("line 2: ") && error.contains(cause), "{error}");

@@ -1,0 +1,126 @@
+//! The operator's named groups of address prefixes.
+
+mod line;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use self::line::Block;
+pub use self::line::parse_prefix;
+
+/// Every group is a row in every summary file, so their number is limited.
+const MAX_GROUPS: usize = 10_000;
+
+/// Maps an address to the group of the smallest prefix or range that holds it.
+#[derive(Clone, Debug, Default)]
+pub struct PrefixGroups {
+    names: Vec<String>,
+    v4: Ranges,
+    v6: Ranges,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("line {line}: {problem}")]
+pub struct PrefixError {
+    pub line: usize,
+    problem: String,
+}
+
+struct Entry {
+    block: Block,
+    group: u16,
+    line: usize,
+}
+
+impl PrefixGroups {
+    /// Reads lines of `PREFIX NAME`, as `docs/reports.md` describes them.
+    pub fn parse(text: &str) -> Result<PrefixGroups, PrefixError> {
+        let mut groups = BTreeMap::<String, u16>::new();
+        // Ascending, and outermost first.
+        let mut blocks = BTreeMap::<(IpAddr, Reverse<IpAddr>), Entry>::new();
+        let mut names = Vec::new();
+        let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+        for (content, line) in lines.zip(1..) {
+            let fail = |problem| PrefixError { line, problem };
+            let Some(content) = line::content(content) else { continue };
+            if blocks.is_empty() && line::is_heading(content) {
+                continue;
+            }
+            let (block, name) = line::parse(content).map_err(fail)?;
+            let group = *groups.entry(name.to_owned()).or_insert_with(|| {
+                names.push(name.to_owned());
+                names.len() as u16 - 1
+            });
+            if names.len() > MAX_GROUPS {
+                return Err(fail(format!("there are more than {MAX_GROUPS} groups")));
+            }
+            let earlier =
+                blocks.entry((block.first, Reverse(block.last))).or_insert(Entry { block, group, line });
+            if earlier.group != group {
+                let name = &names[usize::from(earlier.group)];
+                return Err(fail(format!("line {} already puts {block} in group {name:?}", earlier.line)));
+            }
+        }
+        let family =
+            |v4: bool| Ranges::new(blocks.values().filter(|entry| entry.block.first.is_ipv4() == v4));
+        Ok(PrefixGroups { v4: family(true)?, v6: family(false)?, names })
+    }
+
+    /// The groups' names, by index.
+    pub fn names(&self) -> &[String] {
+        &self.names
+    }
+
+    /// The index of the group that `address` belongs to.
+    pub fn group_of(&self, address: IpAddr) -> Option<u16> {
+        let ranges = if address.is_ipv4() { &self.v4 } else { &self.v6 };
+        let address = number(address);
+        let after = ranges.starts.partition_point(|&start| start <= address);
+        ranges.groups[after.checked_sub(1)?]
+    }
+}
+
+fn number(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
+    }
+}
+
+/// Nested blocks flattened into ranges. Where starts are equal, the last one holds.
+#[derive(Clone, Debug, Default)]
+struct Ranges {
+    starts: Vec<u128>,
+    groups: Vec<Option<u16>>,
+}
+
+impl Ranges {
+    /// `entries` are ascending and outermost first.
+    fn new<'a>(entries: impl Iterator<Item = &'a Entry>) -> Result<Ranges, PrefixError> {
+        let mut ranges = Ranges::default();
+        let mut enclosing = Vec::new();
+        for entry in entries {
+            let first = number(entry.block.first);
+            ranges.close_before(first, &mut enclosing);
+            if let Some(&outer) = enclosing.last().filter(|outer| outer.block.last < entry.block.last) {
+                let [earlier, later] = if outer.line < entry.line { [outer, entry] } else { [entry, outer] };
+                let problem =
+                    format!("{} partly overlaps line {}; one must hold the other", later.block, earlier.line);
+                return Err(PrefixError { line: later.line, problem });
+            }
+            ranges.starts.push(first);
+            ranges.groups.push(Some(entry.group));
+            enclosing.push(entry);
+        }
+        ranges.close_before(u128::MAX, &mut enclosing);
+        Ok(ranges)
+    }
+
+    fn close_before(&mut self, address: u128, enclosing: &mut Vec<&Entry>) {
+        while let Some(closed) = enclosing.pop_if(|entry| number(entry.block.last) < address) {
+            self.starts.push(number(closed.block.last) + 1);
+            self.groups.push(enclosing.last().map(|entry| entry.group));
+        }
+    }
+}
