@@ -187,6 +187,22 @@ tests:
           - exp_labels: {job: crosstap, severity: critical}
             exp_annotations: {summary: "Taps are live, but some shard has committed nothing for a minute."}
 
+  - name: one node loses the sink for good, and another for a moment
+    interval: 15s
+    input_series:
+      - series: 'crosstap_node_sink_up{job="crosstap", instance="a"}'
+        values: 1x3 0x16
+      - series: 'crosstap_node_sink_up{job="crosstap", instance="b"}'
+        values: 1x6 0 0 1x11
+    alert_rule_test:
+      - alertname: CrosstapSinkUnavailable
+        eval_time: 90s
+      - alertname: CrosstapSinkUnavailable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: crosstap, instance: a, severity: critical}
+            exp_annotations: {summary: "a cannot write to the sink, so records wait in the outbox. Its log says why."}
+
   - name: a shard stops in a cluster without live taps
     interval: 15s
     input_series:

@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: Some acknowledged data is on one disk only.
 
+      - alert: CrosstapSinkUnavailable
+        expr: crosstap_node_sink_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to the sink, so records wait in the outbox. Its log says why."
+
       - alert: CrosstapSinkBehind
         # In good health each node has about two files in the outbox, and only for a moment.
         expr: >

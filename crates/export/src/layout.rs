@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use chrono::{DateTime, NaiveDateTime, Utc};
+use siphasher::sip::SipHasher;
 
 use crate::{Sink, SinkError};
 
@@ -18,6 +19,11 @@ pub const SUMMARIES: &str = "summaries";
 pub const NODES: &str = "nodes";
 /// A file that is there while `analyze` writes to the sink, and stays if the run is cut short.
 pub const UNFINISHED: &str = "analyze-unfinished";
+
+/// The name of the empty file that shows a directory to be the sink of the cluster with this secret.
+pub fn marker_name(secret: &[u8; 16]) -> String {
+    format!(".crosstap-{:016x}", SipHasher::new_with_key(secret).hash(b"the sink's marker"))
+}
 
 pub const MINUTE_US: u64 = 60_000_000;
 /// The last minute of the year 9999. Later times are filed under it.

@@ -36,8 +36,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 enum Request {
     Store,
     Fetch(PieceId),
-    /// Whether the sink holds this mark of the asking node.
-    FindMark(u64),
+    /// Whether the sink can be read, and holds or lacks this mark of the asking node.
+    CheckMark {
+        mark: u64,
+        present: bool,
+    },
 }
 
 pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Result<()> {
@@ -57,9 +60,9 @@ pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Re
                     })
                 }
                 Request::Fetch(piece) => tokio::spawn(async move { Some(vec![disk.read(piece).await?]) }),
-                Request::FindMark(mark) => {
-                    tokio::spawn(async move { sink::may_have_mark(&sink, &peer, mark).await.then(Vec::new) })
-                }
+                Request::CheckMark { mark, present } => tokio::spawn(async move {
+                    (sink::has_mark(&sink, &peer, mark).await == Some(present)).then(Vec::new)
+                }),
             };
             started.send(reply).await?;
         }
@@ -121,10 +124,15 @@ impl Peers {
         async { bundle::unpack(reply.await.ok()?).ok()?.pop() }
     }
 
-    /// `None` if the peer does not answer.
-    pub fn find_mark(&mut self, node: &NodeSpec, mark: u64) -> impl Future<Output = Option<bool>> + use<> {
-        let reply = self.call(node, Request::FindMark(mark), None, allowance(2, 0));
-        async { reply.await.ok().map(|frame| !frame.is_empty()) }
+    /// False also if the peer does not answer, or cannot read its sink.
+    pub fn check_mark(
+        &mut self,
+        node: &NodeSpec,
+        mark: u64,
+        present: bool,
+    ) -> impl Future<Output = bool> + use<> {
+        let reply = self.call(node, Request::CheckMark { mark, present }, None, allowance(2, 0));
+        async { reply.await.is_ok_and(|frame| !frame.is_empty()) }
     }
 
     fn call(

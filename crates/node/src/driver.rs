@@ -3,8 +3,6 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,6 +21,7 @@ use crate::handle::Event;
 use crate::listener::Services;
 use crate::replica::Replica;
 use crate::reports::Reporter;
+use crate::sink::NodeSink;
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -34,9 +33,9 @@ pub struct Driver {
     pub services: Services,
     pub workers: Vec<std::sync::mpsc::Sender<Job>>,
     pub peers: Peers,
+    pub sink: NodeSink,
     pub reporter: Reporter,
     pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
-    pub sink_is_down: Arc<AtomicBool>,
 }
 
 /// Waits until the ledger is no older than this process, and returns what the store said meanwhile.
@@ -132,7 +131,12 @@ impl Driver {
                 }
                 Output::Store { request, node, blobs } => self.store(request, node, blobs),
                 Output::Fetch { request, node, piece, len } => self.fetch(request, node, piece, len),
-                Output::Publish { request, path, bytes } => self.publish(request, path, bytes),
+                Output::Publish { request, path, bytes, allowance_us } => {
+                    let (sink, allowance) = (self.sink.clone(), Duration::from_micros(allowance_us));
+                    self.answer(async move {
+                        Input::Published { request, durable: sink.publish(&path, bytes, allowance).await }
+                    });
+                }
                 Output::Scrub { bundles } => {
                     let scrubbed = self.services.disk.scrub(move |bundle| bundles.contains(&bundle));
                     self.answer(scrubbed.map(|()| Input::Scrubbed));
@@ -167,21 +171,6 @@ impl Driver {
             self.peers.fetch(&self.node.ledger().member(node).spec, piece, len).boxed()
         };
         self.answer(blob.map(move |blob| Input::Fetched { request, blob }));
-    }
-
-    fn publish(&self, request: RequestId, path: String, bytes: Bytes) {
-        let (sink, is_down) = (self.services.sink.clone(), self.sink_is_down.clone());
-        self.answer(async move {
-            let (began, len) = (Instant::now(), bytes.len());
-            let result = sink.put(&path, bytes).await;
-            tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
-            match (&result, is_down.swap(result.is_err(), Ordering::Relaxed)) {
-                (Err(error), false) => tracing::warn!("records wait in the outbox: {error}"),
-                (Ok(()), true) => tracing::info!("the sink takes records again"),
-                _ => {}
-            }
-            Input::Published { request, durable: result.is_ok() }
-        });
     }
 
     fn keep(&self, name: String, bytes: Bytes) {

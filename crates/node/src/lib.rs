@@ -8,12 +8,14 @@ mod disk;
 mod driver;
 mod handle;
 mod listener;
+mod marker;
 mod metrics;
 mod replica;
 mod reports;
 mod setup;
 mod sink;
 mod store;
+mod upkeep;
 mod workers;
 
 use std::num::NonZeroUsize;
@@ -30,7 +32,7 @@ use crosstap_cluster::owner::Worker;
 use crosstap_cluster::settings::Tuning;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Machine};
-use crosstap_export::{PrefixGroups, Sink};
+use crosstap_export::PrefixGroups;
 use crosstap_net::{Identity, Tls};
 use disk::Disk;
 use driver::Driver;
@@ -39,6 +41,7 @@ use listener::Services;
 use replica::Replica;
 use reports::Reporter;
 pub use setup::node_spec;
+use sink::NodeSink;
 use store::Store;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -66,7 +69,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let _lock = setup::lock_data_dir(data_dir).with_context(in_data_dir)?;
     let tuning = setup::tuning(&options)?;
     crosstap_memory::limit_spare_memory(tuning.memory_bytes).context("cannot watch the memory in use")?;
-    let sink = Sink::open(&config.sink)?;
+    let sink = NodeSink::open(&config.sink, name, credentials.hash_key(), data_dir)?;
     let address = options.listen.as_ref().unwrap_or(&entry.address);
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
 
@@ -87,14 +90,14 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         force_vote: options.force_vote,
     })
     .await?;
-    let services = Services { tls, node, consensus: consensus.clone(), disk, sink };
+    let services = Services { tls, node, consensus: consensus.clone(), disk, sink: sink.files().clone() };
     if let Some(address) = &entry.metrics {
-        metrics::start(address, services.node.clone(), consensus.standing()).await?;
+        metrics::start(address, services.node.clone(), consensus.standing(), sink.clone()).await?;
     }
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);
 
-    let serve = join_and_serve(&options, &genesis, tuning, credentials.hash_key(), services, events);
+    let serve = join_and_serve(&options, &genesis, tuning, credentials.hash_key(), services, sink, events);
     let result = tokio::select! {
         result = serve => result,
         error = consensus.failed() => Err(error.into()),
@@ -111,24 +114,24 @@ async fn join_and_serve(
     tuning: Tuning,
     hash_key: [u8; 16],
     services: Services,
+    sink: NodeSink,
     mut events: mpsc::UnboundedReceiver<Event>,
 ) -> anyhow::Result<()> {
     let (name, tls) = (&options.name, services.tls.clone());
     let mut peers = Peers::new(tls.clone());
-    let others = genesis.nodes().map(|(_, member)| member.spec.clone()).filter(|spec| spec.name != *name);
-    sink::check_shared(&services.sink, name, &others.collect::<Vec<_>>(), &mut peers).await?;
-
     let held = driver::await_log(&services.consensus, &mut events).await;
     let ledger = services.consensus.state().borrow().0.current();
     setup::check_layout(genesis.layout, ledger.layout)?;
     let me =
         ledger.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
+    sink.join(&ledger, &mut peers).await?;
 
     let workers = (0..tuning.workers).map(|index| {
         let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
         workers::spawn(index, Worker::new(ledger.layout, hash_key, budget_bytes), services.node.clone())
     });
-    tokio::spawn(sink::keep_up(services.sink.clone(), services.node.clone()));
+    tokio::spawn(sink.clone().watch());
+    tokio::spawn(upkeep::keep_up(sink.files().clone(), services.node.clone()));
     let driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,
@@ -137,9 +140,9 @@ async fn join_and_serve(
         started: Instant::now(),
         services,
         peers,
+        sink,
         reporter: Reporter::new(tls),
         taps: Default::default(),
-        sink_is_down: Default::default(),
     };
     driver.run(held, events).await;
     tracing::info!("node {name} is retired");

@@ -25,17 +25,23 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::handle::Handle;
+use crate::sink::NodeSink;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Well within Prometheus's default of 10 s, so that a stuck node still says that it is.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves for as long as the runtime lives.
-pub async fn start(address: &str, node: Handle, standing: watch::Receiver<Standing>) -> anyhow::Result<()> {
+pub async fn start(
+    address: &str,
+    node: Handle,
+    standing: watch::Receiver<Standing>,
+    sink: NodeSink,
+) -> anyhow::Result<()> {
     let listener =
         TcpListener::bind(address).await.with_context(|| format!("metrics: cannot listen on {address}"))?;
     let router = Router::new().route("/metrics", get(metrics)).route("/health", get(health));
-    tokio::spawn(axum::serve(listener, router.with_state(Source { node, standing })).into_future());
+    tokio::spawn(axum::serve(listener, router.with_state(Source { node, standing, sink })).into_future());
     Ok(())
 }
 
@@ -43,6 +49,7 @@ pub async fn start(address: &str, node: Handle, standing: watch::Receiver<Standi
 struct Source {
     node: Handle,
     standing: watch::Receiver<Standing>,
+    sink: NodeSink,
 }
 
 impl Source {
@@ -88,6 +95,7 @@ async fn metrics(State(source): State<Source>) -> impl IntoResponse {
     let leads = status.as_ref().filter(|status| status.is_leaders_view());
     page.gauge("node_leader", "Whether this node leads", leads.is_some().into());
     if let Some(status) = &status {
+        page.gauge("node_sink_up", "Whether this node can write to the sink", source.sink.is_up().into());
         page.add_node(status);
     }
     if let Some(status) = leads {

@@ -1,131 +1,166 @@
-//! What a node does with the sink besides publishing records.
+//! A node's use of the sink: publishing, and knowing whether the sink is there and is everyone's.
 
-use std::time::Duration;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use crosstap_cluster::ledger::NodeSpec;
-use crosstap_cluster::status::{Status, TapState};
-use crosstap_export::{Sink, SinkError, TapHealth, health_file, layout, roll_up};
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use crosstap_cluster::ledger::Ledger;
+use crosstap_export::{Sink, layout};
 use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::timeout;
 
 use crate::copies::Peers;
-use crate::handle::Handle;
+use crate::marker::{Marker, mark_path};
 
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a starting node or a peer's question waits for the sink. An outage must hold up neither.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How long the start waits for an S3 sink. An outage must not keep nodes from restarting.
-const S3_PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-fn mark_path(node: &str) -> String {
-    format!("{}/{node}.mark", layout::NODES)
+/// A sink that takes a probe may still refuse records, so it counts as down for this long after it did.
+const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct NodeSink(Arc<Shared>);
+
+struct Shared {
+    sink: Sink,
+    marker: Marker,
+    node: String,
+    /// Drawn at each start, and left in the sink for the other nodes to find.
+    mark: u64,
+    health: Mutex<Health>,
 }
 
-/// Proves that the sink can be written, and that the nodes that are running see the same one.
-pub async fn check_shared(
-    sink: &Sink,
-    name: &str,
-    others: &[NodeSpec],
-    peers: &mut Peers,
-) -> anyhow::Result<()> {
-    let mark: u64 = rand::random();
-    let path = mark_path(name);
-    let put = sink.put(&path, mark.to_string().into());
-    if sink.address().starts_with("s3://") {
-        let outcome = tokio::time::timeout(S3_PATIENCE, put).await.context("no answer");
-        if let Err(error) = outcome.and_then(|put| Ok(put?)) {
-            tracing::warn!(
-                "cannot write to the sink {} yet, so records will wait: {error:#}",
-                sink.address()
-            );
+#[derive(Default)]
+struct Health {
+    is_down: bool,
+    failed_to_publish: Option<Instant>,
+}
+
+impl NodeSink {
+    /// Touches nothing, since the sink may be away.
+    pub fn open(address: &str, node: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<NodeSink> {
+        let marker = Marker::new(address, hash_key, data_dir)?;
+        let sink = Sink::open_marked(address, Some(marker.name.clone()))?;
+        let (node, mark) = (node.to_owned(), rand::random());
+        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, health: Mutex::default() })))
+    }
+
+    /// Its requests fail while the sink is away.
+    pub fn files(&self) -> &Sink {
+        &self.0.sink
+    }
+
+    pub fn is_up(&self) -> bool {
+        !self.0.health.lock().unwrap().is_down
+    }
+
+    /// Returns whether the sink has the file durably.
+    pub async fn publish(&self, path: &str, bytes: Bytes, allowance: Duration) -> bool {
+        let (began, len) = (Instant::now(), bytes.len());
+        let outcome = self.files().try_put(path, bytes, allowance).await;
+        tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
+        self.0.health.lock().unwrap().failed_to_publish = outcome.is_err().then(Instant::now);
+        self.note(outcome.map_err(anyhow::Error::from))
+    }
+
+    /// Marks a new cluster's sink, and fails if running nodes see another sink than this one.
+    /// It must come before the node boots, so that a cluster in which any node has booted has its marker.
+    pub async fn join(&self, ledger: &Ledger, peers: &mut Peers) -> anyhow::Result<()> {
+        let Shared { sink, marker, node, mark, .. } = &*self.0;
+        if sink.is_directory() && !marker.was_seen() && ledger.members.iter().all(|member| member.epoch == 0)
+        {
+            marker.create().await?;
+        }
+        let written = timeout(ANSWER_TIMEOUT, self.write_mark()).await;
+        let written =
+            written.with_context(|| format!("the sink {} does not answer", sink.address())).flatten();
+        let cause = written.as_ref().err().map(|error| format!(" ({error:#})")).unwrap_or_default();
+        // A directory that this node has never used is more likely the wrong one than away.
+        let is_unproven = sink.is_directory() && !marker.was_seen();
+        if !self.note(written) && !is_unproven {
             return Ok(());
         }
-    } else {
-        put.await?;
-    }
-    let answers = others.iter().map(|node| {
-        let answer = peers.find_mark(node, mark);
-        async move { Some((answer.await?, node)) }
-    });
-    // One peer that sees the mark settles it, so a peer that hangs does not hold up the start.
-    let mut answers: FuturesUnordered<_> = answers.collect();
-    let mut strangers = Vec::new();
-    while let Some(answer) = answers.next().await {
-        match answer {
-            Some((true, _)) => return Ok(()),
-            Some((false, node)) => strangers.push(node.name.as_str()),
-            None => {}
+        let others = ledger.nodes().map(|(_, member)| &member.spec).filter(|other| other.name != *node);
+        let answers = others.map(|other| {
+            let [found, lacking] = [true, false].map(|present| peers.check_mark(other, *mark, present));
+            async move { (found.await, lacking.await, other.name.as_str()) }
+        });
+        // One peer that sees the mark settles it, so a peer that hangs does not hold up the start.
+        let mut answers: FuturesUnordered<_> = answers.collect();
+        let mut strangers = Vec::new();
+        while let Some((found, lacking, name)) = answers.next().await {
+            if found {
+                return Ok(());
+            }
+            strangers.extend(lacking.then_some(name));
         }
-    }
-    ensure!(
-        strangers.is_empty(),
-        "the sink {} is not the one that {} can see; all nodes must share one directory or bucket",
-        sink.address(),
-        strangers.join(", ")
-    );
-    Ok(())
-}
-
-/// False only if the sink can be read and lacks the mark.
-pub async fn may_have_mark(sink: &Sink, node: &str, mark: u64) -> bool {
-    sink.get(&mark_path(node))
-        .await
-        .map_or_else(|error| !error.is_not_found(), |bytes| bytes == mark.to_string())
-}
-
-/// While this node leads, records the taps' health for `report taps` and rolls up the summaries.
-pub async fn keep_up(sink: Sink, node: Handle) {
-    let mut recorded = None;
-    let (mut recording, mut rolling_up) =
-        (Chore::new("record the taps' health"), Chore::new("roll up summaries"));
-    loop {
-        tokio::time::sleep(UPKEEP_INTERVAL).await;
-        let Some(status) = node.status().await.filter(Status::is_leaders_view) else {
-            continue;
-        };
-        if status.committed_us > 0 && recorded != Some(status.committed_us) {
-            let file = health_file(
-                &format!("{}-{}", status.node, status.committed_us),
-                status.committed_us - 1,
-                &health(&status),
+        if !strangers.is_empty() {
+            bail!(
+                "the sink {} is not the one that {} can see{cause}; all nodes must share one directory or bucket",
+                sink.address(),
+                strangers.join(", ")
             );
-            recorded = recording.note(sink.put(&file.path, file.bytes).await).map(|()| status.committed_us);
         }
-        rolling_up.note(roll_up(&sink).await);
-    }
-}
-
-/// Work that is repeated. The log says when it starts to fail and when it works again.
-struct Chore {
-    what: &'static str,
-    failing: bool,
-}
-
-impl Chore {
-    fn new(what: &'static str) -> Chore {
-        Chore { what, failing: false }
+        Ok(())
     }
 
-    fn note<T>(&mut self, outcome: Result<T, SinkError>) -> Option<T> {
-        match (&outcome, std::mem::replace(&mut self.failing, outcome.is_err())) {
-            (Err(error), false) => tracing::warn!("cannot {}, and will keep trying: {error}", self.what),
-            (Ok(_), true) => tracing::info!("can {} again", self.what),
+    /// Notices a directory that goes away, and any sink that comes back, also while there is nothing to publish.
+    pub async fn watch(self) {
+        let (sink, health) = (self.files(), &self.0.health);
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let failed_to_publish = health.lock().unwrap().failed_to_publish;
+            if self.is_up() {
+                if sink.is_directory()
+                    && let Err(error) = sink.entries(layout::NODES).await
+                {
+                    self.note(Err(error.into()));
+                }
+            } else if failed_to_publish.is_none_or(|at| at.elapsed() > DOWN_AFTER_FAILURE) {
+                self.note(self.write_mark().await);
+            } else if let Err(error) = self.look_for_marker().await {
+                self.note(Err(error));
+            }
+        }
+    }
+
+    async fn look_for_marker(&self) -> anyhow::Result<()> {
+        let Shared { sink, marker, node, .. } = &*self.0;
+        if sink.is_directory() && !marker.was_seen() { marker.look(node).await } else { Ok(()) }
+    }
+
+    async fn write_mark(&self) -> anyhow::Result<()> {
+        self.look_for_marker().await?;
+        Ok(self
+            .files()
+            .try_put(&mark_path(&self.0.node), mark_text(self.0.mark).into(), Duration::ZERO)
+            .await?)
+    }
+
+    /// Logs a change between failure and success, and returns whether this was a success.
+    fn note(&self, outcome: anyhow::Result<()>) -> bool {
+        let was_down = std::mem::replace(&mut self.0.health.lock().unwrap().is_down, outcome.is_err());
+        match (&outcome, was_down) {
+            (Err(error), false) => tracing::warn!("records wait in the outbox: {error:#}"),
+            (Ok(()), true) => tracing::info!("the sink takes records again"),
             _ => {}
         }
-        outcome.ok()
+        outcome.is_ok()
     }
 }
 
-fn health(status: &Status) -> Vec<TapHealth> {
-    let taps = status.taps.iter().filter(|tap| tap.state != TapState::Retired).map(|tap| {
-        let books = tap.books.as_ref();
-        TapHealth {
-            tap: tap.name.clone(),
-            site: tap.site.clone(),
-            lag_us: tap.lag_us,
-            gap_us: tap.gap_us,
-            refused: books.map(|books| books.refused),
-            dropped: books.map(|books| books.dropped + books.capture_drops),
-        }
-    });
-    taps.collect()
+/// Whether the sink holds this mark of another node, or `None` if it cannot be read.
+pub async fn has_mark(sink: &Sink, node: &str, mark: u64) -> Option<bool> {
+    match timeout(ANSWER_TIMEOUT, sink.get(&mark_path(node))).await.ok()? {
+        Ok(bytes) => Some(bytes == mark_text(mark)),
+        Err(error) => error.is_not_found().then_some(false),
+    }
+}
+
+fn mark_text(mark: u64) -> String {
+    format!("start {mark}")
 }

@@ -11,6 +11,7 @@ use crosstap_cluster::settings::{MILLISECOND, SECOND};
 use rand::Rng;
 
 use crate::network::Party;
+use crate::sink::Upload;
 use crate::workload::HASH_KEY;
 use crate::world::{Event, World};
 
@@ -197,9 +198,8 @@ impl World<'_> {
                 let call = call(request, to);
                 self.schedule(self.network.delay_us(me, Party::Node(call.to.node)), Event::Read(call, piece));
             }
-            Output::Publish { request, path, bytes } => {
-                let delay_us = self.rng.random_range(0..200 * MILLISECOND);
-                self.schedule(delay_us, Event::Upload { from, request, path, bytes });
+            Output::Publish { request, path, bytes, allowance_us } => {
+                self.start_upload(Upload { from, request, path, bytes }, allowance_us)
             }
             Output::Scrub { bundles } => {
                 let disk = &self.hosts[node].disk;

@@ -4,6 +4,8 @@
 //! production code. Sockets, disks and Raft are models. A seed decides everything, so it replays a failure.
 
 mod agent;
+#[cfg(test)]
+mod backlog;
 mod check;
 mod copies;
 mod faults;
@@ -14,6 +16,7 @@ mod raft;
 mod reference;
 mod scenario;
 mod silence;
+mod sink;
 #[cfg(test)]
 mod waiting;
 mod workload;

@@ -6,19 +6,20 @@ use std::fmt;
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
 use crosstap_cluster::ledger::{Admin, Command, Ledger, NodeSpec, PieceId};
-use crosstap_cluster::node::{Input, LinkId, RequestId};
+use crosstap_cluster::node::LinkId;
 use crosstap_cluster::settings::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::Violation;
 use crate::agent::Agent;
-use crate::host::{Call, Host, ProcessId};
+use crate::host::{Call, Host};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;
 use crate::reference::Declarations;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::sink::{SinkLink, Upload};
 use crate::workload::Workload;
 
 const QUANTUM_US: u64 = 10 * MILLISECOND;
@@ -58,6 +59,7 @@ pub struct World<'a> {
     /// Each file, with the time at which it first arrived.
     pub sink: BTreeMap<String, (Bytes, u64)>,
     pub sink_down_until_us: u64,
+    pub sink_link: SinkLink,
     pub figures: Figures,
 }
 
@@ -84,7 +86,7 @@ pub enum Event {
     Append(Command),
     Sync(Call, Vec<Blob>),
     Read(Call, PieceId),
-    Upload { from: ProcessId, request: RequestId, path: String, bytes: Bytes },
+    Upload(Upload),
 }
 
 impl<'a> World<'a> {
@@ -113,6 +115,7 @@ impl<'a> World<'a> {
             orders: Vec::new(),
             sink: BTreeMap::new(),
             sink_down_until_us: 0,
+            sink_link: SinkLink::default(),
             figures: Figures::default(),
         };
         let declared = (0..scenario.taps).filter(|&tap| !scenario.befalls(tap, Kind::TapAdded));
@@ -153,11 +156,15 @@ impl<'a> World<'a> {
 
     /// Runs until every agent has exited and the cluster has exported everything.
     pub fn run(&mut self) -> Result<(), Violation> {
+        self.run_until(u64::MAX)
+    }
+
+    pub fn run_until(&mut self, until_us: u64) -> Result<(), Violation> {
         let mut owned_us = None;
         // Recorded traffic stands still until a dead tap is retired.
         let waits = (0..self.scenario.taps).any(|tap| self.scenario.kills_for_good(tap));
         let give_up_us = GIVE_UP_US + if waits { RETIRE_THE_DEAD_US } else { 0 };
-        while !self.is_finished() {
+        while !self.is_finished() && self.now_us < until_us {
             if self.now_us > give_up_us {
                 let ledger = &self.raft.ledger;
                 self.trace(format_args!("{ledger:#?}"));
@@ -169,6 +176,7 @@ impl<'a> World<'a> {
                 let event = entry.remove();
                 self.happen(event)?;
             }
+            self.step_sink_link(QUANTUM_US);
             self.step_operator();
             (0..self.agents.len()).for_each(|agent| self.step_agent(agent));
             (0..self.hosts.len()).for_each(|node| self.step_host(node));
@@ -202,19 +210,7 @@ impl<'a> World<'a> {
             Event::Append(command) => self.append(&command),
             Event::Sync(call, blobs) => self.sync(call, blobs),
             Event::Read(call, piece) => self.read(call, piece),
-            Event::Upload { from, request, path, bytes } => {
-                let cut_off = (0..self.scenario.voters()).all(|other| {
-                    other == from.node || !self.network.connects(Party::Node(from.node), Party::Node(other))
-                });
-                let arrives = self.now_us >= self.sink_down_until_us && !(cut_off && self.scenario.nodes > 1);
-                if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes
-                {
-                    return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
-                }
-                // An upload can succeed without its sender learning of it.
-                let durable = arrives && self.rng.random_bool(0.98);
-                self.post(from, 0, Input::Published { request, durable });
-            }
+            Event::Upload(upload) => self.finish_upload(upload)?,
         }
         Ok(())
     }

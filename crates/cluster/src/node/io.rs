@@ -105,6 +105,8 @@ pub enum Output {
         request: RequestId,
         path: String,
         bytes: Bytes,
+        /// It may take this long, even if the sink's own time limit is shorter.
+        allowance_us: u64,
     },
     /// Write this file where the operator can find it. It is evidence only, so it may be lost.
     Keep {

@@ -1,0 +1,141 @@
+//! Publishes committed files. A file's name and bytes are fixed by its commit, so it does no harm if both
+//! holders publish it, or one does twice.
+
+mod uploads;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use uploads::Uploads;
+
+use super::fetch::Fetcher;
+use super::io::{Context, Output, RequestId};
+use super::lag::Lags;
+use crate::blob::Blob;
+use crate::ledger::{Command, Outgoing, PieceId};
+use crate::settings::{EXPORT_ALLOWANCE_US, RETRY_US};
+
+pub(super) struct Outbox {
+    /// No further file is read while half of this is on its way.
+    budget_bytes: u64,
+    /// The unpublished files that this node holds.
+    files: BTreeMap<PieceId, State>,
+    uploads: Uploads,
+}
+
+enum State {
+    Waiting { since_us: u64 },
+    Fetching,
+    Uploading { request: RequestId, began_us: u64 },
+    Published { at_us: u64, due_us: u64 },
+}
+
+/// The order in which waiting files are uploaded, by the time since which they wait.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Own(u64),
+    Helping(Reverse<u64>),
+}
+
+impl Outbox {
+    pub fn new(budget_bytes: u64) -> Outbox {
+        Outbox { budget_bytes, files: BTreeMap::new(), uploads: Uploads::default() }
+    }
+
+    pub fn sync(&mut self, cx: &Context) {
+        self.files.retain(|&id, _| cx.ledger.piece(id).is_some());
+        for file in cx.ledger.outbox().filter(|file| file.piece.holders.contains(&cx.me)) {
+            self.files.entry(file.piece.id).or_insert(State::Waiting { since_us: cx.now_us });
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, lags: &Lags) {
+        self.start_uploads(cx, fetcher);
+        for (&id, state) in &mut self.files {
+            if let State::Published { at_us, due_us } = state
+                && cx.now_us >= *due_us
+                && lags.has_heard(cx.now_us)
+            {
+                *due_us = cx.now_us + RETRY_US;
+                cx.emit(Output::Propose(published(cx, id, lags, *at_us)));
+            }
+        }
+    }
+
+    fn start_uploads(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
+        let stuck: Vec<_> = fetcher.unreadable().collect();
+        let is_busy = |(id, state): &(&PieceId, &State)| {
+            matches!(state, State::Fetching | State::Uploading { .. }) && !stuck.contains(id)
+        };
+        let mut busy: Vec<_> =
+            self.files.iter().filter(is_busy).map(|(&id, _)| outgoing(cx, id).piece.len).collect();
+        while busy.iter().sum::<u64>() <= self.budget_bytes / 2
+            && let Some(id) = self.next_file(cx)
+            && self.uploads.admits(cx.now_us, &busy, outgoing(cx, id).piece.len)
+        {
+            self.files.insert(id, State::Fetching);
+            busy.push(outgoing(cx, id).piece.len);
+            fetcher.want(cx, id);
+        }
+    }
+
+    /// The oldest file of which this node is the first running holder. With none, it helps other nodes, which
+    /// may be unable to reach the sink. They may also be working through a backlog, so it starts at the far end.
+    fn next_file(&self, cx: &Context) -> Option<PieceId> {
+        let head_start_us = self.uploads.head_start_us(cx.now_us);
+        let turn = |(&id, state): (&PieceId, &State)| {
+            let &State::Waiting { since_us } = state else { return None };
+            let first = outgoing(cx, id).piece.holders.iter().find(|&&node| cx.ledger.member(node).up);
+            if first == Some(&cx.me) {
+                Some((Turn::Own(since_us), id))
+            } else {
+                (cx.now_us >= since_us + head_start_us).then_some((Turn::Helping(Reverse(since_us)), id))
+            }
+        };
+        self.files.iter().filter_map(turn).min().map(|(_, id)| id)
+    }
+
+    pub fn handle_fetched(&mut self, cx: &mut Context, blob: Blob) {
+        if let Some(state @ State::Fetching) = self.files.get_mut(&blob.id) {
+            let (path, bytes) = (outgoing(cx, blob.id).path.clone(), blob.bytes);
+            let allowance_us = self.uploads.allowance_us(cx.now_us, bytes.len() as u64);
+            let request = cx.request(|request| Output::Publish { request, path, bytes, allowance_us });
+            *state = State::Uploading { request, began_us: cx.now_us };
+        }
+    }
+
+    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool) {
+        for (&id, state) in &mut self.files {
+            if let State::Uploading { request, began_us } = *state
+                && request == answered
+            {
+                self.uploads.handle_end(cx.now_us, began_us, outgoing(cx, id).piece.len, durable);
+                // A file that failed goes to the back, so that one which always fails holds up no other.
+                *state = if durable {
+                    State::Published { at_us: cx.now_us, due_us: 0 }
+                } else {
+                    State::Waiting { since_us: cx.now_us }
+                };
+            }
+        }
+    }
+}
+
+/// `at_us` is when the file arrived.
+fn published(cx: &Context, file: PieceId, lags: &Lags, at_us: u64) -> Command {
+    let deadline_us = cx.ledger.layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
+    let last_seen = outgoing(cx, file).last_seen.iter();
+    let delays = last_seen.map(|&(seen_us, records)| (lags.delay_us(seen_us, at_us), records));
+    Command::Published {
+        file,
+        delay_us: delays.clone().map(|(delay_us, _)| delay_us).max().unwrap_or(0),
+        late_records: delays
+            .filter(|&(delay_us, _)| delay_us > deadline_us)
+            .map(|(_, records)| records)
+            .sum(),
+    }
+}
+
+fn outgoing(cx: &Context, id: PieceId) -> &Outgoing {
+    &cx.ledger.member(id.commit.node).outbox[&id]
+}

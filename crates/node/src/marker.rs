@@ -1,0 +1,89 @@
+//! The marker by which nodes tell their sink's directory from a bare mount point or a stranger.
+//!
+//! A marker is made only where the sink cannot have been lost: for a cluster that has never run, and in the
+//! sink of a release that made none.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use crosstap_export::{Sink, layout, off_thread};
+
+pub struct Marker {
+    /// The marker's file name, which differs between clusters.
+    pub name: String,
+    /// The sink, without the check for the marker.
+    unchecked: Sink,
+    /// A file in the data directory. It holds the path at which this node has seen the marker.
+    memo: PathBuf,
+    sink_path: String,
+}
+
+impl Marker {
+    pub fn new(address: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Marker> {
+        Ok(Marker {
+            name: layout::marker_name(&hash_key),
+            unchecked: Sink::open_marked(address, None)?,
+            memo: data_dir.join("sink"),
+            sink_path: std::path::absolute(address)?.display().to_string(),
+        })
+    }
+
+    /// Whether this node has ever found the marker at the sink's present path.
+    pub fn was_seen(&self) -> bool {
+        fs::read_to_string(&self.memo).is_ok_and(|path| path == self.sink_path)
+    }
+
+    pub async fn create(&self) -> anyhow::Result<()> {
+        let address = self.unchecked.address().to_owned();
+        let sink = off_thread(move || Sink::open(&address)).await?;
+        Ok(sink.put(&self.name, Default::default()).await?)
+    }
+
+    /// Makes the marker if the directory is an earlier release's sink, and remembers a marker that is there.
+    pub async fn look(&self, node: &str) -> anyhow::Result<()> {
+        if self.unchecked.get(&self.name).await.is_err() {
+            // Only the earlier release left a bare number. Once the marker has been seen, such a
+            // directory is a stale one, perhaps the mount point that the release wrote under.
+            let mark = self.unchecked.get(&mark_path(node)).await.unwrap_or_default();
+            if mark.is_empty() || !mark.iter().all(u8::is_ascii_digit) || self.memo.try_exists()? {
+                return Ok(());
+            }
+            self.unchecked.put(&self.name, Default::default()).await?;
+        }
+        let (memo, path) = (self.memo.clone(), self.sink_path.clone());
+        let remember = move || {
+            let mut file = fs::File::create(&memo)?;
+            file.write_all(path.as_bytes()).and_then(|()| file.sync_all())?;
+            fs::File::open(memo.with_file_name("."))?.sync_all()
+        };
+        off_thread(remember).await.with_context(|| format!("cannot write {}", self.memo.display()))
+    }
+}
+
+/// The file that a node writes as it starts, for the others to find.
+pub fn mark_path(node: &str) -> String {
+    format!("{}/{node}.mark", layout::NODES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_an_earlier_releases_sink_gets_a_marker_and_only_once() {
+        let (sink, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let marker = Marker::new(sink.path().to_str().unwrap(), [1; 16], data.path()).unwrap();
+        let is_marked_with = async |mark: &'static str| {
+            marker.unchecked.put(&mark_path("n1"), mark.into()).await.unwrap();
+            marker.look("n1").await.unwrap();
+            sink.path().join(&marker.name).exists()
+        };
+        assert!(!is_marked_with("start 12").await && !marker.was_seen());
+        assert!(is_marked_with("12").await && marker.was_seen());
+        fs::remove_file(sink.path().join(&marker.name)).unwrap();
+        assert!(!is_marked_with("12").await);
+        assert_ne!(Marker::new("sink", [2; 16], data.path()).unwrap().name, marker.name);
+    }
+}

@@ -1,0 +1,68 @@
+//! What the leader does for the sink's readers.
+
+use std::time::Duration;
+
+use crosstap_cluster::status::{Status, TapState};
+use crosstap_export::{Sink, SinkError, TapHealth, health_file, roll_up};
+
+use crate::handle::Handle;
+
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// While this node leads, records the taps' health for `report taps` and rolls up the summaries.
+pub async fn keep_up(sink: Sink, node: Handle) {
+    let mut recorded = None;
+    let (mut recording, mut rolling_up) =
+        (Chore::new("record the taps' health"), Chore::new("roll up summaries"));
+    loop {
+        tokio::time::sleep(UPKEEP_INTERVAL).await;
+        let Some(status) = node.status().await.filter(Status::is_leaders_view) else {
+            continue;
+        };
+        if status.committed_us > 0 && recorded != Some(status.committed_us) {
+            let file = health_file(
+                &format!("{}-{}", status.node, status.committed_us),
+                status.committed_us - 1,
+                &health(&status),
+            );
+            recorded = recording.note(sink.put(&file.path, file.bytes).await).map(|()| status.committed_us);
+        }
+        rolling_up.note(roll_up(&sink).await);
+    }
+}
+
+/// Work that is repeated. The log says when it starts to fail and when it works again.
+struct Chore {
+    what: &'static str,
+    failing: bool,
+}
+
+impl Chore {
+    fn new(what: &'static str) -> Chore {
+        Chore { what, failing: false }
+    }
+
+    fn note<T>(&mut self, outcome: Result<T, SinkError>) -> Option<T> {
+        match (&outcome, std::mem::replace(&mut self.failing, outcome.is_err())) {
+            (Err(error), false) => tracing::warn!("cannot {}, and will keep trying: {error}", self.what),
+            (Ok(_), true) => tracing::info!("can {} again", self.what),
+            _ => {}
+        }
+        outcome.ok()
+    }
+}
+
+fn health(status: &Status) -> Vec<TapHealth> {
+    let taps = status.taps.iter().filter(|tap| tap.state != TapState::Retired).map(|tap| {
+        let books = tap.books.as_ref();
+        TapHealth {
+            tap: tap.name.clone(),
+            site: tap.site.clone(),
+            lag_us: tap.lag_us,
+            gap_us: tap.gap_us,
+            refused: books.map(|books| books.refused),
+            dropped: books.map(|books| books.dropped + books.capture_drops),
+        }
+    });
+    taps.collect()
+}

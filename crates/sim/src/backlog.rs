@@ -1,0 +1,85 @@
+//! How the outbox drains into a sink that is narrow, slow or out of one node's reach.
+
+use crosstap_cluster::settings::SECOND;
+
+use crate::check;
+use crate::scenario::{Fault, Kind, Scenario};
+use crate::workload::Workload;
+use crate::world::World;
+
+/// Exports are steady from here on.
+const STEADY_US: u64 = 30 * SECOND;
+const OUTAGE_US: u64 = 50 * SECOND;
+const OUTAGE_OVER_US: u64 = 100 * SECOND;
+/// Before the traffic ends.
+const END_US: u64 = 250 * SECOND;
+
+fn scenario(nodes: usize, faults: Vec<Fault>) -> Scenario {
+    let mut scenario = Scenario {
+        profile: "lone-syns,taps=1,pps=200,duration=250s".into(),
+        storm: !faults.is_empty(),
+        faults,
+        ..Scenario::calm(1, nodes, 1, 2 * nodes as u16)
+    };
+    scenario.tuning.outbox_bytes = u64::MAX;
+    scenario
+}
+
+fn stored_bytes_at(world: &mut World, time_us: u64) -> f64 {
+    world.run_until(time_us).unwrap();
+    world.sink.values().map(|(bytes, _)| bytes.len() as f64).sum()
+}
+
+fn outbox_bytes(world: &World) -> f64 {
+    world.raft.ledger.outbox().map(|file| file.piece.len as f64).sum()
+}
+
+#[test]
+fn after_an_outage_the_outbox_shrinks_on_a_link_with_little_headroom() {
+    let outage = Fault {
+        at_us: OUTAGE_US,
+        for_us: OUTAGE_OVER_US - OUTAGE_US,
+        kind: Kind::SinkOutage,
+        node: None,
+        tap: 0,
+    };
+    for (nodes, headroom) in [(1, 1.15), (3, 1.15), (7, 1.15), (3, 2.0)] {
+        let scenario = scenario(nodes, vec![outage]);
+        let workload = Workload::new(&scenario);
+        let world = &mut World::new(&scenario, &workload, false);
+        let steady = -stored_bytes_at(world, STEADY_US) + stored_bytes_at(world, OUTAGE_US);
+        let steady = steady * SECOND as f64 / (OUTAGE_US - STEADY_US) as f64;
+        world.sink_link.bytes_per_second = Some(headroom * steady);
+        let (before, backlog) = (stored_bytes_at(world, OUTAGE_OVER_US), outbox_bytes(world));
+        let useful = (stored_bytes_at(world, END_US) - before) / world.sink_link.carried_bytes;
+        let left = outbox_bytes(world) / backlog;
+        println!(
+            "{nodes} nodes, headroom {headroom}: {useful:.2} of the bytes were new, {left:.2} of the outbox is left"
+        );
+        assert!(useful > 0.9 && left < if headroom < 2.0 { 0.9 } else { 0.1 });
+        world.sink_link.bytes_per_second = None;
+        world.run().unwrap();
+        check::promises(world).unwrap();
+    }
+}
+
+fn assert_on_time(change: impl Fn(&mut World)) {
+    let scenario =
+        Scenario { profile: "lone-syns,taps=1,pps=200,duration=80s".into(), ..scenario(3, Vec::new()) };
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.run_until(STEADY_US).unwrap();
+    change(world);
+    world.run().unwrap();
+    check::promises(world).unwrap();
+}
+
+#[test]
+fn records_are_on_time_if_the_sink_takes_seconds_to_answer() {
+    assert_on_time(|world| world.sink_link.delay_us = 3 * SECOND);
+}
+
+#[test]
+fn records_are_on_time_if_one_node_cannot_reach_the_sink() {
+    assert_on_time(|world| world.sink_link.unreachable_from = Some(1));
+}

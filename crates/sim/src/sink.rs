@@ -1,0 +1,95 @@
+//! The sink, and the one link to it that all nodes' uploads share equally.
+
+use bytes::Bytes;
+use crosstap_cluster::node::{Input, RequestId};
+use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use rand::Rng;
+
+use crate::Violation;
+use crate::host::ProcessId;
+use crate::network::Party;
+use crate::world::{Event, World};
+
+/// The default of `AWS_TIMEOUT`.
+const TIMEOUT_US: u64 = 10 * SECOND;
+
+pub struct Upload {
+    pub from: ProcessId,
+    pub request: RequestId,
+    pub path: String,
+    pub bytes: Bytes,
+}
+
+#[derive(Default)]
+pub struct SinkLink {
+    /// `None` is no limit.
+    pub bytes_per_second: Option<f64>,
+    /// The time that the sink takes to answer, beyond the usual.
+    pub delay_us: u64,
+    /// A node that cannot reach the sink.
+    pub unreachable_from: Option<usize>,
+    transfers: Vec<Transfer>,
+    /// Also those of uploads that timed out or were made twice.
+    pub carried_bytes: f64,
+}
+
+struct Transfer {
+    upload: Upload,
+    left_bytes: f64,
+    deadline_us: u64,
+}
+
+impl World<'_> {
+    pub fn start_upload(&mut self, upload: Upload, allowance_us: u64) {
+        if self.sink_link.bytes_per_second.is_some() && self.reaches_sink(upload.from.node) {
+            let (left_bytes, deadline_us) =
+                (upload.bytes.len() as f64, self.now_us + allowance_us.max(TIMEOUT_US));
+            self.sink_link.transfers.push(Transfer { upload, left_bytes, deadline_us });
+        } else {
+            self.await_answer(upload);
+        }
+    }
+
+    pub fn step_sink_link(&mut self, elapsed_us: u64) {
+        let mut transfers = std::mem::take(&mut self.sink_link.transfers);
+        let capacity = self.sink_link.bytes_per_second.unwrap_or(f64::INFINITY) * elapsed_us as f64 / 1e6;
+        let share = capacity / transfers.len() as f64;
+        transfers.retain(|transfer| !self.has_died(transfer.upload.from));
+        for mut transfer in transfers {
+            self.sink_link.carried_bytes += share.min(transfer.left_bytes);
+            transfer.left_bytes -= share;
+            if transfer.left_bytes <= 0.0 {
+                self.await_answer(transfer.upload);
+            } else if self.now_us >= transfer.deadline_us {
+                let Upload { from, request, .. } = transfer.upload;
+                self.post(from, 0, Input::Published { request, durable: false });
+            } else {
+                self.sink_link.transfers.push(transfer);
+            }
+        }
+    }
+
+    fn await_answer(&mut self, upload: Upload) {
+        let delay_us = self.sink_link.delay_us + self.rng.random_range(0..200 * MILLISECOND);
+        self.schedule(delay_us, Event::Upload(upload));
+    }
+
+    pub fn finish_upload(&mut self, Upload { from, request, path, bytes }: Upload) -> Result<(), Violation> {
+        let arrives = self.reaches_sink(from.node);
+        if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes {
+            return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
+        }
+        // An upload can succeed without its sender learning of it.
+        let durable = arrives && self.rng.random_bool(0.98);
+        self.post(from, 0, Input::Published { request, durable });
+        Ok(())
+    }
+
+    fn reaches_sink(&self, node: usize) -> bool {
+        let cut_off = (0..self.scenario.voters())
+            .all(|other| other == node || !self.network.connects(Party::Node(node), Party::Node(other)));
+        self.now_us >= self.sink_down_until_us
+            && !(cut_off && self.scenario.nodes > 1)
+            && self.sink_link.unreachable_from != Some(node)
+    }
+}
