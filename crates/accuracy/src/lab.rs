@@ -97,8 +97,8 @@ impl Scenario {
     }
 
     pub fn feeds(&self) -> Result<Vec<Feed>> {
-        let taps = crosstap_analyze::name_taps(&self.files)?;
-        taps.iter().map(|tap| Feed::read(&tap.name, &tap.paths[0])).collect()
+        let taps = crate::records::open_files(&self.files)?.captured;
+        taps.iter().flat_map(|tap| tap.paths().map(|path| Feed::read(&tap.name, path))).collect()
     }
 
     pub fn score(&self, records: &Records) -> Score {

@@ -4,10 +4,17 @@ use std::ffi::OsStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use crosstap_analyze::{Analysis, Rules, Settings, Tap, TapFiles, name_taps};
+use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
 use crosstap_export::{Labels, PrefixGroups, Sink, read_records};
+use crosstap_inputs::{Inputs, Options};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
+
+const MAX_SKEW_US: u64 = 250_000;
+
+pub(crate) fn open_files(files: &[impl AsRef<OsStr>]) -> Result<Inputs> {
+    crosstap_inputs::open(files, Options { max_skew_us: MAX_SKEW_US, threads: 1 })
+}
 
 pub struct Records {
     /// By `first_seen`.
@@ -28,14 +35,11 @@ impl Records {
 
     /// What `crosstap analyze FILES --out DIR` exports.
     pub fn from_files(files: &[impl AsRef<OsStr>], idle_timeout: Duration) -> Result<Records> {
-        Records::from_taps(
-            name_taps(files)?.into_iter().map(TapFiles::open).collect::<Result<_>>()?,
-            idle_timeout,
-        )
+        Records::from_taps(open_taps(open_files(files)?)?, idle_timeout)
     }
 
     pub fn from_taps(taps: Vec<Tap>, idle_timeout: Duration) -> Result<Records> {
-        let rules = Rules { idle_timeout_us: idle_timeout.as_micros() as u64, max_skew_us: 250_000 };
+        let rules = Rules { idle_timeout_us: idle_timeout.as_micros() as u64, max_skew_us: MAX_SKEW_US };
         let analysis = Analysis::new(taps, Settings { rules, threads: 1, memory_bytes: 1 << 28 })?;
         let folder = tempfile::tempdir()?;
         let address = folder.path().to_str().context("the temporary folder's name is not UTF-8")?;

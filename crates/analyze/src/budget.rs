@@ -18,6 +18,13 @@ const MAX_OUTPUT_BYTES: usize = 1024 * MIB;
 /// The allocator keeps a heap for each thread, so a small budget has room for only a few.
 const BYTES_PER_THREAD: usize = 64 * MIB;
 
+impl Settings {
+    /// As many of the threads as the memory has room for.
+    pub fn usable_threads(&self) -> usize {
+        self.threads.min(self.memory_bytes / BYTES_PER_THREAD).max(1)
+    }
+}
+
 pub struct Budget {
     pub threads: usize,
     pub round_packets: usize,
@@ -26,7 +33,8 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn divide(Settings { memory_bytes, threads, .. }: Settings, taps: &[Tap]) -> anyhow::Result<Budget> {
+    pub fn divide(settings: Settings, taps: &[Tap]) -> anyhow::Result<Budget> {
+        let memory_bytes = settings.memory_bytes;
         let reader_bytes: usize =
             taps.iter().map(|tap| tap.buffer_bytes + MIN_READ_PACKETS * BYTES_PER_ROUND_PACKET).sum();
         let needed = reader_bytes + (reader_bytes / 4).max(MIB / 4);
@@ -43,7 +51,7 @@ impl Budget {
         let rest = rest - PROGRAM_BYTES.min(rest / 2) - round_packets * BYTES_PER_ROUND_PACKET - output_bytes;
         // The allocator keeps some of what the tables give back.
         Ok(Budget {
-            threads: threads.min(memory_bytes / BYTES_PER_THREAD).max(1),
+            threads: settings.usable_threads(),
             round_packets,
             output_bytes,
             table_bytes: rest - rest / 5,

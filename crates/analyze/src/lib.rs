@@ -5,7 +5,6 @@
 
 mod block;
 mod budget;
-mod captures;
 mod engine;
 mod exported;
 mod inputs;
@@ -26,7 +25,7 @@ use crosstap_slice::Books;
 pub use crosstap_track::Rules;
 
 use crate::budget::Budget;
-pub use crate::inputs::{TapFiles, name_taps};
+pub use crate::inputs::open_taps;
 pub use crate::tap::{Inlet, Tap};
 
 #[derive(Clone, Copy)]

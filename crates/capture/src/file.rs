@@ -6,8 +6,9 @@ use std::path::Path;
 
 use crosstap_packet::Frame;
 
-use crate::records::{Record, Records};
-use crate::timeline::{Patience, Timeline};
+use crate::records::{Record, Records, When};
+use crate::sorter::Seam;
+use crate::timeline::{Patience, Repair, Timeline};
 use crate::{CaptureError, Fault};
 
 /// The file name that means standard input.
@@ -22,6 +23,35 @@ pub struct CaptureFile {
     input_ended: bool,
     /// Why the input ended, kept until the frames before it are out.
     fault: Option<Fault>,
+    /// Another file follows, so the frames that are held wait for it.
+    continues: bool,
+    /// What lies before the next record.
+    seam: Seam,
+    after_gap: bool,
+    interfaces: Interfaces,
+    /// By interface number, as far as is known: whether its frames are given out.
+    wanted: Vec<bool>,
+    /// The frames that this file's statistics have reported dropped.
+    dropped: u64,
+}
+
+/// Whose frames to read, by the labels in [`Contents`](crate::Contents).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Interfaces {
+    #[default]
+    All,
+    Only(String),
+    AllBut(Vec<String>),
+}
+
+impl Interfaces {
+    pub fn contains(&self, label: &str) -> bool {
+        match self {
+            Interfaces::All => true,
+            Interfaces::Only(only) => only == label,
+            Interfaces::AllBut(others) => others.iter().all(|other| other != label),
+        }
+    }
 }
 
 impl CaptureFile {
@@ -47,6 +77,15 @@ impl CaptureFile {
         CaptureFile::new(name.into(), reader, Patience::PIPE)
     }
 
+    /// Reads any stream as a file, so a frame may wait a second of capture time for later ones.
+    pub fn sorting(
+        name: impl Into<String>,
+        reader: Box<dyn Read + Send>,
+        interfaces: Interfaces,
+    ) -> Result<CaptureFile, CaptureError> {
+        Ok(CaptureFile { interfaces, ..CaptureFile::new(name.into(), reader, Patience::FILE)? })
+    }
+
     fn new(
         name: String,
         reader: Box<dyn Read + Send>,
@@ -59,60 +98,139 @@ impl CaptureFile {
                 timeline: Timeline::new(patience),
                 input_ended: false,
                 fault: None,
+                continues: false,
+                seam: Seam::NextFile,
+                after_gap: false,
+                interfaces: Interfaces::All,
+                wanted: Vec::new(),
+                dropped: 0,
             }),
             Err(fault) => Err(CaptureError { name, fault }),
         }
     }
 
+    /// Says whether another file follows, and when its first frame is stamped. If one does, the frames
+    /// that wait to be sorted stay behind at this file's end, for [`CaptureFile::go_on_with`].
+    pub fn expect_file(&mut self, first_us: Option<u64>) {
+        self.continues = first_us.is_some();
+        self.timeline.hold_from(first_us);
+    }
+
+    pub fn expects_file(&self) -> bool {
+        self.continues
+    }
+
+    /// Goes on with an unread file once this one has ended, on the same clock.
+    pub fn go_on_with(&mut self, next: CaptureFile, after_gap: bool) {
+        (self.name, self.records, self.seam) = (next.name, next.records, Seam::NextFile);
+        (self.input_ended, self.wanted, self.dropped) = (false, Vec::new(), 0);
+        self.after_gap |= after_gap;
+    }
+
     /// The next frame. A truncated or damaged stream gives all its whole frames, one error, then `None`.
     #[inline(always)]
     pub fn next_frame(&mut self) -> Result<Option<Frame<'_>>, CaptureError> {
-        Ok(self.next_flagged()?.map(|(frame, _)| frame))
+        Ok(self.next_with_repair()?.map(|(frame, _)| frame))
     }
 
-    /// [`CaptureFile::next_frame`] together with [`CaptureFile::restamped`].
+    /// [`CaptureFile::next_frame`] together with [`CaptureFile::repair`].
     #[inline(always)]
-    pub fn next_flagged(&mut self) -> Result<Option<(Frame<'_>, bool)>, CaptureError> {
+    pub fn next_with_repair(&mut self) -> Result<Option<(Frame<'_>, Repair)>, CaptureError> {
+        if !matches!(self.interfaces, Interfaces::All) {
+            self.skip_unwanted();
+        }
         if let Some(record) = self.records.buffered()
+            && self.seam == Seam::None
             && let Some(time_us) = self.timeline.pass(record.time_us)
         {
             let Record { link_type, wire_len, .. } = record;
-            return Ok(Some((
-                Frame { time_us, link_type, wire_len, data: self.records.take(&record) },
-                false,
-            )));
+            let frame = Frame { time_us, link_type, wire_len, data: self.records.take(&record) };
+            return Ok(Some((frame, self.timeline.repair())));
         }
         // The frame is built here, in line, so that on both paths it stays in registers.
-        Ok(if self.release()? { Some((self.timeline.released(), self.timeline.restamped())) } else { None })
+        Ok(if self.release()? { Some((self.timeline.released(), self.timeline.repair())) } else { None })
     }
 
-    /// Whether the frame just returned has a stand-in time, from which no RTT may be taken.
+    /// What was done about the timestamp of the frame just returned.
     #[inline]
-    pub fn restamped(&self) -> bool {
-        self.timeline.restamped()
+    pub fn repair(&self) -> Repair {
+        self.timeline.repair()
     }
 
-    /// How much is being added to the capture's timestamps, because its clock stepped back.
-    pub fn time_shift_us(&self) -> u64 {
-        self.timeline.shift_us()
+    /// Whether the capture has gone back over time that it had covered, as two do that are joined end to end.
+    pub fn has_restarted(&self) -> bool {
+        self.timeline.has_restarted
+    }
+
+    /// The timestamp that reading has reached, before any shift.
+    pub fn reached_us(&self) -> u64 {
+        self.timeline.reached_us()
+    }
+
+    /// The longest time between two frames so far, gaps aside.
+    pub fn longest_silence_us(&self) -> u64 {
+        self.timeline.longest_silence_us
+    }
+
+    /// The frames that the current file's statistics have so far reported dropped.
+    pub fn dropped(&self) -> u64 {
+        self.dropped
+    }
+
+    /// How many interfaces the current file has described so far.
+    pub fn described_interfaces(&self) -> usize {
+        self.records.interfaces().count()
+    }
+
+    fn is_wanted(&mut self, interface: u32) -> bool {
+        for number in self.wanted.len() as u32..=interface {
+            self.wanted.push(self.interfaces.contains(&self.records.interfaces().label(number)));
+        }
+        self.wanted[interface as usize]
+    }
+
+    #[inline(never)]
+    fn skip_unwanted(&mut self) {
+        while let Some(record) = self.records.buffered()
+            && !self.is_wanted(record.interface)
+        {
+            self.records.take(&record);
+        }
     }
 
     /// Reads on until the timeline releases a frame. Returns false at the end.
     #[cold]
     fn release(&mut self) -> Result<bool, CaptureError> {
-        while !self.timeline.release(self.input_ended) {
+        while !self.timeline.release(self.input_ended && !self.continues) {
             if self.input_ended {
                 let name = self.name.clone();
                 return self.fault.take().map_or(Ok(false), |fault| Err(CaptureError { name, fault }));
             }
-            match self.records.seek() {
-                Ok(Some(record)) => {
-                    let data = self.records.take(&record);
-                    self.timeline.hold(record.time_us, record.link_type, record.wire_len, data);
-                }
-                end => (self.input_ended, self.fault) = (true, end.err()),
-            }
+            self.hold_next();
         }
         Ok(true)
+    }
+
+    fn hold_next(&mut self) {
+        let headers = self.records.headers();
+        let found = self.records.seek();
+        if self.records.headers() > headers {
+            self.seam = self.seam.max(Seam::Header);
+        }
+        match found {
+            Ok(Some(record)) if self.is_wanted(record.interface) => {
+                let after_gap = std::mem::take(&mut self.after_gap) || record.dropped > 0;
+                let seam = std::mem::take(&mut self.seam);
+                self.timeline.hold(&record, self.records.take(&record), seam, after_gap);
+            }
+            Ok(Some(record)) => _ = self.records.take(&record),
+            Ok(None) => self.input_ended = true,
+            Err(fault) => (self.input_ended, self.after_gap, self.fault) = (true, true, Some(fault)),
+        }
+        for drops in Vec::from_iter(self.records.drain_drops()) {
+            if drops.when != When::BeforeRecord && self.is_wanted(drops.interface) {
+                self.dropped = self.dropped.saturating_add(drops.frames);
+            }
+        }
     }
 }

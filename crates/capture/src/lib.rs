@@ -1,5 +1,7 @@
 //! Reads frames from capture files, pipes and network interfaces.
 
+mod clock_step;
+mod contents;
 mod error;
 mod file;
 mod input;
@@ -9,7 +11,9 @@ mod records;
 mod sorter;
 mod timeline;
 
+pub use contents::{Contents, Dropped};
 pub use error::{CaptureError, Fault};
-pub use file::{CaptureFile, STDIN};
+pub use file::{CaptureFile, Interfaces, STDIN};
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};
+pub use timeline::Repair;

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
+use crosstap_packet::Frame;
+
 /// A copy of a frame, ordered by time and then by position in the file.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Held {
@@ -10,12 +12,30 @@ pub(crate) struct Held {
     pub position: u64,
     /// `time_us` is not the frame's own.
     pub restamped: bool,
+    /// Frames may be missing before it, or the clock stepped there.
+    pub after_gap: bool,
+    pub seam: Seam,
     pub link_type: u16,
     pub wire_len: u32,
     pub data: Vec<u8>,
 }
 
+/// What stands between a frame and the one before it in the stream.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Seam {
+    #[default]
+    None,
+    /// The header of a file that was joined on, as with `cat`.
+    Header,
+    /// The start of a file whose place the caller has checked.
+    NextFile,
+}
+
 impl Held {
+    pub fn frame(&self) -> Frame<'_> {
+        Frame { time_us: self.time_us, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
+    }
+
     fn bytes(&self) -> usize {
         size_of::<Held>() + self.data.capacity()
     }
@@ -46,6 +66,11 @@ impl Sorter {
             .chain(self.late.peek().map(|late| &late.0))
             .map(|held| held.time_us)
             .min()
+    }
+
+    /// The frames that came in order, newest first.
+    pub fn newest(&self) -> impl Iterator<Item = &Held> {
+        self.in_order.iter().rev()
     }
 
     pub fn pop(&mut self) -> Option<Held> {

@@ -8,10 +8,22 @@ use std::ops::Range;
 
 use crosstap_packet::Frame;
 
-use crate::sorter::{Held, Sorter};
+use crate::clock_step::is_in_true_order;
+use crate::records::Record;
+use crate::sorter::{Held, Seam, Sorter};
 
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
 const JUMP_US: u64 = 1_000_000;
+/// A shorter step back is taken for disorder between receive queues, and is too short to leave a gap.
+const SMALL_STEP_US: u64 = 10_000;
+/// How many frames from before a small step back are compared with those after it.
+const COMPARED_FRAMES: usize = 256;
+/// A silence between joined files is a hole if it is this many times as long as any before it, among
+/// at least so many frames.
+const HOLE_FACTOR: u64 = 4;
+const FRAMES_BEFORE_HOLE: u64 = 16;
+/// A clock that starts at zero, as in a simulator, has its second frame within this time.
+const NEAR_ZERO_US: u64 = 3600 * JUMP_US;
 /// The most that the sorter holds. Frames that are later than this allows get a stand-in time.
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// Frames are held until this many in a row were in order: after a jump, and after a small step back.
@@ -39,8 +51,32 @@ impl Patience {
     }
 }
 
+/// What was done about a frame's timestamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Repair {
+    /// The frame's time is a stand-in, from which no RTT may be taken.
+    pub restamped: bool,
+    /// Frames are missing since the one before, or the time between the two is not known.
+    pub after_gap: bool,
+    /// What is being added to the capture's timestamps, because its clock stepped back.
+    pub shift_us: u64,
+}
+
 pub(crate) struct Timeline {
     patience: Patience,
+    first_stamp_us: Option<u64>,
+    /// The capture went back over time that it had covered, as when two are joined end to end.
+    pub has_restarted: bool,
+    /// Between two frames that were given out with no gap between them.
+    pub longest_silence_us: u64,
+    /// Frames with later timestamps are held, because the next file may have some to go between them.
+    hold_from_us: u64,
+    /// Where the clock stood when it stepped back a little. Frames keep that time until it is back there.
+    floor_us: u64,
+    /// The position before which no further small step is looked into.
+    next_step_check: u64,
+    /// How many frames in a row came far too late to be sorted.
+    unsortable: u32,
     /// The latest believed timestamp since the clock last stepped back.
     clock_us: Option<u64>,
     /// What is added to timestamps since the clock stepped back, and what was before that step.
@@ -50,6 +86,7 @@ pub(crate) struct Timeline {
     taken_us: u64,
     given_us: u64,
     restamped: bool,
+    after_gap: bool,
     /// Nothing is held. Only `given_us` is kept up to date, and the clock is `shift_us` behind it.
     passing: bool,
     calm_needed: u32,
@@ -63,12 +100,20 @@ impl Timeline {
     pub fn new(patience: Patience) -> Timeline {
         Timeline {
             patience,
+            first_stamp_us: None,
+            has_restarted: false,
+            longest_silence_us: 0,
+            hold_from_us: MAX_TIME_US,
+            floor_us: 0,
+            next_step_check: 0,
+            unsortable: 0,
             clock_us: None,
             shift_us: 0,
             earlier_shift_us: 0,
             taken_us: 0,
             given_us: 0,
             restamped: false,
+            after_gap: false,
             passing: false,
             calm_needed: CALM_AFTER_JUMP,
             position: 0,
@@ -78,14 +123,23 @@ impl Timeline {
         }
     }
 
-    /// Whether the frame last given out has a stand-in time.
+    /// Of the frame last given out.
     #[inline]
-    pub fn restamped(&self) -> bool {
-        self.restamped
+    pub fn repair(&self) -> Repair {
+        Repair { restamped: self.restamped, after_gap: self.after_gap, shift_us: self.shift_us }
     }
 
-    pub fn shift_us(&self) -> u64 {
-        self.shift_us
+    pub fn hold_from(&mut self, stamp_us: Option<u64>) {
+        self.hold_from_us = stamp_us.unwrap_or(MAX_TIME_US).min(MAX_TIME_US);
+    }
+
+    /// The timestamp that the capture has reached. One stray frame does not move it.
+    pub fn reached_us(&self) -> u64 {
+        if self.passing {
+            return self.given_us - self.shift_us;
+        }
+        let newest = self.unjudged.iter().rev().take(2).map(|frame| frame.time_us).min();
+        newest.max(self.clock_us).unwrap_or(0)
     }
 
     /// The time of a frame that follows the last one closely, while none is held. Any other frame
@@ -94,14 +148,19 @@ impl Timeline {
     pub fn pass(&mut self, stamp_us: Option<u64>) -> Option<u64> {
         let stamp_us = stamp_us?;
         let time_us = stamp_us + self.shift_us;
-        if !self.passing || time_us.wrapping_sub(self.given_us) > JUMP_US || time_us > MAX_TIME_US {
+        let silence_us = time_us.wrapping_sub(self.given_us);
+        if !self.passing || silence_us > JUMP_US || time_us > self.hold_from_us {
             return None;
         }
-        (self.given_us, self.restamped) = (time_us, false);
+        self.longest_silence_us = self.longest_silence_us.max(silence_us);
+        (self.given_us, self.restamped, self.after_gap) = (time_us, false, false);
         Some(time_us)
     }
 
-    pub fn hold(&mut self, stamp_us: Option<u64>, link_type: u16, wire_len: u32, bytes: &[u8]) {
+    pub fn hold(&mut self, record: &Record, bytes: &[u8], seam: Seam, after_gap: bool) {
+        let Record { link_type, wire_len, .. } = *record;
+        // Writers that have no clock leave zeros.
+        let stamp_us = record.time_us.filter(|&stamp_us| stamp_us > 0 || self.position == 0);
         if std::mem::take(&mut self.passing) {
             self.taken_us = self.given_us - self.shift_us;
             self.clock_us = Some(self.taken_us);
@@ -114,12 +173,16 @@ impl Timeline {
         } else {
             self.calm_needed.saturating_sub(1)
         };
+        if now_us > self.hold_from_us {
+            self.calm_needed = self.calm_needed.max(CALM_AFTER_JUMP);
+        }
         self.taken_us = now_us;
         self.position += 1;
         let mut data = std::mem::take(&mut self.released.data);
         bytes.clone_into(&mut data);
         let (position, restamped) = (self.position, stamp_us.is_none());
-        self.unjudged.push_back(Held { time_us: now_us, position, restamped, link_type, wire_len, data });
+        let frame = Held { time_us: now_us, position, restamped, after_gap, seam, link_type, wire_len, data };
+        self.unjudged.push_back(frame);
     }
 
     /// Makes the next frame [`Timeline::released`], unless it has to wait for more input.
@@ -131,16 +194,32 @@ impl Timeline {
             }
         }
         let Some(first) = self.sorter.pop() else { return false };
+        self.after_gap = self.finds_gap_before(&first);
         self.given_us = first.time_us.min(MAX_TIME_US).max(self.given_us);
         self.restamped = first.restamped || self.given_us != first.time_us;
         let is_empty = self.unjudged.is_empty() && self.sorter.first_us().is_none();
-        self.passing =
-            is_empty && self.calm_needed == 0 && self.clock_us.is_some() && self.given_us == self.now_us();
+        let has_clock = self.clock_us.is_some_and(|clock_us| clock_us > 0);
+        self.passing = is_empty && self.calm_needed == 0 && has_clock && self.given_us == self.now_us();
         if self.passing {
             (self.unjudged, self.sorter) = Default::default();
         }
         self.released = first;
         true
+    }
+
+    fn finds_gap_before(&mut self, frame: &Held) -> bool {
+        let is_unsortable = frame.time_us + SMALL_STEP_US < self.given_us;
+        self.unsortable = if is_unsortable { self.unsortable.saturating_add(1) } else { 0 };
+        let silence_us = if self.given_us == 0 { 0 } else { frame.time_us.saturating_sub(self.given_us) };
+        let is_hole = frame.seam == Seam::Header
+            && frame.position > FRAMES_BEFORE_HOLE
+            && silence_us > SMALL_STEP_US.max(HOLE_FACTOR * self.longest_silence_us);
+        // One late frame is a stray. Several mean that the clock stepped, or that their order is lost.
+        let is_gap = frame.after_gap || is_hole || self.unsortable == 2;
+        if !is_gap {
+            self.longest_silence_us = self.longest_silence_us.max(silence_us);
+        }
+        is_gap
     }
 
     fn is_due(&self, draining: bool) -> bool {
@@ -153,8 +232,7 @@ impl Timeline {
 
     #[inline(always)]
     pub fn released(&self) -> Frame<'_> {
-        let Held { link_type, wire_len, ref data, .. } = self.released;
-        Frame { time_us: self.given_us, link_type, wire_len, data }
+        Frame { time_us: self.given_us, ..self.released.frame() }
     }
 
     fn now_us(&self) -> u64 {
@@ -169,19 +247,42 @@ impl Timeline {
             Some(clock_us) => front.time_us > clock_us + self.patience.doubted_jump_us,
             None => self.patience.sorts(),
         };
-        if doubted && !draining && self.unjudged.len() <= self.patience.witnesses {
+        let may_have_stepped = !doubted && self.may_have_stepped(front);
+        if (doubted || may_have_stepped) && !draining && self.unjudged.len() <= self.patience.witnesses {
             return false;
         }
+        let has_stepped = may_have_stepped && self.has_stepped();
         let Some(mut frame) = self.unjudged.pop_front() else { return false };
+        if has_stepped {
+            (self.floor_us, frame.after_gap) = (self.clock_us.unwrap_or(0), true);
+        }
         if frame.restamped || (doubted && self.is_outvoted(frame.time_us)) {
             frame.time_us = self.clock_us.or_else(|| self.witnesses().min()).unwrap_or(0);
             frame.restamped = true;
         } else {
-            frame.restamped = self.follow_clock(frame.time_us);
+            self.follow_clock(&mut frame);
         }
         frame.time_us += self.shift_us;
         self.sorter.push(frame);
         true
+    }
+
+    fn may_have_stepped(&self, frame: &Held) -> bool {
+        self.patience.sorts()
+            && frame.seam == Seam::None
+            && frame.position >= self.next_step_check
+            && self
+                .clock_us
+                .is_some_and(|clock_us| frame.time_us + SMALL_STEP_US < clock_us && clock_us > self.floor_us)
+            && self.sorter.newest().next().is_some_and(|newest| newest.position + 1 == frame.position)
+    }
+
+    /// Whether the oldest unjudged frame is early because the clock stepped back, and not out of order.
+    fn has_stepped(&mut self) -> bool {
+        self.next_step_check = self.position;
+        let after = self.unjudged.iter().take(self.patience.witnesses).filter(|frame| !frame.restamped);
+        let after = after.map(|held| Frame { time_us: held.time_us + self.shift_us, ..held.frame() });
+        is_in_true_order(self.sorter.newest().take(COMPARED_FRAMES).map(Held::frame), after)
     }
 
     fn witnesses(&self) -> impl Iterator<Item = u64> {
@@ -191,6 +292,10 @@ impl Timeline {
 
     /// Whether the following frames mostly return to where the clock was, and do not go on from `stamp_us`.
     fn is_outvoted(&self, stamp_us: u64) -> bool {
+        if stamp_us == 0 && self.clock_us.is_none() {
+            let next = self.unjudged.front();
+            return next.is_none_or(|next| next.restamped || next.time_us > NEAR_ZERO_US);
+        }
         let near_clock_us = self.clock_us.unwrap_or(0).saturating_sub(JUMP_US);
         let votes = |range: Range<u64>| self.witnesses().filter(|us| range.contains(us)).count();
         if stamp_us < near_clock_us {
@@ -201,21 +306,26 @@ impl Timeline {
         }
     }
 
-    /// Moves the clock to a believed timestamp. Returns whether that changed the shift.
-    fn follow_clock(&mut self, stamp_us: u64) -> bool {
+    /// Moves the clock to a believed timestamp.
+    fn follow_clock(&mut self, frame: &mut Held) {
+        let stamp_us = frame.time_us;
+        let first_stamp_us = *self.first_stamp_us.get_or_insert(stamp_us);
         let (clock_us, now_us, shift_us) = (self.clock_us.unwrap_or(stamp_us), self.now_us(), self.shift_us);
         self.clock_us = Some(clock_us.max(stamp_us));
         if stamp_us + JUMP_US < clock_us {
             // Time goes on from where it was, so the intervals after the step stay true.
             (self.earlier_shift_us, self.shift_us) =
                 (shift_us, now_us.min(MAX_TIME_US).max(stamp_us) - stamp_us);
-            self.clock_us = Some(stamp_us);
+            (self.clock_us, self.floor_us, frame.after_gap) = (Some(stamp_us), 0, true);
+            self.has_restarted |= frame.seam == Seam::Header || stamp_us.abs_diff(first_stamp_us) < JUMP_US;
         } else if stamp_us > clock_us + JUMP_US {
             // If the clock has caught up again, the shift is no longer needed.
             let fits = |shift_us: &u64| stamp_us + shift_us + JUMP_US >= now_us;
             self.shift_us =
                 [0, self.earlier_shift_us].into_iter().find(fits).unwrap_or(shift_us).min(shift_us);
         }
-        self.shift_us != shift_us
+        frame.after_gap |= self.shift_us != shift_us;
+        frame.restamped = self.shift_us != shift_us || stamp_us < self.floor_us;
+        frame.time_us = stamp_us.max(self.floor_us);
     }
 }

@@ -1,7 +1,7 @@
 //! What the commands that run tap agents have in common.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
+use crosstap_inputs::{CapturedTap, Inputs};
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::output::ProgressTimer;
@@ -60,19 +61,33 @@ impl AgentArgs {
     }
 }
 
-/// Opens `[NAME=]FILE` arguments as `analyze` names them.
-pub fn open_files(arguments: &[OsString]) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
+/// Opens `[NAME=]FILE` arguments, and says how they were grouped into taps.
+pub fn open_inputs(arguments: &[OsString], max_skew: Duration, threads: usize) -> anyhow::Result<Inputs> {
     process::allow_many_files()?;
-    let open = |tap: crosstap_analyze::TapFiles| {
-        let [path] = &tap.paths[..] else {
-            bail!("tap {} has several files; join them into one first, as mergecap does", tap.name);
-        };
-        let recording = Recording::open(path)?;
+    let options = crosstap_inputs::Options { max_skew_us: max_skew.as_micros() as u64, threads };
+    let inputs = crosstap_inputs::open(arguments, options)?;
+    inputs.captured.iter().filter_map(CapturedTap::describe).for_each(|text| eprintln!("{text}"));
+    Ok(inputs)
+}
+
+/// [`open_inputs`] for a cluster, which takes no spools.
+pub fn open_captures(arguments: &[OsString], config: &Config) -> anyhow::Result<Vec<CapturedTap>> {
+    let inputs = open_inputs(arguments, config.max_skew, std::thread::available_parallelism()?.get())?;
+    if let Some(spool) = inputs.spooled.values().flatten().next() {
+        bail!("{} is a spool, which only `crosstap analyze` reads", spool.display());
+    }
+    Ok(inputs.captured)
+}
+
+/// The taps that `analyze` would make of the arguments.
+pub fn open_files(arguments: &[OsString], config: &Config) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
+    let open = |tap: CapturedTap| {
+        let path = tap.paths().next().unwrap_or(Path::new("")).display();
         let named = crosstap_config::check_name(&tap.name).map_err(anyhow::Error::msg);
-        named.with_context(|| format!("{} needs another tap name; write NAME=FILE", path.display()))?;
-        Ok((TapEntry { name: tap.name, site: DEFAULT_SITE.into() }, recording))
+        named.with_context(|| format!("{path} needs another tap name; write NAME=FILE"))?;
+        Ok((TapEntry { name: tap.name.clone(), site: DEFAULT_SITE.into() }, Recording::captured(tap)?))
     };
-    crosstap_analyze::name_taps(arguments)?.into_iter().map(open).collect()
+    open_captures(arguments, config)?.into_iter().map(open).collect()
 }
 
 /// Every tap of `profile`.

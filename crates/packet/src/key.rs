@@ -17,7 +17,7 @@ impl Default for FlowKey {
 }
 
 /// One of a key's two endpoints. It says nothing about which one is the client.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Side {
     #[default]
     Low = 0,

@@ -9,8 +9,10 @@ mod recording;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_cluster::settings::SECOND;
+use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
 use crosstap_slice::{Feed, Sharding};
 pub use playback::{Faults, Pace};
 pub use recording::Recording;
@@ -18,7 +20,7 @@ pub use recording::Recording;
 use crate::clock::wall_us;
 use crate::desk::Desk;
 use playback::Playback;
-use recording::{Capture, Frames};
+use recording::Capture;
 
 /// A pipe whose first frame is stamped this close to the present is live.
 const LIVE_PIPE_WITHIN_US: u64 = 10 * SECOND;
@@ -68,23 +70,26 @@ impl Source {
         Source::new(None, Kind::Played(recording, Playback { pace: Some(pace), live: true, faults }))
     }
 
-    /// Reads a file or a pipe as it comes. A pipe is live if its first frame is recent.
-    pub fn read(recording: Recording) -> Source {
-        let live =
-            recording.first_us().is_some_and(|first_us| first_us.abs_diff(wall_us()) < LIVE_PIPE_WITHIN_US);
-        match recording {
-            Recording { id: None, frames: Frames::Captured(pipe) } if live => {
-                Source::new(None, Kind::Pipe(pipe))
-            }
-            recording => Source::recorded(recording, None, Faults::default()),
+    /// Reads a pipe for tap `name`. It is live if its first frame is recent, and else a recording.
+    pub fn pipe(name: &str, path: &Path, clock_offset_us: i64) -> anyhow::Result<Source> {
+        let mut pipe = Pipe::open(path, PIPE_START_BYTES);
+        let first_us = pipe.wait_for_frame();
+        if first_us.is_some_and(|first_us| first_us.abs_diff(wall_us()) < LIVE_PIPE_WITHIN_US) {
+            anyhow::ensure!(clock_offset_us == 0, "{} is live, so its clock cannot be corrected", pipe.name);
+            let capture = Capture::new(&pipe.name, pipe.all(), first_us)?;
+            return Ok(Source::new(None, Kind::Pipe(Box::new(capture))));
         }
+        let mut tap = CapturedTap::of_pipe(name, path, pipe)?;
+        tap.clock_offset_us = clock_offset_us;
+        Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))
     }
 
     /// Reads a pipe as live, without waiting for its first frame.
     pub fn live_pipe(path: &Path) -> anyhow::Result<Source> {
-        let (id, pipe) = Capture::open(path)?;
-        anyhow::ensure!(id.is_none(), "{} is a file; `crosstap replay --live` paces files", path.display());
-        Ok(Source::new(None, Kind::Pipe(Box::new(pipe))))
+        let is_pipe = is_pipe(path).with_context(|| path.display().to_string())?;
+        anyhow::ensure!(is_pipe, "{} is a file; `crosstap replay --live` paces files", path.display());
+        let pipe = Pipe::open(path, 0);
+        Ok(Source::new(None, Kind::Pipe(Box::new(Capture::new(&pipe.name, pipe.all(), None)?))))
     }
 
     pub fn interface(name: &str, options: InterfaceOptions) -> anyhow::Result<Source> {

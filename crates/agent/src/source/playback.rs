@@ -5,14 +5,14 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crosstap_capture::CaptureError;
+use crosstap_inputs::{CapturedTap, Event};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Books, Feed};
 use crosstap_traffic::Block;
 
 use super::Grid;
 use super::generator::Generator;
-use super::recording::{Capture, Frames, Recording};
+use super::recording::{Frames, Recording};
 use crate::clock::wall_us;
 use crate::desk::{Closed, Delivery, Desk, End};
 
@@ -88,7 +88,7 @@ impl Playback {
             capture_drops: 0,
         };
         match recording.frames {
-            Frames::Captured(capture) => return Ok(player.play_capture(*capture)?),
+            Frames::Captured(tap) => return player.play_captured(*tap),
             Frames::Generated(generator) => player.play_generated(&generator),
         }
         Ok(())
@@ -106,16 +106,40 @@ impl Playback {
 }
 
 impl Player<'_> {
-    fn play_capture(&mut self, capture: Capture) -> Result<(), CaptureError> {
-        let mut is_open = true;
-        let read = capture.read(|frame, repair| {
-            is_open = self.push(frame, repair.restamped).is_ok();
+    fn play_captured(&mut self, tap: CapturedTap) -> anyhow::Result<()> {
+        let (mut is_open, mut gap_until_us, mut faults) = (true, 0, Vec::new());
+        tap.read().read(|event| {
+            match event {
+                Event::Frame(frame, restamped) => {
+                    // A gap is declared as frames reach it, since it must not carry the feed past its end.
+                    if gap_until_us > 0 {
+                        self.feed.batcher.declare_gap(gap_until_us.min(frame.time_us + 1));
+                        gap_until_us = if frame.time_us < gap_until_us { gap_until_us } else { 0 };
+                    }
+                    is_open = self.push(frame, restamped).is_ok();
+                }
+                Event::Gap(gap) => {
+                    if gap_until_us < gap.start {
+                        self.declare_rest_of_gap(gap_until_us);
+                        self.feed.batcher.advance(gap.start.min(self.next_outage_us));
+                    }
+                    gap_until_us = gap.end;
+                }
+                Event::Fault(fault) => faults.push(format!("{fault:#}")),
+                Event::End { is_broken, .. } => {
+                    _ = self.finish(if is_broken { End::Broken } else { End::Clean });
+                }
+            }
             is_open
         });
-        if is_open {
-            _ = self.finish(if read.is_ok() { End::Clean } else { End::Broken });
+        anyhow::ensure!(faults.is_empty(), "{}", faults.join("; "));
+        Ok(())
+    }
+
+    fn declare_rest_of_gap(&mut self, until_us: u64) {
+        if until_us > 0 {
+            self.feed.batcher.declare_gap(until_us);
         }
-        read
     }
 
     fn play_generated(&mut self, generator: &Generator) {

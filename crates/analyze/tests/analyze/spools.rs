@@ -1,7 +1,8 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use crosstap_analyze::{Outcome, TapFiles};
+use crosstap_analyze::{Outcome, open_taps};
+use crosstap_inputs::Inputs;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, SpoolWriter};
 use crosstap_traffic::Traffic;
@@ -24,7 +25,11 @@ fn write(path: &Path, batches: &[Batch]) -> PathBuf {
 }
 
 fn read(paths: Vec<PathBuf>) -> (Vec<Record>, Outcome) {
-    analyse(vec![TapFiles { name: "a".into(), paths }.open().unwrap()], 2, AMPLE_BYTES)
+    analyse(
+        open_taps(Inputs { captured: Vec::new(), spooled: [("a".into(), paths)].into() }).unwrap(),
+        2,
+        AMPLE_BYTES,
+    )
 }
 
 #[test]

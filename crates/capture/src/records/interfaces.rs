@@ -33,19 +33,27 @@ pub(crate) struct Interfaces {
 
 struct Interface {
     name: Option<String>,
+    nth: u32,
     /// What records have reported that no statistics have included yet.
     dropped_before_records: u64,
 }
 
 impl Interfaces {
-    #[allow(dead_code)]
     pub fn count(&self) -> usize {
         self.all.len()
     }
 
-    #[allow(dead_code)]
     pub fn name(&self, interface: u32) -> Option<&str> {
         self.all[interface as usize].name.as_deref()
+    }
+
+    /// Tells the interface from the others, and is the same in each file of a rotation.
+    pub fn label(&self, interface: u32) -> String {
+        match (self.name(interface), self.all[interface as usize].nth) {
+            (Some(name), 0) => name.into(),
+            (Some(name), nth) => format!("{name}-{nth}"),
+            (None, nth) => nth.to_string(),
+        }
     }
 
     /// An interface is the same in every section that has its name. `nth` tells apart those of one
@@ -59,7 +67,7 @@ impl Interfaces {
             return Err(Other::Damaged("it has more than 65536 interfaces"));
         }
         let number = self.all.len() as u32;
-        self.all.push(Interface { name: key.0.clone(), dropped_before_records: 0 });
+        self.all.push(Interface { name: key.0.clone(), nth, dropped_before_records: 0 });
         self.numbers.insert(key, number);
         Ok(number)
     }

@@ -30,7 +30,7 @@ pub(crate) struct Record {
     /// Its number in [`Records::interfaces`].
     pub interface: u32,
     /// Frames that its interface dropped just before it.
-    dropped: u32,
+    pub dropped: u32,
     data_at: usize,
     data_len: usize,
     /// With headers and padding.
@@ -66,6 +66,7 @@ pub(crate) struct Records {
     input: Input,
     format: Format,
     frames: u64,
+    headers: u64,
     interfaces: Interfaces,
     erf_ports: [Option<u32>; erf::PORTS],
 }
@@ -94,6 +95,7 @@ impl Records {
             })?,
             format: Format::Unknown,
             frames: 0,
+            headers: 0,
             interfaces: Interfaces::default(),
             erf_ports: [None; erf::PORTS],
         };
@@ -118,13 +120,20 @@ impl Records {
     }
 
     /// The interfaces that the stream has described so far.
-    #[allow(dead_code)]
     pub fn interfaces(&self) -> &Interfaces {
         &self.interfaces
     }
 
+    pub fn is_pcapng(&self) -> bool {
+        matches!(self.format, Format::PcapNg(_))
+    }
+
+    /// How many file and section headers have been read.
+    pub fn headers(&self) -> u64 {
+        self.headers
+    }
+
     /// The drops reported since the last call. Only [`Records::seek`] finds any, or a record that has any.
-    #[allow(dead_code)]
     pub fn drain_drops(&mut self) -> impl Iterator<Item = Drops> {
         self.interfaces.drain_drops()
     }
@@ -224,6 +233,7 @@ impl Records {
         } else {
             Section::new(unread).map(|(section, len)| (Format::PcapNg(section), len))?
         };
+        self.headers += 1;
         Ok(len)
     }
 

@@ -89,15 +89,15 @@ pub struct Seen {
 pub fn drain(file: Result<CaptureFile, CaptureError>) -> (Vec<Seen>, Option<CaptureError>) {
     let mut frames = Vec::new();
     let error = file.and_then(|mut file| {
-        while let Some((frame, restamped)) = file.next_flagged()? {
+        while let Some((frame, repair)) = file.next_with_repair()? {
             assert_eq!(frame.wire_len, 1500);
             frames.push(Seen {
                 time_us: frame.time_us,
                 link_type: frame.link_type,
                 data: frame.data.to_vec(),
-                restamped,
+                restamped: repair.restamped,
             });
-            assert_eq!(file.restamped(), restamped);
+            assert_eq!(file.repair(), repair);
         }
         Ok(())
     });

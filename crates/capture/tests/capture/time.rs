@@ -111,7 +111,7 @@ fn a_stray_first_frame_in_a_file_and_a_wild_one_in_a_pipe() {
 fn after_a_large_step_back_intervals_stay_true_until_the_clock_catches_up() {
     let (hour_ago_us, later_us) = (START_US - 3600 * SECOND_US, START_US + 60 * SECOND_US);
     let mut stamps_us = [steady(START_US, 3000), steady(hour_ago_us, 3000), steady(later_us, 3000)].concat();
-    stamps_us[5000] = 0;
+    stamps_us[5000] = 1;
     let (file, pipe) = (vec![3000, 5000, 6000], vec![3000, 5000, 5001, 6000]);
     for (times, restamped) in [(from_file(&stamps_us), file), (from_pipe(&stamps_us), pipe)] {
         let expected =

@@ -8,24 +8,24 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, TapFiles, name_taps};
+use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, open_taps};
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW};
 use crosstap_export::text::{Format, RecordPrinter};
 use crosstap_slice::Books;
 use humantime::{format_duration, parse_duration};
 
 use crate::books::{MAX_TAPS_LISTED, describe_reading};
-use crate::{output, process};
+use crate::{feeding, output, process};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   crosstap analyze east.pcap west.pcapng.gz
-  crosstap analyze east=hour-1.pcap east=hour-2.pcap west=west.pcap --out records
-  zstd -dc east.pcap.zst | crosstap analyze east=- --format jsonl")]
+  crosstap analyze captures/east/ 'west=captures/w-*.pcap' --out records
+  ssh probe cat east.pcap | crosstap analyze east=- --format jsonl")]
 pub struct Args {
-    /// Captures (pcap or pcapng, plain or gzipped), a tap agent's spools, or - for standard input.
-    /// Each is a tap, named by its file name up to the first dot. Files with one NAME are one tap's
-    /// consecutive files
+    /// Captures, a tap agent's spools, folders, glob patterns, or - for standard input. A file is a tap,
+    /// named by its file name up to the first dot. Rotated files are one tap, and a pcapng's interfaces
+    /// are a tap each. Everything with one NAME is one tap
     #[arg(value_name = "[NAME=]FILE", required = true)]
     files: Vec<OsString>,
     /// Write Parquet to this directory or s3://BUCKET/PREFIX, which must hold no records yet
@@ -56,8 +56,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
-    process::allow_many_files()?;
-    let taps = name_taps(&args.files)?.into_iter().map(TapFiles::open).collect::<anyhow::Result<_>>()?;
+    let max_skew = Duration::from_micros(settings.rules.max_skew_us);
+    let taps = open_taps(feeding::open_inputs(&args.files, max_skew, settings.usable_threads())?)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
     analysis.on_progress(progress_printer());

@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let recordings = if args.files.is_empty() {
         feeding::generate(&args.generate)
     } else {
-        feeding::open_files(&args.files)?
+        feeding::open_files(&args.files, &Config::default())?
     };
     let default = Config::default();
     let settings = Config {

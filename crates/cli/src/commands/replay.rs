@@ -20,7 +20,7 @@ use crate::{books, process};
   crosstap replay --config cluster/crosstap.toml --live --lag west=3s --outage east=10s+2s east.pcap west.pcap.gz
   crosstap replay --config cluster/crosstap.toml --live --generate demo,duration=10m")]
 pub struct Args {
-    /// Captures. Each is a tap, named by its file name up to the first dot
+    /// Captures, folders or glob patterns, which become taps as for `crosstap analyze`
     #[arg(value_name = "[NAME=]FILE", required_unless_present = "generate")]
     files: Vec<OsString>,
     /// Play all taps of a traffic profile instead
@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             feeding::generate(&profile.starting_at(crosstap_agent::wall_us())?)
         }
         Some(profile) => feeding::generate(profile),
-        None => feeding::open_files(&args.files)?,
+        None => feeding::open_files(&args.files, &config)?,
     };
     let taps = args.sources(recordings)?;
     crate::declaring::declare_replayed(&config, &taps)?;

@@ -1,5 +1,6 @@
 //! `crosstap tap`: one tap agent, or several on generated traffic.
 
+use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -27,9 +28,15 @@ pub struct Args {
     /// The tap's name. With --generate it may be repeated, or be a range FIRST..LAST
     #[arg(long, required = true, value_delimiter = ',')]
     name: Vec<String>,
-    /// Read a capture file, a named pipe, or - for standard input
-    #[arg(long, value_name = "FILE", group = "source")]
-    read: Option<PathBuf>,
+    /// Read a capture, or its rotated files as a list, a folder or a glob pattern; or a named pipe, or -
+    /// for standard input
+    #[arg(long, value_name = "FILE", group = "source", num_args = 1..)]
+    read: Vec<PathBuf>,
+    /// Take this much off the capture's timestamps, because its clock was ahead. `crosstap analyze` on
+    /// all taps' files tells how much
+    #[arg(long, value_name = "[-]DURATION", value_parser = parse_offset, allow_hyphen_values = true)]
+    #[arg(conflicts_with_all = ["interface", "generate", "live"])]
+    clock_offset: Option<i64>,
     /// Capture from a network interface
     #[arg(long, value_name = "IF", group = "source")]
     interface: Option<String>,
@@ -55,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (Some(profile), _) => args.generated(&config, profile)?,
         (None, [name]) => {
             check_known(&config, name)?;
-            vec![(name.clone(), args.captured()?)]
+            vec![(name.clone(), args.captured(&config, name)?)]
         }
         (None, _) => bail!("--name is given more than once, which only --generate allows"),
     };
@@ -88,14 +95,27 @@ fn check_known(config: &Config, name: &str) -> anyhow::Result<()> {
 }
 
 impl Args {
-    fn captured(&self) -> anyhow::Result<Source> {
-        let Some(path) = &self.read else {
+    fn captured(&self, config: &Config, name: &str) -> anyhow::Result<Source> {
+        if self.read.is_empty() {
             let default = InterfaceOptions::default();
             let buffer_bytes = self.ring_size.map_or(default.buffer_bytes, |size| size.0 as usize);
             let name = self.interface.as_deref().context("no source is given")?;
             return Source::interface(name, InterfaceOptions { buffer_bytes, ..default });
-        };
-        if self.live { Source::live_pipe(path) } else { Ok(Source::read(Recording::open(path)?)) }
+        }
+        let clock_offset_us = self.clock_offset.unwrap_or(0);
+        match &self.read[..] {
+            [path] if self.live => return Source::live_pipe(path),
+            [path] if !path.is_dir() && crosstap_inputs::is_pipe(path).unwrap_or(false) => {
+                return Source::pipe(name, path, clock_offset_us);
+            }
+            _ => ensure!(!self.live, "--live takes one pipe"),
+        }
+        let named =
+            |path: &PathBuf| OsString::from_iter([OsStr::new(name), OsStr::new("="), path.as_os_str()]);
+        let mut taps = feeding::open_captures(&Vec::from_iter(self.read.iter().map(named)), config)?;
+        let mut tap = taps.pop().context("there is no capture to read")?;
+        tap.clock_offset_us = clock_offset_us;
+        Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))
     }
 
     fn generated(&self, config: &Config, profile: &Profile) -> anyhow::Result<Vec<(String, Source)>> {
@@ -127,6 +147,12 @@ impl Args {
         };
         Ok(indices.into_iter().map(|index| (names[index].clone(), source(index))).collect())
     }
+}
+
+/// In microseconds.
+fn parse_offset(text: &str) -> anyhow::Result<i64> {
+    let (sign, span) = text.strip_prefix('-').map_or((1, text), |span| (-1, span));
+    Ok(sign * i64::try_from(humantime::parse_duration(span)?.as_micros())?)
 }
 
 /// The places in `names` of every name and range in `wanted`.

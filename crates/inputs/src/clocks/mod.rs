@@ -1,0 +1,125 @@
+//! Finds taps whose clocks are off, from the traffic that they share with others.
+//!
+//! An answer cannot precede its question, and a packet cannot reach a tap before it has passed the one
+//! upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's.
+
+mod network;
+mod pair;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crosstap_capture::Interfaces;
+use rayon::prelude::*;
+
+use self::network::Network;
+use self::pair::Comparison;
+use crate::input::{HEAD_FRAMES, Input};
+use crate::sample::{Role, Sample};
+use crate::seconds;
+use crate::tap::CapturedTap;
+
+/// Samples grow by this factor until every tap is tied to the others.
+const GROWTH: u64 = 8;
+/// Every tap may be read this far, and a tap with files of up to this size is read whole.
+const ALWAYS_FRAMES: u64 = 64 * HEAD_FRAMES;
+const SMALL_BYTES: u64 = 1 << 20;
+/// Beyond that, a frame may be read for every so many bytes of its files: a few percent of a capture of
+/// headers, or about half if taps begin at different times and so give reason for doubt.
+const BYTES_PER_FRAME: u64 = 3200;
+const BYTES_PER_FRAME_IN_DOUBT: u64 = 200;
+/// What all samples together keep, and the limits for one.
+const SIGHTINGS: usize = 1 << 17;
+const MIN_SIGHTINGS: usize = 1 << 10;
+const MAX_SIGHTINGS: usize = 1 << 13;
+
+/// Sets the offset of each tap that needs one, and returns the samples that it took.
+pub fn align(taps: &mut [CapturedTap], tolerance_us: i64) -> Vec<Sample> {
+    let (samples, network) = compare_until_tied(taps, tolerance_us);
+    let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
+    let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
+    for (tap, offset) in taps.iter_mut().zip(network.offsets(&starts_us)) {
+        let Some(offset) = offset else { continue };
+        tap.clock_offset_us = offset.ahead_us;
+        tracing::warn!(
+            "the clock of tap {} is {} {} that of tap {}, give or take {}; its times are corrected",
+            tap.name,
+            seconds(offset.ahead_us.unsigned_abs()),
+            if offset.ahead_us > 0 { "ahead of" } else { "behind" },
+            names[offset.reference],
+            seconds(offset.error_us.unsigned_abs()),
+        );
+    }
+    for (a, b) in network.conflicts() {
+        tracing::warn!(
+            "the clocks of taps {} and {} differ by more than max-skew, and no one offset fits; all records are partial",
+            names[a],
+            names[b]
+        );
+        [a, b].into_iter().for_each(|at| taps[at].gaps.push(0..u64::MAX));
+    }
+    samples
+}
+
+fn compare_until_tied(taps: &[CapturedTap], tolerance_us: i64) -> (Vec<Sample>, Network) {
+    let starts_us = || taps.iter().filter_map(CapturedTap::first_us);
+    let in_doubt = starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance_us as u64);
+    let bytes_per_frame = if in_doubt { BYTES_PER_FRAME_IN_DOUBT } else { BYTES_PER_FRAME };
+    let max_sightings = (SIGHTINGS / taps.len()).clamp(MIN_SIGHTINGS, MAX_SIGHTINGS);
+    let size_bytes = |tap: &CapturedTap| tap.files.iter().map(|file| file.size_bytes).sum::<u64>();
+    let limit = |tap: &CapturedTap| ALWAYS_FRAMES.max(size_bytes(tap) / bytes_per_frame);
+    let take = |tap: &CapturedTap, frames: u64| {
+        let frames = if size_bytes(tap) <= SMALL_BYTES { ALWAYS_FRAMES } else { frames.min(limit(tap)) };
+        Sample::take(&tap.files, &tap.interfaces, frames, max_sightings)
+    };
+    let mut frames = HEAD_FRAMES;
+    let mut samples: Vec<_> = taps.par_iter().map(|tap| take(tap, frames)).collect();
+    loop {
+        let network = Network::new(taps.len(), compare(&samples, tolerance_us), tolerance_us);
+        let can_grow = |sample: &Sample, tap: &CapturedTap| !sample.is_exhausted && frames < limit(tap);
+        // A correction is worth a larger sample than a glance that finds nothing wrong.
+        let is_settled = network.is_connected() && (network.agrees() || frames >= ALWAYS_FRAMES);
+        if is_settled || !samples.iter().zip(taps).any(|(sample, tap)| can_grow(sample, tap)) {
+            return (samples, network);
+        }
+        let growing = samples.par_iter_mut().zip(taps).filter(|(sample, tap)| can_grow(sample, tap));
+        growing.for_each(|(sample, tap)| *sample = take(tap, frames * GROWTH));
+        frames *= GROWTH;
+    }
+}
+
+/// Whether two files that seem to follow each other were captured at once, on different clocks.
+pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: i64) -> bool {
+    let take = |file| Sample::take(std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS);
+    let comparisons = compare(&[take(a), take(b)], tolerance_us);
+    comparisons.values().any(|comparison| matches!(comparison, Comparison::Offset { is_proved: true, .. }))
+}
+
+/// For each pair of taps that share traffic, the lower number first.
+fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
+    let mut sightings = Vec::new();
+    for (tap, sample) in samples.iter().enumerate() {
+        let certain = sample.sightings.iter().filter(|(_, sighting)| !sighting.is_repeated);
+        sightings.extend(certain.map(|(&(hash, role), &sighting)| (hash, role, tap, sighting)));
+    }
+    sightings.sort_unstable_by_key(|&(hash, ..)| hash);
+    let mut delays_us = BTreeMap::<_, [Vec<i64>; 2]>::new();
+    for alike in sightings.chunk_by(|a, b| a.0 == b.0) {
+        for &(_, role, from, first) in alike {
+            for &(_, other_role, to, second) in alike.iter().filter(|other| other.2 != from) {
+                let is_before = match (role, other_role) {
+                    (Role::Question, Role::Answer) => true,
+                    (Role::Itself, Role::Itself) => first.ttl >= second.ttl,
+                    _ => false,
+                };
+                if is_before {
+                    let delays_us = delays_us.entry((from.min(to), from.max(to))).or_default();
+                    delays_us[usize::from(from > to)].push(second.time_us as i64 - first.time_us as i64);
+                }
+            }
+        }
+    }
+    let compared =
+        delays_us.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance_us)?)));
+    compared.flatten().collect()
+}

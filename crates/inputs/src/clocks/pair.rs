@@ -1,0 +1,67 @@
+//! What the delays between two taps say about their clocks.
+
+/// Traffic that goes one way only shows an offset if so many answers all take longer than any path does.
+const SLOW_ANSWERS: usize = 8;
+const SLOW_US: i64 = 3_000_000;
+/// The quickest answers take no longer than this, so the offset lies this close to a bound that it breaks.
+const QUICK_US: i64 = 250_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    /// The second clock is `ahead_us` ahead of the first, give or take, and that is tolerable.
+    Close { ahead_us: i64, error_us: i64 },
+    /// Likewise, but it is too much. It `is_proved` by answers that precede their questions.
+    Offset { ahead_us: i64, error_us: i64, is_proved: bool },
+    /// No one offset fits.
+    Conflict,
+}
+
+/// The delays one way. The lowest tenth is ignored: a question may be a retransmission whose original no
+/// tap showed.
+struct Way {
+    bound_us: i64,
+    samples: usize,
+    /// How many are too far below zero, if those are more than the odd one.
+    impossible: usize,
+}
+
+impl Way {
+    fn new(mut delays_us: Vec<i64>, tolerance_us: i64) -> Option<Way> {
+        delays_us.sort_unstable();
+        let (samples, ignored) = (delays_us.len(), delays_us.len() / 10);
+        let impossible = delays_us.partition_point(|&delay_us| delay_us < -tolerance_us);
+        let (lowest, impossible) =
+            if impossible > ignored.max(1) { (ignored, impossible) } else { (ignored.max(impossible), 0) };
+        Some(Way { bound_us: *delays_us.get(lowest)?, samples, impossible })
+    }
+}
+
+/// Takes the delays from the first tap to the second, and back. `None` if they are too few to tell.
+pub fn compare(delays_us: [Vec<i64>; 2], tolerance_us: i64) -> Option<Comparison> {
+    let (way, sign) = match delays_us.map(|delays_us| Way::new(delays_us, tolerance_us)) {
+        [Some(forth), Some(back)] => return both_ways(forth, back, tolerance_us),
+        [Some(forth), None] => (forth, 1),
+        [None, back] => (back?, -1),
+    };
+    let is_proved = way.impossible > 2;
+    if is_proved || (way.samples >= SLOW_ANSWERS && way.bound_us > SLOW_US + tolerance_us) {
+        return Some(Comparison::Offset { ahead_us: sign * way.bound_us, error_us: QUICK_US, is_proved });
+    }
+    let is_close = way.samples > 1 && way.bound_us.abs() <= tolerance_us;
+    is_close.then_some(Comparison::Close { ahead_us: 0, error_us: tolerance_us })
+}
+
+/// As in NTP, the estimate is the middle of the two bounds (RFC 5905 section 8).
+fn both_ways(forth: Way, back: Way, tolerance_us: i64) -> Option<Comparison> {
+    let (round_trip_us, impossible) = (forth.bound_us + back.bound_us, forth.impossible + back.impossible);
+    let error_us = (round_trip_us / 2).min(QUICK_US);
+    if impossible == 0 {
+        let ahead_us = ((forth.bound_us - back.bound_us) / 2).clamp(-tolerance_us, tolerance_us);
+        return Some(Comparison::Close { ahead_us, error_us: round_trip_us.abs() / 2 });
+    }
+    if round_trip_us < -tolerance_us.max(QUICK_US) {
+        return (impossible > 2).then_some(Comparison::Conflict);
+    }
+    let ahead_us = if forth.impossible > 0 { forth.bound_us - error_us } else { error_us - back.bound_us };
+    Some(Comparison::Offset { ahead_us, error_us: error_us.abs(), is_proved: true })
+}

@@ -1,0 +1,140 @@
+//! Tells a capture that starts late or ends early from a link that is merely quiet.
+//!
+//! A silence alone proves nothing. It takes traffic that is too steady to fall silent by chance and was
+//! not routed past another tap, or another tap that shows answers to packets which no tap shows.
+
+use crosstap_packet::{FlowKey, Side};
+
+use crate::flows::{Direction, Flows};
+use crate::input::HEAD_FRAMES;
+use crate::sample::Sample;
+use crate::seconds;
+use crate::tap::{CapturedTap, End};
+
+/// Round trips and clocks explain a shorter difference between two taps.
+const MIN_SILENCE_US: u64 = 1_000_000;
+/// How many frames show whether a lone tap's traffic is steady.
+const STEADY_FRAMES: u64 = 4 * HEAD_FRAMES;
+
+/// For a tap that feeds a cluster by itself, beside others of which nothing is known here.
+pub fn judge_alone(tap: &mut CapturedTap, tolerance_us: u64) {
+    let sample = Sample::take(&tap.files, &tap.interfaces, STEADY_FRAMES, 0);
+    tap.end = end_by_steadiness(&sample.flows, MIN_SILENCE_US.max(tolerance_us));
+}
+
+fn end_by_steadiness(flows: &Flows, margin_us: u64) -> End {
+    flows
+        .improbable_silence_us()
+        .map_or(End::Unknown, |us| End::StoppedAfter { silence_us: us.max(margin_us) })
+}
+
+pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64) {
+    let offsets_us: Vec<_> = taps.iter().map(|tap| tap.clock_offset_us).collect();
+    let view = View { samples, offsets_us: &offsets_us, margin_us: MIN_SILENCE_US.max(tolerance_us) };
+    let first_packets_us =
+        (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
+    let Some(earliest_us) = first_packets_us.min() else { return };
+    for (at, tap) in taps.iter_mut().enumerate() {
+        let Some(first_us) = samples[at].first_us.map(|first_us| view.time_us(at, first_us)) else {
+            continue;
+        };
+        if view.starts_late(at, first_us, earliest_us) {
+            let (name, lead) = (&tap.name, seconds(first_us - earliest_us));
+            tracing::warn!("tap {name} starts {lead} late; records that it could have touched are partial");
+            tap.gaps.push(earliest_us..first_us);
+        }
+        tap.end = view.end(at);
+    }
+}
+
+type Id = (FlowKey, Side);
+
+/// All taps' samples on the corrected clock.
+struct View<'a> {
+    samples: &'a [Sample],
+    offsets_us: &'a [i64],
+    margin_us: u64,
+}
+
+impl View<'_> {
+    fn starts_late(&self, tap: usize, first_us: u64, earliest_us: u64) -> bool {
+        let (flows, lead_us) = (&self.samples[tap].flows, first_us.saturating_sub(earliest_us));
+        if lead_us <= self.margin_us {
+            return false;
+        }
+        let midstream = || flows.directions.iter().filter(|(_, direction)| !direction.opened);
+        let was_answered_unseen = |(id, _): (&Id, _)| {
+            let answered_us = self.times(reverse(id), |answers| Some(answers.answered_us?.0)).min();
+            let seen_us = self.times(*id, |seen| Some(seen.first_us)).fold(first_us, u64::min);
+            answered_us.is_some_and(|answered_us| answered_us + self.margin_us < seen_us)
+        };
+        let was_rerouted = |(id, own): (&Id, &Direction)| {
+            self.sightings(*id).any(|(other, seen)| {
+                let left_us = self.time_us(other, seen.last_us);
+                let watched_us = self.samples[other].flows.last_us().map_or(0, |us| self.time_us(other, us));
+                other != tap
+                    && left_us <= self.time_us(tap, own.first_us) + self.margin_us
+                    && (self.samples[other].is_whole || watched_us > first_us + self.margin_us)
+            })
+        };
+        // Steady traffic that a capture joins is in mid-connection, unless no connection ever gets anywhere.
+        let is_joined = is_minority(midstream().map(was_rerouted))
+            || flows.directions.values().all(|direction| direction.opened && !direction.has_data);
+        midstream().any(was_answered_unseen)
+            || (is_joined
+                && flows.improbable_silence_us().is_some_and(|improbable_us| lead_us > improbable_us))
+    }
+
+    fn end(&self, tap: usize) -> End {
+        let Sample { flows, is_whole, .. } = &self.samples[tap];
+        let by_steadiness = end_by_steadiness(flows, self.margin_us);
+        let Some(last_us) = flows.last_us().filter(|_| *is_whole).map(|us| self.time_us(tap, us)) else {
+            return by_steadiness;
+        };
+        let open = || flows.directions.iter().filter(|(_, direction)| !direction.closed);
+        let is_answered_unseen = |(id, _): (&Id, _)| {
+            let answered_us = self.times(reverse(id), |answers| Some(answers.answered_us?.1)).max();
+            let seen_us = self.times(*id, |seen| Some(seen.last_us)).fold(last_us, u64::max);
+            answered_us.is_some_and(|answered_us| answered_us > seen_us + self.margin_us)
+        };
+        let is_rerouted = |(id, own): (&Id, &Direction)| {
+            let left_us = self.time_us(tap, own.last_us);
+            self.sightings(*id).any(|(other, seen)| {
+                other != tap
+                    && self.time_us(other, seen.first_us) > self.time_us(tap, own.first_us) + self.margin_us
+                    && self.time_us(other, seen.last_us) > left_us
+            })
+        };
+        let active = open().filter(|(_, own)| self.time_us(tap, own.last_us) + self.margin_us > last_us);
+        if open().any(is_answered_unseen) {
+            End::Early
+        } else if flows.is_full() || is_minority(active.map(is_rerouted)) {
+            by_steadiness
+        } else {
+            End::Unknown
+        }
+    }
+
+    fn time_us(&self, tap: usize, stamp_us: u64) -> u64 {
+        stamp_us.saturating_add_signed(-self.offsets_us[tap])
+    }
+
+    fn sightings(&self, id: Id) -> impl Iterator<Item = (usize, &Direction)> {
+        let samples = self.samples.iter().enumerate();
+        samples.filter_map(move |(tap, sample)| Some((tap, sample.flows.directions.get(&id)?)))
+    }
+
+    /// A time from each tap that shows the direction.
+    fn times(&self, id: Id, stamp_us: impl Fn(&Direction) -> Option<u64>) -> impl Iterator<Item = u64> {
+        self.sightings(id).filter_map(move |(tap, seen)| Some(self.time_us(tap, stamp_us(seen)?)))
+    }
+}
+
+fn reverse(&(key, sender): &Id) -> Id {
+    (key, sender.other())
+}
+
+/// Whether fewer are true than false.
+fn is_minority(votes: impl Iterator<Item = bool>) -> bool {
+    votes.map(|vote| if vote { 1 } else { -1 }).sum::<i64>() < 0
+}

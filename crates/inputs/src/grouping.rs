@@ -1,0 +1,222 @@
+//! Decides which files are one tap, and which interfaces of a file are taps of their own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{bail, ensure};
+use crosstap_capture::{CaptureFile, Interfaces};
+use rayon::prelude::*;
+
+use crate::arguments::List;
+use crate::clocks;
+use crate::input::Input;
+use crate::names::{self, Numbered};
+use crate::reader::MAX_OVERLAP_US;
+use crate::tap::CapturedTap;
+
+type Files = Vec<Arc<Input>>;
+
+/// The taps, in name order.
+pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: i64) -> anyhow::Result<Vec<CapturedTap>> {
+    let grouper = Grouper { tolerance_us };
+    let (mut named, mut listed) = (BTreeMap::<String, Files>::new(), Vec::new());
+    let mut found = BTreeMap::<String, Vec<Files>>::new();
+    for List { name, folder, files } in lists.into_iter().filter(|list| !list.files.is_empty()) {
+        match (name, folder) {
+            (Some(name), _) => named.entry(name).or_default().extend(files),
+            (None, None) => listed.extend(files),
+            (None, Some(folder)) => match without_namesake_copies(files)? {
+                files if grouper.is_sequence(&files) => found.entry(folder).or_default().push(files),
+                files => grouper.add_rotations(files, &mut found),
+            },
+        }
+    }
+    grouper.add_rotations(without_namesake_copies(listed)?, &mut found);
+
+    let mut taps = Vec::new();
+    for (name, groups) in found {
+        let files = in_order(groups.concat());
+        ensure!(!name.is_empty(), "{} gives no tap name; write NAME={0}", files[0].name());
+        if groups.len() > 1 && !grouper.is_sequence(&files) {
+            return Err(clash(&groups[0][0], &groups[1][0], &name));
+        }
+        taps.extend(by_interface(name, files));
+    }
+    for (name, files) in named {
+        taps.push(CapturedTap::new(name, without_copies(files)?, Interfaces::All, true));
+    }
+    taps.sort_by(|a, b| a.name.cmp(&b.name));
+    match taps.windows(2).find(|pair| pair[0].name == pair[1].name) {
+        Some(pair) => Err(clash(&pair[0].files[0], &pair[1].files[0], &pair[0].name)),
+        None => Ok(taps),
+    }
+}
+
+fn clash(one: &Input, other: &Input, name: &str) -> anyhow::Error {
+    anyhow::anyhow!(
+        "{} and {} would both be tap {name:?}; write NAME=FILE for each, with one name if they are one \
+         tap's consecutive files and with two if they are not",
+        one.name(),
+        other.name(),
+    )
+}
+
+/// By their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
+fn in_order(mut files: Files) -> Files {
+    files.sort_by_cached_key(|file| {
+        let numbers = Numbered::of(&file.path).numbers.into_iter().map(|number| (number.len(), number));
+        (file.head.first_us.unwrap_or(u64::MAX), Vec::from_iter(numbers))
+    });
+    files
+}
+
+struct Grouper {
+    tolerance_us: i64,
+}
+
+impl Grouper {
+    /// Files are one tap's if their names differ only in numbers, and each follows the one before.
+    fn add_rotations(&self, files: Files, found: &mut BTreeMap<String, Vec<Files>>) {
+        let alike = split_by(files, |file| {
+            (file.is_pipe().then(|| file.path.clone()), Numbered::of(&file.path).texts)
+        });
+        for files in alike.into_iter().flat_map(|files| self.sequences(files)) {
+            let name = names::rotation_name(&Vec::from_iter(files.iter().map(|file| &*file.path)));
+            found.entry(name).or_default().push(files);
+        }
+    }
+
+    /// Where names have both a tap's number and a counter, the tap's is the one that leaves fewest groups.
+    fn sequences(&self, files: Files) -> Vec<Files> {
+        /// Each further one multiplies the work.
+        const MAX_NUMBERS_TRIED: usize = 3;
+        if self.is_sequence(&files) {
+            return vec![files];
+        }
+        let names: Vec<_> = files.iter().map(|file| Numbered::of(&file.path)).collect();
+        let splits = names::varying(&names)
+            .into_iter()
+            .map(|at| split_by(files.clone(), |file| Numbered::of(&file.path).numbers.swap_remove(at)));
+        let mut splits: Vec<_> = splits.collect();
+        splits.sort_by_key(Vec::len);
+        let mut best: Vec<_> = files.into_iter().map(|file| vec![file]).collect();
+        for split in splits.into_iter().take(MAX_NUMBERS_TRIED) {
+            if split.len() < best.len() {
+                let groups: Vec<_> = split.into_iter().flat_map(|files| self.sequences(files)).collect();
+                best = std::cmp::min_by_key(best, groups, Vec::len);
+            }
+        }
+        best
+    }
+
+    fn is_sequence(&self, files: &[Arc<Input>]) -> bool {
+        let follow = |pair: &[Arc<Input>]| self.follows(&pair[0], &pair[1]);
+        // Captures of the same time show it at once, so that is tried before any file is read to its end.
+        let overlap = |pair: &[Arc<Input>]| {
+            pair[1].head.first_us.is_some_and(|first_us| first_us + MAX_OVERLAP_US < pair[0].head.reached_us)
+        };
+        !files.windows(2).any(overlap) && files.par_windows(2).all(follow)
+    }
+
+    fn follows(&self, earlier: &Arc<Input>, later: &Arc<Input>) -> bool {
+        let (Some(earlier_us), Some(later_us)) = (earlier.head.first_us, later.head.first_us) else {
+            // Nothing tells an idle tap from an idle part of a rotation, but a counter or a date does.
+            let has_long_number =
+                |file: &Input| Numbered::of(&file.path).numbers.iter().any(|n| n.len() >= 4);
+            return has_long_number(later)
+                || names::default_name(&earlier.path) == names::default_name(&later.path);
+        };
+        // Frames from several queues overlap a little where the file is changed.
+        let overlap_us = MAX_OVERLAP_US.min((later_us - earlier_us) / 10);
+        later_us > earlier_us
+            && earlier.end_by(later_us + overlap_us).is_some()
+            && !clocks::show_the_same_traffic(earlier, later, self.tolerance_us)
+    }
+}
+
+/// Keeps the files' order within each group.
+fn split_by<Key: Ord>(files: Files, key: impl Fn(&Input) -> Key) -> Vec<Files> {
+    let mut groups = BTreeMap::<Key, Files>::new();
+    files.into_iter().for_each(|file| groups.entry(key(&file)).or_default().push(file));
+    groups.into_values().collect()
+}
+
+/// Equal files with different names may be two taps in series.
+fn without_namesake_copies(files: Files) -> anyhow::Result<Files> {
+    let namesakes = split_by(files, |file| names::default_name(&file.path));
+    Ok(in_order(namesakes.into_iter().map(without_copies).collect::<Result<Vec<_>, _>>()?.concat()))
+}
+
+/// Puts one tap's files in order, without those whose frames are all the start of another's.
+fn without_copies(files: Files) -> anyhow::Result<Files> {
+    let mut paths = BTreeSet::new();
+    for file in files.iter().filter(|file| !file.is_pipe()) {
+        if !paths.insert(file.path.canonicalize()?) {
+            bail!("{} is given twice", file.name());
+        }
+    }
+    let mut kept = Files::new();
+    for mut file in in_order(files) {
+        let same_start = kept.iter_mut().rev().take_while(|other| other.head.first_us == file.head.first_us);
+        let mut original = None;
+        for other in same_start.filter(|other| other.head.first_us.is_some()) {
+            if !is_start_of(&file, other) {
+                if !is_start_of(other, &file) {
+                    continue;
+                }
+                std::mem::swap(other, &mut file);
+            }
+            original = Some(other.name());
+            break;
+        }
+        match original {
+            Some(original) => tracing::warn!("{} only repeats {original}, and is left out", file.name()),
+            None => kept.push(file),
+        }
+    }
+    Ok(kept)
+}
+
+fn is_start_of(part: &Input, whole: &Input) -> bool {
+    let open = || CaptureFile::sorting("", whole.preview().ok()?, Interfaces::All).ok();
+    let Some(mut whole) = open().filter(|_| part.is_repeatable()) else { return false };
+    let mut is_same = true;
+    part.look_at_frames(&Interfaces::All, |frame| {
+        let other = whole.next_frame().ok().flatten();
+        is_same = other.is_some_and(|other| (other.time_us, other.data) == (frame.time_us, frame.data));
+        is_same
+    });
+    is_same
+}
+
+/// A tap for each interface that has frames. The first also takes any that a file describes only later.
+fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
+    let is_split = files.iter().any(|file| in_use(file).count() > 1);
+    let labels = Vec::from_iter(BTreeSet::from_iter(files.iter().flat_map(|file| in_use(file)).cloned()));
+    if !is_split {
+        return vec![CapturedTap::new(name, files, Interfaces::All, false)];
+    }
+    if let Some(pipe) = files.iter().find(|file| !file.is_repeatable()) {
+        tracing::warn!(
+            "{} has several interfaces, which a long pipe cannot give as taps of their own; give it as a \
+             file, or write NAME= before it if they are one tap",
+            pipe.name()
+        );
+        return vec![CapturedTap::new(name, files, Interfaces::All, true)];
+    }
+    let tap = |(at, label): (usize, &String)| {
+        let interfaces =
+            if at == 0 { Interfaces::AllBut(labels[1..].into()) } else { Interfaces::Only(label.clone()) };
+        CapturedTap::new(names::interface_name(&name, label), files.clone(), interfaces, at > 0)
+    };
+    labels.iter().enumerate().map(tap).collect()
+}
+
+fn in_use(file: &Input) -> impl Iterator<Item = &String> {
+    let may_have_more = !file.contents.is_whole;
+    file.contents
+        .interfaces
+        .iter()
+        .filter(move |(_, frames)| *frames > 0 || may_have_more)
+        .map(|(label, _)| label)
+}

@@ -1,0 +1,52 @@
+//! Tells a missing file in a rotation from a pause in the traffic.
+
+use crosstap_capture::Interfaces;
+use crosstap_packet::Parser;
+
+use crate::flows::{Flows, ahead};
+use crate::input::{HEAD_FRAMES, Input};
+
+/// A silence is unusual if it is this many times as long as any other, and an acknowledgement leaps if it
+/// advances this many times as far as any other.
+const UNUSUAL: u64 = 4;
+
+/// Whether traffic is missing between two consecutive files. It reads `earlier` again.
+pub fn is_hole(earlier: &Input, later: &Input, interfaces: &Interfaces) -> bool {
+    let (mut after, mut before) = (Flows::default(), Flows::default());
+    let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, 0);
+    let later_capture = later.look_at_frames(interfaces, |frame| {
+        first_us.get_or_insert(frame.time_us);
+        parser.parse(frame).iter().for_each(|packet| after.add(packet));
+        frames += 1;
+        frames < HEAD_FRAMES
+    });
+    let earlier_capture = earlier.look_at_frames(interfaces, |frame| {
+        last_us = frame.time_us;
+        parser.parse(frame).iter().for_each(|packet| before.add_shared_with(packet, &after));
+        true
+    });
+    let (Some(first_us), Some(_)) = (first_us, before.first_us()) else { return false };
+    let silences_us = [later_capture, earlier_capture].into_iter().flatten().map(|c| c.longest_silence_us());
+    let silence_us = first_us.saturating_sub(last_us);
+    let is_unusual = silence_us > UNUSUAL * silences_us.max().unwrap_or(0);
+
+    let (mut carried_on, mut skipped, mut unexplained) = (0, 0, false);
+    for (id, now) in after.directions.iter().filter(|(_, now)| !now.opened) {
+        let Some(was) = before.directions.get(id) else {
+            unexplained |= now.has_data;
+            continue;
+        };
+        let skips = ahead(now.lowest_seq, was.next_seq) > 0;
+        if skips || now.has_data {
+            (carried_on, skipped) = (carried_on + 1, skipped + u32::from(skips));
+        }
+        let longest_step = u64::from(was.longest_ack_step.max(now.longest_ack_step));
+        unexplained |= skips
+            || was.acks.zip(now.acks).is_some_and(|((_, highest), (first, _))| {
+                longest_step > 0 && u64::from(ahead(first, highest)) > UNUSUAL * longest_step
+            });
+    }
+    let is_steady = before.improbable_silence_us().is_some_and(|improbable_us| silence_us > improbable_us);
+    // One connection in a few may skip bytes that the network has just lost.
+    (skipped > 0 && 2 * skipped >= carried_on) || (is_unusual && (unexplained || is_steady))
+}

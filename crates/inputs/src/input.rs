@@ -1,0 +1,199 @@
+//! One capture file or pipe, and what its start shows.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use crosstap_capture::{CaptureError, CaptureFile, Contents, Fault, Interfaces};
+use crosstap_packet::Frame;
+use rayon::prelude::*;
+
+use crate::arguments::List;
+use crate::pipe::{Pipe, is_pipe};
+
+/// How many frames of every file are looked at beforehand.
+pub const HEAD_FRAMES: u64 = 2048;
+/// Compressed pcapng up to this size is searched for drop counts beforehand. It has no cheap way to its end.
+const SEARCHED_BYTES: u64 = 8 << 20;
+/// How much of a pipe is held to be looked at: when it is alone, and when it has others to be compared with.
+pub const PIPE_START_BYTES: usize = 1 << 20;
+const COMPARED_PIPE_START_BYTES: usize = 8 << 20;
+/// A pipe may be slow, or its writer may be waiting for another pipe to be read.
+const PIPE_PATIENCE: Duration = Duration::from_secs(1);
+const COMPARED_PIPE_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Input {
+    pub path: PathBuf,
+    pipe: Option<Pipe>,
+    pub size_bytes: u64,
+    pub contents: Contents,
+    pub head: Head,
+    last_us: OnceLock<u64>,
+}
+
+/// What the first [`HEAD_FRAMES`] show.
+#[derive(Default)]
+pub struct Head {
+    /// `None` if there is no frame.
+    pub first_us: Option<u64>,
+    pub reached_us: u64,
+    /// See [`CaptureFile::has_restarted`].
+    pub restarts: bool,
+    /// Its timestamps stand still or count whole seconds, so they can time no round trip.
+    pub lacks_clock: bool,
+}
+
+/// Looks at every file. Those in a folder that are no captures are left out.
+pub fn survey(lists: Vec<List<PathBuf>>) -> anyhow::Result<Vec<List<Arc<Input>>>> {
+    let is_alone = lists.iter().map(|list| list.files.len()).sum::<usize>() == 1;
+    let start_bytes = if is_alone { PIPE_START_BYTES } else { COMPARED_PIPE_START_BYTES };
+    let open_pipe = |path: PathBuf| {
+        let is_pipe = is_pipe(&path).with_context(|| path.display().to_string())?;
+        anyhow::Ok((is_pipe.then(|| Pipe::open(&path, start_bytes)), path))
+    };
+    let open_pipes = |List { name, folder, files }: List<PathBuf>| {
+        anyhow::Ok((name, folder, files.into_iter().map(open_pipe).collect::<Result<Vec<_>, _>>()?))
+    };
+    let lists = lists.into_iter().map(open_pipes).collect::<Result<Vec<_>, _>>()?;
+    let patience = if is_alone { PIPE_PATIENCE } else { COMPARED_PIPE_PATIENCE };
+    let surveyed = lists.into_par_iter().map(|(name, folder, files)| {
+        let files = files.into_par_iter().map(|(pipe, path)| Input::new(path, pipe, patience));
+        List { name, folder, files: files.collect() }
+    });
+    let lists: Vec<List<_>> = surveyed.collect();
+    let had_files = lists.iter().any(|list| !list.files.is_empty());
+    let lists = lists.into_iter().map(without_foreign).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!had_files || lists.iter().any(|list| !list.files.is_empty()), "none of the files is a capture");
+    Ok(lists)
+}
+
+fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<Input>>, CaptureError> {
+    let mut files = Vec::new();
+    for file in list.files {
+        match file {
+            Err(error @ CaptureError { fault: Fault::Foreign, .. }) if list.folder.is_some() => {
+                tracing::warn!("{error}, and is left out");
+            }
+            file => files.push(Arc::new(file?)),
+        }
+    }
+    Ok(List { name: list.name, folder: list.folder, files })
+}
+
+impl Input {
+    pub fn of_pipe(path: &Path, pipe: Pipe) -> Result<Input, CaptureError> {
+        Input::new(path.into(), Some(pipe), PIPE_PATIENCE)
+    }
+
+    fn new(path: PathBuf, mut pipe: Option<Pipe>, patience: Duration) -> Result<Input, CaptureError> {
+        if let Some(pipe) = &mut pipe {
+            pipe.wait_for_start(patience);
+        }
+        let (contents, head, last_us) = Default::default();
+        let mut input = Input { path, pipe, size_bytes: 0, contents, head, last_us };
+        match input.look() {
+            // A file that is merely cut short must not stop the others from being read: it is reported in its turn.
+            Ok(()) | Err(Fault::Empty | Fault::Truncated { .. }) => Ok(input),
+            Err(fault) => Err(CaptureError { name: input.name(), fault }),
+        }
+    }
+
+    fn look(&mut self) -> Result<(), Fault> {
+        self.size_bytes = match &self.pipe {
+            Some(pipe) => pipe.start_bytes(),
+            None => self.path.metadata()?.len(),
+        };
+        self.contents = Contents::read(self.preview()?, HEAD_FRAMES)?;
+        if !self.contents.is_whole && self.needs_search()? {
+            self.contents = Contents::read(self.preview()?, u64::MAX)?;
+        }
+        self.contents.is_whole &= self.is_repeatable();
+        let (mut head, mut frames, mut repeats, mut is_coarse) = (Head::default(), 0, 0, true);
+        let capture = self.look_at_frames(&Interfaces::All, |frame| {
+            repeats += u64::from(head.first_us.is_some() && frame.time_us == head.reached_us);
+            is_coarse &= frame.time_us.is_multiple_of(1_000_000);
+            head.first_us.get_or_insert(frame.time_us);
+            (head.reached_us, frames) = (frame.time_us, frames + 1);
+            frames < HEAD_FRAMES
+        });
+        head.restarts = capture.is_some_and(|capture| capture.has_restarted());
+        head.lacks_clock = 2 * repeats > frames && (is_coarse || head.first_us == Some(head.reached_us));
+        self.head = head;
+        Ok(())
+    }
+
+    /// Whether the whole file must be read to learn when it dropped frames, or which interfaces have any.
+    fn needs_search(&self) -> Result<bool, Fault> {
+        let Contents { interfaces, dropped, is_pcapng, .. } = &self.contents;
+        let has_silent_interface = interfaces.iter().any(|(_, frames)| *frames == 0);
+        Ok(has_silent_interface
+            || !dropped.is_empty()
+            || (*is_pcapng
+                && (self.pipe.is_some()
+                    || (self.size_bytes <= SEARCHED_BYTES && self.is_compressed()?)
+                    || Contents::ends_with_drops(&File::open(&self.path)?)?)))
+    }
+
+    fn is_compressed(&self) -> Result<bool, Fault> {
+        let mut magic = [0; 4];
+        self.preview()?.read_exact(&mut magic)?;
+        Ok(magic != *b"\n\r\r\n")
+    }
+
+    pub fn name(&self) -> String {
+        self.pipe.as_ref().map_or_else(|| self.path.display().to_string(), |pipe| pipe.name.clone())
+    }
+
+    pub fn is_pipe(&self) -> bool {
+        self.pipe.is_some()
+    }
+
+    /// Whether a preview shows all of it.
+    pub fn is_repeatable(&self) -> bool {
+        self.pipe.as_ref().is_none_or(Pipe::is_whole)
+    }
+
+    /// As many of its bytes as can be read without using them up.
+    pub fn preview(&self) -> std::io::Result<Box<dyn Read + Send>> {
+        Ok(match &self.pipe {
+            Some(pipe) => pipe.start(),
+            None => Box::new(File::open(&self.path)?),
+        })
+    }
+
+    /// Shows `each` the frames of a preview until it returns false. Faults are left for the real reading.
+    pub fn look_at_frames(
+        &self,
+        interfaces: &Interfaces,
+        mut each: impl FnMut(&Frame) -> bool,
+    ) -> Option<CaptureFile> {
+        let mut capture = CaptureFile::sorting("", self.preview().ok()?, interfaces.clone()).ok()?;
+        while capture.next_frame().ok().flatten().is_some_and(|frame| each(&frame)) {}
+        Some(capture)
+    }
+
+    /// The time of the last frame, unless that is after `limit_us`.
+    pub fn end_by(&self, limit_us: u64) -> Option<u64> {
+        if self.last_us.get().is_none() && self.head.reached_us <= limit_us {
+            let mut last_us = 0;
+            self.look_at_frames(&Interfaces::All, |frame| {
+                last_us = frame.time_us;
+                last_us <= limit_us
+            });
+            if last_us <= limit_us {
+                _ = self.last_us.set(last_us);
+            }
+        }
+        self.last_us.get().copied().filter(|&last_us| last_us <= limit_us)
+    }
+
+    /// Opens it for the real reading.
+    pub fn open(&self, interfaces: &Interfaces) -> Result<CaptureFile, CaptureError> {
+        let reader = self.pipe.as_ref().map_or_else(|| self.preview(), |pipe| Ok(pipe.all()));
+        let reader = reader.map_err(|error| CaptureError { name: self.name(), fault: error.into() })?;
+        CaptureFile::sorting(self.name(), reader, interfaces.clone())
+    }
+}

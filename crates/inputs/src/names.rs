@@ -1,0 +1,134 @@
+//! What file names say about rotation, and the tap names that follow from them.
+
+use std::path::Path;
+
+use crosstap_capture::STDIN;
+
+const COMPRESSED: [&str; 4] = [".gz", ".zst", ".xz", ".lz4"];
+/// A number with this many digits is a date or a time, and no counter.
+const DATE_DIGITS: usize = 6;
+const SEPARATORS: [char; 5] = ['-', '_', '.', ':', ' '];
+
+/// The file's name up to the first dot.
+pub fn default_name(path: &Path) -> String {
+    if path == STDIN {
+        return "stdin".into();
+    }
+    let file_name = path.file_name().unwrap_or_default().to_string_lossy();
+    file_name.split('.').next().unwrap_or_default().into()
+}
+
+/// A file name, split at its numbers. It always ends in one, which may be empty: `tcpdump -C` writes
+/// `tap.pcap` and then `tap.pcap1`.
+pub struct Numbered {
+    /// The text before each number. The files of one rotation have it in common.
+    pub texts: Vec<String>,
+    pub numbers: Vec<String>,
+}
+
+impl Numbered {
+    pub fn of(path: &Path) -> Numbered {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let mut rest = COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(&name);
+        let (mut texts, mut numbers) = (Vec::new(), Vec::new());
+        while !rest.is_empty() {
+            for (is_digit, parts) in [(false, &mut texts), (true, &mut numbers)] {
+                let len = rest.find(|c: char| c.is_ascii_digit() != is_digit).unwrap_or(rest.len());
+                parts.push(rest[..len].to_owned());
+                rest = &rest[len..];
+            }
+        }
+        Numbered { texts, numbers }
+    }
+}
+
+/// The places at which the numbers of names with the same texts differ.
+pub fn varying(names: &[Numbered]) -> Vec<usize> {
+    let differs = |&at: &usize| names.iter().any(|name| name.numbers[at] != names[0].numbers[at]);
+    (0..names.first().map_or(0, |name| name.numbers.len())).filter(differs).collect()
+}
+
+/// The name for files with the same texts: what stands before the first dot, less counters and dates.
+pub fn rotation_name(paths: &[&Path]) -> String {
+    let own_name = default_name(paths[0]);
+    if paths.iter().all(|path| default_name(path) == own_name) {
+        return own_name;
+    }
+    let names: Vec<_> = paths.iter().map(|path| Numbered::of(path)).collect();
+    let (varying, mut name) = (varying(&names), String::new());
+    for (at, (text, number)) in names[0].texts.iter().zip(&names[0].numbers).enumerate() {
+        if let Some((stem, _)) = text.split_once('.') {
+            name += stem;
+            break;
+        } else if varying.contains(&at) || number.len() >= DATE_DIGITS {
+            name += text.trim_end_matches(SEPARATORS).trim_end_matches(|c| c == 'T' && text.len() == 1);
+        } else {
+            name += &format!("{text}{number}");
+        }
+    }
+    Some(name.trim_matches(SEPARATORS)).filter(|name| !name.is_empty()).unwrap_or("capture").into()
+}
+
+/// The name of the tap for one of a file's interfaces, whose label may be any text.
+pub fn interface_name(file_name: &str, label: &str) -> String {
+    let words = label.split(|c: char| !c.is_ascii_alphanumeric() && !matches!(c, '-' | '_' | '.'));
+    [file_name].into_iter().chain(words.filter(|word| !word.is_empty())).collect::<Vec<_>>().join("-")
+}
+
+/// For each of a tap's files, in time order: whether a counter in the names skips a file before it.
+pub fn skips(paths: &[&Path]) -> Vec<bool> {
+    let counters = counters(paths).unwrap_or_default();
+    let known: std::collections::HashSet<_> = counters.iter().collect();
+    let skips = |pair: &[u32]| pair[1] > pair[0] && !known.contains(&(pair[0] + 1));
+    let mut skips: Vec<_> = [false].into_iter().chain(counters.windows(2).map(skips)).collect();
+    skips.resize(paths.len(), false);
+    skips
+}
+
+/// Only the counters of `tcpdump -C` and `dumpcap -b` are certain to go up by one. Others may be times.
+fn counters(paths: &[&Path]) -> Option<Vec<u32>> {
+    let names: Vec<_> = paths.iter().map(|path| Numbered::of(path)).collect();
+    let first = names.first().filter(|first| names.iter().all(|name| name.texts == first.texts))?;
+    let at = *varying(&names).first()?;
+    let is_tcpdumps = at + 1 == first.numbers.len() && first.texts[at].ends_with("cap");
+    let is_dumpcaps =
+        first.numbers[at].len() == 5 && first.numbers.get(at + 1).is_some_and(|n| n.len() == 14);
+    let counter = |name: &Numbered| match &name.numbers[at][..] {
+        "" => Some(0),
+        number => number.parse().ok().filter(|_| number.len() < DATE_DIGITS),
+    };
+    names.iter().map(counter).collect::<Option<_>>().filter(|_| is_tcpdumps || is_dumpcaps)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn paths(names: &str) -> Vec<&Path> {
+        names.split(' ').map(Path::new).collect()
+    }
+
+    #[test]
+    fn a_rotation_is_named_without_its_counters_and_dates() {
+        for (files, name) in [
+            ("tap.pcap tap.pcap1.gz", "tap"),
+            ("eth1-20260101-0000.pcap eth1-20260101-0001.pcap", "eth1"),
+            ("ring_00001_20260101000000.pcapng ring_00002_20260101000030.pcapng", "ring"),
+            ("20260101T1000-eth1.pcap 20260101T1005-eth1.pcap", "eth1"),
+            ("1.pcap 2.pcap", "capture"),
+        ] {
+            assert_eq!(rotation_name(&paths(files)), name);
+        }
+    }
+
+    #[test]
+    fn only_true_counters_show_a_missing_file() {
+        assert_eq!(skips(&paths("t.pcap t.pcap1 t.pcap3")), [false, false, true]);
+        assert_eq!(skips(&paths("t.pcap2 t.pcap0 t.pcap1")), [false; 3]);
+        assert_eq!(
+            skips(&paths("r_00001_20260101000000.pcapng r_00003_20260101000100.pcapng")),
+            [false, true]
+        );
+        assert_eq!(skips(&paths("t-1055.pcap t-1100.pcap t-1105.pcap")), [false; 3]);
+    }
+}

@@ -1,0 +1,310 @@
+//! Reads one tap's files as one capture on the corrected clock, and says where it has gaps.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use crosstap_capture::{CaptureFile, Repair};
+use crosstap_packet::Frame;
+
+use crate::input::Input;
+use crate::tap::{CapturedTap, End};
+use crate::{holes, names, seconds};
+
+/// A file may begin this long before its predecessor ends, as when a capture from several queues is
+/// rotated. Any more, and the two are not one tap's consecutive files.
+pub const MAX_OVERLAP_US: u64 = 1_000_000;
+/// A tap's end is a stop only once the silence is this many times as long as any that it had before.
+const STOP_FACTOR: u64 = 10;
+const MAX_WARNINGS: u32 = 10;
+
+pub enum Event<'a> {
+    /// A frame, and whether its time is a stand-in. Times never decrease.
+    Frame(&'a Frame<'a>, bool),
+    /// Frames may be missing in this time, which starts no earlier than the last frame.
+    Gap(Range<u64>),
+    /// Something could not be read. Its gap is reported too.
+    Fault(anyhow::Error),
+    /// The last event. If other taps go on past `missing_from_us`, this one is missing from then on.
+    End { missing_from_us: Option<u64>, is_broken: bool },
+}
+
+pub struct Reader {
+    capture: Option<CaptureFile>,
+    /// The index of the file that is being read, and of the next.
+    current: usize,
+    next: usize,
+    /// By file: a counter in the names shows that one is missing before it.
+    skips: Vec<bool>,
+    has_fault: bool,
+    restart_is_known: bool,
+    has_ended: bool,
+    clock: Clock,
+    tap: CapturedTap,
+}
+
+/// The tap's corrected time, and its gaps.
+struct Clock {
+    offset_us: i64,
+    lacks_clock: bool,
+    last_us: Option<u64>,
+    /// Gaps that are known beforehand and have not begun, earliest first.
+    planned: VecDeque<Range<u64>>,
+    next_gap_us: u64,
+    gap_until_us: u64,
+    shift_us: u64,
+    unplanned_gaps: u64,
+    warnings: u32,
+}
+
+impl Reader {
+    pub(crate) fn new(mut tap: CapturedTap) -> Reader {
+        let mut gaps = std::mem::take(&mut tap.gaps);
+        let first_us = tap.first_us().unwrap_or(0);
+        for file in &tap.files {
+            let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
+            let corrected = |span_us: &Range<u64>| tap.corrected(span_us.start)..tap.corrected(span_us.end);
+            gaps.extend(dropped.map(|dropped| corrected(&dropped.span_us)));
+            if let frames @ 1.. = known_drops(file, &tap) {
+                let name = file.name();
+                tracing::warn!(
+                    "{name}: its capture dropped {frames} frames, so records of that time are partial"
+                );
+            }
+        }
+        let restarting = tap.files.iter().find(|file| file.head.restarts);
+        if let Some(file) = restarting.filter(|_| tap.interfaces == crosstap_capture::Interfaces::All) {
+            tracing::warn!("{}: {RESTARTS}; all records are partial", file.name());
+            gaps.push(0..u64::MAX);
+        }
+        // An open start would count as decades of gap in a cluster's status.
+        gaps.iter_mut().filter(|gap| gap.start == 0).for_each(|gap| gap.start = first_us);
+        gaps.sort_by_key(|gap| gap.start);
+        let paths: Vec<_> = tap.paths().collect();
+        Reader {
+            capture: None,
+            current: 0,
+            next: 0,
+            skips: names::skips(&paths),
+            has_fault: false,
+            restart_is_known: restarting.is_some(),
+            has_ended: false,
+            clock: Clock {
+                offset_us: tap.clock_offset_us,
+                lacks_clock: tap
+                    .files
+                    .iter()
+                    .all(|file| file.head.lacks_clock || file.head.first_us.is_none()),
+                last_us: None,
+                next_gap_us: 0,
+                planned: gaps.into(),
+                gap_until_us: 0,
+                shift_us: 0,
+                unplanned_gaps: 0,
+                warnings: 0,
+            },
+            tap,
+        }
+    }
+
+    /// Passes on events until `each` returns false for a frame. Returns false after the last event.
+    #[inline]
+    pub fn read(&mut self, mut each: impl FnMut(Event) -> bool) -> bool {
+        while !self.has_ended {
+            let Some(capture) = &mut self.capture else {
+                self.go_on(&mut each);
+                continue;
+            };
+            let clock = &mut self.clock;
+            let end = loop {
+                match capture.next_with_repair() {
+                    Ok(Some((mut frame, repair))) => {
+                        frame.time_us = frame.time_us.saturating_add_signed(-clock.offset_us);
+                        let is_special = repair.after_gap || frame.time_us >= clock.next_gap_us;
+                        if is_special {
+                            clock.report_gaps(frame.time_us, repair, &mut each);
+                        }
+                        clock.last_us = Some(frame.time_us);
+                        let goes_on = each(Event::Frame(&frame, repair.restamped | clock.lacks_clock));
+                        if is_special || !goes_on {
+                            break Ok(Some(goes_on));
+                        }
+                    }
+                    Ok(None) => break Ok(None),
+                    Err(error) => break Err(error),
+                }
+            };
+            match end {
+                Ok(Some(goes_on)) => {
+                    self.check_restart(&mut each);
+                    if !goes_on {
+                        return true;
+                    }
+                }
+                Ok(None) => self.go_on(&mut each),
+                Err(error) => self.fail(error.into(), &mut each),
+            }
+        }
+        false
+    }
+
+    fn fail(&mut self, fault: anyhow::Error, each: &mut dyn FnMut(Event) -> bool) {
+        self.has_fault = true;
+        each(Event::Fault(fault));
+    }
+
+    /// A connection then lies in two stretches of time, and those before the restart may be closed already.
+    #[cold]
+    fn check_restart(&mut self, each: &mut dyn FnMut(Event) -> bool) {
+        if self.capture.as_ref().is_some_and(CaptureFile::has_restarted) && !self.restart_is_known {
+            self.restart_is_known = true;
+            self.clock.report(0..u64::MAX, each);
+            let name = self.tap.files[self.current].name();
+            each(Event::Fault(anyhow!(
+                "{name}: {RESTARTS}; later records are partial, and earlier ones may be wrong"
+            )));
+        }
+    }
+
+    /// Opens the next file that can be read, or ends.
+    #[cold]
+    fn go_on(&mut self, each: &mut dyn FnMut(Event) -> bool) {
+        let Some(file) = self.tap.files.get(self.next).cloned() else {
+            if let Some(capture) = self.capture.as_mut().filter(|capture| capture.expects_file()) {
+                return capture.expect_file(None);
+            }
+            return self.end(each);
+        };
+        self.next += 1;
+        let previous = Arc::clone(&self.tap.files[self.current]);
+        let reached_us = self.capture.as_ref().map_or(0, CaptureFile::reached_us);
+        if file.head.first_us.is_some_and(|first_us| first_us + MAX_OVERLAP_US < reached_us) {
+            let (name, previous) = (file.name(), previous.name());
+            let fault = anyhow!(
+                "{name}: not read, because it begins before {previous} ends; give it a tap name of its own"
+            );
+            return self.fail(fault, each);
+        }
+        let is_hole = !self.has_fault && self.is_hole(&previous, &file, reached_us);
+        let next = match file.open(&self.tap.interfaces) {
+            Ok(next) => next,
+            Err(error) => return self.fail(error.into(), each),
+        };
+        self.warn_of_surprises();
+        if is_hole {
+            let silence = seconds(file.head.first_us.unwrap_or(0).saturating_sub(reached_us));
+            let (name, previous) = (file.name(), previous.name());
+            self.clock.warn(format!(
+                "{silence} are missing between {previous} and {name}, so records near them are partial"
+            ));
+        }
+        // A file without a frame does not end the gap that a fault began.
+        let after_gap = is_hole || self.has_fault;
+        self.has_fault &= file.head.first_us.is_none();
+        match &mut self.capture {
+            Some(capture) => capture.go_on_with(next, after_gap),
+            None => self.capture = Some(next),
+        }
+        self.current = self.next - 1;
+        let next_us = self.tap.files.get(self.next).and_then(|file| file.head.first_us);
+        self.capture.iter_mut().for_each(|capture| capture.expect_file(next_us));
+    }
+
+    fn is_hole(&self, previous: &Input, file: &Input, reached_us: u64) -> bool {
+        let (Some(capture), Some(first_us)) = (&self.capture, file.head.first_us) else { return false };
+        let (silence_us, longest_us) = (first_us.saturating_sub(reached_us), capture.longest_silence_us());
+        if self.skips[self.next - 1] {
+            true
+        } else if previous.is_pipe() && !previous.contents.is_whole {
+            silence_us > STOP_FACTOR * longest_us
+        } else {
+            silence_us > longest_us / 2 && holes::is_hole(previous, file, &self.tap.interfaces)
+        }
+    }
+
+    /// Of what the file that has just ended did not show beforehand.
+    fn warn_of_surprises(&mut self) {
+        let (Some(capture), file) = (&self.capture, &self.tap.files[self.current]) else { return };
+        let name = file.name();
+        if let frames @ 1.. = capture.dropped().saturating_sub(known_drops(file, &self.tap)) {
+            self.clock.warn(format!(
+                "{name}: its capture dropped {frames} frames, which it tells too late to mark the records; \
+                 give it as a plain file"
+            ));
+        }
+        if !self.tap.expects_interfaces
+            && capture.described_interfaces() > file.contents.interfaces.len().max(1)
+        {
+            let tap = &self.tap.name;
+            self.clock
+                .warn(format!("{name} describes more interfaces after its start; they count as tap {tap}"));
+        }
+    }
+
+    fn end(&mut self, each: &mut dyn FnMut(Event) -> bool) {
+        self.has_ended = true;
+        self.warn_of_surprises();
+        let (clock, name) = (&self.clock, &self.tap.name);
+        if clock.shift_us > 0 {
+            let shift = seconds(clock.shift_us);
+            tracing::warn!("tap {name}: its clock stepped back, so later times are shifted by {shift}");
+        }
+        if clock.unplanned_gaps > 0 {
+            let gaps = clock.unplanned_gaps;
+            tracing::warn!("tap {name}: gaps from dropped frames, missing files or clock steps: {gaps}");
+        }
+        if self.tap.end == End::Early {
+            tracing::warn!("tap {name} ends early; records that it could have touched are partial");
+        }
+        let last_us = clock.last_us.unwrap_or(0);
+        let longest_us = self.capture.take().map_or(0, |capture| capture.longest_silence_us());
+        let missing_from_us = match self.tap.end {
+            _ if self.has_fault || clock.gap_until_us > last_us + 1 => Some(last_us),
+            _ if let Some(gap) = clock.planned.front() => Some(gap.start),
+            End::Early => Some(last_us),
+            End::StoppedAfter { silence_us } => Some(last_us + silence_us.max(STOP_FACTOR * longest_us)),
+            End::Unknown => None,
+        };
+        each(Event::End { missing_from_us, is_broken: self.has_fault });
+    }
+}
+
+const RESTARTS: &str = "it goes back over time that it has covered, as captures do that are joined out of \
+    order or from different taps. Give them as separate files";
+
+fn known_drops(file: &Input, tap: &CapturedTap) -> u64 {
+    let own = file.contents.dropped.iter().filter(|dropped| tap.interfaces.contains(&dropped.interface));
+    own.fold(0, |frames, dropped| frames.saturating_add(dropped.frames))
+}
+
+impl Clock {
+    /// Reports the gaps that begin by `time_us`, the time of the frame that comes next.
+    #[cold]
+    fn report_gaps(&mut self, time_us: u64, repair: Repair, each: &mut dyn FnMut(Event) -> bool) {
+        if repair.after_gap {
+            self.unplanned_gaps += 1;
+            self.report(self.last_us.unwrap_or(time_us)..time_us + 1, each);
+        }
+        while let Some(gap) = self.planned.pop_front_if(|gap| gap.start <= time_us) {
+            self.report(gap, each);
+        }
+        self.next_gap_us = self.planned.front().map_or(u64::MAX, |gap| gap.start);
+        self.shift_us = repair.shift_us;
+    }
+
+    fn report(&mut self, gap: Range<u64>, each: &mut dyn FnMut(Event) -> bool) {
+        let gap = gap.start.max(self.last_us.unwrap_or(0))..gap.end;
+        if gap.end > gap.start.max(self.gap_until_us) {
+            self.gap_until_us = gap.end;
+            each(Event::Gap(gap));
+        }
+    }
+
+    fn warn(&mut self, text: String) {
+        self.warnings += 1;
+        if self.warnings <= MAX_WARNINGS {
+            tracing::warn!("{text}");
+        }
+    }
+}

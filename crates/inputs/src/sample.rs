@@ -1,0 +1,121 @@
+//! A bounded sample of the start of a tap's traffic, which other taps' samples can be matched with.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use crosstap_capture::Interfaces;
+use crosstap_packet::{Flags, Marks, Packet, Parser};
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+
+use crate::flows::Flows;
+use crate::input::Input;
+
+/// Sightings of a thing that are further apart than this are no mirror's copies: it was sent again.
+const REPEAT_US: u64 = 50_000;
+
+/// What a packet is to the thing that a hash stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    /// It sends a sequence number or a TCP timestamp.
+    Question,
+    /// It acknowledges or echoes one.
+    Answer,
+    /// It is that very packet.
+    Itself,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sighting {
+    pub time_us: u64,
+    pub ttl: u8,
+    /// Nobody can tell which of its sendings another tap saw (Karn's rule, RFC 6298 section 3).
+    pub is_repeated: bool,
+}
+
+pub struct Sample {
+    /// Only hashes up to `highest_hash` are kept, so every tap keeps the same things.
+    pub sightings: HashMap<(u64, Role), Sighting>,
+    highest_hash: u64,
+    max_sightings: usize,
+    pub flows: Flows,
+    /// The first frame of any kind.
+    pub first_us: Option<u64>,
+    /// There are no more frames to look at, and whether that is because the tap has none.
+    pub is_exhausted: bool,
+    pub is_whole: bool,
+}
+
+impl Sample {
+    pub fn take(
+        files: &[Arc<Input>],
+        interfaces: &Interfaces,
+        max_frames: u64,
+        max_sightings: usize,
+    ) -> Sample {
+        let mut sample = Sample {
+            sightings: HashMap::default(),
+            highest_hash: u64::MAX,
+            max_sightings,
+            flows: Flows::default(),
+            first_us: None,
+            is_exhausted: false,
+            is_whole: false,
+        };
+        let (mut parser, mut frames) = (Parser::default(), 0);
+        for file in files {
+            file.look_at_frames(interfaces, |frame| {
+                sample.first_us.get_or_insert(frame.time_us);
+                if let Ok(packet) = parser.parse(frame) {
+                    sample.flows.add(&packet);
+                    if max_sightings > 0 && !file.head.lacks_clock {
+                        sample.add(&packet);
+                    }
+                }
+                frames += 1;
+                frames < max_frames
+            });
+            if frames == max_frames || !file.is_repeatable() {
+                return Sample { is_exhausted: frames < max_frames, ..sample };
+            }
+        }
+        Sample { is_exhausted: true, is_whole: true, ..sample }
+    }
+
+    fn add(&mut self, Packet { key, segment: s }: &Packet) {
+        let hasher = FixedState::default();
+        let (key, own, other) = (hasher.hash_one(key), s.sender as u8, s.sender.other() as u8);
+        let sighting = Sighting { time_us: s.time_us, ttl: s.ttl, is_repeated: false };
+        let mut note = |role, hash| self.note(hash, role, sighting);
+        note(Role::Itself, hasher.hash_one((key, own, s.seq, s.ack, s.len, s.flags.0, s.ip_id, s.ts_val)));
+        let has_flag = s.flags.any(Flags::SYN | Flags::FIN);
+        // A single byte may be a keep-alive, which was acknowledged long ago.
+        if has_flag || s.len > 1 {
+            note(
+                Role::Question,
+                hasher.hash_one((key, own, s.seq.wrapping_add(s.len + u32::from(has_flag)))),
+            );
+        }
+        if s.flags.any(Flags::ACK) {
+            note(Role::Answer, hasher.hash_one((key, other, s.ack)));
+        }
+        // These outlast a firewall that shifts sequence numbers, and time a side that sends only ACKs.
+        if s.marks.any(Marks::TIMESTAMPS) {
+            note(Role::Question, hasher.hash_one((!key, own, s.ts_val)));
+            note(Role::Answer, hasher.hash_one((!key, other, s.ts_ecr)));
+        }
+    }
+
+    #[inline]
+    fn note(&mut self, hash: u64, role: Role, sighting: Sighting) {
+        if hash > self.highest_hash {
+            return;
+        }
+        let first = self.sightings.entry((hash, role)).or_insert(sighting);
+        first.is_repeated |= role != Role::Answer && sighting.time_us > first.time_us + REPEAT_US;
+        if self.sightings.len() > self.max_sightings {
+            self.highest_hash /= 2;
+            self.sightings.retain(|&(hash, _), _| hash <= self.highest_hash);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! One tap's captures, and what must be done to their times.
+
+use std::hash::{Hash, Hasher};
+use std::io::{self, Read};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use crosstap_capture::{CaptureError, Interfaces};
+
+use crate::input::Input;
+use crate::{Pipe, Reader, coverage};
+
+/// A file is known by its length and this much of its start.
+const IDENTITY_BYTES: u64 = 1 << 20;
+
+pub struct CapturedTap {
+    pub name: String,
+    /// In time order.
+    pub(crate) files: Vec<Arc<Input>>,
+    pub(crate) interfaces: Interfaces,
+    /// It is no surprise if more interfaces turn up in its files.
+    pub(crate) expects_interfaces: bool,
+    /// How far the tap's clock is ahead. It is taken off every timestamp.
+    pub clock_offset_us: i64,
+    /// What is known beforehand to be missing, on the corrected clock.
+    pub(crate) gaps: Vec<Range<u64>>,
+    pub(crate) end: End,
+}
+
+/// What it means if other taps go on after this one's last frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum End {
+    /// Its link may simply have fallen quiet.
+    Unknown,
+    /// Its capture has stopped, once the silence is this long.
+    StoppedAfter { silence_us: u64 },
+    /// Its capture has stopped.
+    Early,
+}
+
+impl CapturedTap {
+    pub(crate) fn new(
+        name: String,
+        files: Vec<Arc<Input>>,
+        interfaces: Interfaces,
+        expects_interfaces: bool,
+    ) -> CapturedTap {
+        let (clock_offset_us, gaps, end) = (0, Vec::new(), End::Unknown);
+        CapturedTap { name, files, interfaces, expects_interfaces, clock_offset_us, gaps, end }
+    }
+
+    /// A tap of one pipe that was opened from `path`.
+    pub fn of_pipe(name: &str, path: &Path, pipe: Pipe) -> Result<CapturedTap, CaptureError> {
+        let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
+        let mut tap = CapturedTap::new(name.into(), files, Interfaces::All, true);
+        coverage::judge_alone(&mut tap, 0);
+        Ok(tap)
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.files.iter().map(|file| &*file.path)
+    }
+
+    /// When its first file begins, on the corrected clock.
+    pub fn first_us(&self) -> Option<u64> {
+        Some(self.corrected(self.files.first()?.head.first_us?))
+    }
+
+    #[inline]
+    pub(crate) fn corrected(&self, time_us: u64) -> u64 {
+        time_us.saturating_add_signed(-self.clock_offset_us)
+    }
+
+    /// How its files were grouped, for the user. `None` if it is just one file.
+    pub fn describe(&self) -> Option<String> {
+        let files = match &self.files[..] {
+            [_] if self.interfaces == Interfaces::All => return None,
+            [first, .., last] => {
+                format!("{} files, from {} to {}", self.files.len(), first.name(), last.name())
+            }
+            files => files.first()?.name(),
+        };
+        let mut described = self.files.iter().flat_map(|file| &file.contents.interfaces);
+        Some(match described.find(|(label, frames)| *frames > 0 && self.interfaces.contains(label)) {
+            Some((label, _)) if self.interfaces != Interfaces::All => {
+                format!("tap {}: interface {label} of {files}", self.name)
+            }
+            _ => format!("tap {}: {files}", self.name),
+        })
+    }
+
+    /// The memory that its pipes hold.
+    pub fn held_bytes(&self) -> usize {
+        self.files.iter().filter(|file| file.is_pipe()).map(|file| file.size_bytes as usize).sum()
+    }
+
+    /// Hashes what its frames and gaps depend on. Returns false if it has a pipe, which cannot be recognised.
+    pub fn identify(&self, hasher: &mut impl Hasher) -> io::Result<bool> {
+        for file in &self.files {
+            let mut bytes = file.size_bytes.to_le_bytes().to_vec();
+            file.preview()?.take(IDENTITY_BYTES).read_to_end(&mut bytes)?;
+            hasher.write(&bytes);
+        }
+        // What changes no frame stays out, so that a tap is the same feed with and without its fellows.
+        if self.interfaces != Interfaces::All || self.clock_offset_us != 0 {
+            (&self.interfaces, self.clock_offset_us).hash(hasher);
+        }
+        Ok(!self.files.iter().any(|file| file.is_pipe()))
+    }
+
+    pub fn read(self) -> Reader {
+        Reader::new(self)
+    }
+}
