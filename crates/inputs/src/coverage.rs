@@ -6,19 +6,16 @@
 use crosstap_packet::{FlowKey, Side};
 
 use crate::flows::{Direction, Flows};
-use crate::input::HEAD_FRAMES;
-use crate::sample::Sample;
+use crate::sample::{SAMPLE_FRAMES, Sample};
 use crate::seconds;
 use crate::tap::{CapturedTap, End};
 
 /// Round trips and clocks explain a shorter difference between two taps.
 const MIN_SILENCE_US: u64 = 1_000_000;
-/// How many frames show whether a lone tap's traffic is steady.
-const STEADY_FRAMES: u64 = 4 * HEAD_FRAMES;
 
 /// For a tap that feeds a cluster by itself, beside others of which nothing is known here.
 pub fn judge_alone(tap: &mut CapturedTap, tolerance_us: u64) {
-    let sample = Sample::take(&tap.files, &tap.interfaces, STEADY_FRAMES, 0);
+    let sample = Sample::take(&tap.files, &tap.interfaces, SAMPLE_FRAMES, 0);
     tap.end = end_by_steadiness(&sample.flows, MIN_SILENCE_US.max(tolerance_us));
 }
 

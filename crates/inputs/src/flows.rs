@@ -5,8 +5,8 @@ use foldhash::HashMap;
 
 /// Further directions are not followed.
 const MAX_DIRECTIONS: usize = 2048;
-/// Traffic is steady if it opens this many connections, and a silence in which it would have opened
-/// as many is no chance.
+/// Traffic is steady if it shows this many connections. A silence in which it would have shown as many
+/// is no chance.
 const STEADY_CONNECTIONS: u64 = 20;
 
 #[derive(Default)]
@@ -102,9 +102,11 @@ impl Flows {
         self.span_us.map(|(_, last_us)| last_us)
     }
 
-    /// The shortest silence that cannot be chance, if connections are opened steadily.
+    /// The shortest silence that cannot be chance, if traffic is steady.
     pub fn improbable_silence_us(&self) -> Option<u64> {
-        let ((first_us, last_us), opened) = (self.span_us?, self.openings[0].max(self.openings[1]));
-        (opened >= STEADY_CONNECTIONS).then(|| last_us.saturating_sub(first_us) / opened * STEADY_CONNECTIONS)
+        let (first_us, last_us) = self.span_us?;
+        let connections = self.openings[0].max(self.openings[1]).max(self.directions.len() as u64 / 2);
+        let interval_us = last_us.saturating_sub(first_us) / connections.max(1);
+        (connections >= STEADY_CONNECTIONS).then_some(interval_us * STEADY_CONNECTIONS)
     }
 }

@@ -11,6 +11,8 @@ use foldhash::quality::FixedState;
 use crate::flows::Flows;
 use crate::input::Input;
 
+/// The smallest sample. It has enough connections to show whether traffic is steady.
+pub const SAMPLE_FRAMES: u64 = 16_384;
 /// Sightings of a thing that are further apart than this are no mirror's copies: it was sent again.
 const REPEAT_US: u64 = 50_000;
 

@@ -15,14 +15,14 @@ use rayon::prelude::*;
 use self::network::Network;
 use self::pair::Comparison;
 use crate::input::{HEAD_FRAMES, Input};
-use crate::sample::{Role, Sample};
+use crate::sample::{Role, SAMPLE_FRAMES, Sample};
 use crate::seconds;
 use crate::tap::CapturedTap;
 
 /// Samples grow by this factor until every tap is tied to the others.
 const GROWTH: u64 = 8;
 /// Every tap may be read this far, and a tap with files of up to this size is read whole.
-const ALWAYS_FRAMES: u64 = 64 * HEAD_FRAMES;
+const ALWAYS_FRAMES: u64 = GROWTH * SAMPLE_FRAMES;
 const SMALL_BYTES: u64 = 1 << 20;
 /// Beyond that, a frame may be read for every so many bytes of its files: a few percent of a capture of
 /// headers, or about half if taps begin at different times and so give reason for doubt.
@@ -72,7 +72,7 @@ fn compare_until_tied(taps: &[CapturedTap], tolerance_us: i64) -> (Vec<Sample>, 
         let frames = if size_bytes(tap) <= SMALL_BYTES { ALWAYS_FRAMES } else { frames.min(limit(tap)) };
         Sample::take(&tap.files, &tap.interfaces, frames, max_sightings)
     };
-    let mut frames = HEAD_FRAMES;
+    let mut frames = SAMPLE_FRAMES;
     let mut samples: Vec<_> = taps.par_iter().map(|tap| take(tap, frames)).collect();
     loop {
         let network = Network::new(taps.len(), compare(&samples, tolerance_us), tolerance_us);

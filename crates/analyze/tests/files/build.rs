@@ -1,0 +1,239 @@
+//! Small captures, and their records.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use crosstap_analyze::{Analysis, Rules, Settings, open_taps};
+use crosstap_inputs::Options;
+use crosstap_record::Record;
+use crosstap_traffic::{Block, Traffic};
+use tempfile::TempDir;
+
+pub const SECOND: i64 = 1_000_000;
+pub const START_US: i64 = 1_767_225_600 * SECOND;
+const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+
+#[derive(Clone)]
+pub struct Frame {
+    pub time_us: i64,
+    pub is_clients: bool,
+    wire_len: u32,
+    data: Vec<u8>,
+}
+
+/// A clean download of 1,000 bytes every `every_us`, with a round trip of 20 ms.
+pub fn download(port: u16, start_us: i64, segments: u32, every_us: i64) -> Vec<Frame> {
+    const FIN: u8 = 1;
+    const SYN: u8 = 2;
+    const ACK: u8 = 16;
+    let (mut frames, mut ids) = (Vec::new(), [0u16; 2]);
+    let mut send = |time_us, is_clients: bool, seq: u32, ack: u32, flags: u8, len: u16| {
+        let mut ends = [([10, 0, 0, 1], port), ([192, 0, 2, 1], 443)];
+        ends.rotate_left(usize::from(!is_clients));
+        let id = &mut ids[usize::from(is_clients)];
+        *id += 1;
+        let data = [
+            &[0; 12][..],
+            &[8, 0, 0x45, 0],
+            &(40 + len).to_be_bytes(),
+            &id.to_be_bytes(),
+            &[0x40, 0, 64, 6, 0, 0],
+            &ends[0].0,
+            &ends[1].0,
+            &ends[0].1.to_be_bytes(),
+            &ends[1].1.to_be_bytes(),
+            &seq.to_be_bytes(),
+            &ack.to_be_bytes(),
+            &[0x50, flags, 0xff, 0xff, 0, 0, 0, 0],
+        ];
+        frames.push(Frame { time_us, is_clients, wire_len: 54 + u32::from(len), data: data.concat() });
+    };
+    let (client, mut server, mut now_us) = (1000, 500_000, START_US + start_us);
+    send(now_us, true, client - 1, 0, SYN, 0);
+    send(now_us + 10_000, false, server - 1, client, SYN | ACK, 0);
+    now_us += 20_000;
+    send(now_us, true, client, server, ACK, 0);
+    for _ in 0..segments {
+        now_us += every_us;
+        send(now_us, false, server, client, ACK, 1000);
+        server += 1000;
+        send(now_us + 10_000, true, client, server, ACK, 0);
+    }
+    now_us += 20_000;
+    send(now_us, false, server, client, FIN | ACK, 0);
+    send(now_us + 10_000, true, client, server + 1, FIN | ACK, 0);
+    send(now_us + 20_000, false, server + 1, client + 1, ACK, 0);
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+/// Each tap's frames of a generated profile.
+pub fn generated(profile: &str) -> Vec<Vec<Frame>> {
+    let traffic = Traffic::new(&profile.parse().unwrap());
+    let frames = |index| {
+        let (mut tap, mut block, mut frames, mut more) =
+            (traffic.tap(index), Block::default(), Vec::new(), true);
+        while more {
+            more = tap.fill(&mut block);
+            frames.extend(block.frames().map(|frame| Frame {
+                time_us: frame.time_us as i64,
+                is_clients: false,
+                wire_len: frame.wire_len,
+                data: frame.data.into(),
+            }));
+        }
+        frames
+    };
+    (0..traffic.tap_names().len()).map(frames).collect()
+}
+
+/// The client's frames and the server's.
+pub fn split(frames: &[Frame]) -> (Vec<Frame>, Vec<Frame>) {
+    frames.iter().cloned().partition(|frame| frame.is_clients)
+}
+
+pub fn shifted(frames: &[Frame], by_us: i64) -> Vec<Frame> {
+    frames.iter().map(|frame| Frame { time_us: frame.time_us + by_us, ..frame.clone() }).collect()
+}
+
+/// The frames in some seconds from [`START_US`].
+pub fn during(frames: &[Frame], seconds: std::ops::Range<i64>) -> Vec<Frame> {
+    let is_within = |frame: &&Frame| seconds.contains(&(frame.time_us - START_US).div_euclid(SECOND));
+    frames.iter().filter(is_within).cloned().collect()
+}
+
+fn words(words: &[u32]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_le_bytes()).collect()
+}
+
+pub fn pcap(frames: &[Frame]) -> Vec<u8> {
+    let mut file = words(&[0xa1b2_c3d4, 0x0004_0002, 0, 0, 256, 1]);
+    for Frame { time_us, wire_len, data, .. } in frames {
+        file.extend(words(&[
+            (time_us / SECOND) as u32,
+            (time_us % SECOND) as u32,
+            data.len() as u32,
+            *wire_len,
+        ]));
+        file.extend(data);
+    }
+    file
+}
+
+/// A pcapng file, block by block.
+pub struct PcapNg(pub Vec<u8>);
+
+impl PcapNg {
+    pub fn new(interfaces: usize) -> PcapNg {
+        let mut file = PcapNg(Vec::new());
+        file.block(0x0a0d_0d0a, words(&[0x1a2b_3c4d, 1, u32::MAX, u32::MAX]));
+        (0..interfaces).for_each(|_| file.block(1, words(&[1, 0])));
+        file
+    }
+
+    fn block(&mut self, kind: u32, body: Vec<u8>) {
+        let len = body.len() as u32 + 12;
+        self.0.extend([words(&[kind, len]), body, words(&[len])].concat());
+    }
+
+    pub fn frame(&mut self, interface: u32, frame: &Frame, dropped_before: u32) {
+        let Frame { time_us, wire_len, data, .. } = frame;
+        let mut body =
+            words(&[interface, (time_us >> 32) as u32, *time_us as u32, data.len() as u32, *wire_len]);
+        body.extend(data);
+        body.resize(body.len().next_multiple_of(4), 0);
+        if dropped_before > 0 {
+            body.extend(words(&[0x0008_0004, dropped_before, 0, 0]));
+        }
+        self.block(6, body);
+    }
+
+    pub fn statistics(&mut self, interface: u32, time_us: i64, dropped: u32) {
+        self.block(
+            5,
+            words(&[interface, (time_us >> 32) as u32, time_us as u32, 0x0008_0005, dropped, 0, 0]),
+        );
+    }
+}
+
+pub struct Folder(TempDir);
+
+pub struct Run {
+    pub taps: Vec<String>,
+    pub offsets_us: Vec<i64>,
+    pub records: Vec<Record>,
+    pub faults: Vec<String>,
+}
+
+impl Folder {
+    pub fn of(files: &[(&str, Vec<u8>)]) -> Folder {
+        let folder = Folder(TempDir::new().unwrap());
+        for (name, bytes) in files {
+            let path = folder.0.path().join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, bytes).unwrap();
+        }
+        folder
+    }
+
+    /// Adds a named pipe that gives `bytes` once.
+    pub fn add_pipe(&self, name: &str, bytes: Vec<u8>) {
+        let path = self.0.path().join(name);
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        std::thread::spawn(move || File::options().write(true).open(path)?.write_all(&bytes));
+    }
+
+    #[track_caller]
+    pub fn run(&self, arguments: &str) -> Run {
+        self.try_run(arguments).unwrap()
+    }
+
+    pub fn try_run(&self, arguments: &str) -> anyhow::Result<Run> {
+        let inside = |path: &str| self.0.path().join(Path::new(path)).display().to_string();
+        let argument = |word: &str| match word.split_once('=') {
+            Some((name, path)) => format!("{name}={}", inside(path)),
+            None => inside(word),
+        };
+        let arguments: Vec<_> = arguments.split(' ').map(argument).collect();
+        let inputs =
+            crosstap_inputs::open(&arguments, Options { max_skew_us: RULES.max_skew_us, threads: 2 })?;
+        let (taps, offsets_us) =
+            inputs.captured.iter().map(|tap| (tap.name.clone(), tap.clock_offset_us)).unzip();
+        let settings = Settings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
+        let mut records = Vec::new();
+        let outcome = Analysis::new(open_taps(inputs)?, settings)?.for_each(|record| {
+            records.push(record.clone());
+            Ok(())
+        })?;
+        let faults = outcome.faults.iter().map(ToString::to_string).collect();
+        Ok(Run { taps, offsets_us, records, faults })
+    }
+}
+
+impl Run {
+    pub fn partial(&self) -> Vec<bool> {
+        self.records.iter().map(|record| !record.partial_reasons.is_empty()).collect()
+    }
+
+    /// What a small error in a corrected clock must not change.
+    pub fn totals(&self) -> [u64; 5] {
+        let directions = || self.records.iter().flat_map(|record| [&record.c2s, &record.s2c]);
+        [
+            self.records.len() as u64,
+            self.partial().into_iter().filter(|&is_partial| is_partial).count() as u64,
+            directions().map(|direction| direction.bytes).sum(),
+            directions().map(|direction| u64::from(direction.retransmissions.unwrap_or(0))).sum(),
+            directions().map(|direction| u64::from(direction.reordered.unwrap_or(0))).sum(),
+        ]
+    }
+
+    /// Every record that is not partial is one of `whole`'s, and there are some of each kind.
+    #[track_caller]
+    pub fn assert_right_or_partial(&self, whole: &Run) {
+        let (right, partial): (Vec<_>, Vec<_>) =
+            self.records.iter().partition(|r| r.partial_reasons.is_empty());
+        assert!(!right.is_empty() && !partial.is_empty(), "{} right, {} partial", right.len(), partial.len());
+        right.into_iter().for_each(|record| assert!(whole.records.contains(record), "{record:?}"));
+    }
+}

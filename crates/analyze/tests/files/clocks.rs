@@ -1,0 +1,131 @@
+//! Clocks that are off, step or stand still.
+
+use crate::build::*;
+
+const OFFSETS_US: [i64; 6] = [700_000, -2 * SECOND, 5 * SECOND, 37 * SECOND, 3600 * SECOND, -7200 * SECOND];
+
+/// An estimate is off by half the difference between the delays each way.
+#[track_caller]
+fn assert_offsets(run: &Run, expected_us: &[i64]) {
+    let is_close = |(found, expected): (&i64, &i64)| found.abs_diff(*expected) <= 50_000;
+    assert!(
+        run.offsets_us.iter().zip(expected_us).all(is_close),
+        "{:?}, not {expected_us:?}",
+        run.offsets_us
+    );
+}
+
+#[test]
+fn one_connection_is_enough_to_correct_a_clock_in_series_or_with_split_directions() {
+    let frames = download(40_000, 0, 10, 100_000);
+    for (a, b) in [split(&frames), (frames.clone(), shifted(&frames, 1000))] {
+        for offset_us in OFFSETS_US {
+            // The names must not pass for a rotation, although the files seem to follow each other.
+            let run =
+                Folder::of(&[("tap1.pcap", pcap(&a)), ("tap2.pcap", pcap(&shifted(&b, offset_us)))]).run("*");
+            assert_eq!(run.taps, ["tap1", "tap2"]);
+            assert_offsets(&run, &[0, offset_us]);
+            assert_eq!(run.totals(), [1, 0, 10_000, 0, 0]);
+            assert_eq!(run.records[0].rtt_min_us, Some(20_000));
+        }
+    }
+}
+
+#[test]
+fn the_clocks_that_most_taps_share_are_taken_for_right() {
+    let taps = generated("carrier,taps=5,pps=1k,duration=20s");
+    let run = |offsets_us: [i64; 5]| {
+        let files = ["a", "b", "c", "d", "e"].into_iter().zip(&taps).zip(offsets_us);
+        Folder::of(&Vec::from_iter(files.map(|((name, frames), us)| (name, pcap(&shifted(frames, us))))))
+            .run("*")
+    };
+    let (right, offsets_us) = (run([0; 5]), [3600 * SECOND, 0, -3 * SECOND, 0, 0]);
+    assert_eq!(right.offsets_us, [0; 5]);
+    let corrected = run(offsets_us);
+    assert_offsets(&corrected, &offsets_us);
+    assert_eq!(corrected.totals(), right.totals());
+}
+
+#[test]
+fn a_clock_that_was_never_set_is_the_one_that_is_corrected() {
+    let (a, b) = split(&download(40_000, 0, 10, 100_000));
+    let run = Folder::of(&[("a", pcap(&shifted(&a, 100 * SECOND - START_US))), ("b", pcap(&b))]).run("a b");
+    assert_offsets(&run, &[100 * SECOND - START_US, 0]);
+}
+
+#[test]
+fn clocks_within_max_skew_are_left_alone() {
+    let (a, b) = split(&download(40_000, 0, 10, 100_000));
+    for offset_us in [-450_000, 200_000] {
+        let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&shifted(&b, offset_us)))]).run("a b");
+        assert_eq!((&run.offsets_us[..], run.totals()), (&[0, 0][..], [1, 0, 10_000, 0, 0]));
+    }
+}
+
+/// Each starts at the same time by its own clock, so their first frames share nothing.
+#[test]
+fn captures_that_a_timer_started_on_different_clocks_are_aligned_also_through_pipes() {
+    let taps = generated("carrier,taps=2,pps=2k,duration=30s");
+    let (a, b) = (pcap(&taps[0]), pcap(&during(&shifted(&taps[1], -5 * SECOND), 0..30)));
+    let folder = Folder::of(&[("a", a.clone()), ("b", b.clone())]);
+    let from_files = folder.run("a b");
+    assert_offsets(&from_files, &[0, -5 * SECOND]);
+    folder.add_pipe("x", a);
+    folder.add_pipe("y", b);
+    assert_eq!(folder.run("a=x b=y").totals(), from_files.totals());
+}
+
+#[test]
+fn a_clock_that_no_one_offset_corrects_makes_the_records_partial() {
+    let frames = download(40_000, 0, 100, 100_000);
+    let stepping = [during(&frames, 0..5), shifted(&during(&frames, 5..99), 4 * SECOND)].concat();
+    assert_eq!(Folder::of(&[("a", pcap(&frames)), ("b", pcap(&stepping))]).run("a b").partial(), [true]);
+}
+
+#[test]
+fn a_step_back_keeps_the_order_and_is_a_gap() {
+    for (segments, step_us) in [(100, 100_000), (100, 400_000), (100, 30 * SECOND), (3000, 100_000)] {
+        let frames = download(40_000, 0, segments, 2000);
+        let (before, after) = frames.split_at(frames.len() / 2);
+        let run = Folder::of(&[("a", pcap(&[before, &shifted(after, -step_us)].concat()))]).run("a");
+        assert_eq!(run.totals(), [1, 1, u64::from(segments) * 1000, 0, 0], "{step_us}");
+    }
+}
+
+#[test]
+fn frames_that_two_queues_wrote_in_turns_are_sorted_in_a_file_and_in_a_pipe() {
+    let frames = [download(40_000, 0, 9000, 1000), download(40_001, 300, 9000, 1000)].concat();
+    let (mut in_order, mut in_turns) = (frames.clone(), frames);
+    in_order.sort_by_key(|frame| frame.time_us);
+    in_turns.sort_by_key(|frame| frame.time_us / 100_000);
+    let folder = Folder::of(&[("ordered", pcap(&in_order)), ("turns", pcap(&in_turns))]);
+    folder.add_pipe("pipe", pcap(&in_turns));
+    let right = folder.run("a=ordered");
+    assert_eq!(right.partial(), [false; 2]);
+    assert_eq!(folder.run("a=turns").records, right.records);
+    assert_eq!(folder.run("a=pipe").records, right.records);
+}
+
+#[test]
+fn timestamps_that_stand_still_time_nothing() {
+    let clocks: [fn(i64) -> i64; 3] = [|_| 0, |_| START_US, |time_us| time_us - time_us % SECOND];
+    for clock in clocks {
+        let mut frames = download(40_000, 0, 30, 100_000);
+        frames.iter_mut().for_each(|frame| frame.time_us = clock(frame.time_us));
+        let run = Folder::of(&[("a", pcap(&frames))]).run("a");
+        assert_eq!(run.totals(), [1, 0, 30_000, 0, 0]);
+        assert_eq!((run.records[0].rtt_min_us, run.records[0].handshake_rtt_us), (None, None));
+    }
+}
+
+#[test]
+fn zero_timestamps_among_true_ones_move_nothing() {
+    for zeros in [0..3, 50..150] {
+        let mut frames = download(40_000, 0, 100, 100_000);
+        frames[zeros].iter_mut().for_each(|frame| frame.time_us = 0);
+        let run = Folder::of(&[("a", pcap(&frames))]).run("a");
+        assert_eq!(run.totals(), [1, 0, 100_000, 0, 0]);
+        assert!(run.records[0].first_seen_us >= START_US as u64);
+        assert!(run.records[0].rtt_min_us.is_none_or(|rtt_us| rtt_us == 20_000));
+    }
+}

@@ -1,0 +1,125 @@
+//! Time that a tap did not cover.
+
+use crosstap_record::Path;
+
+use crate::build::*;
+
+fn two_taps(a: &[Frame], b: &[Frame]) -> Run {
+    Folder::of(&[("a", pcap(a)), ("b", pcap(b))]).run("a b")
+}
+
+#[test]
+fn a_busy_tap_that_starts_late_or_ends_early_is_missing_meanwhile() {
+    let taps = generated("carrier,taps=2,pps=2k,duration=70s");
+    let whole = two_taps(&taps[0], &taps[1]);
+    assert!(!whole.partial().contains(&true));
+    two_taps(&taps[0], &during(&taps[1], 20..99)).assert_right_or_partial(&whole);
+    two_taps(&taps[0], &during(&taps[1], 0..45)).assert_right_or_partial(&whole);
+}
+
+#[test]
+fn answers_to_packets_that_no_tap_shows_prove_a_late_start_or_an_early_end() {
+    let (a, b) = split(&download(40_000, 0, 100, 100_000));
+    for seconds in [4..99, 0..4] {
+        assert_eq!(two_taps(&a, &during(&b, seconds.clone())).partial(), [true]);
+        assert_eq!(two_taps(&during(&a, seconds), &b).partial(), [true]);
+    }
+}
+
+#[test]
+fn a_quiet_tap_is_not_missing() {
+    let (long, short) = (download(40_000, 0, 100, 100_000), download(40_001, 4 * SECOND, 500, 1000));
+    assert_eq!(two_taps(&long, &short).partial(), [false; 2]);
+    assert_eq!(two_taps(&long, &[]).partial(), [false]);
+}
+
+#[test]
+fn a_route_change_is_no_gap() {
+    let frames = &generated("carrier,taps=1,pps=2k,duration=20s")[0];
+    let run = two_taps(&during(frames, 0..10), &during(frames, 10..20));
+    assert!(!run.partial().contains(&true));
+}
+
+#[test]
+fn a_missing_file_is_a_gap_whatever_the_names() {
+    let frames = &generated("carrier,taps=1,pps=1k,duration=90s")[0];
+    let (early, late) = (pcap(&during(frames, 0..40)), pcap(&during(frames, 45..90)));
+    let folder = Folder::of(&[("whole", pcap(frames)), ("x", early.clone()), ("y", late.clone())]);
+    folder.add_pipe("pipe", early.clone());
+    let whole = folder.run("a=whole");
+    folder.run("a=x a=y").assert_right_or_partial(&whole);
+    folder.run("a=pipe a=y").assert_right_or_partial(&whole);
+    Folder::of(&[("joined", [early, late].concat())]).run("a=joined").assert_right_or_partial(&whole);
+}
+
+#[test]
+fn a_missing_file_is_told_from_a_pause() {
+    let partial = |names: [&str; 2], early: &[Frame], late: &[Frame]| {
+        Folder::of(&[(names[0], pcap(early)), (names[1], pcap(late))]).run("*").partial()
+    };
+    let (names, frames) = (["t-1000.pcap", "t-1005.pcap"], download(40_000, 0, 100, 100_000));
+    for frames in [frames.clone(), split(&frames).0] {
+        let early = during(&frames, 0..4);
+        assert_eq!(partial(names, &early, &during(&frames, 6..99)), [true]);
+        assert_eq!(partial(names, &early, &shifted(&during(&frames, 4..99), 9 * SECOND)), [false]);
+    }
+    let other = download(40_001, 15 * SECOND, 10, 100_000);
+    assert_eq!(partial(["t.pcap", "t.pcap1"], &frames, &other), [false; 2]);
+    assert_eq!(partial(["t.pcap", "t.pcap2"], &frames, &other), [true; 2]);
+}
+
+/// Three downloads a minute apart, each too long for a file's start to show what follows it.
+fn minutes() -> [Vec<Frame>; 3] {
+    [0, 1, 2].map(|minute| download(40_000 + minute, i64::from(minute) * 60 * SECOND, 1500, 1000))
+}
+
+#[test]
+fn a_packets_drop_count_is_a_gap_at_that_packet() {
+    let mut file = PcapNg::new(1);
+    minutes().concat().iter().enumerate().for_each(|(at, frame)| file.frame(0, frame, u32::from(at == 4000)));
+    assert_eq!(Folder::of(&[("a", file.0)]).run("a").partial(), [false, true, false]);
+}
+
+#[test]
+fn drops_in_statistics_are_a_gap_since_the_statistics_before() {
+    let partial = |totals: [Option<u32>; 3]| {
+        let mut file = PcapNg::new(1);
+        for (frames, total) in minutes().iter().zip(totals) {
+            frames.iter().for_each(|frame| file.frame(0, frame, 0));
+            total.into_iter().for_each(|total| file.statistics(0, frames[0].time_us + 25 * SECOND, total));
+        }
+        Folder::of(&[("a", file.0)]).run("a").partial()
+    };
+    assert_eq!(partial([None, None, Some(0)]), [false; 3]);
+    assert_eq!(partial([None, None, Some(7)]), [true; 3]);
+    assert_eq!(partial([Some(0), Some(7), Some(7)]), [false, true, false]);
+}
+
+#[test]
+fn a_damaged_file_is_a_gap_until_the_next() {
+    let [first, second, third] = minutes().map(|frames| pcap(&frames));
+    let run =
+        Folder::of(&[("t.pcap0", [first, vec![0; 4096]].concat()), ("t.pcap1", second), ("t.pcap2", third)]);
+    let run = run.run("*");
+    assert_eq!(run.partial(), [true, true, false]);
+    assert!(run.faults[0].contains("t.pcap0: is damaged"), "{:?}", run.faults);
+}
+
+#[test]
+fn captures_of_the_same_time_that_were_joined_are_partial_or_fail() {
+    for (segments, faults) in [(100, 0), (3000, 1)] {
+        let (a, b) = split(&download(40_000, 0, segments, 100_000));
+        let run = Folder::of(&[("a", [pcap(&a), pcap(&b)].concat())]).run("a");
+        assert_eq!((run.partial(), run.faults.len()), (vec![true], faults));
+    }
+}
+
+#[test]
+fn only_the_interface_that_dropped_frames_is_missing() {
+    let mut file = PcapNg::new(2);
+    let frames = download(40_000, 0, 10, 100_000);
+    frames.iter().for_each(|frame| file.frame(u32::from(frame.is_clients), frame, 0));
+    file.statistics(1, START_US + SECOND, 3);
+    let run = Folder::of(&[("a", file.0)]).run("a");
+    assert_eq!((run.records[0].path, &run.records[0].missing_taps[..]), (Path::Asymmetric, &[1][..]));
+}

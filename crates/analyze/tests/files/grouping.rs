@@ -1,0 +1,105 @@
+//! Which files and interfaces become which taps.
+
+use crosstap_record::Path;
+
+use crate::build::*;
+
+fn thirds(frames: &[Frame]) -> [Vec<u8>; 3] {
+    [0..3, 3..6, 6..99].map(|seconds| pcap(&during(frames, seconds)))
+}
+
+#[test]
+fn rotated_files_equal_the_one_file_as_a_list_a_folder_or_a_pattern() {
+    let frames = download(40_000, 0, 100, 100_000);
+    let whole = Folder::of(&[("a", pcap(&frames))]).run("a").records;
+    for (names, tap) in [
+        (["r/tap.pcap9", "r/tap.pcap10", "r/tap.pcap11"], "tap"),
+        (["r/tap.pcap2", "r/tap.pcap0", "r/tap.pcap1"], "tap"),
+        (["r/eth1-20260101-2355.pcap", "r/eth1-20260102-0000.pcap", "r/eth1-20260102-0005.pcap"], "eth1"),
+        (["r/part1", "r/part2", "r/part3"], "part"),
+    ] {
+        let folder = Folder::of(&Vec::from_iter(names.into_iter().zip(thirds(&frames))));
+        let backwards = [names[2], names[1], names[0]].join(" ");
+        for (arguments, tap) in [(&backwards[..], tap), ("r", "r"), ("x=r", "x"), ("x=r/*", "x")] {
+            let run = folder.run(arguments);
+            assert_eq!((&run.taps[..], &run.records), (&[tap.to_owned()][..], &whole), "{arguments}");
+        }
+    }
+}
+
+#[test]
+fn several_taps_rotations_are_told_apart() {
+    let (a, b) = split(&download(40_000, 0, 100, 100_000));
+    let whole = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b").records;
+    for (pattern, taps) in [
+        ("r/ethT-000N.pcap", ["eth0", "eth1"]),
+        ("r/20260101000N-ethT.pcap", ["eth0", "eth1"]),
+        ("r/siteT/cap.pcapN", ["site0", "site1"]),
+    ] {
+        let name =
+            |at: usize| pattern.replace('T', &(at / 3).to_string()).replace('N', &(at % 3).to_string());
+        let names: Vec<_> = (0..6).map(name).collect();
+        let mut files =
+            Vec::from_iter(names.iter().map(String::as_str).zip([thirds(&a), thirds(&b)].concat()));
+        files.push(("r/README", b"These captures were taken on a Monday.".into()));
+        let run = Folder::of(&files).run("r");
+        assert_eq!((run.taps, &run.records), (taps.map(String::from).into(), &whole));
+    }
+}
+
+#[test]
+fn short_captures_of_the_same_time_are_no_rotation() {
+    let (a, b) = split(&download(40_000, 0, 2, 1000));
+    let run = Folder::of(&[("tap-1.pcap", pcap(&a)), ("tap-2.pcap", pcap(&b))]).run("*");
+    assert_eq!(run.records[0].path, Path::Asymmetric);
+}
+
+#[test]
+fn frames_are_sorted_across_the_change_of_file() {
+    let frames = download(40_000, 0, 4000, 1000);
+    let is_early =
+        |frame: &Frame| frame.time_us < START_US + 3 * SECOND + 80_000 * i64::from(frame.is_clients);
+    let (early, late): (Vec<_>, Vec<_>) = frames.iter().cloned().partition(is_early);
+    let folder = Folder::of(&[("t.pcap0", pcap(&early)), ("t.pcap1", pcap(&late)), ("whole", pcap(&frames))]);
+    assert_eq!(folder.run("t.pcap*").totals(), folder.run("whole").totals());
+}
+
+#[test]
+fn a_copy_of_a_file_or_of_its_start_counts_once() {
+    let frames = download(40_000, 0, 10, 50_000);
+    let folder = Folder::of(&[("a", pcap(&frames[..9])), ("b", pcap(&frames)), ("c", pcap(&frames))]);
+    assert_eq!(folder.run("t=a t=b t=c").records, folder.run("t=b").records);
+    assert!(folder.try_run("t=b t=./b").err().unwrap().to_string().contains("is given twice"));
+}
+
+#[test]
+fn interfaces_are_taps_unless_the_file_is_named() {
+    for segments in [10, 3000] {
+        let (frames, mut file) = (download(40_000, 0, segments, 1000), PcapNg::new(3));
+        frames.iter().for_each(|frame| file.frame(if frame.is_clients { 0 } else { 2 }, frame, 0));
+        let (a, b) = split(&frames);
+        let folder = Folder::of(&[("m.pcapng", file.0.clone()), ("a", pcap(&a)), ("b", pcap(&b))]);
+        folder.add_pipe("pipe", file.0);
+        let run = folder.run("m.pcapng");
+        assert_eq!((run.taps, &run.records), (vec!["m-0".into(), "m-2".into()], &folder.run("a b").records));
+        assert_eq!(folder.run("pipe").records, run.records);
+        assert_eq!(folder.run("x=m.pcapng").records[0].path, Path::Symmetric);
+    }
+}
+
+#[test]
+fn interfaces_are_taps_through_a_rotation_and_on_their_own_clocks() {
+    let frames = download(40_000, 0, 100, 100_000);
+    let file = |seconds| {
+        let mut file = PcapNg::new(2);
+        for frame in during(&frames, seconds) {
+            let interface = u32::from(!frame.is_clients);
+            file.frame(interface, &shifted(&[frame], i64::from(interface) * 37 * SECOND)[0], 0);
+        }
+        file.0
+    };
+    let run = Folder::of(&[("m.pcapng", file(0..99))]).run("*");
+    assert_eq!((run.taps.len(), run.totals()), (2, [1, 0, 100_000, 0, 0]));
+    let run = Folder::of(&[("m-1.pcapng", file(0..5)), ("m-2.pcapng", file(5..99))]).run("*");
+    assert_eq!((run.taps.len(), run.totals()), (2, [1, 0, 100_000, 0, 0]));
+}

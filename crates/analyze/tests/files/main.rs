@@ -1,0 +1,6 @@
+//! From files as operators bring them to records.
+
+mod build;
+mod clocks;
+mod gaps;
+mod grouping;
