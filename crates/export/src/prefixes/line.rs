@@ -54,7 +54,7 @@ fn is_separator(c: char) -> bool {
     c.is_whitespace() || matches!(c, ',' | ';')
 }
 
-fn is_padding(c: char) -> bool {
+pub(super) fn is_padding(c: char) -> bool {
     is_separator(c) || c == '"'
 }
 
@@ -63,7 +63,7 @@ fn is_dash(c: char) -> bool {
 }
 
 /// The first field, and what follows it.
-fn next_field(text: &str) -> (&str, &str) {
+pub(super) fn next_field(text: &str) -> (&str, &str) {
     let text = text.trim_start_matches(is_padding);
     text.split_at(text.find(is_padding).unwrap_or(text.len()))
 }
@@ -76,23 +76,23 @@ pub(super) fn content(line: &str) -> Option<&str> {
     (!content.is_empty() && !content.starts_with('#')).then_some(content)
 }
 
-/// Whether these are the titles of a spreadsheet's columns.
-pub(super) fn is_heading(content: &str) -> bool {
-    const TITLES: [&str; 7] = ["prefix", "network", "subnet", "cidr", "address", "range", "ip"];
-    let (title, others) = next_field(content);
-    TITLES.iter().any(|known| title.eq_ignore_ascii_case(known))
-        && !others.split(is_padding).any(is_like_address)
-}
-
-pub(super) fn parse(content: &str) -> Result<(Block, &str), String> {
-    let (block, name) = addresses(content)?;
+/// Checks a name that is part of `content`.
+pub(super) fn name<'a>(name: &'a str, content: &str) -> Result<&'a str, String> {
     let name = name.trim_matches(is_padding);
     if name.is_empty() {
         return Err(format!("expected a prefix and a group's name, found {content:?}"));
     }
     if name.contains(|c: char| c.is_control() || matches!(c, ',' | ';' | '"')) {
-        return Err(format!("expected a prefix and one name without commas or quotes, found {content:?}"));
+        return Err(format!(
+            "expected a prefix and one name without commas, semicolons, quotes or control characters, found {content:?}"
+        ));
     }
+    Ok(name)
+}
+
+pub(super) fn parse(content: &str) -> Result<(Block, String), String> {
+    let (block, rest) = addresses(content)?;
+    let name = name(rest, content)?;
     // Whatever these were meant to say about the addresses, a name that holds them would match too little.
     let words: Vec<&str> = name.trim_start_matches(is_dash).split_whitespace().collect();
     let is_bare = block.first == block.last && !next_field(content).0.contains('/');
@@ -106,12 +106,12 @@ pub(super) fn parse(content: &str) -> Result<(Block, &str), String> {
     if is_doubtful {
         return Err(format!("cannot tell where the name begins in {content:?}; {FORMS}"));
     }
-    Ok((block, name))
+    Ok((block, name.to_owned()))
 }
 
 const FORMS: &str = "write one of 10.0.0.0/8, 10.0.0.0 255.0.0.0 or 10.0.0.0 - 10.0.0.99, and then the name";
 
-fn is_like_address(word: &str) -> bool {
+pub(super) fn is_like_address(word: &str) -> bool {
     let word = word.trim_start_matches(is_dash);
     let start = word.split('/').next().unwrap_or_default();
     start.parse::<IpAddr>().is_ok()
@@ -122,7 +122,7 @@ fn is_like_address(word: &str) -> bool {
 }
 
 /// The addresses that the line starts with, and the rest of it.
-fn addresses(content: &str) -> Result<(Block, &str), String> {
+pub(super) fn addresses(content: &str) -> Result<(Block, &str), String> {
     let end = content.find(|c| is_padding(c) || is_dash(c) || c == '/').unwrap_or(content.len());
     let (address, after) = content.split_at(end);
     let (whole_field, after_field) = next_field(content);

@@ -1,13 +1,17 @@
 //! The operator's named groups of address prefixes.
 
 mod line;
+mod table;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
+use icu_normalizer::ComposingNormalizerBorrowed;
+
 use self::line::Block;
 pub use self::line::parse_prefix;
+use self::table::Columns;
 
 /// Every group is a row in every summary file, so their number is limited.
 const MAX_GROUPS: usize = 10_000;
@@ -39,17 +43,25 @@ impl PrefixGroups {
         let mut groups = BTreeMap::<String, u16>::new();
         // Ascending, and outermost first.
         let mut blocks = BTreeMap::<(IpAddr, Reverse<IpAddr>), Entry>::new();
-        let mut names = Vec::new();
+        let (mut names, mut columns) = (Vec::new(), None);
+        // macOS writes an accent as a character of its own, and the name would be another group's.
+        let text = ComposingNormalizerBorrowed::new_nfc().normalize(text);
         let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
-        for (content, line) in lines.zip(1..) {
+        for (row, line) in lines.zip(1..) {
             let fail = |problem| PrefixError { line, problem };
-            let Some(content) = line::content(content) else { continue };
-            if blocks.is_empty() && line::is_heading(content) {
-                continue;
+            let Some(content) = line::content(row) else { continue };
+            if blocks.is_empty() && columns.is_none() {
+                columns = Columns::of(row);
+                if columns.is_some() || table::is_preamble(content) {
+                    continue;
+                }
             }
-            let (block, name) = line::parse(content).map_err(fail)?;
-            let group = *groups.entry(name.to_owned()).or_insert_with(|| {
-                names.push(name.to_owned());
+            let (block, name) = columns
+                .as_ref()
+                .map_or_else(|| line::parse(content), |columns| columns.parse(row))
+                .map_err(fail)?;
+            let group = *groups.entry(name.clone()).or_insert_with(|| {
+                names.push(name);
                 names.len() as u16 - 1
             });
             if names.len() > MAX_GROUPS {

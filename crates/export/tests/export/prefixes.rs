@@ -33,7 +33,7 @@ fn netmasks_and_ranges_are_understood() {
         "10.0.0.0-10.255.255.255;my home",
         "10.0.0.0 \u{2013} 10.255.255.255 my home",
     ] {
-        let groups = PrefixGroups::parse(&format!("Network,Mask,Name\n{line}")).unwrap();
+        let groups = PrefixGroups::parse(&format!("Network,Name\n{line}")).unwrap();
         let found = ["9.255.255.255", "10.0.0.0", "10.255.255.255", "11.0.0.0"].map(|a| group(&groups, a));
         assert_eq!(found, [None, Some("my home"), Some("my home"), None], "{line}");
     }
@@ -41,6 +41,31 @@ fn netmasks_and_ranges_are_understood() {
         PrefixGroups::parse("::5 - ::9 inner\n::3-::a outer\n::8/127 pair\n::b/128 2 floor").unwrap();
     let found = ["::2", "::4", "::5", "::9", "::a", "::b"].map(|a| group(&groups, a));
     assert_eq!(found, [None, Some("outer"), Some("inner"), Some("pair"), Some("outer"), Some("2 floor")]);
+}
+
+#[test]
+fn titles_say_which_columns_to_read() {
+    for text in [
+        "Group,Prefix\nZ\u{fc}rich,10.0.0.0/8",
+        "sep=;\nprefix;group\n10.0.0.0/8;Zu\u{308}rich",
+        "prefix,group,Remarks\n10.0.0.0/8,Z\u{fc}rich,\"checked, twice\"",
+        "id\tName\tNetwork\tNetmask\n7\tZ\u{fc}rich\t10.0.0.0\t255.0.0.0",
+        ",network,length,name\n,10.0.0.0,8,Z\u{fc}rich",
+        "start;end;name\n10.0.0.0;10.255.255.255;Z\u{fc}rich",
+    ] {
+        let groups = PrefixGroups::parse(text).unwrap();
+        let found = ["9.255.255.255", "10.255.255.255", "11.0.0.0"].map(|a| group(&groups, a));
+        assert_eq!(found, [None, Some("Z\u{fc}rich"), None], "{text}");
+    }
+    for (text, cause) in [
+        ("network,bits,name\n10.0.0.0,8,a", "which cells"),
+        ("network,Maske,name\n10.0.0.0,255.0.0.0,a", "which cells"),
+        ("group,prefix\na,10.0.0.0/8,11.0.0.0/8", "more cells"),
+        ("group,prefix\na,10.0.0.0/8 11.0.0.0/8", "not one prefix"),
+    ] {
+        let error = PrefixGroups::parse(text).unwrap_err().to_string();
+        assert!(error.starts_with("line 2: ") && error.contains(cause), "{error}");
+    }
 }
 
 #[test]
