@@ -37,6 +37,7 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
         futures::try_join!(sink.entries(""), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
     let mut audit = Audit {
         sink,
+        source,
         began: SystemTime::now(),
         minutes: minutes.start.max(usual.into_iter().chain(long).min().unwrap_or(u64::MAX))..minutes.end,
         first_usual_minute: usual.unwrap_or(0),
@@ -56,6 +57,7 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
 
 struct Audit<'a> {
     sink: &'a Sink,
+    source: Source,
     began: SystemTime,
     minutes: Range<u64>,
     first_usual_minute: u64,
@@ -154,6 +156,12 @@ impl Audit<'_> {
     }
 
     async fn judge_summary(&self, name: &str, minute: u64) -> Result<Option<Problem>, SinkError> {
+        // A report needs no record file. It only has to doubt an older summary that may be a copy.
+        if self.source == Source::Summaries
+            && (layout::is_nodes_commit(name) || layout::is_analyzes_commit(name))
+        {
+            return Ok(None);
+        }
         let path = summary_path(minute, name);
         if layout::is_nodes_commit(name) {
             if minute < self.first_usual_minute {

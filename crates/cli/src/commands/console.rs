@@ -56,7 +56,7 @@ pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen = SocketAddr::from(([127, 0, 0, 1], 0));
     let status = Some(status_source(config)?);
-    let options = Options { sink: Sink::open(&config.sink)?, listen, password: None, status };
+    let options = Options { sink: Sink::open_marked(&config.sink, None)?, listen, password: None, status };
     let console = runtime.block_on(Console::bind(options))?;
     let url = console.url().to_owned();
     std::thread::spawn(move || runtime.block_on(console.serve()));

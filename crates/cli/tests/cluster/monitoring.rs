@@ -17,7 +17,7 @@ fn packaging(file: &str) -> PathBuf {
 
 /// Asks a node until its reply, with the status line and headers, holds `wanted`.
 #[track_caller]
-fn await_reply(rig: &Rig, node: usize, path: &str, wanted: &str) -> String {
+pub fn await_reply(rig: &Rig, node: usize, path: &str, wanted: &str) -> String {
     let (began, address) = (Instant::now(), rig.cluster.config.nodes[node].metrics.as_ref().unwrap());
     loop {
         let mut reply = String::new();

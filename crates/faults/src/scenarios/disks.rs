@@ -154,6 +154,23 @@ pub fn sink_read_only(rig: &mut Rig) -> anyhow::Result<()> {
     sink_read_only_and(rig, |_| Ok(()))
 }
 
+/// An empty file system over the sink looks like its bare mount point, and what is written there is lost.
+pub fn sink_unmounted(rig: &mut Rig) -> anyhow::Result<()> {
+    let sink = rig.config.sink.clone();
+    rig.at(FAULT_AT);
+    let from_us = rig.fault("the sink's directory is empty for 25 s")?;
+    run(Command::new("mount").args(["-t", "tmpfs", "bare", &sink]))?;
+    rig.at(FAULT_AT + 8);
+    let node = kill_now(rig, Role::Follower)?;
+    rig.process(&node).start()?;
+    rig.at(FAULT_AT + 25);
+    let written = fs::read_dir(&sink)?.count();
+    run(Command::new("umount").args(["--lazy", &sink]))?;
+    rig.note(Note::Outage { from_us, until_us: wall_us() })?;
+    ensure!(written == 0, "nodes wrote under the bare mount point");
+    await_return(rig, &node)
+}
+
 /// A node takes its outbox's limit from the space that is free when it starts.
 pub fn outbox_full(rig: &mut Rig) -> anyhow::Result<()> {
     let resize = |rig: &Rig, node: &str, size: &str| {

@@ -99,6 +99,7 @@ pub const ALL: &[Scenario] = &[
     scenario("full-disk", ISOLATED, disks::full),
     scenario("both-copies-lost", USUAL, disks::both_copies_lost),
     scenario("sink-read-only", ISOLATED, disks::sink_read_only),
+    scenario("sink-unmounted", ISOLATED, disks::sink_unmounted),
     scenario("outbox-full", Setup { traffic: ",burst=20k,burst-at=0s", ..ISOLATED }, disks::outbox_full),
     scenario("other-sink", USUAL, disks::other_sink),
     scenario("tap-3s-late", Setup { last_tap: Some("--lag=3s"), ..USUAL }, leave_alone),

@@ -118,7 +118,6 @@ async fn a_missing_file_is_noticed_by_its_counterpart() {
     let fixture = Fixture::full().await;
     fs::rename(fixture.path(RECORDS), fixture.path("aside")).unwrap();
     assert_answer(fixture.found("").await, ALL - COMMIT, SUMMARY, &["record file is missing"]);
-    assert_answer(fixture.reported("").await, ALL, SUMMARY, &["record file is missing"]);
     fs::rename(fixture.path("aside"), fixture.path(RECORDS)).unwrap();
     fs::remove_file(fixture.path(SUMMARY)).unwrap();
     assert_answer(fixture.reported("").await, ALL - COMMIT, RECORDS, &["summary is missing", "08:02"]);
@@ -160,13 +159,14 @@ async fn a_nodes_file_may_be_on_its_way_or_among_the_first_to_expire() {
     let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
     exporter.push(&fixture.records[2000]);
     let [records, summary] = crosstap_export::seal("n1-f6ae-3-17", vec![exporter.cut()]).try_into().unwrap();
-    for (file, can_expire) in [(records, false), (summary, true)] {
+    for (file, is_summary) in [(records, false), (summary, true)] {
         fixture.publish(std::slice::from_ref(&file)).await;
-        assert_eq!(fixture.reported("").await.1, [""; 0]);
+        assert_eq!(fixture.found("").await.1, [""; 0]);
         fixture.set_age(&file.path, Duration::from_secs(60));
-        assert_eq!(fixture.reported("").await.1.len(), 1);
+        assert_eq!(fixture.found("").await.1.len(), 1);
+        assert_eq!(fixture.reported("").await.1.is_empty(), is_summary, "a report needs no records");
         fixture.set_age(&file.path, Duration::from_hours(25));
-        assert_eq!(fixture.reported("").await.1.is_empty(), can_expire);
+        assert_eq!(fixture.found("").await.1.is_empty(), is_summary);
         fixture.sink.delete(&file.path).await.unwrap();
     }
 }
