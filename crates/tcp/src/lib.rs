@@ -10,7 +10,7 @@
 //! | `middlebox` | Has a proxy or firewall shifted its numbers? Does it show that a reset was ignored? |
 //! | `mirror`, `lanes` | Is it a copy of a packet that was already counted? |
 //! | `stream`, `holes`, `jump`, `cause`, `tail`, `tally` | Is it new, resent or overtaken? |
-//! | `rtt` | Does it time a round trip? |
+//! | `timing`, `probe`, `sprayed`, `rtt` | Does it time a round trip? |
 //! | `handshake`, `outcome` | What does the record say in the end? |
 //!
 //! Captures and stored state are untrusted, so all arithmetic wraps or saturates and nothing relies on
@@ -28,16 +28,19 @@ mod lanes;
 mod middlebox;
 mod mirror;
 mod outcome;
+mod probe;
 mod rtt;
 mod sack;
 mod seen;
 mod sender;
 mod seq;
 mod short_cut;
+mod sprayed;
 mod stream;
 mod tail;
 mod tally;
 mod timestamps;
+mod timing;
 mod tracked;
 mod trouble;
 

@@ -29,6 +29,7 @@ impl Tracked {
         if let Some(rtt_us) = handshake_rtt_us.or(self.rtt.sum_of_sides_us().filter(|_| samples.count == 0)) {
             samples.add(rtt_us);
         }
+        self.sprayed_rtt_us().into_iter().for_each(|rtt_us| samples.lower_to(rtt_us));
         let Samples { sum_us, count, min_us, max_us } = samples;
         let (server_rtt_us, client_rtt_us) = (self.rtt.side_us(side), self.rtt.side_us(side.other()));
         let rtt_taps = server_rtt_us.or(client_rtt_us).map(|_| (client.tap, server.tap));
@@ -164,6 +165,12 @@ fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
     if let bytes @ 1.. = sender.doubtful_copied_bytes() {
         (copies, copied_bytes, tally.repeats) = (copies - 1, 0, tally.repeats.saturating_add(1));
         tally.count_resent(1, bytes);
+    }
+    if sender.has(Shown::QUICK_RETRY) && lanes.is_some_and(|lanes| lanes.has_mirror()) {
+        copies = copies.saturating_add(1);
+        for count in [&mut tally.resent, &mut tally.repeats, &mut tally.needless] {
+            *count = count.saturating_sub(1);
+        }
     }
     // An assumed shift is borne out if the acknowledgements end where the stream does.
     let acks_match = !peer.has(Shown::ASSUMED_SHIFT) || peer.ack == sender.stream.next;

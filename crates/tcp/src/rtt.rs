@@ -4,14 +4,10 @@
 //! directions cross different taps, their clock offset adds to one side and subtracts from the other, so
 //! the sum of both sides is free of it.
 
-use crosstap_packet::{Marks, Segment, Side};
+use crosstap_packet::Side;
 
 use crate::codec::{Reader, Wire};
-use crate::seq::{self, past};
-
-/// A reply that carries data may have waited for its application. Past the longest usual delay of an
-/// acknowledgement, a bare one must have been missed.
-const MAX_ACK_DELAY_US: i32 = 200_000;
+use crate::timing::TIMEOUT_US;
 
 const ONLY_A_BOUND: u32 = 1 << 31;
 
@@ -26,7 +22,7 @@ pub enum Estimate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rtt {
     pub samples: Samples,
-    /// With [`ONLY_A_BOUND`] set, the server's view of the handshake, which includes the client's pause.
+    /// With [`ONLY_A_BOUND`] set, a time that may include a pause, such as the server's view of the handshake.
     handshake_us: u32,
     /// By sender: the shortest time from one of its segments to the acknowledgement.
     side_us: [i32; 2],
@@ -39,26 +35,6 @@ pub struct Samples {
     pub count: u32,
     pub min_us: u32,
     pub max_us: u32,
-}
-
-/// The one segment per direction that is being timed. Its acknowledgement may be stamped first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Probe {
-    pub awaits: Awaits,
-    /// The end of the segment, which is the number that acknowledges it.
-    pub seq: u32,
-    time_us: u32,
-    /// The low half of the segment's TCP timestamp, or of its echo.
-    stamp: u16,
-    stamped: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Awaits {
-    #[default]
-    Nothing,
-    Ack,
-    Data,
 }
 
 impl Default for Rtt {
@@ -77,6 +53,13 @@ impl Samples {
             self.sum_us = self.sum_us.saturating_add(rtt_us.into());
         }
     }
+
+    /// Takes in a time that only bounds the minimum, unless a shorter one is known.
+    pub fn lower_to(&mut self, rtt_us: u32) {
+        if self.count == 0 || rtt_us < self.min_us {
+            self.add(rtt_us);
+        }
+    }
 }
 
 impl Rtt {
@@ -85,7 +68,9 @@ impl Rtt {
     }
 
     pub fn note_handshake(&mut self, rtt_us: u32, at_client: bool) {
-        self.handshake_us = self.handshake_us.min(if at_client { rtt_us } else { rtt_us | ONLY_A_BOUND });
+        // A client that has waited any longer has resent its SYN, or else the taps missed its first ACK.
+        let is_exact = at_client && rtt_us <= TIMEOUT_US;
+        self.handshake_us = self.handshake_us.min(if is_exact { rtt_us } else { rtt_us | ONLY_A_BOUND });
     }
 
     #[inline]
@@ -111,59 +96,19 @@ impl Rtt {
         self.side_us[sender as usize] = i32::MAX;
     }
 
-    /// Takes in one side's time. With the other side's minimum it makes an end-to-end sample, unless it
-    /// is of the handshake, which is sampled on one clock.
+    /// Takes in one side's time. With the other side's minimum and the queue that stands there, it makes an
+    /// end-to-end sample, unless it is of the handshake, which is sampled on one clock.
     #[inline]
-    pub fn add_side(&mut self, sender: Side, side_us: i32, of_handshake: bool, may_have_waited: bool) {
+    pub fn add_side(&mut self, sender: Side, side_us: i32, queue_us: u32, of_handshake: bool) {
         let least_us = &mut self.side_us[sender as usize];
-        if may_have_waited && side_us.saturating_sub(*least_us) > MAX_ACK_DELAY_US {
-            return;
-        }
         *least_us = side_us.min(*least_us);
         if let Some(other_us) = self.side_us(sender.other())
             && let Ok(rtt_us) = u32::try_from(i64::from(side_us) + i64::from(other_us))
             && !of_handshake
         {
-            self.samples.add(rtt_us);
+            self.samples.add(rtt_us.saturating_add(queue_us));
+            self.samples.min_us = rtt_us.min(self.samples.min_us);
         }
-    }
-}
-
-impl Probe {
-    #[inline]
-    pub fn of_data(segment: &Segment) -> Probe {
-        Probe::new(Awaits::Ack, seq::end(segment), segment.ts_val, segment)
-    }
-
-    pub fn of_ack(segment: &Segment) -> Probe {
-        Probe::new(Awaits::Data, segment.ack, segment.ts_ecr, segment)
-    }
-
-    #[inline]
-    fn new(awaits: Awaits, seq: u32, stamp: u32, segment: &Segment) -> Probe {
-        let stamped = segment.marks.any(Marks::TIMESTAMPS);
-        Probe { awaits, seq, time_us: seq::clock(segment), stamp: stamp as u16, stamped }
-    }
-
-    /// How long ago the timed segment came, if `segment` has its end and its timestamp.
-    #[inline]
-    pub fn age_of(&self, segment: &Segment) -> Option<u32> {
-        (self.awaits == Awaits::Ack && self.seq == seq::end(segment) && self.stamp == segment.ts_val as u16)
-            .then(|| seq::clock(segment).wrapping_sub(self.time_us))
-    }
-
-    /// The time from the data to its acknowledgement, `segment` being whichever of them was awaited.
-    /// `None` if the acknowledgement echoes a later transmission.
-    #[inline]
-    pub fn side_us(&self, segment: &Segment) -> Option<i32> {
-        let elapsed_us = past(seq::clock(segment), self.time_us);
-        let (sent, echoed, side_us) = match self.awaits {
-            Awaits::Data => (segment.ts_val as u16, self.stamp, elapsed_us.wrapping_neg()),
-            _ => (self.stamp, segment.ts_ecr as u16, elapsed_us),
-        };
-        let echoes_later =
-            self.stamped && segment.marks.any(Marks::TIMESTAMPS) && echoed.wrapping_sub(sent) as i16 > 0;
-        (!echoes_later).then_some(side_us)
     }
 }
 
@@ -184,26 +129,5 @@ impl Wire for Rtt {
         let side_us =
             [Option::<i32>::get(input)?, Option::<i32>::get(input)?].map(|us| us.unwrap_or(i32::MAX));
         Some(Rtt { samples, handshake_us, side_us })
-    }
-}
-
-impl Wire for Probe {
-    #[inline]
-    fn put(&self, out: &mut Vec<u8>) {
-        (self.awaits as u8 | u8::from(self.stamped) << 2).put(out);
-        if self.awaits != Awaits::Nothing {
-            (self.seq, (self.time_us, self.stamp)).put(out);
-        }
-    }
-
-    fn get(input: &mut Reader) -> Option<Probe> {
-        let state = u8::get(input)?;
-        let awaits = match state & 3 {
-            1 => Awaits::Ack,
-            2 => Awaits::Data,
-            _ => return Some(Probe::default()),
-        };
-        let (seq, (time_us, stamp)) = Wire::get(input)?;
-        Some(Probe { awaits, seq, time_us, stamp, stamped: state & 4 != 0 })
     }
 }

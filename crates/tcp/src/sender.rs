@@ -7,14 +7,17 @@ use crosstap_record::Taps;
 use crate::codec::{Reader, Wire, get_array};
 use crate::lanes::Lanes;
 use crate::mirror::{Latest, Print};
-use crate::rtt::Probe;
+use crate::probe::Probe;
 use crate::seen::{Ack, Data, Seen};
 use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
 use crate::stream::{Context, Cover, Stream};
+use crate::tail::is_linux_syn;
 use crate::tally::{Mss, is_zero_window};
 
 /// A direction that has shown this many packets and no copy is unlikely to cross a mirror.
 const PACKETS_WITHOUT_COPIES: u64 = 8;
+/// A SYN and its copy, an ACK, and an initial window (RFC 6928) with room to spare.
+const PACKETS_BEFORE_LATE_COPY: u64 = 32;
 
 bitflags! {
     /// What an endpoint has shown so far.
@@ -57,6 +60,14 @@ bitflags! {
         const PLAIN_DUPLICATE = 1 << 20;
         /// A duplicate acknowledgement with SACK, or with options cut off that may have held one.
         const SACK = 1 << 21;
+        /// The connection is being timed at every tap, which only the general path does.
+        const SPRAYED = 1 << 22;
+        /// That has gone on for long enough.
+        const SPRAY_TIMED = 1 << 23;
+        /// Its SYN was that of Linux, which counts IP IDs for each connection apart.
+        const OWN_IDS = 1 << 24;
+        /// Its SYN came again so soon that it may have been a mirror's copy. It was counted as a retransmission.
+        const QUICK_RETRY = 1 << 25;
         /// Its acknowledgements are in another numbering than the peer's segments, by an offset that was assumed.
         const ASSUMED_SHIFT = 1 << 28;
         /// A SACK block in another numbering than its acknowledgement.
@@ -129,6 +140,17 @@ impl Sender {
             && self.stream.next.wrapping_sub(self.stream.start) < MAX_WINDOW
     }
 
+    /// Whether its SYN may have been copied late, and no packet has come since that a mirror would have shown.
+    #[inline(always)]
+    pub fn awaits_late_copy(&self) -> bool {
+        self.has(Shown::QUICK_RETRY) && self.sightings <= PACKETS_BEFORE_LATE_COPY
+    }
+
+    #[inline]
+    pub fn begins_spraying(&self) -> bool {
+        !self.has(Shown::SPRAY_TIMED) && self.lanes.as_ref().is_some_and(|lanes| lanes.in_parallel())
+    }
+
     pub fn taps(&self) -> Taps {
         match &self.lanes {
             Some(lanes) => lanes.taps(),
@@ -158,13 +180,14 @@ impl Sender {
             print: self.print,
             time_us: self.last_us,
             stream: &self.stream,
-            probe: &self.probe,
-            is_first: self.sightings == 1,
+            ack: self.highest_ack(),
+            sender: self,
+            context,
         };
         let alone = self.lanes.is_none()
             && tap == self.tap
             && (self.ttl == segment.ttl || self.ttl == 0)
-            && (first || !latest.is_copied_by(segment, print) || self.excuses_twin(segment));
+            && (first || latest.is_copied_by(segment, print).is_none() || self.excuses_twin(segment));
         let (seen, counted) = if alone {
             self.ttl = segment.ttl;
             self.check_ip_id(segment, context);
@@ -186,6 +209,8 @@ impl Sender {
     #[cold]
     fn excuses_twin(&mut self, segment: &Segment) -> bool {
         let excused = segment.ip_id == 0
+            && !segment.flags.any(Flags::SYN)
+            && !self.awaits_late_copy()
             && self.sightings >= PACKETS_WITHOUT_COPIES
             && self.has(Shown::ANY_SYN)
             && !self.has(Shown::TWIN);
@@ -217,10 +242,20 @@ impl Sender {
     /// Whether a segment's acknowledgement or timestamp shows that it was sent after all that was seen.
     #[inline]
     pub fn has_older_numbers_than(&self, segment: &Segment) -> bool {
-        Ack::of(segment, self.highest_ack()) == Ack::Advances
-            || (segment.marks.any(Marks::TIMESTAMPS)
-                && self.has(Shown::TIMESTAMPS)
-                && after(segment.ts_val, self.ts_val))
+        Ack::of(segment, self.highest_ack()) == Ack::Advances || self.has_older_timestamp_than(segment)
+    }
+
+    #[inline]
+    pub fn has_older_timestamp_than(&self, segment: &Segment) -> bool {
+        segment.marks.any(Marks::TIMESTAMPS)
+            && self.has(Shown::TIMESTAMPS)
+            && after(segment.ts_val, self.ts_val)
+    }
+
+    /// Whether a segment brings the stream's next bytes, or newer numbers than all that was seen.
+    #[inline(always)]
+    pub fn is_extended_by(&self, segment: &Segment) -> bool {
+        (segment.seq == self.stream.next && segment.len > 0) || self.has_older_numbers_than(segment)
     }
 
     #[inline(always)]
@@ -276,6 +311,7 @@ impl Sender {
             }
             if !self.has(Shown::ANY_SYN) {
                 self.mss = Mss::of(segment.mss);
+                self.shown.set(Shown::OWN_IDS, is_linux_syn(segment));
             }
             self.shown.insert(if acks { Shown::SYN_ACK } else { Shown::SYN });
             if segment.len > 0 {
@@ -352,6 +388,9 @@ impl Sender {
             probe: Wire::get(input)?,
             lanes: None,
         };
+        if input.version == 1 {
+            sender.probe.widen_stamp(ts_val);
+        }
         if bool::get(input)? {
             sender.lanes = Some(Box::new(Lanes::get(&sender, input)?));
         }

@@ -5,6 +5,7 @@
 use crosstap_packet::{Marks, Segment, Side, TapId};
 
 use crate::mirror::Print;
+use crate::seen::{Ack, Data, Seen};
 use crate::sender::{Sender, Shown, is_ordinary};
 use crate::seq::{self, MAX_JUMP, after};
 use crate::stream::Stream;
@@ -71,11 +72,12 @@ impl Sides<'_> {
         if !sender.is_flowing_with(segment) {
             return false;
         }
+        let silence_us = seq::clock(segment).wrapping_sub(sender.last_us);
         if sender.lanes.is_some() {
             let Some(acked) = sender.try_observe_in_series(tap, segment, lag_us) else { return false };
             sender.count_sighting(segment);
             if sender.is_timed_by(tap, segment) {
-                self.time_ordinary(segment, acked, rules);
+                self.time_ordinary(segment, acked, silence_us, rules);
             }
             return true;
         }
@@ -90,20 +92,19 @@ impl Sides<'_> {
         (*unprinted, sender.print.ip_id) = (Some(segment), segment.ip_id);
         sender.note_times(segment);
         sender.count_sighting(segment);
-        self.time_ordinary(segment, acked, rules);
+        self.time_ordinary(segment, acked, silence_us, rules);
         true
     }
 
     #[inline(always)]
-    fn time_ordinary(&mut self, segment: &Segment, acked: u32, rules: &Rules) {
-        if segment.len > 0 {
-            self.time_data(segment, true, rules);
-        } else if acked == 0 {
-            self.note_duplicate_ack(segment);
-        }
-        if acked > 0 {
-            self.time_ack(segment, true);
-        }
+    fn time_ordinary(&mut self, segment: &Segment, acked: u32, silence_us: u32, rules: &Rules) {
+        let data = if segment.len > 0 { Data::InOrder } else { Data::None };
+        let ack = match (acked, segment.len) {
+            (1.., _) => Ack::Advances,
+            (0, 0) => Ack::Duplicate,
+            _ => Ack::None,
+        };
+        self.time(segment, Seen { timed: true, data, ack, moved: false }, silence_us, rules);
     }
 }
 
@@ -111,10 +112,12 @@ impl Sender {
     /// Whether the handshake is over, and the segment says nothing but its numbers.
     #[inline(always)]
     fn is_flowing_with(&self, segment: &Segment) -> bool {
-        let stage = self.shown & (Shown::PLAIN_ACK | Shown::RIVAL_ISNS | Shown::RESET | Shown::FIN);
+        let stage =
+            self.shown & (Shown::PLAIN_ACK | Shown::RIVAL_ISNS | Shown::RESET | Shown::SPRAYED | Shown::FIN);
         is_ordinary(segment)
             && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
             && segment.window != 0
+            && !self.awaits_late_copy()
             && !self.is_first_to_follow_syn(segment)
             && (stage == Shown::PLAIN_ACK
                 || stage == Shown::PLAIN_ACK | Shown::FIN && !after(seq::end(segment), self.stream.next))

@@ -42,6 +42,8 @@ pub struct Context {
     pub peer_lacks_sack: bool,
     pub peer_finished: bool,
     pub peer_ever_stalled: bool,
+    /// Either side has resent its SYN after a timeout.
+    pub handshake_retried: bool,
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub young: bool,
     pub silence_us: u32,
@@ -134,8 +136,12 @@ impl Stream {
     /// Whether a segment lies below the edge and clear of the holes.
     #[inline]
     pub fn holds(&self, segment: &Segment) -> bool {
-        !after(seq::end(segment), self.next)
-            && !self.trouble.boxed().is_some_and(|boxed| boxed.holes.overlap(segment.seq, seq::end(segment)))
+        !after(seq::end(segment), self.next) && !self.has_hole_in(segment.seq, seq::end(segment))
+    }
+
+    #[inline]
+    pub fn has_hole_in(&self, start: u32, end: u32) -> bool {
+        self.trouble.boxed().is_some_and(|boxed| boxed.holes.overlap(start, end))
     }
 
     #[inline]

@@ -1,6 +1,6 @@
 //! Retransmissions that only the IP IDs betray.
 
-use crosstap_packet::Segment;
+use crosstap_packet::{Flags, Segment};
 
 use crate::cause::fits_timer;
 use crate::sender::{Sender, Shown};
@@ -15,6 +15,19 @@ const MAX_TAIL: u16 = 4;
 const MAX_UNMERGED_BYTES: u32 = 1_460;
 /// Linux starts at this TTL. Windows starts above it, and shares its IP IDs between connections.
 const LINUX_TTL: u8 = 64;
+/// Linux has offered a first window of at least this many segments since 2.6.38. Embedded stacks offer fewer.
+const LINUX_WINDOW_SEGMENTS: u16 = 10;
+
+/// Whether a SYN or SYN-ACK looks like Linux's. Its window is a whole number of segments. And it sends a SYN-ACK
+/// before there is a socket, whose counter the IP IDs then come from, so that one has an ID of zero.
+#[inline]
+pub fn is_linux_syn(segment: &Segment) -> bool {
+    let holds_whole = |mss: u16| {
+        mss > 0 && segment.window.is_multiple_of(mss) && segment.window / mss >= LINUX_WINDOW_SEGMENTS
+    };
+    segment.ttl <= LINUX_TTL
+        && if segment.flags.any(Flags::ACK) { segment.ip_id == 0 } else { holds_whole(segment.mss) }
+}
 
 impl Sender {
     /// Whether the IP IDs had been counting this direction's frames, and this one breaks the count.
@@ -25,7 +38,8 @@ impl Sender {
     }
 
     /// A burst's tail that is lost before the tap leaves no hole, but it uses up IP IDs. Unless there was
-    /// something to acknowledge, the missing packets held what a timer now sends again.
+    /// something to acknowledge, the missing packets held what a timer now sends again. Or else they
+    /// were another connection's, which only a sender that is known to count each apart rules out.
     pub fn check_ip_id(&mut self, segment: &Segment, context: &Context) {
         if segment.len > MAX_UNMERGED_BYTES {
             self.shown.insert(Shown::LOOSE_IDS);
@@ -45,9 +59,12 @@ impl Sender {
             && self.sightings >= PACKETS_WITH_OWN_IDS
             && segment.ttl <= LINUX_TTL
             && fits_timer(context.silence_us, context.rtt);
-        if is_resent {
+        if is_resent && self.has(Shown::OWN_IDS) {
             self.stream.edit_tally(|tally| tally.count_resent(1, segment.len.into()));
         } else {
+            if is_resent {
+                self.stream.edit_tally(|tally| tally.unclassified = tally.unclassified.saturating_add(1));
+            }
             self.shown.insert(Shown::LOOSE_IDS);
         }
     }

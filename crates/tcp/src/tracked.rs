@@ -6,17 +6,16 @@ use crate::Rules;
 use crate::cause::Newest;
 use crate::codec::{Reader, Wire};
 use crate::holes::Opener;
-use crate::rtt::{Awaits, Probe, Rtt};
-use crate::seen::{Ack, Data, Seen};
-use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
-use crate::seq::{self, MAX_JUMP, after};
+use crate::rtt::Rtt;
+use crate::seen::Data;
+use crate::sender::{Sender, Shown, is_ordinary};
+use crate::seq::{self, MAX_JUMP};
+use crate::sprayed::{BACK_TO_BACK_US, Before};
 use crate::stream::{Context, Stream};
 use crate::tally::Mss;
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
-/// Two packets that were sent together cross parallel taps at most this far apart.
-const BACK_TO_BACK_US: u32 = 3_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tracked {
@@ -28,10 +27,10 @@ pub struct Tracked {
 
 /// A connection as one segment's sender sees it.
 pub struct Sides<'a> {
-    side: Side,
+    pub side: Side,
     pub sender: &'a mut Sender,
-    peer: &'a mut Sender,
-    rtt: &'a mut Rtt,
+    pub peer: &'a mut Sender,
+    pub rtt: &'a mut Rtt,
 }
 
 impl Tracked {
@@ -86,13 +85,20 @@ impl Tracked {
             sides.handshake_rtt_us(segment).or_else(|| sides.request_rtt_us(segment, first_us));
         let peer_next = sides.peer.has(Shown::POSITION).then_some(sides.peer.stream.next);
         let resent_before = segment.flags.any(Flags::SYN).then(|| sides.sender.stream.tally().resent);
+        let (before, had_refused) = (Before::of(sides.sender, sides.peer), sides.sender.has(Shown::REFUSAL));
         let mut seen = sides.sender.observe(tap, segment, peer_next, &context);
         sides.sender.follow_jumps(segment, ack_jumps, sides.peer);
         seen.timed &= !segment.marks.any(Marks::RESTAMPED);
         if seen.moved {
             sides.rtt.forget(Side::Low);
             sides.rtt.forget(Side::High);
+        }
+        if seen.moved || (segment.marks.any(Marks::RESTAMPED) && sides.sender.has(Shown::PLAIN_ACK)) {
             (sides.sender.probe, sides.peer.probe) = Default::default();
+        }
+        if had_refused && !sides.sender.has(Shown::REFUSAL) {
+            // The server has answered after all, so the reset was someone else's.
+            sides.rtt.forget(sides.side.other());
         }
         if resent_before.is_some_and(|before| {
             sides.sender.stream.tally().resent > before || segment.marks.any(Marks::RESTAMPED)
@@ -104,7 +110,10 @@ impl Tracked {
         if let Some(handshake_us) = handshake_us.filter(|_| seen.timed) {
             sides.rtt.note_handshake(handshake_us, sides.sender.has(Shown::SYN));
         }
-        sides.time(segment, seen, rules);
+        sides.time(segment, seen, context.silence_us, rules);
+        if sides.sender.has(Shown::SPRAYED) || sides.sender.begins_spraying() {
+            self.time_sprayed(tap, segment, seen, before, rules);
+        }
     }
 
     pub fn mark_ambiguous(&mut self) {
@@ -132,6 +141,9 @@ impl Sides<'_> {
             peer_lacks_sack: peer.lacks_sack(),
             peer_finished: peer.has(Shown::FIN),
             peer_ever_stalled: peer.has(Shown::ZERO_WINDOW),
+            handshake_retried: [sender, peer]
+                .iter()
+                .any(|side| side.shown & (Shown::SYN_UNTIMED | Shown::QUICK_RETRY) == Shown::SYN_UNTIMED),
             young: sender.is_young(),
             silence_us: seq::clock(segment).wrapping_sub(sender.last_us),
             origin: Opener { time_us: first_us, ts_val, ..Opener::default() },
@@ -190,104 +202,6 @@ impl Sides<'_> {
             && now_us.wrapping_sub(sender.last_us) <= BACK_TO_BACK_US;
         (follows_at_once && is_ordinary(segment)).then_some(now_us.wrapping_sub(first_us))
     }
-
-    /// Starts, cancels and completes the two directions' probes.
-    #[inline(always)]
-    fn time(&mut self, segment: &Segment, seen: Seen, rules: &Rules) {
-        match seen.data {
-            // Karn's rule: after a retransmission, nobody knows which transmission an ACK answers.
-            Data::OutOfOrder => self.sender.probe = Probe::default(),
-            Data::InOrder => self.time_data(segment, seen.timed, rules),
-            Data::None => {}
-        }
-        match seen.ack {
-            Ack::Advances => self.time_ack(segment, seen.timed),
-            Ack::Duplicate => self.note_duplicate_ack(segment),
-            Ack::None => {}
-        }
-    }
-
-    #[inline(always)]
-    pub fn time_data(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
-        if self.sender.probe.awaits == Awaits::Ack {
-            return;
-        }
-        let end = seq::end(segment);
-        if self.sender.probe.awaits == Awaits::Data && !after(self.sender.probe.seq, end) {
-            self.complete_early_ack(segment, timed, rules);
-        }
-        if timed && self.peer.highest_ack().is_none_or(|ack| after(end, ack)) {
-            self.sender.probe = Probe::of_data(segment);
-        }
-    }
-
-    #[inline(always)]
-    pub fn time_ack(&mut self, segment: &Segment, timed: bool) {
-        let usable = timed && !segment.marks.any(Marks::SACK);
-        match self.peer.probe.awaits {
-            Awaits::Ack if !after(self.peer.probe.seq, segment.ack) => self.complete(segment, usable),
-            Awaits::Nothing if usable && self.acks_unseen(segment) => {
-                self.peer.probe = Probe::of_ack(segment)
-            }
-            _ => {}
-        }
-        self.sender.shown.remove(Shown::DUPLICATE_ACK);
-    }
-
-    /// The receiver is missing something, and the ACK that follows will have waited for it.
-    #[inline(always)]
-    pub fn note_duplicate_ack(&mut self, segment: &Segment) {
-        let may_sack = segment.marks.any(Marks::SACK | Marks::OPTIONS_CUT);
-        self.sender
-            .shown
-            .insert(Shown::DUPLICATE_ACK | if may_sack { Shown::SACK } else { Shown::PLAIN_DUPLICATE });
-        if self.peer.probe.awaits == Awaits::Ack {
-            self.peer.probe = Probe::default();
-        }
-    }
-
-    /// Whether an acknowledgement promptly answers a segment that has not been shown yet.
-    #[inline(always)]
-    fn acks_unseen(&self, segment: &Segment) -> bool {
-        if self.peer.has(Shown::POSITION) {
-            after(segment.ack, self.peer.stream.next) && !self.sender.has(Shown::DUPLICATE_ACK)
-        } else {
-            self.sender.has(Shown::ANY_SYN) || is_refusal(segment)
-        }
-    }
-
-    /// Ends the peer's probe with the acknowledgement that it awaited.
-    #[inline(always)]
-    fn complete(&mut self, segment: &Segment, usable: bool) {
-        let probe = std::mem::take(&mut self.peer.probe);
-        if usable && let Some(side_us) = probe.side_us(segment) {
-            let may_have_waited = segment.len > 0 || segment.flags.any(Flags::FIN);
-            self.rtt.add_side(self.side.other(), side_us, times_syn(self.peer, &probe), may_have_waited);
-        }
-    }
-
-    /// Ends the sender's probe with the segment whose acknowledgement came first.
-    #[inline(always)]
-    fn complete_early_ack(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
-        let probe = std::mem::take(&mut self.sender.probe);
-        let Some(side_us) = probe.side_us(segment).filter(|_| timed && after(probe.seq, segment.seq)) else {
-            return;
-        };
-        let of_handshake = times_syn(self.sender, &probe);
-        if self.sender.tap != self.peer.tap || side_us == 0 {
-            if side_us.unsigned_abs() <= rules.lag_us() {
-                self.rtt.add_side(self.side, side_us, of_handshake, false);
-            }
-        } else if of_handshake {
-            // One clock cannot see an answer before its question: the capture's stamps are not to be trusted.
-            self.sender.shown.insert(Shown::SYN_UNTIMED);
-            self.peer.probe = Probe::default();
-        }
-    }
-}
-
-fn times_syn(sender: &Sender, probe: &Probe) -> bool {
-    sender.has(Shown::ANY_SYN) && probe.seq == sender.stream.start.wrapping_add(1)
 }
 
 impl Wire for Tracked {

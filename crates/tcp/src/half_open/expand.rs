@@ -2,8 +2,10 @@
 
 use crosstap_packet::{Flags, Marks, Segment};
 
+use super::packing::Stamp;
 use super::{CLIENT, HalfOpen, UNTIMED};
 use crate::Rules;
+use crate::sender::Shown;
 use crate::tally::Mss;
 use crate::tracked::Tracked;
 
@@ -24,6 +26,8 @@ impl HalfOpen {
                 .for_each(|round| self.play_round(&mut tracked, at, round, self.last_seen_us(), rules));
             let side = if at == CLIENT { self.client() } else { self.client().other() };
             let sender = &mut tracked.senders[side as usize];
+            sender.shown.set(Shown::OWN_IDS, leg.is_linux() == 1);
+            sender.shown.set(Shown::QUICK_RETRY, leg.stamp() == Stamp::QUICK_RETRY && leg.mirrored() == 0);
             if leg.sightings() > sender.sightings {
                 sender.add_mirror_copies(leg.sightings() - sender.sightings, leg.mirrored() == 1);
             }

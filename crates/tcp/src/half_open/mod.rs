@@ -10,11 +10,13 @@ mod record;
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
 use self::packing::{
-    Head, Leg, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, REPLY_BITS, SPAN_BITS, TAP_BITS, TIME_BITS,
+    Head, Leg, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, REPLY_BITS, SPAN_BITS, Stamp, TAP_BITS, TIME_BITS,
+    TTL_BITS,
 };
 use crate::codec::{Reader, get_array};
 use crate::mirror::{COPY_US, LATE_COPY_US};
 use crate::sender::{is_ordinary, is_refusal};
+use crate::tail::is_linux_syn;
 use crate::tally::Mss;
 use crate::{Connection, Fit, Rules};
 
@@ -42,6 +44,18 @@ enum Step {
     SynAck,
     Refusal,
     Abandonment,
+}
+
+/// How a sighting relates to its leg's latest round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Repeat {
+    Differs,
+    Copy {
+        same_ttl: bool,
+    },
+    /// It counts as a retry until a mirror shows itself.
+    QuickRetry,
+    Retry,
 }
 
 impl Step {
@@ -178,12 +192,12 @@ impl HalfOpen {
             (u32::from_le_bytes(get_array(input)?), u32::from_le_bytes(get_array(input)?));
         let (server, server_isn) =
             (u64::from_le_bytes(get_array(input)?), u32::from_le_bytes(get_array(input)?));
-        Some(HalfOpen {
-            head: Head(head),
-            legs: [Leg(client), Leg(server)],
-            isns: [client_isn, server_isn],
-            span,
-        })
+        let mut legs = [Leg(client), Leg(server)];
+        if version == 1 {
+            // This was the TTL's highest bit.
+            legs.iter_mut().for_each(|leg| leg.set_is_linux(0));
+        }
+        Some(HalfOpen { head: Head(head), legs, isns: [client_isn, server_isn], span })
     }
 
     #[inline]
@@ -210,6 +224,27 @@ impl HalfOpen {
     fn is_its(&self, step: Step, segment: &Segment) -> bool {
         let [client_isn, _] = self.isns;
         (segment.sender == self.client()) == (step.leg() == CLIENT) && step.client_isn(segment) == client_isn
+    }
+
+    /// What a segment is if its tap has already shown the leg's latest round, at most `repeat_us` ago.
+    fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: u64) -> Repeat {
+        let (leg, client) = (self.legs[at], self.legs[CLIENT]);
+        let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == leg.ttl();
+        if repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
+            return Repeat::Copy { same_ttl };
+        }
+        if repeat_us > LATE_COPY_US.into() || leg.stamp() != Stamp::of(segment) {
+            return Repeat::Retry;
+        }
+        // A bare packet is sent again this soon only by a client that got a challenge ACK, or by a server whose
+        // timer and a resent SYN coincide.
+        let is_first_answer = at == SERVER && (client.packets() <= 1 || client.stamp() == Stamp::QUICK_RETRY);
+        let lacks_copy = leg.mirrored() == 1 && leg.sightings() < 2 * leg.packets() * leg.tap_count();
+        match leg.stamp() != Stamp::BARE || (is_first_answer && leg.packets() == 1) || lacks_copy {
+            true => Repeat::Copy { same_ttl },
+            false if at == CLIENT && leg.packets() == 1 && leg.mirrored() == 0 => Repeat::QuickRetry,
+            false => Repeat::Retry,
+        }
     }
 
     /// The state after a segment, if the pattern stays regular.
@@ -245,19 +280,13 @@ impl HalfOpen {
             if (step != latest && !abandons) || (at == SERVER && segment.seq != isns[SERVER]) {
                 return None;
             }
-            // The time since this leg's last sighting is only known if the other leg has not come between.
-            let repeat_us = if head.server_last() == at as u64 { since_us } else { span_us };
             let leg_age_us =
                 if head.server_first() == at as u64 { span_us } else { span_us.saturating_sub(reply_us) };
             let waited_us = if legs[at].packets() == 1 { leg_age_us } else { since_us };
-            legs[at] = next_sighting(
-                legs[at],
-                tap,
-                segment,
-                abandons,
-                repeat_us,
-                waited_us <= rules.lag_us().into(),
-            )?;
+            // The time since this leg's last sighting is only known if the other leg has not come between.
+            let repeat_us = if head.server_last() == at as u64 { since_us } else { leg_age_us };
+            let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, repeat_us) };
+            legs[at] = next_sighting(legs[at], tap, segment, repeat, waited_us <= rules.lag_us().into())?;
             head.set_abandoned(head.abandoned() | u64::from(abandons));
         }
         head.set_server_last(at as u64);
@@ -273,26 +302,21 @@ fn first_round(tap: TapId, segment: &Segment) -> Leg {
     let mut leg = Leg::default();
     leg.set_taps(tap.into());
     leg.set_tap_count(1);
+    leg.set_stamp(Stamp::of(segment));
     leg.set_shown_at(1);
     leg.set_packets(1);
     leg.set_sightings(1);
+    leg.set_is_linux((segment.flags.any(Flags::SYN) && is_linux_syn(segment)).into());
     leg.set_mss(Mss::of(segment.mss).0.into());
     leg.set_ttl(segment.ttl.into());
     leg
 }
 
-/// A leg after one more sighting: a copy at another tap, a mirror's copy, or a new round. `repeat_us` is at
-/// least the time since its last one, and `timely` says that a copy at another tap is still possible.
-fn next_sighting(
-    mut leg: Leg,
-    tap: TapId,
-    segment: &Segment,
-    differs: bool,
-    repeat_us: u64,
-    timely: bool,
-) -> Option<Leg> {
+/// A leg after one more sighting: a copy at another tap, a mirror's copy, or a new round. `timely` says
+/// that a copy at another tap is still possible.
+fn next_sighting(mut leg: Leg, tap: TapId, segment: &Segment, repeat: Repeat, timely: bool) -> Option<Leg> {
+    let differs = repeat == Repeat::Differs;
     let index = (0..leg.tap_count()).find(|&index| leg.tap(index) == tap).unwrap_or(leg.tap_count());
-    let same_ttl = u64::from(segment.ttl) == leg.ttl();
     let shown_here = leg.shown_at() >> index & 1 == 1;
     if leg.sightings() == MAX_SIGHTINGS {
         return None;
@@ -301,13 +325,13 @@ fn next_sighting(
         if differs || !timely || index == MAX_TAPS || leg.packets() > 1 {
             return None;
         }
-        leg.set_taps(leg.taps() | u64::from(tap) << (index as u32 * TAP_BITS));
+        leg.set_tap(index, tap);
         leg.set_tap_count(index + 1);
     } else if !shown_here {
         if differs || !timely {
             return None;
         }
-    } else if !differs && repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
+    } else if let Repeat::Copy { same_ttl } = repeat {
         leg.set_mirrored(leg.mirrored() | u64::from(same_ttl));
     } else {
         if !leg.is_shown_everywhere() || leg.packets() == MAX_PACKETS {
@@ -315,6 +339,7 @@ fn next_sighting(
         }
         leg.set_packets(leg.packets() + 1);
         leg.set_shown_at(0);
+        leg.set_stamp(if repeat == Repeat::QuickRetry { Stamp::QUICK_RETRY } else { Stamp::of(segment) });
     }
     leg.set_shown_at(leg.shown_at() | 1 << index);
     leg.set_sightings(leg.sightings() + 1);

@@ -1,5 +1,9 @@
 //! The bit fields that a half-open connection is packed into.
 
+use crosstap_packet::Segment;
+
+use crate::mirror::is_bare;
+
 /// Defines getters and setters for the fields of a `u64`, lowest bits first. Setters cut off what does not fit.
 macro_rules! bit_fields {
     ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident, $setter:ident: $bits:expr;)* }) => {
@@ -34,6 +38,7 @@ macro_rules! bit_fields {
 pub const TIME_BITS: u32 = 52;
 pub const SPAN_BITS: u32 = 28;
 pub const TAP_BITS: u32 = 10;
+pub const TTL_BITS: u32 = 7;
 pub const MAX_TAPS: u64 = 3;
 pub const MAX_PACKETS: u64 = 15;
 pub const MAX_SIGHTINGS: u64 = 63;
@@ -65,11 +70,32 @@ bit_fields! {
         packets, set_packets: 4;
         sightings, set_sightings: 6;
         mss, set_mss: 4;
-        /// The TTL of the latest sighting.
-        ttl, set_ttl: 8;
+        /// The low bits of the latest sighting's TTL.
+        ttl, set_ttl: TTL_BITS;
+        /// The first SYN looked like Linux's.
+        is_linux, set_is_linux: 1;
         /// A tap has shown one round twice with the same TTL.
         mirrored, set_mirrored: 1;
         reply_part, set_reply_part: 6;
+    }
+}
+
+/// A hash of the latest round's IP ID and TCP timestamp, which a copy repeats and a retry does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp(u16);
+
+impl Stamp {
+    pub const UNKNOWN: Stamp = Stamp(0);
+    /// The round had neither.
+    pub const BARE: Stamp = Stamp(1);
+    /// A bare SYN came again so soon that it may have been a late copy. It was counted as a retry.
+    pub const QUICK_RETRY: Stamp = Stamp(2);
+
+    #[inline]
+    pub fn of(segment: &Segment) -> Stamp {
+        let hash =
+            (segment.ts_val ^ u32::from(segment.ip_id) << 16).wrapping_mul(0x9e37_79b1) >> (32 - TAP_BITS);
+        if is_bare(segment) { Stamp::BARE } else { Stamp((hash as u16).max(3)) }
     }
 }
 
@@ -77,6 +103,25 @@ impl Leg {
     #[inline]
     pub fn tap(self, index: u64) -> u16 {
         (self.taps() >> (index as u32 * TAP_BITS) & ((1 << TAP_BITS) - 1)) as u16
+    }
+
+    /// The place of the last tap holds a [`Stamp`] while it is free.
+    #[inline]
+    pub fn stamp(self) -> Stamp {
+        if self.tap_count() < MAX_TAPS { Stamp(self.tap(MAX_TAPS - 1)) } else { Stamp::UNKNOWN }
+    }
+
+    #[inline]
+    pub fn set_stamp(&mut self, stamp: Stamp) {
+        if self.tap_count() < MAX_TAPS {
+            self.set_tap(MAX_TAPS - 1, stamp.0);
+        }
+    }
+
+    #[inline]
+    pub fn set_tap(&mut self, index: u64, tap: u16) {
+        let shift = index as u32 * TAP_BITS;
+        self.set_taps(self.taps() & !(((1 << TAP_BITS) - 1) << shift) | u64::from(tap) << shift);
     }
 
     #[inline]

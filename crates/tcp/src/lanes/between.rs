@@ -21,7 +21,7 @@ wire_struct!(Between { lost, taps, lost_at_taps });
 impl Lanes {
     /// `None` unless the direction has crossed two taps in series.
     pub fn between(&self) -> Option<Between> {
-        let mut total = self.settled.as_deref().copied();
+        let mut total = self.rare.as_ref().and_then(|rare| rare.settled);
         if !self.in_series() {
             return total;
         }

@@ -3,6 +3,7 @@
 use crosstap_packet::{Flags, Marks};
 
 use super::Lanes;
+use super::ack_witness::AckWitness;
 use super::observe::Sighting;
 use crate::codec::{Reader, Wire};
 use crate::mirror;
@@ -61,21 +62,38 @@ impl Lanes {
         if joins && !is_syn && sender.has(Shown::ANY_SYN) && before <= 0 {
             evidence = evidence.saturating_sub(MISSED_SYN);
         }
-        let echo = self.echo(sighting, sender);
+        let mut acks = self.rare.as_ref().map_or_else(AckWitness::default, |rare| rare.acks);
+        let echo = match acks.check(sighting, &self.list[sighting.at], sender) {
+            Some(true) if mirror::is_bare(segment) => ECHO / 2,
+            Some(true) => ECHO,
+            Some(false) if !joins && seq::span(segment) == 0 => -ECHO,
+            _ => self.echo(sighting, sender),
+        };
         self.evidence = Evidence(match echo {
             // A SYN is not resent as soon as a copy of it would come.
             ECHO if is_syn => PROOF,
             _ if self.meets_witness(sighting) => evidence.max(0) + 2 * ECHO,
             0 if sighting.is_new() && sighting.was_behind && !joins => evidence.saturating_sub(1).max(LEAST),
-            _ => (evidence + echo).max(LEAST),
+            _ => evidence.saturating_add(echo).max(LEAST),
         });
-        if joins && sighting.is_newest() {
+        if joins && (sighting.is_newest() || segment.marks.any(Marks::SACK)) {
             self.witness = Some(sighting.print);
+        }
+        if self.in_series() {
+            // This sighting is about to be counted as a copy.
+            let earlier = std::mem::take(&mut acks.trailing).saturating_sub(1);
+            self.copies = self.copies.wrapping_add(if before <= 0 { earlier.into() } else { 0 });
+        }
+        let acks = if self.evidence.is_proof() { AckWitness::default() } else { acks };
+        if self.rare.is_some() || acks != AckWitness::default() {
+            self.edit_rare(|rare| rare.acks = acks);
         }
         if self.in_series() && before <= 0 {
             // In parallel the lanes kept neither holes nor counts. One that shows the SYN will replay everything.
             for (at, lane) in self.list.iter_mut().enumerate().filter(|(_, lane)| lane.active) {
-                if at != sighting.at && lane.missed == 0 && lane.stream.next == sender.stream.next {
+                let leads = at != sighting.at && lane.missed == 0;
+                lane.owed *= u32::from(!leads);
+                if leads && lane.stream.next == sender.stream.next {
                     lane.stream = sender.stream.clone();
                 } else if !is_syn {
                     lane.stream.edit_tally(|tally| *tally = sender.stream.tally());
@@ -92,7 +110,7 @@ impl Lanes {
             && !sighting.is_new()
             && self.list[sighting.at].print != sighting.print
             && (segment.ip_id != 0
-                || segment.marks.any(Marks::TIMESTAMPS)
+                || segment.marks.any(Marks::TIMESTAMPS | Marks::SACK)
                 || self.list[sighting.at].missed > 1)
     }
 

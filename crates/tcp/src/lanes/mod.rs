@@ -8,6 +8,7 @@
 //! (a route change, per-packet spraying) share the packets out, so only their union is analysed. Nothing is
 //! kept per packet: whether lanes are in series is judged from whether they keep showing the same bytes.
 
+mod ack_witness;
 mod between;
 mod evidence;
 mod observe;
@@ -18,13 +19,15 @@ use crosstap_packet::{Segment, TapId};
 use crosstap_record::Taps;
 use smallvec::{SmallVec, smallvec};
 
+use self::ack_witness::AckWitness;
 use self::between::Between;
 use self::evidence::Evidence;
-use crate::mirror::{Latest, Mirror, Print};
+use crate::mirror::{Copied, Latest, Mirror, Print};
 use crate::seen::Ack;
 use crate::sender::{Sender, Shown};
 use crate::seq;
-use crate::stream::Stream;
+use crate::sprayed::Sprayed;
+use crate::stream::{Context, Stream};
 use crate::tally::Tally;
 
 const MAX_LANES: usize = 250;
@@ -40,11 +43,20 @@ pub struct Lanes {
     pub copied_bytes: u64,
     list: SmallVec<[Lane; 2]>,
     mirror: Option<Box<Mirror>>,
-    /// Loss between lanes of which one has retired since.
-    settled: Option<Box<Between>>,
+    rare: Option<Box<Rare>>,
     evidence: Evidence,
-    /// The first packet of a lane that joined ahead of the others. If they are in series, they will show it too.
+    /// The first packet of a lane that joined ahead of the others, or with a SACK block. If they are in series, they will show it too.
     witness: Option<Print>,
+}
+
+/// What lanes need only if they have not been in series from the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Rare {
+    /// Loss between lanes of which one has retired since.
+    settled: Option<Between>,
+    acks: AckWitness,
+    /// The timing of both directions. One of them keeps it.
+    sprayed: Option<Sprayed>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -137,7 +149,39 @@ impl Lanes {
             + if self.list.spilled() { self.list.capacity() * size_of::<Lane>() } else { 0 }
             + self.list.iter().map(|lane| lane.stream.heap_bytes()).sum::<usize>()
             + self.mirror.as_ref().map_or(0, |mirror| size_of::<Mirror>() + mirror.heap_bytes())
-            + self.settled.as_ref().map_or(0, |_| size_of::<Between>())
+            + self
+                .rare
+                .as_ref()
+                .map_or(0, |_| size_of::<Rare>() + self.sprayed().map_or(0, Sprayed::heap_bytes))
+    }
+
+    pub fn has_mirror(&self) -> bool {
+        self.mirror.is_some()
+    }
+
+    pub fn sprayed(&self) -> Option<&Sprayed> {
+        self.rare.as_ref()?.sprayed.as_ref()
+    }
+
+    pub fn take_sprayed(&mut self) -> Option<Sprayed> {
+        self.rare.as_ref()?;
+        self.edit_rare(|rare| rare.sprayed.take())
+    }
+
+    pub fn keep_sprayed(&mut self, sprayed: Sprayed) {
+        self.edit_rare(|rare| rare.sprayed = Some(sprayed));
+    }
+
+    fn edit_rare<T>(&mut self, edit: impl FnOnce(&mut Rare) -> T) -> T {
+        let result = edit(self.rare.get_or_insert_default());
+        self.rare.take_if(|rare| **rare == Rare::default());
+        result
+    }
+
+    /// Whether several taps share the packets out.
+    pub fn in_parallel(&self) -> bool {
+        let mut taps = self.active().map(|lane| lane.tap);
+        !self.in_series() && taps.next().is_some_and(|first| taps.any(|tap| tap != first))
     }
 
     pub fn restart_at(&mut self, stream: &Stream) {
@@ -146,7 +190,7 @@ impl Lanes {
         }
     }
 
-    fn in_series(&self) -> bool {
+    pub fn in_series(&self) -> bool {
         self.evidence.says_series()
     }
 
@@ -171,26 +215,23 @@ impl Lanes {
         Some(self.list.len() - 1)
     }
 
-    fn is_mirror_copy(&mut self, at: usize, segment: &Segment, print: Print, sender: &Sender) -> bool {
+    /// How much of a segment is a copy of what its own lane has shown.
+    fn mirrored(&mut self, at: usize, segment: &Segment, sender: &Sender, context: &Context) -> Copied {
         let lane = &self.list[at];
         let stream = if self.active().count() > 1 { &lane.stream } else { &sender.stream };
-        let latest = Latest {
-            print: lane.print,
-            time_us: lane.since_us,
-            stream,
-            probe: &sender.probe,
-            is_first: sender.sightings == 1,
-        };
-        let obvious = lane.active && latest.is_copied_by(segment, print);
-        if obvious && self.mirror.is_none() {
-            self.mirror = Some(Box::new(Mirror::found_by(segment)));
+        let ack = if self.active().count() > 1 { lane.highest_ack() } else { sender.highest_ack() };
+        let mut latest = Latest { print: lane.print, time_us: lane.since_us, stream, ack, sender, context };
+        let sign = lane.active.then(|| latest.is_copied_by(segment, Print::of(segment))).flatten();
+        if let (Some(sign), None) = (sign, &self.mirror) {
+            self.mirror = Some(Box::new(Mirror::found_by(segment, sign, &latest)));
         }
+        let Some(mirror) = &mut self.mirror else { return Copied::Nothing };
         // Only a lane in series knows its own holes, and a new lane has shown nothing.
-        let stream = if lane.active && self.evidence.says_series() { stream } else { &sender.stream };
-        let active = lane.active;
-        self.mirror
-            .as_mut()
-            .is_some_and(|mirror| mirror.is_copy(segment, at as u8, stream, obvious) && active)
+        if !(lane.active && self.evidence.says_series()) {
+            latest.stream = &sender.stream;
+        }
+        let copied = mirror.filter(segment, at as u8, &latest, sign.is_some());
+        if lane.active { copied } else { Copied::Nothing }
     }
 
     #[inline(always)]
@@ -218,7 +259,8 @@ impl Lanes {
         if !self.list.iter().any(is_gone) {
             return;
         }
-        self.settled = self.between().map(Box::new);
+        let settled = self.between();
+        self.edit_rare(|rare| (rare.settled, rare.acks) = (settled, AckWitness::default()));
         for lane in self.list.iter_mut().filter(|lane| is_gone(lane)) {
             *lane = Lane { tap: lane.tap, ttl: lane.ttl, ..Lane::default() };
         }

@@ -3,7 +3,7 @@
 use crosstap_packet::{Flags, Segment, TapId};
 
 use super::{Lane, Lanes};
-use crate::mirror::Print;
+use crate::mirror::{Copied, Print};
 use crate::seen::{Ack, Data, Seen};
 use crate::sender::{Sender, Shown};
 use crate::seq::{self, MAX_WINDOW, after};
@@ -68,11 +68,18 @@ impl Sender {
     ) -> (Seen, bool) {
         let mut lanes = self.take_lanes();
         let outcome = match lanes.find(tap, segment.ttl) {
-            Some(at) if lanes.is_mirror_copy(at, segment, print, self) => {
-                lanes.count_copy(true, segment.len);
-                (Seen::default(), false)
-            }
-            Some(at) => self.observe_in_lane(&mut lanes, at, segment, print, context),
+            Some(at) => match lanes.mirrored(at, segment, self, context) {
+                Copied::Nothing => self.observe_in_lane(&mut lanes, at, segment, print, context),
+                Copied::Head(head) if head < seq::span(segment) => {
+                    lanes.count_copy(false, head.min(segment.len));
+                    let (seq, len) = (segment.seq.wrapping_add(head), segment.len.saturating_sub(head));
+                    self.observe_in_lane(&mut lanes, at, &Segment { seq, len, ..*segment }, print, context)
+                }
+                copied => {
+                    lanes.count_copy(copied == Copied::Packet, segment.len);
+                    (Seen::default(), false)
+                }
+            },
             None => {
                 self.shown.insert(Shown::OVERFLOW);
                 (Seen { timed: false, ..self.observe_alone(segment, context) }, true)
@@ -194,7 +201,8 @@ impl Sender {
         }
         let fills_in_order = in_order_here && cover.has_news() && cover.repeated == 0;
         let data = if fills_in_order { Data::InOrder } else { Data::of(&cover) };
-        Seen { timed: lane.tap == self.tap, data, ack, moved: false }
+        // A first packet with another TTL may have been injected on the way.
+        Seen { timed: lane.tap == self.tap && (lane.ttl == self.ttl || !joins), data, ack, moved: false }
     }
 
     fn observe_in_series(

@@ -36,8 +36,7 @@ impl Sender {
         let acked = newly_acked(segment, &lane.stream, lane.ack, || print == lane.print)?;
         let end = segment.seq.wrapping_add(segment.len);
         let at_edge = segment.seq == self.stream.next;
-        let is_new = (at_edge && segment.len > 0) || self.has_older_numbers_than(segment);
-        let is_copy = lane.is_owed(is_new, self.is_timely(segment, lag_us));
+        let is_copy = lane.is_owed(self.is_extended_by(segment), self.is_timely(segment, lag_us));
         let is_plain = if is_copy {
             !after(end, self.stream.next) && (segment.len == 0 || self.holds(segment))
         } else {

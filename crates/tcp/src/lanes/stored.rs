@@ -1,16 +1,29 @@
 //! The stored form of lanes. A lane's numbers are close to its direction's, so their differences are stored.
 
-use super::{Lane, Lanes};
+use super::{Lane, Lanes, Rare};
 use crate::codec::{Reader, Wire};
 use crate::sender::Sender;
 use crate::seq::past;
 use crate::stream::Stream;
 
+impl Wire for Rare {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.settled, self.acks).put(out);
+        self.sprayed.put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Rare> {
+        // Version 1 had only the settled loss, and never an empty box.
+        let settled = if input.version == 1 { Some(Wire::get(input)?) } else { Wire::get(input)? };
+        Some(Rare { settled, acks: input.since(2)?, sprayed: input.since(2)? })
+    }
+}
+
 impl Lanes {
     pub fn put(&self, sender: &Sender, out: &mut Vec<u8>) {
         (self.copies, self.copied_bytes).put(out);
         self.mirror.put(out);
-        self.settled.put(out);
+        self.rare.put(out);
         (self.evidence, self.witness).put(out);
         (self.list.len() as u8).put(out);
         for lane in &self.list {
@@ -25,10 +38,10 @@ impl Lanes {
 
     pub fn get(sender: &Sender, input: &mut Reader) -> Option<Lanes> {
         let (copies, copied_bytes) = Wire::get(input)?;
-        let (mirror, settled) = Wire::get(input)?;
+        let (mirror, rare) = Wire::get(input)?;
         let (evidence, witness) = Wire::get(input)?;
         let list = (0..u8::get(input)?).map(|_| get_lane(sender, input)).collect::<Option<_>>()?;
-        Some(Lanes { copies, copied_bytes, list, mirror, settled, evidence, witness })
+        Some(Lanes { copies, copied_bytes, list, mirror, rare, evidence, witness })
     }
 }
 

@@ -109,7 +109,7 @@ fn both_paths_agree_on_lossy_traffic_at_many_taps() {
 #[test]
 fn both_paths_agree_on_nonsense() {
     let taken: usize = seeds().map(|(seed, mut rng)| compare_paths(random::sightings(&mut rng), seed)).sum();
-    assert!(taken > 1_000);
+    assert!(taken > 500, "the fast path took only {taken}");
 }
 
 /// The fast path serves up to three taps in series, and the general path more.

@@ -243,6 +243,12 @@ fn a_little_loss_leaves_nothing_on_the_heap() {
     assert_eq!(heap.collect::<Vec<_>>(), [false, false, true, false, false]);
 }
 
+fn c2s_of_linux(rest: impl IntoIterator<Item = Sighting>) -> Direction {
+    let mut sightings = after_handshake(rest);
+    (sightings[0].segment.window, sightings[0].segment.mss) = (64_240, 1_460);
+    record(&sightings).c2s
+}
+
 /// Segments 0 and 1 with counting IP IDs, and their acknowledgement.
 fn counted_start() -> [Sighting; 3] {
     [data(50.0, 0).id(10), data(50.1, 1).id(11), ack(60.0, 2)]
@@ -251,9 +257,22 @@ fn counted_start() -> [Sighting; 3] {
 #[test]
 fn ip_ids_betray_a_tail_that_was_lost_before_the_tap() {
     for resent in [data(300.0, 2).id(13), client(300.0, "FA", 1_200, 5_000, 0).id(13)] {
-        let direction = c2s(counted_start().into_iter().chain([resent]));
+        let direction = c2s_of_linux(counted_start().into_iter().chain([resent]));
         assert_eq!(causes(&direction), [1, 0, 0, 1, 0]);
         assert_eq!(direction.retransmitted_bytes, Some(resent.segment.len.into()));
+    }
+}
+
+#[test]
+fn ip_ids_that_other_connections_may_have_used_prove_no_loss() {
+    let skips = || counted_start().into_iter().chain([data(300.0, 2).id(13)]);
+    assert_eq!(causes(&c2s(skips())), [0, 0, 1, 0, 0]);
+    // A SYN-ACK from the same counter as the data is not Linux's.
+    for (syn_ack_id, expected) in [(0, [1, 0, 0, 1, 0]), (9, [0, 0, 1, 0, 0])] {
+        let reply = |ms, index: u32, id| server(ms, "A", 5_000 + index * 100, 1_000, 100).id(id);
+        let mut sightings = after_handshake([reply(50.0, 0, 10), reply(50.1, 1, 11), reply(300.0, 2, 13)]);
+        sightings[1].segment.ip_id = syn_ack_id;
+        assert_eq!(causes(&record(&sightings).s2c), expected);
     }
 }
 
@@ -269,10 +288,10 @@ fn a_skipped_ip_id_with_another_explanation_is_no_loss() {
         ("a merged frame", vec![client(50.2, "A", 1_200, 5_000, 2_000).id(12), data(300.0, 22).id(14)]),
     ];
     for (case, rest) in cases {
-        assert_eq!(causes(&c2s(counted_start().into_iter().chain(rest))), [0; 5], "{case}");
+        assert_eq!(causes(&c2s_of_linux(counted_start().into_iter().chain(rest))), [0; 5], "{case}");
     }
     let overtaken = [data(50.2, 3).id(13), data(50.3, 2).id(12), data(300.0, 4).id(14)];
-    assert_eq!(causes(&c2s(counted_start().into_iter().chain(overtaken))), [0, 1, 0, 0, 0]);
+    assert_eq!(causes(&c2s_of_linux(counted_start().into_iter().chain(overtaken))), [0, 1, 0, 0, 0]);
     let mut from_windows = after_handshake(counted_start().into_iter().chain([resumed]));
     from_windows.iter_mut().for_each(|sighting| sighting.segment.ttl = 120);
     assert_eq!(causes(&record(&from_windows).c2s), [0; 5]);

@@ -1,3 +1,4 @@
+mod copies;
 mod fast_path;
 mod handshakes;
 mod loss;

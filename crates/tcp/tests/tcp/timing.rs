@@ -1,9 +1,12 @@
 //! Round-trip times.
 
-use crosstap_packet::Marks;
+use crosstap_packet::{Marks, TapId};
 use crosstap_record::Record;
+use crosstap_tcp::{Connection, Rules};
 
 use crate::script::*;
+
+const ONLY_HANDSHAKE: (Option<u32>, Option<u32>, u32) = (Some(40_000), Some(40_000), 1);
 
 fn rtts(record: &Record) -> (Option<u32>, Option<u32>, u32) {
     (record.rtt_min_us, record.rtt_max_us, record.rtt_samples)
@@ -27,14 +30,13 @@ fn a_clock_offset_moves_the_sides_and_not_their_sum() {
 
 #[test]
 fn resent_segments_and_stalled_acks_give_no_sample() {
-    let only_handshake = (Some(40_000), Some(40_000), 1);
     assert_eq!(
         rtts(&record(&after_handshake([data(50.0, 0), data(300.0, 0), ack(301.0, 1)]))),
-        only_handshake
+        ONLY_HANDSHAKE
     );
     let echoes_later = [data(50.0, 0).stamped(1, 0), ack(310.0, 1).stamped(9, 251)];
-    assert_eq!(rtts(&record(&after_handshake(echoes_later))), only_handshake);
-    assert_eq!(rtts(&record(&after_handshake([data(50.0, 0), ack(60.0, 0), ack(400.0, 1)]))), only_handshake);
+    assert_eq!(rtts(&record(&after_handshake(echoes_later))), ONLY_HANDSHAKE);
+    assert_eq!(rtts(&record(&after_handshake([data(50.0, 0), ack(60.0, 0), ack(400.0, 1)]))), ONLY_HANDSHAKE);
 }
 
 #[test]
@@ -82,4 +84,122 @@ fn a_request_sent_with_the_ack_times_a_handshake_that_was_sprayed() {
     sightings[2].tap = C;
     let rtt_us = |request_ms| record(&[&sightings[..], &[data(request_ms, 0)]].concat()).handshake_rtt_us;
     assert_eq!([40.5, 90.0].map(rtt_us), [Some(40_500), None]);
+}
+
+#[test]
+fn a_reset_times_nothing_but_a_refusal() {
+    let injected = server(52.0, "RA", 5_000, 1_100, 0);
+    assert_eq!(rtts(&record(&after_handshake([data(50.0, 0), injected, ack(60.0, 1)]))), ONLY_HANDSHAKE);
+    let refusal = server(2.0, "RA", 0, 1_000, 0);
+    assert_eq!(record(&[handshake()[0], refusal]).server_rtt_us, Some(2_000));
+    assert_ne!(record(&after_handshake([refusal])).server_rtt_us, Some(2_000));
+}
+
+#[test]
+fn a_reply_injected_with_another_ttl_times_nothing() {
+    let injected = server(102.0, "A", 5_000, 1_200, 50).with(|segment| segment.ttl = 250);
+    let sightings = after_handshake([data(50.0, 0), ack(60.0, 1), data(100.0, 1), injected]);
+    assert_eq!(record(&sightings).rtt_min_us, Some(40_000));
+}
+
+#[test]
+fn an_ack_after_a_capture_gap_gives_no_sample() {
+    for gap_ms in [80.0, 700.0, 3_000.0] {
+        let unseen_data = vec![data(50.0, 0), ack(60.0 + gap_ms, 4)];
+        let unseen_acks = vec![data(50.0, 0), data(50.0 + gap_ms, 1), ack(60.0 + gap_ms, 2)];
+        for rest in [unseen_data, unseen_acks] {
+            assert_eq!(rtts(&record(&after_handshake(rest))), ONLY_HANDSHAKE, "{gap_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_packet_long_after_a_missed_third_ack_times_nothing() {
+    for (ms, flags, len) in [(4_040.0, "FA", 0), (340.0, "A", 100), (4_040.0, "A", 0)] {
+        let sightings = [handshake()[0], handshake()[1], client(ms, flags, 1_000, 5_000, len)];
+        let record = record(&sightings.map(|sighting| sighting.at(A)));
+        assert_eq!((rtts(&record), record.client_rtt_us), ((None, None, 0), None), "{ms} {flags}");
+    }
+}
+
+#[test]
+fn the_answer_to_a_keep_alive_does_not_time_the_data_before_it() {
+    let rules = Rules { idle_timeout_us: 7_200_000_000, ..RULES };
+    for ms in [5_000.0, 2_400_000.0] {
+        let sightings = after_handshake([data(50.0, 0), client(ms, "A", 1_099, 5_000, 0), ack(ms + 10.0, 1)]);
+        let mut connection = Connection::open(A, &sightings[0].segment, &rules);
+        sightings[1..]
+            .iter()
+            .for_each(|sighting| connection.observe(sighting.tap, &sighting.segment, &rules));
+        let record = connection.record(&KEY, &rules);
+        assert_eq!((rtts(&record), record.server_rtt_us), (ONLY_HANDSHAKE, Some(10_000)));
+    }
+}
+
+#[test]
+fn an_echo_of_an_unseen_retransmission_gives_no_sample_at_any_tick() {
+    for ticks in [1, 240, 40_000, 240_000, 900_000] {
+        let rest = [data(50.0, 0).stamped(50_000, 0), ack(300.0, 1).stamped(9, 50_000 + ticks)];
+        assert_eq!(rtts(&record(&after_handshake(rest))), ONLY_HANDSHAKE, "{ticks}");
+    }
+}
+
+#[test]
+fn replies_that_may_have_waited_time_no_connection_on_their_own() {
+    let exchange = (0..5).flat_map(|round| {
+        let (ms, sent) = (f64::from(round) * 300.0, round * 100);
+        [
+            client(ms, "A", 1_000 + sent, 5_000 + sent, 100),
+            server(ms + 150.0, "A", 5_000 + sent, 1_100 + sent, 100),
+        ]
+    });
+    assert_eq!(rtts(&record(&exchange.collect::<Vec<_>>())), (None, None, 0));
+}
+
+/// An upload of a segment every `gap_ms`, each of which waits `queue_ms` before it reaches the tap.
+fn stamped_upload(gap_ms: u32, queue_ms: u32) -> Vec<Sighting> {
+    let ack_ms = |index: u32| 1_010 + index * gap_ms;
+    after_handshake((0..2_000).flat_map(|index| {
+        let (ms, end) = (1_000 + index * gap_ms, 2_000 + index * 1_000);
+        let echo = (0..index).map(ack_ms).rfind(|ack_ms| ack_ms + 30 + queue_ms <= ms).unwrap_or(0);
+        let segment = client(ms.into(), "A", end - 1_000, 5_000, 1_000).stamped(ms - queue_ms, echo);
+        [segment, server(ack_ms(index).into(), "A", 5_000, end, 0).stamped(ack_ms(index), ms - queue_ms)]
+    }))
+}
+
+#[test]
+fn the_mean_includes_a_queue_on_the_senders_side_of_the_tap() {
+    for offset_ms in [0.0, -5.0, -250.0, 50.0] {
+        let record = record(&shifted(&stamped_upload(2, 80), B, offset_ms));
+        assert_eq!(record.rtt_min_us, Some(40_000));
+        assert!((100_000..=120_000).contains(&record.rtt_mean_us.unwrap()), "{offset_ms}: {record:?}");
+    }
+}
+
+#[test]
+fn a_senders_pauses_are_no_queue() {
+    for gap_ms in [2, 25, 400] {
+        let record = record(&stamped_upload(gap_ms, 0));
+        assert_eq!((record.rtt_mean_us, record.rtt_max_us), (Some(40_000), Some(40_000)), "{gap_ms}");
+    }
+}
+
+#[test]
+fn sprayed_packets_are_timed_free_of_the_clocks_offsets() {
+    const D: TapId = 3;
+    // No pair of taps is crossed both ways: A to B, B to C, C to D and D to A.
+    let sightings = [
+        handshake()[0],
+        handshake()[1],
+        handshake()[2].at(C),
+        data(1_000.0, 0).at(C),
+        ack(1_010.0, 1).at(D),
+        server(2_000.0, "A", 5_000, 1_100, 100).at(D),
+        client(2_030.0, "A", 1_100, 5_100, 0),
+    ];
+    for offset_ms in [0.0, 7.0, -7.0] {
+        let skewed = shifted(&shifted(&sightings, C, offset_ms), D, offset_ms / 2.0);
+        assert_eq!(rtts(&record(&skewed)), (Some(40_000), Some(40_000), 1), "{offset_ms}");
+        assert_eq!(rtts(&record(&skewed[..5])), (None, None, 0), "{offset_ms}");
+    }
 }

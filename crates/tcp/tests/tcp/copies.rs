@@ -1,0 +1,193 @@
+//! Copies that come late, that offload has merged, or that carry no bytes.
+
+use crosstap_packet::{Marks, Side, TapId};
+use crosstap_record::Direction;
+
+use crate::script::*;
+
+const D: TapId = 3;
+
+/// What a sender's headers offer to tell its packets apart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Headers {
+    Bare,
+    Ids,
+    Timestamps,
+}
+
+const ALL_HEADERS: [Headers; 3] = [Headers::Bare, Headers::Ids, Headers::Timestamps];
+
+fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> {
+    sightings.sort_by_key(|sighting| sighting.segment.time_us);
+    let mut ids = [100, 7_000];
+    let dress = |sighting: Sighting| {
+        let id = &mut ids[sighting.segment.sender as usize];
+        *id += 1;
+        match headers {
+            Headers::Bare => sighting,
+            Headers::Ids => sighting.id(*id),
+            Headers::Timestamps => sighting.stamped((sighting.segment.time_us / 1_000) as u32, 0),
+        }
+    };
+    sightings.into_iter().map(dress).collect()
+}
+
+/// Five bursts of `burst` segments, 40 ms apart, and one retransmission.
+fn upload(burst: u32, headers: Headers) -> Vec<Sighting> {
+    let sent_ms = |index: u32| 40.05 + f64::from(index / burst) * 40.0 + f64::from(index % burst) * 0.01;
+    let segments = (0..5 * burst).map(|index| data(sent_ms(index), index));
+    let acks = (0..5 * burst).step_by(2).map(|index| ack(sent_ms(index) + 10.0, index + 1));
+    dressed(after_handshake(segments.chain(acks).chain([data(500.0, 5 * burst - 1)])), headers)
+}
+
+fn counts(direction: &Direction) -> (u64, u64, [Option<u32>; 4]) {
+    let Direction { retransmissions, reordered, gaps, lost_after_tap, .. } = *direction;
+    (direction.packets, direction.bytes, [retransmissions, reordered, gaps, lost_after_tap])
+}
+
+/// Checks that the copies change no count, with the server's packets at their own tap and at the client's.
+#[track_caller]
+fn assert_copies_vanish(sent: &[Sighting], copies: &[Sighting], case: &str) {
+    for server_tap in [A, B] {
+        let place = |s: &Sighting| if s.segment.sender == Side::High { s.at(server_tap) } else { *s };
+        let plain = record(&sent.iter().map(place).collect::<Vec<_>>());
+        let mirrored = record(&sent.iter().chain(copies).map(place).collect::<Vec<_>>());
+        assert_eq!(
+            [&mirrored.c2s, &mirrored.s2c].map(counts),
+            [&plain.c2s, &plain.s2c].map(counts),
+            "{case}"
+        );
+    }
+}
+
+#[test]
+fn a_mirrors_copies_may_be_up_to_50_ms_late() {
+    for (headers, burst) in ALL_HEADERS.into_iter().flat_map(|headers| [(headers, 4), (headers, 10)]) {
+        let sent = upload(burst, headers);
+        for late_ms in [0.5, 1.5, 9.0, 20.0, 35.0, 49.0] {
+            let copies: Vec<_> = sent.iter().map(|sighting| sighting.later(late_ms)).collect();
+            let case = format!("{headers:?}, bursts of {burst}, {late_ms} ms");
+            assert_copies_vanish(&sent, &copies, &case);
+            let of_client: Vec<_> = copies.into_iter().filter(|sighting| sighting.tap == A).collect();
+            assert_copies_vanish(&sent, &of_client, &format!("{case}, client only"));
+        }
+    }
+}
+
+#[test]
+fn late_copies_may_trail_by_thousands_of_packets_and_by_varying_times() {
+    for headers in [Headers::Ids, Headers::Timestamps] {
+        let sent = upload(2_000, headers);
+        let late = |(at, sighting): (usize, &Sighting)| sighting.later(22.0 + (at % 9) as f64);
+        assert_copies_vanish(
+            &sent,
+            &sent.iter().enumerate().map(late).collect::<Vec<_>>(),
+            &format!("{headers:?}"),
+        );
+    }
+}
+
+#[test]
+fn late_copies_are_found_in_midstream() {
+    for headers in [Headers::Ids, Headers::Timestamps] {
+        let sent = &upload(10, headers)[3..];
+        for late_ms in [2.0, 20.0, 45.0] {
+            let copies: Vec<_> = sent.iter().map(|sighting| sighting.later(late_ms)).collect();
+            assert_copies_vanish(sent, &copies, &format!("{headers:?}, {late_ms} ms"));
+        }
+    }
+}
+
+#[test]
+fn a_syn_that_is_retried_at_once_is_no_late_copy() {
+    for headers in ALL_HEADERS {
+        let rest = [handshake()[0].later(-20.0), data(50.0, 0), data(50.1, 1), data(90.0, 1)];
+        let record = record(&dressed(after_handshake(rest), headers));
+        assert_eq!((record.c2s.bytes, record.c2s.retransmissions), (300, Some(2)), "{headers:?}");
+        assert_eq!(record.handshake_rtt_us, None);
+    }
+}
+
+fn is_first_try(sighting: &Sighting) -> bool {
+    sighting.segment.len > 0 && sighting.segment.time_us < data(500.0, 0).segment.time_us
+}
+
+fn merged(sighting: &Sighting, segments: u32) -> Sighting {
+    sighting.with(|segment| segment.len *= segments)
+}
+
+/// A mirror sends A, A, B, B, C, C, and GRO makes A, A+B, B+C, C of it.
+#[test]
+fn copies_that_gro_has_merged_with_the_next_segment_are_copies() {
+    for (headers, start) in ALL_HEADERS.into_iter().flat_map(|headers| [(headers, 0), (headers, 3)]) {
+        let sent = &upload(4, headers)[start..];
+        let frames = sent.iter().flat_map(|sighting| {
+            let place = is_first_try(sighting).then(|| (sighting.segment.seq - 1_000) / 100 % 4);
+            let copy = if place.is_some_and(|place| place < 3) { merged(sighting, 2) } else { *sighting };
+            [place.is_none_or(|place| place == 0).then_some(*sighting), Some(copy.later(0.001))]
+        });
+        let frames: Vec<_> = frames.flatten().collect();
+        assert_eq!(counts(&record(&frames).c2s), counts(&record(sent).c2s), "{headers:?} from {start}");
+    }
+}
+
+#[test]
+fn one_tap_may_show_the_same_bytes_merged_and_as_segments() {
+    for (headers, start) in ALL_HEADERS.into_iter().flat_map(|headers| [(headers, 0), (headers, 3)]) {
+        for merged_ms in [-0.005, 0.035] {
+            let sent = &upload(4, headers)[start..];
+            let copies = sent.iter().filter_map(|sighting| match is_first_try(sighting) {
+                true => (sighting.segment.seq % 400 == 200).then(|| merged(sighting, 4).later(merged_ms)),
+                false => Some(sighting.later(0.02)),
+            });
+            let all: Vec<_> = sent.iter().copied().chain(copies).collect();
+            let (found, expected) = (counts(&record(&all).c2s), counts(&record(sent).c2s));
+            let case = format!("{headers:?} from {start}, merged at {merged_ms} ms");
+            assert_eq!((found.1, found.2), (expected.1, expected.2), "{case}");
+            // A merged frame that came before the mirror was found counts as one packet.
+            assert!((expected.0 - 3 * u64::from(start > 0)..=expected.0).contains(&found.0), "{case}");
+        }
+    }
+}
+
+/// The client's bare ACKs of a download, of which `route` gives the sightings after the first 100.
+fn acks_of_download(route: impl Fn(u32, Sighting) -> Vec<Sighting>) -> Direction {
+    let acks = (0..3_000).flat_map(|index| {
+        let sighting = client(1_000.0 + f64::from(index) * 0.5, "A", 1_000, 5_100 + index * 100, 0);
+        if index < 100 { vec![sighting] } else { route(index, sighting) }
+    });
+    record(&after_handshake(acks)).c2s
+}
+
+#[test]
+fn bare_acks_that_move_to_two_taps_in_series_count_once() {
+    for distance_ms in [0.1, 3.5, -3.5, 120.0, -40.0] {
+        for (missed, sacks) in [(0, 0), (103, 0), (0, 180)] {
+            let direction = acks_of_download(|index, mut sighting| {
+                if index < sacks {
+                    let segment = &mut sighting.segment;
+                    (segment.sack_end, segment.ack, segment.marks) = (segment.ack + 100, 15_000, Marks::SACK);
+                }
+                let downstream = (index >= missed).then(|| sighting.routed(D, distance_ms));
+                [sighting.at(C)].into_iter().chain(downstream).collect()
+            });
+            assert!(direction.packets.abs_diff(3_002) <= 3, "{distance_ms} {missed} {sacks}: {direction:?}");
+        }
+    }
+}
+
+#[test]
+fn bare_acks_that_are_sprayed_all_count() {
+    for offset_ms in [0.0, 3.5, -40.0] {
+        let direction = acks_of_download(|index, mut sighting| {
+            // Every tenth repeats the one before it.
+            sighting.segment.ack -= if index % 10 == 9 { 100 } else { 0 };
+            vec![if index.wrapping_mul(0x9e37_79b1) >> 31 == 0 {
+                sighting.at(C)
+            } else {
+                sighting.routed(D, offset_ms)
+            }]
+        });
+        assert!(direction.packets.abs_diff(3_002) <= 3, "{offset_ms}: {direction:?}");
+    }
+}
