@@ -14,7 +14,7 @@ use crate::{CaptureError, Fault};
 /// The file name that means standard input.
 pub const STDIN: &str = "-";
 
-/// A pcap or pcapng stream, plain or gzipped. Its frames come out with times that never decrease,
+/// A capture in any format, plain or compressed. Its frames come out with times that never decrease,
 /// and any repair of those times depends on the stream's bytes alone.
 pub struct CaptureFile {
     name: String,

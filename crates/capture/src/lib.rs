@@ -14,6 +14,7 @@ mod timeline;
 pub use contents::{Contents, Dropped};
 pub use error::{CaptureError, Fault};
 pub use file::{CaptureFile, Interfaces, STDIN};
+pub use input::Compression;
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};
 pub use timeline::Repair;

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use crosstap_capture::{CaptureError, CaptureFile, Contents, Fault, Interfaces};
+use crosstap_capture::{CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces};
 use crosstap_packet::Frame;
 use rayon::prelude::*;
 
@@ -29,6 +29,7 @@ pub struct Input {
     pub path: PathBuf,
     pipe: Option<Pipe>,
     pub size_bytes: u64,
+    pub compression: Option<Compression>,
     pub contents: Contents,
     pub head: Head,
     last_us: OnceLock<u64>,
@@ -93,7 +94,7 @@ impl Input {
             pipe.wait_for_start(patience);
         }
         let (contents, head, last_us) = Default::default();
-        let mut input = Input { path, pipe, size_bytes: 0, contents, head, last_us };
+        let mut input = Input { path, pipe, size_bytes: 0, compression: None, contents, head, last_us };
         match input.look() {
             // A file that is merely cut short must not stop the others from being read: it is reported in its turn.
             Ok(()) | Err(Fault::Empty | Fault::Truncated { .. }) => Ok(input),
@@ -106,6 +107,9 @@ impl Input {
             Some(pipe) => pipe.start_bytes(),
             None => self.path.metadata()?.len(),
         };
+        let mut start = Vec::new();
+        self.preview()?.take(8).read_to_end(&mut start)?;
+        self.compression = Compression::of(&start);
         self.contents = Contents::read(self.preview()?, HEAD_FRAMES)?;
         if !self.contents.is_whole && self.needs_search()? {
             self.contents = Contents::read(self.preview()?, u64::MAX)?;
@@ -133,14 +137,8 @@ impl Input {
             || !dropped.is_empty()
             || (*is_pcapng
                 && (self.pipe.is_some()
-                    || (self.size_bytes <= SEARCHED_BYTES && self.is_compressed()?)
+                    || (self.size_bytes <= SEARCHED_BYTES && self.compression.is_some())
                     || Contents::ends_with_drops(&File::open(&self.path)?)?)))
-    }
-
-    fn is_compressed(&self) -> Result<bool, Fault> {
-        let mut magic = [0; 4];
-        self.preview()?.read_exact(&mut magic)?;
-        Ok(magic != *b"\n\r\r\n")
     }
 
     pub fn name(&self) -> String {

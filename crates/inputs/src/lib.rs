@@ -15,6 +15,7 @@ mod pipe;
 mod reader;
 mod sample;
 mod tap;
+mod unreadable;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -43,7 +44,7 @@ pub struct Inputs {
 }
 
 /// Takes `[NAME=]PATH` arguments, where a path is a file, a folder, a glob pattern, a pipe or `-`.
-/// A missing or foreign file is refused here, before any work.
+/// A missing, foreign or unreadable file is refused here, before any work.
 pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result<Inputs> {
     let mut lists = arguments::expand(arguments)?;
     let spooled = arguments::take_spools(&mut lists)?;
@@ -53,6 +54,7 @@ pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result
     let tolerance_us = 2 * options.max_skew_us as i64;
     let captured = pool.install(|| {
         let mut taps = grouping::group(input::survey(lists)?, tolerance_us)?;
+        taps.iter_mut().try_for_each(unreadable::check)?;
         if taps.len() > 1 {
             let samples = clocks::align(&mut taps, tolerance_us);
             coverage::find_gaps(&mut taps, &samples, tolerance_us as u64);

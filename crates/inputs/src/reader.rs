@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use crosstap_capture::{CaptureFile, Repair};
-use crosstap_packet::Frame;
+use crosstap_packet::{Frame, TcpSearch};
 
 use crate::input::Input;
 use crate::tap::{CapturedTap, End};
-use crate::{holes, names, seconds};
+use crate::{holes, names, seconds, unreadable};
 
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
 /// rotated. Any more, and the two are not one tap's consecutive files.
@@ -40,6 +40,8 @@ pub struct Reader {
     has_fault: bool,
     restart_is_known: bool,
     has_ended: bool,
+    /// Goes on where a pipe's start had no TCP.
+    search: Option<TcpSearch>,
     clock: Clock,
     tap: CapturedTap,
 }
@@ -90,6 +92,7 @@ impl Reader {
             has_fault: false,
             restart_is_known: restarting.is_some(),
             has_ended: false,
+            search: tap.may_be_unreadable.then(TcpSearch::default),
             clock: Clock {
                 offset_us: tap.clock_offset_us,
                 lacks_clock: tap
@@ -124,6 +127,9 @@ impl Reader {
                         let is_special = repair.after_gap || frame.time_us >= clock.next_gap_us;
                         if is_special {
                             clock.report_gaps(frame.time_us, repair, &mut each);
+                        }
+                        if let Some(search) = &mut self.search {
+                            search.add(frame);
                         }
                         clock.last_us = Some(frame.time_us);
                         let goes_on = each(Event::Frame(&frame, repair.restamped | clock.lacks_clock));
@@ -244,6 +250,9 @@ impl Reader {
 
     fn end(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         self.has_ended = true;
+        if let Some(obstacle) = self.search.as_ref().and_then(TcpSearch::obstacle) {
+            self.fail(unreadable::fault(&self.tap, obstacle), each);
+        }
         self.warn_of_surprises();
         let (clock, name) = (&self.clock, &self.tap.name);
         if clock.shift_us > 0 {

@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use crosstap_capture::{CaptureError, Interfaces};
+use crosstap_capture::{Compression, Interfaces};
 
 use crate::input::Input;
-use crate::{Pipe, Reader, coverage};
+use crate::{Pipe, Reader, coverage, unreadable};
 
 /// A file is known by its length and this much of its start.
 const IDENTITY_BYTES: u64 = 1 << 20;
@@ -26,6 +26,8 @@ pub struct CapturedTap {
     /// What is known beforehand to be missing, on the corrected clock.
     pub(crate) gaps: Vec<Range<u64>>,
     pub(crate) end: End,
+    /// It has a pipe, and no TCP has been seen yet.
+    pub(crate) may_be_unreadable: bool,
 }
 
 /// What it means if other taps go on after this one's last frame.
@@ -47,13 +49,23 @@ impl CapturedTap {
         expects_interfaces: bool,
     ) -> CapturedTap {
         let (clock_offset_us, gaps, end) = (0, Vec::new(), End::Unknown);
-        CapturedTap { name, files, interfaces, expects_interfaces, clock_offset_us, gaps, end }
+        CapturedTap {
+            name,
+            files,
+            interfaces,
+            expects_interfaces,
+            clock_offset_us,
+            gaps,
+            end,
+            may_be_unreadable: false,
+        }
     }
 
     /// A tap of one pipe that was opened from `path`.
-    pub fn of_pipe(name: &str, path: &Path, pipe: Pipe) -> Result<CapturedTap, CaptureError> {
+    pub fn of_pipe(name: &str, path: &Path, pipe: Pipe) -> anyhow::Result<CapturedTap> {
         let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
         let mut tap = CapturedTap::new(name.into(), files, Interfaces::All, true);
+        unreadable::check(&mut tap)?;
         coverage::judge_alone(&mut tap, 0);
         Ok(tap)
     }
@@ -90,9 +102,12 @@ impl CapturedTap {
         })
     }
 
-    /// The memory that its pipes hold.
+    /// The memory that its pipes and its decompressor hold.
     pub fn held_bytes(&self) -> usize {
-        self.files.iter().filter(|file| file.is_pipe()).map(|file| file.size_bytes as usize).sum()
+        let pipes = self.files.iter().filter(|file| file.is_pipe()).map(|file| file.size_bytes as usize);
+        let decompressors =
+            self.files.iter().filter_map(|file| file.compression).map(Compression::memory_bytes);
+        pipes.sum::<usize>() + decompressors.max().unwrap_or(0)
     }
 
     /// Hashes what its frames and gaps depend on. Returns false if it has a pipe, which cannot be recognised.

@@ -23,7 +23,7 @@ pub use parser::Parser;
 pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes};
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
-pub use unread::{Obstacle, Unread};
+pub use unread::{Obstacle, TcpSearch};
 
 /// One captured frame, borrowed from the file buffer or ring that holds it.
 #[derive(Clone, Copy, Debug)]

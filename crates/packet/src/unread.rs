@@ -7,7 +7,7 @@ use crate::ip::protocol;
 use crate::layer::{Layer, Rest, be16};
 use crate::parser::MAX_HEADERS;
 use crate::tag::ether_type;
-use crate::{Frame, Packet, Skip, guess, link, tcp, tunnel};
+use crate::{Frame, Packet, Parser, Skip, guess, link, tcp, tunnel};
 
 /// Where the parser stopped in a frame that may hold TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,19 +21,31 @@ pub enum Obstacle {
     Malformed,
 }
 
-/// Looks into a sample of the frames that were skipped.
+/// Looks for a capture's first TCP segment, and into a sample of the frames before it.
 #[derive(Debug, Default)]
-pub struct Unread {
+pub struct TcpSearch {
+    parser: Parser,
+    has_found: bool,
     frames: u64,
     sampled: u64,
     obstacles: BTreeMap<Obstacle, u64>,
 }
 
-impl Unread {
-    #[inline(never)]
+impl TcpSearch {
+    #[inline]
     pub fn add(&mut self, frame: Frame<'_>) {
+        if !self.has_found {
+            self.look_into(frame);
+        }
+    }
+
+    #[inline(never)]
+    fn look_into(&mut self, frame: Frame<'_>) {
         self.frames += 1;
-        if self.frames <= 1024 || self.frames.is_multiple_of(61) {
+        self.has_found = self.parser.parse(&frame).is_ok();
+        if self.has_found {
+            self.obstacles.clear();
+        } else if self.frames <= 1024 || self.frames.is_multiple_of(61) {
             self.sampled += 1;
             if let Some(obstacle) = obstacle(&frame) {
                 *self.obstacles.entry(obstacle).or_default() += 1;
@@ -41,7 +53,18 @@ impl Unread {
         }
     }
 
-    /// The most frequent obstacle. `None` if nearly all frames plainly hold no TCP, as ARP and DNS do.
+    #[inline]
+    pub fn has_found(&self) -> bool {
+        self.has_found
+    }
+
+    /// How many frames have been searched.
+    pub fn frames(&self) -> u64 {
+        self.frames
+    }
+
+    /// The most frequent obstacle. `None` if TCP was found, or if nearly all frames plainly hold none, as
+    /// ARP and DNS do.
     pub fn obstacle(&self) -> Option<Obstacle> {
         let (&obstacle, &count) = self.obstacles.iter().max_by_key(|&(_, count)| count)?;
         (count * 100 >= self.sampled).then_some(obstacle)

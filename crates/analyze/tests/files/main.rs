@@ -4,3 +4,4 @@ mod build;
 mod clocks;
 mod gaps;
 mod grouping;
+mod unreadable;

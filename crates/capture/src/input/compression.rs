@@ -13,7 +13,7 @@ const MAX_XZ_MEMORY_BYTES: u64 = 128 << 20;
 type Reader = Box<dyn Read + Send>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Compression {
+pub enum Compression {
     Gzip,
     Zstd,
     Xz,
@@ -24,7 +24,7 @@ enum Compression {
 }
 
 impl Compression {
-    fn of(start: &[u8]) -> Option<Compression> {
+    pub fn of(start: &[u8]) -> Option<Compression> {
         match start {
             [0x1f, 0x8b, 8, ..] => Some(Compression::Gzip),
             [0x28, 0xb5, 0x2f, 0xfd, ..] => Some(Compression::Zstd),
@@ -33,6 +33,15 @@ impl Compression {
             [b'B', b'Z', b'h', b'1'..=b'9', ..] => Some(Compression::Bzip2),
             [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Some(Compression::ZstdOrLz4),
             _ => None,
+        }
+    }
+
+    /// About what the decoder holds for a file that its tool wrote at the default level.
+    pub fn memory_bytes(self) -> usize {
+        match self {
+            Compression::Gzip => 80 << 10,
+            Compression::Zstd | Compression::Bzip2 => 4 << 20,
+            Compression::Xz | Compression::Lz4 | Compression::ZstdOrLz4 => 9 << 20,
         }
     }
 }

@@ -4,6 +4,7 @@ mod compression;
 
 use std::io::{self, Read};
 
+pub use self::compression::Compression;
 use self::compression::decompressed;
 
 /// Small enough to stay in the core's own cache between the read and the parse, and to have

@@ -1,13 +1,13 @@
 //! What is said of a capture that gave no TCP.
 
-use crosstap_packet::{Frame, Unread, link_type};
+use crosstap_packet::{Frame, TcpSearch, link_type};
 
 use crate::build::*;
 
 fn explain(frames: &[Frame]) -> Option<String> {
-    let mut unread = Unread::default();
-    frames.iter().for_each(|frame| unread.add(*frame));
-    unread.obstacle().map(|obstacle| obstacle.to_string())
+    let mut search = TcpSearch::default();
+    frames.iter().for_each(|frame| search.add(*frame));
+    search.obstacle().map(|obstacle| obstacle.to_string())
 }
 
 #[test]

@@ -1,0 +1,41 @@
+//! Refuses a tap of which nothing can be read. It would pass for a quiet link, and make the others'
+//! connections look one-way.
+
+use anyhow::anyhow;
+use crosstap_capture::Interfaces;
+use crosstap_packet::{Obstacle, TcpSearch};
+
+use crate::CapturedTap;
+
+/// Reads until the first TCP segment, which is nearly always the first frame. What lies beyond a
+/// pipe's start is left to the [`Reader`](crate::Reader).
+pub fn check(tap: &mut CapturedTap) -> anyhow::Result<()> {
+    let own = search(tap, &tap.interfaces);
+    tap.may_be_unreadable = !own.has_found() && !tap.files.iter().all(|file| file.is_repeatable());
+    let Some(obstacle) = own.obstacle().filter(|_| !tap.may_be_unreadable) else { return Ok(()) };
+    if tap.interfaces == Interfaces::All || !search(tap, &Interfaces::All).has_found() {
+        return Err(fault(tap, obstacle));
+    }
+    tracing::warn!("tap {}: no TCP could be read from this interface: {obstacle}", tap.name);
+    Ok(())
+}
+
+fn search(tap: &CapturedTap, interfaces: &Interfaces) -> TcpSearch {
+    let mut search = TcpSearch::default();
+    for file in &tap.files {
+        if !search.has_found() {
+            file.look_at_frames(interfaces, |frame| {
+                search.add(*frame);
+                !search.has_found()
+            });
+        }
+    }
+    search
+}
+
+pub fn fault(tap: &CapturedTap, obstacle: Obstacle) -> anyhow::Error {
+    match &tap.files[..] {
+        [file] => anyhow!("{}: no TCP could be read: {obstacle}", file.name()),
+        _ => anyhow!("tap {}: no TCP could be read from its files: {obstacle}", tap.name),
+    }
+}
