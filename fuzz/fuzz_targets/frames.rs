@@ -1,9 +1,9 @@
 //! A series of frames through one parser. The input has the layout of a little-endian pcap file, so
-//! captures serve as seeds, but any bytes are taken.
+//! captures serve as seeds, but any bytes are taken. `headers.dict` has the numbers that lead to each header.
 
 #![no_main]
 
-use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parser};
+use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parser, TcpSearch};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((file_header, mut rest)) = input.split_first_chunk::<24>() else { return };
@@ -18,6 +18,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
         let outcome = parser.parse(&frame);
         assert_eq!(outcome, twin.parse(&frame), "parsing is deterministic");
+        let mut search = TcpSearch::default();
+        search.add(frame);
+        assert!(
+            search.obstacle().is_none_or(|obstacle| !search.has_found() && !obstacle.to_string().is_empty())
+        );
         let Ok(packet) = outcome else { continue };
         let (key, segment) = (packet.key, packet.segment);
         let (source, destination) = (key.endpoint(segment.sender), key.endpoint(segment.sender.other()));

@@ -75,7 +75,7 @@ impl Walk<'_> {
                 None => layer.enter(rest)?,
                 Some(datagram) => {
                     let mut datagram = datagram?;
-                    excess += datagram.excess;
+                    excess = datagram.excess.saturating_add(excess);
                     datagram.excess = excess;
                     if datagram.fragment.is_some() || datagram.starts_with_extension() {
                         return self.with_extensions(datagram);
