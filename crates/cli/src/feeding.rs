@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
+use crosstap_cluster::settings::BUFFER_MARGIN_US;
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_inputs::{CapturedTap, Inputs};
 use crosstap_traffic::{Profile, Traffic};
@@ -16,16 +17,16 @@ use crosstap_traffic::{Profile, Traffic};
 use crate::output::ProgressTimer;
 use crate::process;
 
-/// Thirty seconds of a full 40 Gb/s tap: 6.25 M packets a second at up to 12 bytes each.
-const FULL_TAP_BUFFER_BYTES: u64 = 30 * 6_250_000 * 12;
+/// A full 40 Gb/s tap: 6.25 M packets a second at up to 12 bytes each.
+const FULL_TAP_BYTES_PER_US: u64 = 75;
 const DEFAULT_SPOOL_BYTES: u64 = 4 << 30;
 const ROUND: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Buffer and spool")]
 pub struct AgentArgs {
-    /// Memory for each tap's unanswered packets [default: 2.1GiB, which is 30 s at 40 Gb/s, but for all
-    /// taps together at most a quarter of the machine or cgroup]
+    /// Memory for each tap's unanswered packets [default: max-lag plus 20 s at 40 Gb/s, which is 3.5GiB for
+    /// 30 s, but for all taps together at most a quarter of the machine or cgroup]
     #[arg(long, value_name = "SIZE")]
     buffer: Option<ByteSize>,
     /// Where packets that the cluster did not count are kept, for `crosstap analyze`
@@ -48,7 +49,8 @@ impl AgentArgs {
         stop: Arc<AtomicBool>,
     ) -> anyhow::Result<Fleet> {
         let share_bytes = crosstap_memory::default_budget_bytes()? / 2 / taps.len().max(1) as u64;
-        let buffer_bytes = self.buffer.map_or(FULL_TAP_BUFFER_BYTES.min(share_bytes), |size| size.0);
+        let buffer_bytes =
+            self.buffer.map_or(full_tap_buffer_bytes(config.max_lag).min(share_bytes), |size| size.0);
         ensure!(buffer_bytes > 0, "--buffer must be more than zero");
         let options = Options {
             buffer_bytes,
@@ -59,6 +61,11 @@ impl AgentArgs {
         process::allow_many_files()?;
         Fleet::start(config, taps, &options, stop)
     }
+}
+
+/// What a tap has to hold while the cluster waits for another.
+fn full_tap_buffer_bytes(max_lag: Duration) -> u64 {
+    (max_lag.as_micros() as u64 + BUFFER_MARGIN_US) * FULL_TAP_BYTES_PER_US
 }
 
 /// Opens `[NAME=]FILE` arguments, and says how they were grouped into taps.
@@ -148,4 +155,15 @@ pub fn check(outcomes: &[Outcome]) -> anyhow::Result<()> {
     };
     ensure!(failures.is_empty(), "{}", failures.iter().map(line).collect::<Vec<_>>().join("\ncrosstap: "));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_buffer_outlasts_max_lag_at_40_gb_s() {
+        let seconds = |max_lag| full_tap_buffer_bytes(Duration::from_secs(max_lag)) / (6_250_000 * 12);
+        assert_eq!([10, 30, 120].map(seconds), [30, 50, 140]);
+    }
 }
