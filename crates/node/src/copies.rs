@@ -30,7 +30,7 @@ const SERVED_AT_ONCE: usize = 8;
 /// One commit's deltas and its files. While the disk has not taken them, the peer's next bundle stays unread.
 const STORED_AT_ONCE: usize = 2;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
