@@ -1,9 +1,10 @@
 //! One connection, as the tracker holds it.
 
-use crosstap_packet::{FlowKey, Segment, TapId};
+use crosstap_packet::{Flags, FlowKey, Segment, TapId};
 use crosstap_record::{Ending, Record};
 
 use crate::codec::{Reader, Wire};
+use crate::fit::Resemblance;
 use crate::middlebox::Intercepted;
 use crate::sender::Shown;
 use crate::tracked::Tracked;
@@ -31,6 +32,7 @@ impl Connection {
             return half_open.promote(rules);
         }
         let mut tracked = Tracked::starting_at(segment.time_us);
+        tracked.note_echo(segment);
         tracked.observe(tap, segment, rules);
         Connection(State::Tracked(tracked))
     }
@@ -105,6 +107,8 @@ impl Connection {
         }
         if let State::Tracked(tracked) = &mut self.0 {
             if !tracked.shows_middlebox(tap, segment, rules) {
+                tracked.note_doubt(tap, segment);
+                tracked.note_echo(segment);
                 return tracked.observe_any(tap, segment, rules);
             }
             self.0 = State::Intercepted(Box::new(Intercepted::new(std::mem::take(tracked))));
@@ -113,6 +117,41 @@ impl Connection {
             intercepted.observe(tap, segment, rules);
             if intercepted.is_settled() {
                 self.0 = State::Tracked(std::mem::take(&mut intercepted.tracked));
+            }
+        }
+    }
+
+    pub(crate) fn resemblance(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Resemblance> {
+        match self.tracked() {
+            // A SYN with the one number of a bare handshake would have fitted it.
+            Err(_) if segment.flags.any(Flags::SYN) => None,
+            _ => self.read(rules, |tracked| tracked.resemblance(tap, segment)),
+        }
+    }
+
+    pub(crate) fn is_ambiguous(&self) -> bool {
+        self.tracked().is_ok_and(|tracked| tracked.senders.iter().any(|sender| sender.has(Shown::AMBIGUOUS)))
+    }
+
+    pub(crate) fn is_intercepted(&self) -> bool {
+        matches!(self.0, State::Intercepted(_))
+    }
+
+    pub(crate) fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Tracked) -> T) -> T {
+        match self.tracked() {
+            Ok(tracked) => read(tracked),
+            Err(half_open) => read(&half_open.expand(rules)),
+        }
+    }
+
+    pub(crate) fn edit(&mut self, rules: &Rules, edit: impl FnOnce(&mut Tracked)) {
+        match &mut self.0 {
+            State::Tracked(tracked) => edit(tracked),
+            State::Intercepted(intercepted) => edit(&mut intercepted.tracked),
+            State::Opening(half_open) => {
+                let mut tracked = half_open.expand(rules);
+                edit(&mut tracked);
+                self.0 = State::Tracked(tracked);
             }
         }
     }

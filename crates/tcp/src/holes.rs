@@ -21,6 +21,8 @@ pub struct Holes {
     forgotten: Option<u32>,
     /// A segment far from the stream, as start and end, waiting for a second one to confirm the jump.
     pub stray: Option<(u32, u32)>,
+    /// This side's latest acknowledgement far from the other's stream, waiting for a segment near it.
+    pub stray_ack: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +53,7 @@ pub struct Gaps {
     pub bytes: u64,
 }
 
-wire_struct!(Holes { list, forgotten, stray });
+wire_struct!(Holes { list, forgotten, stray, stray_ack @ 2 });
 wire_struct!(Hole { start, end, opener, acked_us, predates_capture });
 wire_struct!(Opener { time_us, ts_val, ip_id, ip_id_step });
 wire_struct!(Gaps { count, bytes });
@@ -97,7 +99,7 @@ impl Holes {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.list.is_empty() && self.forgotten.is_none() && self.stray.is_none()
+        self.list.is_empty() && self.forgotten.is_none() && self.stray.is_none() && self.stray_ack.is_none()
     }
 
     pub fn heap_bytes(&self) -> usize {

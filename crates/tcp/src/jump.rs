@@ -14,7 +14,7 @@ use crate::timestamps::echoes_unseen;
 impl Stream {
     /// The start and end of the segment that waits to be borne out.
     #[inline]
-    fn stray(&self) -> Option<(u32, u32)> {
+    pub fn stray(&self) -> Option<(u32, u32)> {
         self.trouble.boxed()?.holes.stray
     }
 
@@ -37,6 +37,17 @@ impl Stream {
             _ => self.trouble.edit_holes(|holes, _| holes.stray = Some((segment.seq, end))),
         }
         Cover { ahead: seq::span(segment), jumped: true, ..Cover::default() }
+    }
+
+    /// Lets one tap's stream make the jump that its `direction` has made since.
+    #[inline]
+    pub fn follow_jump_of(&mut self, direction: &Stream, segment: &Segment) {
+        let is_made = |&stray: &(u32, u32)| {
+            direction.stray() != Some(stray) && self.stray_reached_by(direction.next).is_some()
+        };
+        if let Some(stray) = self.stray().filter(is_made).filter(|_| segment.seq != self.next) {
+            self.jump_to(stray, Opener::of(segment, 0));
+        }
     }
 
     fn jump_to(&mut self, (start, end): (u32, u32), opener: Opener) {
@@ -74,17 +85,29 @@ impl Sender {
             return;
         }
         if ack_jumps {
-            let is_ahead = after(segment.ack, self.ack) && echoes_unseen(segment, self, peer);
+            let is_ahead = after(segment.ack, self.ack) && echoes_unseen(segment, peer);
             if is_ahead || peer.stream.stray_reached_by(segment.ack).is_some() {
                 self.ack = segment.ack;
                 peer.follow_ack(self.ack, segment);
+            } else if seq::distance(segment.ack, peer.stream.next) > MAX_JUMP && self.is_new_ack(segment) {
+                self.stream.trouble.edit_holes(|holes, _| holes.stray_ack = Some(segment.ack));
             }
         }
         if self.stream.stray() == Some((segment.seq, seq::end(segment))) {
             self.shown.set(Shown::STRAY_FIN, segment.flags.any(Flags::FIN));
+            let stray_ack = peer.stream.trouble.boxed().and_then(|boxed| boxed.holes.stray_ack);
+            if let Some(ack) = stray_ack.filter(|&ack| self.stream.stray_reached_by(ack).is_some()) {
+                peer.ack = ack;
+                peer.stream.trouble.edit_holes(|holes, _| holes.stray_ack = None);
+            }
             peer.highest_ack().into_iter().for_each(|ack| self.follow_ack(ack, segment));
         }
         self.settle_fin();
+    }
+
+    /// Whether an acknowledgement was not believed, and is no lagging tap's copy of one that was.
+    fn is_new_ack(&self, segment: &Segment) -> bool {
+        segment.ack != self.ack && (after(segment.ack, self.ack) || self.lanes.is_none())
     }
 
     fn follow_ack(&mut self, ack: u32, segment: &Segment) {

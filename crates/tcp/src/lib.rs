@@ -4,7 +4,7 @@
 //!
 //! | module | question |
 //! |---|---|
-//! | `fit` | Does it belong to this connection, or to another one on the same ports? |
+//! | `fit` | Does it belong to this connection, or to another one on the same ports? Is that in doubt? |
 //! | `short_cut` | Does it simply continue its stream, as nearly all do? |
 //! | `half_open` | Is it part of a bare handshake, which 36 bytes can hold? |
 //! | `middlebox` | Has a proxy or firewall shifted its numbers? Does it show that a reset was ignored? |
@@ -46,7 +46,7 @@ mod trouble;
 
 pub use connection::Connection;
 use crosstap_packet::{Segment, TapId};
-pub use fit::Fit;
+pub use fit::{Fit, Siblings};
 pub use half_open::HalfOpen;
 
 /// A segment, and the tap that saw it.

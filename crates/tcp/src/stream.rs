@@ -234,7 +234,7 @@ impl Stream {
             && context.newest.is_some_and(is_newer)
             && context.ack_is_timely
             && context.ack.is_some_and(|ack| past(ack, end) > LARGEST_FLIGHT as i32);
-        if (too_far && !lagging) || has_wrapped {
+        if (too_far && !lagging) || has_wrapped || self.stray() == Some((start, end)) {
             return self.cover_stray(segment);
         }
         let mut cover = Cover { ahead: past(end, self.next).max(0) as u32, ..Cover::default() };

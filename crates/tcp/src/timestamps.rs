@@ -4,9 +4,14 @@ use crosstap_packet::{Flags, Marks, Segment};
 
 use crate::sender::{Sender, Shown};
 use crate::seq::{self, after};
+use crate::tracked::Tracked;
 
-/// Timestamps further apart than this are from different clocks: a minute at a tick of 1 µs, 18 hours at 1 ms.
+/// Timestamps further apart than this are from different clocks...
 const SAME_CLOCK: u32 = 1 << 26;
+/// ...if no more time lies between them than the fastest clocks, which tick every microsecond, need for it.
+const COMPARABLE_US: u32 = 60_000_000;
+/// Timestamps agree if such a clock can have got from one to the other, give or take this many ticks.
+const SLACK: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timestamps {
@@ -21,28 +26,57 @@ pub enum Timestamps {
 }
 
 impl Timestamps {
-    pub fn of(segment: &Segment, sender: &Sender, peer: &Sender) -> Timestamps {
-        let uses = |side: &Sender| side.has(Shown::PLAIN_ACK).then_some(side.has(Shown::TIMESTAMPS));
+    pub fn disagree(self) -> bool {
+        !matches!(self, Timestamps::Agree | Timestamps::Unknown)
+    }
+}
+
+impl Tracked {
+    pub fn timestamps(&self, segment: &Segment) -> Timestamps {
+        let (sender, peer) = self.pair(segment.sender);
         let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
-        let is_near = |value, side: &Sender| {
-            (is_stamped && side.has(Shown::TIMESTAMPS))
-                .then(|| seq::distance(value, side.ts_val) <= SAME_CLOCK)
+        let is_near = |value: u32, side: &Sender| {
+            let age_us = match side.has(Shown::TIMESTAMPS) {
+                true => seq::distance(seq::clock(segment), side.last_us).into(),
+                false => segment.time_us.saturating_sub(self.first_us),
+            };
+            let distance = seq::distance(value, side.ts_val);
+            let is_same = u64::from(distance) <= age_us.saturating_add(SLACK);
+            let is_comparable =
+                is_stamped && value != 0 && side.ts_val != 0 && age_us <= COMPARABLE_US.into();
+            (is_comparable && (is_same || distance > SAME_CLOCK)).then_some(is_same)
         };
-        let echoes = segment.flags.any(Flags::ACK) && segment.ts_ecr != 0;
-        match (is_near(segment.ts_val, sender), is_near(segment.ts_ecr, peer).filter(|_| echoes)) {
+        let uses = |side: &Sender| side.has(Shown::PLAIN_ACK).then_some(side.has(Shown::TIMESTAMPS));
+        // A SYN only offers timestamps, and a reset need have none.
+        let may_differ = segment.marks.any(Marks::OPTIONS_CUT)
+            || segment.flags.any(Flags::RST)
+            || (is_stamped && !segment.flags.any(Flags::ACK));
+        let echo = is_near(segment.ts_ecr, peer).filter(|_| segment.flags.any(Flags::ACK));
+        match (is_near(segment.ts_val, sender), echo) {
             (Some(false), _) => Timestamps::OtherClock,
             (_, Some(false)) => Timestamps::OtherEcho,
             (Some(true), Some(true)) => Timestamps::Agree,
-            _ if segment.marks.any(Marks::OPTIONS_CUT) || segment.flags.any(Flags::SYN | Flags::RST) => {
-                Timestamps::Unknown
-            }
-            _ if uses(sender).or(uses(peer)) == Some(!is_stamped) => Timestamps::OtherUse,
+            _ if !may_differ && uses(sender).or(uses(peer)) == Some(!is_stamped) => Timestamps::OtherUse,
             _ => Timestamps::Unknown,
+        }
+    }
+
+    /// Until a side shows a timestamp of its own, the first echo of one stands in for its clock.
+    #[inline]
+    pub fn note_echo(&mut self, segment: &Segment) {
+        let (sender, peer) = self.pair(segment.sender);
+        let is_first = !sender.has(Shown::PLAIN_ACK | Shown::TIMESTAMPS) && !peer.has(Shown::TIMESTAMPS);
+        let is_believed = segment.flags.any(Flags::ACK) && !segment.flags.any(Flags::RST);
+        if is_first && is_believed && segment.marks.any(Marks::TIMESTAMPS) {
+            self.senders[segment.sender.other() as usize].ts_val = segment.ts_ecr;
         }
     }
 }
 
 /// Whether a segment echoes a timestamp that `peer` must have sent after all that the taps showed of it.
-pub fn echoes_unseen(segment: &Segment, sender: &Sender, peer: &Sender) -> bool {
-    Timestamps::of(segment, sender, peer) == Timestamps::Agree && after(segment.ts_ecr, peer.ts_val)
+pub fn echoes_unseen(segment: &Segment, peer: &Sender) -> bool {
+    segment.marks.any(Marks::TIMESTAMPS)
+        && peer.has(Shown::TIMESTAMPS)
+        && after(segment.ts_ecr, peer.ts_val)
+        && seq::distance(segment.ts_ecr, peer.ts_val) <= SAME_CLOCK
 }

@@ -116,10 +116,6 @@ impl Tracked {
         }
     }
 
-    pub fn mark_ambiguous(&mut self) {
-        self.senders[0].shown.insert(Shown::AMBIGUOUS);
-    }
-
     pub fn heap_bytes(&self) -> usize {
         self.senders.iter().map(Sender::heap_bytes).sum()
     }

@@ -2,16 +2,12 @@
 
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
-use crosstap_tcp::{Connection, Fit, HalfOpen, Sighting};
+use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting};
 
 use crate::books::{Books, Cause, Emit};
 use crate::entry::{Compact, Entry, Full, LANES, Marks, State, flow_key, only};
 use crate::pipeline::LookUp;
 use crate::store::{Moved, Store, in_table, is_compact};
-
-/// A certain fit ends the search, but not before this many of the newest connections have been asked:
-/// hosts give successive connections on the same ports nearby sequence numbers.
-const ALWAYS_ASKED: usize = 3;
 
 /// The connections that stand side by side on one key. Nearly always there is one, or none.
 pub(crate) struct Family<'a, 'b, const N: usize> {
@@ -60,9 +56,9 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
             }
             let Some(((tap, segment), rest)) = sightings.split_first() else { return };
             if self.slots.is_empty() {
-                self.open(*tap, segment);
+                self.insert(*tap, segment);
             } else {
-                self.place(*tap, segment);
+                self.place(*tap, segment, &{ self.books.rules });
             }
             sightings = rest;
             if sightings.is_empty() {
@@ -98,26 +94,6 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         taken
     }
 
-    /// The general case, for one segment.
-    fn place(&mut self, tap: TapId, segment: &Segment) {
-        let (mut best, mut member) = (None, 0);
-        let open = (0..self.slots.len()).rev().filter(|&member| !self.is_over(member, segment.time_us));
-        for (asked, candidate) in (1..).zip(open) {
-            let fit = self.fit(candidate, tap, segment);
-            if fit > best {
-                (best, member) = (fit, candidate);
-            }
-            if asked >= ALWAYS_ASKED && best.is_some_and(Fit::is_certain) {
-                break;
-            }
-        }
-        let Some(fit) = best else { return self.open_beside(tap, segment) };
-        if self.slots.len() > 1 {
-            self.share_doubt(member, fit, tap, segment);
-        }
-        self.observe(member, tap, segment);
-    }
-
     /// A connection in doubt may be taking a segment that is another's, or may be losing one of its own.
     fn share_doubt(&mut self, taker: usize, fit: Fit, tap: TapId, segment: &Segment) {
         let now_us = segment.time_us;
@@ -135,28 +111,12 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         }
     }
 
-    #[inline]
     fn fit(&self, member: usize, tap: TapId, segment: &Segment) -> Option<Fit> {
-        let (slot, rules) = (self.slots[member], &self.books.rules);
-        if is_compact(slot) {
-            { self.store.tables.compact.get(slot).state.0 }.fit(tap, segment, rules)
-        } else {
-            self.store.tables.full.get(slot).state.connection.fit(tap, segment, rules)
-        }
+        self.read(member, |connection| connection.fit(tap, segment, &self.books.rules))
     }
 
-    fn observe(&mut self, member: usize, tap: TapId, segment: &Segment) {
-        if is_compact(self.slots[member]) && self.extend(self.slots[member], &[(tap, segment)]) == 1 {
-            return;
-        }
-        let slot = self.promote(member);
-        self.store.tables.full.update(slot, |Entry { state, .. }| {
-            state.connection.observe(tap, segment, &self.books.rules);
-            self.books.gaps.note_exposure(state.exposed_since_us);
-        });
-    }
-
-    fn open_beside(&mut self, tap: TapId, segment: &Segment) {
+    /// Returns the new member's place.
+    fn open_beside(&mut self, tap: TapId, segment: &Segment) -> usize {
         let now_us = segment.time_us;
         for member in (0..self.slots.len()).rev() {
             if self.is_over(member, now_us) {
@@ -164,7 +124,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
             }
         }
         let overflowed = self.slots.len() >= LANES && self.displace(now_us);
-        self.open(tap, segment);
+        self.insert(tap, segment);
         let new = self.slots.len() - 1;
         if overflowed {
             self.store.mark(self.slots[new], only(PartialReason::Overflow));
@@ -179,13 +139,15 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
                 self.cast(doubt, new, now_us);
             }
         }
-        if new > 0 && self.birth(self.slots[new - 1]) > self.birth(self.slots[new]) {
+        let slot = self.slots[new];
+        if new > 0 && self.birth(self.slots[new - 1]) > self.birth(slot) {
             self.sort();
         }
+        self.slots.iter().rposition(|&known| known == slot).expect("it was just added")
     }
 
     #[inline]
-    fn open(&mut self, tap: TapId, segment: &Segment) {
+    fn insert(&mut self, tap: TapId, segment: &Segment) {
         let Books { rules, hasher, filter, gaps, .. } = &mut *self.books;
         let lane_of = |slot| in_table!(&self.store.tables, slot, |table| table.get(slot).lane);
         let lane =
@@ -316,5 +278,53 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     fn exposed_since_us(&self, member: usize) -> u64 {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| table.get(slot).state.exposed_since_us())
+    }
+}
+
+impl<const N: usize> Siblings for Family<'_, '_, N> {
+    #[inline]
+    fn count(&self) -> usize {
+        self.slots.len()
+    }
+
+    #[inline]
+    fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
+        let slot = self.slots[member];
+        if is_compact(slot) {
+            read(&{ self.store.tables.compact.get(slot).state.0 }.promote(&self.books.rules))
+        } else {
+            read(&self.store.tables.full.get(slot).state.connection)
+        }
+    }
+
+    fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection)) {
+        let slot = self.promote(member);
+        self.store.tables.full.update(slot, |Entry { state, .. }| {
+            edit(&mut state.connection);
+            self.books.gaps.note_exposure(state.exposed_since_us);
+        });
+    }
+
+    fn remove(&mut self, member: usize, heir: usize, now_us: u64) -> Connection {
+        if let Some(doubt) = self.doubt(member, now_us) {
+            self.cast(doubt, heir, now_us);
+        }
+        let connection = self.read(member, Connection::clone);
+        let moved = self.store.discard(self.hash, self.slots.remove(member), self.books);
+        self.follow(moved);
+        connection
+    }
+
+    fn open(&mut self, tap: TapId, segment: &Segment, _rules: &Rules) -> usize {
+        self.open_beside(tap, segment)
+    }
+
+    fn observe(&mut self, member: usize, fit: Fit, tap: TapId, segment: &Segment, rules: &Rules) {
+        if self.slots.len() > 1 {
+            self.share_doubt(member, fit, tap, segment);
+        }
+        if !is_compact(self.slots[member]) || self.extend(self.slots[member], &[(tap, segment)]) == 0 {
+            self.edit(member, |connection| connection.observe(tap, segment, rules));
+        }
     }
 }

@@ -196,6 +196,12 @@ impl<const N: usize> Store<N> {
         moved
     }
 
+    /// Forgets a connection whose packets another one's record will hold.
+    pub fn discard(&mut self, hash: u64, slot: u32, books: &mut Books) -> Moved {
+        in_table!(&self.tables, slot, |table| books.removals.note(table.get(slot)));
+        self.remove(hash, slot, &books.hasher)
+    }
+
     #[inline]
     fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> Moved {
         self.index.remove(hash, slot);

@@ -234,6 +234,7 @@ impl Sender {
             newest: None,
             ..*context
         };
+        lane.stream.follow_jump_of(&self.stream, segment);
         let own = lane.stream.cover(segment, lane.print.ip_id, false, &context);
         let mut new_bytes = segment.len - sighting.cover.repeated_bytes(segment);
         if Tally::concerns(segment, &own) {

@@ -52,8 +52,15 @@ impl Intercepted {
             *shifts =
                 shifts::shifted_side(tracked, tap, segment, rules).map(|side| Shifts::new(tracked, side));
         }
+        let is_copy = shifts::is_shifted_copy(tracked, tap, segment, rules);
         let segment = &shifts.as_mut().map_or(*segment, |shifts| shifts.learn(tracked, tap, segment, rules));
+        if is_copy {
+            tracked.last_us = tracked.last_us.max(segment.time_us);
+            return tracked.senders[segment.sender as usize].add_mirror_copies(1, false);
+        }
         DisputedReset::update(reset, tracked, segment, rules);
+        tracked.note_doubt(tap, segment);
+        tracked.note_echo(segment);
         tracked.observe(tap, segment, rules);
         if let Some(shifts) = shifts {
             shifts.qualify(tracked);

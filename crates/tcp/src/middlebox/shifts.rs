@@ -119,8 +119,20 @@ fn is_proxys_syn(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules
         && !server.has(Shown::SYN)
         && is_other_view(client, tap, segment)
         && (is_early || client.has(Shown::PLAIN_ACK))
-        && (client.has_older_numbers_than(segment)
-            || Timestamps::of(segment, client, server) == Timestamps::OtherClock)
+        && (client.has_older_numbers_than(segment) || tracked.timestamps(segment) == Timestamps::OtherClock)
+}
+
+/// Whether a SYN-ACK is the first one again, from the other side of a firewall that one tap mirrors. The
+/// compact state keeps no TTL to show it, but a server draws another ISN only for another SYN.
+pub fn is_shifted_copy(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    let (server, client) = tracked.pair(segment.sender);
+    segment.flags.any(Flags::SYN)
+        && segment.len == 0
+        && server.has(Shown::SYN_ACK)
+        && (server.tap, server.ttl) == (tap, 0)
+        && client.stream.tally().resent <= server.stream.tally().resent
+        && seq::distance(seq::clock(segment), server.last_us) <= rules.lag_us()
+        && shifted_side(tracked, tap, segment, rules).is_some()
 }
 
 fn is_other_view(sender: &Sender, tap: TapId, segment: &Segment) -> bool {
@@ -171,9 +183,14 @@ impl Shifts {
             }
             return translated;
         }
+        let is_new_view = !self.views.iter().any(|view| view.shows(segment.sender, tap, segment.ttl))
+            && is_other_view(tracked.pair(segment.sender).0, tap, segment);
         if is_syn && from_server {
             self.follow_early_ack(tracked, segment);
             at = self.add_syn_ack(tracked, segment);
+            // A proxy keeps its window closed until the server has answered.
+            let is_closed = segment.window == 0 || tracked.pair(self.server).0.has(Shown::ZERO_WINDOW);
+            self.proxied |= at != 0 && is_closed;
         } else if !from_server && acknowledges_other_syn_ack(tracked, tap, &translated, rules) {
             let (server, client) = tracked.pair(self.server);
             at = self.add(segment.ack.wrapping_sub(first_number(server, client)));
@@ -192,7 +209,9 @@ impl Shifts {
         }) {
             tracked.mark_ambiguous();
         }
-        self.translate_from(at, tracked, segment)
+        let translated = self.translate_from(at, tracked, segment);
+        // The server's SYN-ACK is stamped later than the proxy's, and is no retransmission of it.
+        if is_syn && is_new_view && at != 0 { without_timestamps(&translated) } else { translated }
     }
 
     /// After each segment, tells `tracked` how far its handshake is to be believed.
@@ -249,9 +268,9 @@ impl Shifts {
     }
 
     fn translate_from(&self, at: u8, tracked: &Tracked, segment: &Segment) -> Segment {
-        let (offset, (sender, peer)) = (self.offset(at), tracked.pair(segment.sender));
+        let offset = self.offset(at);
         // Proxies shift the timestamps as well.
-        let mut translated = match Timestamps::of(segment, sender, peer) {
+        let mut translated = match tracked.timestamps(segment) {
             Timestamps::OtherClock | Timestamps::OtherEcho => without_timestamps(segment),
             _ => *segment,
         };

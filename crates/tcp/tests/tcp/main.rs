@@ -1,8 +1,12 @@
 mod copies;
 mod fast_path;
 mod handshakes;
+mod joining;
+mod jumps;
 mod loss;
+mod middleboxes;
 mod random;
+mod resets;
 mod reuse;
 mod script;
 mod taps;

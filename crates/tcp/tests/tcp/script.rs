@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
-use crosstap_tcp::{Connection, Rules};
+use crosstap_tcp::{Connection, Rules, Siblings};
 
 pub const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
 /// The client 10.0.0.1:40000, then the server 10.0.0.2:443.
@@ -101,14 +101,7 @@ pub fn records_of(key: &FlowKey, sightings: &[Sighting]) -> Vec<Record> {
     sightings.sort_by_key(|sighting| (sighting.segment.time_us, sighting.tap));
     let mut connections = Vec::<Connection>::new();
     for Sighting { tap, segment } in &sightings {
-        let fits = connections
-            .iter()
-            .enumerate()
-            .filter_map(|(at, known)| Some((known.fit(*tap, segment, &RULES)?, at)));
-        match fits.max() {
-            Some((_, at)) => connections[at].observe(*tap, segment, &RULES),
-            None => connections.push(Connection::open(*tap, segment, &RULES)),
-        }
+        connections.place(*tap, segment, &RULES);
     }
     connections.iter().map(|connection| connection.record(key, &RULES)).collect()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::FlowKey;
 use crosstap_record::{Ending, Record};
-use crosstap_tcp::Connection;
+use crosstap_tcp::{Connection, Siblings};
 
 use crate::drive::sorted;
 use crate::traffic::Sighting;
@@ -13,17 +13,7 @@ use crate::{IDLE_US, RULES};
 pub fn records(sightings: &[Sighting], end_us: u64) -> Vec<Record> {
     let mut by_key: BTreeMap<FlowKey, Vec<Connection>> = BTreeMap::new();
     for &(tap, packet) in sightings {
-        let segment = &packet.segment;
-        let connections = by_key.entry(packet.key).or_default();
-        let best = connections
-            .iter_mut()
-            .filter(|connection| segment.time_us < connection.last_seen_us() + IDLE_US)
-            .filter_map(|connection| Some((connection.fit(tap, segment, &RULES)?, connection)))
-            .max_by_key(|(fit, _)| *fit);
-        match best {
-            Some((_, connection)) => connection.observe(tap, segment, &RULES),
-            None => connections.push(Connection::open(tap, segment, &RULES)),
-        }
+        by_key.entry(packet.key).or_default().place(tap, &packet.segment, &RULES);
     }
     let mut records = Vec::new();
     for (key, connections) in &by_key {

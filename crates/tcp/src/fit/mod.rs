@@ -1,10 +1,17 @@
 //! Whether a segment belongs to a connection, or to another one between the same ports.
 
-use crosstap_packet::{Flags, Marks, Segment, TapId};
+mod leap;
+mod siblings;
 
+use crosstap_packet::{Flags, Segment, TapId};
+
+use self::leap::Leap;
+pub use self::leap::Resemblance;
+pub use self::siblings::Siblings;
 use crate::Rules;
 use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
 use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past, within};
+use crate::timestamps::Timestamps;
 use crate::tracked::Tracked;
 
 /// A number this close to where it is expected vouches for a segment whose other number is far off.
@@ -16,13 +23,16 @@ const IN_SEQUENCE: u32 = 1 << 16;
 /// Added when one of the two numbers is far off.
 const HALF_WRONG: u32 = 1 << 30;
 
-/// Added when the TCP timestamp is more than `SAME_CLOCK` ticks from the sender's last one.
+/// Added when a TCP timestamp is from another clock.
 const OTHER_CLOCK: u32 = 1 << 29;
-const SAME_CLOCK: u32 = 1 << 26;
+/// Added when the numbers are only near the connection's, and no timestamps vouch for them.
+const ONLY_NEAR: u32 = 1 << 26;
+/// Added instead when they may as well be a successor's.
+const DOUBTFUL: u32 = 1 << 28;
 
 /// On one clock, a SYN is stamped at most this long after what followed it.
 const OVERTAKEN_US: u64 = 5_000;
-/// How long a SYN waits for the other side's SYN, or for a SYN-ACK that does not match.
+/// How long a SYN waits for the other side's SYN, or for the reset of a SYN-ACK that does not match.
 pub const ANSWER_US: u64 = 1_000_000;
 
 /// How well a segment matches a connection. Greater is better.
@@ -41,6 +51,26 @@ impl Fit {
     #[inline]
     pub fn is_certain(self) -> bool {
         self >= Fit::at_cost(IN_SEQUENCE / 8)
+    }
+
+    /// Whether the segment's numbers or timestamps prove that it is the connection's.
+    fn is_proof(self) -> bool {
+        self > Fit::at_cost(ONLY_NEAR)
+    }
+
+    fn is_likely(self) -> bool {
+        self > Fit::at_cost(DOUBTFUL)
+    }
+
+    /// Whether nothing in the segment speaks against it.
+    fn is_possible(self) -> bool {
+        self > Fit::at_cost(OTHER_CLOCK)
+    }
+
+    /// Whether it is about as good as a `better` one.
+    fn rivals(self, better: Fit) -> bool {
+        let (own, other) = (!self.0, !better.0);
+        own / 2 <= other && own - other < CLOSE
     }
 }
 
@@ -74,7 +104,7 @@ impl Tracked {
     fn fit_any(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
         self.mismatch(tap, segment, rules)
             .map(Fit::at_cost)
-            .or_else(|| self.tolerates(tap, segment).then_some(Fit::WEAKEST))
+            .or_else(|| self.tolerates(segment).then_some(Fit::WEAKEST))
     }
 
     /// How far a segment's numbers are from the expected ones; `None` if they cannot be this connection's.
@@ -101,6 +131,7 @@ impl Tracked {
             && peer.has(Shown::SYN_ACK)
             && acks
             && segment.ack == peer.stream.start.wrapping_add(1)
+            && seq::distance(segment.seq, peer.first_ack) <= CLOSE
         {
             return Some(0);
         }
@@ -123,19 +154,46 @@ impl Tracked {
             place => place,
         };
         let ack = if acks { place_ack(segment.ack, peer, sender) } else { Place::Unknown };
+        let leap = self.leap(tap, segment);
+        // Beside a number that is far off, the other must be among the connection's own.
+        let bears_far_number =
+            matches!(leap, Leap::None | Leap::Proved) && self.may_have_jumped(tap, segment, rules);
         let cost = match (seq, ack) {
             (Place::Near(a), Place::Near(b)) => Some(a.saturating_add(b)),
             (Place::Near(cost), Place::Unknown) | (Place::Unknown, Place::Near(cost)) => {
-                Some(cost + UNCHECKED)
+                Some(cost + if sender.sightings > 0 && tap != sender.tap { 4 * UNCHECKED } else { UNCHECKED })
             }
-            (Place::Near(cost), Place::Far) | (Place::Far, Place::Near(cost)) if cost <= CLOSE => {
+            (Place::Near(cost), Place::Far) | (Place::Far, Place::Near(cost))
+                if cost <= CLOSE && bears_far_number =>
+            {
                 Some(HALF_WRONG + cost)
             }
             (Place::Near(0), Place::Outside) | (Place::Outside, Place::Near(0)) => Some(HALF_WRONG + CLOSE),
             (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
             _ => None,
         }?;
-        Some(cost.saturating_add(if is_other_clock(segment, sender) { OTHER_CLOCK } else { 0 }))
+        let doubt = match (leap, self.timestamps(segment)) {
+            (Leap::Unproved | Leap::Refuted, _) => return None,
+            (Leap::None, Timestamps::OtherClock | Timestamps::OtherEcho) => OTHER_CLOCK,
+            (Leap::None, _) => 0,
+            (Leap::Proved, _) => IN_SEQUENCE,
+            (Leap::Likely, _) => ONLY_NEAR,
+            (Leap::Doubtful, _) => DOUBTFUL,
+        };
+        Some(cost.saturating_add(doubt))
+    }
+
+    /// Whether a number that is far off can be this connection's. Picked up midway at a further tap, it is rather
+    /// from the other side of a firewall that shifts sequence numbers, by an offset that no handshake shows.
+    fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        let (sender, peer) = self.pair(segment.sender);
+        let has_paused = seq::distance(seq::clock(segment), sender.last_us) > rules.lag_us();
+        let is_known_view = match &sender.lanes {
+            Some(lanes) => lanes.taps().contains(&tap),
+            None => (tap, segment.ttl) == (sender.tap, sender.ttl),
+        };
+        (sender.shown | peer.shown).intersects(Shown::ANY_SYN)
+            || (sender.sightings > 0 && (is_known_view || has_paused))
     }
 
     /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.
@@ -152,7 +210,7 @@ impl Tracked {
             within(segment.ack, peer.stream.start, peer.stream.start.wrapping_add(most))
                 && !after(segment.ack, peer.stream.next)
         } else if sender.has(Shown::ANY_SYN) {
-            !acks && segment.seq == sender.stream.start
+            segment.seq == sender.stream.start && (!acks || sender.has(Shown::SYN))
         } else if !acks && is_split_handshake(segment, sender, peer) {
             true
         } else if answered_by(peer) {
@@ -169,7 +227,9 @@ impl Tracked {
             let first = if sender.has(Shown::POSITION) {
                 Some(sender.stream.start)
             } else {
-                peer.highest_ack().map(|_| peer.first_ack)
+                let reset_at =
+                    (sender.has(Shown::RESET) && !sender.has(Shown::REFUSAL)).then_some(sender.stream.next);
+                peer.highest_ack().map(|_| peer.first_ack).or(reset_at)
             };
             let skipped = first?.wrapping_sub(segment.seq).wrapping_sub(1);
             let client_follows = acks
@@ -181,27 +241,18 @@ impl Tracked {
             } else {
                 (if client_follows { MAX_JUMP } else { CLOSE }, rules.lag_us().into())
             };
-            let timely = age_us <= patience_us && skipped <= reach && !is_other_clock(segment, sender);
+            let timely = age_us <= patience_us && skipped <= reach && !self.timestamps(segment).disagree();
             return (!peer.has(Shown::SYN) && (skipped == 0 || timely)).then_some(skipped);
         };
         same.then_some(0)
     }
 
     /// Segments that match nothing, yet are better counted here than in a record of their own.
-    fn tolerates(&self, tap: TapId, segment: &Segment) -> bool {
-        let (sender, peer) = self.pair(segment.sender);
-        if segment.flags.any(Flags::RST) {
-            // A client ignores a refusal that does not acknowledge its SYN (RFC 9293, section 3.10.7.3).
-            return !segment.flags.any(Flags::ACK)
-                || (peer.has(Shown::SYN) && segment.ack == peer.stream.start);
-        }
-        // At the SYN's own tap, a SYN-ACK cannot be the early answer to a SYN that is yet to come.
-        segment.flags.any(Flags::SYN)
-            && segment.flags.any(Flags::ACK)
-            && peer.shown & (Shown::SYN | Shown::PLAIN_ACK | Shown::RESET) == Shown::SYN
-            && !sender.has(Shown::POSITION | Shown::RESET)
-            && tap == peer.tap
-            && segment.time_us.saturating_sub(self.last_us) <= ANSWER_US
+    fn tolerates(&self, segment: &Segment) -> bool {
+        let (_, peer) = self.pair(segment.sender);
+        // A client ignores a refusal that does not acknowledge its SYN (RFC 9293, section 3.10.7.3).
+        let is_false_refusal = peer.has(Shown::SYN) && segment.ack == peer.stream.start;
+        segment.flags.any(Flags::RST) && (!segment.flags.any(Flags::ACK) || is_false_refusal)
     }
 }
 
@@ -210,12 +261,6 @@ fn is_split_handshake(segment: &Segment, sender: &Sender, peer: &Sender) -> bool
     let is_servers = sender.has(Shown::PLAIN_ACK)
         && (sender.stream.start, sender.stream.next) == (segment.seq, segment.seq);
     is_servers || (peer.has(Shown::SYN) && peer.has(Shown::ACK) && peer.first_ack == seq::end(segment))
-}
-
-fn is_other_clock(segment: &Segment, sender: &Sender) -> bool {
-    segment.marks.any(Marks::TIMESTAMPS)
-        && sender.has(Shown::TIMESTAMPS)
-        && seq::distance(segment.ts_val, sender.ts_val) > SAME_CLOCK
 }
 
 /// Places `start..end` in `sender`'s stream, which failing all else `receiver`'s acknowledgements outline.

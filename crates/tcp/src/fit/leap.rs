@@ -1,0 +1,146 @@
+//! Segments whose numbers are near a connection's, but touch none that it has shown.
+//!
+//! Loss, a capture gap or a clock offset makes such a leap. So does the next connection on the same ports, which
+//! hosts give sequence numbers just above the last one's. Nearness alone therefore proves nothing.
+
+use crosstap_packet::{Flags, Segment, TapId};
+
+use super::{CLOSE, IN_SEQUENCE};
+use crate::sender::{Sender, Shown};
+use crate::seq::{self, MAX_WINDOW, after};
+use crate::timestamps::Timestamps;
+use crate::tracked::Tracked;
+
+/// A TTL that differs by more at one tap is another host's.
+const MOST_DETOUR_HOPS: u8 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leap {
+    /// One of its numbers lies among those that were sent or acknowledged.
+    None,
+    /// Both of its timestamps are the connection's.
+    Proved,
+    /// A successor would have shown its SYN first.
+    Likely,
+    /// It is counted here, and the record is marked.
+    Doubtful,
+    /// It is the first of its direction. It starts a record, which later segments may join to this one.
+    Unproved,
+    Refuted,
+}
+
+impl Tracked {
+    /// Judges a segment other than a SYN.
+    pub(super) fn leap(&self, tap: TapId, segment: &Segment) -> Leap {
+        let (sender, peer) = self.pair(segment.sender);
+        let acks = segment.flags.any(Flags::ACK);
+        let distances = self.distances(segment);
+        let is_checked = distances.iter().any(Option::is_some);
+        if distances.contains(&Some(0)) || !is_checked || (!acks && segment.flags.any(Flags::RST)) {
+            return Leap::None;
+        }
+        let distance = distances.into_iter().flatten().max().unwrap_or(0);
+        let timestamps = self.timestamps(segment);
+        let is_other_host = sender.has(Shown::PLAIN_ACK)
+            && tap == sender.tap
+            && sender.ttl != 0
+            && segment.ttl.abs_diff(sender.ttl) > MOST_DETOUR_HOPS;
+        let follows_reset = sender.has(Shown::RESET) || peer.has(Shown::RESET);
+        match timestamps {
+            Timestamps::Agree => Leap::Proved,
+            _ if timestamps.disagree() || is_other_host => Leap::Refuted,
+            _ if sender.sightings == 0 => Leap::Unproved,
+            _ if distances.contains(&None) && (distance > IN_SEQUENCE || follows_reset) => Leap::Unproved,
+            _ if sender.has(Shown::ANY_SYN) && distance <= CLOSE && !follows_reset => Leap::Likely,
+            _ => Leap::Doubtful,
+        }
+    }
+
+    /// Marks the record if a segment that it is about to take may be another connection's.
+    #[inline]
+    pub fn note_doubt(&mut self, tap: TapId, segment: &Segment) {
+        let sender = &mut self.senders[segment.sender as usize];
+        if sender.sightings == 0 {
+            // The direction has turned up here, so it is not in another record.
+            sender.shown.remove(Shown::AMBIGUOUS);
+        } else if !segment.flags.any(Flags::SYN) && self.leap(tap, segment) == Leap::Doubtful {
+            self.mark_ambiguous();
+        }
+    }
+
+    /// How a segment that starts another record may concern this one.
+    pub fn resemblance(&self, tap: TapId, segment: &Segment) -> Option<Resemblance> {
+        let distances = self.distances(segment);
+        let (nearest, farthest) = (*distances.iter().flatten().min()?, *distances.iter().flatten().max()?);
+        let is_mixed = self.senders.iter().any(|side| side.sightings > 0 && side.has(Shown::AMBIGUOUS));
+        if is_mixed && farthest <= IN_SEQUENCE {
+            return Some(Resemblance::Overlap);
+        }
+        if segment.flags.any(Flags::SYN | Flags::RST) {
+            // A connection that starts among this one's numbers has lost packets to it.
+            return (farthest == 0 && !segment.flags.any(Flags::RST)).then_some(Resemblance::Overlap);
+        }
+        let resembles = match self.leap(tap, segment) {
+            Leap::Refuted => false,
+            Leap::Unproved => farthest <= CLOSE,
+            _ => nearest <= IN_SEQUENCE && !self.timestamps(segment).disagree(),
+        };
+        let is_first = self.pair(segment.sender).0.sightings == 0;
+        resembles.then_some(if is_first { Resemblance::OtherDirection } else { Resemblance::Overlap })
+    }
+
+    /// How far a segment's sequence number and its acknowledgement are from those that were shown, if any were.
+    fn distances(&self, segment: &Segment) -> [Option<u32>; 2] {
+        let (sender, peer) = self.pair(segment.sender);
+        let acked = Extent::of(peer, sender).filter(|_| segment.flags.any(Flags::ACK));
+        [
+            Extent::of(sender, peer).map(|own| own.distance_to(segment.seq, seq::end(segment))),
+            acked.map(|acked| acked.distance_to(segment.ack, segment.ack)),
+        ]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resemblance {
+    /// Each of the two records may hold packets of the other's connection.
+    Overlap,
+    /// The two records may be the two directions of one connection.
+    OtherDirection,
+}
+
+/// The numbers that one side is known to have reached, from its segments or from their acknowledgements.
+#[derive(Clone, Copy)]
+struct Extent {
+    low: u32,
+    high: u32,
+}
+
+impl Extent {
+    fn of(sender: &Sender, receiver: &Sender) -> Option<Extent> {
+        let sent = sender
+            .has(Shown::POSITION)
+            .then_some(Extent { low: sender.stream.start, high: sender.stream.next });
+        let acked = receiver.highest_ack().map(|high| Extent { low: receiver.first_ack, high });
+        let Extent { low, high } = match (sent, acked) {
+            (Some(sent), Some(acked)) if seq::distance(sent.high, acked.high) <= MAX_WINDOW => {
+                Extent { low: seq::earlier(sent.low, acked.low), high: seq::later(sent.high, acked.high) }
+            }
+            (None, None) if sender.has(Shown::RESET) && !sender.has(Shown::REFUSAL) => {
+                Extent { low: sender.stream.next, high: sender.stream.next }
+            }
+            _ => sent.or(acked)?,
+        };
+        let is_long = high.wrapping_sub(low) > MAX_WINDOW || !sender.is_young();
+        Some(Extent { low: if is_long { high.wrapping_sub(MAX_WINDOW) } else { low }, high })
+    }
+
+    /// Zero if `start..=end` touches it, or is only a FIN or a keep-alive away.
+    fn distance_to(self, start: u32, end: u32) -> u32 {
+        if start.wrapping_sub(self.low) <= self.high.wrapping_sub(self.low)
+            || (after(self.low, start) && !after(self.low, end))
+        {
+            return 0;
+        }
+        seq::distance(start, self.high).min(seq::distance(end, self.low)).saturating_sub(1)
+    }
+}

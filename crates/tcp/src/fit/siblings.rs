@@ -1,0 +1,219 @@
+//! Gives a segment to one of the connections that stand side by side between the same ports.
+
+use crosstap_packet::{Flags, Segment, Side, TapId};
+
+use super::leap::Resemblance;
+use super::{ANSWER_US, Fit};
+use crate::sender::Shown;
+use crate::tracked::Tracked;
+use crate::{Connection, Rules};
+
+/// A certain fit ends the search, but not before this many of the newest connections have been asked:
+/// hosts give successive connections on the same ports nearby sequence numbers.
+const ALWAYS_ASKED: usize = 3;
+
+/// The connections between one pair of ports, oldest first, wherever they are kept.
+pub trait Siblings: Sized {
+    fn count(&self) -> usize;
+    fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T;
+    fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection));
+    /// Removes a connection without a record, so that the older `heir` can take it over.
+    fn remove(&mut self, member: usize, heir: usize, now_us: u64) -> Connection;
+    /// Starts a connection, and returns its place.
+    fn open(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> usize;
+    fn observe(&mut self, member: usize, fit: Fit, tap: TapId, segment: &Segment, rules: &Rules);
+
+    /// Has a segment observed by the connection that it fits best, or by a new one.
+    fn place(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        let (mut best, mut second) = (None::<(Fit, usize)>, None::<(Fit, usize)>);
+        for (asked, member) in (1..).zip(open_members(self, segment, rules)) {
+            let fit = self.read(member, |connection| connection.fit(tap, segment, rules));
+            if fit > best.map(|(fit, _)| fit) {
+                second = std::mem::replace(&mut best, fit.zip(Some(member)));
+            } else if fit > second.map(|(fit, _)| fit) {
+                second = fit.zip(Some(member));
+            }
+            let is_settled =
+                |(fit, taker): (Fit, usize)| fit.is_certain() && !self.read(taker, Connection::is_ambiguous);
+            if asked >= ALWAYS_ASKED && best.is_some_and(is_settled) {
+                break;
+            }
+        }
+        let Some((fit, mut taker)) = best else { return open_beside(self, tap, segment, rules) };
+        if let Some(client) = rejecting_client(self, taker, tap, segment, rules) {
+            let answer = self.remove(taker, client, segment.time_us);
+            self.edit(client, |connection| connection.take_rejected_answer(answer, rules));
+            taker = client;
+        } else if let Some((other_fit, other)) = second {
+            let is_marked = |member| self.read(member, Connection::is_ambiguous);
+            if are_one_connection(self, [(fit, taker), (other_fit, other)], segment, rules) {
+                let newer = self.remove(taker.max(other), taker.min(other), segment.time_us);
+                taker = taker.min(other);
+                self.edit(taker, |connection| connection.take_other_direction(newer, rules));
+                if !other_fit.is_likely() {
+                    self.edit(taker, |connection| connection.edit(rules, Tracked::mark_ambiguous));
+                }
+            } else if other_fit.rivals(fit)
+                || (other_fit.is_possible()
+                    && !segment.flags.any(Flags::RST)
+                    && is_marked(taker)
+                    && is_marked(other))
+            {
+                for member in [taker, other] {
+                    self.edit(member, |connection| connection.edit(rules, Tracked::mark_ambiguous));
+                }
+            }
+        }
+        self.observe(taker, fit, tap, segment, rules);
+    }
+}
+
+/// Newest first.
+fn open_members(siblings: &impl Siblings, segment: &Segment, rules: &Rules) -> impl Iterator<Item = usize> {
+    let is_open = |&member: &usize| {
+        !rules.has_expired(siblings.read(member, Connection::last_seen_us), segment.time_us)
+    };
+    (0..siblings.count()).rev().filter(is_open)
+}
+
+/// Whether two records hold one direction each, and a segment continues the one and answers the other.
+fn are_one_connection(
+    siblings: &impl Siblings,
+    pair: [(Fit, usize); 2],
+    segment: &Segment,
+    rules: &Rules,
+) -> bool {
+    let holds_only = |member, side| siblings.read(member, |known| known.only_direction(rules)) == Some(side);
+    let link = |(own_fit, own): (Fit, usize), (reverse_fit, reverse): (Fit, usize)| {
+        own_fit.is_possible()
+            && reverse_fit.is_proof()
+            && holds_only(own, segment.sender)
+            && holds_only(reverse, segment.sender.other())
+    };
+    // A SYN and a SYN-ACK that are apart do not match.
+    let is_opened =
+        |tracked: &Tracked| tracked.senders.iter().any(|sender| sender.has(Shown::ANY_SYN | Shown::REFUSAL));
+    !segment.flags.any(Flags::RST)
+        && (link(pair[0], pair[1]) || link(pair[1], pair[0]))
+        && !pair.iter().all(|&(_, member)| siblings.read(member, |known| known.read(rules, is_opened)))
+}
+
+fn open_beside(siblings: &mut impl Siblings, tap: TapId, segment: &Segment, rules: &Rules) {
+    let resemblance =
+        |member| Some((member, siblings.read(member, |known| known.resemblance(tap, segment, rules))?));
+    let resembled: Vec<_> = open_members(siblings, segment, rules).filter_map(resemblance).collect();
+    for &(member, resemblance) in &resembled {
+        siblings.edit(member, |known| known.edit(rules, |tracked| tracked.mark(resemblance, segment.sender)));
+    }
+    let new = siblings.open(tap, segment, rules);
+    for (_, resemblance) in resembled {
+        siblings
+            .edit(new, |new| new.edit(rules, |tracked| tracked.mark(resemblance, segment.sender.other())));
+    }
+}
+
+/// A SYN-ACK for another ISN starts a record of its own. But scrubbers test clients with one, and a client that
+/// has sent a SYN answers it with a reset (RFC 9293, section 3.10.7.3). Finds that client's connection.
+fn rejecting_client(
+    siblings: &impl Siblings,
+    answer: usize,
+    tap: TapId,
+    reset: &Segment,
+    rules: &Rules,
+) -> Option<usize> {
+    if answer == 0 || !reset.flags.any(Flags::RST) || reset.flags.any(Flags::ACK) {
+        return None;
+    }
+    let shows_only = |tracked: &Tracked, side: Side, what: Shown| {
+        let (sender, peer) = tracked.pair(side);
+        let steps = Shown::ANY_SYN | Shown::PLAIN_ACK | Shown::RESET;
+        peer.sightings == 0 && sender.shown & steps == what && sender.lanes.is_none() && sender.tap == tap
+    };
+    let is_rejected = |tracked: &Tracked| {
+        let (_, server) = tracked.pair(reset.sender);
+        shows_only(tracked, reset.sender.other(), Shown::SYN_ACK) && server.first_ack == reset.seq
+    };
+    let awaits_answer = |tracked: &Tracked| {
+        shows_only(tracked, reset.sender, Shown::SYN)
+            && reset.time_us.saturating_sub(tracked.last_us) <= ANSWER_US
+    };
+    siblings.read(answer, |connection| connection.read(rules, is_rejected)).then_some(())?;
+    let mut older = open_members(siblings, reset, rules).filter(|&member| member < answer);
+    older.find(|&member| siblings.read(member, |connection| connection.read(rules, awaits_answer)))
+}
+
+impl Tracked {
+    pub fn mark_ambiguous(&mut self) {
+        let shown = self.senders.iter_mut().filter(|sender| sender.sightings > 0);
+        shown.for_each(|sender| sender.shown.insert(Shown::AMBIGUOUS));
+    }
+
+    /// A mark on a direction that is `missing` lasts only until that direction turns up.
+    fn mark(&mut self, resemblance: Resemblance, missing: Side) {
+        match resemblance {
+            Resemblance::Overlap => self.mark_ambiguous(),
+            Resemblance::OtherDirection => self.senders[missing as usize].shown.insert(Shown::AMBIGUOUS),
+        }
+    }
+}
+
+impl Connection {
+    /// The side whose segments are all that it has seen, in their own numbering.
+    fn only_direction(&self, rules: &Rules) -> Option<Side> {
+        let only = |tracked: &Tracked| {
+            [Side::Low, Side::High].into_iter().find(|&side| tracked.pair(side).1.sightings == 0)
+        };
+        if self.is_intercepted() { None } else { self.read(rules, only) }
+    }
+
+    fn take_other_direction(&mut self, mut newer: Connection, rules: &Rules) {
+        let Some(side) = newer.only_direction(rules) else { return };
+        newer.edit(rules, |newer| {
+            self.edit(rules, |tracked| {
+                let sender = &mut tracked.senders[side as usize];
+                *sender = std::mem::take(&mut newer.senders[side as usize]);
+                sender.shown.remove(Shown::SPOKE_FIRST);
+                tracked.last_us = tracked.last_us.max(newer.last_us);
+                tracked.senders.iter_mut().for_each(|sender| sender.probe = Default::default());
+            })
+        });
+    }
+
+    /// The answer is counted, and nothing that it says is believed.
+    fn take_rejected_answer(&mut self, answer: Connection, rules: &Rules) {
+        let Some(side) = answer.only_direction(rules) else { return };
+        self.take_other_direction(answer, rules);
+        self.edit(rules, |tracked| {
+            let server = &mut tracked.senders[side as usize];
+            (server.shown, server.ts_val, server.stream) = (Shown::WRONG_SYN_ACK, 0, Default::default());
+        });
+    }
+}
+
+/// The plainest way to keep them.
+impl Siblings for Vec<Connection> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
+        read(&self[member])
+    }
+
+    fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection)) {
+        edit(&mut self[member]);
+    }
+
+    fn remove(&mut self, member: usize, _heir: usize, _now_us: u64) -> Connection {
+        Vec::remove(self, member)
+    }
+
+    fn open(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> usize {
+        self.push(Connection::open(tap, segment, rules));
+        self.len() - 1
+    }
+
+    fn observe(&mut self, member: usize, _fit: Fit, tap: TapId, segment: &Segment, rules: &Rules) {
+        self[member].observe(tap, segment, rules);
+    }
+}
