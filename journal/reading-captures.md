@@ -46,6 +46,41 @@ The 150 wrapped frames of the parser's tests were also given to tshark 4.0, whic
 not decode IP in ERSPAN III (4) or pseudowires without a control word (8). The other five come from the test data: a
 port pair that it had already seen carrying L2TP, and an IPv6 family number before IPv4.
 
+## Carriers' headers and formats
+The link types doubled and the tags and tunnels nearly did, with the condition that no common frame may get slower.
+Nanoseconds to read and parse a frame, best of 84 alternating runs of `read_speed` on a loaded machine; repeats differ by
+10%. Each file has 100,000 frames with random addresses, 20% of them IPv6.
+
+| | ea96e91 | first version | final |
+|---|---|---|---|
+| plain | 17.5 | 28.6 | 17.5 |
+| VLAN | 17.2 | 28.3 | 17.5 |
+| plain in pcapng | 20.9 | 32.4 | 22.3 |
+| two tags | 74.7 | 100.3 | 32.9 |
+| MPLS | 75.0 | 97.9 | 35.9 |
+| MPLS, cut by a broker | 79.7 | 116.2 | 55.7 |
+| pseudowire | 70.5 | 93.0 | 36.0 |
+| GTP-U | 80.7 | 111.1 | 52.0 |
+| VXLAN | 76.2 | 111.0 | 46.4 |
+
+Both losses were the stall described above. ERF's record came from a call, and met pcap's in one stack slot (6e3aab8).
+In the general parser every header's result did the same: perf put most of its time on the loads
+after each step. Inlining the loop alone won about 10 ns. What mattered was to rebuild each rare call's result field by
+field (`out_of_line`), so that the common results never go through memory.
+
+We gave the tests' 538 wrapped Ethernet frames to tshark 4.0. It found the same segment in 234 by itself, and in 494 when
+told the cookie, sublayer and pseudowire type. Of the rest it does not know 0x9200, 0x9300, the congestion tag, NSH in IP,
+IP in ERSPAN III, Arista's newer versions or a longer Cisco MetaData, and it takes four bytes off FabricPath for a check
+sequence. The others are pseudowires that our options did not reach, and test frames on ports that it had seen
+carrying L2TP. The congestion tag and the longer MetaData were checked against nothing.
+
+Partial segmentation offload leaves the lengths of one segment on a frame of several. Trusting the wire length whenever it
+is longer would count brokers' trailers as payload, so the excess must be a whole number of segments.
+
+**Decompressors.** zstd was already linked for Parquet, and liblzma is the reference decoder. lz4_flex stops at each frame's
+end and at skippable frames, which `pzstd` also starts with, so those two steps are ours. Twelve settings of the real tools
+gave the records of the plain file, from a file and from a pipe, and each reported its truncation.
+
 ## Fuzzing
 Ten minutes for each target, on one core of a loaded machine, with AddressSanitizer and debug assertions. None failed.
 

@@ -1,0 +1,21 @@
+# A capture of which nothing can be read
+
+## Problem
+A capture of 802.11, or of a tunnel that the parser does not know, gave no records and exit status 0. Beside other
+taps it is worse: it passes for a quiet link, and their connections come out as one-way and whole.
+
+## Options
+- **Fail whenever there is no TCP.** A quiet tap with only ARP and DNS would stop a run over 140 taps.
+- **Fail on the skip reasons.** `unknown_link` is clear, but VXLAN on an odd port and DNS are both `not_tcp`, and no
+  reason says which tunnel it was. More reasons would also change what agents send.
+- **Chosen: look into the skipped frames, only until the first TCP segment.** A second walk names the header at which the
+  parser stopped. A UDP payload counts if an IP header scores 20 bits somewhere in its first 128 bytes. One frame in a
+  hundred must agree, because among millions of encrypted datagrams some will score that by chance.
+
+Files are judged before any work, so no wrong record is written. That costs one frame for an ordinary capture, and a
+second reading for one without TCP. The unit is the tap, since a quiet file of a rotation may hold one ESP packet and
+nothing else. A live tap only logs: its TCP may still come.
+
+## Not covered
+An encrypted tunnel on a port of its own looks like any other UDP. A tap that has some plain TCP beside an unknown tunnel
+passes, and only its books show the skipped frames.
