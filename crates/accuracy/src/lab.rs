@@ -26,6 +26,8 @@ pub struct Truth {
     pub id: Identity,
     pub established: bool,
     pub min_rtt_us: Option<u32>,
+    /// The kernel's smoothed RTT, averaged over the time with data in flight. Only long uploads have it.
+    pub mean_rtt_us: Option<u32>,
     /// Client to server, then back.
     pub ways: [Way; 2],
 }
@@ -55,7 +57,7 @@ pub struct Counts<T> {
     pub zero_windows: T,
 }
 
-/// One column, summed over connections and directions. A null counts as zero.
+/// One column, summed over connections and directions. A null counts as zero, but a null `lost_after_tap` is left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Measure {
     pub truth: u64,
@@ -76,6 +78,8 @@ pub struct Score {
     pub established: usize,
     /// Established connections whose `rtt_min_us` is within 10% or 2 ms of the kernel's.
     pub rtt_close: usize,
+    /// `rtt_mean_us`, of the connections that have a truth for it.
+    pub mean_rtt_us: Measure,
 }
 
 impl Scenario {
@@ -120,11 +124,17 @@ impl Scenario {
             if let (Some(reported), Some(kernel)) = (record.rtt_min_us, truth.min_rtt_us) {
                 score.rtt_close += usize::from(truth.established && is_close(reported, kernel));
             }
+            if let Some(kernel) = truth.mean_rtt_us {
+                score.mean_rtt_us.add(kernel.into(), record.rtt_mean_us.unwrap_or(0).into());
+            }
             for (way, direction) in truth.ways.iter().zip([&record.c2s, &record.s2c]) {
                 let names =
                     direction.taps.iter().map(|&tap| records.tap_name(tap).trim_start_matches("tap-").into());
                 score.wrong_taps += usize::from(way.taps != names.collect());
-                let pairs = way.counts.each().into_iter().zip(Counts::of(direction).each());
+                // Where the record says that it cannot know, it is neither right nor wrong.
+                let lost_after = direction.lost_after_tap.map_or(0, |_| way.counts.lost_after);
+                let pairs =
+                    Counts { lost_after, ..way.counts }.each().into_iter().zip(Counts::of(direction).each());
                 for (measure, (truth, reported)) in score.counts.each_mut().into_iter().zip(pairs) {
                     measure.add(truth, reported);
                 }
@@ -153,6 +163,7 @@ impl Truth {
             id: (client, server, row.optional("client_isn")?),
             established: row.get::<String>("handshake")? == "established",
             min_rtt_us: row.optional("c2s_min_rtt_us")?,
+            mean_rtt_us: if row.has("c2s_mean_rtt_us") { row.optional("c2s_mean_rtt_us")? } else { None },
             ways: [Way::parse(row, "c2s")?, Way::parse(row, "s2c")?],
         })
     }
@@ -240,6 +251,12 @@ impl Measure {
         self.error += truth.abs_diff(reported);
     }
 
+    fn merge(&mut self, other: Measure) {
+        self.truth += other.truth;
+        self.reported += other.reported;
+        self.error += other.error;
+    }
+
     /// Whether the error is at most 6% or 12 segments.
     pub fn is_close(&self) -> bool {
         self.error <= 12 || self.error * 100 <= self.truth * 6
@@ -255,14 +272,9 @@ impl Score {
         self.wrong_handshakes += other.wrong_handshakes;
         self.established += other.established;
         self.rtt_close += other.rtt_close;
-        for (sum, Measure { truth, reported, error }) in
-            self.counts.each_mut().into_iter().zip(other.counts.each())
-        {
-            *sum = Measure {
-                truth: sum.truth + truth,
-                reported: sum.reported + reported,
-                error: sum.error + error,
-            };
+        self.mean_rtt_us.merge(other.mean_rtt_us);
+        for (sum, measure) in self.counts.each_mut().into_iter().zip(other.counts.each()) {
+            sum.merge(measure);
         }
     }
 

@@ -123,7 +123,7 @@ fn join(cells: &[impl ToString]) -> String {
     cells.iter().map(ToString::to_string).collect::<Vec<_>>().join(" | ")
 }
 
-const COLUMNS: [&str; 13] = [
+const COLUMNS: [&str; 14] = [
     "whole connections",
     "packets",
     "bytes",
@@ -136,6 +136,7 @@ const COLUMNS: [&str; 13] = [
     "lost after",
     "zero windows",
     "RTT close",
+    "error in mean RTT",
     "misses",
 ];
 
@@ -143,7 +144,14 @@ const COLUMNS: [&str; 13] = [
 fn print_columns(name: &str, score: &Score) {
     let cells = score.counts.each().map(|measure| format!("{} of {}", measure.error, measure.truth));
     let (rtt, faults) = (percent(score.rtt_close, score.established), score.faults().join(", "));
-    println!("| {name} | {} of {} | {} | {rtt} | {faults} |", score.matched, score.connections, join(&cells));
+    let Measure { error, truth, .. } = score.mean_rtt_us;
+    let mean = if truth > 0 { percent(error as usize, truth as usize) } else { String::new() };
+    println!(
+        "| {name} | {} of {} | {} | {rtt} | {mean} | {faults} |",
+        score.matched,
+        score.connections,
+        join(&cells)
+    );
 }
 
 fn variants(scenarios: &[Scenario], each: bool) -> Result<()> {

@@ -16,6 +16,10 @@ pub fn read<T>(path: &Path, parse: impl Fn(&Row) -> Result<T>) -> Result<Vec<T>>
 }
 
 impl Row {
+    pub fn has(&self, column: &str) -> bool {
+        self.0.contains_key(column)
+    }
+
     /// `None` for an empty cell.
     pub fn optional<T: FromStr>(&self, column: &str) -> Result<Option<T>> {
         let cell = self.0.get(column).with_context(|| format!("no column {column}"))?;
