@@ -61,8 +61,9 @@ impl Cause {
         }
     }
 
-    /// A sender needs about one round trip to learn of a hole.
-    pub fn by_age(segment: &Segment, opener: &Opener, rtt: Estimate) -> Cause {
+    /// A sender needs about one round trip to learn of a hole. But a short path that `reorders` can hold a
+    /// segment up for as long.
+    pub fn by_age(segment: &Segment, opener: &Opener, rtt: Estimate, reorders: bool) -> Cause {
         let age_us = seq::clock(segment).wrapping_sub(opener.time_us);
         let (reordered_us, resent_us) = match rtt {
             Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
@@ -75,7 +76,7 @@ impl Cause {
         let same_tick = segment.marks.any(Marks::TIMESTAMPS) && opener.ts_val == Some(segment.ts_val);
         if age_us < reordered_us || (same_tick && (TICK_US..LONG_HOLD_US).contains(&age_us)) {
             Cause::Reordered
-        } else if age_us >= resent_us {
+        } else if age_us >= resent_us && (age_us >= LONG_HOLD_US || !reorders) {
             Cause::Resent
         } else {
             Cause::Unknown

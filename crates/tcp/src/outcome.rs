@@ -18,7 +18,10 @@ impl Tracked {
         let handshake = if known_client.is_some() { handshake(client, server) } else { Handshake::Midstream };
         let established =
             matches!(handshake, Handshake::Complete | Handshake::Inferred | Handshake::Midstream);
-        let (c2s, s2c) = (direction(client, server, established), direction(server, client, established));
+        let [c2s, s2c] = [side, side.other()].map(|side| {
+            let (sender, peer) = self.pair(side);
+            direction(sender, peer, established, self.may_have_passed_uncaptured(side))
+        });
 
         let answered_once =
             !server.has(Shown::SYN_ACK) || client.first_ack == server.stream.start.wrapping_add(1);
@@ -92,6 +95,20 @@ impl Tracked {
         shown.intersects(Shown::ANY_SYN | Shown::REFUSAL) && !shown.contains(Shown::PLAIN_ACK)
     }
 
+    /// Whether acknowledged bytes that no tap showed may have passed before the capture began or after it ended.
+    fn may_have_passed_uncaptured(&self, side: Side) -> bool {
+        let (sender, peer) = self.pair(side);
+        // In loss recovery the first segment seen can be a retransmission, far behind the sender's next new one.
+        let starts_in_recovery = sender.has(Shown::EARLY_JUMP)
+            && !peer.has(Shown::ANY_SYN)
+            && peer.has(Shown::SACK | Shown::PLAIN_DUPLICATE);
+        // Acknowledgements that are stamped before their data outrun it when all taps stop at one time.
+        let is_outrun = self.rtt.side_us(side).is_some_and(|side_us| side_us < 0)
+            && after(peer.ack, sender.stream.next)
+            && self.ending() == Ending::Idle;
+        starts_in_recovery || is_outrun
+    }
+
     /// Services have the lower port. Between equal ports, whoever spoke first is taken for the client.
     fn guess_client(&self, key: &FlowKey) -> Side {
         let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(Shown::SPOKE_FIRST));
@@ -149,7 +166,7 @@ fn gaps(sender: &Sender, peer: &Sender) -> Gaps {
 }
 
 /// Loss is only claimed of an established connection: a SYN that goes unanswered may well have arrived.
-fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
+fn direction(sender: &Sender, peer: &Sender, established: bool, gaps_unsure: bool) -> Direction {
     let (first_seq, last_seq) = if sender.has(Shown::POSITION) {
         (Some(sender.stream.start), Some(sender.stream.next))
     } else {
@@ -176,12 +193,15 @@ fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
     let acks_match = !peer.has(Shown::ASSUMED_SHIFT) || peer.ack == sender.stream.next;
     let acks_seen = established && acks_match && peer.has(Shown::ACK) && sender.has(Shown::POSITION);
     let spurious = acks_seen.then(|| tally.needless.max(peer.stream.tally().dsacks).min(tally.resent));
-    let gaps = acks_seen.then(|| gaps(sender, peer));
+    let gaps = acks_seen.then(|| gaps(sender, peer)).filter(|gaps| gaps.count == 0 || !gaps_unsure);
     let between = lanes.and_then(|lanes| lanes.between()).filter(|_| established);
     let unasked = if peer.lacks_sack() { tally.unasked } else { 0 };
     let explained =
         spurious.unwrap_or(0).max(unasked).saturating_add(between.map_or(0, |between| between.lost));
-    Direction {
+    // Without the acknowledgements, nothing tells a segment that was lost from one that was resent needlessly.
+    let lost_after = Some(tally.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
+    let unexplained = unasked.saturating_sub(spurious.unwrap_or(0));
+    let direction = Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
         packets: sender.sightings.saturating_sub(copies),
@@ -191,15 +211,35 @@ fn direction(sender: &Sender, peer: &Sender, established: bool) -> Direction {
         retransmitted_bytes: Some(tally.resent_bytes),
         spurious_retransmissions: spurious,
         reordered: Some(tally.reordered),
-        unclassified: Some(tally.unclassified),
+        unclassified: Some(tally.unclassified.saturating_add(unexplained)),
         gaps: gaps.map(|gaps| gaps.count),
         gap_bytes: gaps.map(|gaps| gaps.bytes),
         lost_before_tap: established.then(|| tally.refills()),
         lost_between_taps: between.map(|between| between.lost),
-        lost_after_tap: established.then(|| tally.repeats.saturating_sub(explained)),
+        lost_after_tap: lost_after.filter(|_| established),
         lost_between: between.map(|between| between.taps),
         zero_windows: Some(tally.zero_windows),
         first_seq,
         last_seq,
+    };
+    if lanes.is_some_and(|lanes| lanes.all_see_part_of(&sender.stream)) {
+        return without_causes(direction);
+    }
+    direction
+}
+
+/// What is left to say if a copy at another tap cannot be told from a retransmission.
+fn without_causes(direction: Direction) -> Direction {
+    Direction {
+        retransmissions: None,
+        retransmitted_bytes: None,
+        spurious_retransmissions: None,
+        reordered: None,
+        unclassified: None,
+        lost_before_tap: None,
+        lost_between_taps: None,
+        lost_after_tap: None,
+        lost_between: None,
+        ..direction
     }
 }

@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Marks, Segment};
 
-use crate::codec::{Reader, Wire};
+use crate::codec::{Reader, Wire, get_array};
 use crate::seq::{self, past};
 
 /// The bits of a TCP timestamp that a probe keeps. They tell 4 s apart even where the tick is a microsecond.
@@ -126,31 +126,47 @@ fn pack(stamp: u32) -> [u8; 3] {
     [low, middle, high]
 }
 
-impl Wire for Probe {
+impl Probe {
+    /// Stores its time as the distance from `now_us`.
     #[inline]
-    fn put(&self, out: &mut Vec<u8>) {
+    pub fn put_near(&self, now_us: u32, out: &mut Vec<u8>) {
         (self.awaits as u8).put(out);
         if self.awaits != Awaits::Nothing {
-            (self.seq, self.time_us).put(out);
+            self.seq.put(out);
+        }
+        if !matches!(self.awaits, Awaits::Nothing | Awaits::NextAck) {
+            past(now_us, self.time_us).put(out);
             out.extend_from_slice(&self.stamp);
         }
     }
 
-    fn get(input: &mut Reader) -> Option<Probe> {
+    pub fn get_near(now_us: u32, input: &mut Reader) -> Option<Probe> {
         let state = u8::get(input)?;
         let awaits = match if input.version == 1 { state & 3 } else { state } {
             0 => return Some(Probe::default()),
             1 => Awaits::Ack,
             2 => Awaits::Data,
             3 => Awaits::Echo,
-            4 => Awaits::NextAck,
+            4 => return u32::get(input).map(Probe::after_echo),
             _ => return None,
         };
-        let (seq, time_us) = Wire::get(input)?;
-        let stamp = match input.version {
-            1 => pack(u32::from(u16::get(input)?) | if state & 4 != 0 { STAMPED } else { 0 }),
-            _ => crate::codec::get_array(input)?,
+        let seq = u32::get(input)?;
+        let (time_us, stamp) = if input.version == 1 {
+            let (time_us, stamp): (u32, u16) = Wire::get(input)?;
+            (time_us, pack(u32::from(stamp) | if state & 4 != 0 { STAMPED } else { 0 }))
+        } else {
+            (now_us.wrapping_sub(i32::get(input)?.cast_unsigned()), get_array(input)?)
         };
         Some(Probe { awaits, seq, time_us, stamp })
+    }
+}
+
+impl Wire for Probe {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.put_near(0, out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Probe> {
+        Probe::get_near(0, input)
     }
 }

@@ -13,6 +13,7 @@ use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past};
 use crate::stream::{Context, Cover, Stream};
 use crate::tail::is_linux_syn;
 use crate::tally::{Mss, is_zero_window};
+use crate::timing::TIMEOUT_US;
 
 /// A direction that has shown this many packets and no copy is unlikely to cross a mirror.
 const PACKETS_WITHOUT_COPIES: u64 = 8;
@@ -68,6 +69,8 @@ bitflags! {
         const OWN_IDS = 1 << 24;
         /// Its SYN came again so soon that it may have been a mirror's copy. It was counted as a retransmission.
         const QUICK_RETRY = 1 << 25;
+        /// Picked up midway, it skipped sequence numbers at once.
+        const EARLY_JUMP = 1 << 26;
         /// Its acknowledgements are in another numbering than the peer's segments, by an offset that was assumed.
         const ASSUMED_SHIFT = 1 << 28;
         /// A SACK block in another numbering than its acknowledgement.
@@ -181,6 +184,7 @@ impl Sender {
             time_us: self.last_us,
             stream: &self.stream,
             ack: self.highest_ack(),
+            is_timed: true,
             sender: self,
             context,
         };
@@ -233,6 +237,12 @@ impl Sender {
             (self.stream.start, self.stream.next) = (segment.seq, segment.seq);
         }
         let cover = self.stream.cover(segment, self.print.ip_id, lagging, context);
+        if cover.jumped
+            && !self.has(Shown::ANY_SYN)
+            && seq::clock(segment).wrapping_sub(context.origin.time_us) <= TIMEOUT_US
+        {
+            self.shown.insert(Shown::EARLY_JUMP);
+        }
         if cover.unsure {
             self.shown.insert(Shown::OVERFLOW);
         }
@@ -360,7 +370,7 @@ impl Sender {
         out.extend_from_slice(&self.ts_val.to_le_bytes());
         self.print.put(out);
         (self.tap, (self.ttl, self.mss.0)).put(out);
-        self.probe.put(out);
+        self.probe.put_near(self.last_us, out);
         self.lanes.is_some().put(out);
         self.lanes.iter().for_each(|lanes| lanes.put(self, out));
     }
@@ -385,7 +395,7 @@ impl Sender {
             tap,
             ttl,
             mss: Mss(mss),
-            probe: Wire::get(input)?,
+            probe: Probe::get_near(now_us.wrapping_sub(silence_us as u32), input)?,
             lanes: None,
         };
         if input.version == 1 {

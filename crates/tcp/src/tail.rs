@@ -16,17 +16,17 @@ const MAX_UNMERGED_BYTES: u32 = 1_460;
 /// Linux starts at this TTL. Windows starts above it, and shares its IP IDs between connections.
 const LINUX_TTL: u8 = 64;
 /// Linux has offered a first window of at least this many segments since 2.6.38. Embedded stacks offer fewer.
-const LINUX_WINDOW_SEGMENTS: u16 = 10;
+const LINUX_WINDOW_SEGMENTS: u32 = 10;
 
 /// Whether a SYN or SYN-ACK looks like Linux's. Its window is a whole number of segments. And it sends a SYN-ACK
 /// before there is a socket, whose counter the IP IDs then come from, so that one has an ID of zero.
 #[inline]
 pub fn is_linux_syn(segment: &Segment) -> bool {
-    let holds_whole = |mss: u16| {
-        mss > 0 && segment.window.is_multiple_of(mss) && segment.window / mss >= LINUX_WINDOW_SEGMENTS
-    };
-    segment.ttl <= LINUX_TTL
-        && if segment.flags.any(Flags::ACK) { segment.ip_id == 0 } else { holds_whole(segment.mss) }
+    if segment.ttl > LINUX_TTL || segment.flags.any(Flags::ACK) {
+        return segment.ttl <= LINUX_TTL && segment.ip_id == 0;
+    }
+    let (window, mss) = (u32::from(segment.window), u32::from(segment.mss));
+    segment.ip_id != 0 && window >= LINUX_WINDOW_SEGMENTS * mss && window.is_multiple_of(mss)
 }
 
 impl Sender {

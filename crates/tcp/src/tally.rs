@@ -110,7 +110,7 @@ impl Tally {
                 // Clocks and path lengths differ between taps, so their relative order proves nothing.
                 _ if in_order_here => return,
                 Some(cause) => cause,
-                None => Cause::by_age(segment, &opener, context.rtt),
+                None => Cause::by_age(segment, &opener, context.rtt, self.reordered > 0),
             },
             None => return,
         };

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Lane, Lanes};
 use crate::codec::{Wire, wire_struct};
+use crate::stream::Stream;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Between {
@@ -18,7 +19,26 @@ pub struct Between {
 
 wire_struct!(Between { lost, taps, lost_at_taps });
 
+/// A lane that lacks more than one part in this many has a share of the packets, and not just a lossy mirror.
+const PARTIAL_SHARE: u64 = 5;
+/// Fewer bytes than this may be missing by chance.
+const PARTIAL_BYTES: u64 = 6_000;
+
 impl Lanes {
+    /// Whether the lanes are in series and yet each lacks much of `union`: sprayed taps behind sprayed taps.
+    pub fn all_see_part_of(&self, union: &Stream) -> bool {
+        let missing = |stream: &Stream| {
+            let open: u64 = stream.holes().map(|hole| u64::from(hole.end.wrapping_sub(hole.start))).sum();
+            stream.gaps().bytes.saturating_add(open)
+        };
+        let sees_part = |lane: &Lane| {
+            let lacks = missing(&lane.stream).saturating_sub(missing(union));
+            let span = u64::from(union.next.wrapping_sub(union.start)).max(self.copied_bytes);
+            lacks > PARTIAL_BYTES.max(span / PARTIAL_SHARE)
+        };
+        self.in_series() && self.active().count() > 2 && self.active().all(sees_part)
+    }
+
     /// `None` unless the direction has crossed two taps in series.
     pub fn between(&self) -> Option<Between> {
         let mut total = self.rare.as_ref().and_then(|rare| rare.settled);

@@ -220,7 +220,8 @@ impl Lanes {
         let lane = &self.list[at];
         let stream = if self.active().count() > 1 { &lane.stream } else { &sender.stream };
         let ack = if self.active().count() > 1 { lane.highest_ack() } else { sender.highest_ack() };
-        let mut latest = Latest { print: lane.print, time_us: lane.since_us, stream, ack, sender, context };
+        let (time_us, is_timed) = (lane.since_us, (lane.tap, lane.ttl) == (sender.tap, sender.ttl));
+        let mut latest = Latest { print: lane.print, time_us, stream, ack, is_timed, sender, context };
         let sign = lane.active.then(|| latest.is_copied_by(segment, Print::of(segment))).flatten();
         if let (Some(sign), None) = (sign, &self.mirror) {
             self.mirror = Some(Box::new(Mirror::found_by(segment, sign, &latest)));

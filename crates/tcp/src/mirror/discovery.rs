@@ -17,6 +17,8 @@ pub struct Latest<'a> {
     pub time_us: u32,
     pub stream: &'a Stream,
     pub ack: Option<u32>,
+    /// The direction's probe is of this lane.
+    pub is_timed: bool,
     pub sender: &'a Sender,
     pub context: &'a Context,
 }
@@ -82,7 +84,7 @@ impl Latest<'_> {
     /// The segment being timed, usually the first of its burst, comes again: at once, or with its old timestamp.
     fn repeats_timed_segment(&self, segment: &Segment) -> bool {
         self.sender.probe.age_of(segment).is_some_and(|age_us| {
-            let outlasts_tick = segment.marks.any(Marks::TIMESTAMPS) && age_us > COPY_US;
+            let outlasts_tick = self.is_timed && segment.marks.any(Marks::TIMESTAMPS) && age_us > COPY_US;
             age_us <= BURST_COPY_US
                 || (outlasts_tick && age_us <= LATE_COPY_US && !self.may_meet_late_original(segment))
         })

@@ -84,7 +84,7 @@ fn without_sack_only_what_the_receiver_asked_for_was_lost() {
     for sightings in [going_back(ack), in_series.collect()] {
         for offset_ms in [0.0, -25.0, -180.0, 45.0, 180.0] {
             let direction = record(&shifted(&sightings, B, offset_ms)).c2s;
-            assert_eq!(causes(&direction), [4, 0, 0, 0, 2], "{offset_ms} ms");
+            assert_eq!(causes(&direction), [4, 0, 2, 0, 2], "{offset_ms} ms");
         }
     }
 }
@@ -93,7 +93,7 @@ fn without_sack_only_what_the_receiver_asked_for_was_lost() {
 fn without_sack_a_run_that_follows_loss_before_the_tap_is_no_loss_after_it() {
     let first = [data(50.0, 1), data(51.0, 2), data(52.0, 3), ack(60.0, 0), ack(61.0, 0)];
     let run = [data(300.0, 0), data(301.0, 1), data(302.0, 2), ack(310.0, 4)];
-    assert_eq!(causes(&c2s(first.into_iter().chain(run))), [3, 0, 0, 1, 0]);
+    assert_eq!(causes(&c2s(first.into_iter().chain(run))), [3, 0, 2, 1, 0]);
 }
 
 #[test]
@@ -245,7 +245,7 @@ fn a_little_loss_leaves_nothing_on_the_heap() {
 
 fn c2s_of_linux(rest: impl IntoIterator<Item = Sighting>) -> Direction {
     let mut sightings = after_handshake(rest);
-    (sightings[0].segment.window, sightings[0].segment.mss) = (64_240, 1_460);
+    sightings[0] = sightings[0].id(8).with(|segment| (segment.window, segment.mss) = (64_240, 1_460));
     record(&sightings).c2s
 }
 
@@ -333,4 +333,36 @@ fn without_ip_ids_a_segment_and_its_retransmission_in_a_row_are_no_mirror() {
     assert_eq!((behind.packets, behind.bytes), (5, 300));
     let queued = c2s((0..9).map(|index| data(50.0 + f64::from(index), index)).chain([data(58.1, 8)]));
     assert_eq!((queued.bytes, queued.retransmissions), (1_000, Some(1)));
+}
+
+#[test]
+fn without_the_acks_a_repeat_is_not_known_to_be_loss() {
+    let lost_after = |last| record(&[data(0.0, 0), data(1.0, 1), data(300.0, last)]).c2s.lost_after_tap;
+    assert_eq!([1, 2].map(lost_after), [None, Some(0)]);
+}
+
+#[test]
+fn bytes_that_may_have_passed_before_the_capture_are_no_gap() {
+    let sack = ack(5.0, 0).with(|segment| segment.marks = Marks::SACK);
+    let in_recovery = [ack(0.0, 0), sack, data(20.0, 0), data(21.0, 9), ack(31.0, 10)];
+    assert_eq!(record(&in_recovery).c2s.gaps, None);
+    assert_eq!(record(&in_recovery[2..]).c2s.gap_bytes, Some(800));
+}
+
+#[test]
+fn acks_that_a_fast_clock_shows_at_the_captures_end_prove_no_gap() {
+    let sightings = after_handshake([data(1_000.0, 0), ack(1_010.0, 1), ack(1_100.0, 2)]);
+    assert_eq!([0.0, -200.0].map(|ms| record(&shifted(&sightings, B, ms)).c2s.gaps), [Some(1), None]);
+}
+
+#[test]
+fn a_hole_as_old_as_a_short_round_trip_is_unclassified_on_a_path_that_reorders() {
+    let handshake = [client(0.0, "S", 999, 0, 0), client(2.0, "A", 1_000, 5_000, 0)];
+    let causes = |first_fill_ms, second_fill_ms| {
+        let rest = [data(10.0, 1), data(first_fill_ms, 0), data(20.0, 3), data(second_fill_ms, 2)];
+        causes(&record(&[&handshake[..], &rest].concat()).c2s)
+    };
+    assert_eq!(causes(10.5, 23.0), [0, 1, 1, 0, 0]);
+    assert_eq!(causes(10.5, 40.0), [1, 1, 0, 1, 0]);
+    assert_eq!(causes(13.0, 23.0), [2, 0, 0, 2, 0]);
 }

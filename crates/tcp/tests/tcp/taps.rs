@@ -232,3 +232,15 @@ fn a_syn_ack_that_is_resent_over_another_route_is_no_copy() {
     let direction = record(&[syn, syn_ack, syn.later(1_000.0), syn_ack.later(1_000.0).at(C)]).s2c;
     assert_eq!((direction.packets, direction.retransmissions), (2, Some(1)));
 }
+
+#[test]
+fn sprayed_taps_behind_sprayed_taps_count_no_retransmissions() {
+    let segments = (0..400).map(|index| data(50.0 + f64::from(index), index)).chain([data(700.0, 7)]);
+    let sent = after_handshake(segments);
+    let shown = sent.iter().filter(from_client).zip(0u32..).flat_map(|(sighting, at)| {
+        let [first, second] = [30, 31].map(|bit| (at.wrapping_mul(0x9e37_79b1) >> bit & 1) as u16);
+        [sighting.at(10 + first), sighting.routed(20 + second, 0.3)]
+    });
+    let direction = record(&shown.chain([sent[1], ack(710.0, 400)]).collect::<Vec<_>>()).c2s;
+    assert_eq!((direction.retransmissions, direction.lost_after_tap, direction.gaps), (None, None, Some(0)));
+}
