@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use crosstap_clock::wall_us;
 use crosstap_cluster::tap::TapBuffer;
 use crosstap_cluster::wire::{Books, Hello, NodeAddress};
 use crosstap_config::{Config, Identity};
@@ -14,7 +15,6 @@ use crosstap_slice::Sharding;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use crate::clock::wall_us;
 use crate::desk::{Desk, Paperwork, State};
 use crate::history::{Event, History};
 use crate::link;
@@ -85,7 +85,7 @@ impl Agent {
             .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
         let buffer = TapBuffer::new(hello, nodes.collect(), options.buffer_bytes);
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
-        let desk = Arc::new(Desk::new(name, hello, buffer, history));
+        let desk = Arc::new(Desk::new(name, hello, buffer, history, grid.max_skew_us));
         Ok(Agent { desk, source, grid, tls: Tls::new(&credentials)?, options: options.clone() })
     }
 
@@ -146,7 +146,7 @@ impl<'a> Supervisor<'a> {
         let mut announces = vocal && desk.hello.live;
         loop {
             let mut state = desk.state.lock();
-            if state.clock.estimate().is_some() && std::mem::take(&mut announces) {
+            if state.clock.is_known() && std::mem::take(&mut announces) {
                 tracing::info!(tap = desk.name, "reached the cluster, and is capturing");
             }
             link_up(state.buffer.nodes().len());
@@ -220,7 +220,7 @@ impl Watch {
         if let Some(reason) = buffer.rejection() {
             return Some(Err(anyhow!("the cluster turned this agent away: {reason}")));
         }
-        if state.clock.estimate().is_none()
+        if !state.clock.has_heard_a_node()
             && (state.strangers.len() == buffer.nodes().len()
                 || (!self.live && self.began.elapsed() > FIRST_CONTACT))
         {

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crosstap_clock::{steady_us, wall_us};
+use crosstap_cluster::clock::{ClusterClock, Reading};
 use crosstap_cluster::tap::{Answer, TapBuffer, Verdict};
-use crosstap_cluster::wire::{Hello, ToTap};
+use crosstap_cluster::wire::{Hello, ToNode, ToTap};
 use crosstap_slice::{Batch, Slice};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
-use crate::clock::{ClusterClock, steady_us, wall_us};
 use crate::history::{Event, History};
 
 /// Lost slices wait for the spool's disk up to this size. Further ones are only counted.
@@ -78,10 +79,16 @@ pub enum End {
 pub struct Closed;
 
 impl Desk {
-    pub fn new(name: &str, hello: Hello, buffer: TapBuffer, history: Option<History>) -> Desk {
+    pub fn new(
+        name: &str,
+        hello: Hello,
+        buffer: TapBuffer,
+        history: Option<History>,
+        max_skew_us: u64,
+    ) -> Desk {
         let state = State {
             buffer,
-            clock: ClusterClock::default(),
+            clock: ClusterClock::new(crosstap_clock::id(), max_skew_us, crosstap_clock::now()),
             strangers: BTreeSet::new(),
             connect_error: None,
             closing: false,
@@ -101,6 +108,20 @@ impl Desk {
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |state| !state.closing && !ready(state));
         if state.closing { Err(Closed) } else { Ok(()) }
+    }
+
+    /// Blocks the source until the cluster's clock is known.
+    pub fn wait_for_clocks(&self) -> Result<Reading, Closed> {
+        self.wait_until(|state| state.clock.is_known())?;
+        Ok(self.read_clocks())
+    }
+
+    pub fn read_clocks(&self) -> Reading {
+        self.state
+            .lock()
+            .clock
+            .read(crosstap_clock::now())
+            .expect("the source has waited for the cluster's clock")
     }
 
     /// Blocks the source for `span`.
@@ -136,12 +157,19 @@ impl Desk {
         self.pushed.send_replace(());
     }
 
+    pub fn poll_transmit(&self, node: usize) -> Option<ToNode> {
+        let state = &mut *self.state.lock();
+        let mut message = state.buffer.poll_transmit(node, steady_us())?;
+        state.clock.stamp(&mut message, crosstap_clock::now);
+        Some(message)
+    }
+
     pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
         let state = &mut *self.state.lock();
-        let mut is_news = true;
-        if let ToTap::Credit(credit) = &message {
-            is_news = state.clock.estimate().is_none();
-            state.clock.handle_sample(node, credit.wall_us, steady_us(), transit_us);
+        let mut is_news = !matches!(message, ToTap::Credit(_));
+        if let ToTap::Clocks(clocks) = &message {
+            is_news = !state.clock.is_known();
+            state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());
         }
         state.buffer.handle_message(node, message);
         self.collect_answers(state);

@@ -5,13 +5,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use crosstap_clock::wall_us;
 use crosstap_cluster::tap::Verdict;
 use crosstap_cluster::wire::{Books, Hello};
 use crosstap_slice::Batch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::clock::wall_us;
 
 const VERSION: u32 = 1;
 

@@ -5,7 +5,6 @@
 //! [`Fleet`] runs any number of taps in one process.
 
 mod agent;
-mod clock;
 mod desk;
 mod fleet;
 pub mod history;
@@ -14,6 +13,6 @@ mod source;
 mod spool;
 
 pub use agent::{Options, Outcome};
-pub use clock::wall_us;
+pub use crosstap_clock::wall_us;
 pub use fleet::Fleet;
 pub use source::{Faults, Pace, Recording, Source};

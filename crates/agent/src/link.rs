@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use crosstap_clock::steady_us;
 use crosstap_cluster::wire;
 use crosstap_net::{Link, Reader, Service, Tls, Writer};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::steady_us;
 use crate::desk::Desk;
 
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
@@ -53,11 +53,7 @@ pub async fn maintain(desk: Arc<Desk>, tls: Tls, node: usize, vocal: bool) {
             Err(error) = receive(&desk, node, reader, transit_us, &heard) => error,
             Err(error) = transmit(&desk, node, writer, &heard) => error,
         };
-        {
-            let mut state = desk.state.lock();
-            state.buffer.handle_disconnected(node);
-            state.clock.handle_disconnected(node);
-        }
+        desk.state.lock().buffer.handle_disconnected(node);
         report(format!("lost node {name}: {error}"));
         sleep(RETRY_AFTER_FAILURE).await;
     }
@@ -121,8 +117,7 @@ async fn receive(
 async fn transmit(desk: &Desk, node: usize, mut writer: Writer, heard: &Notify) -> io::Result<()> {
     let mut pushed = desk.pushed.subscribe();
     loop {
-        let message = desk.state.lock().buffer.poll_transmit(node, steady_us());
-        match message {
+        match desk.poll_transmit(node) {
             Some(message) => writer.send(&message.encode()).await?,
             None => tokio::select! {
                 _ = pushed.changed() => {}

@@ -6,9 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use crosstap_clock::wall_us;
 use crosstap_slice::{Batch, Slice, SpoolWriter};
-
-use crate::clock::wall_us;
 
 /// One tap's spool files of one kind. A full spool takes no more until files are removed; none is ever deleted.
 pub struct Spool {

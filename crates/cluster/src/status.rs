@@ -30,13 +30,15 @@ pub struct Status {
     /// `None` also if the node that was elected no longer hears a majority of the voters.
     pub leader: Option<String>,
     /// Whether that node has joined, there is a leader, and every shard has an owner that is up
-    /// and can read it.
+    /// and can read it, and no live tap is refused because the cluster's time is in the future.
     pub ready: bool,
     /// Whether every tap has ended and every record has reached the sink.
     pub finished: bool,
     pub shards: u16,
     /// All capture time before this is committed by every shard.
     pub committed_us: u64,
+    /// How far the cluster has committed into the future, by the clocks of its nodes and taps.
+    pub time_ahead_us: Option<u64>,
     pub totals: Totals,
     pub outbox_files: usize,
     pub outbox_bytes: u64,
@@ -87,6 +89,8 @@ pub struct NodeStatus {
     pub shards: usize,
     /// Known to voters for every running node, and to other nodes for themselves.
     pub load: Option<Load>,
+    /// How far its clock is ahead of most others, if that is beyond `max-skew` either way. Known like `load`.
+    pub clock_error_us: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use crosstap_packet::{SkipCounts, TapId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::ClockSample;
 use crate::ledger::{FeedEnd, PieceId, ShardId};
 use crate::spans::Spans;
 
@@ -43,6 +44,7 @@ pub struct Heartbeat {
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
     pub books: Books,
+    pub clock: Option<ClockSample>,
 }
 
 /// Where every frame that a tap read has gone: read = skipped + counted + refused + dropped + pending.
@@ -94,6 +96,7 @@ pub enum ToTap {
     },
     Claims(Vec<Claim>),
     Credit(Credit),
+    Clocks(Clocks),
     /// The agent must stop, for this reason.
     Rejected(String),
 }
@@ -120,8 +123,19 @@ pub struct Credit {
     pub analysed_us: u64,
     /// How many bytes of that and later steps the tap may have waiting at the node.
     pub share_bytes: u64,
-    /// The node's wall clock, in microseconds since the Unix epoch. The driver fills it in.
-    pub wall_us: u64,
+}
+
+/// What a tap needs to work out [the cluster's clock](crate::clock::ClusterClock).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clocks {
+    pub node: ClockSample,
+    /// A few of the taps that the node hears.
+    pub taps: Vec<ClockSample>,
+    pub node_count: usize,
+    /// The committed position of the shard that is furthest on.
+    pub position_us: u64,
+    /// Whether the node has only just started, and live taps have yet to find it.
+    pub awaits_taps: bool,
 }
 
 /// What every node tells the voters, four times a second.
@@ -138,6 +152,7 @@ pub struct Report {
     pub unreadable_shards: Vec<ShardId>,
     pub unreadable_files: Vec<PieceId>,
     pub load: Load,
+    pub clock: Option<ClockSample>,
 }
 
 /// A tap that one node finds silent or too far behind.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
+use crosstap_cluster::clock::HostClock;
 use crosstap_cluster::ledger::{Ledger, NodeId, PieceId, Standing, StoredCommand};
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::owner::Job;
@@ -30,6 +31,7 @@ pub struct Driver {
     pub node: Node,
     pub data_dir: PathBuf,
     pub started: Instant,
+    pub clock: HostClock,
     pub services: Services,
     pub workers: Vec<std::sync::mpsc::Sender<Job>>,
     pub peers: Peers,
@@ -70,7 +72,11 @@ impl Driver {
         while self.node.ledger().member(self.me).standing != Standing::Retired {
             tokio::select! {
                 Some(event) = events.recv() => self.handle_event(event),
-                _ = ticks.tick() => self.handle(Input::Tick),
+                _ = ticks.tick() => {
+                    let sample = self.clock.sample(crosstap_clock::now());
+                    self.handle(Input::Clock(sample));
+                    self.handle(Input::Tick);
+                }
                 Ok(()) = states.changed() => {
                     let ledger = states.borrow_and_update().0.current();
                     if ledger.version > self.node.ledger().version {

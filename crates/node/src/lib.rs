@@ -26,6 +26,7 @@ use std::time::Instant;
 pub use admin::AdminClient;
 use anyhow::Context;
 use copies::Peers;
+use crosstap_cluster::clock::HostClock;
 use crosstap_cluster::ledger::{Ledger, StoredLedger};
 use crosstap_cluster::node::Node;
 use crosstap_cluster::owner::Worker;
@@ -138,6 +139,7 @@ async fn join_and_serve(
         node: Node::new(me, ledger, tuning, options.groups.clone(), rand::random(), 0),
         data_dir: options.data_dir.clone(),
         started: Instant::now(),
+        clock: HostClock::new(crosstap_clock::id(), crosstap_clock::now()),
         services,
         peers,
         sink,

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Mutex;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::Context;
 use crosstap_cluster::node::{Input, LinkId};
-use crosstap_cluster::wire::{self, MAX_FEED_FRAME_BYTES, ToNode, ToTap};
+use crosstap_cluster::wire::{self, MAX_FEED_FRAME_BYTES, ToNode};
 use crosstap_consensus::Consensus;
 use crosstap_export::Sink;
 use crosstap_net::{Identity, Link, Service, Tls};
@@ -99,11 +98,7 @@ async fn serve_tap(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
         anyhow::Ok(())
     };
     let write = async {
-        while let Some(mut message) = messages.recv().await {
-            if let ToTap::Credit(credit) = &mut message {
-                credit.wall_us =
-                    SystemTime::UNIX_EPOCH.elapsed().context("the clock is before 1970")?.as_micros() as u64;
-            }
+        while let Some(message) = messages.recv().await {
             writer.send(&[wire::encode(&message)]).await?;
         }
         anyhow::Ok(())

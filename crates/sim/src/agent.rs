@@ -9,10 +9,11 @@ use crosstap_cluster::wire::{Hello, NodeAddress, ToNode, ToTap};
 use crosstap_slice::Batch;
 use rand::Rng;
 
+use crate::clocks::AgentClocks;
 use crate::host::ProcessId;
 use crate::network::Party;
 use crate::scenario::Kind;
-use crate::world::World;
+use crate::world::{QUANTUM_US, World};
 
 const LINK_TIMEOUT_US: u64 = 5 * SECOND;
 const RECONNECT_US: u64 = 200 * MILLISECOND;
@@ -23,6 +24,7 @@ pub struct Agent {
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.
     next_batch: usize,
+    pub clocks: AgentClocks,
     pub finished: bool,
     pub narrow_until_us: u64,
     pub stalled_until_us: u64,
@@ -77,7 +79,7 @@ impl World<'_> {
         let clock_us = self.capture_clock_us(tap);
         let is_late =
             self.scenario.befalls(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
-        if live && is_late {
+        if live && is_late && self.scenario.wrong_clock.is_none() {
             next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
             buffer.push(Batch {
                 from_us: 0,
@@ -90,6 +92,7 @@ impl World<'_> {
             tap,
             buffer: Some(buffer),
             next_batch,
+            clocks: self.agent_clocks(tap),
             finished: false,
             narrow_until_us: 0,
             stalled_until_us: 0,
@@ -144,7 +147,11 @@ impl World<'_> {
         if self.agents[index].buffer.is_none() || self.now_us < self.agents[index].stalled_until_us {
             return;
         }
-        self.capture(index);
+        if self.scenario.wrong_clock.is_some() {
+            self.capture_by_own_clock(index)
+        } else {
+            self.capture(index)
+        }
         let agent = &mut self.agents[index];
         let mut buffer = agent.buffer.take().expect("it is running");
         let mut lines = std::mem::take(&mut agent.lines);
@@ -171,6 +178,21 @@ impl World<'_> {
         if exits {
             self.trace(format_args!("an agent of tap {} exits", self.agents[index].tap));
             self.stop_agent(index);
+        }
+    }
+
+    fn capture_by_own_clock(&mut self, index: usize) {
+        if self.agents[index].finished {
+            return;
+        }
+        let (batches, has_ended) = self.capture_frames(index);
+        let agent = &mut self.agents[index];
+        let buffer = agent.buffer.as_mut().expect("it is running");
+        agent.pushed.extend(batches.iter().cloned());
+        batches.into_iter().for_each(|batch| buffer.push(batch));
+        if has_ended {
+            buffer.finish(false);
+            agent.finished = true;
         }
     }
 
@@ -235,12 +257,21 @@ impl World<'_> {
         while inward && let Some((_, message)) = connection.to_tap.pop_front_if(|(at_us, _)| *at_us <= now_us)
         {
             connection.heard_us = now_us;
+            if let ToTap::Clocks(clocks) = &message
+                && self.scenario.wrong_clock.is_some()
+            {
+                let (transit_us, now) =
+                    (self.network.delay_us(node, tap) + 2 * QUANTUM_US, self.read_clocks(tap));
+                self.agents[index].clocks.cluster.handle_clocks(slot, clocks, transit_us, now);
+            }
             buffer.handle_message(slot, message);
         }
         let is_narrow = now_us < self.agents[index].narrow_until_us;
         while connection.to_node.len() < if is_narrow { 4 } else { 64 }
-            && let Some(message) = buffer.poll_transmit(slot, now_us)
+            && let Some(mut message) = buffer.poll_transmit(slot, now_us)
         {
+            let now = self.read_clocks(tap);
+            self.agents[index].clocks.cluster.stamp(&mut message, || now);
             self.figures.tap_messages += 1;
             connection.to_node.push_back((now_us + self.network.delay_us(tap, node), message));
         }

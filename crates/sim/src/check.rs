@@ -33,6 +33,12 @@ pub enum Violation {
     NeedlesslyPartial(String),
     UncountedEviction(String),
     Stuck(String),
+    /// A command took effect twice.
+    Repeated(String),
+    /// The cluster's time is in the future.
+    RanAway(String),
+    /// A tap lost packets although its clock was right.
+    NeedlesslyLost(String),
 }
 
 /// The records of each key, with the time at which each reached the sink.
@@ -52,8 +58,15 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
 
     one_record_each(&exported)?;
     acknowledged_packets_count_once(world, &exported)?;
-    whole_records_are_right(world, &exported)?;
-    partial_records_have_a_cause(world, &exported)?;
+    // Its first packets bear the wrong time, and nothing can know.
+    if !world.scenario.misleads_a_tap() {
+        whole_records_are_right(world, &exported)?;
+    }
+    if world.scenario.wrong_clock.is_some() {
+        world.only_wrong_clocks_cost_packets()?;
+    } else {
+        partial_records_have_a_cause(world, &exported)?;
+    }
     evictions_are_counted(world, &exported)?;
     world.figures.worst_delay_us = records_are_on_time(world, &exported)?;
     Ok(())

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
+use crosstap_cluster::clock::HostClock;
 use crosstap_cluster::ledger::{Command, PieceId, Standing};
 use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
 use crosstap_cluster::owner::{Job, Worker};
@@ -41,6 +42,7 @@ pub struct Disk {
 
 pub struct Process {
     pub node: Node,
+    clock: HostClock,
     workers: Vec<(Worker, VecDeque<Job>)>,
     inbox: BTreeMap<(u64, u64), Input>,
     posted: u64,
@@ -96,9 +98,12 @@ impl World<'_> {
         if self.hosts[node].process.is_none() && self.leader_for(node).is_some() {
             self.boot(node);
         }
+        let now = self.read_clocks(Party::Node(node));
         let Some(process) = &mut self.hosts[node].process else { return };
         if now_us >= process.next_tick_us {
             process.next_tick_us = now_us + TICK_US;
+            let sample = process.clock.sample(now);
+            process.post(now_us, Input::Clock(sample));
             process.post(now_us, Input::Tick);
         }
         while let Some(entry) = process.inbox.first_entry().filter(|entry| entry.key().0 <= now_us) {
@@ -133,6 +138,7 @@ impl World<'_> {
         if !ledger.nodes().any(|(member, _)| usize::from(member) == node) {
             return;
         }
+        let clock = HostClock::new(self.clock_id(Party::Node(node)), self.read_clocks(Party::Node(node)));
         let host = &mut self.hosts[node];
         let worker = || Worker::new(ledger.layout, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
         let mut process = Process {
@@ -146,6 +152,7 @@ impl World<'_> {
                 self.rng.random(),
                 now_us,
             ),
+            clock,
             inbox: BTreeMap::new(),
             posted: 0,
             next_tick_us: 0,

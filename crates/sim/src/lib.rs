@@ -7,6 +7,7 @@ mod agent;
 #[cfg(test)]
 mod backlog;
 mod check;
+mod clocks;
 mod copies;
 mod faults;
 mod host;
@@ -14,6 +15,7 @@ mod network;
 mod operator;
 mod raft;
 mod reference;
+mod repeats;
 mod scenario;
 mod silence;
 mod sink;
@@ -23,7 +25,7 @@ mod workload;
 mod world;
 
 pub use check::Violation;
-pub use scenario::{FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario};
+pub use scenario::{FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario};
 pub use world::Figures;
 
 /// Plays a scenario to its end. With `trace`, prints what happens.

@@ -40,7 +40,9 @@ impl World<'_> {
 
     fn give(&mut self, change: Admin) {
         let sequence = self.raft.ledger.admin_log.next_sequence();
-        self.append(&Command::Admin(AdminCommand { sequence, id: sequence, change }));
+        let command = Command::Admin(AdminCommand { sequence, id: sequence, change });
+        self.append(&command);
+        self.repeat_later(&command);
     }
 
     pub fn tap_spec(&self, tap: usize) -> TapSpec {

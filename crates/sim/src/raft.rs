@@ -91,8 +91,15 @@ impl World<'_> {
             let much_later_us = self.rng.random_range(0..5 * SECOND);
             self.schedule(much_later_us, Event::Append(command.clone()));
         }
+        self.repeat_later(&command);
         if self.rng.random_bool(0.99) {
             self.schedule(delay_us, Event::Append(command));
+        }
+    }
+
+    pub fn repeat_later(&mut self, command: &Command) {
+        for delay_us in self.repeats.delays_us(command) {
+            self.schedule(delay_us, Event::Append(command.clone()));
         }
     }
 
@@ -100,6 +107,7 @@ impl World<'_> {
         if self.raft.election_us.is_some() {
             return;
         }
+        self.violation = self.violation.take().or(self.repeats.check(&self.raft.ledger, command).err());
         match command {
             Command::Commit(commit) => {
                 self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))

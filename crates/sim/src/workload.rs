@@ -1,6 +1,6 @@
 //! The taps' batches.
 
-use crosstap_packet::Parser;
+use crosstap_packet::{Frame, Parser};
 use crosstap_slice::{Batch, Batcher, Sharding};
 use crosstap_traffic::{Block, Profile, Traffic};
 
@@ -10,9 +10,25 @@ pub const HASH_KEY: [u8; 16] = *b"a simulated key.";
 
 pub struct Workload {
     pub start_us: u64,
+    pub end_us: u64,
     pub tap_names: Vec<String>,
     /// By tap. Every step has its batch, as from a live tap.
     pub batches: Vec<Vec<Batch>>,
+    /// By tap. They are kept only if a clock is wrong, and agents have to make their own batches.
+    pub frames: Vec<Vec<OwnedFrame>>,
+}
+
+pub struct OwnedFrame {
+    pub time_us: u64,
+    link_type: u16,
+    wire_len: u32,
+    data: Vec<u8>,
+}
+
+impl OwnedFrame {
+    pub fn borrow(&self) -> Frame<'_> {
+        Frame { time_us: self.time_us, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
+    }
 }
 
 impl Workload {
@@ -21,8 +37,25 @@ impl Workload {
         let traffic = Traffic::new(&profile);
         let batches: Vec<_> =
             (0..scenario.taps).map(|tap| batch(scenario, &profile, &traffic, tap)).collect();
-        Workload { start_us: profile.start_us(), tap_names: traffic.tap_names(), batches }
+        let frames = (0..scenario.taps)
+            .map(|tap| scenario.wrong_clock.as_ref().map_or(Vec::new(), |_| frames(&traffic, tap)));
+        let (start_us, end_us) = (profile.start_us(), profile.end_us());
+        Workload { start_us, end_us, tap_names: traffic.tap_names(), batches, frames: frames.collect() }
     }
+}
+
+fn frames(traffic: &Traffic, tap: usize) -> Vec<OwnedFrame> {
+    let (mut source, mut block, mut frames) = (traffic.tap(tap), Block::default(), Vec::new());
+    let own = |Frame { time_us, link_type, wire_len, data }: Frame| OwnedFrame {
+        time_us,
+        link_type,
+        wire_len,
+        data: data.into(),
+    };
+    while source.fill(&mut block) {
+        frames.extend(block.frames().map(own));
+    }
+    frames
 }
 
 fn batch(scenario: &Scenario, profile: &Profile, traffic: &Traffic, tap: usize) -> Vec<Batch> {

@@ -18,11 +18,12 @@ use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;
 use crate::reference::Declarations;
+use crate::repeats::Repeats;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::sink::{SinkLink, Upload};
 use crate::workload::Workload;
 
-const QUANTUM_US: u64 = 10 * MILLISECOND;
+pub const QUANTUM_US: u64 = 10 * MILLISECOND;
 
 /// The traffic starts once the cluster has had time to form.
 pub const TRAFFIC_STARTS_US: u64 = 6 * SECOND;
@@ -40,6 +41,9 @@ pub struct World<'a> {
     scheduled: u64,
     pub network: Network,
     pub raft: Raft,
+    pub repeats: Repeats,
+    /// The first that was found while the run went on.
+    pub violation: Option<Violation>,
     /// One more than the scenario starts with, which may join.
     pub hosts: Vec<Host>,
     /// Every agent that has run.
@@ -104,6 +108,8 @@ impl<'a> World<'a> {
             hosts: (0..=scenario.nodes)
                 .map(|node| Host { powered: node < scenario.nodes, ..Host::default() })
                 .collect(),
+            repeats: Repeats::new(scenario.seed),
+            violation: None,
             agents: Vec::new(),
             begun: Vec::new(),
             tap_lag_us: vec![0; scenario.taps],
@@ -180,6 +186,13 @@ impl<'a> World<'a> {
             self.step_operator();
             (0..self.agents.len()).for_each(|agent| self.step_agent(agent));
             (0..self.hosts.len()).for_each(|node| self.step_host(node));
+            self.violation.take().map_or(Ok(()), Err)?;
+            if self.scenario.live
+                && self.scenario.recorded_tap.is_none()
+                && self.now_us.is_multiple_of(SECOND)
+            {
+                self.time_is_not_ahead()?;
+            }
             if self.now_us.is_multiple_of(4 * SECOND) {
                 for host in &mut self.hosts {
                     host.backups.push_back(host.disk.bundles.clone());

@@ -1,4 +1,4 @@
-use crosstap_sim::{FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario, run};
+use crosstap_sim::{FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario, run};
 
 fn check(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
@@ -26,6 +26,11 @@ fn the_promises_hold_while_taps_come_and_go() {
 #[test]
 fn the_promises_hold_while_taps_are_silent_for_long() {
     check(FIRST_WAITING_SEED..FIRST_WAITING_SEED + 20);
+}
+
+#[test]
+fn one_wrong_clock_costs_only_its_own_taps_packets() {
+    check(FIRST_CLOCKS_SEED..FIRST_CLOCKS_SEED + 120);
 }
 
 #[test]

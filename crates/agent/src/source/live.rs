@@ -4,38 +4,42 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crosstap_capture::{Interface, InterfaceOptions};
+use crosstap_clock::wall_us;
+use crosstap_cluster::clock::{ClockGuard, Guarded, describe_time_ahead};
 use crosstap_cluster::settings::SECOND;
 use crosstap_packet::Frame;
 use parking_lot::Mutex;
 
 use super::Grid;
-use super::guard::Guard;
 use super::recording::Capture;
-use crate::clock::{Reading, wall_us};
-use crate::desk::{Closed, Desk};
+use crate::desk::{Closed, Delivery, Desk};
 
 const PIPE_ROUND: Duration = Duration::from_millis(20);
 /// How long a capture tool may sit on a frame. libpcap hands frames over at least once a second.
 const PIPE_DELAY_US: u64 = 2 * SECOND;
 
-/// A [`Guard`] with real clocks and a desk to deliver to.
+/// A [`ClockGuard`] with real clocks and a desk to deliver to.
 struct LiveFeed {
-    guard: Guard,
+    guard: ClockGuard,
     desk: Arc<Desk>,
+    capture_drops: u64,
+    /// Whether the operator has been told that the cluster's time is in the future.
+    said_cluster_is_ahead: bool,
 }
 
 impl LiveFeed {
     /// Waits for the cluster's clock: a watermark set by a wrong clock could never be taken back.
     fn start(desk: &Arc<Desk>, grid: &Grid, began_us: u64) -> Result<LiveFeed, Closed> {
-        desk.wait_until(|state| state.clock.estimate().is_some())?;
-        let feed = LiveFeed { guard: Guard::new(grid, read_clocks(desk), began_us), desk: Arc::clone(desk) };
+        let clocks = desk.wait_for_clocks()?;
+        let guard = ClockGuard::new(grid.sharding.clone(), grid.step_us, grid.max_skew_us, clocks, began_us);
+        let feed = LiveFeed { guard, desk: Arc::clone(desk), capture_drops: 0, said_cluster_is_ahead: false };
         feed.report_skew(None);
         Ok(feed)
     }
 
     fn check_clocks(&mut self) {
         let earlier_skew_us = self.guard.skew_us();
-        self.guard.handle_clocks(read_clocks(&self.desk));
+        self.guard.handle_clocks(self.desk.read_clocks());
         self.report_skew(earlier_skew_us);
     }
 
@@ -44,7 +48,8 @@ impl LiveFeed {
         match (earlier_skew_us, self.guard.skew_us()) {
             (None, Some(skew_us)) => tracing::error!(
                 tap,
-                "this host's clock is {:+.3} s off the cluster's, beyond max-skew; dropping packets until that is fixed",
+                "this host's clock is {:+.3} s off the cluster's, beyond max-skew; dropping packets until that is fixed. \
+                 If nodes and taps share a clock that has just been set right, stop them all and start them again",
                 skew_us as f64 / 1e6
             ),
             (Some(_), None) => tracing::info!(tap, "this host's clock agrees with the cluster's again"),
@@ -52,20 +57,31 @@ impl LiveFeed {
         }
     }
 
+    fn report_position(&mut self) {
+        let clocks = self.desk.read_clocks();
+        let ahead_us = self.desk.state.lock().clock.position_ahead_us(&clocks);
+        if !std::mem::replace(&mut self.said_cluster_is_ahead, ahead_us.is_some())
+            && let Some(ahead_us) = ahead_us
+        {
+            tracing::error!(tap = self.desk.name, "{}", describe_time_ahead(ahead_us));
+        }
+    }
+
     fn deliver(&mut self) {
-        if let Some(delivery) = self.guard.poll_delivery() {
-            self.desk.deliver(delivery);
+        if let Some(guarded) = self.guard.poll_delivery() {
+            self.hand_over(guarded);
+            self.report_position();
         }
     }
 
     fn close(mut self) {
-        self.desk.deliver(self.guard.close());
+        let guarded = self.guard.close();
+        self.hand_over(guarded);
     }
-}
 
-fn read_clocks(desk: &Desk) -> Reading {
-    let estimate = desk.state.lock().clock.estimate();
-    Reading::now(estimate.expect("a live feed starts once the cluster's clock is known"))
+    fn hand_over(&self, Guarded { batches, strays, books }: Guarded) {
+        self.desk.deliver(Delivery { batches, strays, books, capture_drops: self.capture_drops, end: None });
+    }
 }
 
 pub fn capture(
@@ -81,7 +97,7 @@ pub fn capture(
         let round = interface.poll()?;
         feed.check_clocks();
         round.gap_until_us.into_iter().for_each(|until_us| feed.guard.declare_gap(until_us));
-        feed.guard.capture_drops += round.dropped;
+        feed.capture_drops += round.dropped;
         round.frames().for_each(|(frame, restamped)| feed.guard.push(&frame, restamped));
         feed.guard.advance(round.watermark_us);
         feed.deliver();

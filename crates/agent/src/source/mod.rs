@@ -1,7 +1,7 @@
 //! Where a tap's frames come from.
 
 mod generator;
-mod guard;
+mod limit;
 mod live;
 mod playback;
 mod recording;
@@ -11,13 +11,13 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
+use crosstap_clock::wall_us;
 use crosstap_cluster::settings::SECOND;
 use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
 use crosstap_slice::{Feed, Sharding};
 pub use playback::{Faults, Pace};
 pub use recording::Recording;
 
-use crate::clock::wall_us;
 use crate::desk::Desk;
 use playback::Playback;
 use recording::Capture;

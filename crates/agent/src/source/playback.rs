@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, Event};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Books, Feed};
@@ -12,8 +13,8 @@ use crosstap_traffic::Block;
 
 use super::Grid;
 use super::generator::Generator;
+use super::limit::TimeLimit;
 use super::recording::{Frames, Recording};
-use crate::clock::wall_us;
 use crate::desk::{Closed, Delivery, Desk, End};
 
 /// Ties capture time to the present.
@@ -63,6 +64,9 @@ struct Player<'a> {
     desk: &'a Desk,
     grid: &'a Grid,
     feed: Feed,
+    limit: TimeLimit<'a>,
+    /// Set for paced generated traffic, which may be meant to begin or to go on much later.
+    generated_pace: Option<Pace>,
     /// Frames before this time are lost.
     outage_end_us: u64,
     /// When the next of `playback.faults.outages_us`, which are latest first, begins.
@@ -78,6 +82,8 @@ impl Playback {
             return Ok(());
         }
         let mut player = Player {
+            limit: TimeLimit::new(desk, grid.max_skew_us),
+            generated_pace: self.pace.filter(|_| matches!(recording.frames, Frames::Generated(_))),
             playback: self,
             desk,
             grid,
@@ -88,10 +94,10 @@ impl Playback {
             capture_drops: 0,
         };
         match recording.frames {
-            Frames::Captured(tap) => return player.play_captured(*tap),
+            Frames::Captured(tap) => player.play_captured(*tap)?,
             Frames::Generated(generator) => player.play_generated(&generator),
         }
-        Ok(())
+        player.limit.check()
     }
 
     /// How far a paced tap may have delivered when capture time is `now_us`.
@@ -223,6 +229,11 @@ impl Player<'_> {
 
     #[cold]
     fn release(&mut self, mut batch: Batch, end: Option<End>) -> Result<(), Closed> {
+        let admitted = self.limit.admit(self.generated_pace.map_or(batch.to_us, |pace| pace.now_us()));
+        if self.limit.has_refused() {
+            self.deliver(None, Some(End::Broken));
+        }
+        admitted?;
         match self.playback.pace {
             Some(pace) => self.wait_until_due(pace, &mut batch)?,
             None => {
@@ -232,6 +243,7 @@ impl Player<'_> {
                 }
             }
         }
+        self.limit.wait_for(batch.to_us)?;
         self.desk.wait_until(|state| self.playback.live || state.buffer.has_room())?;
         self.deliver(Some(batch), end);
         Ok(())
@@ -248,6 +260,7 @@ impl Player<'_> {
             if self.playback.live && line_us > batch.from_us {
                 let quiet =
                     Batch { from_us: batch.from_us, to_us: line_us, lossy: batch.lossy, slices: Vec::new() };
+                self.limit.wait_for(line_us)?;
                 self.deliver(Some(quiet), None);
                 batch.from_us = line_us;
             }

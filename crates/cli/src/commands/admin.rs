@@ -5,6 +5,7 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::{Context, ensure};
 use crosstap_cluster::ledger::{Admin, TapSpec};
+use crosstap_cluster::status::TapState;
 use crosstap_config::Config;
 use crosstap_node::AdminClient;
 
@@ -43,6 +44,8 @@ enum Action {
     RetireTap { name: String },
     /// Let the shards that a panic has stopped analyse again
     ResumeShards,
+    /// Bring the cluster's time back from the future. It exports all open connections and stops every agent
+    ResetTime,
     /// Give up the shard state and unpublished records that cannot be read, and the state of frozen shards
     Abandon {
         /// Confirm that the nodes that held them will not come back with their disks
@@ -91,6 +94,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             client.change(Admin::ResumeShards).await?;
             println!("Resumed {stopped} shards.");
         }
+        Action::ResetTime => reset_time(&client).await?,
         Action::Abandon { lose_data } => abandon(&client, lose_data).await?,
     }
     Ok(())
@@ -105,6 +109,34 @@ fn tap_spec(config: &Config, name: &str, site: Option<&str>) -> anyhow::Result<T
         crosstap_config::check_name(text).map_err(anyhow::Error::msg)?;
     }
     Ok(TapSpec { name: name.into(), site: site.into() })
+}
+
+async fn reset_time(client: &AdminClient) -> anyhow::Result<()> {
+    let status = client.status().await?;
+    ensure!(
+        status.time_ahead_us.is_some(),
+        "the cluster's time is not ahead of its nodes' clocks, so nothing was reset"
+    );
+    let declared =
+        status.taps.into_iter().filter(|tap| !matches!(tap.state, TapState::Retired | TapState::Finished));
+    let specs: Vec<_> = declared.map(|tap| TapSpec { name: tap.name, site: tap.site }).collect();
+    if !specs.is_empty() {
+        let names: Vec<_> = specs.iter().map(|spec| spec.name.as_str()).collect();
+        println!(
+            "Retiring taps for a moment. If this is interrupted, run it again and then add them: {}",
+            names.join(" ")
+        );
+    }
+    for spec in &specs {
+        client.change(Admin::RetireTap(spec.name.clone())).await?;
+    }
+    println!("Waiting for all records to reach the sink.");
+    while !client.status().await?.finished {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    client.change(Admin::ResetTime(specs)).await?;
+    println!("The cluster's time starts over. Start the taps' agents again.");
+    Ok(())
 }
 
 async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
+use crosstap_cluster::clock::describe_time_ahead;
 use crosstap_cluster::ledger::Standing;
 use crosstap_cluster::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus};
 use crosstap_export::text::{Format, RowPrinter, Value};
@@ -72,6 +73,13 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         if !taps.is_empty() {
             writeln!(out, "{:<11}{}: {effect}", state.as_str(), crosstap_config::some_of(&taps))?;
         }
+    }
+    for (node, error_us) in status.nodes.iter().filter_map(|node| Some((node, node.clock_error_us?))) {
+        let error_s = (error_us as f64 / 1e5).round() / 10.0;
+        writeln!(out, "clock      {} is {error_s:+} s off the other nodes and taps", node.name)?;
+    }
+    if let Some(ahead_us) = status.time_ahead_us {
+        writeln!(out, "AHEAD      {}", describe_time_ahead(ahead_us))?;
     }
     if status.pieces_short_of_copies > 0 {
         writeln!(

@@ -83,7 +83,7 @@ fn up_takes_replays_resumes_and_leaves_no_node_behind() {
     };
     let up = Job::start(&mut command("up --nodes 1"));
     wait_for_status(&dir, |status| status.ready);
-    let first = replay(1_800_000_000);
+    let first = replay(1_700_000_000);
     fail_with(&mut command("up"), "already running");
     up.terminate();
     assert!(up.succeeds().contains("crosstap replay --config"));
@@ -96,7 +96,7 @@ fn up_takes_replays_resumes_and_leaves_no_node_behind() {
 
     let mut up = Job::start(&mut command("up"));
     wait_for_status(&dir, |status| status.ready);
-    let second = replay(1_800_001_000);
+    let second = replay(1_700_001_000);
     assert_eq!(sightings(&read(&dir.join("records"), &mut Labels::default())), first + second);
     up.child.kill().unwrap();
     eventually("the node has stopped", || TcpStream::connect(&address).is_err());

@@ -10,7 +10,7 @@ use crosstap_verify::Options;
 use crate::harness::*;
 
 const PROFILE: &str =
-    "carrier,seed=11,pps=30k,packets=30,established=500,keepalive=3s,duration=10s,start=1800000000";
+    "carrier,seed=11,pps=30k,packets=30,established=500,keepalive=3s,duration=10s,start=1700000000";
 /// Short, so that most records close in mid-run.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 

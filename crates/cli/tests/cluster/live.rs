@@ -24,11 +24,11 @@ fn wait_past_lead_in(rig: &mut Rig) {
 }
 
 /// A pcap header for raw IP.
-const PCAP_HEADER: [u32; 6] = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 101];
+pub const PCAP_HEADER: [u32; 6] = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 101];
 const PROTOCOL_AT: usize = 16 + 9;
 const UDP: u8 = 17;
 
-fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
+pub fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
     let head =
         [(time_us / 1_000_000) as u32, (time_us % 1_000_000) as u32, 40, 40].map(u32::to_le_bytes).concat();
     let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];

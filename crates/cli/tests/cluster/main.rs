@@ -2,6 +2,7 @@
 
 mod agents;
 mod analyze;
+mod clocks;
 mod commands;
 mod distance;
 mod generated;

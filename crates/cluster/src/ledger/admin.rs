@@ -24,6 +24,8 @@ pub enum Admin {
     Abandon { shards: Vec<(ShardId, u64)>, files: Vec<PieceId> },
     /// Lets the shards that a panic has stopped analyse again.
     ResumeShards,
+    /// Starts capture time over once every feed has ended, and declares these taps again.
+    ResetTime(Vec<TapSpec>),
 }
 
 impl Ledger {
@@ -75,6 +77,10 @@ impl Ledger {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
             Admin::ResumeShards => None,
+            Admin::ResetTime(_) if !self.is_finished() => {
+                Some("a tap is still declared, or records have yet to reach the sink".into())
+            }
+            Admin::ResetTime(specs) => self.objection(&Admin::AddTaps(specs.clone())),
             Admin::Abandon { shards, files } => {
                 (shards.iter().any(|&(shard, _)| shard >= self.layout.shards)
                     || files.iter().any(|file| usize::from(file.commit.node) >= self.members.len()))
@@ -111,6 +117,7 @@ impl Ledger {
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
             Admin::ResumeShards => self.resume_shards(),
+            Admin::ResetTime(specs) => self.reset_time(specs),
             Admin::Abandon { shards, files } => {
                 for &(shard, epoch) in shards {
                     if self.shard(shard).epoch == epoch {
@@ -182,6 +189,24 @@ impl Ledger {
                 }),
             }
         }
+    }
+
+    /// No connection is open, so the shards hold nothing but answers to feeds that are over.
+    fn reset_time(&mut self, specs: &[TapSpec]) {
+        for id in 0..self.layout.shards {
+            let shard = self.shard_mut(id);
+            (shard.position_us, shard.chain) = (0, Vec::new());
+        }
+        self.stopped.clear();
+        let running: Vec<_> = self.nodes().filter(|(_, member)| member.up).map(|(node, _)| node).collect();
+        running.into_iter().for_each(|node| self.fence(node));
+        let version = self.version;
+        for id in 0..self.taps.len() as TapId {
+            let tap = self.changed_tap_mut(id);
+            tap.reopen(0, version);
+            tap.until_us = Some(0);
+        }
+        self.add_taps(specs.to_vec());
     }
 
     fn retire_tap(&mut self, name: &str) {

@@ -132,3 +132,18 @@ fn a_copy_of_a_waiver_does_not_outlive_the_taps_retirement() {
     ledger.administer_now(Admin::AddTaps(vec![tap()]));
     ledger.assert_ignores(waiver);
 }
+
+#[test]
+fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
+    let mut ledger = Ledger::sample(&[9000 * SECOND; 2]);
+    ledger.apply(&Command::Boot { node: 0, epoch: 0, nonce: 1 });
+    ledger.change_tap_now(0, TapChange::Waive { before_us: 9001 * SECOND });
+    let early = ledger.administer_now(Admin::ResetTime(vec![tap()]));
+    assert!(matches!(ledger.admin_log.outcome(&early), Some(AdminOutcome::Refused(_))));
+
+    ledger.administer_now(Admin::RetireTap("t".into()));
+    ledger.administer_now(Admin::ResetTime(vec![tap()]));
+    let tap = &ledger.taps[0];
+    assert_eq!((tap.retired, tap.from_us, tap.until_us, tap.waived_us), (false, 0, None, 0));
+    assert_eq!((ledger.highest_position_us(), ledger.member(0).up, &tap.fenced[..]), (0, false, &[1][..]));
+}

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::settings::MILLISECOND;
-use crate::wire::Credit;
+use crate::wire::{Credit, ToTap};
 
 /// Sparse recorded traffic passes thousands of steps a second, and each credit goes to every tap.
 const CREDIT_INTERVAL_US: u64 = 10 * MILLISECOND;
@@ -24,7 +24,6 @@ impl Node {
         Credit {
             analysed_us: if holds_back { analysed_us.min(self.credits.analysed_us) } else { analysed_us },
             share_bytes: self.credits.share_bytes,
-            wall_us: 0,
         }
     }
 
@@ -38,6 +37,6 @@ impl Node {
     pub(super) fn send_credit(&mut self) {
         let credit = self.credit();
         (self.credits.analysed_us, self.credits.sent_us) = (credit.analysed_us, self.cx.now_us);
-        self.links.send_credit(&mut self.cx, credit);
+        self.links.send_to_all(&mut self.cx, &ToTap::Credit(credit));
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::blob::Blob;
+use crate::clock::ClockSample;
 use crate::ledger::{Command, Ledger, NodeId, PieceId};
 use crate::owner::{Done, Job};
 use crate::wire::{Report, ToNode, ToTap};
@@ -22,6 +23,8 @@ pub type RequestId = u64;
 pub enum Input {
     /// Due about every 50 ms.
     Tick,
+    /// This host's wall clock, read just now. Due with every tick.
+    Clock(ClockSample),
     /// A later committed state than the last one.
     Ledger(Arc<Ledger>),
     Leader(Option<NodeId>),

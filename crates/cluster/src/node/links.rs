@@ -133,8 +133,8 @@ impl Links {
     }
 
     /// Goes to every link, since it also shows the tap that the node is alive.
-    pub fn send_credit(&self, cx: &mut Context, credit: Credit) {
-        self.links.keys().for_each(|&link| cx.emit(Output::ToTap { link, message: ToTap::Credit(credit) }));
+    pub fn send_to_all(&self, cx: &mut Context, message: &ToTap) {
+        self.links.keys().for_each(|&link| cx.emit(Output::ToTap { link, message: message.clone() }));
     }
 
     pub fn send_claims(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {

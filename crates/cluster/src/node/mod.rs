@@ -32,11 +32,12 @@ use outbox::Outbox;
 use replicate::Shunned;
 use shards::Shards;
 
+use crate::clock::NodeClocks;
 use crate::leader::Steward;
 use crate::ledger::{Command, CommitId, Ledger, Member, NodeId, ShardId, Tap};
 use crate::owner::{Done, Job, Outcome, Progress};
 use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND, Tuning};
-use crate::wire::ToNode;
+use crate::wire::{ToNode, ToTap};
 
 /// A longer break between two inputs means that the process was paused.
 const PAUSE_US: u64 = SECOND;
@@ -77,6 +78,7 @@ pub struct Node {
     shards: Shards,
     links: Links,
     lags: Lags,
+    clocks: NodeClocks,
     fetcher: Fetcher,
     copies: Copies,
     outbox: Outbox,
@@ -116,6 +118,7 @@ impl Node {
             shards: Shards::new(tuning),
             links: Links::default(),
             lags: Lags::new(tuning.max_lag_us),
+            clocks: NodeClocks::default(),
             fetcher: Fetcher::default(),
             copies: Copies::default(),
             outbox: Outbox::new(tuning.commit_bytes()),
@@ -142,11 +145,17 @@ impl Node {
         let cx = &mut self.cx;
         match input {
             Input::Tick => self.tick(),
+            Input::Clock(sample) => self.clocks.handle_own(sample, now_us),
             Input::Ledger(ledger) => self.handle_ledger(ledger),
             Input::Leader(leader) => {
                 self.leader = leader.filter(|&node| usize::from(node) < cx.ledger.members.len())
             }
-            Input::TapOpened { link, name } => self.links.open(link, name),
+            Input::TapOpened { link, name } => {
+                self.links.open(link, name);
+                if let Some(clocks) = self.clocks.for_taps(&cx.ledger, now_us) {
+                    cx.emit(Output::ToTap { link, message: ToTap::Clocks(clocks) });
+                }
+            }
             Input::FromTap { link, message } => self.handle_tap(link, message),
             Input::TapClosed { link } => {
                 if let Some(Speaker { tap, .. }) = self.links.speaker(link) {
@@ -154,7 +163,10 @@ impl Node {
                 }
                 self.links.close(link)
             }
-            Input::Report { from, report } => self.steward.handle_report(from, report, now_us),
+            Input::Report { from, report } => {
+                self.clocks.handle_node(from, report.clock, now_us);
+                self.steward.handle_report(from, report, now_us)
+            }
             Input::FromWorker { worker, done } => self.handle_worker(worker, done),
             Input::Holding { bundle, pieces } => self.copies.handle_holding(bundle, pieces),
             Input::Damaged { bundle, piece } => self.copies.handle_damaged(bundle, piece),
@@ -229,6 +241,11 @@ impl Node {
 
     fn handle_ledger(&mut self, ledger: Arc<Ledger>) {
         let before = std::mem::replace(&mut self.cx.ledger, ledger.clone());
+        if ledger.highest_position_us() < before.highest_position_us() {
+            // The operator has reset the cluster's time.
+            self.lags = Lags::new(self.tuning.max_lag_us);
+            self.wake();
+        }
         if !Arc::ptr_eq(&before.taps, &ledger.taps) {
             self.follow_taps(&before.taps);
         }
@@ -298,9 +315,15 @@ impl Node {
 
     fn handle_tap(&mut self, link: LinkId, message: ToNode) {
         let (credit, cx) = (self.credit(), &mut self.cx);
+        if let ToNode::Heartbeat(beat) = &message {
+            self.clocks.handle_tap(link, beat.clock, cx.now_us);
+        }
         match (message, self.links.speaker(link)) {
             (ToNode::Hello(hello), _) => self.links.handle_hello(cx, link, hello),
-            (ToNode::Heartbeat(beat), Some(Speaker { tap, .. })) => {
+            (ToNode::Heartbeat(mut beat), Some(Speaker { tap, .. })) => {
+                // A tap that has believed a wrong clock must not make the others look late.
+                beat.watermark_us -=
+                    self.clocks.ahead_us(&cx.ledger, beat.watermark_us, cx.now_us).unwrap_or(0);
                 self.links.handle_end(link, beat.end);
                 self.lags.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
             }

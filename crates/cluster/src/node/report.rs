@@ -2,18 +2,25 @@
 
 use super::{Node, Output};
 use crate::ledger::Content;
-use crate::wire::{Load, Report};
+use crate::wire::{Load, Report, ToTap};
 
 impl Node {
     pub(super) fn report(&mut self) {
         let (now_us, cx) = (self.cx.now_us, &mut self.cx);
         let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
         self.progress.iter().for_each(|progress| load.add(&progress.load));
+        let clock = self.clocks.own(now_us);
+        self.clocks.handle_node(cx.me, clock, now_us);
+        self.clocks.vote(&cx.ledger, now_us);
+        let mut lags = self.lags.review(&cx.ledger, now_us, self.epoch.is_some() && self.leader.is_some());
+        // A waiver runs on with the steady clock, and would keep a cluster's time in the future once it had got there.
+        let latest_us = self.clocks.latest_us(&cx.ledger, now_us).unwrap_or(u64::MAX);
+        lags.iter_mut().for_each(|lag| lag.waive_us = lag.waive_us.min(latest_us));
         let report = Report {
             epoch: self.epoch,
             shards: self.shards.len(),
             commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now_us)),
-            lags: self.lags.review(&cx.ledger, now_us, self.epoch.is_some() && self.leader.is_some()),
+            lags,
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
             unreadable_files: self
                 .fetcher
@@ -21,10 +28,14 @@ impl Node {
                 .filter(|id| matches!(id.content, Content::File(_)))
                 .collect(),
             load,
+            clock,
         };
         let returned = self.lags.returned(&cx.ledger, now_us);
         self.steward.handle_report(cx.me, report.clone(), now_us);
         cx.emit(Output::Report(report));
+        if let Some(clocks) = self.clocks.for_taps(&cx.ledger, now_us) {
+            self.links.send_to_all(cx, &ToTap::Clocks(clocks));
+        }
         if returned != self.returned {
             self.returned = returned;
             self.share_taps();

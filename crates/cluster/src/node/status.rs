@@ -27,6 +27,7 @@ impl Node {
             drained: ledger.is_drained(node),
             shards: counts[usize::from(node)],
             load: self.steward.fresh_report(node, now_us).map(|report| report.load),
+            clock_error_us: self.clocks.error_us(ledger, node, now_us),
         });
         let (typical_us, highest_us) = (self.lags.typical_watermark_us(ledger), ledger.highest_position_us());
         let taps = ledger.taps.iter().enumerate().map(|(id, tap)| {
@@ -63,16 +64,24 @@ impl Node {
             reason: stop.reason.clone(),
             frozen: ledger.mode(shard) == ShardMode::Frozen,
         });
+        let time_ahead_us = self.clocks.ahead_us(ledger, highest_us, now_us);
+        let is_refused = |(id, tap): (usize, &Tap)| {
+            tap.is_live()
+                && self.lags.silence_us(id, now_us) <= SECOND
+                && self.lags.of(id).watermark_us().is_some_and(|watermark_us| watermark_us < committed_us)
+        };
         Status {
             node: ledger.member(self.cx.me).spec.name.clone(),
             leader: leader.map(|node| ledger.member(node).spec.name.clone()),
             ready: self.epoch.is_some()
                 && leader.is_some()
                 && served
+                && !(time_ahead_us.is_some() && ledger.taps.iter().enumerate().any(is_refused))
                 && reports().all(|report| report.unreadable_shards.is_empty()),
             finished: self.epoch.is_some() && ledger.is_finished(),
             shards: ledger.layout.shards,
             committed_us,
+            time_ahead_us,
             totals: ledger.totals,
             outbox_files: ledger.outbox().count(),
             outbox_bytes: ledger.outbox().map(|file| file.piece.len).sum(),

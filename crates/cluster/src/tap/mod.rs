@@ -221,6 +221,7 @@ impl TapBuffer {
                 link.waiting.forget_before(credit.analysed_us);
                 link.credit = Some(credit);
             }
+            ToTap::Clocks(_) => {}
             ToTap::Rejected(reason) => self.rejection = Some(reason),
         }
     }
@@ -261,7 +262,12 @@ impl TapBuffer {
         let backlog_us = self.captured_us - sent_us;
         let excused_us = link.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
         link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
-        Some(Heartbeat { watermark_us: sent_us + excused_us, end: self.end, books: self.books.clone() })
+        Some(Heartbeat {
+            watermark_us: sent_us + excused_us,
+            end: self.end,
+            books: self.books.clone(),
+            clock: None,
+        })
     }
 
     /// Offers the oldest step that any of the node's shards lacks, so resends go first.

@@ -23,7 +23,7 @@ fn a_long_sparse_recorded_feed_keeps_few_offers_waiting() {
 
     let mut offered_us = Vec::new();
     for analysed_us in (0..STEPS).step_by(7).map(|step| step * SECOND) {
-        buffer.handle_message(0, ToTap::Credit(Credit { analysed_us, share_bytes: 1 << 30, wall_us: 0 }));
+        buffer.handle_message(0, ToTap::Credit(Credit { analysed_us, share_bytes: 1 << 30 }));
         while let Some(message) = buffer.poll_transmit(0, 0) {
             if let ToNode::Offer(offer) = message {
                 offered_us.push(offer.step_us);

@@ -1,8 +1,10 @@
 //! What a seed stands for: a cluster, its traffic, and what goes wrong when.
 
+mod clocks;
 mod operations;
 mod waiting;
 
+use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, MILLISECOND, SECOND, Tuning};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -12,6 +14,8 @@ use rand::{Rng, SeedableRng};
 pub const FIRST_OPERATIONS_SEED: u64 = 1_000_000;
 /// Seeds from this one on keep taps silent for long.
 pub const FIRST_WAITING_SEED: u64 = 2_000_000;
+/// Seeds from this one on give one host a wrong clock.
+pub const FIRST_CLOCKS_SEED: u64 = 3_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -32,6 +36,7 @@ pub struct Scenario {
     /// Faults that overlap may delay records past their deadline, but never make one wrong.
     pub storm: bool,
     pub faults: Vec<Fault>,
+    pub wrong_clock: Option<WrongClock>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -145,6 +150,9 @@ impl Kind {
 
 impl Scenario {
     pub fn from_seed(seed: u64) -> Scenario {
+        if seed >= FIRST_CLOCKS_SEED {
+            return clocks::scenario(seed);
+        }
         if seed >= FIRST_WAITING_SEED {
             return waiting::scenario(seed);
         }
@@ -246,6 +254,7 @@ impl Scenario {
             cramped: false,
             storm: false,
             faults: Vec::new(),
+            wrong_clock: None,
         }
     }
 

@@ -1,20 +1,25 @@
-//! Keeps a live feed's watermark honest when the clock that stamps its frames is wrong. It reads no clock.
+//! Keeps a live feed's watermark honest when the clock that stamps its frames is wrong.
 
-use crosstap_cluster::settings::MILLISECOND;
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Books, Feed};
+use crosstap_slice::{Batch, Books, Feed, Sharding};
 
-use super::Grid;
-use crate::clock::Reading;
-use crate::desk::Delivery;
+use super::{Reading, STEP_US};
 
-/// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.
-const STEP_US: u64 = 10 * MILLISECOND;
+/// What a live feed has produced since it was last asked.
+pub struct Guarded {
+    pub batches: Vec<Batch>,
+    /// Batches on a wrong clock, which go to the spool and not to the cluster.
+    pub strays: Vec<Batch>,
+    /// Totals since the feed began.
+    pub books: Books,
+}
 
 /// A live feed. Call [`handle_clocks`](Self::handle_clocks) every few milliseconds, and after capturing
 /// any frame that [`is_ahead`](Self::is_ahead), before pushing it.
-pub struct Guard {
-    grid: Grid,
+pub struct ClockGuard {
+    sharding: Sharding,
+    step_us: u64,
+    max_skew_us: u64,
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
     strays: Feed,
@@ -25,24 +30,31 @@ pub struct Guard {
     /// No frame from before this time is expected any more.
     watermark_us: u64,
     newest_us: u64,
-    pub capture_drops: u64,
 }
 
-impl Guard {
+impl ClockGuard {
     /// Nothing is known of the time before `began_us`.
-    pub fn new(grid: &Grid, clocks: Reading, began_us: u64) -> Guard {
-        let mut guard = Guard {
-            grid: grid.clone(),
-            feed: grid.feed(),
-            strays: grid.feed(),
+    pub fn new(
+        sharding: Sharding,
+        step_us: u64,
+        max_skew_us: u64,
+        clocks: Reading,
+        began_us: u64,
+    ) -> ClockGuard {
+        let mut guard = ClockGuard {
+            feed: Feed::new(sharding.clone(), step_us),
+            strays: Feed::new(sharding.clone(), step_us),
+            sharding,
+            step_us,
+            max_skew_us,
             earlier_stray_books: Books::default(),
             clocks,
             skew_us: None,
             watermark_us: 0,
             newest_us: 0,
-            capture_drops: 0,
         };
-        guard.declare_gap(began_us);
+        // Frames that have waited for the guard may bear the time before a step.
+        guard.declare_gap(if clocks.has_stepped { u64::MAX } else { began_us });
         guard.handle_clocks(clocks);
         guard
     }
@@ -55,9 +67,12 @@ impl Guard {
         let expected_us = self.clocks.wall_us + (clocks.steady_us - self.clocks.steady_us);
         let (stepped, was_skewed) = (clocks.wall_us.abs_diff(expected_us) > STEP_US, self.skew_us.is_some());
         self.clocks = clocks;
-        let trusted_us = clocks.cluster_us().saturating_sub(self.grid.max_skew_us)..=self.latest_us();
-        self.skew_us = (!trusted_us.contains(&clocks.wall_us))
-            .then(|| clocks.wall_us.wrapping_sub(clocks.cluster_us()) as i64);
+        // If the cluster's clock has been set back, frames would pile up in one step until it reached the watermark.
+        let allowance_us = clocks.latest_us(self.max_skew_us) - clocks.cluster_us() + self.step_us;
+        let cluster_us = clocks.cluster_us().max(self.watermark_us.saturating_sub(allowance_us));
+        let trusted_us = cluster_us.saturating_sub(self.max_skew_us)..=self.latest_us();
+        self.skew_us =
+            (!trusted_us.contains(&clocks.wall_us)).then(|| clocks.wall_us.wrapping_sub(cluster_us) as i64);
         if stepped || was_skewed || self.skew_us.is_some() {
             self.declare_gap(u64::MAX);
         }
@@ -78,7 +93,7 @@ impl Guard {
             self.strays.push(frame, restamped);
             return self.declare_gap(self.clocks.cluster_us());
         }
-        if frame.time_us + self.grid.max_skew_us < self.watermark_us {
+        if frame.time_us + self.max_skew_us < self.watermark_us {
             // It is counted, but the cluster was told that its time had been covered without it.
             self.feed.batcher.declare_gap(0);
         }
@@ -99,47 +114,46 @@ impl Guard {
     }
 
     /// Seals the open step, the rest of which nobody will capture.
-    pub fn close(&mut self) -> Delivery {
+    pub fn close(&mut self) -> Guarded {
         let end_us = self.newest_us.max(self.watermark_us);
         self.feed.batcher.declare_gap(end_us + 1);
-        self.feed.batcher.advance(end_us + self.grid.step_us);
+        self.feed.batcher.advance(end_us + self.step_us);
         self.poll_delivery().unwrap_or_else(|| self.delivery(Vec::new()))
     }
 
-    pub fn poll_delivery(&mut self) -> Option<Delivery> {
+    pub fn poll_delivery(&mut self) -> Option<Guarded> {
         let batches: Vec<_> = std::iter::from_fn(|| self.feed.batcher.poll_batch()).collect();
         (!batches.is_empty()).then(|| self.delivery(batches))
     }
 
-    fn delivery(&mut self, batches: Vec<Batch>) -> Delivery {
+    fn delivery(&mut self, batches: Vec<Batch>) -> Guarded {
         self.strays.batcher.finish();
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
-        self.earlier_stray_books.merge(std::mem::replace(&mut self.strays, self.grid.feed()).books());
+        let fresh = Feed::new(self.sharding.clone(), self.step_us);
+        self.earlier_stray_books.merge(std::mem::replace(&mut self.strays, fresh).books());
         let mut books = self.feed.books().clone();
         books.merge(&self.earlier_stray_books);
-        Delivery { batches, strays, books, capture_drops: self.capture_drops, end: None }
+        Guarded { batches, strays, books }
     }
 
     fn move_watermark(&mut self, time_us: u64) {
-        self.watermark_us = self.watermark_us.max(self.grid.floor(time_us));
+        self.watermark_us = self.watermark_us.max(time_us - time_us % self.step_us);
         self.feed.batcher.advance(time_us);
     }
 
-    /// The latest that a trustworthy clock can read.
     #[inline]
     fn latest_us(&self) -> u64 {
-        self.clocks.cluster_us() + self.clocks.cluster.transit_us + self.grid.max_skew_us
+        self.clocks.latest_us(self.max_skew_us)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use crosstap_cluster::settings::SECOND;
     use crosstap_packet::link_type;
-    use crosstap_slice::Sharding;
 
     use super::*;
     use crate::clock::Estimate;
+    use crate::settings::{MILLISECOND, SECOND};
 
     const EPOCH_US: u64 = 1_800_000_000 * SECOND;
     const ROUND_US: u64 = 50 * MILLISECOND;
@@ -156,16 +170,23 @@ mod tests {
         gaps_ms: Vec<(u64, u64)>,
     }
 
+    fn guard(clocks: Reading) -> ClockGuard {
+        ClockGuard::new(Sharding::new([0; 16], 4), 250_000, 250_000, clocks, clocks.wall_us)
+    }
+
     /// Ten seconds with a frame in every round. The closures give the errors of the host's clock and of
     /// the stamps, in milliseconds, by the second.
     fn run(host_ms: impl Fn(u64) -> i64, stamp_ms: impl Fn(u64) -> i64) -> Run {
-        let grid = Grid { sharding: Sharding::new([0; 16], 4), step_us: 250_000, max_skew_us: 250_000 };
         let off =
             |steady_us: u64, error_ms: i64| (EPOCH_US + steady_us).saturating_add_signed(error_ms * 1000);
         let cluster = Estimate { offset_us: EPOCH_US as i64, transit_us: 1000 };
-        let clocks =
-            |steady_us| Reading { steady_us, wall_us: off(steady_us, host_ms(steady_us / SECOND)), cluster };
-        let (mut guard, mut deliveries) = (Guard::new(&grid, clocks(0), clocks(0).wall_us), Vec::new());
+        let clocks = |steady_us| Reading {
+            steady_us,
+            wall_us: off(steady_us, host_ms(steady_us / SECOND)),
+            has_stepped: false,
+            cluster,
+        };
+        let (mut guard, mut deliveries) = (guard(clocks(0)), Vec::new());
         for steady_us in (0..10 * SECOND).step_by(ROUND_US as usize) {
             guard.handle_clocks(clocks(steady_us));
             let time_us = off(steady_us, stamp_ms(steady_us / SECOND));
@@ -228,6 +249,23 @@ mod tests {
     fn a_step_within_the_allowed_skew_is_a_short_gap_and_drops_nothing() {
         let run = run(during(3..10, -100), during(3..10, -100));
         assert_eq!(run, Run { sent: 200, strays: 0, gaps_ms: vec![(0, 0), (2750, 3500), (9750, 10_000)] });
+    }
+
+    #[test]
+    fn frames_do_not_pile_up_behind_the_watermark_when_every_clock_is_set_back() {
+        let at = |wall_us: u64| Reading {
+            steady_us: 0,
+            wall_us,
+            has_stepped: false,
+            cluster: Estimate { offset_us: wall_us as i64, transit_us: 0 },
+        };
+        let mut guard = guard(at(EPOCH_US));
+        guard.advance(EPOCH_US);
+        let time_us = EPOCH_US - 3600 * SECOND;
+        guard.handle_clocks(at(time_us));
+        guard.push(&Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN }, false);
+        let Guarded { batches, strays, .. } = guard.close();
+        assert_eq!([batches, strays].map(|all| all.iter().map(Batch::packets).sum::<u64>()), [0, 1]);
     }
 
     #[test]

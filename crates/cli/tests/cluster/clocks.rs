@@ -1,0 +1,168 @@
+//! Wrong clocks, which a preloaded library gives to single processes, and frames from the future.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::process::{ChildStdin, Command, Stdio};
+use std::time::Duration;
+
+use crosstap_agent::wall_us;
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::status::{Status, TapState};
+use crosstap_cluster::wire::Books;
+use tempfile::TempDir;
+
+use crate::harness::*;
+use crate::live::{PCAP_HEADER, pcap_syn};
+
+const HOUR_S: i64 = 3600;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A wall clock that differs from the machine's by any number of seconds.
+struct ShiftedClock {
+    dir: TempDir,
+    shift: File,
+}
+
+impl ShiftedClock {
+    fn new(seconds: i64) -> ShiftedClock {
+        let (dir, source) =
+            (TempDir::new().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/shifted_clock.c"));
+        succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o", "clock.so"]).current_dir(&dir));
+        let clock = ShiftedClock { shift: File::create(dir.path().join("shift")).unwrap(), dir };
+        clock.set(seconds);
+        clock
+    }
+
+    fn set(&self, seconds: i64) {
+        self.shift.write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
+    }
+
+    fn give_to(&self, mut command: Command) -> Command {
+        let dir = self.dir.path();
+        command.env("LD_PRELOAD", dir.join("clock.so")).env("CLOCK_SHIFT", dir.join("shift"));
+        command
+    }
+
+    fn restart_node(&self, rig: &mut Rig, index: usize) -> Job {
+        rig.cluster.nodes[index].kill().unwrap();
+        let name = &rig.cluster.nodes[index].name;
+        let mut command =
+            self.give_to(rig.command(&format!("node --name {name} --memory 256MiB --workers 1")));
+        Job::start(command.arg("--data").arg(rig.cluster.config.dir.join("data").join(name)))
+    }
+}
+
+const LIVE_TAP: &str = "tap --name a --read - --live";
+
+/// Returns once the cluster has heard the tap's watermark.
+fn start_tap(rig: &mut Rig, mut command: Command) -> (Job, ChildStdin) {
+    let earlier_feed = wait(rig, "answer", |_| true).taps[0].feed;
+    let mut tap = Job::start(command.stdin(Stdio::piped()));
+    let mut pipe = tap.child.stdin.take().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    wait(rig, "hear the tap", |status| {
+        let tap = &status.taps[0];
+        tap.feed != earlier_feed && tap.watermark_us.is_some() && books(status).read == 0
+    });
+    (tap, pipe)
+}
+
+fn wait(rig: &mut Rig, what: &str, condition: impl Fn(&Status) -> bool) -> Status {
+    rig.cluster.wait_for(what, LIMIT, condition).unwrap()
+}
+
+fn books(status: &Status) -> Books {
+    status.taps[0].books.clone().unwrap_or_default()
+}
+
+/// Sends a packet with the true time. It must be counted, and the cluster's time must be true too.
+#[track_caller]
+fn assert_counts(rig: &mut Rig, pipe: &mut ChildStdin) {
+    let before = books(&wait(rig, "answer", |status| status.taps[0].books.is_some()));
+    pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
+    let status = wait(rig, "answer the packet", |status| {
+        books(status).read > before.read && books(status).pending == 0
+    });
+    assert_eq!(books(&status).counted, before.counted + 1, "{status:?}");
+    assert!(status.committed_us < wall_us() + SECOND && status.time_ahead_us.is_none(), "{status:?}");
+}
+
+#[test]
+fn a_node_an_hour_ahead_moves_nothing_while_another_is_down() {
+    let mut rig = Rig::start(3, &["a"], IDLE_TIMEOUT);
+    let clock = ShiftedClock::new(HOUR_S);
+    let _node = clock.restart_node(&mut rig, 1);
+    wait(&mut rig, "hear the node", |status| status.ready && status.nodes[1].clock_error_us.is_some());
+    rig.cluster.nodes[2].kill().unwrap();
+    let command = rig.command(LIVE_TAP);
+    let (_tap, mut pipe) = start_tap(&mut rig, command);
+    assert_counts(&mut rig, &mut pipe);
+    let text = succeed(&mut rig.command("status"));
+    assert!(text.contains("clock      n2 is +3600 s off"), "{text}");
+}
+
+#[test]
+fn a_lone_hosts_clock_that_steps_ahead_and_back_costs_only_that_time() {
+    let (mut rig, clock) = (Rig::start(1, &["a"], IDLE_TIMEOUT), ShiftedClock::new(0));
+    let _node = clock.restart_node(&mut rig, 0);
+    let command = clock.give_to(rig.command(LIVE_TAP));
+    let (_tap, mut pipe) = start_tap(&mut rig, command);
+    let stepped_us = wall_us();
+    clock.set(HOUR_S);
+    pipe.write_all(&pcap_syn(stepped_us + 3600 * SECOND, 2)).unwrap();
+    let status = wait(&mut rig, "go on", |status| status.committed_us > stepped_us + SECOND);
+    assert_eq!(books(&status).dropped, 1, "{status:?}");
+    clock.set(0);
+    let restored_us = wall_us();
+    wait(&mut rig, "go on", |status| status.taps[0].watermark_us > Some(restored_us));
+    assert_counts(&mut rig, &mut pipe);
+}
+
+#[test]
+fn a_replay_ends_before_a_frame_from_the_future() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let (past_us, future_us) = (wall_us() - 60 * SECOND, 4_000_000_000 * SECOND);
+    // So many frames that no reader can take them for one bad timestamp.
+    let times_us = (0..5).map(|n| past_us + n).chain((0..200).map(|n| future_us + n));
+    let frames = times_us.flat_map(|time_us| pcap_syn(time_us, 1));
+    let file: Vec<_> = PCAP_HEADER.map(u32::to_le_bytes).concat().into_iter().chain(frames).collect();
+    std::fs::write(rig.dir.path().join("a.pcap"), file).unwrap();
+    let text = fail_with(&mut rig.command("replay a.pcap"), "refused from a frame dated 2096-10-02");
+    assert_eq!(booked(&text, "counted"), 5);
+    for options in ["", "--live"] {
+        let generate =
+            format!("replay {options} --generate demo,taps=1,pps=1000,duration=1s,start=4000000000");
+        fail_with(&mut Rig::start(1, &["b"], IDLE_TIMEOUT).command(&generate), "dated 2096-10-02");
+    }
+
+    let command = rig.command(LIVE_TAP);
+    let (_tap, mut pipe) = start_tap(&mut rig, command);
+    assert_counts(&mut rig, &mut pipe);
+}
+
+#[test]
+fn a_cluster_whose_time_is_ahead_says_so_and_can_be_reset() {
+    let (mut rig, clock) = (Rig::start(1, &["a"], IDLE_TIMEOUT), ShiftedClock::new(HOUR_S));
+    fail_with(&mut rig.command("admin reset-time"), "not ahead");
+    let node = clock.restart_node(&mut rig, 0);
+    let command = clock.give_to(rig.command(LIVE_TAP));
+    let (tap, mut pipe) = start_tap(&mut rig, command);
+    pipe.write_all(&pcap_syn(wall_us() + 3600 * SECOND, 2)).unwrap();
+    wait(&mut rig, "count the packet", |status| status.totals.packets == 1);
+    drop((tap, node));
+
+    rig.cluster.nodes[0].start().unwrap();
+    let command = rig.command(LIVE_TAP);
+    let (tap, _pipe) = start_tap(&mut rig, command);
+    let status = wait(&mut rig, "notice", |status| status.time_ahead_us.is_some() && status.leader.is_some());
+    assert!(!status.ready && status.taps[0].state != TapState::Retired, "{status:?}");
+    assert!(succeed(&mut rig.command("status")).contains("crosstap admin reset-time"));
+    succeed(&mut rig.command("admin reset-time"));
+    tap.fails();
+
+    let command = rig.command(LIVE_TAP);
+    let (_tap, mut pipe) = start_tap(&mut rig, command);
+    assert_counts(&mut rig, &mut pipe);
+    assert_eq!(rig.wait_for_export(2).len(), 2);
+}

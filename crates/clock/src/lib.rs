@@ -1,0 +1,40 @@
+//! Reads this host's clocks. [`crosstap_cluster::clock`] decides how far to believe them.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use crosstap_cluster::clock::{ClockId, Now};
+use rustix::time::clock_gettime;
+use siphasher::sip::SipHasher13;
+
+/// Microseconds since the Unix epoch.
+pub fn wall_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+/// Microseconds on a clock that never steps.
+pub fn steady_us() -> u64 {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    ORIGIN.elapsed().as_micros() as u64
+}
+
+pub fn now() -> Now {
+    loop {
+        // Losing the CPU between two clocks would look like a step.
+        let before_us = steady_us();
+        let uptime = Duration::try_from(clock_gettime(rustix::time::ClockId::Boottime)).unwrap_or_default();
+        let (wall_us, steady_us) = (wall_us(), steady_us());
+        if steady_us - before_us < 1000 {
+            return Now { steady_us, uptime_us: uptime.as_micros() as u64, wall_us };
+        }
+    }
+}
+
+/// The host is named by its kernel's boot id, which containers share as they share the clock.
+pub fn id() -> ClockId {
+    static ID: LazyLock<ClockId> = LazyLock::new(|| {
+        let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        ClockId { host: SipHasher13::new().hash(&boot_id), process: rand::random() }
+    });
+    *ID
+}

@@ -1,0 +1,170 @@
+//! The cluster's clock, as one tap works it out from its own and from those that the nodes report.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::remote::RemoteClock;
+use super::vote::{Evidence, Role, Witness, vote};
+use super::{ClockId, ClockSample, HostClock, Now, position_ahead_us};
+use crate::settings::{MILLISECOND, SECOND};
+use crate::wire::{Clocks, ToNode};
+
+const VOTE_INTERVAL_US: u64 = 100 * MILLISECOND;
+
+/// How long a tap that starts among clocks that disagree waits to hear more of them.
+const FIRST_VOTE_US: u64 = SECOND;
+
+/// A node that is out of reach keeps its vote, so that a failure does not leave a wrong clock in the majority. It loses
+/// it after this long, if two others are heard.
+const REMEMBER_US: u64 = 600 * SECOND;
+
+/// The cluster's clock in terms of the steady one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Estimate {
+    pub offset_us: i64,
+    /// The offset is too low by the time that a message spends on the way, which is at most this.
+    pub transit_us: u64,
+}
+
+/// The host's clocks and the cluster's at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub steady_us: u64,
+    pub wall_us: u64,
+    /// Whether the wall clock has stepped since the agent started.
+    pub has_stepped: bool,
+    pub cluster: Estimate,
+}
+
+impl Reading {
+    /// The earliest that the cluster's clock can be.
+    pub fn cluster_us(&self) -> u64 {
+        self.steady_us.saturating_add_signed(self.cluster.offset_us)
+    }
+
+    /// The latest that a trustworthy clock can read.
+    #[inline]
+    pub fn latest_us(&self, max_skew_us: u64) -> u64 {
+        self.cluster_us() + self.cluster.transit_us + max_skew_us
+    }
+}
+
+/// Pass it every [`Clocks`] message, let it [`stamp`](Self::stamp) what goes out, and [`read`](Self::read) it.
+pub struct ClusterClock {
+    own: HostClock,
+    max_skew_us: u64,
+    nodes: BTreeMap<usize, HeardNode>,
+    /// By the latest message.
+    position_us: u64,
+    first_heard_us: Option<u64>,
+    voted_us: u64,
+    estimate: Option<Estimate>,
+}
+
+struct HeardNode {
+    clock: RemoteClock,
+    taps: Vec<RemoteClock>,
+    transit_us: u64,
+}
+
+impl ClusterClock {
+    pub fn new(id: ClockId, max_skew_us: u64, now: Now) -> ClusterClock {
+        ClusterClock {
+            own: HostClock::new(id, now),
+            max_skew_us,
+            nodes: BTreeMap::new(),
+            position_us: 0,
+            first_heard_us: None,
+            voted_us: 0,
+            estimate: None,
+        }
+    }
+
+    pub fn has_heard_a_node(&self) -> bool {
+        self.first_heard_us.is_some()
+    }
+
+    /// Whether [`read`](Self::read) gives a result. Once it does, it always will.
+    pub fn is_known(&self) -> bool {
+        self.estimate.is_some()
+    }
+
+    /// `transit_us` bounds the time that a message from that node spends on the way.
+    pub fn handle_clocks(&mut self, node: usize, clocks: &Clocks, transit_us: u64, now: Now) {
+        let remote = |sample| RemoteClock::new(sample, now.steady_us);
+        let fresh = || HeardNode { clock: remote(clocks.node), taps: Vec::new(), transit_us };
+        let heard = self.nodes.entry(node).or_insert_with(fresh);
+        heard.clock.handle_sample(clocks.node, now.steady_us);
+        (heard.taps, heard.transit_us) = (clocks.taps.iter().copied().map(remote).collect(), transit_us);
+        self.position_us = clocks.position_us;
+        self.first_heard_us.get_or_insert(now.steady_us);
+
+        let own = self.own.sample(now);
+        if self.estimate.is_none() || now.steady_us >= self.voted_us + VOTE_INTERVAL_US {
+            self.forget_lost_nodes(now.steady_us);
+            self.vote(own, clocks, now.steady_us);
+        }
+    }
+
+    /// Adds this host's clock to a heartbeat, for the other taps' votes.
+    pub fn stamp(&mut self, message: &mut ToNode, now: impl FnOnce() -> Now) {
+        if let ToNode::Heartbeat(beat) = message {
+            beat.clock = Some(self.own.sample(now()));
+        }
+    }
+
+    /// While no node is heard, the last result runs on with the steady clock.
+    pub fn read(&mut self, now: Now) -> Option<Reading> {
+        self.own.sample(now);
+        Some(Reading {
+            steady_us: now.steady_us,
+            wall_us: now.wall_us,
+            has_stepped: self.own.has_stepped(),
+            cluster: self.estimate?,
+        })
+    }
+
+    /// How far the cluster has committed into the future, if it has.
+    pub fn position_ahead_us(&self, reading: &Reading) -> Option<u64> {
+        position_ahead_us(self.position_us, reading.cluster_us(), self.max_skew_us)
+    }
+
+    fn forget_lost_nodes(&mut self, steady_us: u64) {
+        let is_recent = |node: &HeardNode| steady_us < node.clock.heard_us + REMEMBER_US;
+        if self.nodes.values().filter(|node| is_recent(node)).count() >= 2 {
+            self.nodes.retain(|_, node| is_recent(node));
+        }
+    }
+
+    fn vote(&mut self, own: ClockSample, latest: &Clocks, steady_us: u64) {
+        let witnesses = self.witnesses(own, steady_us);
+        let previous_us = self.estimate.map(|estimate| steady_us.saturating_add_signed(estimate.offset_us));
+        let evidence = Evidence { max_skew_us: self.max_skew_us, position_us: self.position_us, previous_us };
+        let Some(winner) = vote(&witnesses, &evidence) else { return };
+
+        // The tap's own host is no check on its clock, so it waits if others are about to be heard. A cluster of
+        // several nodes needs two to commit.
+        let has_heard_enough = (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps)
+            || witnesses.iter().any(|witness| witness.sample.id.host != own.id.host);
+        let has_waited = self.first_heard_us.is_some_and(|first_us| steady_us >= first_us + FIRST_VOTE_US);
+        if self.estimate.is_some() || (has_heard_enough && (winner.is_clear || has_waited)) {
+            let offset_us = winner.time_us.wrapping_sub(steady_us) as i64;
+            self.estimate = Some(Estimate { offset_us, transit_us: winner.transit_us });
+            self.voted_us = steady_us;
+        }
+    }
+
+    fn witnesses(&self, own: ClockSample, steady_us: u64) -> Vec<Witness> {
+        let mut witnesses = vec![Witness { sample: own, transit_us: 0, role: Role::Tap }];
+        let mut processes = BTreeSet::from([own.id.process]);
+        let mut nodes: Vec<_> = self.nodes.values().collect();
+        // Of several reports of one tap's clock, the latest counts.
+        nodes.sort_by_key(|node| std::cmp::Reverse(node.clock.heard_us));
+        for &HeardNode { ref clock, ref taps, transit_us } in nodes {
+            witnesses.push(Witness { sample: clock.sample_at(steady_us), transit_us, role: Role::Node });
+            let samples = taps.iter().map(|tap| tap.sample_at(steady_us));
+            let new = samples.filter(|sample| processes.insert(sample.id.process));
+            witnesses.extend(new.map(|sample| Witness { sample, transit_us, role: Role::RelayedTap }));
+        }
+        witnesses
+    }
+}

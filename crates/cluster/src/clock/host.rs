@@ -1,0 +1,87 @@
+//! One process's view of its own wall clock.
+
+use serde::{Deserialize, Serialize};
+
+use super::STEP_US;
+
+/// A host's clocks at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Never steps, and stands still while the host is suspended.
+    pub steady_us: u64,
+    /// Never steps, and runs on while the host is suspended.
+    pub uptime_us: u64,
+    /// Since the Unix epoch.
+    pub wall_us: u64,
+}
+
+/// Whose clock it is. Processes on one host share a clock, so they are no check on each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockId {
+    pub host: u64,
+    pub process: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockSample {
+    pub id: ClockId,
+    pub wall_us: u64,
+    /// The part of `wall_us` that came from steps which are not believed yet.
+    pub step_us: i64,
+    /// How long the process has watched the clock run without a step.
+    pub steady_for_us: u64,
+}
+
+impl ClockSample {
+    /// What the clock would read had it not stepped.
+    pub fn unstepped_us(&self) -> u64 {
+        self.wall_us.wrapping_sub(self.step_us as u64)
+    }
+}
+
+/// Notices steps of the wall clock, and believes each once it has lasted for as long as it is large.
+///
+/// Believing a wrong step costs its size in refused packets, and doubting a right one costs the time of doubt. With no
+/// second clock to ask, this rule never costs more than twice what the right answer would have.
+pub struct HostClock {
+    id: ClockId,
+    /// The wall clock less the uptime: as last read, and as believed.
+    offset_us: i64,
+    believed_offset_us: i64,
+    stepped_at_us: u64,
+    has_stepped: bool,
+}
+
+impl HostClock {
+    pub fn new(id: ClockId, now: Now) -> HostClock {
+        let offset_us = offset_us(now);
+        HostClock {
+            id,
+            offset_us,
+            believed_offset_us: offset_us,
+            stepped_at_us: now.uptime_us,
+            has_stepped: false,
+        }
+    }
+
+    pub fn has_stepped(&self) -> bool {
+        self.has_stepped
+    }
+
+    pub fn sample(&mut self, now: Now) -> ClockSample {
+        let offset_us = offset_us(now);
+        if std::mem::replace(&mut self.offset_us, offset_us).abs_diff(offset_us) > STEP_US {
+            (self.stepped_at_us, self.has_stepped) = (now.uptime_us, true);
+        }
+        let steady_for_us = now.uptime_us.saturating_sub(self.stepped_at_us);
+        if offset_us.abs_diff(self.believed_offset_us) <= steady_for_us.max(STEP_US) {
+            self.believed_offset_us = offset_us;
+        }
+        let step_us = offset_us - self.believed_offset_us;
+        ClockSample { id: self.id, wall_us: now.wall_us, step_us, steady_for_us }
+    }
+}
+
+fn offset_us(now: Now) -> i64 {
+    now.wall_us.wrapping_sub(now.uptime_us) as i64
+}

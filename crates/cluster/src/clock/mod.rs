@@ -1,0 +1,43 @@
+//! What time it is, when any one clock may be wrong.
+//!
+//! A watermark cannot be taken back, so a clock that is believed while it is ahead makes the cluster refuse all
+//! packets until its time really comes. Each process therefore watches its own clock for steps ([`HostClock`]), nodes
+//! pass on the clocks that they hear ([`NodeClocks`]), each tap and node holds a vote among them ([`ClusterClock`]), and a
+//! [`ClockGuard`] keeps its watermark to the result.
+
+mod cluster;
+mod guard;
+mod host;
+mod node;
+mod remote;
+#[cfg(test)]
+mod tests;
+mod vote;
+
+pub use cluster::{ClusterClock, Estimate, Reading};
+pub use guard::{ClockGuard, Guarded};
+pub use host::{ClockId, ClockSample, HostClock, Now};
+pub(crate) use node::NodeClocks;
+
+use crate::settings::{MILLISECOND, SECOND};
+
+/// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.
+const STEP_US: u64 = 10 * MILLISECOND;
+
+/// How far the committed position can be ahead of a right clock, beyond `max-skew`. A tap is declared from a few
+/// seconds ahead, and the position goes there if all other taps end.
+const POSITION_MARGIN_US: u64 = 10 * SECOND;
+
+/// How far the committed position is ahead of a clock, if that is too far for both to be right.
+fn position_ahead_us(position_us: u64, clock_us: u64, max_skew_us: u64) -> Option<u64> {
+    position_us.checked_sub(clock_us).filter(|&ahead_us| ahead_us > max_skew_us + POSITION_MARGIN_US)
+}
+
+/// What to tell an operator whose cluster has committed into the future.
+pub fn describe_time_ahead(ahead_us: u64) -> String {
+    format!(
+        "the cluster's time is {} s ahead of the clocks, and packets from before it are refused; \
+         if the clocks are right, run `crosstap admin reset-time`",
+        ahead_us / SECOND
+    )
+}

@@ -1,0 +1,191 @@
+use super::*;
+use crate::wire::Clocks;
+
+const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+const HOUR_S: i64 = 3600;
+
+/// A host, and the error of its clock in seconds at each second of the run.
+#[derive(Clone, Copy)]
+struct Host(u64, fn(u64) -> i64);
+
+fn right(host: u64) -> Host {
+    Host(host, |_| 0)
+}
+
+fn ahead(host: u64) -> Host {
+    Host(host, |_| HOUR_S)
+}
+
+fn behind(host: u64) -> Host {
+    Host(host, |_| -HOUR_S)
+}
+
+impl Host {
+    fn now(self, steady_us: u64) -> Now {
+        let error_us = self.1(steady_us / SECOND) * SECOND as i64;
+        Now {
+            steady_us,
+            uptime_us: steady_us,
+            wall_us: (EPOCH_US + steady_us).saturating_add_signed(error_us),
+        }
+    }
+
+    fn clock(self, process: usize) -> HostClock {
+        HostClock::new(ClockId { host: self.0, process: process as u64 }, self.now(0))
+    }
+}
+
+/// One tap, and what it hears.
+struct Run<'a> {
+    tap: Host,
+    nodes: &'a [Host],
+    other_taps: &'a [Host],
+    /// By the node and the second.
+    hears: fn(usize, u64) -> bool,
+    position_us: u64,
+    seconds: u64,
+}
+
+fn run(tap: Host, nodes: &[Host]) -> Run<'_> {
+    Run { tap, nodes, other_taps: &[], hears: |_, _| true, position_us: 0, seconds: 20 }
+}
+
+impl Run<'_> {
+    /// Each error that the cluster's clock takes on, in seconds, with the second in which it does.
+    fn errors(&self) -> Vec<(u64, i64)> {
+        let id = ClockId { host: self.tap.0, process: u64::MAX };
+        let mut clock = ClusterClock::new(id, 250 * MILLISECOND, self.tap.now(0));
+        let hosts = || self.nodes.iter().chain(self.other_taps);
+        let mut clocks: Vec<_> = hosts().enumerate().map(|(process, host)| host.clock(process)).collect();
+        let mut errors: Vec<(u64, i64)> = Vec::new();
+        for tick_us in (0..self.seconds * SECOND).step_by(250_000) {
+            let samples: Vec<_> =
+                hosts().zip(&mut clocks).map(|(host, clock)| clock.sample(host.now(tick_us))).collect();
+            let (nodes, taps) = samples.split_at(self.nodes.len());
+            for node in (0..nodes.len()).filter(|&node| (self.hears)(node, tick_us / SECOND)) {
+                let (node_count, position_us) = (nodes.len(), self.position_us);
+                let message = Clocks {
+                    node: nodes[node],
+                    taps: taps.to_vec(),
+                    node_count,
+                    position_us,
+                    awaits_taps: false,
+                };
+                clock.handle_clocks(node, &message, 1000, self.tap.now(tick_us));
+                let Some(reading) = clock.read(self.tap.now(tick_us)) else { continue };
+                let error_s = reading.cluster_us().wrapping_sub(EPOCH_US + tick_us) as i64 / SECOND as i64;
+                if errors.last().is_none_or(|&(_, last_s)| last_s != error_s) {
+                    errors.push((tick_us / SECOND, error_s));
+                }
+            }
+        }
+        errors
+    }
+
+    #[track_caller]
+    fn is_right_throughout(&self) {
+        let errors = self.errors();
+        assert!(matches!(errors[..], [(0 | 1, 0)]), "{errors:?}");
+    }
+}
+
+#[test]
+fn one_wrong_clock_among_three_or_more_is_outvoted_wherever_it_is() {
+    for wrong in [ahead, behind] {
+        for size in 2..=5 {
+            let mut nodes: Vec<_> = (0..size).map(right).collect();
+            run(wrong(9), &nodes).is_right_throughout();
+            for at in 0..size {
+                nodes = (0..size).map(|host| if host == at { wrong(host) } else { right(host) }).collect();
+                run(right(9), &nodes).is_right_throughout();
+            }
+        }
+    }
+}
+
+#[test]
+fn losing_the_right_nodes_does_not_leave_the_wrong_one_in_charge() {
+    for wrong in [ahead(0), behind(0)] {
+        for tap in [right(9), wrong] {
+            let hears = |node, second| node == 0 || second < 5;
+            Run { hears, seconds: 700, ..run(tap, &[wrong, right(1), right(2)]) }.is_right_throughout();
+        }
+    }
+}
+
+#[test]
+fn a_tap_does_not_start_on_the_word_of_its_own_host() {
+    let hears = |node, second| node == 0 || second >= 10;
+    assert_eq!(Run { hears, ..run(ahead(0), &[ahead(0), right(1), right(2)]) }.errors(), [(10, 0)]);
+    run(ahead(0), &[ahead(0), right(1)]).is_right_throughout();
+    Run { other_taps: &[right(8)], ..run(ahead(0), &[ahead(0)]) }.is_right_throughout();
+}
+
+#[test]
+fn of_two_clocks_the_earlier_wins_unless_the_cluster_is_past_it() {
+    run(right(9), &[ahead(0)]).is_right_throughout();
+    run(ahead(9), &[right(0)]).is_right_throughout();
+    Run { position_us: EPOCH_US, ..run(right(9), &[behind(0)]) }.is_right_throughout();
+    Run { position_us: EPOCH_US, ..run(behind(9), &[right(0)]) }.is_right_throughout();
+    assert_eq!(run(right(9), &[behind(0)]).errors(), [(1, -HOUR_S)]);
+}
+
+#[test]
+fn two_taps_outvote_a_lone_node_but_no_number_outvotes_two_nodes() {
+    Run { other_taps: &[right(8)], ..run(right(9), &[behind(0)]) }.is_right_throughout();
+    Run { other_taps: &[6, 7, 8].map(ahead), ..run(ahead(9), &[right(0), right(1)]) }.is_right_throughout();
+}
+
+#[test]
+fn a_lone_hosts_step_is_ignored_if_it_is_taken_back() {
+    let there_and_back: [fn(u64) -> i64; 2] = [
+        |second| if (5..15).contains(&second) { HOUR_S } else { 0 },
+        |second| if (5..15).contains(&second) { -HOUR_S } else { 0 },
+    ];
+    for host in there_and_back.map(|error_s| Host(0, error_s)) {
+        Run { position_us: EPOCH_US, ..run(host, &[host]) }.is_right_throughout();
+        Run { position_us: EPOCH_US, ..run(host, &[host; 3]) }.is_right_throughout();
+    }
+}
+
+#[test]
+fn a_process_that_started_on_a_wrong_clock_does_not_hold_on_to_it() {
+    let hosts = [
+        Host(0, |second| if second < 5 { HOUR_S } else { 0 }),
+        Host(0, |second| if second < 5 { -HOUR_S } else { 0 }),
+    ];
+    for host in hosts {
+        assert_eq!(Run { position_us: EPOCH_US, ..run(host, &[host]) }.errors()[1..], [(5, 0)]);
+    }
+}
+
+#[test]
+fn a_lone_hosts_step_is_believed_once_it_has_lasted_as_long_as_it_is_large() {
+    let host = Host(0, |second| if second < 5 { -10 } else { 0 });
+    assert_eq!(run(host, &[host]).errors(), [(0, -10), (15, 0)]);
+}
+
+#[test]
+fn a_step_that_an_independent_clock_confirms_is_believed_at_once() {
+    let corrected = Host(0, |second| if second < 5 { -HOUR_S } else { 0 });
+    assert_eq!(run(right(9), &[corrected]).errors(), [(1, -HOUR_S), (5, 0)]);
+    assert_eq!(run(right(0), &[corrected]).errors(), [(1, -HOUR_S), (5, 0)]);
+}
+
+#[test]
+fn a_suspended_host_has_not_stepped() {
+    let mut clock = right(0).clock(0);
+    let resumed = Now { steady_us: SECOND, ..right(0).now(8 * 3600 * SECOND) };
+    assert_eq!(clock.sample(resumed).step_us, 0);
+}
+
+#[test]
+fn delayed_messages_do_not_move_a_remote_clock() {
+    let mut host = right(0).clock(0);
+    let mut remote = remote::RemoteClock::new(host.sample(right(0).now(0)), 500);
+    for tick in 1..80 {
+        let (now_us, delay_us) = (tick * SECOND / 4, if tick % 8 == 0 { 500 } else { 900_000 });
+        remote.handle_sample(host.sample(right(0).now(now_us)), now_us + delay_us);
+        assert_eq!(remote.sample_at(now_us + SECOND).wall_us, EPOCH_US + now_us + SECOND - 500);
+    }
+}

@@ -1,0 +1,151 @@
+//! Each host's clock, a capture that stamps its frames by one, and the checks that a wrong clock does no harm.
+
+use crosstap_cluster::clock::{ClockGuard, ClockId, ClusterClock, Guarded, Now};
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::tap::Verdict;
+use crosstap_packet::Frame;
+use crosstap_slice::{Batch, Sharding};
+
+use crate::Violation;
+use crate::network::Party;
+use crate::workload::HASH_KEY;
+use crate::world::{TRAFFIC_STARTS_US, World};
+
+/// A tap is declared from up to 5 s ahead, and the cluster's time may go there.
+const AHEAD_US: u64 = 6 * SECOND;
+
+/// By now every tap has started, and has heard of the others' clocks.
+const ALL_HEARD_US: u64 = TRAFFIC_STARTS_US + 2 * SECOND;
+
+/// An agent's clocks. Its frames pass the guard only in scenarios with a wrong clock.
+pub struct AgentClocks {
+    pub cluster: ClusterClock,
+    guard: Option<ClockGuard>,
+    /// The true time from which the agent has frames, and the index of the next.
+    began_us: u64,
+    next_frame: usize,
+    /// When the guard last dropped a packet.
+    dropped_us: Option<u64>,
+}
+
+impl World<'_> {
+    fn host_of(&self, party: Party) -> usize {
+        match (party, &self.scenario.wrong_clock) {
+            (Party::Node(node), _) => node,
+            (Party::Tap(tap), Some(wrong)) => wrong.tap_hosts[tap],
+            (Party::Tap(tap), None) => 1000 + tap,
+        }
+    }
+
+    fn error_us(&self, party: Party, at_us: u64) -> i64 {
+        let wrong = self.scenario.wrong_clock.as_ref().filter(|wrong| wrong.host == self.host_of(party));
+        wrong.filter(|wrong| wrong.span_us.contains(&at_us)).map_or(0, |wrong| wrong.error_us)
+    }
+
+    pub fn read_clocks(&self, party: Party) -> Now {
+        let wall_us =
+            self.capture_time_us(self.now_us).saturating_add_signed(self.error_us(party, self.now_us));
+        Now { steady_us: self.now_us, uptime_us: self.now_us, wall_us }
+    }
+
+    /// For a process that starts now.
+    pub fn clock_id(&self, party: Party) -> ClockId {
+        let number = match party {
+            Party::Node(node) => 2 * node,
+            Party::Tap(tap) => 2 * tap + 1,
+        };
+        ClockId { host: self.host_of(party) as u64, process: self.now_us << 16 | number as u64 }
+    }
+
+    pub fn agent_clocks(&self, tap: usize) -> AgentClocks {
+        let (party, is_first) = (Party::Tap(tap), self.agents.iter().all(|agent| agent.tap != tap));
+        let began_us = if is_first { self.workload.start_us } else { self.capture_time_us(self.now_us) };
+        AgentClocks {
+            cluster: ClusterClock::new(
+                self.clock_id(party),
+                self.scenario.layout.max_skew_us,
+                self.read_clocks(party),
+            ),
+            guard: None,
+            began_us,
+            next_frame: self.workload.frames[tap].partition_point(|frame| frame.time_us < began_us),
+            dropped_us: None,
+        }
+    }
+
+    /// Does what a live agent does with an interface. Returns the batches, and whether the traffic has ended.
+    pub fn capture_frames(&mut self, index: usize) -> (Vec<Batch>, bool) {
+        let (tap, layout, workload) = (self.agents[index].tap, self.scenario.layout, self.workload);
+        let (now, true_us) = (self.read_clocks(Party::Tap(tap)), self.capture_time_us(self.now_us));
+        let stamp_us = |time_us: u64| {
+            time_us.saturating_add_signed(self.error_us(Party::Tap(tap), time_us + self.now_us - true_us))
+        };
+        let clocks = &self.agents[index].clocks;
+        let due =
+            workload.frames[tap][clocks.next_frame..].iter().take_while(|frame| frame.time_us < true_us);
+        let due: Vec<_> =
+            due.map(|frame| Frame { time_us: stamp_us(frame.time_us), ..frame.borrow() }).collect();
+        let began_us = stamp_us(clocks.began_us);
+
+        let clocks = &mut self.agents[index].clocks;
+        let Some(reading) = clocks.cluster.read(now) else { return (Vec::new(), false) };
+        let guard = clocks.guard.get_or_insert_with(|| {
+            let sharding = Sharding::new(HASH_KEY, layout.shards);
+            ClockGuard::new(sharding, layout.step_us, layout.max_skew_us, reading, began_us)
+        });
+        guard.handle_clocks(reading);
+        due.iter().for_each(|frame| guard.push(frame, false));
+        guard.advance(now.wall_us);
+        clocks.next_frame += due.len();
+        if guard.skew_us().is_some() {
+            clocks.dropped_us = Some(self.now_us);
+        }
+        let has_ended = true_us >= workload.end_us;
+        let guarded = if has_ended { Some(guard.close()) } else { guard.poll_delivery() };
+        (guarded.map_or(Vec::new(), |Guarded { batches, .. }| batches), has_ended)
+    }
+
+    /// Neither the committed position nor the time that it may go to without a tap is in the future.
+    pub fn time_is_not_ahead(&self) -> Result<(), Violation> {
+        // The misled tap's watermark stays ahead, and only the other taps hold the cluster back.
+        if self.scenario.misleads_a_tap() && self.capture_time_us(self.now_us) >= self.workload.end_us {
+            return Ok(());
+        }
+        let ledger = &self.raft.ledger;
+        let reach_us =
+            ledger.taps.iter().map(|tap| tap.waived_us).fold(ledger.highest_position_us(), u64::max);
+        match reach_us.checked_sub(self.capture_time_us(self.now_us)) {
+            Some(ahead_us) if ahead_us > AHEAD_US => Err(Violation::RanAway(format!("by {ahead_us} us"))),
+            _ => Ok(()),
+        }
+    }
+
+    /// A tap on a right clock loses nothing, and one on a wrong clock recovers when that is right again.
+    pub fn only_wrong_clocks_cost_packets(&self) -> Result<(), Violation> {
+        let Some(wrong) = &self.scenario.wrong_clock else { return Ok(()) };
+        // Until a third host is heard, a new cluster cannot tell that it is the earlier of two that is wrong.
+        let is_tied = self.scenario.nodes <= 2 && wrong.span_us.start == 0 && wrong.error_us < 0;
+        let from_us = if is_tied { self.capture_time_us(ALL_HEARD_US) } else { 0 };
+        for agent in &self.agents {
+            let is_healthy = wrong.tap_hosts[agent.tap] != wrong.host;
+            let excused_us = match (is_healthy, is_tied) {
+                (true, true) => ALL_HEARD_US,
+                (true, false) => 0,
+                (false, _) if self.scenario.misleads_a_tap() => u64::MAX,
+                (false, _) => wrong.span_us.end.saturating_add(SECOND).max(ALL_HEARD_US),
+            };
+            if let Some(at_us) = agent.clocks.dropped_us.filter(|&at_us| at_us > excused_us) {
+                return Err(Violation::NeedlesslyLost(format!("tap {} dropped at {at_us} us", agent.tap)));
+            }
+            if let Some(answer) = agent
+                .answers
+                .iter()
+                .find(|a| is_healthy && a.step_us >= from_us && a.verdict != Verdict::Counted)
+            {
+                let (tap, verdict, step_us) = (agent.tap, answer.verdict, answer.step_us);
+                return Err(Violation::NeedlesslyLost(format!("tap {tap}: {verdict:?} at {step_us}")));
+            }
+        }
+        Ok(())
+    }
+}

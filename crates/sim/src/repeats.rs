@@ -1,0 +1,70 @@
+//! Copies of proposals that arrive long after them, and the check that no command takes effect twice.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use crosstap_cluster::ledger::{Command, Ledger, TapChange};
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::wire::encode;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::Violation;
+
+/// As long as a run's traffic, so that a copy may come after anything.
+const LONGEST_DELAY_US: u64 = 80 * SECOND;
+
+pub struct Repeats {
+    /// Its own, so that a seed's other draws stay as they are.
+    rng: StdRng,
+    /// The commands that have had their chance.
+    spent: BTreeSet<Bytes>,
+}
+
+impl Repeats {
+    pub fn new(seed: u64) -> Repeats {
+        Repeats { rng: StdRng::seed_from_u64(seed.rotate_left(17)), spent: BTreeSet::new() }
+    }
+
+    /// When copies of a proposal arrive. Those that are rare in a run always get some.
+    pub fn delays_us(&mut self, command: &Command) -> Vec<u64> {
+        let is_rare = match command {
+            Command::Commit(_) | Command::Published { .. } | Command::Copied { .. } => false,
+            Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_waiver(change)),
+            _ => true,
+        };
+        let copies = if is_rare { 3 } else { usize::from(self.rng.random_bool(0.1)) };
+        (0..copies).map(|_| self.rng.random_range(0..LONGEST_DELAY_US)).collect()
+    }
+
+    /// Call it with the ledger before the command is applied.
+    pub fn check(&mut self, ledger: &Ledger, command: &Command) -> Result<(), Violation> {
+        if let Command::Taps { seen_version, changes } = command
+            && changes.len() > 1
+        {
+            let mut ledger = ledger.clone();
+            return changes.iter().try_for_each(|&change| {
+                let single = Command::Taps { seen_version: *seen_version, changes: vec![change] };
+                self.check(&ledger, &single).map(|()| ledger.apply(&single))
+            });
+        }
+        let has_effect = || {
+            let mut after = ledger.clone();
+            after.apply(command);
+            Ledger { version: ledger.version, ..after } != *ledger
+        };
+        let bytes = encode(command);
+        if self.spent.contains(&bytes) && has_effect() {
+            return Err(Violation::Repeated(format!("{command:?}")));
+        }
+        // A feed that is registered before its predecessor's end has been reached may succeed later.
+        if !matches!(command, Command::Taps { .. }) || has_effect() {
+            self.spent.insert(bytes);
+        }
+        Ok(())
+    }
+}
+
+fn is_waiver(change: &TapChange) -> bool {
+    matches!(change, TapChange::Waive { .. })
+}
