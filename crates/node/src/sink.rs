@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
 use crosstap_cluster::ledger::Ledger;
 use crosstap_export::{Sink, layout};
@@ -18,6 +18,7 @@ use crate::marker::{Marker, mark_path};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 /// A sink that takes a probe may still refuse records, so it counts as down for this long after it did.
 const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
@@ -115,15 +116,26 @@ impl NodeSink {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let failed_to_publish = health.lock().unwrap().failed_to_publish;
             if self.is_up() {
-                if sink.is_directory()
-                    && let Err(error) = sink.entries(layout::NODES).await
-                {
-                    self.note(Err(error.into()));
+                if sink.is_directory() {
+                    self.probe_directory().await;
                 }
             } else if failed_to_publish.is_none_or(|at| at.elapsed() > DOWN_AFTER_FAILURE) {
                 self.note(self.write_mark().await);
             } else if let Err(error) = self.look_for_marker().await {
                 self.note(Err(error));
+            }
+        }
+    }
+
+    async fn probe_directory(&self) {
+        let mut probe = std::pin::pin!(self.files().entries(layout::NODES));
+        match timeout(HUNG_AFTER, &mut probe).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(error)) => _ = self.note(Err(error.into())),
+            Err(_) => {
+                self.note(Err(anyhow!("the sink {} does not answer", self.files().address())));
+                // A hung mount keeps the probe's thread, so another probe would only take one more.
+                _ = probe.await;
             }
         }
     }
