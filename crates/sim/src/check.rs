@@ -221,6 +221,12 @@ fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
     let (gaps, idle_us) = (possible_gaps(world), world.scenario.layout.idle_timeout_us);
+    // A node that hears a tap ignores its waiver, so a wrong one need not show in any record.
+    for (id, tap) in world.raft.ledger.taps.iter().enumerate() {
+        if tap.waived_us > 0 && !tap.retired && gaps.iter().all(|(of, _)| *of != id) {
+            return Err(Violation::NeedlesslyPartial(format!("a healthy tap was given up on: {tap:?}")));
+        }
+    }
     for records in exported.values() {
         let has_gap = |tap: usize| {
             let is_near = |gap: &Range<u64>, r: &Record| {

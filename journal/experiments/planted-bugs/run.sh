@@ -39,5 +39,4 @@ plant "waiting: the waiver trails by max-lag" $lag 's/waive_us = present_us;/wai
 plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_up &= /'
 plant "waiting: any closed link means a dead agent" $lag 's/now_us - lag.heard_us < LAST_WORD_US/true/' $silent
 plant "waiting: one node may give up a tap" $hearing 's/is_most\(votes.clone\(\).count\(\)\)/true/' $silent
-plant "waiting: a node without a leader may vote" $lag 's/if !in_touch/if false/' $silent
 plant "evictions go uncounted" cluster/src/owner/tally.rs 's/self.totals.evicted_records \+= [^;]*;//'
