@@ -8,8 +8,8 @@ All figures are from `cargo run --release -p crosstap-consensus --example contro
 adding the round trip, on a shared 32-core AMD EPYC virtual machine at a load average of 30 to 80.
 
 ## Elections
-openraft's follower waits out the leader's lease (the longest election timeout) and then a random timeout, so 250 to 550 ms
-gives 0.8 to 1.1 s of silence, or eight heartbeats. Time from the fault to the next commit through a follower, at 40 ms,
+openraft's follower waits out the leader's lease (the longest election timeout) and then a random timeout, so the first choice, 250 to 550 ms,
+gave 0.8 to 1.1 s of silence, or eight heartbeats. Time from the fault to the next commit through a follower, at 40 ms,
 median and worst of 8:
 
 | leader's fault | 3 voters | 5 voters |
@@ -20,8 +20,27 @@ median and worst of 8:
 | killed and restarted at once | 0.39 s, 0.47 s | 0.40 s, 0.49 s |
 | shut down, handing over | 0.31 s, 0.56 s | 0.31 s, 0.56 s |
 
-A node names a leader only while it has heard from it, or as leader from a quorum, within 1.1 s. That hung one-node
+A node names a leader only while it has heard from it, or as leader from a quorum, within two of the longest timeouts. That hung one-node
 clusters: openraft never refreshes a sole voter's time of contact, and no test of one node had idled for that long.
+
+### Long round trips
+With those timers no cluster formed at a round trip of 300 ms. The first guess, that longer election timeouts would do, was
+not enough: the test still hung for 90 s. A boot poll had 1 s, and a new link with its first answer takes four round
+trips. Any call that took over 300 ms also threw away the links that worked. The lease has a bound of its own. It runs from when
+the last answered heartbeat was *sent*, and openraft sends one after the other, so it must exceed two round trips.
+
+Timers are now 400 to 800 ms, a poll has 1.5 s and an old link 500 ms. `crates/timing` asserts these relations. Scaling them with
+`failure-timeout` would have spared near clusters the half second, but would leave the defaults failing between continents. At
+752c676, in the dev profile, median and worst of 8:
+
+| leader's fault | 40 ms, 3 voters | 40 ms, 5 voters | 300 ms, 3 voters | 300 ms, 5 voters |
+|---|---|---|---|---|
+| killed | 1.63 s, 1.86 s | 1.56 s, 1.79 s | 3.61 s, 3.87 s | 3.68 s, 6.52 s |
+| paused | 1.66 s, 1.71 s | 1.64 s, 1.81 s | 2.92 s, 3.94 s | 2.95 s, 3.97 s |
+| cut off | 1.71 s, 3.01 s | 1.63 s, 1.89 s | 3.50 s, 3.89 s | 3.56 s, 3.78 s |
+
+Little of the half second reaches the taps, since the new leader waits for the 1.5 s of `failure-timeout` anyway. In the fault test
+a killed leader left them without answers for 2.0 to 2.2 s, against 2.1 s before.
 
 ### Slow disks
 The Raft log shares its disk with commits of hundreds of MB/s, so every voter's `fdatasync` was delayed by a preloaded
@@ -38,7 +57,7 @@ That is now the timeout plus four syncs. Longer timers would have cost every ele
 
 ## Links
 TCP backs off during a partition, and a new connection repeats its SYN only after a second. So a request that is unanswered
-for 300 ms is also sent on a new link, and a new link tries a fresh SYN every 100 ms. After black holes of 1 to 6 s
+for a while is also sent on a new link, and a new link tries a fresh SYN every 100 ms. After black holes of 1 to 6 s
 (nftables), a follower had caught up in a median of 176 ms, at worst 221 ms.
 
 Requests are not pipelined. At 100 commands a second, waiting for the answer batches them for free, and a commit still

@@ -3,8 +3,8 @@
 ## The problem
 
 A shard cannot move until every tap has covered the next step, so one dead tap stops all records. Going on without it
-makes every record partial. Both mistakes are costly, and from one node a dead tap looks the same as a broken link, a
-pause of the node itself, or a tap that the node has pushed back.
+makes every record partial, and refuses packets that cannot be captured again. From one node a dead tap looks the same as a
+broken link, a pause of the node itself, or a tap that the node has pushed back.
 
 ## Who decides
 
@@ -13,28 +13,77 @@ if the leader still hears the taps. Each exception is a timer that has to be sto
 
 We took the decision away from the owners. They wait for ever. Every node hears every tap's heartbeat, which credit
 does not hold back, and reports the taps that it finds behind. The leader commits a **waiver** only when most nodes
-agree. If a few nodes miss a tap that most hear, those nodes are deaf and lose their shards.
+agree. If a few nodes miss a tap that most hear, those nodes are deaf and lose their shards. The price is a Raft entry
+every 250 ms while a tap is missing.
 
-| | simulated runs with needlessly partial records, of 300 |
+## When: the first answer, and why it went
+
+Up to ea96e91 the rule came from the deadline. Of a record's 30 s the idle timeout takes 18, so a tap might lose at most 5 s
+against the clock within any 23 s, be at most `max-lag` (10 s) behind the others, and let its backlog grow by 10 s before any
+of that counted. It kept every record on time, and threw away packets that were safe in a buffer:
+
+- A tap that stalled for 12 s had its packets refused, and 65 to 70% of a run's records were partial.
+- On separate machines, a site that was cut off for 15 s had 470 M packets refused. When it came back the leader gave up on
+  57 taps, healthy ones in other sites among them.
+
+We read the second from the code, and did not replay it. The returning nodes had missed every tap on the other side, and
+still had votes. While links came back one by one most nodes missed some tap, and for that case the rule was that one
+node's word is enough.
+
+## When: now
+
+One limit, `max-lag`, at 30 s. [The protocol](../docs/protocol.md#waiting-for-a-tap) has the rules. Each alternative
+below is one edit of the code, run on 300 simulated seeds by `experiments/planted-bugs/run.sh waiting:`.
+
+| Alternative | Seeds that fail |
 |---|---|
-| any one node's word is enough (`one node may give up a tap` in `experiments/planted-bugs`) | 13 |
-| most nodes must agree | 0 |
+| Give up after 5 s, as before | 55 with needlessly partial records |
+| Give up 12 s after `max-lag` | 38 with late records |
+| Waive only what is over `max-lag` old. This saves the last 30 s of a tap that returns, but delays every record by as much while it is away | 50 late |
+| Wait `max-lag` for a killed agent too | 6 late, in the first family of seeds, where few kill one |
+| Take any closed link for a dead agent | 41 needlessly partial |
+| One node's word is enough | 30 with a waiver for a healthy tap |
 
-The price is a Raft entry every 250 ms while a tap is missing, and up to half a second of the deadline.
+**A dead agent is told from a cut by what comes before the link closes.** A process that dies is heard until its kernel
+closes the link. A cut or a stall is silent for the 5 s of the link's timeout first. So no goodbye message is needed, and
+SIGKILL is handled like SIGTERM. Giving up takes 3 s, in which an agent that only lost its links would have new ones.
 
-## When
+**Being given up on needs no new state.** A tap is given up on while its waiver is beyond both its watermark and every
+shard's position. A restarted node reads that from the ledger, and does not wait another 30 s.
 
-"Five seconds of silence" is not enough. A tap that runs at half speed is never silent and reaches `max-lag` only after
-20 s, by when records are late. The rule that follows from the deadline is that **a tap may lose at most 5 s against the
-clock within any 23 s**, the idle timeout plus those 5. Each node keeps the promptest recent heartbeats of each tap,
-which gives a clock that the tap should be keeping up with. This one rule covers a tap that is dead, stalled or
-trickling, and all taps stopping at once. A steady lag costs nothing. A tap that jumps to 8 s late is refused for 23 s
-and is then waited for again. With 11 s in place of 5, 7 of 300 runs had late records.
+**Votes.** A fenced node has none until it has booted again. No node asks for a new waiver until it has had a leader for 3 s,
+because a partition of all sites fences nobody, and Raft may recover before the taps' links do. The one-node rule is left
+only for nodes that own shards, and needs a full `max-lag` too.
 
-A narrow uplink needed one more thing, since heartbeats get through it while slices do not. The tap subtracts from its
-watermark any backlog that has *grown* while the node was ready for it. A backlog that the cluster caused, and that is
-shrinking, is excused. On separate machines that still blamed taps for a node's full link, so a backlog now counts only once it
-has [grown by 10 s](commit-and-failover.md#overload).
+On real processes (`crosstap-faults run` at 752c676, 150,000 packets/s), with delays from a record's last packet to the sink:
+
+| Fault | Partial records | Worst delay | Records late for the wait |
+|---|---|---|---|
+| A tap stalls for 12 s, at fb43123 | 65% | 25.7 s | 0 |
+| The same now | 0 | 32.4 s | 2,335 of 112,977 |
+| The leader's site and its taps are cut off for 20 s | 0 | 40.1 s | 15,474 of 135,263 |
+| The same for 70 s | 83%, naming only that site's taps | 50.0 s | 29,244 of 171,247 |
+| An agent is killed, at fb43123 | 95% | 25.7 s | 0 |
+| The same now | 95% | 21.8 s | 0 |
+
+## What waiting costs
+
+We expected it to be free, since the deadline runs from the lagging tap's watermark. That holds for connections that go on into the
+silence. It does not for one that ended just before: the watermark has passed its last packet, so its 30 s are running, but
+nobody can know that the packet was the last until the watermark is 18 s further on. A wait of more than about 9 s makes such
+records late. They could be on time only by being partial, or by closing early and differing from `analyze`. We chose late
+and whole. `status` counts them as late, and the fault test counts them apart and holds them to 12 s after the wait.
+
+## A narrow link
+
+Heartbeats get through a narrow uplink while slices do not. The tap subtracts from its watermark any backlog that has *grown*
+while the node was ready for it. A backlog that the cluster caused, and that is shrinking, is excused. Such lag once got a node
+fenced as deaf, which is why it had [10 s of grace](commit-and-failover.md#overload). Now only silence makes a node deaf, and
+the grace is gone.
+
+Dropping the whole account was tempting: the narrow tap would overflow its own buffer and declare its own gaps. But buffers
+are sized in bytes, so a light tap on a narrow link would hold the cluster back until the heavy, healthy ones overflowed.
+What remains is that most nodes' links being too narrow looks, from the slowest tap, like its own being so.
 
 ## What we got wrong
 
@@ -45,3 +94,7 @@ has [grown by 10 s](commit-and-failover.md#overload).
   partial. A feed's end now says whether it broke off.
 - **A finished tap could exit before the ledger knew its end**, always so for an empty file, and the cluster waited for
   ever. The agent now waits for a node to confirm it.
+- **A wait holds up more than the open connections.** Records that a cut-off node had closed but not committed are made again
+  from the taps' buffers, and some of those are behind the cut too. That adds a commit interval to the 18 s above.
+- **Records do not show every wrong waiver.** A node that hears the tap ignores it, so "one node's word is enough" passed 300 seeds
+  until the simulator looked at the ledger as well.

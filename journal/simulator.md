@@ -33,7 +33,7 @@ bug at a time, and runs 300 seeds:
 | one node may give up a tap | 13 NeedlesslyPartial |
 | evictions go uncounted | 10 UncountedEviction |
 
-Run again at 5c2b2ad, all eleven were caught by the same checkers, and "no fencing" also made one seed panic.
+The two about taps have since been [replaced by six](giving-up-on-a-tap.md#when-now). Run again at 5c2b2ad, all eleven were caught by the same checkers, and "no fencing" also made one seed panic.
 
 We expected "no fencing" to double records. It stops the cluster instead: a stale commit names pieces that their holders
 have already deleted as garbage, or so we read it; we did not trace those seeds.
