@@ -123,7 +123,7 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
                 self.close(member, Cause::Idle);
             }
         }
-        let overflowed = self.slots.len() >= LANES && self.displace(now_us);
+        let overflowed = self.slots.len() >= LANES && self.displace(segment);
         self.insert(tap, segment);
         let new = self.slots.len() - 1;
         if overflowed {
@@ -169,10 +169,14 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
         });
     }
 
-    /// Frees a lane by closing the longest silent connection early. If copies of its packets may still
-    /// come from a tap whose clock is ahead, they will go astray: then it marks all and returns true.
+    /// Frees a lane by closing the longest silent connection early, and marks it unless it had ended. If copies
+    /// of its packets may still come from a tap whose clock is ahead, they will go astray: then it marks all.
+    ///
+    /// Returns whether `opener` may belong to a connection that was closed so. Those that stay were heard from
+    /// later, so the key is full for as long as such a packet can come.
     #[cold]
-    fn displace(&mut self, now_us: u64) -> bool {
+    fn displace(&mut self, opener: &Segment) -> bool {
+        let now_us = opener.time_us;
         let member =
             (0..self.slots.len()).min_by_key(|&member| self.last_seen_us(member)).expect("it is full");
         let overflowed = now_us.saturating_sub(self.last_seen_us(member)) <= self.books.rules.max_skew_us;
@@ -180,8 +184,14 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
             let doubt = Doubt { marks: only(PartialReason::Overflow), exposed_since_us: None };
             (0..self.slots.len()).for_each(|member| self.cast(doubt, member, now_us));
         }
+        let (has_ended, is_half_open) =
+            self.read(member, |oldest| (oldest.is_closed(), oldest.is_half_open()));
+        if !has_ended {
+            self.store.mark(self.slots[member], only(PartialReason::Overflow));
+        }
         self.close(member, Cause::Displaced(now_us));
-        overflowed
+        let may_be_retry = is_half_open && !has_ended;
+        overflowed || may_be_retry || !opener.flags.any(Flags::SYN)
     }
 
     #[inline]

@@ -1,6 +1,6 @@
 //! The closing rule, and connections side by side on one key.
 
-use crosstap_record::{Ending, Handshake, PartialReason};
+use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_slice::Encoder;
 use crosstap_track::{Scratch, Tracker};
 
@@ -98,4 +98,21 @@ fn reuse_so_fast_that_a_skewed_taps_copies_could_go_astray_is_marked() {
     assert!(
         generations(300, 80).iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow))
     );
+}
+
+#[test]
+fn a_connection_that_is_closed_early_for_a_65th_is_marked_in_both_pieces() {
+    let mut lasting = Endpoints::new(1, 7);
+    let mut packets = lasting.establish(START_US, MS).to_vec();
+    for number in 1..=64 {
+        packets.extend(Endpoints::new(1, number << 25).establish(START_US + u64::from(number) * 10 * MS, MS));
+    }
+    packets.push(lasting.data(START_US + SECOND));
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(packets));
+    let records = sorted(shard.finish(START_US + 60 * SECOND));
+    let is_marked = |record: &&Record| record.partial_reasons.contains(PartialReason::Overflow);
+    let marked: Vec<_> = records.iter().filter(is_marked).map(|record| record.client_isn).collect();
+    // The second piece took the lane of one more.
+    assert_eq!((records.len(), marked), (66, vec![Some(7), Some(1 << 25), None]));
 }
