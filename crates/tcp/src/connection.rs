@@ -125,7 +125,7 @@ impl Connection {
         match self.tracked() {
             // A SYN with the one number of a bare handshake would have fitted it.
             Err(_) if segment.flags.any(Flags::SYN) => None,
-            _ => self.read(rules, |tracked| tracked.resemblance(tap, segment)),
+            _ => self.read(rules, |tracked| tracked.resemblance(tap, segment, rules)),
         }
     }
 

@@ -273,12 +273,6 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     }
 
     #[inline]
-    fn last_seen_us(&self, member: usize) -> u64 {
-        let slot = self.slots[member];
-        in_table!(&self.store.tables, slot, |table| table.get(slot).state.last_seen_us())
-    }
-
-    #[inline]
     fn marks(&self, member: usize) -> PartialReasons {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| table.get(slot).marks).reasons()
@@ -295,6 +289,12 @@ impl<const N: usize> Siblings for Family<'_, '_, N> {
     #[inline]
     fn count(&self) -> usize {
         self.slots.len()
+    }
+
+    #[inline]
+    fn last_seen_us(&self, member: usize) -> u64 {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).state.last_seen_us())
     }
 
     #[inline]

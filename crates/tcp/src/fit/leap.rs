@@ -4,10 +4,12 @@
 //! hosts give sequence numbers just above the last one's. Nearness alone therefore proves nothing.
 
 use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_record::Ending;
 
 use super::{CLOSE, IN_SEQUENCE};
+use crate::Rules;
 use crate::sender::{Sender, Shown};
-use crate::seq::{self, MAX_WINDOW, after};
+use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after};
 use crate::timestamps::Timestamps;
 use crate::tracked::Tracked;
 
@@ -24,14 +26,22 @@ pub enum Leap {
     Likely,
     /// It is counted here, and the record is marked.
     Doubtful,
-    /// It is the first of its direction. It starts a record, which later segments may join to this one.
+    /// It starts a record. If it is the first of its direction, later segments may join the two.
     Unproved,
     Refuted,
 }
 
 impl Tracked {
     /// Judges a segment other than a SYN.
+    #[inline]
     pub(super) fn leap(&self, tap: TapId, segment: &Segment) -> Leap {
+        let (sender, _) = self.pair(segment.sender);
+        let continues = sender.has(Shown::POSITION) && segment.seq == sender.stream.next;
+        if continues { Leap::None } else { self.leap_any(tap, segment) }
+    }
+
+    #[inline(never)]
+    fn leap_any(&self, tap: TapId, segment: &Segment) -> Leap {
         let (sender, peer) = self.pair(segment.sender);
         let acks = segment.flags.any(Flags::ACK);
         let distances = self.distances(segment);
@@ -40,6 +50,8 @@ impl Tracked {
             return Leap::None;
         }
         let distance = distances.into_iter().flatten().max().unwrap_or(0);
+        let are_both_far =
+            distance > CLOSE && distances.into_iter().flatten().all(|distance| distance > IN_SEQUENCE);
         let timestamps = self.timestamps(segment);
         let is_other_host = sender.has(Shown::PLAIN_ACK)
             && tap == sender.tap
@@ -49,7 +61,8 @@ impl Tracked {
         match timestamps {
             Timestamps::Agree => Leap::Proved,
             _ if timestamps.disagree() || is_other_host => Leap::Refuted,
-            _ if sender.sightings == 0 => Leap::Unproved,
+            _ if sender.sightings == 0 || are_both_far => Leap::Unproved,
+            _ if distance > CLOSE && (follows_reset || self.is_half_open()) => Leap::Unproved,
             _ if distances.contains(&None) && (distance > IN_SEQUENCE || follows_reset) => Leap::Unproved,
             _ if sender.has(Shown::ANY_SYN) && distance <= CLOSE && !follows_reset => Leap::Likely,
             _ => Leap::Doubtful,
@@ -69,7 +82,7 @@ impl Tracked {
     }
 
     /// How a segment that starts another record may concern this one.
-    pub fn resemblance(&self, tap: TapId, segment: &Segment) -> Option<Resemblance> {
+    pub fn resemblance(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Resemblance> {
         let distances = self.distances(segment);
         let (nearest, farthest) = (*distances.iter().flatten().min()?, *distances.iter().flatten().max()?);
         let is_mixed = self.senders.iter().any(|side| side.sightings > 0 && side.has(Shown::AMBIGUOUS));
@@ -77,12 +90,19 @@ impl Tracked {
             return Some(Resemblance::Overlap);
         }
         if segment.flags.any(Flags::SYN | Flags::RST) {
-            // A connection that starts among this one's numbers has lost packets to it.
-            return (farthest == 0 && !segment.flags.any(Flags::RST)).then_some(Resemblance::Overlap);
+            // A connection that starts among this one's numbers has lost packets to it, if they were stamped early.
+            let is_recent = segment.time_us.saturating_sub(self.last_us) <= rules.lag_us().into();
+            return (farthest == 0 && is_recent && !segment.flags.any(Flags::RST))
+                .then_some(Resemblance::Overlap);
         }
         let resembles = match self.leap(tap, segment) {
             Leap::Refuted => false,
-            Leap::Unproved => farthest <= CLOSE,
+            Leap::Unproved if farthest <= CLOSE => true,
+            // A transfer in both directions may have gone on through a capture gap.
+            Leap::Unproved if farthest <= MAX_JUMP => {
+                !distances.contains(&None) && self.ending() == Ending::Idle
+            }
+            Leap::Unproved => nearest <= IN_SEQUENCE,
             _ => nearest <= IN_SEQUENCE && !self.timestamps(segment).disagree(),
         };
         let is_first = self.pair(segment.sender).0.sightings == 0;

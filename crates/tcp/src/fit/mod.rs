@@ -154,17 +154,18 @@ impl Tracked {
             place => place,
         };
         let ack = if acks { place_ack(segment.ack, peer, sender) } else { Place::Unknown };
-        let leap = self.leap(tap, segment);
         // Beside a number that is far off, the other must be among the connection's own.
-        let bears_far_number =
-            matches!(leap, Leap::None | Leap::Proved) && self.may_have_jumped(tap, segment, rules);
+        let bears_far_number = || {
+            matches!(self.leap(tap, segment), Leap::None | Leap::Proved)
+                && self.may_have_jumped(tap, segment, rules)
+        };
         let cost = match (seq, ack) {
             (Place::Near(a), Place::Near(b)) => Some(a.saturating_add(b)),
             (Place::Near(cost), Place::Unknown) | (Place::Unknown, Place::Near(cost)) => {
                 Some(cost + if sender.sightings > 0 && tap != sender.tap { 4 * UNCHECKED } else { UNCHECKED })
             }
             (Place::Near(cost), Place::Far) | (Place::Far, Place::Near(cost))
-                if cost <= CLOSE && bears_far_number =>
+                if cost <= CLOSE && bears_far_number() =>
             {
                 Some(HALF_WRONG + cost)
             }
@@ -172,7 +173,7 @@ impl Tracked {
             (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
             _ => None,
         }?;
-        let doubt = match (leap, self.timestamps(segment)) {
+        let doubt = match (self.leap(tap, segment), self.timestamps(segment)) {
             (Leap::Unproved | Leap::Refuted, _) => return None,
             (Leap::None, Timestamps::OtherClock | Timestamps::OtherEcho) => OTHER_CLOCK,
             (Leap::None, _) => 0,

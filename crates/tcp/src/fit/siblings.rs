@@ -15,6 +15,7 @@ const ALWAYS_ASKED: usize = 3;
 /// The connections between one pair of ports, oldest first, wherever they are kept.
 pub trait Siblings: Sized {
     fn count(&self) -> usize;
+    fn last_seen_us(&self, member: usize) -> u64;
     fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T;
     fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection));
     /// Removes a connection without a record, so that the older `heir` can take it over.
@@ -70,9 +71,7 @@ pub trait Siblings: Sized {
 
 /// Newest first.
 fn open_members(siblings: &impl Siblings, segment: &Segment, rules: &Rules) -> impl Iterator<Item = usize> {
-    let is_open = |&member: &usize| {
-        !rules.has_expired(siblings.read(member, Connection::last_seen_us), segment.time_us)
-    };
+    let is_open = |&member: &usize| !rules.has_expired(siblings.last_seen_us(member), segment.time_us);
     (0..siblings.count()).rev().filter(is_open)
 }
 
@@ -194,6 +193,10 @@ impl Connection {
 impl Siblings for Vec<Connection> {
     fn count(&self) -> usize {
         self.len()
+    }
+
+    fn last_seen_us(&self, member: usize) -> u64 {
+        self[member].last_seen_us()
     }
 
     fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {

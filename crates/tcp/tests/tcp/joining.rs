@@ -131,7 +131,10 @@ fn without_timestamps_a_leap_in_both_numbers_is_marked_unless_a_syn_would_have_s
     let leap = |by: u32| client(60.0, "A", 1_000 + by, 5_000 + by, 100);
     assert_eq!(outline(&[handshake()[2], leap(2_000)]), [(Handshake::Midstream, 2, 0, true)]);
     assert_eq!(outline(&after_handshake([leap(2_000)])), [(Handshake::Complete, 3, 1, false)]);
-    assert_eq!(outline(&after_handshake([leap(5_000_000)])), [(Handshake::Complete, 3, 1, true)]);
+    assert_eq!(
+        outline(&after_handshake([leap(5_000_000)])),
+        [(Handshake::Complete, 2, 1, true), (Handshake::Midstream, 1, 0, true)]
+    );
 }
 
 #[test]
