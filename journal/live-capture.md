@@ -32,6 +32,35 @@ run dropped or restamped a frame. In the one run where the senders' total was ke
 
 Not tested: a real network card, and a step of the system clock.
 
+## What the interface knows
+
+We replayed a clean download of 52 segments and 73,000 bytes into veth and tap devices. Each of these gave a wrong
+record without a mark.
+
+| | before | now |
+|---|---|---|
+| GRO | 7 packets | 52 |
+| GRO, and a mirror that sends each frame twice | 146,000 bytes, 50 retransmissions | 73,000 and 0 |
+| two MPLS labels take frames over the MTU | 0 bytes, all a gap | partial |
+| no carrier for 0.64 s | 43,800 bytes | partial |
+
+**GRO.** Turning it off needs `CAP_NET_ADMIN`, changes the host for others, and is left behind by a crash. Splitting by
+the connection's MSS needs a handshake that this tap may not see. `PACKET_VNET_HDR` gives each frame's segment size for
+ten bytes of ring, and GRO merges only segments with equal headers, so the split is exact but for the times. The header does
+not say whether IP IDs counted up or stood still; we assume that only zero stands still.
+
+**Carrier.** `IFF_RUNNING` is set by a worker that runs at most once a second, so a short loss never showed. rtnetlink has
+the carrier itself and a count of its changes. sysfs has both too, but for the namespace in which it was mounted.
+
+**Drops.** Taking every rise of `rx_dropped` for a loss would be wrong. Of 100 frames sent to a veth that was being
+captured, the counter rose by 0 for MPLS or PPPoE, and by 100 for either inside a VLAN tag, and for IP in two tags: the
+kernel hands such a frame to the capture, finds no taker, and counts it. On a carrier's mirror every record would be partial.
+Ignoring the counter loses the MTU case, which is counted nowhere else. Binding a socket to each such protocol would stop
+the counting, but lengthens a list that the kernel walks for every frame. So each rise is set against the captured frames
+of that kind from the same 5 ms, and the watermark waits for the answer.
+
+Not tested: the counters of a real card.
+
 ## Rings that stayed out of use
 
 We assumed that a full ring always spills into the others. A reading of the kernel's `fanout_demux_rollover` showed that

@@ -30,6 +30,8 @@ pub enum Fault {
     NotPermitted,
     #[error("the interface is down; bring it up with `ip link set`")]
     InterfaceDown,
+    #[error("the interface is in monitor mode, and its link type (802.11) is not supported")]
+    Wireless,
     #[error("the interface was removed")]
     InterfaceRemoved,
     #[error("capturing needs 1 to 64 rings, of 1 MiB to 2 GiB each")]

@@ -6,6 +6,7 @@ mod ip;
 mod key;
 mod layer;
 mod link;
+mod merged;
 mod mirror;
 mod parser;
 mod plain;

@@ -1,5 +1,7 @@
 //! From frames to packets and batches, with every frame accounted for.
 
+use std::num::NonZeroU16;
+
 use crosstap_packet::{Frame, Marks, Packet, Parser, SkipCounts};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +71,19 @@ impl Feed {
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
         if self.intake.admit(frame, restamped, self.batcher.next_place()) {
             self.batcher.accept(frame.time_us);
+        }
+    }
+
+    /// Takes a frame that offload has merged, and books each of its segments as a frame of its own.
+    #[inline(never)]
+    pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
+        let mut merged = Packet::default();
+        if self.intake.admit(frame, restamped, &mut merged) {
+            for (packet, index) in merged.split(segment_len).zip(0..) {
+                self.intake.books.packets += u64::from(index > 0);
+                self.intake.books.restamped += u64::from(index > 0 && restamped);
+                self.batcher.push(&packet);
+            }
         }
     }
 

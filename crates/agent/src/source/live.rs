@@ -1,5 +1,6 @@
 //! Sources that follow the wall clock: interfaces, and pipes from capture tools.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,7 +8,7 @@ use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
 use crosstap_cluster::clock::{ClockGuard, Guarded, describe_time_ahead};
 use crosstap_cluster::settings::SECOND;
-use crosstap_packet::Frame;
+use crosstap_packet::{Frame, TcpSearch};
 use parking_lot::Mutex;
 
 use super::Grid;
@@ -17,12 +18,15 @@ use crate::desk::{Closed, Delivery, Desk};
 const PIPE_ROUND: Duration = Duration::from_millis(20);
 /// How long a capture tool may sit on a frame. libpcap hands frames over at least once a second.
 const PIPE_DELAY_US: u64 = 2 * SECOND;
+/// After this many frames without TCP, the operator is told what may hide it.
+const FRAMES_WITHOUT_TCP: u64 = 1000;
 
 /// A [`ClockGuard`] with real clocks and a desk to deliver to.
 struct LiveFeed {
     guard: ClockGuard,
     desk: Arc<Desk>,
     capture_drops: u64,
+    search: TcpSearch,
     /// Whether the operator has been told that the cluster's time is in the future.
     said_cluster_is_ahead: bool,
 }
@@ -32,9 +36,36 @@ impl LiveFeed {
     fn start(desk: &Arc<Desk>, grid: &Grid, began_us: u64) -> Result<LiveFeed, Closed> {
         let clocks = desk.wait_for_clocks()?;
         let guard = ClockGuard::new(grid.sharding.clone(), grid.step_us, grid.max_skew_us, clocks, began_us);
-        let feed = LiveFeed { guard, desk: Arc::clone(desk), capture_drops: 0, said_cluster_is_ahead: false };
+        let feed = LiveFeed {
+            guard,
+            desk: Arc::clone(desk),
+            capture_drops: 0,
+            search: TcpSearch::default(),
+            said_cluster_is_ahead: false,
+        };
         feed.report_skew(None);
         Ok(feed)
+    }
+
+    #[inline]
+    fn push(&mut self, frame: &Frame, restamped: bool, segment_len: Option<NonZeroU16>) {
+        if !self.search.has_found() {
+            self.search_for_tcp(*frame);
+        }
+        match segment_len {
+            None => self.guard.push(frame, restamped),
+            Some(len) => self.guard.push_merged(frame, restamped, len),
+        }
+    }
+
+    #[cold]
+    fn search_for_tcp(&mut self, frame: Frame) {
+        self.search.add(frame);
+        if self.search.frames() == FRAMES_WITHOUT_TCP
+            && let Some(obstacle) = self.search.obstacle()
+        {
+            tracing::error!(tap = self.desk.name, "no TCP could be read so far: {obstacle}");
+        }
     }
 
     fn check_clocks(&mut self) {
@@ -98,7 +129,7 @@ pub fn capture(
         feed.check_clocks();
         round.gap_until_us.into_iter().for_each(|until_us| feed.guard.declare_gap(until_us));
         feed.capture_drops += round.dropped;
-        round.frames().for_each(|(frame, restamped)| feed.guard.push(&frame, restamped));
+        round.frames().for_each(|(frame, restamped, segment_len)| feed.push(&frame, restamped, segment_len));
         feed.guard.advance(round.watermark_us);
         feed.deliver();
         if std::mem::replace(&mut was_up, round.is_up) != round.is_up {
@@ -138,7 +169,7 @@ pub fn read_pipe(pipe: Capture, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result
             if feed.guard.is_ahead(frame.time_us) {
                 feed.check_clocks();
             }
-            feed.guard.push(&frame, repair.restamped);
+            feed.push(&frame, repair.restamped, None);
             if !feed.guard.is_ahead(frame.time_us) {
                 *newest_us = Some(frame.time_us);
             }
@@ -152,13 +183,18 @@ pub fn read_pipe(pipe: Capture, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result
         feed.deliver();
     }
     let ended = reader.is_finished();
-    shared.lock().0.take().into_iter().for_each(LiveFeed::close);
+    let feed = shared.lock().0.take();
+    let obstacle = feed.as_ref().and_then(|feed| feed.search.obstacle());
+    feed.into_iter().for_each(LiveFeed::close);
     if ended {
         tracing::warn!(
             tap = desk.name,
             "the live input has ended; records are partial until this tap is back or retired"
         );
         reader.join().expect("the pipe's reader panicked")?;
+        if let Some(obstacle) = obstacle {
+            anyhow::bail!("no TCP could be read from the pipe: {obstacle}");
+        }
     }
     Ok(())
 }

@@ -1,15 +1,20 @@
 //! Live capture from a Linux network interface.
 
 mod filter;
+mod link;
+mod losses;
 mod ring;
 mod socket;
 
 use std::io;
+use std::num::NonZeroU16;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_packet::{Frame, link_type};
+use crosstap_packet::{Frame, Parser, link_type};
 
-use self::ring::Ring;
+use self::link::{Counters, Links};
+use self::losses::Losses;
+use self::ring::{Merged, Ring};
 use self::socket::Socket;
 use crate::{CaptureError, Fault};
 
@@ -41,7 +46,7 @@ impl Default for InterfaceOptions {
 /// loop {
 ///     let round = interface.poll()?;
 ///     if let Some(until_us) = round.gap_until_us { /* first declare the gap */ }
-///     for (frame, restamped) in round.frames() { /* then parse */ }
+///     for (frame, restamped, segment_len) in round.frames() { /* then parse */ }
 ///     /* then advance to round.watermark_us */
 /// }
 /// # Ok::<(), crosstap_capture::CaptureError>(())
@@ -51,6 +56,10 @@ pub struct Interface {
     index: i32,
     link_type: u16,
     rings: Vec<Ring>,
+    links: Links,
+    /// As they were last read.
+    counters: Counters,
+    losses: Losses,
     /// Frames in held blocks, in time order. The first `given` were in the last round.
     waiting: Vec<Waiting>,
     given: usize,
@@ -69,13 +78,14 @@ struct Waiting {
     offset: u32,
     ring: u8,
     restamped: bool,
+    segment_len: Option<NonZeroU16>,
 }
 
 /// What an interface has to tell since the last round. Take its parts in the order of its fields.
 pub struct Round<'a> {
     /// Frames may be missing between the last round's watermark and this time.
     pub gap_until_us: Option<u64>,
-    /// Frames that the kernel dropped for want of room.
+    /// Frames that the card, its driver or the rings lost.
     pub dropped: u64,
     /// False while the interface is disabled or has no carrier. That time is a gap too.
     pub is_up: bool,
@@ -86,9 +96,10 @@ pub struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    /// The frames in time order, each with whether its time is a stand-in.
+    /// The frames in time order, each with whether its time is a stand-in. One that offload has merged
+    /// comes with the length to [`split`](crosstap_packet::Packet::split) it by.
     #[inline]
-    pub fn frames(&self) -> impl Iterator<Item = (Frame<'a>, bool)> + use<'a> {
+    pub fn frames(&self) -> impl Iterator<Item = (Frame<'a>, bool, Option<NonZeroU16>)> + use<'a> {
         let Interface { rings, link_type, .. } = self.interface;
         let frames = self.frames;
         frames.iter().enumerate().map(move |(index, waiting)| {
@@ -100,6 +111,7 @@ impl<'a> Round<'a> {
             (
                 Frame { time_us: waiting.time_ns / 1000, link_type: *link_type, wire_len, data },
                 waiting.restamped,
+                waiting.segment_len,
             )
         })
     }
@@ -116,22 +128,29 @@ impl Interface {
             return Err(Fault::RingSize);
         }
         let index = socket::interface_index(name).ok_or(Fault::NoSuchInterface)?;
-        let probe = Socket::new(true).map_err(|error| match error.kind() {
+        Socket::new(true).map_err(|error| match error.kind() {
             io::ErrorKind::PermissionDenied => Fault::NotPermitted,
             _ => Fault::Io(error),
         })?;
-        let link = probe.link(index)?.ok_or(Fault::NoSuchInterface)?;
+        let mut links = Links::new()?;
+        let link = links.get(index)?.ok_or(Fault::NoSuchInterface)?;
         if !link.is_enabled {
             return Err(Fault::InterfaceDown);
         }
-        let (link_type, program) = if link.is_ethernet {
+        if (libc::ARPHRD_IEEE80211..=libc::ARPHRD_IEEE80211_RADIOTAP).contains(&link.hardware) {
+            return Err(Fault::Wireless);
+        }
+        let is_ethernet = matches!(link.hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
+        // Only a socket with link headers is told of merged frames, and a tun device has no headers to keep.
+        let link_headers = is_ethernet || link.hardware == libc::ARPHRD_NONE;
+        let (link_type, program) = if is_ethernet {
             (link_type::ETHERNET, filter::ETHERNET)
         } else {
             (link_type::RAW, filter::RAW_IP)
         };
         let (mut rings, mut group) = (Vec::new(), None);
         for _ in 0..options.rings {
-            let ring = Ring::new(Socket::new(link.is_ethernet)?, ring_bytes)?;
+            let ring = Ring::new(Socket::new(link_headers)?, ring_bytes)?;
             // Between binding and joining the group, a socket would get its own copy of every frame.
             ring.socket.set_filter(filter::NOTHING)?;
             ring.socket.bind(index)?;
@@ -141,11 +160,16 @@ impl Interface {
         rings[0].socket.set_promiscuous(index)?;
         let opening_ns = wall_clock_ns();
         rings.iter().try_for_each(|ring| ring.socket.set_filter(program))?;
+        // Until now, the kernel counted as dropped every frame of a protocol that the host does not speak.
+        let link = links.get(index)?.ok_or(Fault::NoSuchInterface)?;
         Ok(Interface {
             name: name.to_owned(),
             index,
             link_type,
             rings,
+            links,
+            counters: link.counters,
+            losses: Losses::default(),
             waiting: Vec::new(),
             given: 0,
             started_us: wall_clock_ns() / 1000 + 1,
@@ -174,53 +198,76 @@ impl Interface {
         let now_ns = wall_clock_ns();
         let (dropped, is_up) =
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
+        let dropped = dropped + self.collect(now_ns);
         let gap_until_us = (dropped > 0 || !is_up || !self.was_up).then(|| wall_clock_ns() / 1000 + 1);
         self.was_up = is_up;
-        self.collect(now_ns);
         let (frames, watermark_us) =
             (&self.waiting[..self.given], self.watermark_ns.saturating_sub(1) / 1000);
         Ok(Round { gap_until_us, dropped, is_up, frames, watermark_us, interface: self })
     }
 
-    /// The frames dropped since the last round, and whether the interface stayed up.
+    /// The frames known to be lost since the last round, and whether the interface stayed up.
     fn check_link(&mut self, now_ns: u64) -> Result<(u64, bool), Fault> {
         if self.removed_ns.is_some_and(|removed_ns| removed_ns <= self.watermark_ns) {
             return Err(Fault::InterfaceRemoved);
         }
-        let dropped =
+        let dropped: u64 =
             self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<_>>()?;
-        let socket = &self.rings[0].socket;
-        let (had_outage, link) = (socket.take_outage()?, socket.link(self.index)?);
-        if link.is_none() {
+        let had_outage = self.rings[0].socket.take_outage()?;
+        let Some(link) = self.links.get(self.index)? else {
             self.removed_ns.get_or_insert(now_ns);
-        }
-        Ok((dropped, !had_outage && link.is_some_and(|link| link.has_carrier)))
+            return Ok((dropped, false));
+        };
+        // A driver may reset its counters, which comes with an outage.
+        let (before, now) = (std::mem::replace(&mut self.counters, link.counters), link.counters);
+        self.losses.handle_reading(now.dropped.saturating_sub(before.dropped), now_ns, wall_clock_ns());
+        let is_up = !had_outage && link.has_carrier && now.carrier_changes == before.carrier_changes;
+        Ok((dropped + now.missed.saturating_sub(before.missed), is_up))
     }
 
     /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.
-    fn collect(&mut self, now_ns: u64) {
+    /// Returns how many frames turned out to be lost.
+    fn collect(&mut self, now_ns: u64) -> u64 {
         // A frame that comes after its time has passed, or from the future, is due at once.
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
         let future_ns = now_ns + 1_000_000_000;
-        let mut covered_ns = now_ns;
+        let (mut covered_ns, mut lost) = (now_ns, 0);
         for (index, ring) in self.rings.iter_mut().enumerate() {
-            covered_ns = covered_ns.min(ring.collect(now_ns, |stamp_ns, offset| {
+            covered_ns = covered_ns.min(ring.collect(now_ns, |found| {
+                let (stamp_ns, offset) = (found.stamp_ns, found.offset);
+                if found.is_unhandled {
+                    self.losses.handle_unhandled(stamp_ns);
+                }
+                let segment_len = match found.merged {
+                    Merged::Nothing => None,
+                    Merged::Segments(len) => Some(len),
+                    Merged::UdpDatagrams => {
+                        // If they are a tunnel's, only the first one's inner headers were copied.
+                        let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
+                        let frame = Frame { time_us: 0, link_type, wire_len, data };
+                        lost += u64::from(Parser::default().parse(&frame).is_ok());
+                        None
+                    }
+                };
                 let restamped = !(stand_in_ns..future_ns).contains(&stamp_ns);
                 let time_ns = if restamped { stand_in_ns } else { stamp_ns };
-                self.waiting.push(Waiting { time_ns, offset, ring: index as u8, restamped });
+                self.waiting.push(Waiting { time_ns, offset, ring: index as u8, restamped, segment_len });
                 time_ns
             }));
         }
         // This sort merges the runs that it finds, and each ring is nearly one run.
         self.waiting.sort_by_key(|waiting| waiting.time_ns);
+        let has_stepped_back = now_ns < self.last_round_ns;
+        lost += self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
         let due_ns = match self.waiting.last() {
             // The clock has stepped back. Waiting for it to catch up would fill the rings.
-            Some(last) if now_ns < self.last_round_ns => last.time_ns + 1,
-            _ => covered_ns.saturating_sub(IN_FLIGHT_NS),
+            Some(last) if has_stepped_back => last.time_ns + 1,
+            _ => covered_ns.min(self.losses.unsettled_from_ns()).saturating_sub(IN_FLIGHT_NS),
         };
         self.last_round_ns = now_ns;
         self.watermark_ns = self.watermark_ns.max(due_ns);
         self.given = self.waiting.partition_point(|waiting| waiting.time_ns < self.watermark_ns);
+        lost
     }
 }
 

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem::offset_of;
+use std::num::NonZeroU16;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crosstap_packet::prefetch;
-use libc::{tpacket_block_desc, tpacket_hdr_v1, tpacket3_hdr};
+use libc::{sockaddr_ll, tpacket_block_desc, tpacket_hdr_v1, tpacket3_hdr};
 
 use super::socket::Socket;
 
@@ -20,6 +21,26 @@ const BLOCK_HEADER: usize = offset_of!(tpacket_block_desc, hdr);
 const STATUS: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, block_status);
 const FRAME_COUNT: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, num_pkts);
 const FIRST_FRAME: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, offset_to_first_pkt);
+
+/// What offload has merged into a frame.
+#[derive(Clone, Copy)]
+pub(super) enum Merged {
+    Nothing,
+    /// TCP segments with this much payload each, the last aside.
+    Segments(NonZeroU16),
+    UdpDatagrams,
+}
+
+/// A frame that [`Ring::collect`] has found.
+pub(super) struct Found<'a> {
+    pub stamp_ns: u64,
+    pub offset: u32,
+    pub data: &'a [u8],
+    pub wire_len: u32,
+    pub merged: Merged,
+    /// It came with a VLAN tag and is not IP or ARP, so the kernel will have no taker for it.
+    pub is_unhandled: bool,
+}
 
 pub(super) struct Ring {
     pub socket: Socket,
@@ -77,12 +98,12 @@ impl Ring {
         unsafe { AtomicU32::from_ptr(self.memory.add(block * BLOCK_BYTES + field).cast()) }
     }
 
-    /// Takes over the blocks that the kernel has finished. `found` gets each frame's timestamp and
-    /// offset, and returns the time that it gives the frame.
+    /// Takes over the blocks that the kernel has finished. `found` gets each frame,
+    /// and returns the time that it gives the frame.
     ///
     /// Returns a time, at most `now_ns`, before which no further frame entered the ring. That comes
     /// from the unfinished block itself, so a late retire timer can delay it but not make it wrong.
-    pub fn collect(&mut self, now_ns: u64, mut found: impl FnMut(u64, u32) -> u64) -> u64 {
+    pub fn collect(&mut self, now_ns: u64, mut found: impl FnMut(Found) -> u64) -> u64 {
         while self.held.len() < self.blocks {
             let block = (self.oldest_block + self.held.len()) % self.blocks;
             let status = self.block_field(block, STATUS).load(Ordering::Acquire);
@@ -104,8 +125,8 @@ impl Ring {
                 }
                 // SAFETY: the status says that the block is ours, and the kernel chained its frames.
                 let header = unsafe { self.header(offset) };
-                let stamp_ns = u64::from(header.tp_sec) * 1_000_000_000 + u64::from(header.tp_nsec);
-                latest_ns = latest_ns.max(found(stamp_ns, offset));
+                // SAFETY: likewise.
+                latest_ns = latest_ns.max(found(unsafe { self.describe(offset) }));
                 offset += header.tp_next_offset;
             }
             self.held.push_back(latest_ns);
@@ -144,6 +165,45 @@ impl Ring {
     unsafe fn header(&self, offset: u32) -> &tpacket3_hdr {
         // SAFETY: the kernel aligns frames, and writes nothing to a block that it has handed over.
         unsafe { &*self.memory.add(offset as usize).cast() }
+    }
+
+    /// # Safety
+    /// As for [`Ring::header`].
+    #[inline]
+    unsafe fn describe(&self, offset: u32) -> Found<'_> {
+        // `struct virtio_net_hdr`, and its `gso_type` without the ECN bit.
+        const OFFLOAD_HEADER_LEN: usize = 10;
+        const TCP_V4: u8 = 1;
+        const TCP_V6: u8 = 4;
+        const UDP: u8 = 5;
+
+        // SAFETY: the block is ours. The kernel puts the address after the header, and the offload
+        // header, which a socket with link headers has asked for, just before the frame.
+        let (header, address, (data, wire_len), offload) = unsafe {
+            let (header, start) = (self.header(offset), self.memory.add(offset as usize));
+            let address = start.add(size_of::<tpacket3_hdr>().next_multiple_of(libc::TPACKET_ALIGNMENT));
+            let offload = self.socket.has_link_headers.then(|| {
+                start
+                    .add(usize::from(header.tp_mac) - OFFLOAD_HEADER_LEN)
+                    .cast::<[u8; OFFLOAD_HEADER_LEN]>()
+                    .read()
+            });
+            (header, &*address.cast::<sockaddr_ll>(), self.frame(offset), offload.unwrap_or_default())
+        };
+        let merged = match (offload[1] & 0x7f, NonZeroU16::new(u16::from_ne_bytes([offload[4], offload[5]])))
+        {
+            (TCP_V4 | TCP_V6, Some(len)) => Merged::Segments(len),
+            (UDP, _) => Merged::UdpDatagrams,
+            _ => Merged::Nothing,
+        };
+        let is_unhandled = header.tp_status & libc::TP_STATUS_VLAN_VALID != 0
+            && address.sll_pkttype != libc::PACKET_OUTGOING
+            && !matches!(
+                u16::from_be(address.sll_protocol).into(),
+                libc::ETH_P_IP | libc::ETH_P_IPV6 | libc::ETH_P_ARP
+            );
+        let stamp_ns = u64::from(header.tp_sec) * 1_000_000_000 + u64::from(header.tp_nsec);
+        Found { stamp_ns, offset, data, wire_len, merged, is_unhandled }
     }
 
     /// A frame's captured bytes and its length on the wire.

@@ -5,27 +5,30 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 use libc::{c_int, socklen_t};
 
-pub(super) struct Socket(OwnedFd);
-
-/// An interface's state.
-pub(super) struct Link {
-    pub is_enabled: bool,
-    pub has_carrier: bool,
-    pub is_ethernet: bool,
+pub(super) struct Socket {
+    fd: OwnedFd,
+    pub has_link_headers: bool,
 }
 
 fn check(result: c_int) -> io::Result<c_int> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
 }
 
+pub(super) fn new_socket(family: c_int, kind: c_int, protocol: c_int) -> io::Result<OwnedFd> {
+    // SAFETY: the call takes no pointers, and the descriptor that it returns has no other owner.
+    Ok(unsafe { OwnedFd::from_raw_fd(check(libc::socket(family, kind | libc::SOCK_CLOEXEC, protocol))?) })
+}
+
 impl Socket {
     /// A socket that receives nothing until it is bound. Without `link_headers`, frames start at IP.
     pub fn new(link_headers: bool) -> io::Result<Socket> {
         let kind = if link_headers { libc::SOCK_RAW } else { libc::SOCK_DGRAM };
-        // SAFETY: the call takes no pointers, and the descriptor that it returns has no other owner.
-        Ok(Socket(unsafe {
-            OwnedFd::from_raw_fd(check(libc::socket(libc::AF_PACKET, kind | libc::SOCK_CLOEXEC, 0))?)
-        }))
+        let socket = Socket { fd: new_socket(libc::AF_PACKET, kind, 0)?, has_link_headers: link_headers };
+        if link_headers {
+            // Each frame then comes with the size of the segments that offload merged into it.
+            socket.set(libc::SOL_PACKET, libc::PACKET_VNET_HDR, &1)?;
+        }
+        Ok(socket)
     }
 
     /// Fanout stops spilling into a ring that was nearly full, until a poll shows the kernel its room.
@@ -36,7 +39,7 @@ impl Socket {
     }
 
     pub fn fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+        self.fd.as_raw_fd()
     }
 
     pub fn set<T>(&self, level: c_int, option: c_int, value: &T) -> io::Result<()> {
@@ -99,30 +102,6 @@ impl Socket {
     /// Whether the interface has been disabled since the last call, however briefly.
     pub fn take_outage(&self) -> io::Result<bool> {
         self.get(libc::SOL_SOCKET, libc::SO_ERROR).map(|[error]| error != 0)
-    }
-
-    /// `None` if there is no interface with this index.
-    pub fn link(&self, index: c_int) -> io::Result<Option<Link>> {
-        // SAFETY: `ifreq` is plain data that is valid when zeroed. Each call reads and writes only
-        // `request`, and fills in the field of the union that is read after it.
-        let query = || unsafe {
-            let mut request: libc::ifreq = std::mem::zeroed();
-            request.ifr_ifru.ifru_ifindex = index;
-            check(libc::ioctl(self.fd(), libc::SIOCGIFNAME as _, &mut request))?;
-            check(libc::ioctl(self.fd(), libc::SIOCGIFFLAGS as _, &mut request))?;
-            let flags = c_int::from(request.ifr_ifru.ifru_flags);
-            check(libc::ioctl(self.fd(), libc::SIOCGIFHWADDR as _, &mut request))?;
-            let hardware = request.ifr_ifru.ifru_hwaddr.sa_family;
-            io::Result::Ok(Link {
-                is_enabled: flags & libc::IFF_UP != 0,
-                has_carrier: flags & libc::IFF_RUNNING != 0,
-                is_ethernet: matches!(hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK),
-            })
-        };
-        match query() {
-            Err(error) if error.raw_os_error() == Some(libc::ENODEV) => Ok(None),
-            result => result.map(Some),
-        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! Real kernel TCP in network namespaces of the tests' own. They are skipped without the right to make one.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -52,6 +54,7 @@ fn now_us() -> u64 {
 struct Seen {
     packets: Vec<Packet>,
     frames: u64,
+    merged: u64,
     longest_frame: usize,
     dropped: u64,
     gap_until_us: u64,
@@ -68,12 +71,16 @@ fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
         seen.dropped += round.dropped;
         seen.gap_until_us = round.gap_until_us.unwrap_or(seen.gap_until_us);
         seen.is_up = round.is_up;
-        for (frame, _) in round.frames() {
+        for (frame, _, segment_len) in round.frames() {
             assert!(frame.time_us >= time_us);
             time_us = frame.time_us;
             seen.frames += 1;
             seen.longest_frame = seen.longest_frame.max(frame.data.len());
-            seen.packets.extend(parser.parse(&frame));
+            seen.merged += u64::from(segment_len.is_some());
+            match (parser.parse(&frame), segment_len) {
+                (Ok(packet), Some(len)) => seen.packets.extend(packet.split(len)),
+                (packet, _) => seen.packets.extend(packet),
+            }
         }
         assert!(round.watermark_us >= time_us);
         time_us = round.watermark_us;
@@ -234,12 +241,96 @@ fn a_removed_interface_gives_its_last_frames_and_then_an_error() {
     let (mut parser, mut seen) = (Parser::default(), Seen::default());
     let error = loop {
         match interface.poll() {
-            Ok(round) => seen.packets.extend(round.frames().flat_map(|(frame, _)| parser.parse(&frame))),
+            Ok(round) => seen.packets.extend(round.frames().flat_map(|(frame, ..)| parser.parse(&frame))),
             Err(error) => break error,
         }
     };
     assert_eq!(error.to_string(), "near: the interface was removed");
     assert_whole_connections(&seen, 1);
+}
+
+/// Links `a` to `b`, on which the kernel sends nothing of its own. Frames written to the file leave `a`.
+fn raw_pair() -> File {
+    ip("link add name a mtu 9000 type veth peer name b");
+    ip(
+        "link set dev a addrgenmode none; link set dev b addrgenmode none; link set dev a up; link set dev b up",
+    );
+    // SAFETY: the descriptor has no other owner, and the kernel reads only the address's own bytes.
+    unsafe {
+        let socket = File::from_raw_fd(libc::socket(libc::AF_PACKET, libc::SOCK_RAW | libc::SOCK_CLOEXEC, 0));
+        let mut address: libc::sockaddr_ll = std::mem::zeroed();
+        (address.sll_family, address.sll_ifindex) =
+            (libc::AF_PACKET as u16, libc::if_nametoindex(c"a".as_ptr()) as i32);
+        assert_eq!(
+            libc::bind(socket.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as u32),
+            0
+        );
+        socket
+    }
+}
+
+fn frame(ether_types: &[u8], len: usize) -> Vec<u8> {
+    [&[2; 12], ether_types, &vec![0; len]].concat()
+}
+
+#[test]
+fn frames_that_the_interface_drops_are_a_gap() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut wire = raw_pair();
+    let mut interface = Interface::open("b", SMALL).unwrap();
+    catch_up(&mut interface).unwrap();
+    let too_long = frame(&[0x88, 0x47], 1508);
+    (0..5).for_each(|_| _ = wire.write(&too_long));
+    let sent_us = now_us();
+    let seen = catch_up(&mut interface).unwrap();
+    assert_eq!((seen.frames, seen.dropped), (0, 5));
+    assert!(seen.gap_until_us >= sent_us);
+}
+
+#[test]
+fn frames_that_only_the_hosts_own_stack_drops_are_no_gap() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut wire = raw_pair();
+    let mut interface = Interface::open("b", SMALL).unwrap();
+    catch_up(&mut interface).unwrap();
+    let kinds = [&[0x88, 0xb5][..], &[0x81, 0, 0, 5, 0x88, 0xb5], &[0x88, 0xa8, 0, 5, 0x81, 0, 0, 6, 8, 0]];
+    kinds.repeat(100).iter().for_each(|kind| wire.write_all(&frame(kind, 100)).unwrap());
+    let seen = catch_up(&mut interface).unwrap();
+    assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (300, 0, 0));
+}
+
+#[test]
+fn a_loss_of_carrier_between_two_rounds_is_a_gap() {
+    if !enter_namespace() {
+        return;
+    }
+    raw_pair();
+    let mut interface = Interface::open("b", SMALL).unwrap();
+    catch_up(&mut interface).unwrap();
+    ip("link set dev a down; link set dev a up");
+    let flapped_us = now_us();
+    let seen = catch_up(&mut interface).unwrap();
+    assert!(seen.is_up && seen.gap_until_us >= flapped_us);
+}
+
+#[test]
+fn merged_frames_are_split_into_segments_of_the_size_on_the_wire() {
+    if !enter_namespace() {
+        return;
+    }
+    // veth hands on the sender's large frames, marked as GRO marks those that it has merged.
+    let listener = far_listener("link set far up");
+    let mut interface = Interface::open("near", SMALL).unwrap();
+    transfer(&listener, &["10.9.0.2", "fd09::2"]);
+    let seen = catch_up(&mut interface).unwrap();
+    assert_whole_connections(&seen, 2);
+    let with_len = |len| seen.packets.iter().filter(|packet| packet.segment.len == len).count();
+    assert!(seen.merged > 0 && with_len(1448) > 180 && with_len(1428) > 180);
+    assert!(seen.packets.iter().all(|packet| packet.segment.len <= 1448));
 }
 
 #[test]

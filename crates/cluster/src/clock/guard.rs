@@ -1,5 +1,7 @@
 //! Keeps a live feed's watermark honest when the clock that stamps its frames is wrong.
 
+use std::num::NonZeroU16;
+
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Books, Feed, Sharding};
 
@@ -89,16 +91,27 @@ impl ClockGuard {
 
     #[inline]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
-        if self.skew_us.is_some() || self.is_ahead(frame.time_us) {
-            self.strays.push(frame, restamped);
-            return self.declare_gap(self.clocks.cluster_us());
+        self.feed_for(frame.time_us).push(frame, restamped);
+    }
+
+    /// See [`Feed::push_merged`].
+    pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
+        self.feed_for(frame.time_us).push_merged(frame, restamped, segment_len);
+    }
+
+    /// Where a frame with this timestamp goes, once any gap that it shows has been declared.
+    #[inline]
+    fn feed_for(&mut self, time_us: u64) -> &mut Feed {
+        if self.skew_us.is_some() || self.is_ahead(time_us) {
+            self.declare_gap(self.clocks.cluster_us());
+            return &mut self.strays;
         }
-        if frame.time_us + self.max_skew_us < self.watermark_us {
+        if time_us + self.max_skew_us < self.watermark_us {
             // It is counted, but the cluster was told that its time had been covered without it.
             self.feed.batcher.declare_gap(0);
         }
-        self.newest_us = self.newest_us.max(frame.time_us);
-        self.feed.push(frame, restamped);
+        self.newest_us = self.newest_us.max(time_us);
+        &mut self.feed
     }
 
     /// Frames may be missing from the watermark up to `until_us`, or to the present if that is earlier.

@@ -175,6 +175,22 @@ fn partial_offload_leaves_several_segments_behind_the_lengths_of_one() {
 }
 
 #[test]
+fn a_merged_frame_splits_into_the_segments_that_it_was_made_of() {
+    let segment = |index: u16, id: u16, flags: u8, len: usize| {
+        let mut bytes = tcp(&TIMESTAMPS, len);
+        bytes[4..8].copy_from_slice(&(u32::MAX - 100).wrapping_add(u32::from(index) * 1000).to_be_bytes());
+        bytes[13] = flags;
+        parse_ip(&ipv4_fragment(TCP, id, 0x4000, &bytes)).unwrap()
+    };
+    let split = |packet: Packet| Vec::from_iter(packet.split(1000.try_into().unwrap()));
+    for [a, b, c] in [[u16::MAX, 0, 1], [0; 3]] {
+        let expected = [segment(0, a, 0x90, 1000), segment(1, b, 0x10, 1000), segment(2, c, 0x19, 300)];
+        assert_eq!(split(segment(0, a, 0x99, 2300)), expected);
+    }
+    assert_eq!(split(segment(0, 5, 0x11, 0)), [segment(0, 5, 0x11, 0)]);
+}
+
+#[test]
 fn padding_is_not_payload() {
     assert_eq!(parse(&join(&ethernet(IPV4, &ipv4(TCP, &tcp(&[], 1))), &[0; 9])).unwrap().segment.len, 1);
 }

@@ -1,0 +1,100 @@
+//! An interface's state and counters, from rtnetlink(7). sysfs would show the namespace that it was
+//! mounted in, and the flags of netdevice(7) follow the carrier up to a second late.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+
+use libc::{c_int, ifinfomsg, nlmsghdr};
+
+use super::socket::new_socket;
+
+/// Without the lists of virtual functions, which are only sent when asked for, a reply has about 2 KiB.
+const REPLY_BYTES: usize = 32 << 10;
+const HEADERS_LEN: usize = size_of::<nlmsghdr>() + size_of::<ifinfomsg>();
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Link {
+    pub is_enabled: bool,
+    pub has_carrier: bool,
+    /// An `ARPHRD_` number.
+    pub hardware: u16,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Counters {
+    pub carrier_changes: u32,
+    /// Frames that the card found damaged or had no room for.
+    pub missed: u64,
+    /// `rx_dropped`: by the driver or the kernel, before or after packet sockets had their turn.
+    pub dropped: u64,
+}
+
+pub(super) struct Links {
+    socket: File,
+    reply: Vec<u8>,
+}
+
+fn field<const N: usize>(bytes: &[u8], at: usize) -> io::Result<[u8; N]> {
+    let field = bytes.get(at..).and_then(<[u8]>::first_chunk).copied();
+    field.ok_or_else(|| io::Error::other("the kernel's description of the interface is cut short"))
+}
+
+impl Links {
+    pub fn new() -> io::Result<Links> {
+        let socket = new_socket(libc::AF_NETLINK, libc::SOCK_RAW, libc::NETLINK_ROUTE)?;
+        Ok(Links { socket: socket.into(), reply: vec![0; REPLY_BYTES] })
+    }
+
+    /// `None` if there is no interface with this index.
+    pub fn get(&mut self, index: c_int) -> io::Result<Option<Link>> {
+        let mut request = [0; HEADERS_LEN];
+        request[..4].copy_from_slice(&(HEADERS_LEN as u32).to_ne_bytes());
+        request[4..6].copy_from_slice(&libc::RTM_GETLINK.to_ne_bytes());
+        request[6..8].copy_from_slice(&(libc::NLM_F_REQUEST as u16).to_ne_bytes());
+        request[20..24].copy_from_slice(&index.to_ne_bytes());
+        self.socket.write_all(&request)?;
+        // The kernel has answered by the time the write returns.
+        let len = self.socket.read(&mut self.reply)?;
+        let reply = &self.reply[..len];
+        if c_int::from(u16::from_ne_bytes(field(reply, 4)?)) == libc::NLMSG_ERROR {
+            let error = -c_int::from_ne_bytes(field(reply, size_of::<nlmsghdr>())?);
+            return if error == libc::ENODEV { Ok(None) } else { Err(io::Error::from_raw_os_error(error)) };
+        }
+        let flags = c_int::from_ne_bytes(field(reply, 24)?);
+        Ok(Some(Link {
+            is_enabled: flags & libc::IFF_UP != 0,
+            has_carrier: flags & libc::IFF_LOWER_UP != 0,
+            hardware: u16::from_ne_bytes(field(reply, 18)?),
+            counters: counters(reply.get(HEADERS_LEN..).unwrap_or_default())?,
+        }))
+    }
+}
+
+fn counters(mut attributes: &[u8]) -> io::Result<Counters> {
+    // Places in `struct rtnl_link_stats64`.
+    const ERRORS: usize = 4;
+    const DROPPED: usize = 6;
+    /// Wrong lengths, overruns, wrong checksums, framing errors and full FIFOs.
+    const KINDS_OF_ERROR: [usize; 5] = [10, 11, 12, 13, 14];
+    const MISSED: usize = 15;
+
+    let mut counters = Counters::default();
+    while let Some(&[a, b, c, d]) = attributes.first_chunk() {
+        let len = usize::from(u16::from_ne_bytes([a, b])).max(4);
+        let value = attributes.get(4..len).unwrap_or_default();
+        match u16::from_ne_bytes([c, d]) {
+            libc::IFLA_CARRIER_CHANGES => counters.carrier_changes = u32::from_ne_bytes(field(value, 0)?),
+            libc::IFLA_STATS64 => {
+                let counter = |place: usize| field(value, 8 * place).map(u64::from_ne_bytes);
+                // Not every driver adds each kind to the total.
+                let by_kind = KINDS_OF_ERROR.into_iter().map(counter).sum::<io::Result<u64>>()?;
+                counters.missed = counter(ERRORS)?.max(by_kind) + counter(MISSED)?;
+                counters.dropped = counter(DROPPED)?;
+            }
+            _ => {}
+        }
+        attributes = attributes.get(len.next_multiple_of(4)..).unwrap_or_default();
+    }
+    Ok(counters)
+}
