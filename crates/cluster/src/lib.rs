@@ -5,6 +5,7 @@
 //! proposes it to the [`ledger::Ledger`]. Answers and exported files follow from the ledger alone.
 
 pub mod blob;
+pub mod budget;
 pub mod clock;
 mod copy_rule;
 mod credit;

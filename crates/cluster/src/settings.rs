@@ -38,28 +38,8 @@ pub struct Tuning {
     pub failure_timeout_us: u64,
     pub workers: usize,
     pub memory_bytes: u64,
+    /// The [part of it](crate::budget::usable_bytes) that the logic may fill.
+    pub usable_bytes: u64,
     /// How much unpublished output the node may have on disk before it stops committing.
     pub outbox_bytes: u64,
-}
-
-impl Tuning {
-    /// The budget less what the program itself, its threads and its sockets take.
-    fn usable_bytes(&self) -> u64 {
-        self.memory_bytes - (self.memory_bytes / 3).min((24 << 20) + self.memory_bytes / 16)
-    }
-
-    /// For slices that wait to be analysed. Past a second or two of traffic they wait as well at the tap.
-    pub fn queue_bytes(&self) -> u64 {
-        (self.usable_bytes() / 16).min(1 << 30)
-    }
-
-    /// For one commit. Six times this may be in memory: the commit being made, the one being stored,
-    /// its files being joined, copies from other nodes, shards being loaded or repaired, and files being published.
-    pub fn commit_bytes(&self) -> u64 {
-        (self.usable_bytes() / 16).min(512 << 20)
-    }
-
-    pub fn table_bytes(&self) -> u64 {
-        self.usable_bytes() - self.queue_bytes() - 6 * self.commit_bytes()
-    }
 }

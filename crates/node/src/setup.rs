@@ -5,9 +5,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use crosstap_cluster::budget;
 use crosstap_cluster::ledger::{Ledger, NodeSpec, TapSpec};
 use crosstap_cluster::settings::{Layout, Tuning};
-use crosstap_config::{Config, MIN_MEMORY, NodeEntry};
+use crosstap_config::{Config, NodeEntry};
 
 use crate::NodeOptions;
 
@@ -68,18 +69,18 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
         None => crosstap_memory::default_budget_bytes()
             .context("cannot tell how much memory there is; set --memory")?,
     };
-    ensure!(memory_bytes >= MIN_MEMORY.as_u64(), "memory: a node needs at least 32 MiB");
     let affordable = (memory_bytes / MEMORY_BYTES_PER_WORKER).max(1) as usize;
     let cores = std::thread::available_parallelism()?.get();
+    let workers =
+        options.workers.map_or(cores.min(DEFAULT_MAX_WORKERS).min(affordable), |workers| workers.get());
     let disk = rustix::fs::statvfs(&options.data_dir)?;
     Ok(Tuning {
         max_lag_us: micros(config.max_lag),
         commit_interval_us: micros(config.commit_interval),
         failure_timeout_us: micros(config.failure_timeout),
-        workers: options
-            .workers
-            .map_or(cores.min(DEFAULT_MAX_WORKERS).min(affordable), |workers| workers.get()),
+        workers,
         memory_bytes,
+        usable_bytes: budget::usable_bytes(memory_bytes, config.shards, config.taps.len(), workers)?,
         // The disk holds as much again for other nodes, and the shards' state beside that.
         outbox_bytes: (disk.f_bavail * disk.f_frsize / 4).max(1 << 20),
     })

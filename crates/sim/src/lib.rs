@@ -63,7 +63,7 @@ mod tests {
                 ..Scenario::calm(seed, 3, 3, 8)
             };
             scenario.tuning.max_lag_us = 5 * SECOND;
-            (scenario.tuning.outbox_bytes, scenario.tuning.memory_bytes) = (5000, 150_000);
+            (scenario.tuning.outbox_bytes, scenario.tuning.usable_bytes) = (5000, 100_000);
             let workload = workload::Workload::new(&scenario);
             let mut world = world::World::new(&scenario, &workload, false);
             world.run().unwrap();

@@ -18,6 +18,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
+    check_memory(&config)?;
     let credentials = check_credentials(&config)?;
     let groups = crate::prefix_list::load(config.prefix_groups.as_deref())?;
     println!("The configuration is valid: {}.", summary(&config));
@@ -40,6 +41,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("prefix-groups    {} groups", groups.names().len());
     }
     println!("credentials      {credentials} of {} are here", config.identities().count());
+    Ok(())
+}
+
+/// Refuses a budget that no node could keep, even with one worker.
+pub fn check_memory(config: &Config) -> anyhow::Result<()> {
+    let usable = |bytes| crosstap_cluster::budget::usable_bytes(bytes, config.shards, config.taps.len(), 1);
+    config.memory.map(usable).transpose()?;
     Ok(())
 }
 

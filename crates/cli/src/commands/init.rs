@@ -117,6 +117,7 @@ impl Settings {
             taps: self.tap.iter().map(|text| tap_entry(text)).collect(),
             dir: default.dir,
         };
+        super::check::check_memory(&config)?;
         config.choose_voters();
         for node in &mut config.nodes {
             let host = node.address.rsplit_once(':').map(|(host, _)| host);

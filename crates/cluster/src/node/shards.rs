@@ -10,12 +10,15 @@ use super::io::{Context, Output};
 use crate::blob::Blob;
 use crate::ledger::{Content, PieceId, ShardId};
 use crate::owner::{Account, Job, ShardCut, ShardState};
-use crate::settings::Tuning;
+use crate::settings::{HEARTBEAT_US, Tuning};
 use crate::wire::{Claim, Offer};
 
 pub(super) struct Shards {
     tuning: Tuning,
     owned: BTreeMap<ShardId, Owned>,
+    /// The budget that the workers have been given for each shard.
+    shard_bytes: Option<usize>,
+    next_budget_us: u64,
 }
 
 struct Owned {
@@ -55,7 +58,7 @@ impl State {
 
 impl Shards {
     pub fn new(tuning: Tuning) -> Shards {
-        Shards { tuning, owned: BTreeMap::new() }
+        Shards { tuning, owned: BTreeMap::new(), shard_bytes: None, next_budget_us: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -79,13 +82,21 @@ impl Shards {
         for (id, shard) in cx.ledger.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
             self.owned.entry(id).or_insert(Owned { epoch: shard.epoch, state: State::Queued });
         }
-        if self.owned.len() != before {
-            let shard_bytes = (self.tuning.table_bytes() / self.owned.len().max(1) as u64) as usize;
+        if self.owned.len() != before || cx.now_us >= self.next_budget_us {
+            self.share_memory(cx);
+        }
+        intact
+    }
+
+    fn share_memory(&mut self, cx: &mut Context) {
+        self.next_budget_us = cx.now_us + HEARTBEAT_US;
+        let count = self.owned.len();
+        let shard_bytes = (self.tuning.table_bytes(&cx.ledger, count) / count.max(1) as u64) as usize;
+        if self.shard_bytes.replace(shard_bytes) != Some(shard_bytes) {
             for worker in 0..self.tuning.workers {
                 cx.emit(Output::ToWorker { worker, job: Job::Budget { shard_bytes } });
             }
         }
-        intact
     }
 
     /// Starts loading as many shards as the memory for one commit has room for.

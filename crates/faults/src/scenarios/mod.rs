@@ -35,8 +35,9 @@ const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
 const SITE: Setup = Setup { tap_site: true, seconds: 85, ..ISOLATED };
 const SITE_AWAY: Setup = Setup { seconds: 125, ..SITE };
 const SERIES: Setup = Setup { seconds: series::SECONDS, ..ISOLATED };
+/// The budget leaves the tables 12 MiB.
 const SYN_BURST: Setup =
-    Setup { nodes: 3, memory: "32MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
+    Setup { nodes: 3, memory: "82MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
 
 pub struct Scenario {
     pub name: &'static str,

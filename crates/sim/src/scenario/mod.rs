@@ -171,7 +171,8 @@ impl Scenario {
         };
         scenario.tuning.workers = rng.random_range(1..=3);
         if cramped {
-            scenario.tuning.memory_bytes = rng.random_range(40_000..200_000);
+            let memory_bytes: u64 = rng.random_range(40_000..200_000);
+            scenario.tuning.usable_bytes = memory_bytes - memory_bytes / 3;
         }
         let mut at_us = rng.random_range(8 * SECOND..25 * SECOND);
         while at_us < 75 * SECOND {
@@ -245,6 +246,7 @@ impl Scenario {
                 failure_timeout_us: 1500 * MILLISECOND,
                 workers: 1,
                 memory_bytes: 1 << 30,
+                usable_bytes: 936 << 20,
                 outbox_bytes: 200_000,
             },
             profile: String::new(),

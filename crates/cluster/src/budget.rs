@@ -1,0 +1,131 @@
+//! How a node divides its memory. `docs/memory.md` has the measurements behind these numbers.
+
+use crate::ledger::Ledger;
+use crate::settings::Tuning;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// The program's code, its other threads' heaps, the leader's roll-ups, and the links of [`RESERVED_TAPS`] taps.
+const PROGRAM_BYTES: u64 = 52 * MIB;
+const WORKER_BYTES: u64 = 2 * MIB;
+/// For each of the cluster's shards: its share of the Raft log, and [`RESERVED_DELTAS`] times [`PIECE_BYTES`].
+const SHARD_BYTES: u64 = 22 * KIB;
+/// The allocator's half-empty pages take one part in this many.
+const FRAGMENTATION_ONE_IN: u64 = 32;
+
+/// A shard makes at most one delta a step, so at the default settings it keeps up to 73.
+const RESERVED_DELTAS: u64 = 76;
+/// What names one stored piece: in two versions of the ledger, its snapshots, and the disk's indexes.
+const PIECE_BYTES: u64 = 220;
+
+const RESERVED_TAPS: u64 = 16;
+/// A tap's link, and its account at each shard that the node owns.
+const LINK_BYTES: u64 = 64 * KIB;
+const ACCOUNT_BYTES: u64 = 256;
+
+/// With less, commits would be too small to keep up with any traffic.
+const LEAST_USABLE_BYTES: u64 = 12 * MIB;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "memory: {} MiB cannot be kept; a node with {shards} shards, {taps} taps and {workers} workers needs at least {} MiB",
+    memory_bytes / MIB, least_bytes.div_ceil(MIB)
+)]
+pub struct TooLittleMemory {
+    memory_bytes: u64,
+    least_bytes: u64,
+    shards: u16,
+    taps: usize,
+    workers: usize,
+}
+
+/// The part of a budget that is left for tables, slices and commits.
+pub fn usable_bytes(
+    memory_bytes: u64,
+    shards: u16,
+    taps: usize,
+    workers: usize,
+) -> Result<u64, TooLittleMemory> {
+    let fixed_bytes = PROGRAM_BYTES + workers as u64 * WORKER_BYTES + u64::from(shards) * SHARD_BYTES;
+    // The taps take their memory from the tables, which are over half of what is usable, and may take half of that.
+    let needed_bytes = fixed_bytes + LEAST_USABLE_BYTES.max(4 * tap_bytes(taps, shards.into()));
+    let least_bytes = (needed_bytes * FRAGMENTATION_ONE_IN).div_ceil(FRAGMENTATION_ONE_IN - 1);
+    if memory_bytes < least_bytes {
+        return Err(TooLittleMemory { memory_bytes, least_bytes, shards, taps, workers });
+    }
+    Ok(memory_bytes - memory_bytes / FRAGMENTATION_ONE_IN - fixed_bytes)
+}
+
+fn tap_bytes(taps: usize, owned_shards: usize) -> u64 {
+    (taps as u64).saturating_sub(RESERVED_TAPS) * (LINK_BYTES + owned_shards as u64 * ACCOUNT_BYTES)
+}
+
+impl Tuning {
+    /// For slices that wait to be analysed. Past a second or two of traffic they wait as well at the tap.
+    pub fn queue_bytes(&self) -> u64 {
+        (self.usable_bytes / 16).min(1 << 30)
+    }
+
+    /// For one commit. Six times this may be in memory: the commit being made, the one being stored,
+    /// its files being joined, copies from other nodes, shards being loaded or repaired, and files being published.
+    pub fn commit_bytes(&self) -> u64 {
+        (self.usable_bytes / 16).min(512 << 20)
+    }
+
+    /// The rest, less what has outgrown its reserve as the cluster runs: many taps, long chains of deltas, and
+    /// room to load a shard that is larger than two commits, since it is read whole.
+    pub(crate) fn table_bytes(&self, ledger: &Ledger, owned_shards: usize) -> u64 {
+        let rest_bytes = self.usable_bytes - self.queue_bytes() - 6 * self.commit_bytes();
+        let deltas: u64 = ledger.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
+        let grown_bytes = tap_bytes(ledger.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
+            + deltas.saturating_sub(RESERVED_DELTAS * u64::from(ledger.layout.shards)) * PIECE_BYTES
+            + ledger
+                .shards()
+                .map(|(_, shard)| shard.state_bytes())
+                .max()
+                .unwrap_or(0)
+                .saturating_sub(2 * self.commit_bytes());
+        // In whole parts, so that the shards' budgets seldom change.
+        let part_bytes = (rest_bytes / 32).max(1);
+        rest_bytes - (grown_bytes / part_bytes).min(28) * part_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::{CommitId, Content, Delta, Piece, PieceId};
+
+    #[test]
+    fn the_least_budget_that_the_error_names_is_accepted() {
+        for (shards, taps, workers, least_mib) in [(96, 4, 1, 71), (1024, 4, 1, 91), (1024, 140, 8, 253)] {
+            let error = usable_bytes((least_mib - 1) * MIB, shards, taps, workers).unwrap_err();
+            assert!(error.to_string().ends_with(&format!("at least {least_mib} MiB")), "{error}");
+            assert!(usable_bytes(least_mib * MIB, shards, taps, workers).unwrap() >= LEAST_USABLE_BYTES);
+        }
+    }
+
+    #[test]
+    fn tables_make_room_for_a_large_shard_and_for_long_chains() {
+        let tuning = Tuning {
+            max_lag_us: 0,
+            commit_interval_us: 0,
+            failure_timeout_us: 0,
+            workers: 1,
+            memory_bytes: 0,
+            usable_bytes: 512 * MIB,
+            outbox_bytes: 0,
+        };
+        let table_mib = |deltas: usize, len: u64| {
+            let id =
+                PieceId { commit: CommitId { node: 0, epoch: 0, sequence: 0 }, content: Content::Delta(0) };
+            let piece = Piece { id, len, checksum: 0, holders: Default::default() };
+            let mut ledger = Ledger::sample(&[0, 0]);
+            std::sync::Arc::make_mut(&mut ledger.shards[0]).chain =
+                vec![Delta { piece, position_us: 0, open_connections: 0 }; deltas];
+            tuning.table_bytes(&ledger, 1) / MIB
+        };
+        assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [288, 270, 270]);
+    }
+}
