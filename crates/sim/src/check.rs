@@ -239,7 +239,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
         let lacks_cause = |reason| match reason {
             PartialReason::TapGap => names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap),
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
-            PartialReason::StateLost => world.abandoned_before_us == 0,
+            PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
             PartialReason::Overflow | PartialReason::Ambiguous => false,
             PartialReason::ClockSkew => true,
         };

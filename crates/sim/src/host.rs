@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
 use crosstap_cluster::clock::HostClock;
-use crosstap_cluster::ledger::{Command, PieceId, Standing};
+use crosstap_cluster::ledger::{Command, PieceId, ShardId, Standing};
 use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
 use crosstap_cluster::owner::{Job, Worker};
 use crosstap_cluster::settings::{MILLISECOND, SECOND};
@@ -58,6 +58,28 @@ impl Process {
     pub fn post(&mut self, at_us: u64, input: Input) {
         self.posted += 1;
         self.inbox.insert((at_us, self.posted), input);
+    }
+}
+
+/// What makes the workers panic.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(test), expect(dead_code, reason = "no seed draws one"))]
+pub enum Bug {
+    /// One shard's slices from this capture time on, once the tracker has taken them in.
+    InSlices {
+        shard: ShardId,
+        from_us: u64,
+    },
+    /// Every record, since the workers are not told the taps' names.
+    InRecords,
+    Fixed,
+}
+
+impl Bug {
+    fn strike(bug: Option<Bug>, analysed: ShardId, step_us: u64) {
+        if let Some(Bug::InSlices { shard, from_us }) = bug {
+            assert!(analysed != shard || step_us < from_us, "a planted bug");
+        }
     }
 }
 
@@ -119,7 +141,7 @@ impl World<'_> {
             for _ in 0..self.rng.random_range(0..8) * (1 + self.scenario.taps / 4) {
                 match jobs.pop_front() {
                     Some(job) => worker.handle(job),
-                    None if worker.work() => {}
+                    None if worker.work_observed(|shard, step_us| Bug::strike(self.bug, shard, step_us)) => {}
                     None => break,
                 }
             }
@@ -172,7 +194,10 @@ impl World<'_> {
         let (me, from) = (Party::Node(node), self.current_process(node));
         let call = |request, to: u16| Call { request, from, to: self.current_process(to.into()) };
         match output {
-            Output::ToWorker { worker, job } => {
+            Output::ToWorker { worker, mut job } => {
+                if let (Some(Bug::InRecords), Job::Taps { labels, .. }) = (self.bug, &mut job) {
+                    *labels = Default::default();
+                }
                 self.hosts[node].process.as_mut().expect("it is running").workers[worker].1.push_back(job);
             }
             Output::ToTap { link, message } => self.send_to_tap(link, message),

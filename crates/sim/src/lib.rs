@@ -13,6 +13,8 @@ mod faults;
 mod host;
 mod network;
 mod operator;
+#[cfg(test)]
+mod panics;
 mod raft;
 mod reference;
 mod repeats;

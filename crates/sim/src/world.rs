@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Violation;
 use crate::agent::Agent;
-use crate::host::{Call, Host};
+use crate::host::{Bug, Call, Host};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;
@@ -64,6 +64,7 @@ pub struct World<'a> {
     pub sink: BTreeMap<String, (Bytes, u64)>,
     pub sink_down_until_us: u64,
     pub sink_link: SinkLink,
+    pub bug: Option<Bug>,
     pub figures: Figures,
 }
 
@@ -122,6 +123,7 @@ impl<'a> World<'a> {
             sink: BTreeMap::new(),
             sink_down_until_us: 0,
             sink_link: SinkLink::default(),
+            bug: None,
             figures: Figures::default(),
         };
         let declared = (0..scenario.taps).filter(|&tap| !scenario.befalls(tap, Kind::TapAdded));

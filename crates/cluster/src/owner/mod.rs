@@ -212,6 +212,11 @@ impl Worker {
 
     /// Loads one shard, shrinks one, or moves one on by a step. Returns false if there was nothing to do.
     pub fn work(&mut self) -> bool {
+        self.work_observed(|_, _| {})
+    }
+
+    /// As [`work`](Self::work), and tells `observe` the shard and the step whenever a tracker has taken in slices.
+    pub fn work_observed(&mut self, observe: impl FnOnce(ShardId, u64)) -> bool {
         if let Some(state) = self.loads.pop_front_if(|_| self.oversized.is_empty()) {
             if let Some(accounts) = self.contain(state.shard, |worker| worker.load(&state)) {
                 self.report_progress();
@@ -230,7 +235,7 @@ impl Worker {
             return true;
         }
         let Some((position_us, id)) = self.ready.pop_first() else { return false };
-        self.contain(id, |worker| worker.step(id));
+        self.contain(id, |worker| worker.step(id, |step_us| observe(id, step_us)));
         if self.is_full() || self.ready.first().is_none_or(|&(next_us, _)| next_us > position_us) {
             self.report_progress();
         }
@@ -241,10 +246,10 @@ impl Worker {
         self.done.pop_front()
     }
 
-    fn step(&mut self, id: ShardId) {
+    fn step(&mut self, id: ShardId, observe: impl FnOnce(u64)) {
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
         self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
-        shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.tally);
+        shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.tally, observe);
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
 
         if shard.is_ready(&self.taps) {

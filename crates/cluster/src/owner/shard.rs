@@ -108,7 +108,14 @@ impl Shard {
     }
 
     /// Analyses the next step that has packets, or else goes on to the horizon.
-    pub fn work(&mut self, taps: &[Tap], scratch: &mut Scratch, exporter: &mut Exporter, tally: &mut Tally) {
+    pub fn work(
+        &mut self,
+        taps: &[Tap],
+        scratch: &mut Scratch,
+        exporter: &mut Exporter,
+        tally: &mut Tally,
+        observe: impl FnOnce(u64),
+    ) {
         let horizon = self.coverage.horizon(taps);
         let (limit_us, quiet_us) = match horizon {
             Horizon::Open(reach_us) => (self.layout.floor(reach_us), self.layout.floor(reach_us)),
@@ -136,6 +143,7 @@ impl Shard {
             step.slices.sort_by_key(|&(tap, _)| tap);
             let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
             self.tracker.analyse(scratch, step_us..to_us, &slices, out);
+            observe(step_us);
             self.queued_bytes -= slices.iter().map(|(_, slice)| slice.len() as u64).sum::<u64>();
             analysed_us = step_us;
         }

@@ -1,0 +1,154 @@
+//! What a panic in a shard's analysis must come to.
+
+use std::collections::BTreeSet;
+use std::io::Cursor;
+
+use crosstap_cluster::ledger::{Admin, ShardId, ShardMode};
+use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::tap::Verdict;
+use crosstap_export::{Labels, decode_records};
+use crosstap_packet::FlowKey;
+use crosstap_record::Record;
+use crosstap_slice::{Sharding, SpoolReader};
+
+use crate::check;
+use crate::host::Bug;
+use crate::scenario::{Fault, Kind, Scenario};
+use crate::workload::{HASH_KEY, Workload};
+use crate::world::World;
+
+const SHARDS: u16 = 6;
+const VICTIM: ShardId = 4;
+
+fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
+    let fault = |&(kind, at): &(Kind, u64)| Fault {
+        at_us: at * SECOND,
+        for_us: 3 * SECOND,
+        kind,
+        node: None,
+        tap: 0,
+    };
+    let mut scenario = Scenario {
+        profile: format!("carrier,packets=20,data=30%,seed={seed},taps=3,pps=600,duration=90s"),
+        faults: faults.iter().map(fault).collect(),
+        ..Scenario::calm(seed, 3, 3, SHARDS)
+    };
+    scenario.tuning.workers = 1 + seed as usize % 2;
+    scenario
+}
+
+/// The steps of the slices that were not counted, by shard.
+fn uncounted(world: &World) -> BTreeSet<(ShardId, u64)> {
+    let answers = world.agents.iter().flat_map(|agent| &agent.answers);
+    assert!(answers.clone().all(|answer| answer.verdict != Verdict::Dropped));
+    answers.filter(|answer| answer.verdict == Verdict::Refused).map(|a| (a.slice.shard, a.step_us)).collect()
+}
+
+fn records_of(world: &World, shard: ShardId) -> Vec<Record> {
+    let (mut records, sharding) = (Vec::new(), Sharding::new(HASH_KEY, SHARDS));
+    for (_, (bytes, _)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        decode_records(bytes.clone(), &mut Labels::default(), |record| records.push(record)).unwrap();
+    }
+    records
+        .retain(|record| sharding.shard_of(&FlowKey::of(record.client, record.server).unwrap().0) == shard);
+    records
+}
+
+#[test]
+fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
+    for seed in 0..4 {
+        let mut scenario = scenario(seed, &[]);
+        (scenario.live, scenario.live_buffer_bytes) = (seed < 3, 90_000);
+        scenario.profile.push_str(",skew=0,duration=240s");
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        let from_us = world.capture_time_us(30 * SECOND);
+        world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
+        world.run_until(45 * SECOND).unwrap();
+        let owner = usize::from(world.raft.ledger.shard(VICTIM).owner.unwrap());
+        world.begin(Fault {
+            at_us: 45 * SECOND,
+            for_us: 3 * SECOND,
+            kind: Kind::Kill,
+            node: Some(owner),
+            tap: 0,
+        });
+        world.run().unwrap();
+        check::promises(&mut world).unwrap();
+
+        let status = world.hosts[(owner + 1) % 3].process.as_ref().unwrap().node.status();
+        let [stop] = &status.stopped_shards[..] else { panic!("{:?}", status.stopped_shards) };
+        assert_eq!((stop.shard, stop.frozen), (VICTIM, false));
+        assert!(
+            uncounted(&world).iter().all(|&(shard, step_us)| shard == VICTIM && step_us >= stop.since_us)
+        );
+        let refused = world.agents[0].answers.iter().filter(|answer| answer.verdict == Verdict::Refused);
+        let refused_bytes: usize = refused.map(|answer| answer.slice.bytes.len()).sum();
+        assert!(refused_bytes as u64 > scenario.live_buffer_bytes, "{refused_bytes} would not fill a buffer");
+        for shard in 0..SHARDS {
+            let is_partial = |record: &Record| !record.partial_reasons.is_empty();
+            assert_eq!(records_of(&world, shard).iter().any(is_partial), shard == VICTIM);
+        }
+
+        // Only the first owner met the bug, although the shard has moved since.
+        let keepers: Vec<_> = world.hosts.iter().filter(|host| !host.disk.kept.is_empty()).collect();
+        assert_eq!(keepers.len(), 1);
+        let kept = keepers[0].disk.kept.iter().map(|(name, bytes)| {
+            let mut spool = SpoolReader::new(Cursor::new(bytes)).unwrap();
+            let entry = spool.next_entry().unwrap().unwrap();
+            (name.split('.').next().unwrap(), spool.read(&entry).unwrap().slices.remove(0).bytes)
+        });
+        let sent = workload.tap_names.iter().zip(&workload.batches).filter_map(|(name, batches)| {
+            let batch = batches.iter().find(|batch| batch.from_us == from_us)?;
+            Some((name.as_str(), batch.slices.iter().find(|slice| slice.shard == VICTIM)?.bytes.clone()))
+        });
+        assert_eq!(kept.collect::<BTreeSet<_>>(), sent.collect());
+    }
+}
+
+#[test]
+fn a_resumed_shard_makes_whole_records_again() {
+    let scenario = scenario(0, &[]);
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    let from_us = world.capture_time_us(30 * SECOND);
+    world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
+    world.run_until(40 * SECOND).unwrap();
+    assert_eq!(world.raft.ledger.mode(VICTIM), ShardMode::Stopped);
+    world.bug = Some(Bug::Fixed);
+    world.orders.push(Admin::ResumeShards);
+    world.run().unwrap();
+    check::promises(&mut world).unwrap();
+
+    assert!(world.raft.ledger.stopped.is_empty());
+    assert!(uncounted(&world).last().unwrap().1 < world.capture_time_us(40 * SECOND));
+    let later = |record: &&Record| record.first_seen_us > world.capture_time_us(60 * SECOND);
+    let records = records_of(&world, VICTIM);
+    assert!(records.iter().filter(later).count() > 50);
+    assert!(records.iter().filter(later).all(|record| record.partial_reasons.is_empty()));
+}
+
+/// The nodes are restarted with the fix.
+#[test]
+fn connections_that_panic_as_they_close_are_frozen_and_exported_after_the_fix() {
+    let scenario = Scenario { storm: true, ..scenario(1, &[(Kind::PowerCut, 70)]) };
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.bug = Some(Bug::InRecords);
+    world.run_until(70 * SECOND).unwrap();
+    world.bug = Some(Bug::Fixed);
+    world.run_until(80 * SECOND).unwrap();
+    assert!((0..SHARDS).all(|shard| world.raft.ledger.mode(shard) == ShardMode::Frozen));
+    assert!(world.sink.is_empty());
+    world.orders.push(Admin::ResumeShards);
+    world.run().unwrap();
+    // This finds every packet that was acknowledged before the panics.
+    check::promises(&mut world).unwrap();
+
+    for shard in 0..SHARDS {
+        let began_early = |record: &Record| record.first_seen_us < world.capture_time_us(15 * SECOND);
+        assert!(records_of(&world, shard).iter().any(began_early));
+        let refused = uncounted(&world).into_iter().filter(|&(other, _)| other == shard);
+        assert!(refused.count() > 150, "a frozen shard goes on answering");
+    }
+}
