@@ -58,8 +58,7 @@ impl World<'_> {
     }
 
     pub fn agent_clocks(&self, tap: usize) -> AgentClocks {
-        let (party, is_first) = (Party::Tap(tap), self.agents.iter().all(|agent| agent.tap != tap));
-        let began_us = if is_first { self.workload.start_us } else { self.capture_time_us(self.now_us) };
+        let (party, began_us) = (Party::Tap(tap), self.capture_time_us(self.now_us));
         AgentClocks {
             cluster: ClusterClock::new(
                 self.clock_id(party),

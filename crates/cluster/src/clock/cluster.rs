@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::node::TAPS_PASSED_ON;
 use super::remote::RemoteClock;
 use super::vote::{Evidence, Role, Witness, vote};
 use super::{ClockId, ClockSample, HostClock, Now, position_ahead_us};
@@ -94,7 +95,13 @@ impl ClusterClock {
         let fresh = || HeardNode { clock: remote(clocks.node), taps: Vec::new(), transit_us };
         let heard = self.nodes.entry(node).or_insert_with(fresh);
         heard.clock.handle_sample(clocks.node, now.steady_us);
-        (heard.taps, heard.transit_us) = (clocks.taps.iter().copied().map(remote).collect(), transit_us);
+        heard.transit_us = transit_us;
+        // A host keeps its vote when its taps are gone, for the same reason as a node.
+        heard.taps.retain(|earlier| {
+            clocks.taps.iter().all(|tap| tap.id.host != earlier.sample_at(now.steady_us).id.host)
+        });
+        heard.taps.splice(..0, clocks.taps.iter().copied().map(remote));
+        heard.taps.truncate(TAPS_PASSED_ON);
         self.position_us = clocks.position_us;
         self.first_heard_us.get_or_insert(now.steady_us);
 

@@ -11,7 +11,7 @@ use crate::settings::{RECONNECT_US, ROUND_TRIP_US, SECOND};
 use crate::wire::Clocks;
 
 /// A tap finds itself among these, and needs two others to outvote a node and break the tie.
-const TAPS_PASSED_ON: usize = 4;
+pub(super) const TAPS_PASSED_ON: usize = 4;
 
 const FORGET_US: u64 = 5 * SECOND;
 const TRANSIT_US: u64 = ROUND_TRIP_US / 2;
