@@ -4,12 +4,14 @@
 //!
 //! One minute is written in full and rolled up. The other 59 get a copy of its roll-up, and empty files in
 //! place of the 630 that it covers, which a report lists but never opens. Ten seconds of commits follow that
-//! no roll-up covers yet.
+//! no roll-up covers yet. Each summary has an empty record file, which a report also lists.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use clap::ValueEnum;
+use crosstap_export::layout::minute_of;
+use crosstap_export::summary::commit_file;
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, Sink, roll_up, seal};
 use crosstap_report::{By, Kind, Query, report};
 use crosstap_testkit::{RecordMaker, S3Server, cpu_seconds};
@@ -27,11 +29,21 @@ async fn main() {
         None => Sink::open(&address).unwrap(),
     };
     let commits: Vec<_> = (0..NODES).map(commit_summary).collect();
-    let file = |minute: usize, number: usize, full: bool| ExportFile {
-        path: format!("summaries/2027-01-15/08/{minute:02}/n{}-1-{}.summary", number % NODES, number / NODES),
-        bytes: if full { commits[number % NODES].bytes.clone() } else { Default::default() },
+    let first_minute = minute_of(RecordMaker::new(0, 140).next().unwrap().last_seen_us);
+    let files = |minute: u64, number: usize, full: bool| {
+        let name = format!("n{}-f6ae-1-{}", number % NODES, number / NODES);
+        let empty = |root, suffix| ExportFile {
+            path: format!("{root}/2027-01-15/08/{minute:02}/{name}.{suffix}"),
+            bytes: Default::default(),
+        };
+        let summary = if full {
+            commit_file(first_minute + minute, &name, vec![commits[number % NODES].bytes.to_vec()])
+        } else {
+            empty("summaries", "summary")
+        };
+        [empty("connections", "1m.parquet"), summary]
     };
-    put_all(&sink, (0..30 * NODES).map(|number| file(0, number, true))).await;
+    put_all(&sink, (0..30 * NODES).flat_map(|number| files(0, number, true))).await;
     timed("roll-up of 630 files", async || roll_up(&sink).await.unwrap()).await;
     let path =
         sink.list("summaries").await.unwrap().into_iter().find(|path| path.ends_with(".rollup")).unwrap();
@@ -40,16 +52,18 @@ async fn main() {
     for minute in 1..60 {
         let copy =
             ExportFile { path: path.replace("/08/00/", &format!("/08/{minute:02}/")), bytes: bytes.clone() };
-        put_all(&sink, (0..30 * NODES).map(|number| file(minute, number, false)).chain([copy])).await;
+        put_all(&sink, (0..30 * NODES).flat_map(|number| files(minute, number, false)).chain([copy])).await;
     }
-    put_all(&sink, (30 * NODES..35 * NODES).map(|number| file(59, number, true))).await;
+    put_all(&sink, (30 * NODES..35 * NODES).flat_map(|number| files(59, number, true))).await;
 
     let by_minute = [(Kind::Loss, Some(By::Minute))];
     for (kind, by) in Kind::value_variants().iter().map(|&kind| (kind, None)).chain(by_minute) {
         let query = Query { by, ..Query::default() };
         for _ in 0..3 {
             timed(&format!("{kind:?} {by:?}"), async || {
-                report(&sink, kind, &query).await.unwrap().rows.len()
+                let table = report(&sink, kind, &query).await.unwrap();
+                assert_eq!(table.problems, []);
+                table.rows.len()
             })
             .await;
         }

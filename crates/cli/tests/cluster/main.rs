@@ -11,3 +11,4 @@ mod lab;
 mod live;
 mod monitoring;
 mod privacy;
+mod sink;

@@ -11,8 +11,8 @@ mod summariser;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub use file::{TapHealth, health_file};
-pub(crate) use file::{commit_file, summary_path};
+pub(crate) use file::summary_path;
+pub use file::{TapHealth, commit_file, health_file};
 pub use rows::{Flow, HealthSample, Link, Merge, Tally};
 pub(crate) use store::Listing;
 pub use store::{read_minute, roll_up};

@@ -1,0 +1,63 @@
+//! Sinks that go away, and runs that do not finish writing one.
+
+use std::fs;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use crosstap_export::Labels;
+
+use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, read, sightings, succeed};
+use crate::monitoring::await_reply;
+
+#[test]
+fn records_wait_in_the_outbox_while_another_directory_stands_in_for_the_sink() {
+    let mut rig = Rig::start(3, &[] as &[&str], Duration::from_secs(18));
+    let (sink, moved) = (rig.sink(), rig.dir.path().join("moved"));
+    let await_sink = |rig: &Rig, up| {
+        (0..3)
+            .for_each(|node| _ = await_reply(rig, node, "/metrics", &format!("\ncrosstap_node_sink_up {up}")))
+    };
+    await_sink(&rig, 1);
+    fs::rename(&sink, &moved).unwrap();
+    await_sink(&rig, 0);
+
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
+    // This one has no memory of the sink, as after an upgrade.
+    fs::remove_file(rig.cluster.config.dir.join("data/n2/sink")).unwrap();
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    await_sink(&rig, 0);
+    assert!(!sink.exists());
+
+    fs::create_dir(&sink).unwrap();
+    let replay = Job::start(&mut rig.command("replay --generate demo,taps=2,pps=5k,duration=2s"));
+    rig.cluster.wait_for("hold records", LIMIT, |status| status.outbox_files >= 6).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(fs::read_dir(&sink).unwrap().count(), 0);
+    let log = fs::read_to_string(&rig.cluster.nodes[0].log).unwrap();
+    assert!(log.contains("WARN") && log.contains("records wait in the outbox"), "{log}");
+
+    fs::rename(&moved, &sink).unwrap();
+    replay.succeeds();
+    let totals = rig.cluster.wait_until_finished().unwrap().totals;
+    assert!(totals.packets > 0 && sightings(&read(&sink, &mut Labels::default())) == totals.packets);
+    await_sink(&rig, 1);
+}
+
+#[test]
+fn the_output_of_a_killed_analysis_does_not_pass_for_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    succeed(crosstap("gen demo,taps=1,pps=1k,duration=1s --out captures").current_dir(&dir));
+    let capture = fs::read(&crate::harness::captures(&dir.path().join("captures"))[0]).unwrap();
+    let mut analyze =
+        Job::start(crosstap("analyze tap=- --out sink").stdin(Stdio::piped()).current_dir(&dir));
+    std::io::Write::write_all(analyze.child.stdin.as_mut().unwrap(), &capture).unwrap();
+    let began = Instant::now();
+    while !dir.path().join("sink/analyze-unfinished").exists() {
+        assert!(analyze.is_running() && began.elapsed() < LIMIT);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    drop(analyze);
+    for words in ["records sink", "report loss sink"] {
+        fail_with(crosstap(words).current_dir(&dir), "has not finished");
+    }
+}
