@@ -222,3 +222,62 @@ tests:
             exp_annotations: {summary: "Both copies of a shard's state or of an unpublished file are out of reach."}
       - alertname: CrosstapCommitsStalled
         eval_time: 3m
+
+  - name: a panic stops a shard until it is resumed, across a change of leader
+    interval: 15s
+    input_series:
+      - series: 'crosstap_cluster_stopped_shards{job="crosstap", instance="a"}'
+        values: 0x3 1x2 stale
+      - series: 'crosstap_cluster_stopped_shards{job="crosstap", instance="b"}'
+        values: _x7 1x3 0x5
+    alert_rule_test:
+      - alertname: CrosstapShardStopped
+        eval_time: 45s
+      - alertname: CrosstapShardStopped
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "A panic has stopped a shard, which refuses its packets. See crosstap status."}
+      - alertname: CrosstapShardStopped
+        eval_time: 3m
+
+  - name: records are overdue for a moment, and then for good
+    interval: 15s
+    input_series:
+      - series: 'crosstap_cluster_overdue_records{job="crosstap", instance="a"}'
+        values: 0 9 0 0 50+50x8
+    alert_rule_test:
+      - alertname: CrosstapRecordsOverdue
+        eval_time: 15s
+      - alertname: CrosstapRecordsOverdue
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "Records are past their deadline and not in the sink."}
+
+  - name: one tap is refused until its spool is full, and another outruns its disk
+    interval: 15s
+    input_series:
+      - series: 'crosstap_tap_all_refused{job="crosstap", instance="a", tap="x"}'
+        values: 0 1x15
+      - series: 'crosstap_tap_all_refused{job="crosstap", instance="a", tap="y"}'
+        values: 0x3 1 0x11
+      - series: 'crosstap_tap_spool_full{job="crosstap", instance="a", tap="x"}'
+        values: 0x7 1x8
+      - series: 'crosstap_tap_unspooled_packets_total{job="crosstap", instance="a", tap="y"}'
+        values: 0x7 40x8
+    alert_rule_test:
+      - alertname: CrosstapTapRefused
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: crosstap, tap: x, severity: critical}
+            exp_annotations: {summary: "Tap x is running, but none of its packets is counted."}
+      - alertname: CrosstapSpoolFull
+        eval_time: 1m
+      - alertname: CrosstapSpoolFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, tap: x, severity: critical}
+            exp_annotations: {summary: "The spool of tap x cannot keep the packets that are not counted."}
+          - exp_labels: {job: crosstap, tap: y, severity: critical}
+            exp_annotations: {summary: "The spool of tap y cannot keep the packets that are not counted."}

@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: Both copies of a shard's state or of an unpublished file are out of reach.
 
+      - alert: CrosstapShardStopped
+        expr: max by (job) (crosstap_cluster_stopped_shards) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A panic has stopped a shard, which refuses its packets. See crosstap status.
+
       - alert: CrosstapCopiesMissing
         expr: max by (job) (crosstap_cluster_pieces_short_of_copies) > 0
         for: 5m
@@ -73,6 +79,13 @@ groups:
         annotations:
           summary: Records are piling up in the outbox. Check the sink.
 
+      - alert: CrosstapRecordsOverdue
+        expr: max by (job) (crosstap_cluster_overdue_records) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Records are past their deadline and not in the sink.
+
       - alert: CrosstapRecordsLate
         expr: increase(max by (job) (crosstap_cluster_late_records_total)[10m:15s]) > 0
         labels: {severity: warning}
@@ -91,6 +104,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Tap {{ $labels.tap }} is not feeding. All records are partial or held up until it is back or retired.
+
+      - alert: CrosstapTapRefused
+        expr: max by (job, tap) (crosstap_tap_all_refused) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Tap {{ $labels.tap }} is running, but none of its packets is counted.
+
+      - alert: CrosstapSpoolFull
+        expr: >
+          max by (job, tap) (crosstap_tap_spool_full) == 1
+          or increase(max by (job, tap) (crosstap_tap_unspooled_packets_total)[10m:15s]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The spool of tap {{ $labels.tap }} cannot keep the packets that are not counted.
 
       - alert: CrosstapTapLagging
         expr: >

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use crosstap_clock::wall_us;
 use crosstap_cluster::tap::TapBuffer;
-use crosstap_cluster::wire::{Books, Hello, NodeAddress};
+use crosstap_cluster::wire::{Books, Hello, NodeAddress, SpoolState};
 use crosstap_config::{Config, Identity};
 use crosstap_net::Tls;
 use crosstap_slice::Sharding;
@@ -159,15 +159,17 @@ impl<'a> Supervisor<'a> {
             desk.changed.wait_for(&mut state, ROUND);
             let paperwork = std::mem::take(&mut state.paperwork);
             drop(state);
-            self.file(paperwork);
+            let spool = self.file(paperwork);
+            desk.state.lock().buffer.spool = spool;
         }
     }
 
-    fn file(&mut self, paperwork: Paperwork) {
+    fn file(&mut self, paperwork: Paperwork) -> SpoolState {
         if let Some(history) = &self.desk.history {
             history.append(paperwork.answers);
         }
         self.lost.keep(paperwork.lost);
+        self.lost.review(paperwork.overflow)
     }
 
     fn wind_up(mut self, verdict: anyhow::Result<()>) -> Outcome {
@@ -190,8 +192,8 @@ impl<'a> Supervisor<'a> {
         }
         if !desk.hello.live && books.refused > 0 {
             result = result.and(Err(anyhow!(
-                "{} packets were refused, because the cluster is already past their time; \
-                 older traffic needs a new cluster, or `crosstap analyze`",
+                "{} packets were refused, because the cluster is already past their time or has a stopped \
+                 shard (see `crosstap status`); older traffic needs a new cluster, or `crosstap analyze`",
                 books.refused
             )));
         }

@@ -54,6 +54,8 @@ pub struct Paperwork {
     /// Refused and dropped slices, each with the start of its step.
     pub lost: Vec<(u64, Slice)>,
     lost_bytes: usize,
+    /// The packets of those that found no room in `lost`.
+    pub overflow: u64,
 }
 
 /// A source's progress since its last delivery.
@@ -197,6 +199,8 @@ impl Paperwork {
         if self.lost_bytes < MAX_UNSPOOLED_BYTES {
             self.lost_bytes += slice.bytes.len();
             self.lost.push((step_us, slice));
+        } else {
+            self.overflow += u64::from(slice.packets);
         }
     }
 }

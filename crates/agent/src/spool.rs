@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use crosstap_clock::wall_us;
+use crosstap_cluster::wire::SpoolState;
 use crosstap_slice::{Batch, Slice, SpoolWriter};
 
 /// One tap's spool files of one kind. A full spool takes no more until files are removed; none is ever deleted.
@@ -17,8 +18,10 @@ pub struct Spool {
     step_us: u64,
     limit_bytes: u64,
     open: Option<OpenFile>,
-    is_failing: bool,
+    /// The size of the tap's files when the last write failed, if it did.
+    failed_at_bytes: Option<u64>,
     pub packets: u64,
+    unspooled: u64,
 }
 
 struct OpenFile {
@@ -36,7 +39,17 @@ impl Spool {
     /// `limit_bytes` covers all of the tap's files in `dir`, whatever their kind and whoever wrote them.
     pub fn new(dir: &Path, tap: &str, kind: &'static str, step_us: u64, limit_bytes: u64) -> Spool {
         let (dir, tap) = (dir.into(), tap.into());
-        Spool { dir, tap, kind, step_us, limit_bytes, open: None, is_failing: false, packets: 0 }
+        Spool {
+            dir,
+            tap,
+            kind,
+            step_us,
+            limit_bytes,
+            open: None,
+            failed_at_bytes: None,
+            packets: 0,
+            unspooled: 0,
+        }
     }
 
     /// Writes slices, each given with the start of its step. Trouble is logged and never stops the tap.
@@ -44,17 +57,27 @@ impl Spool {
         if slices.is_empty() || self.limit_bytes == 0 {
             return;
         }
+        let wanted = self.packets + slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum::<u64>();
         let written = self.write(slices);
+        self.unspooled += wanted - self.packets;
         if let Err(error) = &written {
             self.open = None;
-            if !self.is_failing {
+            if self.failed_at_bytes.is_none() {
                 tracing::error!(
                     tap = self.tap,
                     "packets that were not counted are not being kept: {error:#}"
                 );
             }
         }
-        self.is_failing = written.is_err();
+        self.failed_at_bytes = written.is_err().then(|| self.used_bytes().unwrap_or(0));
+    }
+
+    /// `overflow` is a number of further packets that came faster than the disk took them.
+    pub fn review(&mut self, overflow: u64) -> SpoolState {
+        self.unspooled += if self.limit_bytes > 0 { overflow } else { 0 };
+        let has_shrunk = |&failed_bytes: &u64| self.used_bytes().is_ok_and(|bytes| bytes < failed_bytes);
+        self.failed_at_bytes = self.failed_at_bytes.filter(|bytes| !has_shrunk(bytes));
+        SpoolState { full: self.failed_at_bytes.is_some(), unspooled: self.unspooled }
     }
 
     fn write(&mut self, mut slices: Vec<(u64, Slice)>) -> anyhow::Result<()> {
@@ -119,6 +142,7 @@ mod tests {
         let mut spool = Spool::new(dir.path(), "a", "lost", 1000, 3500);
         (0..10).for_each(|step| spool.keep(slice(step * 1000)));
         assert_eq!(spool.packets, 30);
+        assert_eq!(spool.review(0), SpoolState { full: true, unspooled: 70 });
 
         let mut successor = Spool::new(dir.path(), "a", "unanswered", 1000, 3500);
         successor.keep(slice(0));
@@ -127,6 +151,7 @@ mod tests {
         let files: Vec<_> = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path()).collect();
         assert_eq!(files.len(), 1);
         fs::remove_file(&files[0]).unwrap();
+        assert_eq!(spool.review(5), SpoolState { full: false, unspooled: 75 });
         spool.keep(slice(0));
         assert_eq!(spool.packets, 40);
     }

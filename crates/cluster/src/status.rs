@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{AdminCommand, AdminOutcome, PieceId, ShardId, Standing, Totals};
-use crate::wire::{Books, Load};
+use crate::wire::{Books, Load, SpoolState};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -27,7 +27,6 @@ pub enum AdminReply {
 pub struct Status {
     /// The node that answered.
     pub node: String,
-    /// `None` also if the node that was elected no longer hears a majority of the voters.
     pub leader: Option<String>,
     /// Whether that node has joined, there is a leader, and every shard has an owner that is up
     /// and can read it, and no live tap is refused because the cluster's time is in the future.
@@ -39,7 +38,10 @@ pub struct Status {
     pub committed_us: u64,
     /// How far the cluster has committed into the future, by the clocks of its nodes and taps.
     pub time_ahead_us: Option<u64>,
+    /// Its late records and worst delay include the overdue ones.
     pub totals: Totals,
+    /// Records that are past their deadline, and still in the outbox.
+    pub overdue_records: u64,
     pub outbox_files: usize,
     pub outbox_bytes: u64,
     /// Pieces with fewer copies on running nodes than they should have.
@@ -57,6 +59,26 @@ impl Status {
     /// Whether the node that answered is the leader.
     pub fn is_leaders_view(&self) -> bool {
         self.leader.as_ref() == Some(&self.node)
+    }
+
+    /// What is losing or delaying data although the cluster may be ready.
+    pub fn warnings(&self) -> Vec<String> {
+        let taps = |is_chosen: fn(&TapStatus) -> bool| {
+            let running = self.taps.iter().filter(|tap| tap.state != TapState::Retired);
+            running.filter(|tap| is_chosen(tap)).count() as u64
+        };
+        let counts = [
+            (self.stopped_shards.len() as u64, "shards stopped by a panic"),
+            (self.overdue_records, "records overdue in the outbox"),
+            (taps(|tap| tap.state == TapState::Missing), "taps missing"),
+            (taps(|tap| tap.all_refused), "taps with all packets refused"),
+            (taps(TapStatus::has_full_spool), "taps with a full spool"),
+        ];
+        counts
+            .iter()
+            .filter(|(count, _)| *count > 0)
+            .map(|(count, what)| format!("{what}: {count}"))
+            .collect()
     }
 
     pub fn leading_node(&self) -> Option<&NodeStatus> {
@@ -109,6 +131,15 @@ pub struct TapStatus {
     pub gap_us: u64,
     /// As of the agent's last heartbeat. They start from zero with each agent.
     pub books: Option<Books>,
+    pub spool: Option<SpoolState>,
+    /// Whether for some seconds all its packets have been refused or dropped.
+    pub all_refused: bool,
+}
+
+impl TapStatus {
+    pub fn has_full_spool(&self) -> bool {
+        self.state != TapState::Retired && self.spool.is_some_and(|spool| spool.full)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

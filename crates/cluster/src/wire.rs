@@ -44,7 +44,17 @@ pub struct Heartbeat {
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
     pub books: Books,
+    pub spool: SpoolState,
     pub clock: Option<ClockSample>,
+}
+
+/// How a tap fares with keeping its refused and dropped packets on disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SpoolState {
+    /// Whether the last write failed, for `--spool-size` or for the disk, and no file has been removed since.
+    pub full: bool,
+    /// Packets that should be in the spool, and are nowhere.
+    pub unspooled: u64,
 }
 
 /// Where every frame that a tap read has gone: read = skipped + counted + refused + dropped + pending.

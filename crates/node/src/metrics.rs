@@ -40,7 +40,10 @@ pub async fn start(
 ) -> anyhow::Result<()> {
     let listener =
         TcpListener::bind(address).await.with_context(|| format!("metrics: cannot listen on {address}"))?;
-    let router = Router::new().route("/metrics", get(metrics)).route("/health", get(health));
+    let router = Router::new()
+        .route("/metrics", get(metrics))
+        .route("/health", get(health))
+        .route("/health/data", get(data_health));
     tokio::spawn(axum::serve(listener, router.with_state(Source { node, standing, sink })).into_future());
     Ok(())
 }
@@ -66,9 +69,19 @@ impl Source {
     }
 }
 
+/// Warnings do not fail it, or one tap could take every node out of a load balancer or halt a rolling upgrade.
 async fn health(State(source): State<Source>) -> impl IntoResponse {
-    match source.status().await.and_then(|status| check(&status).map_err(String::from)) {
-        Ok(()) => (StatusCode::OK, "ready\n".into()),
+    report_health(source.status().await, StatusCode::OK)
+}
+
+async fn data_health(State(source): State<Source>) -> impl IntoResponse {
+    report_health(source.status().await, StatusCode::SERVICE_UNAVAILABLE)
+}
+
+fn report_health(status: Result<Status, String>, with_warnings: StatusCode) -> (StatusCode, String) {
+    match status.and_then(|status| Ok(check(&status).map(|()| status.warnings())?)) {
+        Ok(warnings) if warnings.is_empty() => (StatusCode::OK, "ready\n".into()),
+        Ok(warnings) => (with_warnings, format!("ready\nwarning: {}\n", warnings.join("\nwarning: "))),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
 }
@@ -133,7 +146,13 @@ impl Page {
         self.counter("cluster_records", "Records committed", totals.records);
         self.counter("cluster_partial_records", "Records marked partial", totals.partial_records);
         self.counter("cluster_evicted_records", "Records closed by eviction", totals.evicted_records);
-        self.counter("cluster_late_records", "Records that missed their deadline", totals.late_records);
+        // A file that seems overdue may just have arrived in time, and a counter must not fall.
+        let arrived_late = totals.late_records - status.overdue_records;
+        self.counter(
+            "cluster_late_records",
+            "Records that reached the sink after their deadline",
+            arrived_late,
+        );
         self.counter("cluster_committed_bytes", "Bytes committed, one copy of each", totals.committed_bytes);
         let gauges = [
             ("worst_delay_seconds", "The longest that a record has taken", seconds(totals.worst_delay_us)),
@@ -142,6 +161,7 @@ impl Page {
                 "Capture time that every shard has committed",
                 seconds(status.committed_us),
             ),
+            ("overdue_records", "Records past their deadline in the outbox", status.overdue_records as f64),
             ("outbox_files", "Files that the sink does not have yet", status.outbox_files as f64),
             ("outbox_bytes", "The size of those files", status.outbox_bytes as f64),
             ("pieces_short_of_copies", "Pieces that lack a copy", status.pieces_short_of_copies as f64),
@@ -167,6 +187,13 @@ impl Page {
         self.gauges("tap_lag_seconds", "How far the tap is behind the others", lags);
         let gaps = taps.iter().map(|tap| (labels(tap), seconds(tap.gap_us)));
         self.counters("tap_gap_seconds", "Capture time that the tap missed, as the mean over shards", gaps);
+
+        let refused = taps.iter().map(|tap| (labels(tap), tap.all_refused.into()));
+        self.gauges("tap_all_refused", "Whether none of the tap's packets is being counted", refused);
+        let full = taps.iter().map(|tap| (labels(tap), tap.has_full_spool().into()));
+        self.gauges("tap_spool_full", "Whether the tap's spool takes no more", full);
+        let unspooled = taps.iter().filter_map(|tap| Some((labels(tap), tap.spool?.unspooled as f64)));
+        self.counters("tap_unspooled_packets", "Uncounted packets that the spool could not keep", unspooled);
 
         let booked = || taps.iter().filter_map(|tap| Some((tap, tap.books.as_ref()?)));
         let each =

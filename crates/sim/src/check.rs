@@ -32,6 +32,7 @@ pub enum Violation {
     /// A record is partial although nothing was missing.
     NeedlesslyPartial(String),
     UncountedEviction(String),
+    UncountedLateness(String),
     Stuck(String),
     /// A command took effect twice.
     Repeated(String),
@@ -68,6 +69,9 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         partial_records_have_a_cause(world, &exported)?;
     }
     evictions_are_counted(world, &exported)?;
+    let times_us =
+        exported.values().flatten().map(|(r, at_us)| (r.last_seen_us, world.capture_time_us(*at_us)));
+    crate::lateness::none_is_uncounted(world, times_us)?;
     world.figures.worst_delay_us = records_are_on_time(world, &exported)?;
     Ok(())
 }

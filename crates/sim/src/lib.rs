@@ -11,6 +11,7 @@ mod clocks;
 mod copies;
 mod faults;
 mod host;
+mod lateness;
 mod network;
 mod operator;
 #[cfg(test)]

@@ -58,7 +58,11 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         totals.late_records,
         totals.worst_delay_us as f64 / 1e6
     )?;
-    writeln!(out, "outbox     {} files, {}", status.outbox_files, ByteSize(status.outbox_bytes))?;
+    write!(out, "outbox     {} files, {}", status.outbox_files, ByteSize(status.outbox_bytes))?;
+    match status.overdue_records {
+        0 => writeln!(out)?,
+        records => writeln!(out, ", with {records} of the late records")?,
+    }
     let down: Vec<_> = status.nodes.iter().filter(|node| !node.up).map(|node| &*node.name).collect();
     if !down.is_empty() {
         writeln!(out, "down       {}", crosstap_config::some_of(&down))?;
@@ -81,6 +85,16 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if let Some(ahead_us) = status.time_ahead_us {
         writeln!(out, "AHEAD      {}", describe_time_ahead(ahead_us))?;
     }
+    let mut print_taps = |label: &str, is_chosen: fn(&TapStatus) -> bool, effect: &str| {
+        let taps: Vec<_> = status.taps.iter().filter(|tap| is_chosen(tap)).map(|tap| &*tap.name).collect();
+        if taps.is_empty() {
+            Ok(())
+        } else {
+            writeln!(out, "{label:<11}{}: {effect}", crosstap_config::some_of(&taps))
+        }
+    };
+    print_taps("REFUSED", |tap| tap.all_refused, "none of the packets is being counted")?;
+    print_taps("spool full", TapStatus::has_full_spool, "packets that are not counted are lost")?;
     if status.pieces_short_of_copies > 0 {
         writeln!(
             out,

@@ -4,12 +4,15 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use crosstap_agent::wall_us;
+use crosstap_cluster::status::TapState;
 use crosstap_testkit::find_program;
 
 use crate::harness::{Job, LIMIT, Rig, crosstap, succeed};
+use crate::live::{PCAP_HEADER, pcap_syn};
 
 fn packaging(file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging").join(file)
@@ -82,6 +85,50 @@ fn a_node_that_cannot_join_says_why_and_logs_json() {
     let log = node.succeeds();
     let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["level"] == "INFO"), "{log}");
+}
+
+#[test]
+fn a_tap_with_no_packet_counted_and_a_full_spool_shows_everywhere() {
+    let mut rig = Rig::start(1, &["a"], Duration::from_secs(18));
+    let mut tap = Job::start(
+        rig.command("tap --name a --read - --live --spool spool --spool-size 1").stdin(Stdio::piped()),
+    );
+    let mut pipe = tap.child.stdin.take().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    rig.cluster.wait_for("hear its tap", LIMIT, |status| status.taps[0].state == TapState::Live).unwrap();
+    await_reply(&rig, 0, "/health/data", "200 OK");
+
+    let all_refused = rig.cluster.wait_for("notice the refusals", LIMIT, |status| {
+        pipe.write_all(&pcap_syn(wall_us() + 86_400_000_000, 1)).unwrap();
+        status.taps[0].all_refused
+    });
+    assert_eq!(all_refused.unwrap().taps[0].books.as_ref().unwrap().counted, 0);
+    let warnings = "warning: taps with all packets refused: 1\nwarning: taps with a full spool: 1\n";
+    assert!(await_reply(&rig, 0, "/health", warnings).contains("200 OK"));
+    assert!(await_reply(&rig, 0, "/health/data", warnings).contains("503 Service Unavailable"));
+    let metrics = await_reply(&rig, 0, "/metrics", "# EOF");
+    assert_eq!(
+        ["crosstap_tap_all_refused", "crosstap_tap_spool_full"].map(|name| values(&metrics, name)),
+        [[1.0]; 2]
+    );
+    assert!(values(&metrics, "crosstap_tap_unspooled_packets_total")[0] > 0.0);
+    let text = succeed(&mut rig.command("status"));
+    assert!(text.contains("REFUSED    a: ") && text.contains("spool full a: "), "{text}");
+}
+
+#[test]
+fn status_shows_who_is_down_when_the_quorum_is_lost() {
+    let mut rig = Rig::start(4, &["a"], Duration::from_secs(18));
+    let voters: Vec<_> = (0..4).filter(|&node| rig.cluster.config.nodes[node].voter).collect();
+    // Until only the node that does not vote is left.
+    for dead in [&voters[..2], &voters[..]] {
+        dead.iter().for_each(|&node| rig.cluster.nodes[node].kill().unwrap());
+        let expected: Vec<_> = (0..4).map(|node| !dead.contains(&node)).collect();
+        let status = rig.cluster.wait_for("show who is down", LIMIT, |status| {
+            status.nodes.iter().map(|node| node.up).eq(expected.iter().copied())
+        });
+        assert!(!status.unwrap().ready);
+    }
 }
 
 #[test]

@@ -81,7 +81,8 @@ impl NodeClocks {
         self.voted = vote(&witnesses.collect::<Vec<_>>(), &evidence).map(|winner| (winner.time_us, now_us));
     }
 
-    fn time_us(&self, now_us: u64) -> Option<u64> {
+    /// The wall clock, as the vote among the clocks has it.
+    pub fn time_us(&self, now_us: u64) -> Option<u64> {
         self.voted.map(|(time_us, at_us)| time_us.saturating_add(now_us - at_us))
     }
 

@@ -182,8 +182,8 @@ pub struct Piece {
 pub struct Outgoing {
     pub piece: Piece,
     pub path: String,
-    /// Its records, counted by the time of their last packet, to tell how many are late.
-    pub last_seen: Vec<(u64, u64)>,
+    /// Its records of live taps, counted by the wall-clock time at which their deadlines began.
+    pub deadline_starts: Vec<(u64, u64)>,
 }
 
 /// Sums over all commits.

@@ -7,7 +7,9 @@ use crosstap_export::Chunk;
 use super::io::{Context, Output, RequestId};
 use super::replicate::{Replication, Shunned};
 use crate::blob::Blob;
-use crate::ledger::{Command, Commit, CommitId, Delta, Outgoing, Piece, PieceId, ShardCommit, ShardId};
+use crate::ledger::{
+    Command, Commit, CommitId, Delta, Ledger, Outgoing, Piece, PieceId, ShardCommit, ShardId,
+};
 use crate::owner::{Cut, Job, ShardCut, Tally};
 use crate::settings::RETRY_US;
 
@@ -101,12 +103,21 @@ impl InFlight {
         }
     }
 
-    /// `epoch_of` gives the epoch in which a shard was loaded.
-    pub fn poll(&mut self, cx: &mut Context, shunned: &mut Shunned, epoch_of: impl Fn(ShardId) -> u64) {
+    /// `epoch_of` gives the epoch in which a shard was loaded, and `start_us` the start of the deadline for a last packet.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        shunned: &mut Shunned,
+        epoch_of: impl Fn(ShardId) -> u64,
+        start_us: impl Fn(&Ledger, u64) -> Option<u64>,
+    ) {
         if let Phase::Storing(replication) = &mut self.phase
             && let Some(pieces) = replication.poll(cx, shunned)
         {
-            self.phase = Phase::Proposing { commit: self.describe(pieces, epoch_of), due_us: 0 };
+            self.phase = Phase::Proposing {
+                commit: self.describe(pieces, epoch_of, |seen_us| start_us(&cx.ledger, seen_us)),
+                due_us: 0,
+            };
         }
         if let Phase::Proposing { commit, due_us } = &mut self.phase
             && cx.now_us >= *due_us
@@ -116,7 +127,12 @@ impl InFlight {
         }
     }
 
-    fn describe(&mut self, pieces: BTreeMap<PieceId, Piece>, epoch_of: impl Fn(ShardId) -> u64) -> Commit {
+    fn describe(
+        &mut self,
+        pieces: BTreeMap<PieceId, Piece>,
+        epoch_of: impl Fn(ShardId) -> u64,
+        start_us: impl Fn(u64) -> Option<u64>,
+    ) -> Commit {
         let mut totals = self.tally.totals;
         totals.committed_bytes = self.bytes;
         let shards = self.shards.iter().map(|cut| ShardCommit {
@@ -131,7 +147,9 @@ impl InFlight {
         let files = self.files.drain(..).map(|(path, id)| Outgoing {
             piece: pieces[&id].clone(),
             path,
-            last_seen: std::mem::take(&mut self.tally.last_seen),
+            deadline_starts: (self.tally.last_seen.drain(..))
+                .filter_map(|(seen_us, records)| Some((start_us(seen_us)?, records)))
+                .collect(),
         });
         Commit {
             id: self.id,

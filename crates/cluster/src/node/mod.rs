@@ -3,18 +3,21 @@
 mod commit;
 mod copies;
 mod credit;
+mod deadlines;
 mod failures;
 mod fetch;
 mod io;
 mod lag;
 mod links;
 mod outbox;
+mod refusals;
 mod replicate;
 mod report;
 mod scrub;
 mod shards;
 mod status;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use commit::InFlight;
@@ -29,6 +32,7 @@ pub use io::{BundleId, Input, LinkId, Output, RequestId};
 use lag::Lags;
 use links::{Links, Speaker};
 use outbox::Outbox;
+use refusals::Refusals;
 use replicate::Shunned;
 use shards::Shards;
 
@@ -78,6 +82,7 @@ pub struct Node {
     shards: Shards,
     links: Links,
     lags: Lags,
+    refusals: Refusals,
     clocks: NodeClocks,
     fetcher: Fetcher,
     copies: Copies,
@@ -118,6 +123,7 @@ impl Node {
             shards: Shards::new(tuning),
             links: Links::default(),
             lags: Lags::new(tuning.max_lag_us),
+            refusals: Refusals::default(),
             clocks: NodeClocks::default(),
             fetcher: Fetcher::default(),
             copies: Copies::default(),
@@ -185,7 +191,7 @@ impl Node {
             }
             Input::Published { request, durable } => {
                 self.outbox.handle_published(cx, request, durable);
-                self.outbox.poll(cx, &mut self.fetcher, &self.lags);
+                self.poll_outbox();
             }
         }
     }
@@ -221,8 +227,9 @@ impl Node {
             let spare_bytes =
                 self.tuning.commit_bytes().saturating_sub(self.shards.loading_bytes(cx, &self.fetcher));
             self.copies.tick(cx, &mut self.fetcher, spare_bytes);
-            self.outbox.poll(cx, &mut self.fetcher, &self.lags);
+            self.poll_outbox();
         }
+        let cx = &mut self.cx;
         self.links.send_claims(cx, &self.shards, &std::mem::take(&mut self.unclaimed));
         if now_us >= self.next_report_us {
             self.next_report_us = now_us + HEARTBEAT_US;
@@ -264,7 +271,7 @@ impl Node {
             return self.start_over();
         }
         self.shards.start_loading(&mut self.cx, &mut self.fetcher);
-        self.outbox.poll(&mut self.cx, &mut self.fetcher, &self.lags);
+        self.poll_outbox();
         self.drive_commit();
     }
 
@@ -325,6 +332,7 @@ impl Node {
                 beat.watermark_us -=
                     self.clocks.ahead_us(&cx.ledger, beat.watermark_us, cx.now_us).unwrap_or(0);
                 self.links.handle_end(link, beat.end);
+                self.refusals.handle_books(tap, &beat.books, cx.now_us);
                 self.lags.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
             }
             (ToNode::Offer(offer), Some(Speaker { tap, incarnation })) => {
@@ -369,9 +377,31 @@ impl Node {
         self.drive_commit();
     }
 
+    fn poll_outbox(&mut self) {
+        let now_us = self.cx.now_us;
+        // A node that has only just started knows no clock but its own.
+        let wall_us = || self.clocks.time_us(now_us).filter(|_| self.lags.has_heard(now_us));
+        self.outbox.poll(&mut self.cx, &mut self.fetcher, wall_us);
+    }
+
     fn drive_commit(&mut self) {
         if let Some(commit) = &mut self.commit {
-            return commit.poll(&mut self.cx, &mut self.shunned, |shard| self.shards.epoch_of(shard));
+            let now_us = self.cx.now_us;
+            let wall_us = LazyCell::new(|| self.clocks.time_us(now_us));
+            let start_us = |ledger: &Ledger, last_seen_us| {
+                deadlines::start_us(
+                    ledger,
+                    &self.lags,
+                    deadlines::Instant { now_us, wall_us: (*wall_us)? },
+                    last_seen_us,
+                )
+            };
+            return commit.poll(
+                &mut self.cx,
+                &mut self.shunned,
+                |shard| self.shards.epoch_of(shard),
+                start_us,
+            );
         }
         let Some(epoch) = self.epoch.filter(|_| self.failures.is_empty()) else { return };
         let (now_us, cx) = (self.cx.now_us, &mut self.cx);

@@ -1,8 +1,9 @@
 //! Describes the cluster as this node sees it.
 
 use super::Node;
+use super::deadlines::Lateness;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::ledger::{Piece, ShardMode, Tap};
+use crate::ledger::{Piece, ShardMode, Tap, Totals};
 use crate::settings::SECOND;
 use crate::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus};
 
@@ -12,10 +13,9 @@ impl Node {
         let (committed_us, counts) = (ledger.lowest_position_us(), ledger.shard_counts());
         let reports = || ledger.nodes().filter_map(|(node, _)| self.steward.fresh_report(node, now_us));
         // Without a majority nobody can be fenced, so the ledger goes on calling dead nodes up.
-        let leader =
-            self.leader.filter(|&node| node != self.cx.me || self.steward.hears_quorum(ledger, now_us));
         let is_up = |node| {
-            ledger.member(node).up && (leader.is_some() || self.steward.fresh_report(node, now_us).is_some())
+            ledger.member(node).up
+                && (self.leader.is_some() || self.steward.fresh_report(node, now_us).is_some())
         };
         let nodes = ledger.nodes().map(|(node, member)| NodeStatus {
             name: member.spec.name.clone(),
@@ -48,6 +48,8 @@ impl Node {
                     .get(&(id as u16))
                     .map_or(0, |sum_us| sum_us / u64::from(ledger.layout.shards)),
                 books: lag.last.as_ref().map(|beat| beat.books.clone()),
+                spool: lag.last.as_ref().map(|beat| beat.spool),
+                all_refused: self.refusals.are_total(id as u16, now_us),
             }
         });
         let rule = CopyRule::of(ledger);
@@ -70,11 +72,12 @@ impl Node {
                 && self.lags.silence_us(id, now_us) <= SECOND
                 && self.lags.of(id).watermark_us().is_some_and(|watermark_us| watermark_us < committed_us)
         };
+        let totals = self.totals_with_overdue();
         Status {
             node: ledger.member(self.cx.me).spec.name.clone(),
-            leader: leader.map(|node| ledger.member(node).spec.name.clone()),
+            leader: self.leader.map(|node| ledger.member(node).spec.name.clone()),
             ready: self.epoch.is_some()
-                && leader.is_some()
+                && self.leader.is_some()
                 && served
                 && !(time_ahead_us.is_some() && ledger.taps.iter().enumerate().any(is_refused))
                 && reports().all(|report| report.unreadable_shards.is_empty()),
@@ -82,7 +85,8 @@ impl Node {
             shards: ledger.layout.shards,
             committed_us,
             time_ahead_us,
-            totals: ledger.totals,
+            totals,
+            overdue_records: totals.late_records - ledger.totals.late_records,
             outbox_files: ledger.outbox().count(),
             outbox_bytes: ledger.outbox().map(|file| file.piece.len).sum(),
             pieces_short_of_copies: ledger.pieces().filter(is_short).count(),
@@ -95,6 +99,16 @@ impl Node {
             nodes: nodes.collect(),
             taps: taps.collect(),
         }
+    }
+
+    fn totals_with_overdue(&self) -> Totals {
+        let (ledger, mut totals) = (&self.cx.ledger, self.cx.ledger.totals);
+        let Some(wall_us) = self.clocks.time_us(self.cx.now_us) else { return totals };
+        let waiting = ledger.outbox().map(|file| Lateness::of(file, &ledger.layout, wall_us));
+        for Lateness { late_records, worst_delay_us } in waiting.filter(|file| file.late_records > 0) {
+            totals.add(&Totals { late_records, worst_delay_us, ..Totals::default() });
+        }
+        totals
     }
 }
 

@@ -12,7 +12,9 @@ use lane::{Lane, cost_bytes};
 use crate::credit::Outstanding;
 use crate::ledger::{FeedEnd, ShardId};
 use crate::settings::HEARTBEAT_US;
-use crate::wire::{Books, Claim, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToNode, ToTap};
+use crate::wire::{
+    Books, Claim, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, SpoolState, ToNode, ToTap,
+};
 
 /// An offer takes no further slices past this size, so that heartbeats get their turn.
 const OFFER_BYTES: usize = 2 << 20;
@@ -46,6 +48,8 @@ pub struct TapBuffer {
     end_is_committed: bool,
     rejection: Option<String>,
     books: Books,
+    /// The driver keeps it, for the heartbeats.
+    pub spool: SpoolState,
     answers: VecDeque<Answer>,
 }
 
@@ -104,6 +108,7 @@ impl TapBuffer {
             end_is_committed: false,
             rejection: None,
             books: Books::default(),
+            spool: SpoolState::default(),
             answers: VecDeque::new(),
         }
     }
@@ -266,6 +271,7 @@ impl TapBuffer {
             watermark_us: sent_us + excused_us,
             end: self.end,
             books: self.books.clone(),
+            spool: self.spool,
             clock: None,
         })
     }

@@ -11,11 +11,12 @@ use crate::{ledger, settings};
 impl Ledger {
     pub fn upgrade(&self) -> ledger::Ledger {
         let Layout { shards, step_us, idle_timeout_us, max_skew_us } = self.layout;
+        let is_live = self.taps.iter().any(|tap| tap.feed.is_some_and(|feed| feed.live));
         ledger::Ledger {
             layout: settings::Layout { shards, step_us, idle_timeout_us, max_skew_us },
             version: self.version,
             placed_version: self.placed_version,
-            members: self.members.iter().map(|member| Arc::new(member.upgrade())).collect(),
+            members: self.members.iter().map(|member| Arc::new(member.upgrade(is_live))).collect(),
             taps: Arc::new(self.taps.iter().map(Tap::upgrade).collect()),
             shards: self.shards.iter().map(|shard| Arc::new(shard.upgrade())).collect(),
             totals: self.totals.upgrade(),
@@ -27,16 +28,18 @@ impl Ledger {
 }
 
 impl Member {
-    fn upgrade(&self) -> ledger::Member {
+    fn upgrade(&self, is_live: bool) -> ledger::Member {
         let Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox } = self.clone();
-        let outbox = outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade()))).collect();
+        let outbox = outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade(is_live)))).collect();
         ledger::Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox }
     }
 }
 
 impl Outgoing {
-    fn upgrade(self) -> ledger::Outgoing {
-        ledger::Outgoing { piece: self.piece, path: self.path, last_seen: self.last_seen }
+    /// A live tap's capture time is the wall clock's, so the last packets stand in for the deadlines' starts.
+    fn upgrade(self, is_live: bool) -> ledger::Outgoing {
+        let deadline_starts = if is_live { self.last_seen } else { Vec::new() };
+        ledger::Outgoing { piece: self.piece, path: self.path, deadline_starts }
     }
 }
 

@@ -51,6 +51,8 @@ struct Pass {
     reading: Reading,
     /// Whether the node was listening before, so that earlier time was not passed any sooner either.
     witnessed: bool,
+    /// Whether some tap was still capturing, so that the reading shows how far behind the taps run.
+    is_running: bool,
 }
 
 #[derive(Default)]
@@ -146,11 +148,22 @@ impl Lags {
     /// How much of a record's deadline had gone by at `at_us`. It runs from when the slowest live tap's
     /// watermark passed `last_seen_us`, or that tap was given up on. Recorded traffic has none.
     pub fn delay_us(&self, last_seen_us: u64, at_us: u64) -> u64 {
-        let index = self.passes.partition_point(|pass| pass.reading.capture_us <= last_seen_us);
-        self.passes.get(index).map_or(0, |Pass { reading, witnessed }| {
+        let index = self.pass_after(last_seen_us);
+        self.passes.get(index).map_or(0, |Pass { reading, witnessed, .. }| {
             let earlier_us = if *witnessed && index > 0 { 0 } else { reading.capture_us - last_seen_us };
             (at_us + earlier_us).saturating_sub(reading.at_us)
         })
+    }
+
+    /// Whether [`delay_us`](Self::delay_us) has anything to go by. It has not in a node that has only just begun to
+    /// listen, or that first heard the taps after their end.
+    pub fn knows_delay(&self, last_seen_us: u64, now_us: u64) -> bool {
+        let pass = self.passes.get(self.pass_after(last_seen_us));
+        pass.map_or(self.has_heard(now_us), |pass| pass.witnessed || pass.is_running)
+    }
+
+    fn pass_after(&self, capture_us: u64) -> usize {
+        self.passes.partition_point(|pass| pass.reading.capture_us <= capture_us)
     }
 
     /// The taps that have a waiver, and that this node hears within `max-lag` again.
@@ -205,10 +218,15 @@ impl Lags {
         let reach_us = |(lag, tap): (&Lag, &Tap)| {
             lag.watermark.map_or(0, |watermark| watermark.capture_us).max(tap.waived_us).max(tap.from_us)
         };
-        let capture_us = awaited.map(reach_us).min().unwrap_or(present.advanced_to(now_us));
+        let slowest_us = awaited.map(reach_us).min();
+        let capture_us = slowest_us.unwrap_or(present.advanced_to(now_us));
         if capture_us > self.passes.back().map_or(0, |pass| pass.reading.capture_us) {
             let reading = Reading { capture_us, at_us: now_us };
-            self.passes.push_back(Pass { reading, witnessed: self.has_heard(now_us) });
+            self.passes.push_back(Pass {
+                reading,
+                witnessed: self.has_heard(now_us),
+                is_running: slowest_us.is_some(),
+            });
             self.passes.drain(..self.passes.len().saturating_sub(PASSES_KEPT));
         }
     }

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use uploads::Uploads;
 
+use super::deadlines::Lateness;
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
-use super::lag::Lags;
 use crate::blob::Blob;
 use crate::ledger::{Command, Outgoing, PieceId};
-use crate::settings::{EXPORT_ALLOWANCE_US, RETRY_US};
+use crate::settings::RETRY_US;
 
 pub(super) struct Outbox {
     /// No further file is read while half of this is on its way.
@@ -49,15 +49,23 @@ impl Outbox {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, lags: &Lags) {
+    /// A file stays on the ledger's outbox until the wall clock is known, by which its delay is counted.
+    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
         for (&id, state) in &mut self.files {
             if let State::Published { at_us, due_us } = state
                 && cx.now_us >= *due_us
-                && lags.has_heard(cx.now_us)
+                && let Some(wall_us) = wall_us()
             {
                 *due_us = cx.now_us + RETRY_US;
-                cx.emit(Output::Propose(published(cx, id, lags, *at_us)));
+                let arrived_us = wall_us.saturating_sub(cx.now_us - *at_us);
+                let Lateness { late_records, worst_delay_us } =
+                    Lateness::of(outgoing(cx, id), &cx.ledger.layout, arrived_us);
+                cx.emit(Output::Propose(Command::Published {
+                    file: id,
+                    delay_us: worst_delay_us,
+                    late_records,
+                }));
             }
         }
     }
@@ -118,21 +126,6 @@ impl Outbox {
                 };
             }
         }
-    }
-}
-
-/// `at_us` is when the file arrived.
-fn published(cx: &Context, file: PieceId, lags: &Lags, at_us: u64) -> Command {
-    let deadline_us = cx.ledger.layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
-    let last_seen = outgoing(cx, file).last_seen.iter();
-    let delays = last_seen.map(|&(seen_us, records)| (lags.delay_us(seen_us, at_us), records));
-    Command::Published {
-        file,
-        delay_us: delays.clone().map(|(delay_us, _)| delay_us).max().unwrap_or(0),
-        late_records: delays
-            .filter(|&(delay_us, _)| delay_us > deadline_us)
-            .map(|(_, records)| records)
-            .sum(),
     }
 }
 

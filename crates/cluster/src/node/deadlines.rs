@@ -1,0 +1,48 @@
+//! When records are due, and how many have missed that.
+//!
+//! Only a node that hears the taps knows when a deadline began, and a file can wait in the outbox for longer than
+//! any tap or node runs. So a commit gives the starts by the wall clock, against which any node can hold them.
+
+use super::lag::Lags;
+use crate::ledger::{Ledger, Outgoing, Tap};
+use crate::settings::{EXPORT_ALLOWANCE_US, Layout};
+
+/// One instant on the node's steady clock and on the cluster's wall clock.
+#[derive(Clone, Copy)]
+pub(super) struct Instant {
+    pub now_us: u64,
+    pub wall_us: u64,
+}
+
+/// When the deadline of a record began. Recorded traffic has none.
+pub(super) fn start_us(ledger: &Ledger, lags: &Lags, now: Instant, last_seen_us: u64) -> Option<u64> {
+    let was_live = |tap: &Tap| {
+        tap.feed.is_some_and(|feed| feed.live) && tap.until_us.is_none_or(|until_us| last_seen_us < until_us)
+    };
+    ledger.taps.iter().any(was_live).then(|| match lags.knows_delay(last_seen_us, now.now_us) {
+        true => now.wall_us.saturating_sub(lags.delay_us(last_seen_us, now.now_us)),
+        // No deadline begins before the packet, and a live tap's capture time is the wall clock's.
+        false => last_seen_us.min(now.wall_us),
+    })
+}
+
+/// How a file's records stand if it reaches the sink at some time.
+pub(super) struct Lateness {
+    pub late_records: u64,
+    pub worst_delay_us: u64,
+}
+
+impl Lateness {
+    pub fn of(file: &Outgoing, layout: &Layout, wall_us: u64) -> Lateness {
+        let deadline_us = layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
+        let delays = file.deadline_starts.iter().map(|&(start_us, n)| (wall_us.saturating_sub(start_us), n));
+        Lateness {
+            late_records: delays
+                .clone()
+                .filter(|&(delay_us, _)| delay_us > deadline_us)
+                .map(|(_, n)| n)
+                .sum(),
+            worst_delay_us: delays.map(|(delay_us, _)| delay_us).max().unwrap_or(0),
+        }
+    }
+}

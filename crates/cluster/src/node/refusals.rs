@@ -1,0 +1,72 @@
+//! Which taps are running to no purpose, because none of their packets is counted.
+
+use std::collections::BTreeMap;
+
+use crosstap_packet::TapId;
+
+use crate::settings::SECOND;
+use crate::wire::Books;
+
+/// Longer than a commit or a failover, in which a tap may hear only of the refusals of some shards.
+const LASTING_US: u64 = 5 * SECOND;
+/// After this long without a refusal, the tap is merely quiet.
+const FORGET_US: u64 = 30 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Refusals(BTreeMap<TapId, Seen>);
+
+struct Seen {
+    counted: u64,
+    lost: u64,
+    /// When `lost` first and last rose since `counted` changed.
+    rose_us: Option<(u64, u64)>,
+}
+
+impl Refusals {
+    pub fn handle_books(&mut self, tap: TapId, books: &Books, now_us: u64) {
+        let (counted, lost) = (books.counted, books.refused.saturating_add(books.dropped));
+        let rose_us = match self.0.get(&tap) {
+            Some(seen) if seen.counted == counted && seen.lost == lost => seen.rose_us,
+            Some(seen) if seen.counted == counted && seen.lost < lost => {
+                Some((seen.rose_us.map_or(now_us, |(first_us, _)| first_us), now_us))
+            }
+            _ => None,
+        };
+        self.0.insert(tap, Seen { counted, lost, rose_us });
+    }
+
+    pub fn are_total(&self, tap: TapId, now_us: u64) -> bool {
+        let rose_us = self.0.get(&tap).and_then(|seen| seen.rose_us);
+        rose_us.is_some_and(|(first_us, last_us)| {
+            last_us >= first_us + LASTING_US && now_us < last_us + FORGET_US
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes the counted and refused packets of each second, and gives the seconds at which all are refused.
+    fn flagged(books: impl Fn(u64) -> (u64, u64)) -> Vec<u64> {
+        let mut refusals = Refusals::default();
+        let is_flagged = |&second: &u64| {
+            let (counted, refused) = books(second);
+            refusals.handle_books(0, &Books { counted, refused, ..Books::default() }, second * SECOND);
+            refusals.are_total(0, second * SECOND)
+        };
+        (0..60).filter(is_flagged).collect()
+    }
+
+    #[test]
+    fn one_burst_of_refusals_or_one_stopped_shard_is_not_all() {
+        assert!(flagged(|second| (7, second.min(2))).is_empty());
+        assert!(flagged(|second| (second / 2, second)).is_empty());
+    }
+
+    #[test]
+    fn lasting_refusals_show_until_a_packet_is_counted_or_they_have_ceased() {
+        assert_eq!(flagged(|second| (second / 9, second.min(9))), [6, 7, 8]);
+        assert_eq!(flagged(|second| (0, second.min(9))), (6..39).collect::<Vec<_>>());
+    }
+}
