@@ -78,6 +78,12 @@ pub(crate) fn confirmed((layer, rest): (Layer, Rest<'_>)) -> Next<'_> {
     if bits(layer, rest, true) >= Some(SURE_BITS) { Ok((layer, rest)) } else { Err(Skip::NotTcp) }
 }
 
+/// The usual reading, unless its rival is credible and scores higher.
+pub(crate) fn likelier<'a>(usual: (Layer, Rest<'a>), rival: Option<(Layer, Rest<'a>)>) -> (Layer, Rest<'a>) {
+    let score = |(layer, rest)| bits(layer, rest, true);
+    rival.filter(|&rival| score(rival) > score(usual).max(Some(WITHOUT_IP_BITS))).unwrap_or(usual)
+}
+
 /// Whether an IP packet lies somewhere near the start, as behind a tunnel header that is not known.
 pub(crate) fn hides_ip(rest: Rest<'_>) -> bool {
     (0..128).any(|at| ip_bits(rest.skip(at)).is_some_and(|bits| bits >= SURE_BITS + 2))

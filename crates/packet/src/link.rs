@@ -58,6 +58,7 @@ fn other_than_ethernet(link: u16, rest: Rest<'_>) -> Next<'_> {
         ENC => (Layer::Ip, rest.skip(12)),
         IPNET => (Layer::Ip, rest.skip(24)),
         PFLOG => (Layer::Ip, rest.skip(usize::from(rest.peek::<1>()?[0]).next_multiple_of(4))),
+        CISCO_HDLC if !rest.data.starts_with(&[0xff, 0x03]) => typed::<4>(rest, 2)?,
         PPP | PPP_HDLC | CISCO_HDLC => (Layer::Serial, rest),
         PPP_WITH_DIRECTION | CISCO_HDLC_WITH_DIRECTION => (Layer::Serial, rest.skip(1)),
         PPP_ETHER => (Layer::Typed(ether_type::PPPOE_SESSION), rest),

@@ -1,14 +1,20 @@
 //! The headers with which switches and routers send mirrored frames across a network.
 
-use crate::Skip;
 use crate::layer::{Layer, Next, Rest};
+use crate::{Skip, guess};
 
-/// ERSPAN II or III. The version tells which: some switches send either under the other's GRE type.
-pub(crate) fn erspan(rest: Rest<'_>) -> Next<'_> {
+/// ERSPAN I, II or III, by what GRE announces. Some switches send II or III under another's GRE
+/// type or without the sequence number that should set them apart from I, so the header has the last word.
+pub(crate) fn erspan(announced: u8, rest: Rest<'_>) -> Next<'_> {
     const PLATFORM_HEADER: u8 = 0x01;
-    match rest.peek::<1>()?[0] >> 4 {
-        0 | 1 => Ok((Layer::Ethernet, rest.skip(8))),
-        2 => {
+    let kind = match rest.peek::<1>()?[0] >> 4 {
+        version @ (1 | 2) => version + 1,
+        _ => announced,
+    };
+    let after_header = || match kind {
+        1 => Ok((Layer::Ethernet, rest)),
+        2 => Ok((Layer::Ethernet, rest.skip(8))),
+        _ => {
             let header = rest.peek::<12>()?;
             let rest = rest.skip(if header[11] & PLATFORM_HEADER == 0 { 12 } else { 20 });
             match (header[10] >> 2) & 0x1f {
@@ -17,8 +23,12 @@ pub(crate) fn erspan(rest: Rest<'_>) -> Next<'_> {
                 _ => Err(Skip::NotTcp),
             }
         }
-        _ => Err(Skip::NotTcp),
+    };
+    // Type I has no header, and what looks like a version may begin a MAC address.
+    if announced == 1 && kind != 1 {
+        return Ok(guess::likelier((Layer::Ethernet, rest), after_header().ok()));
     }
+    after_header()
 }
 
 /// The TaZmen Sniffer Protocol, in which MikroTik routers stream: a received or sent frame after tagged fields.

@@ -99,9 +99,8 @@ fn gre(rest: Rest<'_>) -> Next<'_> {
     let acknowledgment = if version == 1 { optional(header[1], ACKNOWLEDGMENT, 4) } else { 0 };
     let rest = rest.skip(4 + optional(flags, CHECKSUM | KEY | SEQUENCE, 4) + acknowledgment);
     match be16(header, 2) {
-        // Type I has no header of its own, and is known by having no sequence number.
-        ERSPAN_I_OR_II if flags & SEQUENCE == 0 => Ok((Layer::Ethernet, rest)),
-        ERSPAN_I_OR_II | ERSPAN_III => mirror::erspan(rest),
+        ERSPAN_I_OR_II => mirror::erspan(if flags & SEQUENCE == 0 { 1 } else { 2 }, rest),
+        ERSPAN_III => mirror::erspan(3, rest),
         // Version 2 puts a redirect header before the packet.
         WCCP => Ok((Layer::Ip, rest.skip(if rest.peek::<1>()?[0] >> 4 == 4 { 0 } else { 4 }))),
         // In GRE, the EtherType comes before the metadata.

@@ -16,18 +16,11 @@ pub(super) struct Pcap {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Dialect {
     header_len: usize,
-    lengths: Lengths,
+    /// Before version 2.3 the wire length came first, and files of 2.3 have it either way.
+    may_swap_lengths: bool,
 }
 
-/// Before version 2.3 the wire length came first, and files of 2.3 have it either way.
-#[derive(Clone, Copy, PartialEq)]
-enum Lengths {
-    CapturedFirst,
-    WireFirst,
-    Either,
-}
-
-const STANDARD: Dialect = Dialect { header_len: RECORD_HEADER_LEN, lengths: Lengths::CapturedFirst };
+const STANDARD: Dialect = Dialect { header_len: RECORD_HEADER_LEN, may_swap_lengths: false };
 
 mod magic {
     pub const MICROSECONDS: u32 = 0xa1b2_c3d4;
@@ -56,14 +49,11 @@ impl Pcap {
         let (order, magic) = magic(unread).ok_or(Other::Incomplete)?;
         let is_ixia = matches!(magic, magic::IXIA_MICROSECONDS | magic::IXIA_NANOSECONDS);
         let header = unread.get(..FILE_HEADER_LEN + 4 * usize::from(is_ixia)).ok_or(Other::Incomplete)?;
-        let lengths = match (order.u16(header, 4), order.u16(header, 6)) {
-            (2, 0..=2) => Lengths::WireFirst,
-            (2, 3) => Lengths::Either,
-            (2, _) => Lengths::CapturedFirst,
-            _ => return Err(Other::Damaged("the pcap version is not 2")),
-        };
-        let dialect =
-            Dialect { header_len: RECORD_HEADER_LEN + 8 * usize::from(magic == magic::MODIFIED), lengths };
+        if order.u16(header, 4) != 2 {
+            return Err(Other::Damaged("the pcap version is not 2"));
+        }
+        let header_len = RECORD_HEADER_LEN + 8 * usize::from(magic == magic::MODIFIED);
+        let dialect = Dialect { header_len, may_swap_lengths: order.u16(header, 6) <= 3 };
         let nanoseconds = matches!(magic, magic::NANOSECONDS | magic::IXIA_NANOSECONDS);
         // The high bits describe the frame check sequence, which IP lengths leave out anyway.
         let link_type = order.u32(header, 20) as u16;
@@ -84,11 +74,9 @@ impl Pcap {
     pub fn record_in(&self, dialect: Dialect, unread: &[u8]) -> Result<Record, Other> {
         let header = unread.first_chunk::<RECORD_HEADER_LEN>().ok_or(Other::Incomplete)?;
         let (first, second) = (self.order.u32(header, 8), self.order.u32(header, 12));
-        let (data_len, wire_len) = match dialect.lengths {
-            Lengths::CapturedFirst => (first as usize, second),
-            Lengths::WireFirst => (second as usize, first),
-            Lengths::Either => (first.min(second) as usize, first.max(second)),
-        };
+        let is_swapped = dialect.may_swap_lengths && first > second;
+        let (data_len, wire_len) =
+            if is_swapped { (second as usize, first) } else { (first as usize, second) };
         // Read as a record, a pcap header has length zero and a pcapng header a huge one.
         if !(1..=MAX_FRAME_LEN).contains(&data_len) || dialect != STANDARD {
             if super::is_header(header) {
