@@ -17,6 +17,7 @@ pub mod link_type {
     pub const ATM_RFC1483: u16 = 100;
     pub const RAW: u16 = 101;
     pub const CISCO_HDLC: u16 = 104;
+    pub const LINUX_ATM_CLIP: u16 = 106;
     pub const FRAME_RELAY: u16 = 107;
     pub const LOOP: u16 = 108;
     pub const ENC: u16 = 109;
@@ -35,6 +36,7 @@ pub mod link_type {
     pub const IPV6: u16 = 229;
     pub const NFLOG: u16 = 239;
     pub const PKTAP: u16 = 258;
+    pub const ETHERNET_WITH_PREAMBLE: u16 = 274;
     pub const LINUX_SLL2: u16 = 276;
 }
 
@@ -63,7 +65,8 @@ fn other_than_ethernet(link: u16, rest: Rest<'_>) -> Next<'_> {
         PPP_WITH_DIRECTION | CISCO_HDLC_WITH_DIRECTION => (Layer::Serial, rest.skip(1)),
         PPP_ETHER => (Layer::Typed(ether_type::PPPOE_SESSION), rest),
         MPLS => (Layer::Typed(ether_type::MPLS), rest),
-        ATM_RFC1483 => (Layer::Typed(ether_type::LLC), rest),
+        ATM_RFC1483 | LINUX_ATM_CLIP => (Layer::Typed(ether_type::LLC), rest),
+        ETHERNET_WITH_PREAMBLE => after_preamble(rest)?,
         FRAME_RELAY => frame_relay(rest)?,
         LINUX_SLL => typed::<16>(rest, 14)?,
         LINUX_SLL2 => typed::<20>(rest, 0)?,
@@ -88,6 +91,14 @@ fn wrapped(link: u32, rest: Rest<'_>) -> Next<'_> {
         Ok(link_type::PPI | link_type::PKTAP) | Err(_) => Err(Skip::UnknownLink),
         Ok(link) => first(link, rest),
     }
+}
+
+/// IEEE 802.3, clause 99. Any other delimiter starts a frame that may be sent in pieces.
+fn after_preamble(rest: Rest<'_>) -> Next<'_> {
+    const PREAMBLE: u8 = 0x55;
+    const WHOLE_FRAME: u8 = 0xd5;
+    let rest = rest.skip(rest.data.iter().take_while(|&&byte| byte == PREAMBLE).count());
+    if rest.peek()? == &[WHOLE_FRAME] { Ok((Layer::Ethernet, rest.skip(1))) } else { Err(Skip::UnknownLink) }
 }
 
 /// Netlink attributes, in the byte order of the machine that logged them.
@@ -133,20 +144,27 @@ fn frame_relay(rest: Rest<'_>) -> Next<'_> {
     }
 }
 
-/// PPP (RFC 1661) or Cisco HDLC. Captures of either are labelled as the other, and the first byte
-/// tells them apart. PPP's address and control bytes, and its protocol's high byte, may be compressed away.
+/// PPP's protocol (RFC 1661). Its high byte, and the address and control bytes before it, may be compressed away.
+pub(crate) fn ppp_protocol(rest: Rest<'_>) -> Result<(u16, Rest<'_>), Skip> {
+    let rest = if rest.peek()? == &[0xff, 0x03] { rest.skip(2) } else { rest };
+    Ok(match *rest.peek()? {
+        [low, _] if low & 1 == 1 => (low.into(), rest.skip(1)),
+        bytes => (u16::from_be_bytes(bytes), rest.skip(2)),
+    })
+}
+
+pub(crate) fn is_cisco_hdlc(rest: Rest<'_>) -> bool {
+    matches!(rest.data, [0x0f | 0x8f, 0x00, ..])
+}
+
+/// PPP or Cisco HDLC. Captures of either are labelled as the other, and the first byte tells them apart.
 pub(crate) fn serial(rest: Rest<'_>) -> Next<'_> {
     const FIRST_FRAGMENT: u8 = 0x80;
     const ETHERNET: u8 = 1;
-    let rest = match *rest.peek()? {
-        [0x0f | 0x8f, 0x00] => return typed::<4>(rest, 2),
-        [0xff, 0x03] => rest.skip(2),
-        _ => rest,
-    };
-    let (protocol, rest) = match *rest.peek()? {
-        [low, _] if low & 1 == 1 => (low.into(), rest.skip(1)),
-        bytes => (u16::from_be_bytes(bytes), rest.skip(2)),
-    };
+    if is_cisco_hdlc(rest) {
+        return typed::<4>(rest, 2);
+    }
+    let (protocol, rest) = ppp_protocol(rest)?;
     match protocol {
         0x0021 | 0x0057 => Ok((Layer::Ip, rest)),
         0x0281 | 0x0283 => Ok((Layer::Typed(ether_type::MPLS), rest)),

@@ -14,12 +14,15 @@ mod port {
     pub const VXLAN: u16 = 4789;
     pub const VXLAN_GPE: u16 = 4790;
     pub const CAPWAP_DATA: u16 = 5247;
+    pub const GUE: u16 = 6080;
     pub const GENEVE: u16 = 6081;
     pub const MPLS: u16 = 6635;
     /// Linux's default, from before the standard.
     pub const LINUX_VXLAN: u16 = 8472;
     pub const JUNIPER_MIRROR: u16 = 30030;
     pub const TZSP: u16 = 37008;
+    /// Inside a Cisco ACI fabric.
+    pub const ACI_VXLAN: u16 = 48879;
 }
 
 /// Steps over the tunnel header that an IP payload of this protocol starts with.
@@ -69,6 +72,8 @@ fn on_rare_port(source: u16, destination: u16, rest: Rest<'_>) -> Next<'_> {
         (_, port::TZSP) => mirror::tzsp(rest),
         (_, port::JUNIPER_MIRROR) => mirror::juniper(rest),
         (_, port::LISP) => Ok((Layer::Ip, rest.skip(8))),
+        (_, port::ACI_VXLAN) => Ok((Layer::Ethernet, rest.skip(8))),
+        (_, port::GUE) => gue(rest),
         (_, port::CAPWAP_DATA) | (port::CAPWAP_DATA, _) => capwap(rest),
         (_, port::TEREDO) | (port::TEREDO, _) => teredo(rest),
         _ => Err(Skip::NotTcp),
@@ -197,6 +202,15 @@ fn capwap(rest: Rest<'_>) -> Next<'_> {
         return Err(Skip::NotTcp);
     }
     Ok((Layer::Ethernet, rest.skip(usize::from(header[1] >> 3) * 4)))
+}
+
+/// Generic UDP Encapsulation. Variant 0 names an IP protocol, and variant 1 is bare IP.
+fn gue(rest: Rest<'_>) -> Next<'_> {
+    match *rest.peek()? {
+        [words @ 0..0x20, ip_protocol] => other_than_udp(ip_protocol, rest.skip(4 + 4 * usize::from(words))),
+        [0x40..0x80, _] => Ok((Layer::Ip, rest)),
+        _ => Err(Skip::NotTcp),
+    }
 }
 
 /// RFC 4380, 5.1.1. Authentication comes only with router solicitations and their answers.

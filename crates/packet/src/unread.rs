@@ -1,4 +1,4 @@
-//! Why a capture gave no TCP at all: because it has none, or because it is wrapped in something unknown.
+//! Why a capture gave no TCP, or little: because it has none, or because it is wrapped in something unknown.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,6 +14,9 @@ use crate::{Frame, Packet, Parser, Skip, guess, link, tcp, tunnel};
 pub enum Obstacle {
     LinkType(u16),
     EtherType(u16),
+    /// An IEEE 802.3 length, then an unknown header, then IP.
+    Llc,
+    PppProtocol(u16),
     IpProtocol(u8),
     GreType(u16),
     UdpPort(u16),
@@ -21,7 +24,7 @@ pub enum Obstacle {
     Malformed,
 }
 
-/// Looks for a capture's first TCP segment, and into a sample of the frames before it.
+/// Looks for a capture's first TCP segment, and into its first frames and a sample of those before that segment.
 #[derive(Debug, Default)]
 pub struct TcpSearch {
     parser: Parser,
@@ -32,9 +35,12 @@ pub struct TcpSearch {
 }
 
 impl TcpSearch {
+    /// This many frames are looked into even if they have TCP.
+    pub const FIRST_FRAMES: u64 = 1000;
+
     #[inline]
     pub fn add(&mut self, frame: Frame<'_>) {
-        if !self.has_found {
+        if !self.is_done() {
             self.look_into(frame);
         }
     }
@@ -42,10 +48,8 @@ impl TcpSearch {
     #[inline(never)]
     fn look_into(&mut self, frame: Frame<'_>) {
         self.frames += 1;
-        self.has_found = self.parser.parse(&frame).is_ok();
-        if self.has_found {
-            self.obstacles.clear();
-        } else if self.frames <= 1024 || self.frames.is_multiple_of(61) {
+        self.has_found |= self.parser.parse(&frame).is_ok();
+        if self.frames <= Self::FIRST_FRAMES || self.frames.is_multiple_of(61) {
             self.sampled += 1;
             if let Some(obstacle) = obstacle(&frame) {
                 *self.obstacles.entry(obstacle).or_default() += 1;
@@ -58,6 +62,11 @@ impl TcpSearch {
         self.has_found
     }
 
+    #[inline]
+    pub fn is_done(&self) -> bool {
+        self.has_found && self.frames >= Self::FIRST_FRAMES
+    }
+
     /// How many frames have been searched.
     pub fn frames(&self) -> u64 {
         self.frames
@@ -66,8 +75,19 @@ impl TcpSearch {
     /// The most frequent obstacle. `None` if TCP was found, or if nearly all frames plainly hold none, as
     /// ARP and DNS do.
     pub fn obstacle(&self) -> Option<Obstacle> {
+        self.most_frequent(1).filter(|_| !self.has_found).map(|(obstacle, _)| obstacle)
+    }
+
+    /// What to say if TCP was found, but a tenth of the frames or more have the same obstacle.
+    pub fn warning(&self) -> Option<String> {
+        let (obstacle, percent) = self.most_frequent(10).filter(|_| self.has_found)?;
+        Some(format!("{percent}% of its first frames are skipped: {obstacle}"))
+    }
+
+    fn most_frequent(&self, least_percent: u64) -> Option<(Obstacle, u64)> {
         let (&obstacle, &count) = self.obstacles.iter().max_by_key(|&(_, count)| count)?;
-        (count * 100 >= self.sampled).then_some(obstacle)
+        let percent = count * 100 / self.sampled;
+        (percent >= least_percent).then_some((obstacle, percent))
     }
 }
 
@@ -87,7 +107,7 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
             Err(skip) => return stopped(skip, unknown),
         };
         (next, unknown) = match layer.datagram(rest) {
-            None => (layer.enter(rest), unknown_layer(layer, unknown)),
+            None => (layer.enter(rest), unknown_layer(layer, rest, unknown)),
             Some(Err(skip)) => return stopped(skip, Some(Obstacle::Malformed)),
             Some(Ok(mut datagram)) => {
                 while datagram.fragment.is_none() && datagram.starts_with_extension() {
@@ -109,9 +129,16 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
 }
 
 /// GRE announces its payload with an EtherType, and is the better name for an unknown one.
-fn unknown_layer(layer: Layer, before: Option<Obstacle>) -> Option<Obstacle> {
+fn unknown_layer(layer: Layer, rest: Rest<'_>, before: Option<Obstacle>) -> Option<Obstacle> {
+    /// From here on, PPP's protocols carry no packets.
+    const PPP_CONTROL: u16 = 0x4000;
     match layer {
-        Layer::Typed(kind) if kind > ether_type::MAX_LENGTH && !ether_type::WITHOUT_IP.contains(&kind) => {
+        Layer::Typed(0..=ether_type::MAX_LENGTH) => guess::hides_ip(rest).then_some(Obstacle::Llc),
+        Layer::Serial if !link::is_cisco_hdlc(rest) => {
+            let (protocol, _) = link::ppp_protocol(rest).ok()?;
+            (protocol < PPP_CONTROL).then_some(Obstacle::PppProtocol(protocol))
+        }
+        Layer::Typed(kind) if !ether_type::WITHOUT_IP.contains(&kind) => {
             before.filter(|&before| before == Obstacle::GreType(kind)).or(Some(Obstacle::EtherType(kind)))
         }
         _ => None,
@@ -172,6 +199,15 @@ impl fmt::Display for Obstacle {
                     _ => None,
                 };
                 (format!("EtherType {kind:#06x}"), name)
+            }
+            Obstacle::Llc => ("the header between an IEEE 802.3 length and IP".to_owned(), None),
+            Obstacle::PppProtocol(number) => {
+                let name = match number {
+                    0x002d | 0x002f | 0x0061..=0x0069 => Some("compressed headers"),
+                    0x0053 | 0x00fd => Some("compressed or encrypted"),
+                    _ => None,
+                };
+                (format!("PPP protocol {number:#06x}"), name)
             }
             Obstacle::IpProtocol(number) => {
                 let name = match number {

@@ -18,8 +18,6 @@ use crate::desk::{Closed, Delivery, Desk};
 const PIPE_ROUND: Duration = Duration::from_millis(20);
 /// How long a capture tool may sit on a frame. libpcap hands frames over at least once a second.
 const PIPE_DELAY_US: u64 = 2 * SECOND;
-/// After this many frames without TCP, the operator is told what may hide it.
-const FRAMES_WITHOUT_TCP: u64 = 1000;
 
 /// A [`ClockGuard`] with real clocks and a desk to deliver to.
 struct LiveFeed {
@@ -49,7 +47,7 @@ impl LiveFeed {
 
     #[inline]
     fn push(&mut self, frame: &Frame, restamped: bool, segment_len: Option<NonZeroU16>) {
-        if !self.search.has_found() {
+        if !self.search.is_done() {
             self.search_for_tcp(*frame);
         }
         match segment_len {
@@ -61,10 +59,13 @@ impl LiveFeed {
     #[cold]
     fn search_for_tcp(&mut self, frame: Frame) {
         self.search.add(frame);
-        if self.search.frames() == FRAMES_WITHOUT_TCP
-            && let Some(obstacle) = self.search.obstacle()
-        {
+        if self.search.frames() != TcpSearch::FIRST_FRAMES {
+            return;
+        }
+        if let Some(obstacle) = self.search.obstacle() {
             tracing::error!(tap = self.desk.name, "no TCP could be read so far: {obstacle}");
+        } else if let Some(warning) = self.search.warning() {
+            tracing::warn!(tap = self.desk.name, "{warning}");
         }
     }
 

@@ -123,6 +123,8 @@ fn link_types_of_routers_and_firewalls() {
             ("Frame Relay", link_type::FRAME_RELAY, inner.after(&[4, 1, 3, if is_v4 { 0xcc } else { 0x8e }])),
             ("Frame Relay with SNAP", link_type::FRAME_RELAY, inner.typed(&[4, 1, 3, 0, 0x80, 0, 0, 0])),
             ("Cisco's Frame Relay", link_type::FRAME_RELAY, inner.typed(&[4, 1])),
+            ("a preamble", link_type::ETHERNET_WITH_PREAMBLE, inner.bridged(&join(&[0x55; 7], &[0xd5]))),
+            ("Linux's IP over ATM", link_type::LINUX_ATM_CLIP, inner.typed(&[0xaa, 0xaa, 3, 0, 0, 0])),
             ("routed ATM", link_type::ATM_RFC1483, inner.typed(&[0xaa, 0xaa, 3, 0, 0, 0])),
             (
                 "bridged ATM",
@@ -299,6 +301,9 @@ fn mirrors_and_overlays() {
                 UDP,
                 to(30030, inner.after(&[0, 0, 0, 1, 0, 0, 0, 2, 0xff, 3, 0, inner.ppp])),
             ),
+            ("ACI", UDP, to(48879, inner.bridged(&[0xc8, 0x90, 0x40, 2, 0, 0, 1, 0]))),
+            ("GUE", UDP, to(6080, inner.after(&[1, inner.protocol, 0x80, 0, 0, 0, 0, 7]))),
+            ("GUE without a header", UDP, to(6080, inner.after(&[]))),
             ("LISP", UDP, to(4341, inner.after(&[0x80, 1, 2, 3, 0, 0, 0, 0]))),
             ("CAPWAP", UDP, udp(5247, 50_000, &inner.bridged(&[0, 0x10, 0x42, 0, 0, 0, 0, 0]))),
         ];
