@@ -23,9 +23,9 @@ use crate::spool::{self, Spool};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// How long a live tap that has stopped waits for its answers. A failover fits in it.
-const LAST_ANSWERS: Duration = Duration::from_secs(15);
+const LAST_ANSWERS: Duration = Duration::from_micros(crosstap_timing::LAST_ANSWERS_US);
 /// Long enough for one more heartbeat to every node, which leaves the final books in the cluster's status.
-const LAST_HEARTBEAT: Duration = Duration::from_millis(400);
+const LAST_HEARTBEAT: Duration = Duration::from_micros(crosstap_timing::LAST_HEARTBEAT_US);
 /// How long a recorded tap tries to reach its first node. A live one never gives up.
 const FIRST_CONTACT: Duration = Duration::from_secs(60);
 

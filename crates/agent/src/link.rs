@@ -18,11 +18,9 @@ const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
 /// An attempt that hangs goes on, but a fresh one starts beside it.
 const RETRY_BESIDE_HUNG: Duration = Duration::from_millis(500);
 /// Nodes speak four times a second.
-const SILENCE: Duration = Duration::from_secs(5);
-const TRANSMIT_POLL: Duration = Duration::from_millis(100);
+const SILENCE: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
+const TRANSMIT_POLL: Duration = Duration::from_micros(crosstap_timing::TRANSMIT_POLL_US);
 const MAX_FRAME_BYTES: usize = 64 << 20;
-/// Connecting takes a round trip each for TCP, TLS and the node's verdict.
-const HANDSHAKE_ROUND_TRIPS: u64 = 3;
 /// A handshake that took longer than this allows was held up by something other than distance.
 const MAX_TRANSIT_US: u64 = 200_000;
 
@@ -70,7 +68,7 @@ async fn connect(desk: &Desk, tls: &Tls, node: usize, report: impl Fn(String)) -
                 attempts.spawn(async move {
                     let began_us = steady_us();
                     let link = tls.connect(&target.address, &target.name, Service::Feed).await?;
-                    io::Result::Ok((link, MAX_TRANSIT_US.min((steady_us() - began_us) / HANDSHAKE_ROUND_TRIPS)))
+                    io::Result::Ok((link, MAX_TRANSIT_US.min((steady_us() - began_us) / crosstap_timing::HANDSHAKE_ROUND_TRIPS)))
                 });
                 next_attempt = Instant::now() + RETRY_BESIDE_HUNG;
                 continue;

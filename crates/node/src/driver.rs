@@ -24,7 +24,7 @@ use crate::replica::Replica;
 use crate::reports::Reporter;
 use crate::sink::NodeSink;
 
-const TICK: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_micros(crosstap_timing::TICK_US);
 
 pub struct Driver {
     pub me: NodeId,

@@ -8,11 +8,8 @@ use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
 use crate::credit::Outstanding;
 use crate::ledger::{Command, FeedEnd, ShardId, Tap, TapChange};
-use crate::settings::{RETRY_US, SECOND};
+use crate::settings::{LEADER_FIRST_US, RETRY_US};
 use crate::wire::{Credit, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToTap};
-
-/// Every node hears the same request from a tap. The leader proposes it; the others wait this long first.
-const LEADER_FIRST_US: u64 = SECOND;
 
 const CREDIT_SLACK_BYTES: u64 = 64 << 20;
 const CREDIT_SLACK_OFFERS: usize = 8 * OFFERS_AHEAD;

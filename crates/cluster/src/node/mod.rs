@@ -40,11 +40,8 @@ use crate::clock::NodeClocks;
 use crate::leader::Steward;
 use crate::ledger::{Command, CommitId, Ledger, Member, NodeId, ShardId, Tap};
 use crate::owner::{Done, Job, Outcome, Progress};
-use crate::settings::{HEARTBEAT_US, RETRY_US, SECOND, Tuning};
+use crate::settings::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND, Tuning};
 use crate::wire::{ToNode, ToTap};
-
-/// A longer break between two inputs means that the process was paused.
-const PAUSE_US: u64 = SECOND;
 
 /// After a takeover or a give-up, records are short of time: for a while, commits come this often.
 const HURRY_INTERVAL_US: u64 = SECOND / 2;
