@@ -241,6 +241,31 @@ tests:
       - alertname: CrosstapShardStopped
         eval_time: 3m
 
+  - name: a node's clock falls behind, and the cluster's time is ahead until it is reset
+    interval: 15s
+    input_series:
+      - series: 'crosstap_cluster_time_ahead_seconds{job="crosstap", instance="a"}'
+        values: 0 3600-15x4 0x8
+      - series: 'crosstap_cluster_member_clock_error_seconds{job="crosstap", instance="a", node="n1"}'
+        values: 0x14
+      - series: 'crosstap_cluster_member_clock_error_seconds{job="crosstap", instance="a", node="n2"}'
+        values: 0 -120x13
+    alert_rule_test:
+      - alertname: CrosstapTimeAhead
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "The cluster's time is in the future, so it refuses live packets. See crosstap status."}
+      - alertname: CrosstapTimeAhead
+        eval_time: 2m
+      - alertname: CrosstapNodeClockWrong
+        eval_time: 1m
+      - alertname: CrosstapNodeClockWrong
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, node: n2, severity: warning}
+            exp_annotations: {summary: "The clock of node n2 is outvoted. A second wrong clock may not be."}
+
   - name: records are overdue for a moment, and then for good
     interval: 15s
     input_series:

@@ -55,6 +55,20 @@ groups:
         annotations:
           summary: A panic has stopped a shard, which refuses its packets. See crosstap status.
 
+      - alert: CrosstapTimeAhead
+        expr: max by (job) (crosstap_cluster_time_ahead_seconds) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster's time is in the future, so it refuses live packets. See crosstap status.
+
+      - alert: CrosstapNodeClockWrong
+        expr: max by (job, node) (crosstap_cluster_member_clock_error_seconds) != 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of node {{ $labels.node }} is outvoted. A second wrong clock may not be.
+
       - alert: CrosstapCopiesMissing
         expr: max by (job) (crosstap_cluster_pieces_short_of_copies) > 0
         for: 5m

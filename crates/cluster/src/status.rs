@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{AdminCommand, AdminOutcome, PieceId, ShardId, Standing, Totals};
+use crate::settings::SECOND;
 use crate::wire::{Books, Load, SpoolState};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +70,7 @@ impl Status {
         };
         let counts = [
             (self.stopped_shards.len() as u64, "shards stopped by a panic"),
+            (self.time_ahead_us.unwrap_or(0) / SECOND, "seconds by which the cluster's time is ahead"),
             (self.overdue_records, "records overdue in the outbox"),
             (taps(|tap| tap.state == TapState::Missing), "taps missing"),
             (taps(|tap| tap.all_refused), "taps with all packets refused"),

@@ -14,7 +14,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use crosstap_cluster::ledger;
-use crosstap_cluster::status::{Status, TapStatus};
+use crosstap_cluster::status::{NodeStatus, Status, TapStatus};
 use crosstap_cluster::wire::Books;
 use crosstap_consensus::Standing;
 use prometheus_client::metrics::counter::Counter;
@@ -91,6 +91,8 @@ fn check(status: &Status) -> Result<(), &'static str> {
         Err("it hears no leader")
     } else if !status.unreadable_shards.is_empty() {
         Err("shards have stopped, because no copy of their state can be read")
+    } else if !status.ready && status.time_ahead_us.is_some() {
+        Err("the cluster's time is ahead of the clocks; see `crosstap status`")
     } else if !status.ready {
         Err("it is joining, or a shard has no running owner")
     } else {
@@ -161,6 +163,11 @@ impl Page {
                 "Capture time that every shard has committed",
                 seconds(status.committed_us),
             ),
+            (
+                "time_ahead_seconds",
+                "How far that is in the future",
+                seconds(status.time_ahead_us.unwrap_or(0)),
+            ),
             ("overdue_records", "Records past their deadline in the outbox", status.overdue_records as f64),
             ("outbox_files", "Files that the sink does not have yet", status.outbox_files as f64),
             ("outbox_bytes", "The size of those files", status.outbox_bytes as f64),
@@ -173,9 +180,15 @@ impl Page {
             self.gauge(&format!("cluster_{name}"), help, value);
         }
         let members = status.nodes.iter().filter(|node| node.standing != ledger::Standing::Retired);
-        let members = members
-            .map(|node| (vec![("node", node.name.clone()), ("site", node.site.clone())], node.up.into()));
-        self.gauges("cluster_member_up", "Whether the cluster counts on this node", members);
+        let labels = |node: &NodeStatus| vec![("node", node.name.clone()), ("site", node.site.clone())];
+        let up = members.clone().map(|node| (labels(node), node.up.into()));
+        self.gauges("cluster_member_up", "Whether the cluster counts on this node", up);
+        let errors = members.map(|node| (labels(node), node.clock_error_us.unwrap_or(0) as f64 / 1e6));
+        self.gauges(
+            "cluster_member_clock_error_seconds",
+            "How far a wrong clock is ahead, or else 0",
+            errors,
+        );
     }
 
     fn add_taps(&mut self, taps: &[TapStatus]) {

@@ -14,6 +14,7 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::monitoring::{await_reply, values};
 
 const HOUR_S: i64 = 3600;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -100,6 +101,11 @@ fn a_node_an_hour_ahead_moves_nothing_while_another_is_down() {
     assert_counts(&mut rig, &mut pipe);
     let text = succeed(&mut rig.command("status"));
     assert!(text.contains("clock      n2 is +3600 s off"), "{text}");
+    let status = wait(&mut rig, "have a leader", |status| status.is_leaders_view());
+    let leader = status.nodes.iter().position(|node| node.name == status.node).unwrap();
+    let series = "crosstap_cluster_member_clock_error_seconds";
+    let errors_s = values(&await_reply(&rig, leader, "/metrics", series), series);
+    assert_eq!(errors_s.iter().filter(|&&s| s != 0.0).map(|s| s.round()).collect::<Vec<_>>(), [3600.0]);
 }
 
 #[test]
@@ -158,6 +164,9 @@ fn a_cluster_whose_time_is_ahead_says_so_and_can_be_reset() {
     let status = wait(&mut rig, "notice", |status| status.time_ahead_us.is_some() && status.leader.is_some());
     assert!(!status.ready && status.taps[0].state != TapState::Retired, "{status:?}");
     assert!(succeed(&mut rig.command("status")).contains("crosstap admin reset-time"));
+    await_reply(&rig, 0, "/health", "not ready: the cluster's time is ahead");
+    let series = "crosstap_cluster_time_ahead_seconds";
+    assert!(values(&await_reply(&rig, 0, "/metrics", series), series)[0] > 3000.0);
     succeed(&mut rig.command("admin reset-time"));
     tap.fails();
 

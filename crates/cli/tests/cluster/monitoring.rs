@@ -36,7 +36,7 @@ pub fn await_reply(rig: &Rig, node: usize, path: &str, wanted: &str) -> String {
 }
 
 /// The values of all series whose name and labels start with `series`.
-fn values(text: &str, series: &str) -> Vec<f64> {
+pub fn values(text: &str, series: &str) -> Vec<f64> {
     let lines = text.lines().filter(|line| line.starts_with(series));
     lines.map(|line| line.rsplit_once(' ').unwrap().1.parse().unwrap()).collect()
 }

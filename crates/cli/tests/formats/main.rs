@@ -1,4 +1,5 @@
-//! What an earlier release stored must open whole. `make-samples` made `v1/` with commit ea96e91.
+//! What an earlier release stored must open whole. `make-samples` and `make-ahead-sample` made
+//! `v1/` with commit ea96e91.
 //!
 //! The samples are never changed. Later releases may add columns and infer differently, so stored values are compared
 //! in the columns that the sample has, and connections that are analysed anew in those that state plain facts.
@@ -13,7 +14,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use harness::{Job, LIMIT, crosstap, succeed};
+use harness::{Job, LIMIT, booked, crosstap, succeed};
 use tempfile::TempDir;
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/v1");
@@ -43,15 +44,23 @@ impl Samples {
         Table::parse(&output.stdout)
     }
 
-    fn wait_until_finished(&self) {
+    /// The nodes' addresses are part of the stored state, so two checkouts take turns.
+    fn take_turn(cluster: &str) -> File {
+        let turn =
+            File::create(std::env::temp_dir().join(format!("crosstap-formats-{cluster}.lock"))).unwrap();
+        turn.lock().unwrap();
+        turn
+    }
+
+    fn wait_for(&self, cluster: &str, is_wanted: impl Fn(&serde_json::Value) -> bool) -> serde_json::Value {
         let began = Instant::now();
         loop {
-            let output = self.command("status --json").output().unwrap();
+            let output = self.command(&format!("status --json --config {cluster}")).output().unwrap();
             let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-            if status["finished"] == true {
-                return;
+            if is_wanted(&status) {
+                return status;
             }
-            assert!(began.elapsed() < LIMIT, "the cluster did not finish: {status}");
+            assert!(began.elapsed() < LIMIT, "the cluster did not get there: {status}");
             std::thread::sleep(Duration::from_millis(200));
         }
     }
@@ -131,9 +140,7 @@ fn the_configuration_and_credentials_pass_the_check() {
 /// Covers the Raft log and snapshot, the bundles, the open connections in them, the outbox and a file's feed id.
 #[test]
 fn a_killed_cluster_carries_on_and_exports_every_packet_once() {
-    // The nodes' addresses are part of the stored state, so two checkouts take turns.
-    let turn = File::create(std::env::temp_dir().join("crosstap-formats.lock")).unwrap();
-    turn.lock().unwrap();
+    let _turn = Samples::take_turn("cluster");
     let samples = Samples::copy();
     let start =
         |name| Job::start(&mut samples.command(&format!("node --name {name} --memory 256MiB --workers 2")));
@@ -143,10 +150,31 @@ fn a_killed_cluster_carries_on_and_exports_every_packet_once() {
     for tap in ["a", "b", "c", "d"].map(feed) {
         tap.succeeds();
     }
-    samples.wait_until_finished();
+    samples.wait_for("cluster", |status| status["finished"] == true);
 
     let (found, expected) = (samples.print("records cluster/records"), Table::answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &facts());
     let report = samples.print("report handshakes cluster/records --by total");
     assert_eq!(report.rows(&["connections"]), [[expected.0.len().to_string()]]);
+}
+
+#[test]
+fn a_cluster_whose_time_had_run_away_says_so_and_counts_again_after_a_reset() {
+    let _turn = Samples::take_turn("ahead");
+    let samples = Samples::copy();
+    let command = |words| samples.command(&format!("{words} --config ahead"));
+    let stored = samples.print("records ahead/records");
+    let _node = Job::start(&mut command("node --name n1 --memory 256MiB --workers 1"));
+    let before =
+        samples.wait_for("ahead", |status| status["ready"] == true && status["time_ahead_us"].is_u64());
+
+    succeed(&mut command("admin reset-time"));
+    let text = succeed(&mut command("replay --generate demo,taps=1,pps=300,duration=1s"));
+    let packets = before["totals"]["packets"].as_u64().unwrap() + booked(&text, "read");
+    let after = samples.wait_for("ahead", |status| status["finished"] == true);
+    assert!(after["totals"]["packets"] == packets && after["time_ahead_us"].is_null(), "{after}");
+
+    let all = samples.print("records ahead/records");
+    let (all, stored) = (all.rows(&facts()), stored.rows(&facts()));
+    assert!(!stored.is_empty() && all.len() > stored.len() && stored.iter().all(|row| all.contains(row)));
 }
