@@ -18,10 +18,8 @@ impl Tracked {
         let handshake = if known_client.is_some() { handshake(client, server) } else { Handshake::Midstream };
         let established =
             matches!(handshake, Handshake::Complete | Handshake::Inferred | Handshake::Midstream);
-        let [c2s, s2c] = [side, side.other()].map(|side| {
-            let (sender, peer) = self.pair(side);
-            direction(sender, peer, established, self.may_have_passed_uncaptured(side))
-        });
+        let c2s = direction(client, server, established, self.may_have_passed_uncaptured(side));
+        let s2c = direction(server, client, established, self.may_have_passed_uncaptured(side.other()));
 
         let answered_once =
             !server.has(Shown::SYN_ACK) || client.first_ack == server.stream.start.wrapping_add(1);
@@ -201,7 +199,7 @@ fn direction(sender: &Sender, peer: &Sender, established: bool, gaps_unsure: boo
     // Without the acknowledgements, nothing tells a segment that was lost from one that was resent needlessly.
     let lost_after = Some(tally.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
     let unexplained = unasked.saturating_sub(spurious.unwrap_or(0));
-    let direction = Direction {
+    let mut direction = Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
         packets: sender.sightings.saturating_sub(copies),
@@ -223,23 +221,16 @@ fn direction(sender: &Sender, peer: &Sender, established: bool, gaps_unsure: boo
         last_seq,
     };
     if lanes.is_some_and(|lanes| lanes.all_see_part_of(&sender.stream)) {
-        return without_causes(direction);
+        forget_causes(&mut direction);
     }
     direction
 }
 
-/// What is left to say if a copy at another tap cannot be told from a retransmission.
-fn without_causes(direction: Direction) -> Direction {
-    Direction {
-        retransmissions: None,
-        retransmitted_bytes: None,
-        spurious_retransmissions: None,
-        reordered: None,
-        unclassified: None,
-        lost_before_tap: None,
-        lost_between_taps: None,
-        lost_after_tap: None,
-        lost_between: None,
-        ..direction
-    }
+/// For a direction in which a copy at another tap cannot be told from a retransmission.
+#[cold]
+fn forget_causes(direction: &mut Direction) {
+    (direction.retransmissions, direction.retransmitted_bytes) = (None, None);
+    (direction.spurious_retransmissions, direction.reordered, direction.unclassified) = (None, None, None);
+    (direction.lost_before_tap, direction.lost_after_tap) = (None, None);
+    (direction.lost_between_taps, direction.lost_between) = (None, None);
 }

@@ -112,15 +112,15 @@ impl Sender {
     /// Whether the handshake is over, and the segment says nothing but its numbers.
     #[inline(always)]
     fn is_flowing_with(&self, segment: &Segment) -> bool {
-        let stage =
-            self.shown & (Shown::PLAIN_ACK | Shown::RIVAL_ISNS | Shown::RESET | Shown::SPRAYED | Shown::FIN);
+        let unsettled = Shown::RIVAL_ISNS | Shown::RESET | Shown::SPRAYED;
+        let is_settled = |rare: Shown| self.shown & (Shown::PLAIN_ACK | unsettled | rare) == Shown::PLAIN_ACK;
+        let passes_fin = || self.has(Shown::FIN) && after(seq::end(segment), self.stream.next);
         is_ordinary(segment)
             && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
             && segment.window != 0
-            && !self.awaits_late_copy()
             && !self.is_first_to_follow_syn(segment)
-            && (stage == Shown::PLAIN_ACK
-                || stage == Shown::PLAIN_ACK | Shown::FIN && !after(seq::end(segment), self.stream.next))
+            && (is_settled(Shown::FIN | Shown::QUICK_RETRY)
+                || (is_settled(Shown::empty()) && !passes_fin() && !self.awaits_late_copy()))
     }
 
     #[inline(always)]

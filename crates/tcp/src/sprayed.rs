@@ -84,7 +84,8 @@ impl Tracked {
             self.senders.iter().any(|sender| sender.lanes.as_ref().is_some_and(|l| l.in_parallel()));
         let is_series =
             self.senders.iter().any(|sender| sender.lanes.as_ref().is_some_and(|l| l.in_series()));
-        let enough = sprayed.times >= ENOUGH_TIMES && (!is_parallel || sprayed.chained_us().is_some());
+        let enough = sprayed.times == u8::MAX
+            || (sprayed.times >= ENOUGH_TIMES && (!is_parallel || sprayed.chained_us().is_some()));
         let host = self.senders.iter_mut().find_map(|sender| sender.lanes.as_mut());
         let goes_on = match host.filter(|_| !enough && (is_parallel || !is_series)) {
             Some(lanes) => {

@@ -22,11 +22,11 @@ const LINUX_WINDOW_SEGMENTS: u32 = 10;
 /// before there is a socket, whose counter the IP IDs then come from, so that one has an ID of zero.
 #[inline]
 pub fn is_linux_syn(segment: &Segment) -> bool {
-    if segment.ttl > LINUX_TTL || segment.flags.any(Flags::ACK) {
-        return segment.ttl <= LINUX_TTL && segment.ip_id == 0;
-    }
+    // Every SYN pays for this and stacks come in no order, so it has no branch to mispredict.
     let (window, mss) = (u32::from(segment.window), u32::from(segment.mss));
-    segment.ip_id != 0 && window >= LINUX_WINDOW_SEGMENTS * mss && window.is_multiple_of(mss)
+    let holds_whole_segments = (mss > 0) & (window >= LINUX_WINDOW_SEGMENTS * mss) & window.is_multiple_of(mss.max(1));
+    let is_answer = segment.flags.any(Flags::ACK);
+    (segment.ttl <= LINUX_TTL) & ((is_answer & (segment.ip_id == 0)) | (!is_answer & holds_whole_segments))
 }
 
 impl Sender {

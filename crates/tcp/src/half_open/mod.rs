@@ -227,6 +227,7 @@ impl HalfOpen {
     }
 
     /// What a segment is if its tap has already shown the leg's latest round, at most `repeat_us` ago.
+    #[inline]
     fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: u64) -> Repeat {
         let (leg, client) = (self.legs[at], self.legs[CLIENT]);
         let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == leg.ttl();
@@ -306,7 +307,7 @@ fn first_round(tap: TapId, segment: &Segment) -> Leg {
     leg.set_shown_at(1);
     leg.set_packets(1);
     leg.set_sightings(1);
-    leg.set_is_linux((segment.flags.any(Flags::SYN) && is_linux_syn(segment)).into());
+    leg.set_is_linux((segment.flags.any(Flags::SYN) & is_linux_syn(segment)).into());
     leg.set_mss(Mss::of(segment.mss).0.into());
     leg.set_ttl(segment.ttl.into());
     leg

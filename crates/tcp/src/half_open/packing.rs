@@ -95,7 +95,7 @@ impl Stamp {
     pub fn of(segment: &Segment) -> Stamp {
         let hash =
             (segment.ts_val ^ u32::from(segment.ip_id) << 16).wrapping_mul(0x9e37_79b1) >> (32 - TAP_BITS);
-        if is_bare(segment) { Stamp::BARE } else { Stamp((hash as u16).max(3)) }
+        std::hint::select_unpredictable(is_bare(segment), Stamp::BARE, Stamp((hash as u16).max(3)))
     }
 }
 

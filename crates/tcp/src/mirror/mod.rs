@@ -65,7 +65,7 @@ fn hash(segment: &Segment) -> u32 {
 /// Whether a segment has the same headers when it is sent again.
 #[inline]
 pub fn is_bare(segment: &Segment) -> bool {
-    segment.ip_id == 0 && !segment.marks.any(Marks::TIMESTAMPS)
+    (segment.ip_id == 0) & !segment.marks.any(Marks::TIMESTAMPS)
 }
 
 /// Whether two packets with these headers cannot have been sent in a row. Duplicate ACKs without an IP ID can.
