@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::Result;
-use crosstap_packet::{Flags, Packet};
+use crosstap_packet::{Flags, Packet, Side};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::lab::{IDLE_TIMEOUT, Scenario, Score};
@@ -28,6 +28,10 @@ pub enum Change {
     RouteChange,
     /// Every tap shows each packet twice, with the same TTL.
     Mirror,
+    /// The same, with each connection's copies 1 to 49 ms late.
+    LateMirror,
+    /// Every tap shows each packet twice, and merges what it can of that as GRO does.
+    MergedMirror,
 }
 
 /// A change, and an offset for the clocks of the twins or, without twins, of the last tap.
@@ -38,7 +42,7 @@ pub struct Variant {
 }
 
 impl Change {
-    pub const ALL: [Change; 7] = [
+    pub const ALL: [Change; 9] = [
         Change::None,
         Change::Series,
         Change::MergingSeries,
@@ -46,6 +50,8 @@ impl Change {
         Change::Spraying,
         Change::RouteChange,
         Change::Mirror,
+        Change::LateMirror,
+        Change::MergedMirror,
     ];
 
     /// Changes that treat packets one by one would part a packet from its copy, which no network does.
@@ -53,7 +59,7 @@ impl Change {
         !matches!(
             (self, &*scenario.name),
             (Change::Spraying | Change::RouteChange, "taps-in-series" | "mirror-duplicates")
-                | (Change::MergingSeries, "mirror-duplicates")
+                | (Change::MergingSeries | Change::LateMirror | Change::MergedMirror, "mirror-duplicates")
         )
     }
 }
@@ -99,13 +105,22 @@ impl Variant {
             Change::LeakySeries => Some(downstream.filter(|_| !rng.random_bool(0.02)).collect()),
             Change::Spraying => Some(feed.packets.extract_if(.., |_| rng.random()).collect()),
             Change::RouteChange => Some(feed.packets.split_off(feed.packets.len() / 2)),
-            Change::Mirror => {
+            Change::Mirror | Change::LateMirror | Change::MergedMirror => {
                 let later = |mut packet: Packet| {
-                    packet.segment.time_us += 20;
+                    let ports =
+                        [Side::Low, Side::High].map(|side| u64::from(packet.key.endpoint(side).port()));
+                    packet.segment.time_us += match self.change {
+                        Change::LateMirror => 1_000 * (1 + (ports[0] + ports[1]) % 49),
+                        Change::MergedMirror => 0,
+                        _ => 20,
+                    };
                     packet
                 };
                 feed.packets = feed.packets.iter().flat_map(|&packet| [packet, later(packet)]).collect();
                 feed.packets.sort_by_key(|packet| packet.segment.time_us);
+                if self.change == Change::MergedMirror {
+                    feed.packets = merged(feed.packets.drain(..));
+                }
                 None
             }
         }

@@ -24,7 +24,8 @@ const LINUX_WINDOW_SEGMENTS: u32 = 10;
 pub fn is_linux_syn(segment: &Segment) -> bool {
     // Every SYN pays for this and stacks come in no order, so it has no branch to mispredict.
     let (window, mss) = (u32::from(segment.window), u32::from(segment.mss));
-    let holds_whole_segments = (mss > 0) & (window >= LINUX_WINDOW_SEGMENTS * mss) & window.is_multiple_of(mss.max(1));
+    let holds_whole_segments =
+        (mss > 0) & (window >= LINUX_WINDOW_SEGMENTS * mss) & window.is_multiple_of(mss.max(1));
     let is_answer = segment.flags.any(Flags::ACK);
     (segment.ttl <= LINUX_TTL) & ((is_answer & (segment.ip_id == 0)) | (!is_answer & holds_whole_segments))
 }
