@@ -1,5 +1,7 @@
 //! A prefix list that a spreadsheet or an address manager saved, with titles over its columns.
 
+use std::net::IpAddr;
+
 use super::line::{self, Block};
 
 const ADDRESS_TITLES: [&str; 10] =
@@ -78,6 +80,10 @@ impl Columns {
                 Err(format!(
                     "cannot tell which cells give the addresses in {row:?}; title them network and netmask, or first and last"
                 ))
+            }
+            // Read as one address, a network whose netmask was left out would match next to nothing.
+            _ if addresses.parse::<IpAddr>().is_ok() && matches!(self.extent, Some((_, '/'))) => {
+                Err(format!("the netmask or length is missing in {row:?}"))
             }
             (block, "") => Ok((block, line::name(cell(self.name), row)?.to_owned())),
             _ => Err(format!("{addresses:?} is not one prefix or range")),

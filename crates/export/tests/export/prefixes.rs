@@ -60,6 +60,7 @@ fn titles_say_which_columns_to_read() {
     for (text, cause) in [
         ("network,bits,name\n10.0.0.0,8,a", "which cells"),
         ("network,Maske,name\n10.0.0.0,255.0.0.0,a", "which cells"),
+        ("network,length,name\n10.0.0.0,,a", "length is missing"),
         ("group,prefix\na,10.0.0.0/8,11.0.0.0/8", "more cells"),
         ("group,prefix\na,10.0.0.0/8 11.0.0.0/8", "not one prefix"),
     ] {
