@@ -193,6 +193,9 @@ fn direction(sender: &Sender, peer: &Sender, established: bool, gaps_unsure: boo
     let spurious = acks_seen.then(|| tally.needless.max(peer.stream.tally().dsacks).min(tally.resent));
     let gaps = acks_seen.then(|| gaps(sender, peer)).filter(|gaps| gaps.count == 0 || !gaps_unsure);
     let between = lanes.and_then(|lanes| lanes.between()).filter(|_| established);
+    if let (Some(lanes), Some(between)) = (lanes, between) {
+        tally.unclassified -= lanes.classified_upstream(tally.unclassified, between.lost);
+    }
     let unasked = if peer.lacks_sack() { tally.unasked } else { 0 };
     let explained =
         spurious.unwrap_or(0).max(unasked).saturating_add(between.map_or(0, |between| between.lost));

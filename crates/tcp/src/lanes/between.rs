@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::{Lane, Lanes};
 use crate::codec::{Wire, wire_struct};
 use crate::stream::Stream;
+use crate::tally::Tally;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Between {
@@ -37,6 +38,12 @@ impl Lanes {
             lacks > PARTIAL_BYTES.max(span / PARTIAL_SHARE)
         };
         self.in_series() && self.active().count() > 2 && self.active().all(sees_part)
+    }
+
+    /// How many of the direction's `unclassified` segments another tap saw being resent, `lost` between the two.
+    pub fn classified_upstream(&self, unclassified: u32, lost: u32) -> u32 {
+        let everywhere = self.active().map(|lane| lane.stream.tally().unclassified).min().unwrap_or(0);
+        unclassified.saturating_sub(everywhere).min(lost)
     }
 
     /// `None` unless the direction has crossed two taps in series.
@@ -71,5 +78,6 @@ fn lost_from(up: &Lane, down: &Lane) -> u32 {
         return unrepeated;
     }
     // The downstream tap left the route before the end, so only the holes that it saw filled are evidence.
-    unrepeated.min(below.refills().saturating_sub(above.refills()))
+    let fills = |tally: Tally| tally.refills().saturating_add(tally.unclassified);
+    unrepeated.min(fills(below).saturating_sub(fills(above)))
 }

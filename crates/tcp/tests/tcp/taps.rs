@@ -244,3 +244,20 @@ fn sprayed_taps_behind_sprayed_taps_count_no_retransmissions() {
     let direction = record(&shown.chain([sent[1], ack(710.0, 400)]).collect::<Vec<_>>()).c2s;
     assert_eq!((direction.retransmissions, direction.lost_after_tap, direction.gaps), (None, None, Some(0)));
 }
+
+#[test]
+fn loss_between_taps_is_found_on_a_short_path_that_reorders() {
+    let opening = [handshake()[0], handshake()[1].later(-8.0), handshake()[2].later(-36.0)];
+    // Segment 1 is overtaken, and 4 is lost between the taps. The capture ends before 7 reaches the second.
+    let times =
+        [(50.0, 0), (50.1, 2), (50.2, 1), (60.0, 3), (60.1, 4), (60.2, 5), (65.0, 4), (70.0, 6), (71.0, 7)];
+    let mut sightings = opening.to_vec();
+    sightings.extend([opening[0], opening[2]].map(|sighting| sighting.routed(C, 0.3)));
+    for (at, (ms, index)) in times.into_iter().enumerate() {
+        sightings.push(data(ms, index));
+        sightings.extend((at != 4 && index != 7).then(|| data(ms, index).routed(C, 0.3)));
+    }
+    let direction = record(&sightings).c2s;
+    let found = [direction.lost_between_taps, direction.lost_after_tap, direction.unclassified];
+    assert_eq!((direction.retransmissions, found), (Some(1), [Some(1), Some(0), Some(0)]));
+}
