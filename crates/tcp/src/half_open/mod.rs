@@ -14,7 +14,7 @@ use self::packing::{
     TTL_BITS,
 };
 use crate::codec::{Reader, get_array};
-use crate::mirror::{COPY_US, LATE_COPY_US};
+use crate::mirror::{COPY_US, LATE_COPY_US, is_bare};
 use crate::sender::{is_ordinary, is_refusal};
 use crate::tail::is_linux_syn;
 use crate::tally::Mss;
@@ -230,7 +230,8 @@ impl HalfOpen {
     #[inline]
     fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: u64) -> Repeat {
         let (leg, client) = (self.legs[at], self.legs[CLIENT]);
-        let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == leg.ttl();
+        // Only the latest TTL is kept. If that may be another tap's, a difference proves nothing.
+        let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == leg.ttl() || leg.tap_count() > 1;
         if repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
             return Repeat::Copy { same_ttl };
         }
@@ -239,7 +240,8 @@ impl HalfOpen {
         }
         // A bare packet is sent again this soon only by a client that got a challenge ACK, or by a server whose
         // timer and a resent SYN coincide.
-        let is_first_answer = at == SERVER && (client.packets() <= 1 || client.stamp() == Stamp::QUICK_RETRY);
+        let may_be_one_syn = client.packets() <= 1 || client.stamp() == Stamp::QUICK_RETRY;
+        let is_first_answer = at == SERVER && (may_be_one_syn || client.mirrored() > leg.mirrored());
         let lacks_copy = leg.mirrored() == 1 && leg.sightings() < 2 * leg.packets() * leg.tap_count();
         match leg.stamp() != Stamp::BARE || (is_first_answer && leg.packets() == 1) || lacks_copy {
             true => Repeat::Copy { same_ttl },
@@ -285,7 +287,11 @@ impl HalfOpen {
                 if head.server_first() == at as u64 { span_us } else { span_us.saturating_sub(reply_us) };
             let waited_us = if legs[at].packets() == 1 { leg_age_us } else { since_us };
             // The time since this leg's last sighting is only known if the other leg has not come between.
-            let repeat_us = if head.server_last() == at as u64 { since_us } else { leg_age_us };
+            // At a known mirror, the latest round's own stamp stands in for it.
+            let is_latest_round =
+                legs[at].mirrored() == 1 && !is_bare(segment) && legs[at].stamp() == Stamp::of(segment);
+            let repeat_us =
+                if head.server_last() == at as u64 || is_latest_round { since_us } else { leg_age_us };
             let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, repeat_us) };
             legs[at] = next_sighting(legs[at], tap, segment, repeat, waited_us <= rules.lag_us().into())?;
             head.set_abandoned(head.abandoned() | u64::from(abandons));

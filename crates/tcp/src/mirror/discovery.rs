@@ -117,6 +117,10 @@ impl Latest<'_> {
         let sender = self.sender;
         // A TTL of zero marks a round that the compact state plays back.
         let is_plain = !self.context.handshake_retried && segment.ttl != 0;
+        // However often it was retried, that was before its sender had data out.
+        if segment.ttl != 0 && after(self.stream.next, seq::end(segment)) && self.ack.is_some() {
+            return true;
+        }
         match segment.flags.any(Flags::ACK) {
             true => is_plain && sender.has(Shown::SYN_ACK),
             false => {

@@ -75,6 +75,44 @@ fn a_mirrors_copies_may_be_up_to_50_ms_late() {
 }
 
 #[test]
+fn a_late_mirror_may_be_one_of_two_taps_in_series_or_both() {
+    for headers in [Headers::Ids, Headers::Timestamps] {
+        let sent = upload(4, headers);
+        let plain = record(&sent);
+        for (late_ms, distance_ms) in
+            [2.0, 10.0, 25.0].into_iter().flat_map(|late| [0.2, 3.0, -3.0, 120.0].map(|far| (late, far)))
+        {
+            let behind: Vec<_> = sent.iter().map(|s| s.routed(s.tap + C, distance_ms)).collect();
+            let both = [&sent[..], &behind].concat();
+            for (mirror, copied) in [("first", &sent), ("second", &behind), ("both", &both)] {
+                let copies = copied.iter().map(|sighting| sighting.later(late_ms));
+                let found = record(&both.iter().copied().chain(copies).collect::<Vec<_>>());
+                assert_eq!(
+                    [&found.c2s, &found.s2c].map(counts),
+                    [&plain.c2s, &plain.s2c].map(counts),
+                    "{headers:?}, at {mirror}, {late_ms} ms late, {distance_ms} ms apart"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn late_copies_are_found_after_a_resent_syn() {
+    for headers in [Headers::Ids, Headers::Timestamps] {
+        let reply = |index: u32| server(41.0 + f64::from(index) * 0.01, "A", 5_000 + index * 100, 1_100, 100);
+        let rest = [handshake()[0].later(-1_000.0), data(40.1, 0)].into_iter().chain((0..10).map(reply));
+        let mut sent = dressed(after_handshake(rest), headers);
+        // As from Linux.
+        sent[2].segment.ip_id = 0;
+        for late_ms in [3.0, 20.0, 48.0] {
+            let copies: Vec<_> = sent.iter().map(|sighting| sighting.later(late_ms)).collect();
+            assert_copies_vanish(&sent, &copies, &format!("{headers:?}, {late_ms} ms"));
+        }
+    }
+}
+
+#[test]
 fn late_copies_may_trail_by_thousands_of_packets_and_by_varying_times() {
     for headers in [Headers::Ids, Headers::Timestamps] {
         let sent = upload(2_000, headers);
