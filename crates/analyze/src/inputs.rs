@@ -14,6 +14,7 @@ pub fn open_taps(Inputs { captured, spooled }: Inputs) -> anyhow::Result<Vec<Tap
 
 fn open_captured(captured: CapturedTap) -> Tap {
     let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES + captured.held_bytes());
+    let clock_correction_us = captured.clock_offset_us;
     let mut reader = captured.read();
     let mut tap = Tap::new(name, move |inlet| {
         reader.read(|event| {
@@ -28,6 +29,6 @@ fn open_captured(captured: CapturedTap) -> Tap {
             !inlet.is_full()
         })
     });
-    tap.buffer_bytes = buffer_bytes;
+    (tap.buffer_bytes, tap.clock_correction_us) = (buffer_bytes, clock_correction_us);
     tap
 }

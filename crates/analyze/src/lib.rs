@@ -91,7 +91,12 @@ impl Analysis {
 
     /// Names for the records' tap numbers. Files have no site.
     pub fn labels(&self, groups: PrefixGroups) -> Labels {
-        Labels::new(self.taps.iter().map(|tap| (tap.name.clone(), String::new())).collect(), groups)
+        let mut labels =
+            Labels::new(self.taps.iter().map(|tap| (tap.name.clone(), String::new())).collect(), groups);
+        for (id, tap) in (0..).zip(&self.taps).filter(|(_, tap)| tap.clock_correction_us != 0) {
+            labels.set_clock_correction(id, tap.clock_correction_us);
+        }
+        labels
     }
 
     /// Gives every record to `consume`, in an order that depends on the input and the memory alone:

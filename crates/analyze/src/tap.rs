@@ -19,6 +19,8 @@ pub struct Tap {
     pub(crate) name: String,
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
+    /// What the source takes off its timestamps.
+    pub(crate) clock_correction_us: i64,
     source: Option<Source>,
     pub(crate) inlet: Inlet,
 }
@@ -27,7 +29,13 @@ impl Tap {
     /// Each call of `source` gives the inlet some more frames, in time order, and returns false when
     /// there are no more. To keep memory bounded, it should stop soon after [`Inlet::is_full`].
     pub fn new(name: impl Into<String>, source: impl FnMut(&mut Inlet) -> bool + Send + 'static) -> Tap {
-        Tap { name: name.into(), buffer_bytes: 0, source: Some(Box::new(source)), inlet: Inlet::new() }
+        Tap {
+            name: name.into(),
+            buffer_bytes: 0,
+            clock_correction_us: 0,
+            source: Some(Box::new(source)),
+            inlet: Inlet::new(),
+        }
     }
 
     /// The time of the newest packet, before which no other will come. `None` once the source has ended.

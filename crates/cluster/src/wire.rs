@@ -70,6 +70,9 @@ pub struct Books {
     pub capture_drops: u64,
     /// Slice bytes sent, resends included.
     pub sent_bytes: u64,
+    /// What the agent takes off the timestamps of its captures.
+    #[serde(default)]
+    pub clock_correction_us: i64,
 }
 
 /// One grid step of some shards, and for each the quiet time that follows.

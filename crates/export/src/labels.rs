@@ -1,5 +1,7 @@
 //! The names that users see in place of numbers.
 
+use std::collections::BTreeMap;
+
 use crosstap_packet::TapId;
 use crosstap_record::Taps;
 
@@ -16,6 +18,7 @@ pub struct Labels {
     names: Names,
     /// By tap.
     name_ids: Vec<NameIds>,
+    clock_corrections_us: BTreeMap<NameId, i64>,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +49,15 @@ impl Labels {
         self.ids.insert(name.clone(), self.taps.len() as TapId);
         self.name_ids.push(NameIds { tap: self.names.id(&name), site: self.names.id(&site) });
         self.taps.push(Tap { name, site });
+    }
+
+    /// Notes for the summaries that `correction_us` was taken off the tap's timestamps.
+    pub fn set_clock_correction(&mut self, tap: TapId, correction_us: i64) {
+        self.clock_corrections_us.insert(self.name_ids(tap).tap, correction_us);
+    }
+
+    pub(crate) fn clock_corrections_us(&self) -> &BTreeMap<NameId, i64> {
+        &self.clock_corrections_us
     }
 
     pub(crate) fn names(&self) -> &Names {

@@ -62,6 +62,7 @@ fn health(status: &Status) -> Vec<TapHealth> {
             gap_us: tap.gap_us,
             refused: books.map(|books| books.refused),
             dropped: books.map(|books| books.dropped + books.capture_drops),
+            clock_correction_us: books.map_or(0, |books| books.clock_correction_us),
         }
     });
     taps.collect()

@@ -6,32 +6,46 @@
 
 use std::collections::HashMap;
 
-use crosstap_export::summary::{Link, NameId, Table};
+use crosstap_export::summary::{NameId, Scope, Summary};
 
 pub struct Offset {
     /// How far the tap's clock is ahead of its peers': the median over them.
     pub ahead_us: i64,
     /// The median, over its peers, of how far the bounds lie from their middle.
-    pub error_us: i64,
+    pub error_us: Option<i64>,
 }
 
-/// Only taps that share asymmetric connections with another have an offset.
-pub fn offsets(links: &Table<Link>) -> HashMap<NameId, Offset> {
+/// Only taps that share asymmetric connections with another have an offset, or else all if a clock was
+/// corrected. The offsets are those of the captures' own clocks, before any correction.
+pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
+    let (links, corrections_us) = (&summary.tables.links, &summary.clock_corrections_us);
+    let correction_us = |tap: NameId| corrections_us.get(&tap).copied().unwrap_or(0);
+    let corrected_us = |tap, peer| correction_us(tap).saturating_sub(correction_us(peer));
     let mut estimates = HashMap::<NameId, (Vec<i64>, Vec<i64>)>::new();
     for &((peer, tap), ref link) in links.rows() {
         let back_us = links.get((tap, peer)).and_then(|back| back.least_delay_us);
         if let Some((forth_us, back_us)) = link.least_delay_us.map(i64::from).zip(back_us.map(i64::from)) {
             let (middles, errors) = estimates.entry(tap).or_default();
-            middles.push((forth_us - back_us) / 2);
+            middles.push(corrected_us(tap, peer).saturating_add((forth_us - back_us) / 2));
             // The bounds cross if a clock moved within the range.
             errors.push((forth_us + back_us).abs() / 2);
         }
     }
-    let offset = |(middles, errors)| Offset { ahead_us: median(middles), error_us: median(errors) };
-    estimates.into_iter().map(|(tap, estimates)| (tap, offset(estimates))).collect()
+    let offset = |(middles, errors)| Offset { ahead_us: median(middles), error_us: Some(median(errors)) };
+    let mut offsets: HashMap<_, _> =
+        estimates.into_iter().map(|(tap, estimates)| (tap, offset(estimates))).collect();
+    let taps = || summary.tables.tallies(Scope::Tap).rows().iter().map(|&((tap, _), _)| tap);
+    for tap in taps().filter(|_| !corrections_us.is_empty()) {
+        let ahead_us: Vec<_> =
+            taps().filter(|&peer| peer != tap).map(|peer| corrected_us(tap, peer)).collect();
+        if !ahead_us.is_empty() {
+            offsets.entry(tap).or_insert(Offset { ahead_us: median(ahead_us), error_us: None });
+        }
+    }
+    offsets
 }
 
 fn median(mut values: Vec<i64>) -> i64 {
     values.sort_unstable();
-    (values[(values.len() - 1) / 2] + values[values.len() / 2]) / 2
+    values[(values.len() - 1) / 2].midpoint(values[values.len() / 2])
 }

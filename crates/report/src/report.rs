@@ -206,7 +206,7 @@ impl<'a> View<'a> {
         let sampled = self.summary.tables.health.rows().iter().map(|(key, _)| key.0);
         let taps = self.tallies().map(|(key, _)| key.0).chain(sampled.filter(|&tap| self.is_wanted_tap(tap)));
         let taps: BTreeSet<_> = taps.map(|tap| (self.name(tap), tap)).collect();
-        let offsets = clocks::offsets(&self.summary.tables.links);
+        let offsets = clocks::offsets(self.summary);
         taps.into_iter().map(|(_, tap)| self.tap_row(tap, before, offsets.get(&tap))).collect()
     }
 
@@ -220,7 +220,10 @@ impl<'a> View<'a> {
         let before = before.filter(|(own, all)| !own.is_empty() || all.is_empty()).map(|(own, _)| own);
         cells.extend(health::feed_health(samples(self.summary, name), before));
         cells.push(("clock_offset_us", offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us))));
-        cells.push(("clock_error_us", offset.map_or(Value::Null, |offset| Value::Number(offset.error_us))));
+        cells.push((
+            "clock_error_us",
+            offset.and_then(|offset| offset.error_us).map_or(Value::Null, Value::Number),
+        ));
         cells
     }
 }

@@ -1,5 +1,7 @@
 //! The summary file: a magic word, a version byte, a postcard [`Contents`], and a CRC-32 of all that.
 
+use std::collections::BTreeMap;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +9,7 @@ use super::{HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Summary, T
 use crate::{ExportFile, FormatError, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
@@ -21,6 +23,8 @@ struct Contents<'a> {
     tallies: [&'a [u8]; SCOPES],
     links: &'a [u8],
     health: &'a [u8],
+    /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
+    clock_corrections_us: Vec<(NameId, i64)>,
 }
 
 /// How a tap's feed is doing. The last three are running totals, which may start again from zero.
@@ -37,13 +41,16 @@ pub struct TapHealth {
     pub refused: Option<u64>,
     /// Packets lost at the tap, in its capture ring or its buffer.
     pub dropped: Option<u64>,
+    /// What its agent takes off the timestamps of its captures.
+    pub clock_correction_us: i64,
 }
 
 /// A summary file with one sample for each tap. `name` is unique to the call; `time_us` is capture time.
 pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
     let mut summary = Summary::default();
-    for &TapHealth { ref tap, ref site, lag_us, gap_us, refused, dropped } in taps {
+    for &TapHealth { ref tap, ref site, lag_us, gap_us, refused, dropped, clock_correction_us } in taps {
         let tap = summary.names.id(tap);
+        summary.clock_corrections_us.extend((clock_correction_us != 0).then_some((tap, clock_correction_us)));
         summary.sites.insert(tap, summary.names.id(site));
         summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
             time_us,
@@ -82,7 +89,13 @@ pub(super) fn covers(file: &[u8]) -> Result<Vec<&str>, FormatError> {
 
 impl Summary {
     pub(super) fn encode(&self, covers: &[&str]) -> Vec<u8> {
-        encode(&self.tables, &self.names, |tap| self.sites.get(&tap).copied(), covers)
+        encode(
+            &self.tables,
+            &self.names,
+            |tap| self.sites.get(&tap).copied(),
+            &self.clock_corrections_us,
+            covers,
+        )
     }
 
     /// Adds the file's rows, and returns the names of the files that it covers. `path` is where a commit's file
@@ -100,6 +113,9 @@ impl Summary {
         for key in contents.sites {
             let (tap, site) = own_key(key, &ids)?;
             self.sites.insert(tap, site);
+        }
+        for (place, correction_us) in contents.clock_corrections_us {
+            self.clock_corrections_us.insert(own_key((place, 0), &ids)?.0, correction_us);
         }
         for (scope, (table, rows)) in self.tables.tallies.iter_mut().zip(contents.tallies).enumerate() {
             if wanted.scope.is_none_or(|wanted| wanted as usize == scope) {
@@ -119,6 +135,7 @@ pub(super) fn encode(
     tables: &Tables,
     names: &Names,
     site_of: impl Fn(NameId) -> Option<NameId>,
+    clock_corrections_us: &BTreeMap<NameId, i64>,
     covers: &[&str],
 ) -> Vec<u8> {
     let mut used = UsedNames { places: vec![0; names.list.len()], ids: Vec::new() };
@@ -127,6 +144,10 @@ pub(super) fn encode(
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = Contents {
         covers: covers.to_vec(),
+        clock_corrections_us: clock_corrections_us
+            .iter()
+            .map(|(&tap, &us)| (used.key((tap, NO_NAME)).0, us))
+            .collect(),
         sites: taps.into_iter().map(|key| used.key(key)).collect(),
         names: used.ids.iter().filter_map(|&id| names.get(id)).collect(),
         tallies: tallies.each_ref().map(Vec::as_slice),
@@ -177,10 +198,15 @@ fn decode(file: &[u8]) -> Result<Contents<'_>, FormatError> {
     let (checked, checksum) =
         file.split_last_chunk().ok_or_else(|| FormatError::damaged("it is too short"))?;
     match checked.strip_prefix(MAGIC) {
-        Some([VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
+        Some([1 | VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
             Err(FormatError::damaged("its checksum is wrong"))
         }
         Some([VERSION, contents @ ..]) => postcard::from_bytes(contents).map_err(FormatError::damaged),
+        Some([1, contents @ ..]) => {
+            let (covers, names, sites, tallies, links, health) =
+                postcard::from_bytes(contents).map_err(FormatError::damaged)?;
+            Ok(Contents { covers, names, sites, tallies, links, health, clock_corrections_us: Vec::new() })
+        }
         Some([version, ..]) => Err(FormatError::Version(version.to_string())),
         _ => Err(FormatError::damaged("it is not a summary")),
     }

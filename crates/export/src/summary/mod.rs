@@ -60,6 +60,8 @@ pub struct Summary {
     pub names: Names,
     /// Each tap's site.
     pub sites: BTreeMap<NameId, NameId>,
+    /// What was taken off the timestamps of the taps whose clocks were corrected.
+    pub clock_corrections_us: BTreeMap<NameId, i64>,
     pub tables: Tables,
     /// The files that it should hold and does not.
     pub problems: Vec<Problem>,
@@ -94,6 +96,7 @@ impl Summary {
         let ids: Vec<NameId> = other.names.list.iter().map(|name| self.names.id(name)).collect();
         let own = |id| ids.get(id as usize).copied().unwrap_or(NO_NAME);
         self.sites.extend(other.sites.iter().map(|(&tap, &site)| (own(tap), own(site))));
+        self.clock_corrections_us.extend(other.clock_corrections_us.iter().map(|(&tap, &us)| (own(tap), us)));
         for (table, other) in self.tables.tallies.iter_mut().zip(&other.tables.tallies) {
             table.merge(other, own);
         }

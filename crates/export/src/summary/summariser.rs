@@ -51,7 +51,13 @@ impl Summariser {
     pub fn encode(&mut self, labels: &Labels) {
         for (minute, tables) in std::mem::take(&mut self.minutes) {
             let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).site);
-            let file = file::encode(&tables.finish(labels), labels.names(), site_of, &[]);
+            let file = file::encode(
+                &tables.finish(labels),
+                labels.names(),
+                site_of,
+                labels.clock_corrections_us(),
+                &[],
+            );
             self.encoded_bytes += file.capacity();
             self.encoded.push((minute, file));
         }

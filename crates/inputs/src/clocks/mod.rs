@@ -42,9 +42,9 @@ pub fn align(taps: &mut [CapturedTap], tolerance_us: i64) -> Vec<Sample> {
         let Some(offset) = offset else { continue };
         tap.clock_offset_us = offset.ahead_us;
         tracing::warn!(
-            "the clock of tap {} is {} {} that of tap {}, give or take {}; its times are corrected",
+            "the clock of tap {} is {:.6} s {} that of tap {}, give or take {}; its times are corrected",
             tap.name,
-            seconds(offset.ahead_us.unsigned_abs()),
+            offset.ahead_us.abs() as f64 / 1e6,
             if offset.ahead_us > 0 { "ahead of" } else { "behind" },
             names[offset.reference],
             seconds(offset.error_us.unsigned_abs()),

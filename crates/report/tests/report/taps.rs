@@ -31,7 +31,15 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
     for (number, (time, dropped, lag_ms)) in samples.into_iter().enumerate() {
         let (tap, site) = ("quiet".to_owned(), "dc1".to_owned());
         let (lag_us, gap_us) = (Some(lag_ms * 1000), dropped * 2000);
-        let health = TapHealth { tap, site, lag_us, gap_us, refused: Some(0), dropped: Some(dropped) };
+        let health = TapHealth {
+            tap,
+            site,
+            lag_us,
+            gap_us,
+            refused: Some(0),
+            dropped: Some(dropped),
+            clock_correction_us: 0,
+        };
         let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
         fixture
             .publish(&[health_file(&format!("n1-{number}"), time_us, std::slice::from_ref(&health))])
@@ -62,7 +70,15 @@ async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
     let fixture = Fixture::empty();
     let health = |tap: &str, dropped| {
         let (tap, site) = (tap.to_owned(), "dc1".to_owned());
-        TapHealth { tap, site, lag_us: None, gap_us: 0, refused: Some(0), dropped: Some(dropped) }
+        TapHealth {
+            tap,
+            site,
+            lag_us: None,
+            gap_us: 0,
+            refused: Some(0),
+            dropped: Some(dropped),
+            clock_correction_us: 0,
+        }
     };
     let at = |time: &str| parse_time(&format!("2027-01-15 {time}")).unwrap();
     let earlier = health_file("n1-1", at("08:00"), &[health("old", 10)]);
