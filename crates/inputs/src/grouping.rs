@@ -204,12 +204,12 @@ fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
         );
         return vec![CapturedTap::new(name, files, Interfaces::All, true)];
     }
-    let tap = |(at, label): (usize, &String)| {
+    let tap = |(at, (label, name)): (usize, (&String, String))| {
         let interfaces =
             if at == 0 { Interfaces::AllBut(labels[1..].into()) } else { Interfaces::Only(label.clone()) };
-        CapturedTap::new(names::interface_name(&name, label), files.clone(), interfaces, at > 0)
+        CapturedTap::new(name, files.clone(), interfaces, at > 0)
     };
-    labels.iter().enumerate().map(tap).collect()
+    labels.iter().zip(names::interface_names(&name, &labels)).enumerate().map(tap).collect()
 }
 
 fn in_use(file: &Input) -> impl Iterator<Item = &String> {

@@ -15,6 +15,7 @@ mod pipe;
 mod reader;
 mod sample;
 mod tap;
+mod tap_clock;
 mod unreadable;
 
 use std::collections::BTreeMap;

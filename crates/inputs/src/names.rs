@@ -69,10 +69,18 @@ pub fn rotation_name(paths: &[&Path]) -> String {
     Some(name.trim_matches(SEPARATORS)).filter(|name| !name.is_empty()).unwrap_or("capture").into()
 }
 
-/// The name of the tap for one of a file's interfaces, whose label may be any text.
-pub fn interface_name(file_name: &str, label: &str) -> String {
-    let words = label.split(|c: char| !c.is_ascii_alphanumeric() && !matches!(c, '-' | '_' | '.'));
-    [file_name].into_iter().chain(words.filter(|word| !word.is_empty())).collect::<Vec<_>>().join("-")
+/// The names of the taps for a file's interfaces. Labels that would not do in a name, such as those of
+/// Windows, give way to numbers.
+pub fn interface_names(file_name: &str, labels: &[String]) -> Vec<String> {
+    const MAX_LABEL_BYTES: usize = 16;
+    let is_plain = |label: &String| {
+        label.len() <= MAX_LABEL_BYTES
+            && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+    };
+    let are_plain = labels.iter().all(is_plain);
+    let name =
+        |(at, label)| if are_plain { format!("{file_name}-{label}") } else { format!("{file_name}-{at}") };
+    labels.iter().enumerate().map(name).collect()
 }
 
 /// For each of a tap's files, in time order: whether a counter in the names skips a file before it.
@@ -119,6 +127,12 @@ mod tests {
         ] {
             assert_eq!(rotation_name(&paths(files)), name);
         }
+    }
+
+    #[test]
+    fn interfaces_are_numbered_unless_their_labels_are_plain() {
+        assert_eq!(interface_names("m", &["eth0".into(), "eth1.7".into()]), ["m-eth0", "m-eth1.7"]);
+        assert_eq!(interface_names("m", &["Wi-Fi 2".into(), "lo".into()]), ["m-0", "m-1"]);
     }
 
     #[test]

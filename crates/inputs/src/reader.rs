@@ -1,15 +1,15 @@
 //! Reads one tap's files as one capture on the corrected clock, and says where it has gaps.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use crosstap_capture::{CaptureFile, Repair};
+use crosstap_capture::{CaptureFile, Interfaces};
 use crosstap_packet::{Frame, TcpSearch};
 
 use crate::input::Input;
 use crate::tap::{CapturedTap, End};
+use crate::tap_clock::TapClock;
 use crate::{holes, names, seconds, unreadable};
 
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
@@ -42,27 +42,15 @@ pub struct Reader {
     has_ended: bool,
     /// Goes on where a pipe's start had no TCP.
     search: Option<TcpSearch>,
-    clock: Clock,
-    tap: CapturedTap,
-}
-
-/// The tap's corrected time, and its gaps.
-struct Clock {
-    offset_us: i64,
-    lacks_clock: bool,
-    last_us: Option<u64>,
-    /// Gaps that are known beforehand and have not begun, earliest first.
-    planned: VecDeque<Range<u64>>,
-    next_gap_us: u64,
-    gap_until_us: u64,
-    shift_us: u64,
-    unplanned_gaps: u64,
     warnings: u32,
+    lacks_clock: bool,
+    clock: TapClock,
+    tap: CapturedTap,
 }
 
 impl Reader {
     pub(crate) fn new(mut tap: CapturedTap) -> Reader {
-        let mut gaps = std::mem::take(&mut tap.gaps);
+        let (mut gaps, step_finder) = (std::mem::take(&mut tap.gaps), tap.step_finder.take());
         let first_us = tap.first_us().unwrap_or(0);
         for file in &tap.files {
             let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
@@ -75,14 +63,15 @@ impl Reader {
                 );
             }
         }
-        let restarting = tap.files.iter().find(|file| file.head.restarts);
-        if let Some(file) = restarting.filter(|_| tap.interfaces == crosstap_capture::Interfaces::All) {
+        let restarting =
+            tap.files.iter().find(|file| file.head.restarts && tap.interfaces == Interfaces::All);
+        if let Some(file) = restarting {
             tracing::warn!("{}: {RESTARTS}; all records are partial", file.name());
             gaps.push(0..u64::MAX);
         }
         // An open start would count as decades of gap in a cluster's status.
         gaps.iter_mut().filter(|gap| gap.start == 0).for_each(|gap| gap.start = first_us);
-        gaps.sort_by_key(|gap| gap.start);
+        let timed = || tap.files.iter().filter(|file| file.head.first_us.is_some());
         let paths: Vec<_> = tap.paths().collect();
         Reader {
             capture: None,
@@ -93,20 +82,9 @@ impl Reader {
             restart_is_known: restarting.is_some(),
             has_ended: false,
             search: tap.may_be_unreadable.then(TcpSearch::default),
-            clock: Clock {
-                offset_us: tap.clock_offset_us,
-                lacks_clock: tap
-                    .files
-                    .iter()
-                    .all(|file| file.head.lacks_clock || file.head.first_us.is_none()),
-                last_us: None,
-                next_gap_us: 0,
-                planned: gaps.into(),
-                gap_until_us: 0,
-                shift_us: 0,
-                unplanned_gaps: 0,
-                warnings: 0,
-            },
+            warnings: 0,
+            lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
+            clock: TapClock::new(tap.clock_offset_us, gaps, step_finder),
             tap,
         }
     }
@@ -123,16 +101,14 @@ impl Reader {
             let end = loop {
                 match capture.next_with_repair() {
                     Ok(Some((mut frame, repair))) => {
-                        frame.time_us = frame.time_us.saturating_add_signed(-clock.offset_us);
-                        let is_special = repair.after_gap || frame.time_us >= clock.next_gap_us;
+                        let is_special = !clock.pass(&mut frame.time_us, repair);
                         if is_special {
-                            clock.report_gaps(frame.time_us, repair, &mut each);
+                            clock.advance(&mut frame.time_us, repair, &mut |gap| _ = each(Event::Gap(gap)));
                         }
                         if let Some(search) = &mut self.search {
                             search.add(frame);
                         }
-                        clock.last_us = Some(frame.time_us);
-                        let goes_on = each(Event::Frame(&frame, repair.restamped | clock.lacks_clock));
+                        let goes_on = each(Event::Frame(&frame, repair.restamped | self.lacks_clock));
                         if is_special || !goes_on {
                             break Ok(Some(goes_on));
                         }
@@ -165,7 +141,7 @@ impl Reader {
     fn check_restart(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         if self.capture.as_ref().is_some_and(CaptureFile::has_restarted) && !self.restart_is_known {
             self.restart_is_known = true;
-            self.clock.report(0..u64::MAX, each);
+            self.clock.report(0..u64::MAX, &mut |gap| _ = each(Event::Gap(gap)));
             let name = self.tap.files[self.current].name();
             each(Event::Fault(anyhow!(
                 "{name}: {RESTARTS}; later records are partial, and earlier ones may be wrong"
@@ -201,7 +177,7 @@ impl Reader {
         if is_hole {
             let silence = seconds(file.head.first_us.unwrap_or(0).saturating_sub(reached_us));
             let (name, previous) = (file.name(), previous.name());
-            self.clock.warn(format!(
+            self.warn(format!(
                 "{silence} are missing between {previous} and {name}, so records near them are partial"
             ));
         }
@@ -233,18 +209,23 @@ impl Reader {
     fn warn_of_surprises(&mut self) {
         let (Some(capture), file) = (&self.capture, &self.tap.files[self.current]) else { return };
         let name = file.name();
+        let has_more_interfaces = capture.described_interfaces() > file.contents.interfaces.len().max(1);
         if let frames @ 1.. = capture.dropped().saturating_sub(known_drops(file, &self.tap)) {
-            self.clock.warn(format!(
+            self.warn(format!(
                 "{name}: its capture dropped {frames} frames, which it tells too late to mark the records; \
                  give it as a plain file"
             ));
         }
-        if !self.tap.expects_interfaces
-            && capture.described_interfaces() > file.contents.interfaces.len().max(1)
-        {
+        if !self.tap.expects_interfaces && has_more_interfaces {
             let tap = &self.tap.name;
-            self.clock
-                .warn(format!("{name} describes more interfaces after its start; they count as tap {tap}"));
+            self.warn(format!("{name} describes more interfaces after its start; they count as tap {tap}"));
+        }
+    }
+
+    fn warn(&mut self, text: String) {
+        self.warnings += 1;
+        if self.warnings <= MAX_WARNINGS {
+            tracing::warn!("{text}");
         }
     }
 
@@ -266,13 +247,14 @@ impl Reader {
         if self.tap.end == End::Early {
             tracing::warn!("tap {name} ends early; records that it could have touched are partial");
         }
-        let last_us = clock.last_us.unwrap_or(0);
         let longest_us = self.capture.take().map_or(0, |capture| capture.longest_silence_us());
         let missing_from_us = match self.tap.end {
-            _ if self.has_fault || clock.gap_until_us > last_us + 1 => Some(last_us),
-            _ if let Some(gap) = clock.planned.front() => Some(gap.start),
-            End::Early => Some(last_us),
-            End::StoppedAfter { silence_us } => Some(last_us + silence_us.max(STOP_FACTOR * longest_us)),
+            _ if self.has_fault => Some(clock.last_us()),
+            End::Early => Some(clock.last_us()),
+            _ if let Some(from_us) = clock.unfinished_gap_us() => Some(from_us),
+            End::StoppedAfter { silence_us } => {
+                Some(clock.last_us() + silence_us.max(STOP_FACTOR * longest_us))
+            }
             End::Unknown => None,
         };
         each(Event::End { missing_from_us, is_broken: self.has_fault });
@@ -285,35 +267,4 @@ const RESTARTS: &str = "it goes back over time that it has covered, as captures 
 fn known_drops(file: &Input, tap: &CapturedTap) -> u64 {
     let own = file.contents.dropped.iter().filter(|dropped| tap.interfaces.contains(&dropped.interface));
     own.fold(0, |frames, dropped| frames.saturating_add(dropped.frames))
-}
-
-impl Clock {
-    /// Reports the gaps that begin by `time_us`, the time of the frame that comes next.
-    #[cold]
-    fn report_gaps(&mut self, time_us: u64, repair: Repair, each: &mut dyn FnMut(Event) -> bool) {
-        if repair.after_gap {
-            self.unplanned_gaps += 1;
-            self.report(self.last_us.unwrap_or(time_us)..time_us + 1, each);
-        }
-        while let Some(gap) = self.planned.pop_front_if(|gap| gap.start <= time_us) {
-            self.report(gap, each);
-        }
-        self.next_gap_us = self.planned.front().map_or(u64::MAX, |gap| gap.start);
-        self.shift_us = repair.shift_us;
-    }
-
-    fn report(&mut self, gap: Range<u64>, each: &mut dyn FnMut(Event) -> bool) {
-        let gap = gap.start.max(self.last_us.unwrap_or(0))..gap.end;
-        if gap.end > gap.start.max(self.gap_until_us) {
-            self.gap_until_us = gap.end;
-            each(Event::Gap(gap));
-        }
-    }
-
-    fn warn(&mut self, text: String) {
-        self.warnings += 1;
-        if self.warnings <= MAX_WARNINGS {
-            tracing::warn!("{text}");
-        }
-    }
 }

@@ -43,6 +43,7 @@ pub struct Sample {
     pub flows: Flows,
     /// The first frame of any kind.
     pub first_us: Option<u64>,
+    pub longest_silence_us: u64,
     /// There are no more frames to look at, and whether that is because the tap has none.
     pub is_exhausted: bool,
     pub is_whole: bool,
@@ -55,19 +56,38 @@ impl Sample {
         max_frames: u64,
         max_sightings: usize,
     ) -> Sample {
+        Sample::take_from(0, files, interfaces, max_frames, max_sightings)
+    }
+
+    /// Leaves out the frames that are stamped before `from_us`.
+    pub fn take_from(
+        from_us: u64,
+        files: &[Arc<Input>],
+        interfaces: &Interfaces,
+        max_frames: u64,
+        max_sightings: usize,
+    ) -> Sample {
         let mut sample = Sample {
             sightings: HashMap::default(),
             highest_hash: u64::MAX,
             max_sightings,
             flows: Flows::default(),
             first_us: None,
+            longest_silence_us: 0,
             is_exhausted: false,
             is_whole: false,
         };
-        let (mut parser, mut frames) = (Parser::default(), 0);
-        for file in files {
+        let (mut parser, mut frames, mut last_us) = (Parser::default(), 0, u64::MAX);
+        let begun =
+            files.partition_point(|file| file.head.first_us.is_some_and(|first_us| first_us < from_us));
+        for file in &files[begun.saturating_sub(1)..] {
             file.look_at_frames(interfaces, |frame| {
+                if frame.time_us < from_us {
+                    return true;
+                }
                 sample.first_us.get_or_insert(frame.time_us);
+                let silence_us = frame.time_us.saturating_sub(std::mem::replace(&mut last_us, frame.time_us));
+                sample.longest_silence_us = sample.longest_silence_us.max(silence_us);
                 if let Ok(packet) = parser.parse(frame) {
                     sample.flows.add(&packet);
                     if max_sightings > 0 && !file.head.lacks_clock {

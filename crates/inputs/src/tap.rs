@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crosstap_capture::{Compression, Interfaces};
 
+use crate::clocks::StepFinder;
 use crate::input::Input;
 use crate::{Pipe, Reader, coverage, unreadable};
 
@@ -28,6 +29,8 @@ pub struct CapturedTap {
     pub(crate) end: End,
     /// It has a pipe, and no TCP has been seen yet.
     pub(crate) may_be_unreadable: bool,
+    pub(crate) first_stamp_us: Option<u64>,
+    pub(crate) step_finder: Option<StepFinder>,
 }
 
 /// What it means if other taps go on after this one's last frame.
@@ -48,15 +51,16 @@ impl CapturedTap {
         interfaces: Interfaces,
         expects_interfaces: bool,
     ) -> CapturedTap {
-        let (clock_offset_us, gaps, end) = (0, Vec::new(), End::Unknown);
         CapturedTap {
             name,
+            first_stamp_us: files.first().and_then(|file| file.head.first_us),
             files,
             interfaces,
             expects_interfaces,
-            clock_offset_us,
-            gaps,
-            end,
+            clock_offset_us: 0,
+            gaps: Vec::new(),
+            end: End::Unknown,
+            step_finder: None,
             may_be_unreadable: false,
         }
     }
@@ -74,12 +78,11 @@ impl CapturedTap {
         self.files.iter().map(|file| &*file.path)
     }
 
-    /// When its first file begins, on the corrected clock.
+    /// When its first frame came, on the corrected clock.
     pub fn first_us(&self) -> Option<u64> {
-        Some(self.corrected(self.files.first()?.head.first_us?))
+        Some(self.corrected(self.first_stamp_us?))
     }
 
-    #[inline]
     pub(crate) fn corrected(&self, time_us: u64) -> u64 {
         time_us.saturating_add_signed(-self.clock_offset_us)
     }

@@ -129,3 +129,22 @@ fn zero_timestamps_among_true_ones_move_nothing() {
         assert!(run.records[0].rtt_min_us.is_none_or(|rtt_us| rtt_us == 20_000));
     }
 }
+
+#[test]
+fn a_step_forward_after_the_sample_is_corrected_and_a_silence_is_not() {
+    let taps = generated("carrier,taps=2,pps=5k,duration=60s");
+    let run = |a: &[Frame], b: &[Frame]| Folder::of(&[("a", pcap(a)), ("b", pcap(b))]).run("a b");
+    let stepped = |frames, by_us| [during(frames, 0..40), shifted(&during(frames, 40..99), by_us)].concat();
+    let [records, _, bytes, retransmissions, _] = run(&taps[0], &taps[1]).totals();
+    for step_us in [2 * SECOND, 3600 * SECOND] {
+        let [found_records, partial, found_bytes, found, _] =
+            run(&taps[0], &stepped(&taps[1], step_us)).totals();
+        assert_eq!((found_records, found_bytes, found), (records, bytes, retransmissions));
+        assert!((1..records).contains(&partial));
+    }
+    let both = run(&stepped(&taps[0], 5 * SECOND), &stepped(&taps[1], 5 * SECOND));
+    assert_eq!(
+        both.records.iter().map(|record| record.last_seen_us as i64 / SECOND).max(),
+        Some(START_US / SECOND + 64)
+    );
+}

@@ -5,6 +5,7 @@
 
 mod network;
 mod pair;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use rayon::prelude::*;
 
 use self::network::Network;
 use self::pair::Comparison;
+pub use self::steps::StepFinder;
 use crate::input::{HEAD_FRAMES, Input};
 use crate::sample::{Role, SAMPLE_FRAMES, Sample};
 use crate::seconds;
@@ -38,7 +40,8 @@ pub fn align(taps: &mut [CapturedTap], tolerance_us: i64) -> Vec<Sample> {
     let (samples, network) = compare_until_tied(taps, tolerance_us);
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
-    for (tap, offset) in taps.iter_mut().zip(network.offsets(&starts_us)) {
+    for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(network.offsets(&starts_us)) {
+        tap.first_stamp_us = sample.first_us;
         let Some(offset) = offset else { continue };
         tap.clock_offset_us = offset.ahead_us;
         tracing::warn!(
@@ -57,6 +60,14 @@ pub fn align(taps: &mut [CapturedTap], tolerance_us: i64) -> Vec<Sample> {
             names[b]
         );
         [a, b].into_iter().for_each(|at| taps[at].gaps.push(0..u64::MAX));
+    }
+    for at in 0..taps.len() {
+        taps[at].step_finder = StepFinder::new(
+            &taps[at],
+            &samples[at],
+            network.neighbours(at).map(|peer| &taps[peer]),
+            tolerance_us,
+        );
     }
     samples
 }

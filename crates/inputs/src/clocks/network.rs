@@ -57,6 +57,12 @@ impl Network {
         Network { comparisons, clocks: clocks.into_iter().flatten().collect(), tolerance_us }
     }
 
+    /// The taps that share traffic with `tap`.
+    pub fn neighbours(&self, tap: usize) -> impl Iterator<Item = usize> {
+        let pairs = self.comparisons.keys().filter(move |&&(a, b)| a == tap || b == tap);
+        pairs.map(move |&(a, b)| a + b - tap)
+    }
+
     pub fn is_connected(&self) -> bool {
         self.clocks.iter().all(|clock| clock.root == 0)
     }

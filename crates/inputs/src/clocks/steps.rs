@@ -1,0 +1,93 @@
+//! Tells a clock that stepped forward from a silence, by comparing it with other taps' once more.
+
+use std::sync::Arc;
+
+use crosstap_capture::Interfaces;
+
+use super::pair::Comparison;
+use super::{ALWAYS_FRAMES, MAX_SIGHTINGS, compare};
+use crate::input::Input;
+use crate::sample::Sample;
+use crate::seconds;
+use crate::tap::CapturedTap;
+
+/// Each comparison reads a peer's file up to the silence, so there are only a few.
+const MAX_PEERS: usize = 3;
+const MAX_SEARCHES: u32 = 4;
+
+pub struct StepFinder {
+    own: Captures,
+    peers: Vec<Captures>,
+    tolerance_us: i64,
+    /// Shorter silences are usual on this link.
+    pub shortest_step_us: u64,
+    failed_searches: u32,
+}
+
+struct Captures {
+    name: String,
+    files: Vec<Arc<Input>>,
+    interfaces: Interfaces,
+    offset_us: i64,
+}
+
+impl Captures {
+    /// `None` for a pipe that cannot be read twice.
+    fn of(tap: &CapturedTap) -> Option<Captures> {
+        tap.files.iter().all(|file| file.is_repeatable()).then(|| Captures {
+            name: tap.name.clone(),
+            files: tap.files.clone(),
+            interfaces: tap.interfaces.clone(),
+            offset_us: tap.clock_offset_us,
+        })
+    }
+
+    fn sample_from(&self, stamp_us: u64) -> Sample {
+        Sample::take_from(stamp_us, &self.files, &self.interfaces, ALWAYS_FRAMES, MAX_SIGHTINGS)
+    }
+}
+
+impl StepFinder {
+    /// `peers` share traffic with `tap`.
+    pub fn new<'a>(
+        tap: &CapturedTap,
+        sample: &Sample,
+        peers: impl Iterator<Item = &'a CapturedTap>,
+        tolerance_us: i64,
+    ) -> Option<StepFinder> {
+        let peers: Vec<_> = peers.filter_map(Captures::of).take(MAX_PEERS).collect();
+        let own = Captures::of(tap).filter(|_| !peers.is_empty())?;
+        let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us as u64);
+        Some(StepFinder { own, peers, tolerance_us, shortest_step_us, failed_searches: 0 })
+    }
+
+    /// The clock's new offset, if it stepped between the frame at `last_us` and the next, which is stamped
+    /// `stamp_us`. Until then it was `offset_us`.
+    pub fn find(&mut self, last_us: u64, stamp_us: u64, offset_us: i64) -> Option<i64> {
+        if self.failed_searches == MAX_SEARCHES {
+            return None;
+        }
+        let silence_us = stamp_us as i64 - offset_us - last_us as i64;
+        let mut samples = vec![self.own.sample_from(stamp_us)];
+        for peer in &self.peers {
+            samples.truncate(1);
+            samples.push(peer.sample_from(last_us.saturating_add_signed(peer.offset_us)));
+            let (ahead_us, error_us) = match compare(&samples, self.tolerance_us).into_values().next() {
+                Some(Comparison::Offset { ahead_us, error_us, .. }) => (ahead_us, error_us),
+                Some(Comparison::Close { ahead_us, error_us }) => (ahead_us, error_us),
+                Some(Comparison::Conflict) | None => continue,
+            };
+            let step_us = peer.offset_us - ahead_us - offset_us;
+            if step_us <= self.tolerance_us + error_us || step_us > silence_us + self.tolerance_us {
+                break;
+            }
+            let (name, step) = (&self.own.name, seconds(step_us as u64));
+            tracing::warn!(
+                "the clock of tap {name} stepped forward by {step}; its later times are corrected"
+            );
+            return Some(offset_us + step_us);
+        }
+        self.failed_searches += 1;
+        None
+    }
+}

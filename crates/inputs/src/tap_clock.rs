@@ -1,0 +1,106 @@
+//! A tap's corrected time while it is read, and its gaps.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crosstap_capture::Repair;
+
+use crate::clocks::StepFinder;
+
+pub struct TapClock {
+    offset_us: i64,
+    /// The time of the last frame.
+    last_us: u64,
+    has_begun: bool,
+    /// Gaps that are known beforehand and have not begun, earliest first.
+    planned: VecDeque<Range<u64>>,
+    /// A frame at this time or later, or after a longer silence than this, needs a closer look.
+    next_gap_us: u64,
+    plain_silence_us: u64,
+    gap_until_us: u64,
+    step_finder: Option<StepFinder>,
+    /// The last that the capture's reader added to its timestamps.
+    pub shift_us: u64,
+    pub unplanned_gaps: u64,
+}
+
+impl TapClock {
+    pub fn new(offset_us: i64, mut gaps: Vec<Range<u64>>, step_finder: Option<StepFinder>) -> TapClock {
+        gaps.sort_by_key(|gap| gap.start);
+        TapClock {
+            offset_us,
+            last_us: 0,
+            has_begun: false,
+            planned: gaps.into(),
+            next_gap_us: 0,
+            plain_silence_us: step_finder.as_ref().map_or(u64::MAX, |finder| finder.shortest_step_us),
+            gap_until_us: 0,
+            step_finder,
+            shift_us: 0,
+            unplanned_gaps: 0,
+        }
+    }
+
+    /// Turns an ordinary frame's timestamp into its time. Any other needs [`TapClock::advance`].
+    #[inline(always)]
+    pub fn pass(&mut self, stamp_us: &mut u64, repair: Repair) -> bool {
+        let time_us = stamp_us.wrapping_add_signed(-self.offset_us);
+        let is_ordinary = !repair.after_gap
+            && time_us < self.next_gap_us
+            && time_us.wrapping_sub(self.last_us) <= self.plain_silence_us;
+        if is_ordinary {
+            (*stamp_us, self.last_us) = (time_us, time_us);
+        }
+        is_ordinary
+    }
+
+    /// Turns a frame's timestamp into its time, and reports the gaps that begin by then.
+    #[cold]
+    pub fn advance(&mut self, stamp_us: &mut u64, repair: Repair, report: &mut dyn FnMut(Range<u64>)) {
+        let has_stepped = self.follow_step(*stamp_us, repair);
+        let time_us = stamp_us.saturating_add_signed(-self.offset_us);
+        if repair.after_gap || has_stepped {
+            self.unplanned_gaps += 1;
+            self.report(if self.has_begun { self.last_us } else { time_us }..time_us + 1, report);
+        }
+        while let Some(gap) = self.planned.pop_front_if(|gap| gap.start <= time_us) {
+            self.report(gap, report);
+        }
+        // A negative time wraps round to beyond this.
+        self.next_gap_us = self.planned.front().map_or(i64::MAX as u64, |gap| gap.start.min(i64::MAX as u64));
+        (*stamp_us, self.last_us, self.has_begun, self.shift_us) = (time_us, time_us, true, repair.shift_us);
+    }
+
+    /// Returns whether the silence before `stamp_us` was a step of the clock, which is now made up for.
+    fn follow_step(&mut self, stamp_us: u64, repair: Repair) -> bool {
+        let silence_us = stamp_us.saturating_add_signed(-self.offset_us).saturating_sub(self.last_us);
+        let is_suspect = self.has_begun && silence_us > self.plain_silence_us && repair.shift_us == 0;
+        let Some(finder) = self.step_finder.as_mut().filter(|_| is_suspect) else { return false };
+        let Some(offset_us) = finder.find(self.last_us, stamp_us, self.offset_us) else {
+            // Such silences are in the nature of this link.
+            self.plain_silence_us = silence_us.saturating_mul(2);
+            return false;
+        };
+        self.offset_us = offset_us.min(stamp_us as i64 - self.last_us as i64);
+        true
+    }
+
+    /// Reports what is new of `gap`.
+    pub fn report(&mut self, gap: Range<u64>, report: &mut dyn FnMut(Range<u64>)) {
+        let gap = gap.start.max(self.last_us)..gap.end;
+        if gap.end > gap.start.max(self.gap_until_us) {
+            self.gap_until_us = gap.end;
+            report(gap);
+        }
+    }
+
+    pub fn last_us(&self) -> u64 {
+        self.last_us
+    }
+
+    /// Where a gap begins that reaches beyond the last frame.
+    pub fn unfinished_gap_us(&self) -> Option<u64> {
+        let is_within_gap = self.gap_until_us > self.last_us + 1;
+        if is_within_gap { Some(self.last_us) } else { self.planned.front().map(|gap| gap.start) }
+    }
+}
