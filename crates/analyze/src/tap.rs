@@ -111,7 +111,7 @@ impl Inlet {
     }
 
     /// `restamped` says that the frame's time is a stand-in.
-    #[inline]
+    #[inline(always)]
     pub fn frame(&mut self, frame: &Frame, restamped: bool) {
         self.push(Packet::default());
         if self.intake.admit(frame, restamped, self.filling.last_mut().expect("just pushed")) {

@@ -101,10 +101,14 @@ impl Reader {
             let end = loop {
                 match capture.next_with_repair() {
                     Ok(Some((mut frame, repair))) => {
-                        let is_special = !clock.pass(&mut frame.time_us, repair);
-                        if is_special {
-                            clock.advance(&mut frame.time_us, repair, &mut |gap| _ = each(Event::Gap(gap)));
-                        }
+                        let ordinary_us = clock.pass(frame.time_us, repair);
+                        let is_special = ordinary_us.is_none();
+                        frame.time_us = match ordinary_us {
+                            Some(time_us) => time_us,
+                            None => {
+                                clock.advance(frame.time_us, repair, &mut |gap| _ = each(Event::Gap(gap)))
+                            }
+                        };
                         if let Some(search) = &mut self.search {
                             search.add(frame);
                         }

@@ -43,21 +43,21 @@ impl TapClock {
 
     /// Turns an ordinary frame's timestamp into its time. Any other needs [`TapClock::advance`].
     #[inline(always)]
-    pub fn pass(&mut self, stamp_us: &mut u64, repair: Repair) -> bool {
+    pub fn pass(&mut self, stamp_us: u64, repair: Repair) -> Option<u64> {
         let time_us = stamp_us.wrapping_add_signed(-self.offset_us);
         let is_ordinary = !repair.after_gap
             && time_us < self.next_gap_us
             && time_us.wrapping_sub(self.last_us) <= self.plain_silence_us;
         if is_ordinary {
-            (*stamp_us, self.last_us) = (time_us, time_us);
+            self.last_us = time_us;
         }
-        is_ordinary
+        is_ordinary.then_some(time_us)
     }
 
     /// Turns a frame's timestamp into its time, and reports the gaps that begin by then.
     #[cold]
-    pub fn advance(&mut self, stamp_us: &mut u64, repair: Repair, report: &mut dyn FnMut(Range<u64>)) {
-        let has_stepped = self.follow_step(*stamp_us, repair);
+    pub fn advance(&mut self, stamp_us: u64, repair: Repair, report: &mut dyn FnMut(Range<u64>)) -> u64 {
+        let has_stepped = self.follow_step(stamp_us, repair);
         let time_us = stamp_us.saturating_add_signed(-self.offset_us);
         if repair.after_gap || has_stepped {
             self.unplanned_gaps += 1;
@@ -68,7 +68,8 @@ impl TapClock {
         }
         // A negative time wraps round to beyond this.
         self.next_gap_us = self.planned.front().map_or(i64::MAX as u64, |gap| gap.start.min(i64::MAX as u64));
-        (*stamp_us, self.last_us, self.has_begun, self.shift_us) = (time_us, time_us, true, repair.shift_us);
+        (self.last_us, self.has_begun, self.shift_us) = (time_us, true, repair.shift_us);
+        time_us
     }
 
     /// Returns whether the silence before `stamp_us` was a step of the clock, which is now made up for.
