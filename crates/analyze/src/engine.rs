@@ -74,6 +74,7 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
         let mut books = Books::default();
         taps.iter().for_each(|tap| books.merge(tap.inlet.books()));
         if round.is_last {
+            taps.iter().for_each(|tap| tap.warn_of_early_end(round.horizon_us));
             return Ok(Outcome {
                 faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
                 taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.books().clone())).collect(),

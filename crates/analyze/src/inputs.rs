@@ -25,6 +25,7 @@ fn open_captured(captured: CapturedTap) -> Tap {
                     Event::Gap(gap) => inlet.gaps.push(gap),
                     Event::Fault(fault) => inlet.faults.push(fault),
                     Event::End { missing_from_us, .. } => {
+                        inlet.missing_from_us = missing_from_us;
                         inlet.gaps.extend(missing_from_us.map(|from_us| from_us..u64::MAX));
                     }
                 }

@@ -66,6 +66,19 @@ impl Tap {
         }
     }
 
+    pub(crate) fn warn_of_early_end(&self, end_us: u64) {
+        let early_us = end_us.saturating_sub(self.inlet.until_us);
+        if early_us > 0
+            && self.inlet.until_us > 0
+            && self.inlet.missing_from_us.is_some_and(|from_us| from_us < end_us)
+        {
+            let (name, early_s) = (&self.name, early_us as f64 / 1e6);
+            tracing::warn!(
+                "tap {name} ends {early_s:.3} s early; records that it could have touched are partial"
+            );
+        }
+    }
+
     fn close(&mut self) {
         self.source = None;
         if let Some(from_us) = self.inlet.lost_since_us.take() {
@@ -85,6 +98,8 @@ pub struct Inlet {
     lost_since_us: Option<u64>,
     /// One past the newest packet's time; zero if there was none.
     pub(crate) until_us: u64,
+    /// The tap is missing from here on, if the others go on so long.
+    pub(crate) missing_from_us: Option<u64>,
     pub(crate) gaps: Vec<Range<u64>>,
     pub(crate) faults: Vec<anyhow::Error>,
 }
@@ -100,6 +115,7 @@ impl Inlet {
             time_us: 0,
             lost_since_us: None,
             until_us: 0,
+            missing_from_us: None,
             gaps: Vec::new(),
             faults: Vec::new(),
         }

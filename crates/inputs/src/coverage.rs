@@ -1,33 +1,25 @@
 //! Tells a capture that starts late or ends early from a link that is merely quiet.
 //!
-//! A silence alone proves nothing. It takes traffic that is too steady to fall silent by chance and was
+//! A silence alone proves nothing. It takes traffic that is too busy to fall silent by chance and was
 //! not routed past another tap, or another tap that shows answers to packets which no tap shows.
 
 use crosstap_packet::{FlowKey, Side};
 
-use crate::flows::{Direction, Flows};
-use crate::sample::{SAMPLE_FRAMES, Sample};
+use crate::flows::{BUSY_DIRECTIONS, Direction, ahead};
+use crate::sample::Sample;
 use crate::seconds;
 use crate::tap::{CapturedTap, End};
 
 /// Round trips and clocks explain a shorter difference between two taps.
 const MIN_SILENCE_US: u64 = 1_000_000;
 
-/// For a tap that feeds a cluster by itself, beside others of which nothing is known here.
-pub fn judge_alone(tap: &mut CapturedTap, tolerance_us: u64) {
-    let sample = Sample::take(&tap.files, &tap.interfaces, SAMPLE_FRAMES, 0);
-    tap.end = end_by_steadiness(&sample.flows, MIN_SILENCE_US.max(tolerance_us));
-}
-
-fn end_by_steadiness(flows: &Flows, margin_us: u64) -> End {
-    flows
-        .improbable_silence_us()
-        .map_or(End::Unknown, |us| End::StoppedAfter { silence_us: us.max(margin_us) })
+pub fn margin_us(tolerance_us: u64) -> u64 {
+    MIN_SILENCE_US.max(tolerance_us)
 }
 
 pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64) {
     let offsets_us: Vec<_> = taps.iter().map(|tap| tap.clock_offset_us).collect();
-    let view = View { samples, offsets_us: &offsets_us, margin_us: MIN_SILENCE_US.max(tolerance_us) };
+    let view = View { samples, offsets_us: &offsets_us, margin_us: margin_us(tolerance_us) };
     let first_packets_us =
         (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
     let Some(earliest_us) = first_packets_us.min() else { return };
@@ -40,7 +32,7 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
             tracing::warn!("tap {name} starts {lead} late; records that it could have touched are partial");
             tap.gaps.push(earliest_us..first_us);
         }
-        tap.end = view.end(at);
+        (tap.end, tap.margin_us) = (view.end(at), view.margin_us);
     }
 }
 
@@ -84,31 +76,43 @@ impl View<'_> {
 
     fn end(&self, tap: usize) -> End {
         let Sample { flows, is_whole, .. } = &self.samples[tap];
-        let by_steadiness = end_by_steadiness(flows, self.margin_us);
-        let Some(last_us) = flows.last_us().filter(|_| *is_whole).map(|us| self.time_us(tap, us)) else {
-            return by_steadiness;
+        let Some(last_us) = flows.last_us().filter(|_| *is_whole && !flows.is_full()) else {
+            return End::Unseen;
         };
-        let open = || flows.directions.iter().filter(|(_, direction)| !direction.closed);
-        let is_answered_unseen = |(id, _): (&Id, _)| {
-            let answered_us = self.times(reverse(id), |answers| Some(answers.answered_us?.1)).max();
-            let seen_us = self.times(*id, |seen| Some(seen.last_us)).fold(last_us, u64::max);
-            answered_us.is_some_and(|answered_us| answered_us > seen_us + self.margin_us)
+        // Under per-packet spraying, a connection may have been closed at another tap.
+        let is_cut_off = |id: &Id| {
+            let both_ways = || self.sightings(*id).chain(self.sightings(reverse(id)));
+            let goes_on = |other, seen: &Direction| {
+                self.time_us(other, seen.last_us) > self.time_us(tap, last_us) + self.margin_us
+            };
+            both_ways().all(|(_, seen)| !seen.closed) || both_ways().any(|(other, seen)| goes_on(other, seen))
         };
-        let is_rerouted = |(id, own): (&Id, &Direction)| {
-            let left_us = self.time_us(tap, own.last_us);
-            self.sightings(*id).any(|(other, seen)| {
-                other != tap
-                    && self.time_us(other, seen.first_us) > self.time_us(tap, own.first_us) + self.margin_us
-                    && self.time_us(other, seen.last_us) > left_us
+        let is_answered_unseen = |id: &Id| {
+            let seen_us =
+                self.times(*id, |seen| Some(seen.last_us)).fold(self.time_us(tap, last_us), u64::max);
+            self.sightings(reverse(id)).any(|(other, answers)| {
+                let is_beyond = |ack| self.sightings(*id).all(|(_, seen)| ahead(ack, seen.next_seq) > 0);
+                answers.answered_us.is_some_and(|(_, us)| self.time_us(other, us) > seen_us + self.margin_us)
+                    && answers.acks.is_some_and(|(_, highest)| is_beyond(highest))
             })
         };
-        let active = open().filter(|(_, own)| self.time_us(tap, own.last_us) + self.margin_us > last_us);
-        if open().any(is_answered_unseen) {
+        let is_rerouted = |id: &Id, own: &Direction| {
+            self.sightings(*id).any(|(other, seen)| {
+                other != tap
+                    && self.time_us(other, seen.first_us) + self.margin_us > self.time_us(tap, own.last_us)
+                    && self.time_us(other, seen.first_us) > self.time_us(tap, own.first_us)
+                    && self.time_us(other, seen.last_us) > self.time_us(tap, own.last_us)
+            })
+        };
+        let busy: Vec<_> = flows.busy_at_end(self.margin_us).collect();
+        if flows.directions.iter().any(|(id, own)| !own.closed && is_answered_unseen(id)) {
             End::Early
-        } else if flows.is_full() || is_minority(active.map(is_rerouted)) {
-            by_steadiness
+        } else if busy.iter().filter(|(id, _)| is_cut_off(id)).count() >= BUSY_DIRECTIONS
+            && is_minority(busy.iter().map(|(id, own)| is_rerouted(id, own)))
+        {
+            End::Abrupt
         } else {
-            End::Unknown
+            End::Quiet
         }
     }
 

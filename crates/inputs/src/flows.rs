@@ -8,6 +8,8 @@ const MAX_DIRECTIONS: usize = 2048;
 /// Traffic is steady if it shows this many connections. A silence in which it would have shown as many
 /// is no chance.
 const STEADY_CONNECTIONS: u64 = 20;
+/// Traffic that has this many directions in full flow does not end by itself.
+pub const BUSY_DIRECTIONS: usize = 5;
 
 #[derive(Default)]
 pub struct Flows {
@@ -86,6 +88,26 @@ impl Flows {
             if step > 0 || (is_first && direction.opened) {
                 direction.answered_us.get_or_insert((time_us, time_us)).1 = time_us;
             }
+        }
+    }
+
+    /// The open directions that began or made progress within `span_us` of the end.
+    pub fn busy_at_end(&self, span_us: u64) -> impl Iterator<Item = (&(FlowKey, Side), &Direction)> {
+        let since_us = self.last_us().unwrap_or(0).saturating_sub(span_us);
+        self.directions.iter().filter(move |&(&(key, sender), direction)| {
+            let is_closed =
+                |sender| self.directions.get(&(key, sender)).is_some_and(|direction| direction.closed);
+            let flows = direction.has_data || direction.longest_ack_step > 0;
+            !(is_closed(sender) || is_closed(sender.other()))
+                && since_us <= if flows { direction.last_us } else { direction.first_us }
+        })
+    }
+
+    /// Makes room, if there is none, by forgetting the directions that have been silent for `span_us`.
+    pub fn forget_silent(&mut self, span_us: u64) {
+        let since_us = self.last_us().unwrap_or(0).saturating_sub(span_us);
+        if self.is_full() {
+            self.directions.retain(|_, direction| direction.last_us >= since_us);
         }
     }
 

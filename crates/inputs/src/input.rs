@@ -13,11 +13,14 @@ use rayon::prelude::*;
 
 use crate::arguments::List;
 use crate::pipe::{Pipe, is_pipe};
+use crate::tail::Tail;
 
 /// How many frames of every file are looked at beforehand.
 pub const HEAD_FRAMES: u64 = 2048;
 /// Compressed pcapng up to this size is searched for drop counts beforehand. It has no cheap way to its end.
 const SEARCHED_BYTES: u64 = 8 << 20;
+/// How many times smaller headers get.
+const USUAL_COMPRESSION: u64 = 5;
 /// How much of a pipe is held to be looked at: when it is alone, and when it has others to be compared with.
 pub const PIPE_START_BYTES: usize = 1 << 20;
 const COMPARED_PIPE_START_BYTES: usize = 8 << 20;
@@ -145,6 +148,15 @@ impl Input {
         self.pipe.as_ref().map_or_else(|| self.path.display().to_string(), |pipe| pipe.name.clone())
     }
 
+    /// A guess at its size without compression.
+    pub fn plain_bytes(&self) -> u64 {
+        self.size_bytes * self.compression_ratio()
+    }
+
+    pub fn compression_ratio(&self) -> u64 {
+        if self.compression.is_some() { USUAL_COMPRESSION } else { 1 }
+    }
+
     pub fn is_pipe(&self) -> bool {
         self.pipe.is_some()
     }
@@ -189,9 +201,9 @@ impl Input {
     }
 
     /// Opens it for the real reading.
-    pub fn open(&self, interfaces: &Interfaces) -> Result<CaptureFile, CaptureError> {
+    pub fn open(&self, interfaces: &Interfaces, tail: &Tail) -> Result<CaptureFile, CaptureError> {
         let reader = self.pipe.as_ref().map_or_else(|| self.preview(), |pipe| Ok(pipe.all()));
         let reader = reader.map_err(|error| CaptureError { name: self.name(), fault: error.into() })?;
-        CaptureFile::sorting(self.name(), reader, interfaces.clone())
+        CaptureFile::sorting(self.name(), tail.counting(reader, self.compression_ratio()), interfaces.clone())
     }
 }

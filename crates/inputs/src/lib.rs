@@ -14,6 +14,7 @@ mod names;
 mod pipe;
 mod reader;
 mod sample;
+mod tail;
 mod tap;
 mod tap_clock;
 mod unreadable;
@@ -59,8 +60,6 @@ pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result
         if taps.len() > 1 {
             let samples = clocks::align(&mut taps, tolerance_us);
             coverage::find_gaps(&mut taps, &samples, tolerance_us as u64);
-        } else {
-            taps.iter_mut().for_each(|tap| coverage::judge_alone(tap, tolerance_us as u64));
         }
         anyhow::Ok(taps)
     })?;

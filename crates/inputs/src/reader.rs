@@ -8,6 +8,7 @@ use crosstap_capture::{CaptureFile, Interfaces};
 use crosstap_packet::{Frame, TcpSearch};
 
 use crate::input::Input;
+use crate::tail::Tail;
 use crate::tap::{CapturedTap, End};
 use crate::tap_clock::TapClock;
 use crate::{holes, names, seconds, unreadable};
@@ -15,8 +16,10 @@ use crate::{holes, names, seconds, unreadable};
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
 /// rotated. Any more, and the two are not one tap's consecutive files.
 pub const MAX_OVERLAP_US: u64 = 1_000_000;
-/// A tap's end is a stop only once the silence is this many times as long as any that it had before.
-const STOP_FACTOR: u64 = 10;
+/// A silence is unusual if it is this many times as long as any that the tap had before.
+const UNUSUAL: u64 = 4;
+/// How many frames are read between two looks at how near the end is.
+const BURST_FRAMES: u32 = 1024;
 const MAX_WARNINGS: u32 = 10;
 
 pub enum Event<'a> {
@@ -45,6 +48,7 @@ pub struct Reader {
     warnings: u32,
     lacks_clock: bool,
     clock: TapClock,
+    tail: Tail,
     tap: CapturedTap,
 }
 
@@ -83,6 +87,7 @@ impl Reader {
             has_ended: false,
             search: tap.may_be_unreadable.then(TcpSearch::default),
             warnings: 0,
+            tail: Tail::new(&tap),
             lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
             clock: TapClock::new(tap.clock_offset_us, gaps, step_finder),
             tap,
@@ -97,7 +102,8 @@ impl Reader {
                 self.go_on(&mut each);
                 continue;
             };
-            let clock = &mut self.clock;
+            let (clock, mut frames_left) = (&mut self.clock, BURST_FRAMES);
+            let is_watched = self.tail.is_watching() || self.search.is_some();
             let end = loop {
                 match capture.next_with_repair() {
                     Ok(Some((mut frame, repair))) => {
@@ -109,11 +115,13 @@ impl Reader {
                                 clock.advance(frame.time_us, repair, &mut |gap| _ = each(Event::Gap(gap)))
                             }
                         };
-                        if let Some(search) = &mut self.search {
-                            search.add(frame);
+                        if is_watched {
+                            self.search.iter_mut().for_each(|search| search.add(frame));
+                            self.tail.add(frame);
                         }
+                        frames_left -= 1;
                         let goes_on = each(Event::Frame(&frame, repair.restamped | self.lacks_clock));
-                        if is_special || !goes_on {
+                        if is_special || !goes_on || frames_left == 0 {
                             break Ok(Some(goes_on));
                         }
                     }
@@ -141,7 +149,6 @@ impl Reader {
     }
 
     /// A connection then lies in two stretches of time, and those before the restart may be closed already.
-    #[cold]
     fn check_restart(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         if self.capture.as_ref().is_some_and(CaptureFile::has_restarted) && !self.restart_is_known {
             self.restart_is_known = true;
@@ -173,7 +180,7 @@ impl Reader {
             return self.fail(fault, each);
         }
         let is_hole = !self.has_fault && self.is_hole(&previous, &file, reached_us);
-        let next = match file.open(&self.tap.interfaces) {
+        let next = match file.open(&self.tap.interfaces, &self.tail) {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
@@ -203,7 +210,7 @@ impl Reader {
         if self.skips[self.next - 1] {
             true
         } else if previous.is_pipe() && !previous.contents.is_whole {
-            silence_us > STOP_FACTOR * longest_us
+            silence_us > UNUSUAL * longest_us
         } else {
             silence_us > longest_us / 2 && holes::is_hole(previous, file, &self.tap.interfaces)
         }
@@ -248,18 +255,14 @@ impl Reader {
             let gaps = clock.unplanned_gaps;
             tracing::warn!("tap {name}: gaps from dropped frames, missing files or clock steps: {gaps}");
         }
-        if self.tap.end == End::Early {
-            tracing::warn!("tap {name} ends early; records that it could have touched are partial");
-        }
         let longest_us = self.capture.take().map_or(0, |capture| capture.longest_silence_us());
         let missing_from_us = match self.tap.end {
             _ if self.has_fault => Some(clock.last_us()),
             End::Early => Some(clock.last_us()),
             _ if let Some(from_us) = clock.unfinished_gap_us() => Some(from_us),
-            End::StoppedAfter { silence_us } => {
-                Some(clock.last_us() + silence_us.max(STOP_FACTOR * longest_us))
-            }
-            End::Unknown => None,
+            End::Quiet => None,
+            End::Unseen if !self.tail.is_abrupt() => None,
+            End::Abrupt | End::Unseen => Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * longest_us)),
         };
         each(Event::End { missing_from_us, is_broken: self.has_fault });
     }

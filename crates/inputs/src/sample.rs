@@ -90,7 +90,7 @@ impl Sample {
                 sample.longest_silence_us = sample.longest_silence_us.max(silence_us);
                 if let Ok(packet) = parser.parse(frame) {
                     sample.flows.add(&packet);
-                    if max_sightings > 0 && !file.head.lacks_clock {
+                    if !file.head.lacks_clock {
                         sample.add(&packet);
                     }
                 }

@@ -27,6 +27,8 @@ pub struct CapturedTap {
     /// What is known beforehand to be missing, on the corrected clock.
     pub(crate) gaps: Vec<Range<u64>>,
     pub(crate) end: End,
+    /// Taps that start or end this close together do so at the same time.
+    pub(crate) margin_us: u64,
     /// It has a pipe, and no TCP has been seen yet.
     pub(crate) may_be_unreadable: bool,
     pub(crate) first_stamp_us: Option<u64>,
@@ -34,14 +36,16 @@ pub struct CapturedTap {
 }
 
 /// What it means if other taps go on after this one's last frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum End {
-    /// Its link may simply have fallen quiet.
-    Unknown,
-    /// Its capture has stopped, once the silence is this long.
-    StoppedAfter { silence_us: u64 },
-    /// Its capture has stopped.
+    /// Its link has fallen quiet.
+    Quiet,
+    /// Its traffic is in full flow at its end, so its capture has stopped once the silence is unusual.
+    Abrupt,
+    /// Other taps show that its capture has stopped.
     Early,
+    /// Its end has not been looked at yet.
+    Unseen,
 }
 
 impl CapturedTap {
@@ -59,7 +63,8 @@ impl CapturedTap {
             expects_interfaces,
             clock_offset_us: 0,
             gaps: Vec::new(),
-            end: End::Unknown,
+            end: End::Unseen,
+            margin_us: coverage::margin_us(0),
             step_finder: None,
             may_be_unreadable: false,
         }
@@ -70,7 +75,6 @@ impl CapturedTap {
         let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
         let mut tap = CapturedTap::new(name.into(), files, Interfaces::All, true);
         unreadable::check(&mut tap)?;
-        coverage::judge_alone(&mut tap, 0);
         Ok(tap)
     }
 

@@ -18,6 +18,15 @@ fn a_busy_tap_that_starts_late_or_ends_early_is_missing_meanwhile() {
 }
 
 #[test]
+fn the_end_of_a_long_capture_shows_whether_it_was_cut_off() {
+    let mut frames: Vec<_> = (0..8).flat_map(|at| download(40_000 + at, at.into(), 7000, 500)).collect();
+    frames.sort_by_key(|frame| frame.time_us);
+    let other = download(50_000, 0, 100, 100_000);
+    assert!(!two_taps(&frames, &other).partial().contains(&true));
+    assert!(!two_taps(&frames[..frames.len() - 500], &other).partial().contains(&false));
+}
+
+#[test]
 fn answers_to_packets_that_no_tap_shows_prove_a_late_start_or_an_early_end() {
     let (a, b) = split(&download(40_000, 0, 100, 100_000));
     for seconds in [4..99, 0..4] {

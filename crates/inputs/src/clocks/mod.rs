@@ -23,9 +23,9 @@ use crate::tap::CapturedTap;
 
 /// Samples grow by this factor until every tap is tied to the others.
 const GROWTH: u64 = 8;
-/// Every tap may be read this far, and a tap with files of up to this size is read whole.
+/// Every tap may be read this far, and a tap with about this many bytes is read whole.
 const ALWAYS_FRAMES: u64 = GROWTH * SAMPLE_FRAMES;
-const SMALL_BYTES: u64 = 1 << 20;
+const SMALL_BYTES: u64 = 6 << 20;
 /// Beyond that, a frame may be read for every so many bytes of its files: a few percent of a capture of
 /// headers, or about half if taps begin at different times and so give reason for doubt.
 const BYTES_PER_FRAME: u64 = 3200;
@@ -77,7 +77,7 @@ fn compare_until_tied(taps: &[CapturedTap], tolerance_us: i64) -> (Vec<Sample>, 
     let in_doubt = starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance_us as u64);
     let bytes_per_frame = if in_doubt { BYTES_PER_FRAME_IN_DOUBT } else { BYTES_PER_FRAME };
     let max_sightings = (SIGHTINGS / taps.len()).clamp(MIN_SIGHTINGS, MAX_SIGHTINGS);
-    let size_bytes = |tap: &CapturedTap| tap.files.iter().map(|file| file.size_bytes).sum::<u64>();
+    let size_bytes = |tap: &CapturedTap| tap.files.iter().map(|file| file.plain_bytes()).sum::<u64>();
     let limit = |tap: &CapturedTap| ALWAYS_FRAMES.max(size_bytes(tap) / bytes_per_frame);
     let take = |tap: &CapturedTap, frames: u64| {
         let frames = if size_bytes(tap) <= SMALL_BYTES { ALWAYS_FRAMES } else { frames.min(limit(tap)) };
