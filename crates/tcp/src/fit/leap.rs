@@ -73,6 +73,15 @@ impl Tracked {
     #[inline]
     pub fn note_doubt(&mut self, tap: TapId, segment: &Segment) {
         let sender = &mut self.senders[segment.sender as usize];
+        let is_syn = segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::RST);
+        // What followed this SYN was shown first, in another numbering.
+        if is_syn
+            && sender.has(Shown::PLAIN_ACK)
+            && !sender.has(Shown::ANY_SYN)
+            && seq::distance(sender.stream.start, segment.seq) > MAX_JUMP
+        {
+            return self.mark_ambiguous();
+        }
         if sender.sightings == 0 {
             // The direction has turned up here, so it is not in another record.
             sender.shown.remove(Shown::AMBIGUOUS);
@@ -107,6 +116,10 @@ impl Tracked {
         };
         let is_first = self.pair(segment.sender).0.sightings == 0;
         resembles.then_some(if is_first { Resemblance::OtherDirection } else { Resemblance::Overlap })
+    }
+
+    pub(super) fn has_far_number(&self, segment: &Segment) -> bool {
+        self.distances(segment).into_iter().flatten().any(|distance| distance > MAX_JUMP)
     }
 
     /// How far a segment's sequence number and its acknowledgement are from those that were shown, if any were.

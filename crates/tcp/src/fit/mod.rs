@@ -169,7 +169,11 @@ impl Tracked {
             {
                 Some(HALF_WRONG + cost)
             }
-            (Place::Near(0), Place::Outside) | (Place::Outside, Place::Near(0)) => Some(HALF_WRONG + CLOSE),
+            (Place::Near(0), Place::Outside) | (Place::Outside, Place::Near(0))
+                if !self.has_far_number(segment) || bears_far_number() =>
+            {
+                Some(HALF_WRONG + CLOSE)
+            }
             (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
             _ => None,
         }?;
@@ -184,17 +188,13 @@ impl Tracked {
         Some(cost.saturating_add(doubt))
     }
 
-    /// Whether a number that is far off can be this connection's. Picked up midway at a further tap, it is rather
-    /// from the other side of a firewall that shifts sequence numbers, by an offset that no handshake shows.
+    /// Whether a number that is far off can be this connection's. At a further tap, it is rather from the other side
+    /// of a firewall that shifts sequence numbers, and only a handshake gives the offset.
     fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        let (sender, peer) = self.pair(segment.sender);
-        let has_paused = seq::distance(seq::clock(segment), sender.last_us) > rules.lag_us();
-        let is_known_view = match &sender.lanes {
-            Some(lanes) => lanes.taps().contains(&tap),
-            None => (tap, segment.ttl) == (sender.tap, sender.ttl),
-        };
-        (sender.shown | peer.shown).intersects(Shown::ANY_SYN)
-            || (sender.sightings > 0 && (is_known_view || has_paused))
+        let (sender, _) = self.pair(segment.sender);
+        let has_paused =
+            sender.has(Shown::ACK) && seq::distance(seq::clock(segment), sender.last_us) > rules.lag_us();
+        has_paused || sender.has_lane(tap, segment.ttl) || self.shows_shift(tap, segment, rules)
     }
 
     /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.

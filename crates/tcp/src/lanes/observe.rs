@@ -58,6 +58,14 @@ impl Sighting<'_> {
 }
 
 impl Sender {
+    /// Whether a tap and TTL has lately shown an acknowledgement of this side's.
+    pub fn has_lane(&self, tap: TapId, ttl: u8) -> bool {
+        match &self.lanes {
+            Some(lanes) => lanes.active().any(|lane| (lane.tap, lane.ttl) == (tap, ttl) && lane.has_ack),
+            None => (self.tap, self.ttl) == (tap, ttl) && self.has(Shown::ACK),
+        }
+    }
+
     /// The analysis of a segment that may be a copy. Also returns whether it counts as a packet.
     pub fn observe_in_lanes(
         &mut self,

@@ -27,7 +27,12 @@ impl Tracked {
     /// Whether it takes an [`Intercepted`] to understand a segment. That is never so on the fast path.
     #[inline]
     pub fn shows_middlebox(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        shifts::shifted_side(self, tap, segment, rules).is_some() || reset::is_disputed_by(self, segment)
+        self.shows_shift(tap, segment, rules) || reset::is_disputed_by(self, segment)
+    }
+
+    #[inline]
+    pub fn shows_shift(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        shifts::shifted_side(self, tap, segment, rules).is_some()
     }
 }
 

@@ -3,6 +3,9 @@
 use crosstap_packet::{Marks, Side, TapId};
 use crosstap_record::{Direction, Ending, Handshake, Record};
 
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::random::seeds;
 use crate::script::*;
 
 const SHIFTS: [u32; 5] = [1_234_567_890, 0x9000_0000, 5_000_000, 3_000, 0u32.wrapping_sub(700)];
@@ -220,4 +223,37 @@ fn sack_blocks_that_were_not_shifted_hide_no_loss() {
         let c2s = record(&after_handshake(sent)).c2s;
         assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(0), Some(1)), "{shift}");
     }
+}
+
+#[test]
+fn whatever_the_taps_miss_a_shift_invents_nothing_in_a_whole_record() {
+    let mut unmarked = 0;
+    for (seed, mut rng) in seeds() {
+        let (near, layout) = (download(rng.random()), *LAYOUTS.choose(&mut rng).unwrap());
+        let (far_tap, shift) = (*[A, B, B].choose(&mut rng).unwrap(), rng.random_range(1 << 25..0xfe00_0000));
+        let offset_ms = *CLOCK_OFFSETS_MS.choose(&mut rng).unwrap();
+        let [unshifted, sightings] = [0, shift].map(|shift| {
+            let far: Vec<_> = near.iter().map(|&sighting| beyond(sighting, far_tap, [0, shift])).collect();
+            let (mut sightings, mut rng) =
+                (shifted(&capture(&near, &far, layout), B, offset_ms), rng.clone());
+            sightings.retain(|_| rng.random_bool(0.85));
+            sightings
+        });
+        // Taps that miss this much can make a copy look like a retransmission, with or without a shift.
+        if records(&unshifted)
+            .iter()
+            .any(|r| r.c2s.bytes > 100 || r.s2c.bytes + r.s2c.gap_bytes.unwrap_or(0) > 10_002)
+        {
+            continue;
+        }
+        for Record { s2c, c2s, .. } in
+            records(&sightings).iter().filter(|record| record.partial_reasons.is_empty())
+        {
+            let case = format!("seed {seed} {layout:?}");
+            assert!(s2c.bytes + s2c.gap_bytes.unwrap_or(0) <= 10_002, "{case}: {s2c:?}");
+            assert!(c2s.bytes + c2s.gap_bytes.unwrap_or(0) <= 102, "{case}: {c2s:?}");
+            unmarked += 1;
+        }
+    }
+    assert!(unmarked * 10 > seeds().count() * 8);
 }
