@@ -95,9 +95,9 @@ impl<'a, 'b, const N: usize> Family<'a, 'b, N> {
     }
 
     /// A connection in doubt may be taking a segment that is another's, or may be losing one of its own.
-    fn share_doubt(&mut self, taker: usize, fit: Fit, tap: TapId, segment: &Segment) {
+    fn share_doubt(&mut self, taker: usize, is_contested: bool, tap: TapId, segment: &Segment) {
         let now_us = segment.time_us;
-        if !fit.is_certain() {
+        if is_contested {
             for rival in 0..self.slots.len() {
                 if let Some(doubt) = self.doubt(rival, now_us)
                     && self.fit(rival, tap, segment).is_some()
@@ -329,9 +329,9 @@ impl<const N: usize> Siblings for Family<'_, '_, N> {
         self.open_beside(tap, segment)
     }
 
-    fn observe(&mut self, member: usize, fit: Fit, tap: TapId, segment: &Segment, rules: &Rules) {
+    fn observe(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules) {
         if self.slots.len() > 1 {
-            self.share_doubt(member, fit, tap, segment);
+            self.share_doubt(member, is_contested, tap, segment);
         }
         if !is_compact(self.slots[member]) || self.extend(self.slots[member], &[(tap, segment)]) == 0 {
             self.edit(member, |connection| connection.observe(tap, segment, rules));

@@ -3,7 +3,7 @@
 mod leap;
 mod siblings;
 
-use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_packet::{Flags, Segment, Side, TapId};
 
 use self::leap::Leap;
 pub use self::leap::Resemblance;
@@ -242,10 +242,22 @@ impl Tracked {
             } else {
                 (if client_follows { MAX_JUMP } else { CLOSE }, rules.lag_us().into())
             };
-            let timely = age_us <= patience_us && skipped <= reach && !self.timestamps(segment).disagree();
+            let timely = age_us <= patience_us
+                && skipped <= reach
+                && !self.timestamps(segment).disagree()
+                && (acks || !self.may_be_challenge_to(segment.sender));
             return (!peer.has(Shown::SYN) && (skipped == 0 || timely)).then_some(skipped);
         };
         same.then_some(0)
+    }
+
+    /// Whether all that it shows is one bare acknowledgement, which an old connection may have sent in answer to
+    /// `client`'s SYN (RFC 5961, section 4.2).
+    fn may_be_challenge_to(&self, client: Side) -> bool {
+        let (client, server) = self.pair(client);
+        client.sightings == 0
+            && server.has(Shown::PLAIN_ACK)
+            && (server.stream.start, server.first_ack) == (server.stream.next, server.ack)
     }
 
     /// Segments that match nothing, yet are better counted here than in a record of their own.
@@ -259,8 +271,10 @@ impl Tracked {
 
 /// Whether a bare SYN belongs to a handshake in which the server acknowledges first and sends its SYN after.
 fn is_split_handshake(segment: &Segment, sender: &Sender, peer: &Sender) -> bool {
+    // The acknowledgement carries the number of the SYN that is to come, or the one after it.
     let is_servers = sender.has(Shown::PLAIN_ACK)
-        && (sender.stream.start, sender.stream.next) == (segment.seq, segment.seq);
+        && sender.stream.start == sender.stream.next
+        && sender.stream.start.wrapping_sub(segment.seq) <= peer.has(Shown::SYN).into();
     is_servers || (peer.has(Shown::SYN) && peer.has(Shown::ACK) && peer.first_ack == seq::end(segment))
 }
 

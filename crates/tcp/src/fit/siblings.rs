@@ -22,24 +22,12 @@ pub trait Siblings: Sized {
     fn remove(&mut self, member: usize, heir: usize, now_us: u64) -> Connection;
     /// Starts a connection, and returns its place.
     fn open(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> usize;
-    fn observe(&mut self, member: usize, fit: Fit, tap: TapId, segment: &Segment, rules: &Rules);
+    /// `is_contested` says that the segment may fit another connection too.
+    fn observe(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules);
 
     /// Has a segment observed by the connection that it fits best, or by a new one.
     fn place(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        let (mut best, mut second) = (None::<(Fit, usize)>, None::<(Fit, usize)>);
-        for (asked, member) in (1..).zip(open_members(self, segment, rules)) {
-            let fit = self.read(member, |connection| connection.fit(tap, segment, rules));
-            if fit > best.map(|(fit, _)| fit) {
-                second = std::mem::replace(&mut best, fit.zip(Some(member)));
-            } else if fit > second.map(|(fit, _)| fit) {
-                second = fit.zip(Some(member));
-            }
-            let is_settled =
-                |(fit, taker): (Fit, usize)| fit.is_certain() && !self.read(taker, Connection::is_ambiguous);
-            if asked >= ALWAYS_ASKED && best.is_some_and(is_settled) {
-                break;
-            }
-        }
+        let [best, second] = best_fits(self, tap, segment, rules);
         let Some((fit, mut taker)) = best else { return open_beside(self, tap, segment, rules) };
         if let Some(client) = rejecting_client(self, taker, tap, segment, rules) {
             let answer = self.remove(taker, client, segment.time_us);
@@ -65,14 +53,49 @@ pub trait Siblings: Sized {
                 }
             }
         }
-        self.observe(taker, fit, tap, segment, rules);
+        let is_contested = !fit.is_certain() || second.is_some_and(|(other_fit, _)| other_fit.is_likely());
+        self.observe(taker, is_contested, tap, segment, rules);
     }
+}
+
+/// The two connections that a segment fits best. Of equals, the newer comes first.
+#[inline(always)]
+fn best_fits(
+    siblings: &impl Siblings,
+    tap: TapId,
+    segment: &Segment,
+    rules: &Rules,
+) -> [Option<(Fit, usize)>; 2] {
+    let (mut best, mut second) = (None::<(Fit, usize)>, None::<(Fit, usize)>);
+    let (mut asked, mut is_settled) = (0, false);
+    for member in (0..siblings.count()).rev() {
+        if !is_open(siblings, member, segment, rules) {
+            continue;
+        }
+        if let Some(fit) = siblings.read(member, |connection| connection.fit(tap, segment, rules)) {
+            if best.is_none_or(|(best, _)| fit > best) {
+                second = best.replace((fit, member));
+                is_settled = fit.is_certain() && !siblings.read(member, Connection::is_ambiguous);
+            } else if second.is_none_or(|(second, _)| fit > second) {
+                second = Some((fit, member));
+            }
+        }
+        asked += 1;
+        if asked >= ALWAYS_ASKED && is_settled {
+            break;
+        }
+    }
+    [best, second]
+}
+
+#[inline(always)]
+fn is_open(siblings: &impl Siblings, member: usize, segment: &Segment, rules: &Rules) -> bool {
+    !rules.has_expired(siblings.last_seen_us(member), segment.time_us)
 }
 
 /// Newest first.
 fn open_members(siblings: &impl Siblings, segment: &Segment, rules: &Rules) -> impl Iterator<Item = usize> {
-    let is_open = |&member: &usize| !rules.has_expired(siblings.last_seen_us(member), segment.time_us);
-    (0..siblings.count()).rev().filter(is_open)
+    (0..siblings.count()).rev().filter(|&member| is_open(siblings, member, segment, rules))
 }
 
 /// Whether two records hold one direction each, and a segment continues the one and answers the other.
@@ -83,11 +106,19 @@ fn are_one_connection(
     rules: &Rules,
 ) -> bool {
     let holds_only = |member, side| siblings.read(member, |known| known.only_direction(rules)) == Some(side);
+    // Two hosts' timestamps are the same in an old connection, so they do not tie its challenge ACK to a SYN.
+    let is_challenge = |own, (fit, reverse): (Fit, usize)| {
+        let has_syn = |own: &Tracked| own.pair(segment.sender).0.has(Shown::SYN);
+        !fit.is_certain()
+            && siblings.read(own, |own| own.read(rules, has_syn))
+            && siblings.read(reverse, |known| known.read(rules, |it| it.may_be_challenge_to(segment.sender)))
+    };
     let link = |(own_fit, own): (Fit, usize), (reverse_fit, reverse): (Fit, usize)| {
         own_fit.is_possible()
             && reverse_fit.is_proof()
             && holds_only(own, segment.sender)
             && holds_only(reverse, segment.sender.other())
+            && !is_challenge(own, (reverse_fit, reverse))
     };
     // A SYN and a SYN-ACK that are apart do not match.
     let is_opened =
@@ -216,7 +247,7 @@ impl Siblings for Vec<Connection> {
         self.len() - 1
     }
 
-    fn observe(&mut self, member: usize, _fit: Fit, tap: TapId, segment: &Segment, rules: &Rules) {
+    fn observe(&mut self, member: usize, _is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules) {
         self[member].observe(tap, segment, rules);
     }
 }

@@ -11,3 +11,4 @@ mod reuse;
 mod script;
 mod taps;
 mod timing;
+mod variations;

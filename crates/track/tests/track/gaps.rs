@@ -132,3 +132,24 @@ fn flapping_taps_cost_a_fixed_amount_and_nothing_once_they_are_back() {
     assert_eq!(shard.records[0].missing_taps[..], (0..140).collect::<Vec<_>>());
     assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
 }
+
+#[test]
+fn a_connection_is_partial_if_it_takes_what_may_be_a_partial_ones() {
+    for (ahead, is_partial) in [(2_000, true), (1 << 28, false)] {
+        let mut older = Endpoints::new(1, 7);
+        let mut packets = older.establish(START_US, MS).to_vec();
+        packets.extend((1..8).map(|step| older.data(START_US + step * IDLE_US / 2)));
+        for mut packet in Endpoints::new(1, 7).establish(START_US + 4 * IDLE_US, MS) {
+            packet.segment.seq = packet.segment.seq.wrapping_add(ahead);
+            packet.segment.ack = packet.segment.ack.wrapping_add(ahead);
+            packets.push(packet);
+        }
+        let mut shard = Shard::new();
+        shard.tracker.declare_gap(1, START_US + 10 * MS..START_US + 20 * MS);
+        shard.feed(&at_one_tap(packets));
+        let records = sorted(shard.finish(START_US + 90 * SECOND));
+        let found: Vec<_> =
+            records.iter().map(|r| r.partial_reasons.contains(PartialReason::TapGap)).collect();
+        assert_eq!(found, [true, is_partial], "{ahead}");
+    }
+}
