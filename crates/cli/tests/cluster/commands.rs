@@ -82,7 +82,8 @@ fn up_takes_replays_resumes_and_leaves_no_node_behind() {
         booked(&books, "counted")
     };
     let up = Job::start(&mut command("up --nodes 1"));
-    wait_for_status(&dir, |status| status.ready);
+    // Its guide depends on the taps that are declared, and a replay declares some.
+    eventually("up says that it is ready", || up.has_printed("The cluster is ready"));
     let first = replay(1_700_000_000);
     fail_with(&mut command("up"), "already running");
     up.terminate();
