@@ -37,7 +37,7 @@ monotonic one. A step of the wall clock then shows at once, with no message need
 
 Delay only ever makes a node's clock look earlier, so the estimate is the highest sample of the last 3 to 6 s, and the median over
 nodes. The windows follow the node's clock and not the tap's: after a pause, the tap reads seconds of queued messages in
-an instant, and windows on its own clock would have held only stale samples.
+an instant, and windows on its own clock would have held only stale samples. The median has since been [replaced by a vote](wrong-clocks.md).
 
 Checked with libfaketime on a live pipe at 10 packets a second: an hour ahead for 3 s and 2 s behind for 2 s dropped exactly 50
 packets to the spool, the tap recovered both times, and records were whole again 3 s (the idle timeout) after each gap.

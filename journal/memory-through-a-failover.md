@@ -1,0 +1,38 @@
+# Memory through a failover
+
+This entry was written after the work. Figures in the list of causes are from the commits' messages, and the table is from new runs.
+
+## Problem
+`--memory` was kept by counting tables, slices and commits, with a small fixed allowance for the rest. No test looked at the
+resident size. With the default 1,024 shards, the survivors of a failover went far past their budget.
+
+## Causes
+There were five.
+
+| cause | size | change |
+|---|---|---|
+| Each piece that a takeover read got a blocking thread | over 500 threads, over 100 MiB | a fixed number of threads (9a0d5cf, 346f227) |
+| The disk's index took 300 bytes a piece | 27 MiB in a burst | 24 bytes, by commit (346f227) |
+| New shards were loaded beside tables that still filled the budget | | evict when the budget shrinks, not at the shard's next step (229bf5b) |
+| That eviction made one huge record file, held three times | over twice a commit's budget | evictions pause when a commit is full, and loads wait (075fded) |
+| The program needs 43 MiB, not 24, and more with shards, taps and deltas | | a reserve for each, in `budget.rs` (b54ace8) |
+
+Two first tries fell short. Limiting the reads did not limit the threads, since the blocking pool grew past the number of reads allowed.
+And the fourth cause was made by the fix for the third.
+
+## Result
+Three nodes with `--memory 256MiB --workers 2` and four taps, on a 32-core virtual machine that was heavily overloaded by other work, so the
+taps did not reach their rates. One node is killed at 25 s. Each cell has the two survivors' `VmHWM` in MiB. One run each.
+
+| build and traffic | before | 5 s after | 25 s after | threads then |
+|---|---|---|---|---|
+| ea96e91, `carrier,pps=8M` | 136, 130 | 254, 252 | **386, 352** | 520, 327 |
+| 7f6cf15, the same | 123, 118 | 173, 176 | 186, 192 | 21, 29 |
+| 7f6cf15, `carrier,pps=1M,burst=1M` | 186, 187 | 194, 196 | 218, 219 | 22, 29 |
+
+`tests/memory.rs` does the same in a burst with 112 MiB, and peaked at 88 and 91 MiB.
+
+## The price
+Less of a small budget goes to tables: the second run evicted 7,178 records and the first none, though their loads were not equal.
+And a budget that cannot be kept is now refused. The first release took 32 MiB, less than the program alone needs, and did not keep to it. Starting with a
+warning would have left a node that its cgroup kills at the next failover.
