@@ -98,3 +98,8 @@ What remains is that most nodes' links being too narrow looks, from the slowest 
   from the taps' buffers, and some of those are behind the cut too. That adds a commit interval to the 18 s above.
 - **Records do not show every wrong waiver.** A node that hears the tap ignores it, so "one node's word is enough" passed 300 seeds
   until the simulator looked at the ledger as well.
+- **Three ways to give up too soon showed only in storms,** each in one of 10,000 seeds.
+  A restarted node measured an unheard tap from the committed position, so after a long outage the first other tap put it `max-lag` behind at once (1000990).
+  A late tap that came back, and stalled before its watermark had passed its waiver, counted as still given up on (1001834), so nodes do keep a little state about that.
+  And a waiver was renewed while the tap's new agent waited for a leader to register it (2469).
+  A fourth seed, 1001699, was the checker's mistake: the tap came back during a power cut and stalled before any node could hear it.

@@ -163,9 +163,15 @@ fn possible_gaps(world: &World) -> Vec<(usize, Range<u64>)> {
     let scenario = world.scenario;
     let silences = world.silences();
     let around = |tap: usize, mut span_us: Range<u64>| {
-        // A tap that was given up on is back only when it is heard.
+        // A tap that was given up on is back only when it is heard, which it cannot be while no node has power.
+        let power_cuts = world.begun.iter().filter(|fault| fault.kind == Kind::PowerCut);
+        let audible_us = |from_us: u64| {
+            power_cuts.clone().fold(from_us, |from_us, cut| {
+                if cut.at_us <= from_us { from_us.max(cut.at_us + cut.for_us) } else { from_us }
+            })
+        };
         for silence in silences.iter().filter(|silence| silence.tap == tap) {
-            if silence.span_us.start < span_us.end + 2 * SECOND {
+            if silence.span_us.start < audible_us(span_us.end) + 2 * SECOND {
                 span_us.end = span_us.end.max(silence.span_us.end);
             }
         }

@@ -71,6 +71,13 @@ impl Links {
         self.links.get(&link)?.speaker
     }
 
+    /// Whether a new agent of this tap is waiting for the ledger to register its feed.
+    pub fn is_registering(&self, tap: &Tap) -> bool {
+        self.links
+            .values()
+            .any(|link| link.hello.is_some() && link.speaker.is_none() && link.name == tap.spec.name)
+    }
+
     pub fn handle_hello(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let layout = cx.ledger.layout;

@@ -16,6 +16,13 @@ impl Node {
         // A waiver runs on with the steady clock, and would keep a cluster's time in the future once it had got there.
         let latest_us = self.clocks.latest_us(&cx.ledger, now_us).unwrap_or(u64::MAX);
         lags.iter_mut().for_each(|lag| lag.waive_us = lag.waive_us.min(latest_us));
+        // A new agent cannot be heard until it is registered, which takes a leader.
+        if !self.lags.is_settled(now_us) {
+            let is_registering = |tap| self.links.is_registering(&cx.ledger.taps[usize::from(tap)]);
+            lags.iter_mut()
+                .filter(|lag| lag.waive_us > 0 && is_registering(lag.tap))
+                .for_each(|lag| lag.waive_us = 0);
+        }
         let report = Report {
             epoch: self.epoch,
             shards: self.shards.len(),

@@ -62,8 +62,11 @@ pub(super) struct Lag {
     heard_us: u64,
     /// A live feed's watermark, and when it last moved.
     watermark: Option<Reading>,
-    /// Stands in for the watermark of a tap that has shown none: the present when it was first missed.
-    expected_us: Option<u64>,
+    /// When a tap that has shown no watermark was first missed. It is not in capture time, because the present
+    /// leaps when a node that started from an old position first hears another tap.
+    missed_us: Option<u64>,
+    /// The last waiver since which it has been back. That is over, even if its watermark has yet to pass it.
+    outlived_us: u64,
     /// Whether the agent's end closed the link while it was still speaking, as happens when a process dies.
     /// A cut or a stall is silent first.
     hung_up: bool,
@@ -78,12 +81,18 @@ impl Lag {
         self.last.as_ref().is_some_and(|beat| beat.end.is_some_and(|end| end.until_us == beat.watermark_us))
     }
 
+    fn is_back(&self, present_us: u64, now_us: u64, max_lag_us: u64) -> bool {
+        now_us - self.heard_us <= SILENT_US
+            && self.watermark_us().is_some()
+            && self.behind_us(present_us, now_us) <= max_lag_us
+    }
+
     fn behind_us(&self, present_us: u64, now_us: u64) -> u64 {
         match self.watermark {
             // It has no more to capture, and only has to stay until the cluster has what it holds.
             _ if self.has_ended() => now_us - self.heard_us,
             Some(own) => present_us.max(own.advanced_to(now_us)) - own.capture_us,
-            None => self.expected_us.map_or(0, |expected_us| present_us.saturating_sub(expected_us)),
+            None => self.missed_us.map_or(0, |missed_us| now_us - missed_us),
         }
     }
 }
@@ -97,7 +106,7 @@ impl Lags {
     /// While this node could not listen, it learnt nothing against any tap.
     pub fn wake(&mut self, now_us: u64) {
         (self.awake_us, self.out_of_touch_us, self.present) = (now_us, now_us, None);
-        self.taps.iter_mut().for_each(|lag| lag.expected_us = None);
+        self.taps.iter_mut().for_each(|lag| lag.missed_us = None);
     }
 
     /// Makes room for new taps, and forgets the past of those that were declared anew.
@@ -139,6 +148,11 @@ impl Lags {
         now_us >= self.awake_us + RECONNECT_US
     }
 
+    /// Whether this node has had a leader for long enough that waiting agents have been able to register.
+    pub fn is_settled(&self, now_us: u64) -> bool {
+        now_us >= self.out_of_touch_us + RECONNECT_US
+    }
+
     /// The watermark of the rest: a median, so that a few wrong clocks cannot drag it along.
     pub fn typical_watermark_us(&self, ledger: &Ledger) -> Option<u64> {
         let running = self.taps.iter().zip(ledger.taps.iter()).filter(|(_, tap)| tap.until_us.is_none());
@@ -170,11 +184,7 @@ impl Lags {
     pub fn returned(&self, ledger: &Ledger, now_us: u64) -> Vec<TapId> {
         let present_us = self.present.map_or(0, |present| present.advanced_to(now_us));
         let is_back = |&(_, (lag, tap)): &(TapId, (&Lag, &Tap))| {
-            tap.waived_us > 0
-                && !tap.retired
-                && now_us - lag.heard_us <= SILENT_US
-                && lag.watermark_us().is_some()
-                && lag.behind_us(present_us, now_us) <= self.max_lag_us
+            tap.waived_us > 0 && !tap.retired && lag.is_back(present_us, now_us, self.max_lag_us)
         };
         (0..).zip(self.taps.iter().zip(ledger.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
     }
@@ -234,18 +244,24 @@ impl Lags {
     fn report(&mut self, tap: &Tap, id: usize, position_us: u64, now_us: u64) -> Option<LagReport> {
         let silence_us = self.silence_us(id, now_us);
         let silent_us = if tap.feed.is_some() && silence_us > SILENT_US { silence_us } else { 0 };
+        let is_settled = self.is_settled(now_us);
         let mut report = LagReport { tap: id as TapId, silent_us, hung_up: false, waive_us: 0 };
         // Recorded traffic can wait, so it is never given up on.
         if let Some(present) = self.present.filter(|_| tap.feed.is_none_or(|feed| feed.live)) {
             let (lag, present_us) = (&mut self.taps[id], present.advanced_to(now_us));
-            lag.expected_us.get_or_insert(present_us);
+            lag.missed_us.get_or_insert(now_us);
             let is_far_behind = lag.behind_us(present_us, now_us) > self.max_lag_us;
             let is_away = silence_us > RECONNECT_US;
-            let is_overdue = if tap.is_given_up(lag.watermark_us(), position_us) {
+            if lag.is_back(present_us, now_us, self.max_lag_us) {
+                lag.outlived_us = tap.waived_us;
+            }
+            let is_given_up =
+                tap.waived_us > lag.outlived_us && tap.is_given_up(lag.watermark_us(), position_us);
+            let is_overdue = if is_given_up {
                 is_away || (is_far_behind && now_us >= self.awake_us + RECONNECT_US)
             } else {
                 // When a partition heals, a leader may be found before the taps have their links again.
-                is_far_behind && now_us >= self.out_of_touch_us + RECONNECT_US
+                is_far_behind && is_settled
             };
             report.hung_up = lag.hung_up && is_away && !is_overdue;
             if is_overdue || report.hung_up {

@@ -115,6 +115,29 @@ fn a_restarted_node_does_not_wait_again_for_a_tap_that_was_given_up_on() {
 }
 
 #[test]
+fn a_node_that_restarts_after_a_long_outage_waits_all_of_max_lag() {
+    let mut node = Listener::new();
+    node.now_us += 100 * SECOND;
+    node.lags = Lags::new(MAX_LAG_US);
+    node.lags.wake(node.now_us);
+    node.lags.sync(&node.ledger, node.now_us);
+    // All that it knows of the present is the committed position.
+    node.lags.review(&node.ledger, node.now_us, true);
+    assert_eq!(node.waiver_us(30, None), 0);
+    assert_eq!(node.waiver_us(1, None), node.present_us());
+}
+
+#[test]
+fn a_tap_that_came_back_is_waited_for_although_it_has_not_passed_its_waiver() {
+    let mut node = Listener::new();
+    node.listen(31, None);
+    node.give_up();
+    node.listen(1, Some(5));
+    assert_eq!(node.waiver_us(24, None), 0);
+    assert_eq!(node.waiver_us(2, None), node.present_us());
+}
+
+#[test]
 fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given_up_on() {
     let mut node = Listener::new();
     let delay_us = |node: &Listener, second| node.lags.delay_us(OFFSET_US + second * SECOND - 1, node.now_us);
