@@ -11,6 +11,9 @@ use crate::CapturedTap;
 /// pipe's start is left to the [`Reader`](crate::Reader).
 pub fn check(tap: &mut CapturedTap) -> anyhow::Result<()> {
     let own = search(tap, &tap.interfaces);
+    if let Some(warning) = own.warning() {
+        tracing::warn!("tap {}: {warning}", tap.name);
+    }
     tap.may_be_unreadable = !own.has_found() && !tap.files.iter().all(|file| file.is_repeatable());
     let Some(obstacle) = own.obstacle().filter(|_| !tap.may_be_unreadable) else { return Ok(()) };
     if tap.interfaces == Interfaces::All || !search(tap, &Interfaces::All).has_found() {
@@ -23,10 +26,10 @@ pub fn check(tap: &mut CapturedTap) -> anyhow::Result<()> {
 fn search(tap: &CapturedTap, interfaces: &Interfaces) -> TcpSearch {
     let mut search = TcpSearch::default();
     for file in &tap.files {
-        if !search.has_found() {
+        if !search.is_done() {
             file.look_at_frames(interfaces, |frame| {
                 search.add(*frame);
-                !search.has_found()
+                !search.is_done()
             });
         }
     }
