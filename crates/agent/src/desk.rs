@@ -73,6 +73,10 @@ pub struct Delivery {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum End {
     Clean,
+    /// The link was still busy, so the tap is missing from this time on if other captures go on.
+    Early {
+        missing_from_us: u64,
+    },
     /// The rest of the input could not be read.
     Broken,
 }
@@ -151,8 +155,11 @@ impl Desk {
             batch.slices.into_iter().for_each(|slice| state.paperwork.keep_lost(step_us, slice));
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch));
-        if delivery.end.is_some() {
-            state.buffer.finish(delivery.end == Some(End::Broken));
+        if let Some(end) = delivery.end {
+            match end {
+                End::Early { missing_from_us } => state.buffer.finish_early(missing_from_us),
+                End::Clean | End::Broken => state.buffer.finish(end == End::Broken),
+            }
             state.finished = true;
         }
         self.collect_answers(state);

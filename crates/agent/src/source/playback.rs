@@ -133,8 +133,11 @@ impl Player<'_> {
                     gap_until_us = gap.end;
                 }
                 Event::Fault(fault) => faults.push(format!("{fault:#}")),
-                Event::End { is_broken, .. } => {
-                    _ = self.finish(if is_broken { End::Broken } else { End::Clean });
+                Event::End { is_broken: true, .. } => _ = self.finish(End::Broken),
+                Event::End { missing_from_us, .. } => {
+                    _ = self.finish(
+                        missing_from_us.map_or(End::Clean, |missing_from_us| End::Early { missing_from_us }),
+                    );
                 }
             }
             is_open

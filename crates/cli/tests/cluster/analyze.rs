@@ -136,3 +136,22 @@ fn a_thousand_files_are_read_under_a_low_limit_on_open_files() {
     assert_eq!(booked(&text, "counted"), 200_000);
     assert!(text.contains("\n1000 records"), "{text}");
 }
+
+#[test]
+fn a_capture_that_ends_early_is_missing_in_a_cluster_as_in_analyze() {
+    let dir = TempDir::new().unwrap();
+    let (traffic, cluster, analysed) = (dir.path().join("t"), dir.path().join("c"), dir.path().join("a"));
+    succeed(crosstap("gen carrier,taps=2,pps=4k,duration=40s --out").arg(&traffic));
+    let files = ["dc1-tap1.pcap", "dc2-tap2.pcap"].map(|name| traffic.join(name));
+    let (mut bytes, mut cut) = (std::fs::read(&files[0]).unwrap(), HEADER_BYTES);
+    while cut < bytes.len() / 2 {
+        cut += 16 + u32::from_le_bytes(*bytes[cut + 8..].first_chunk().unwrap()) as usize;
+    }
+    bytes.truncate(cut);
+    std::fs::write(&files[0], bytes).unwrap();
+    succeed(crosstap("demo --dir").arg(&cluster).args(&files));
+    succeed(crosstap("analyze --out").arg(&analysed).args(&files));
+    let records = read(&analysed, &mut Labels::default());
+    assert!(records.iter().any(|record| !record.partial_reasons.is_empty()));
+    crate::harness::assert_same_records(&cluster.join("records"), &analysed);
+}

@@ -182,6 +182,7 @@ impl Ledger {
                     changed_version: declared_version,
                     waived_us: 0,
                     broken: false,
+                    missing_from_us: None,
                     retired: false,
                     feed: None,
                     incarnation: 0,
@@ -215,5 +216,6 @@ impl Ledger {
         let tap = self.changed_tap_mut(id);
         let until_us = tap.until_us.map_or(highest_us, |until_us| until_us.min(highest_us));
         (tap.retired, tap.broken, tap.until_us, tap.waived_us) = (true, false, Some(until_us), until_us);
+        tap.missing_from_us = None;
     }
 }

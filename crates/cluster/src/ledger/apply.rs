@@ -162,6 +162,7 @@ impl Ledger {
                 if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
                     let tap = self.changed_tap_mut(id);
                     (tap.until_us, tap.broken) = (Some(end.until_us), end.broken);
+                    tap.missing_from_us = end.missing_from_us;
                 }
             }
             TapChange::Waive { before_us } => {

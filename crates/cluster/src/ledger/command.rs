@@ -89,4 +89,6 @@ pub struct FeedEnd {
     pub until_us: u64,
     /// Whether the input was cut short, as a truncated file is, so that what came after is missing.
     pub broken: bool,
+    /// See [`Tap::missing_from_us`](super::Tap::missing_from_us).
+    pub missing_from_us: Option<u64>,
 }

@@ -107,6 +107,9 @@ pub struct Tap {
     pub waived_us: u64,
     /// Whether its input broke off, so that it counts as missing after `until_us`.
     pub broken: bool,
+    /// Its capture was stopped while its link was busy. From this time on it counts as missing, for as long
+    /// as a recorded tap goes on that ran beside it.
+    pub missing_from_us: Option<u64>,
     pub retired: bool,
     /// The agent that speaks for the tap now.
     pub feed: Option<Feed>,
@@ -337,7 +340,7 @@ impl Tap {
     /// Declares a tap that is over anew, with no feed yet.
     fn reopen(&mut self, from_us: u64, version: u64) {
         (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        (self.waived_us, self.broken) = (0, false);
+        (self.waived_us, self.broken, self.missing_from_us) = (0, false, None);
         self.fence_feed();
     }
 

@@ -147,11 +147,14 @@ impl Coverage {
             gap.start = gap.start.max(to_us);
             gap.start < gap.end
         });
+        let mut early_ends = Vec::new();
         for (tap, received_us) in self.received_us.iter_mut().enumerate().filter(|(_, r)| **r < to_us) {
             let missed = std::mem::replace(received_us, to_us)..to_us;
             self.accounts[tap].uncounted.insert(missed.clone());
+            early_ends.extend(after_early_end(taps, &taps[tap], &missed).map(|gap| (tap as TapId, gap)));
             report(tap as TapId, missed);
         }
+        early_ends.into_iter().for_each(|(tap, gap)| on_gap(tap, gap));
         // The shard may end here, and what a broken feed lacks must still mark the open connections.
         for (id, _) in (0..).zip(taps).filter(|(_, tap)| tap.broken && tap.until_us == Some(to_us)) {
             on_gap(id, to_us..to_us + 1);
@@ -168,11 +171,45 @@ impl Coverage {
     }
 }
 
+/// The part of `span` in which `tap` is missing because its capture was stopped before others.
+fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<u64>) -> Option<Range<u64>> {
+    let (missing_from_us, until_us) = tap.missing_from_us.zip(tap.until_us)?;
+    let ran_beside = |other: &&Tap| other.from_us < until_us && other.feed.is_some_and(|feed| !feed.live);
+    let others_until_us =
+        taps.iter().filter(ran_beside).map(|other| other.until_us.unwrap_or(u64::MAX)).max()?;
+    Some(span.start.max(missing_from_us)..span.end.min(others_until_us)).filter(|gap| !gap.is_empty())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::Ledger;
+    use crate::ledger::{Feed, Ledger};
     use crate::settings::SECOND;
+
+    #[test]
+    fn a_capture_that_ends_early_is_missing_while_a_recording_beside_it_goes_on() {
+        let gaps = |from_us, until_us, live| {
+            let tap = |from_us, until_us, live| Tap {
+                from_us,
+                until_us,
+                feed: Some(Feed { id: 1, live, took_over: false }),
+                ..Ledger::sample(&[0]).taps[0].clone()
+            };
+            let early = Tap { missing_from_us: Some(2 * SECOND), ..tap(0, Some(SECOND), false) };
+            let mut coverage = Coverage::new(vec![Account::default(); 2], 0);
+            coverage.receive(0, 1, 0..SECOND, &Spans::default());
+            let mut gaps = Vec::new();
+            coverage.pass(&[early, tap(from_us, until_us, live)], 9 * SECOND, |tap, gap| {
+                gaps.extend((tap == 0).then_some((gap.start / SECOND, gap.end / SECOND)));
+            });
+            gaps
+        };
+        assert_eq!(gaps(0, None, false), [(2, 9)]);
+        assert_eq!(gaps(0, Some(5 * SECOND), false), [(2, 5)]);
+        assert_eq!(gaps(0, Some(2 * SECOND), false), []);
+        assert_eq!(gaps(3 * SECOND, None, false), [], "a later replay");
+        assert_eq!(gaps(0, None, true), [], "a live tap");
+    }
 
     /// If it is the last to end, the shard never goes past that line.
     #[test]

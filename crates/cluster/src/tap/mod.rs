@@ -157,7 +157,17 @@ impl TapBuffer {
     /// Declares that the input has ended with the last batch. A live tap that merely stops does not call this.
     /// `broken` says that it was cut short, and the tap is missing from then on.
     pub fn finish(&mut self, broken: bool) {
-        self.end = Some(FeedEnd { until_us: self.captured_us, broken });
+        self.end_feed(broken, None);
+    }
+
+    /// Likewise, for a whole capture whose link was still busy. The tap is missing from `missing_from_us` on
+    /// if other captures go on.
+    pub fn finish_early(&mut self, missing_from_us: u64) {
+        self.end_feed(false, Some(missing_from_us));
+    }
+
+    fn end_feed(&mut self, broken: bool, missing_from_us: Option<u64>) {
+        self.end = Some(FeedEnd { until_us: self.captured_us, broken, missing_from_us });
         self.send_heartbeats();
     }
 

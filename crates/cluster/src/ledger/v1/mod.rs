@@ -13,7 +13,7 @@ use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CommitId, Content, Feed, FeedEnd, NodeId, NodeSpec, Piece, PieceId, Placement, ShardId, Standing, TapSpec,
+    CommitId, Content, Feed, NodeId, NodeSpec, Piece, PieceId, Placement, ShardId, Standing, TapSpec,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +133,12 @@ enum TapChange {
     Register { feed: u64, live: bool },
     Finish { feed: u64, end: FeedEnd },
     Waive { before_us: u64 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct FeedEnd {
+    until_us: u64,
+    broken: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

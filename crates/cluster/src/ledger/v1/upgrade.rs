@@ -53,6 +53,7 @@ impl Tap {
             changed_version: self.declared_version,
             waived_us: self.waived_us,
             broken: self.broken,
+            missing_from_us: None,
             retired: self.retired,
             feed: self.feed,
             incarnation: self.incarnation,
