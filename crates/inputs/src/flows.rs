@@ -41,8 +41,10 @@ pub fn ahead(a: u32, b: u32) -> u32 {
 }
 
 impl Flows {
-    pub fn add(&mut self, packet: &Packet) {
-        self.add_if(packet, !self.is_full());
+    /// Returns whether the packet's direction was being followed already.
+    pub fn add(&mut self, packet: &Packet) -> bool {
+        let before = self.directions.len();
+        self.add_if(packet, !self.is_full()) && self.directions.len() == before
     }
 
     /// Follows only directions that `other` has.
@@ -50,12 +52,13 @@ impl Flows {
         self.add_if(packet, other.directions.contains_key(&(packet.key, packet.segment.sender)));
     }
 
-    fn add_if(&mut self, Packet { key, segment }: &Packet, takes_new: bool) {
+    /// Returns whether the packet's direction is followed.
+    fn add_if(&mut self, Packet { key, segment }: &Packet, takes_new: bool) -> bool {
         let (time_us, flags) = (segment.time_us, segment.flags);
         self.span_us.get_or_insert((time_us, time_us)).1 = time_us;
         self.openings[usize::from(flags.any(Flags::ACK))] += u64::from(flags.any(Flags::SYN));
         if !takes_new && !self.directions.contains_key(&(*key, segment.sender)) {
-            return;
+            return false;
         }
         let direction = self.directions.entry((*key, segment.sender)).or_insert(Direction {
             first_us: time_us,
@@ -73,7 +76,7 @@ impl Flows {
         direction.opened |= flags.any(Flags::SYN);
         direction.closed |= flags.any(Flags::FIN | Flags::RST);
         if flags.any(Flags::RST) {
-            return;
+            return true;
         }
         direction.has_data |= segment.len > 1;
         let end = segment.seq.wrapping_add(segment.len + u32::from(flags.any(Flags::SYN | Flags::FIN)));
@@ -89,6 +92,7 @@ impl Flows {
                 direction.answered_us.get_or_insert((time_us, time_us)).1 = time_us;
             }
         }
+        true
     }
 
     /// The open directions that began or made progress within `span_us` of the end.

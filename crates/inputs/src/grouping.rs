@@ -21,8 +21,10 @@ pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: i64) -> anyhow::Result<
     let grouper = Grouper { tolerance_us };
     let (mut named, mut listed) = (BTreeMap::<String, Files>::new(), Vec::new());
     let mut found = BTreeMap::<String, Vec<Files>>::new();
+    let is_alone = lists.len() == 1;
     for List { name, folder, files } in lists.into_iter().filter(|list| !list.files.is_empty()) {
-        match (name, folder) {
+        // Folders for each day hold the same taps again.
+        match (name, folder.filter(|folder| is_alone || !names::is_date(folder))) {
             (Some(name), _) => named.entry(name).or_default().extend(files),
             (None, None) => listed.extend(files),
             (None, Some(folder)) => match without_namesake_copies(files)? {
@@ -110,12 +112,33 @@ impl Grouper {
     }
 
     fn is_sequence(&self, files: &[Arc<Input>]) -> bool {
+        // Files without a frame come last. They do not break what the others show to be a rotation.
+        let timed = files.partition_point(|file| file.head.first_us.is_some());
+        let files = if timed > 1 { &files[..timed] } else { files };
         let follow = |pair: &[Arc<Input>]| self.follows(&pair[0], &pair[1]);
         // Captures of the same time show it at once, so that is tried before any file is read to its end.
         let overlap = |pair: &[Arc<Input>]| {
             pair[1].head.first_us.is_some_and(|first_us| first_us + MAX_OVERLAP_US < pair[0].head.reached_us)
         };
-        !files.windows(2).any(overlap) && files.par_windows(2).all(follow)
+        let is_one_run = || names::is_one_run(&Vec::from_iter(files.iter().map(|file| &*file.path)));
+        !files.windows(2).any(overlap)
+            && (is_one_run() || (files.par_windows(2).all(follow) && !self.starts_over(files)))
+    }
+
+    /// Whether files that follow each other are several taps' rotations, on clocks that are far apart.
+    fn starts_over(&self, files: &[Arc<Input>]) -> bool {
+        /// Each is compared with every other.
+        const MAX_STARTS: usize = 6;
+        let is_after_silence = |&at: &usize| {
+            let silent_from_us =
+                files[at].head.first_us.map(|us| us.saturating_sub(self.tolerance_us as u64));
+            at == 0 || silent_from_us.is_some_and(|from_us| files[at - 1].end_by(from_us).is_some())
+        };
+        let starts = Vec::from_iter((0..files.len()).filter(is_after_silence).take(MAX_STARTS));
+        // Neighbours have been compared already.
+        let mut pairs =
+            starts.iter().flat_map(|&a| starts.iter().filter(move |&&b| b > a + 1).map(move |&b| (a, b)));
+        pairs.any(|(a, b)| clocks::show_the_same_traffic(&files[a], &files[b], self.tolerance_us))
     }
 
     fn follows(&self, earlier: &Arc<Input>, later: &Arc<Input>) -> bool {

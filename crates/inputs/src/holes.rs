@@ -16,7 +16,7 @@ pub fn is_hole(earlier: &Input, later: &Input, interfaces: &Interfaces) -> bool 
     let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, 0);
     let later_capture = later.look_at_frames(interfaces, |frame| {
         first_us.get_or_insert(frame.time_us);
-        parser.parse(frame).iter().for_each(|packet| after.add(packet));
+        parser.parse(frame).iter().for_each(|packet| _ = after.add(packet));
         frames += 1;
         frames < HEAD_FRAMES
     });

@@ -81,6 +81,9 @@ fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<I
             Err(error @ CaptureError { fault: Fault::Foreign, .. }) if list.folder.is_some() => {
                 tracing::warn!("{error}, and is left out");
             }
+            Ok(file) if file.size_bytes == 0 && list.folder.is_some() => {
+                tracing::warn!("{} is empty, and is left out", file.name());
+            }
             file => files.push(Arc::new(file?)),
         }
     }

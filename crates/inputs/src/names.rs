@@ -1,5 +1,7 @@
 //! What file names say about rotation, and the tap names that follow from them.
 
+use std::collections::HashSet;
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use crosstap_capture::STDIN;
@@ -16,6 +18,15 @@ pub fn default_name(path: &Path) -> String {
     }
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();
     file_name.split('.').next().unwrap_or_default().into()
+}
+
+/// Whether a name is nothing but a date or a time.
+pub fn is_date(name: &str) -> bool {
+    let rest = name.replace(SEPARATORS, "").replacen('T', "", 1);
+    // An IPv4 address names a machine.
+    rest.len() >= DATE_DIGITS
+        && rest.bytes().all(|byte| byte.is_ascii_digit())
+        && name.parse::<Ipv4Addr>().is_err()
 }
 
 /// A file name, split at its numbers. It always ends in one, which may be empty: `tcpdump -C` writes
@@ -86,11 +97,17 @@ pub fn interface_names(file_name: &str, labels: &[String]) -> Vec<String> {
 /// For each of a tap's files, in time order: whether a counter in the names skips a file before it.
 pub fn skips(paths: &[&Path]) -> Vec<bool> {
     let counters = counters(paths).unwrap_or_default();
-    let known: std::collections::HashSet<_> = counters.iter().collect();
+    let known: HashSet<_> = counters.iter().collect();
     let skips = |pair: &[u32]| pair[1] > pair[0] && !known.contains(&(pair[0] + 1));
     let mut skips: Vec<_> = [false].into_iter().chain(counters.windows(2).map(skips)).collect();
     skips.resize(paths.len(), false);
     skips
+}
+
+/// Whether one run of `tcpdump -C` or `dumpcap -b` has named these files.
+pub fn is_one_run(paths: &[&Path]) -> bool {
+    paths.iter().all(|path| path.parent() == paths[0].parent() && path.extension().is_some())
+        && counters(paths).is_some_and(|counters| HashSet::<_>::from_iter(counters).len() == paths.len())
 }
 
 /// Only the counters of `tcpdump -C` and `dumpcap -b` are certain to go up by one. Others may be times.

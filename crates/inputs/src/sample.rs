@@ -33,6 +33,9 @@ pub struct Sighting {
     pub ttl: u8,
     /// Nobody can tell which of its sendings another tap saw (Karn's rule, RFC 6298 section 3).
     pub is_repeated: bool,
+    /// It follows at once on what it answers or copies. An echo, or a direction's first packet at this
+    /// tap, may come after any length of silence.
+    pub is_prompt: bool,
 }
 
 pub struct Sample {
@@ -89,9 +92,9 @@ impl Sample {
                 let silence_us = frame.time_us.saturating_sub(std::mem::replace(&mut last_us, frame.time_us));
                 sample.longest_silence_us = sample.longest_silence_us.max(silence_us);
                 if let Ok(packet) = parser.parse(frame) {
-                    sample.flows.add(&packet);
+                    let is_known = sample.flows.add(&packet);
                     if !file.head.lacks_clock {
-                        sample.add(&packet);
+                        sample.add(&packet, is_known);
                     }
                 }
                 frames += 1;
@@ -104,27 +107,35 @@ impl Sample {
         Sample { is_exhausted: true, is_whole: true, ..sample }
     }
 
-    fn add(&mut self, Packet { key, segment: s }: &Packet) {
+    /// `is_known` if the packet's direction has been seen before.
+    fn add(&mut self, Packet { key, segment: s }: &Packet, is_known: bool) {
         let hasher = FixedState::default();
         let (key, own, other) = (hasher.hash_one(key), s.sender as u8, s.sender.other() as u8);
-        let sighting = Sighting { time_us: s.time_us, ttl: s.ttl, is_repeated: false };
-        let mut note = |role, hash| self.note(hash, role, sighting);
-        note(Role::Itself, hasher.hash_one((key, own, s.seq, s.ack, s.len, s.flags.0, s.ip_id, s.ts_val)));
+        let mut note = |role, hash, is_prompt| {
+            self.note(hash, role, Sighting { time_us: s.time_us, ttl: s.ttl, is_repeated: false, is_prompt });
+        };
+        let itself = hasher.hash_one((key, own, s.seq, s.ack, s.len, s.flags.0, s.ip_id, s.ts_val));
+        // Without an IP ID or a timestamp, a direction's first packet may be the exact image of one that was
+        // sent before the sample, as a retried SYN or a keep-alive is.
+        let may_be_resent = !is_known && s.ip_id == 0 && !s.marks.any(Marks::TIMESTAMPS);
+        if !may_be_resent {
+            note(Role::Itself, itself, true);
+        }
         let has_flag = s.flags.any(Flags::SYN | Flags::FIN);
         // A single byte may be a keep-alive, which was acknowledged long ago.
         if has_flag || s.len > 1 {
-            note(
-                Role::Question,
-                hasher.hash_one((key, own, s.seq.wrapping_add(s.len + u32::from(has_flag)))),
-            );
+            let end = s.seq.wrapping_add(s.len + u32::from(has_flag));
+            note(Role::Question, hasher.hash_one((key, own, end)), false);
         }
         if s.flags.any(Flags::ACK) {
-            note(Role::Answer, hasher.hash_one((key, other, s.ack)));
+            let is_refusal = s.flags.any(Flags::RST) && s.seq == 0;
+            let is_prompt = is_known || is_refusal || s.flags.any(Flags::SYN);
+            note(Role::Answer, hasher.hash_one((key, other, s.ack)), is_prompt);
         }
         // These outlast a firewall that shifts sequence numbers, and time a side that sends only ACKs.
         if s.marks.any(Marks::TIMESTAMPS) {
-            note(Role::Question, hasher.hash_one((!key, own, s.ts_val)));
-            note(Role::Answer, hasher.hash_one((!key, other, s.ts_ecr)));
+            note(Role::Question, hasher.hash_one((!key, own, s.ts_val)), false);
+            note(Role::Answer, hasher.hash_one((!key, other, s.ts_ecr)), false);
         }
     }
 

@@ -93,6 +93,12 @@ pub fn split(frames: &[Frame]) -> (Vec<Frame>, Vec<Frame>) {
     frames.iter().cloned().partition(|frame| frame.is_clients)
 }
 
+/// As IPv6 has none.
+pub fn without_ip_ids(mut frames: Vec<Frame>) -> Vec<Frame> {
+    frames.iter_mut().for_each(|frame| frame.data[18..20].fill(0));
+    frames
+}
+
 pub fn shifted(frames: &[Frame], by_us: i64) -> Vec<Frame> {
     frames.iter().map(|frame| Frame { time_us: frame.time_us + by_us, ..frame.clone() }).collect()
 }

@@ -148,3 +148,30 @@ fn a_step_forward_after_the_sample_is_corrected_and_a_silence_is_not() {
         Some(START_US / SECOND + 64)
     );
 }
+
+/// Thirty downloads that pause for ten seconds after their handshakes.
+fn pausing_downloads() -> Vec<Frame> {
+    let one = |at: u16| download(40_000 + at, i64::from(at) * 100_000, 1, 10 * SECOND);
+    let mut frames = Vec::from_iter((0..30).flat_map(one));
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+#[test]
+fn connections_that_wake_up_at_another_tap_show_no_offset() {
+    let frames = pausing_downloads();
+    let (early, late) = (during(&frames, 0..5), during(&frames, 5..99));
+    let run = Folder::of(&[("a", pcap(&early)), ("b", pcap(&late))]).run("a b");
+    assert_eq!(run.offsets_us, [0, 0]);
+    assert_eq!(run.totals(), [30, 0, 30_000, 0, 0]);
+}
+
+#[test]
+fn syns_at_one_tap_and_their_answers_at_another_show_an_offset() {
+    let handshakes = (0..30).map(|at| download(40_000 + at, i64::from(at) * 100_000, 0, 0));
+    let (syns, answers) = split(&Vec::from_iter(handshakes.flat_map(|frames| frames.into_iter().take(2))));
+    for offset_us in [0, -2 * SECOND, 10 * SECOND] {
+        let run = Folder::of(&[("a", pcap(&syns)), ("b", pcap(&shifted(&answers, offset_us)))]).run("a b");
+        assert_offsets(&run, &[0, offset_us]);
+    }
+}

@@ -103,3 +103,41 @@ fn interfaces_are_taps_through_a_rotation_and_on_their_own_clocks() {
     let run = Folder::of(&[("m-1.pcapng", file(0..5)), ("m-2.pcapng", file(5..99))]).run("*");
     assert_eq!((run.taps.len(), run.totals()), (2, [1, 0, 100_000, 0, 0]));
 }
+
+#[test]
+fn idle_files_stray_files_and_a_folder_for_each_day_leave_a_rotation_whole() {
+    let frames = download(40_000, 0, 100, 100_000);
+    let whole = Folder::of(&[("a", pcap(&frames))]).run("a").records;
+    for (names, extra, arguments) in [
+        (["t-1.pcap", "t-3.pcap", "t-4.pcap"], ("t-2.pcap", pcap(&[])), "*"),
+        (["t/a.pcap", "t/b.pcap", "t/c.pcap"], ("t/DONE", Vec::new()), "t"),
+        (
+            ["2026-01-01/t.pcap", "2026-01-02/t.pcap", "2026-01-03/t.pcap"],
+            ("2026-01-04/t.pcap", pcap(&[])),
+            "*",
+        ),
+    ] {
+        let files = Vec::from_iter(names.into_iter().zip(thirds(&frames)).chain([extra]));
+        let run = Folder::of(&files).run(arguments);
+        assert_eq!((&run.taps[..], &run.records), (&["t".to_owned()][..], &whole), "{names:?}");
+        assert_eq!(run.faults, [""; 0]);
+    }
+}
+
+#[test]
+fn syns_that_are_retried_in_the_next_file_do_not_split_a_rotation() {
+    let syn = |at: u16| download(40_000 + at, i64::from(at) * 100_000, 0, 0).remove(0);
+    let syns = without_ip_ids((0..10).map(syn).collect());
+    let run = Folder::of(&[("t1.pcap", pcap(&syns)), ("t2.pcap", pcap(&shifted(&syns, SECOND)))]).run("*");
+    assert_eq!((run.taps, run.offsets_us), (vec!["t".to_owned()], vec![0]));
+}
+
+#[test]
+fn numbered_taps_rotations_are_told_apart_although_one_clock_puts_them_end_to_end() {
+    let (a, b) = split(&download(40_000, 0, 100, 100_000));
+    let names = ["t1-0", "t1-1", "t1-2", "t2-0", "t2-1", "t2-2"];
+    let late = [0..3, 3..6, 6..99].map(|seconds| pcap(&shifted(&during(&b, seconds), 3600 * SECOND)));
+    let run = Folder::of(&Vec::from_iter(names.into_iter().zip(thirds(&a).into_iter().chain(late)))).run("*");
+    assert_eq!(run.taps, ["t1", "t2"]);
+    assert_eq!(run.totals(), [1, 0, 100_000, 0, 0]);
+}

@@ -14,7 +14,7 @@ use crosstap_capture::Interfaces;
 use rayon::prelude::*;
 
 use self::network::Network;
-use self::pair::Comparison;
+use self::pair::{Comparison, Delays};
 pub use self::steps::StepFinder;
 use crate::input::{HEAD_FRAMES, Input};
 use crate::sample::{Role, SAMPLE_FRAMES, Sample};
@@ -114,7 +114,7 @@ fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Co
         sightings.extend(certain.map(|(&(hash, role), &sighting)| (hash, role, tap, sighting)));
     }
     sightings.sort_unstable_by_key(|&(hash, ..)| hash);
-    let mut delays_us = BTreeMap::<_, [Vec<i64>; 2]>::new();
+    let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
     for alike in sightings.chunk_by(|a, b| a.0 == b.0) {
         for &(_, role, from, first) in alike {
             for &(_, other_role, to, second) in alike.iter().filter(|other| other.2 != from) {
@@ -124,13 +124,14 @@ fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Co
                     _ => false,
                 };
                 if is_before {
-                    let delays_us = delays_us.entry((from.min(to), from.max(to))).or_default();
-                    delays_us[usize::from(from > to)].push(second.time_us as i64 - first.time_us as i64);
+                    let ways = pairs.entry((from.min(to), from.max(to))).or_default();
+                    let delays = &mut ways[usize::from(from > to)];
+                    delays.all_us.push(second.time_us as i64 - first.time_us as i64);
+                    delays.prompt += usize::from(second.is_prompt);
                 }
             }
         }
     }
-    let compared =
-        delays_us.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance_us)?)));
+    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance_us)?)));
     compared.flatten().collect()
 }

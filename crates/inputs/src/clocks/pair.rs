@@ -1,6 +1,7 @@
 //! What the delays between two taps say about their clocks.
 
-/// Traffic that goes one way only shows an offset if so many answers all take longer than any path does.
+/// Traffic that goes one way only shows an offset if it has so many prompt answers, and all take longer
+/// than any path does.
 const SLOW_ANSWERS: usize = 8;
 const SLOW_US: i64 = 3_000_000;
 /// The quickest answers take no longer than this, so the offset lies this close to a bound that it breaks.
@@ -16,35 +17,44 @@ pub enum Comparison {
     Conflict,
 }
 
+/// The times from packets at one tap to their answers or copies at another.
+#[derive(Default)]
+pub struct Delays {
+    pub all_us: Vec<i64>,
+    /// How many of them no silence can have lengthened.
+    pub prompt: usize,
+}
+
 /// The delays one way. The lowest tenth is ignored: a question may be a retransmission whose original no
 /// tap showed.
 struct Way {
     bound_us: i64,
     samples: usize,
+    prompt: usize,
     /// How many are too far below zero, if those are more than the odd one.
     impossible: usize,
 }
 
 impl Way {
-    fn new(mut delays_us: Vec<i64>, tolerance_us: i64) -> Option<Way> {
+    fn new(Delays { all_us: mut delays_us, prompt }: Delays, tolerance_us: i64) -> Option<Way> {
         delays_us.sort_unstable();
         let (samples, ignored) = (delays_us.len(), delays_us.len() / 10);
         let impossible = delays_us.partition_point(|&delay_us| delay_us < -tolerance_us);
         let (lowest, impossible) =
             if impossible > ignored.max(1) { (ignored, impossible) } else { (ignored.max(impossible), 0) };
-        Some(Way { bound_us: *delays_us.get(lowest)?, samples, impossible })
+        Some(Way { bound_us: *delays_us.get(lowest)?, samples, prompt, impossible })
     }
 }
 
 /// Takes the delays from the first tap to the second, and back. `None` if they are too few to tell.
-pub fn compare(delays_us: [Vec<i64>; 2], tolerance_us: i64) -> Option<Comparison> {
-    let (way, sign) = match delays_us.map(|delays_us| Way::new(delays_us, tolerance_us)) {
+pub fn compare(delays: [Delays; 2], tolerance_us: i64) -> Option<Comparison> {
+    let (way, sign) = match delays.map(|delays| Way::new(delays, tolerance_us)) {
         [Some(forth), Some(back)] => return both_ways(forth, back, tolerance_us),
         [Some(forth), None] => (forth, 1),
         [None, back] => (back?, -1),
     };
     let is_proved = way.impossible > 2;
-    if is_proved || (way.samples >= SLOW_ANSWERS && way.bound_us > SLOW_US + tolerance_us) {
+    if is_proved || (way.prompt >= SLOW_ANSWERS && way.bound_us > SLOW_US + tolerance_us) {
         return Some(Comparison::Offset { ahead_us: sign * way.bound_us, error_us: QUICK_US, is_proved });
     }
     let is_close = way.samples > 1 && way.bound_us.abs() <= tolerance_us;
