@@ -101,8 +101,16 @@ impl Tracked {
         if segment.flags.any(Flags::SYN | Flags::RST) {
             // A connection that starts among this one's numbers has lost packets to it, if they were stamped early.
             let is_recent = segment.time_us.saturating_sub(self.last_us) <= rules.lag_us().into();
-            return (farthest == 0 && is_recent && !segment.flags.any(Flags::RST))
-                .then_some(Resemblance::Overlap);
+            if !is_recent || segment.flags.any(Flags::RST) {
+                return None;
+            }
+            let may_answer = farthest <= CLOSE
+                && self.may_be_challenge_to(segment.sender)
+                && !self.timestamps(segment).disagree();
+            return match farthest {
+                0 => Some(Resemblance::Overlap),
+                _ => may_answer.then_some(Resemblance::OtherDirection),
+            };
         }
         let resembles = match self.leap(tap, segment) {
             Leap::Refuted => false,

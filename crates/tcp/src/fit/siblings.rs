@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, Segment, Side, TapId};
 
-use super::leap::Resemblance;
+use super::leap::{Leap, Resemblance};
 use super::{ANSWER_US, Fit};
 use crate::sender::Shown;
 use crate::tracked::Tracked;
@@ -35,7 +35,7 @@ pub trait Siblings: Sized {
             taker = client;
         } else if let Some((other_fit, other)) = second {
             let is_marked = |member| self.read(member, Connection::is_ambiguous);
-            if are_one_connection(self, [(fit, taker), (other_fit, other)], segment, rules) {
+            if are_one_connection(self, [(fit, taker), (other_fit, other)], tap, segment, rules) {
                 let newer = self.remove(taker.max(other), taker.min(other), segment.time_us);
                 taker = taker.min(other);
                 self.edit(taker, |connection| connection.take_other_direction(newer, rules));
@@ -102,23 +102,26 @@ fn open_members(siblings: &impl Siblings, segment: &Segment, rules: &Rules) -> i
 fn are_one_connection(
     siblings: &impl Siblings,
     pair: [(Fit, usize); 2],
+    tap: TapId,
     segment: &Segment,
     rules: &Rules,
 ) -> bool {
     let holds_only = |member, side| siblings.read(member, |known| known.only_direction(rules)) == Some(side);
     // Two hosts' timestamps are the same in an old connection, so they do not tie its challenge ACK to a SYN.
-    let is_challenge = |own, (fit, reverse): (Fit, usize)| {
+    let is_challenge = |own, reverse| {
         let has_syn = |own: &Tracked| own.pair(segment.sender).0.has(Shown::SYN);
-        !fit.is_certain()
-            && siblings.read(own, |own| own.read(rules, has_syn))
-            && siblings.read(reverse, |known| known.read(rules, |it| it.may_be_challenge_to(segment.sender)))
+        let is_apart = |reverse: &Tracked| {
+            reverse.may_be_challenge_to(segment.sender) && reverse.leap(tap, segment) != Leap::None
+        };
+        siblings.read(own, |own| own.read(rules, has_syn))
+            && siblings.read(reverse, |reverse| reverse.read(rules, is_apart))
     };
     let link = |(own_fit, own): (Fit, usize), (reverse_fit, reverse): (Fit, usize)| {
         own_fit.is_possible()
             && reverse_fit.is_proof()
             && holds_only(own, segment.sender)
             && holds_only(reverse, segment.sender.other())
-            && !is_challenge(own, (reverse_fit, reverse))
+            && !is_challenge(own, reverse)
     };
     // A SYN and a SYN-ACK that are apart do not match.
     let is_opened =

@@ -184,3 +184,11 @@ fn a_reset_that_a_faster_clock_shows_first_stays_with_its_connection() {
         [(Handshake::Inferred, 5, 0, false)]
     );
 }
+
+#[test]
+fn a_lone_ack_before_a_syn_is_in_doubt_until_the_clients_numbers_reach_it() {
+    let early = server(-100.0, "A", 25_000, 1_300, 0);
+    let sent = [early, handshake()[0], handshake()[2], data(41.0, 0), data(42.0, 1), data(43.0, 2)];
+    assert_eq!(outline(&sent[..4]), [(Handshake::Midstream, 0, 1, true), (Handshake::Inferred, 3, 0, true)]);
+    assert_eq!(outline(&sent), [(Handshake::Inferred, 5, 1, false)]);
+}
