@@ -24,9 +24,10 @@ A gap changes one connection's state, and that state decides where later packets
 The first two were reasoned, the last two built. Contact means that a doubted connection takes a packet while the other
 is open, that a packet fits both without certainty, or that the other begins because the doubted one turned a packet away.
 
-This is not a proof. A packet that fits a new connection with certainty could, with nothing missing, have fitted a silent
-older one better still. That needs both directions' sequence numbers within about 64 KB of the older one's, after a gap
-that hid that fact. 6,000 seeds of random traffic with heavy port reuse, gaps and evictions found no case.
+This is not a proof. At first a packet that fitted a new connection with certainty passed no doubt, although with nothing
+missing it could have fitted a silent older one better still. 6,000 seeds of random traffic with heavy port reuse, gaps and
+evictions found no case. Since [joining](joining-on-evidence.md) finds the second best fit anyway, a likely second fit now
+counts as contact too.
 
 Random traffic is a weak test of these rules: five of ten bugs planted in the tracker passed it, all five in the rules for shared keys.
 Each now has a test of its own.

@@ -42,4 +42,4 @@ offsets, and through 1,500 random ones in which the taps miss 15% of the packets
 ## What went wrong on the way
 - A number that was far off was accepted as a jump in any connection whose SYN had been seen. But if a further tap misses the
   handshake, its segments come in a numbering that nothing has announced. A far number now needs a lane that has shown
-  acknowledgements, a pause, or a handshake step that gives the offset. The random test above came with that change.
+  acknowledgements, a pause, or a handshake step that gives the offset (094ad6e). The random test above came with that change.
