@@ -53,3 +53,14 @@ with same-TTL copies gets.
 - The first idea was to analyse only the upstream tap. With an early downstream clock, nobody knows yet that there is one.
 - A capture that starts in mid-connection has no SYN to echo. 33,727 bare ACKs of a skewed generated run were counted
   twice, until a lane that joins ahead left its first packet as a witness. Then 1,917 were.
+
+## Late and merged copies
+ea96e91 found a mirror only if a copy came straight after its original, with the same bounds. Keeping a list of recent packets for
+every direction is the fingerprints' cost again. But however late a mirror is, its first copy repeats the direction's *first* packet,
+which takes no list. 41b0457 starts the list from that, and matches frames that offload merged by their bytes. A direction of bare
+ACKs has no bytes to show twice, so taps in series are proved there by an ACK that moved it on and reached both.
+
+Those rules passed their scripts and still failed on real traffic. With the lab captures mirrored 1 to 49 ms late (5a2efd3), the error
+in retransmissions was 57,501 of 17,339. Most of it was at taps in series: the compact state keeps one TTL, so a SYN's copy was compared
+with the other tap's and the mirror passed for a router. Some more followed a resent SYN, after which a second SYN-ACK was no evidence.
+6fcc10d mends both, and leaves LATE.
