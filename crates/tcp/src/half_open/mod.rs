@@ -230,8 +230,10 @@ impl HalfOpen {
     #[inline]
     fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: u64) -> Repeat {
         let (leg, client) = (self.legs[at], self.legs[CLIENT]);
-        // Only the latest TTL is kept. If that may be another tap's, a difference proves nothing.
-        let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == leg.ttl() || leg.tap_count() > 1;
+        // Only the latest TTL is kept. If that may be another tap's, a difference proves nothing. But a mirror
+        // that is wrongly assumed would take a bare sender's quick retransmissions for copies.
+        let may_be_mirror = leg.tap_count() > 1 && !is_bare(segment);
+        let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == leg.ttl() || may_be_mirror;
         if repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
             return Repeat::Copy { same_ttl };
         }
