@@ -63,4 +63,5 @@ ACKs has no bytes to show twice, so taps in series are proved there by an ACK th
 Those rules passed their scripts and still failed on real traffic. With the lab captures mirrored 1 to 49 ms late (5a2efd3), the error
 in retransmissions was 57,501 of 17,339. Most of it was at taps in series: the compact state keeps one TTL, so a SYN's copy was compared
 with the other tap's and the mirror passed for a router. Some more followed a resent SYN, after which a second SYN-ACK was no evidence.
-6fcc10d mends both, and leaves LATE.
+6fcc10d mends both, and leaves 37,247, mostly where the server's tap has an early clock. Its first version assumed a mirror of bare
+senders too, and the `variants` showed 11,520 wrong bytes where there had been none.
