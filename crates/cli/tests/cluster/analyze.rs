@@ -155,3 +155,12 @@ fn a_capture_that_ends_early_is_missing_in_a_cluster_as_in_analyze() {
     assert!(records.iter().any(|record| !record.partial_reasons.is_empty()));
     crate::harness::assert_same_records(&cluster.join("records"), &analysed);
 }
+
+#[test]
+fn a_truncated_file_that_is_the_last_to_end_leaves_a_clusters_open_records_partial() {
+    let whole = capture(0, 1100);
+    let dir = folder(&[("cut.pcap", &whole[..whole.len() - 1])]);
+    fail_with(crosstap("demo --dir c cut.pcap").current_dir(&dir), "cut.pcap: is truncated");
+    let records = read(&dir.path().join("c/records"), &mut Labels::default());
+    assert_eq!(Vec::from_iter(records.iter().map(|record| record.partial_reasons.is_empty())), [false]);
+}

@@ -152,12 +152,14 @@ impl Coverage {
             let missed = std::mem::replace(received_us, to_us)..to_us;
             self.accounts[tap].uncounted.insert(missed.clone());
             early_ends.extend(after_early_end(taps, &taps[tap], &missed).map(|gap| (tap as TapId, gap)));
-            report(tap as TapId, missed);
+            // A feed breaks off at its last frame, which is all that records overlap if no other goes on.
+            let breaks_off = taps[tap].broken && taps[tap].until_us == Some(missed.start);
+            report(tap as TapId, missed.start.saturating_sub(breaks_off.into())..missed.end);
         }
         early_ends.into_iter().for_each(|(tap, gap)| on_gap(tap, gap));
         // The shard may end here, and what a broken feed lacks must still mark the open connections.
         for (id, _) in (0..).zip(taps).filter(|(_, tap)| tap.broken && tap.until_us == Some(to_us)) {
-            on_gap(id, to_us..to_us + 1);
+            on_gap(id, to_us.saturating_sub(1)..to_us + 1);
         }
     }
 
@@ -219,6 +221,6 @@ mod tests {
         coverage.receive(0, 1, 0..SECOND, &Spans::default());
         let mut gaps = Vec::new();
         coverage.pass(&[tap], SECOND, |tap, gap| gaps.push((tap, gap)));
-        assert_eq!(gaps, [(0, SECOND..SECOND + 1)]);
+        assert_eq!(gaps, [(0, SECOND - 1..SECOND + 1)]);
     }
 }
