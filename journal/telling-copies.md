@@ -65,3 +65,6 @@ in retransmissions was 57,501 of 17,339. Most of it was at taps in series: the c
 with the other tap's and the mirror passed for a router. Some more followed a resent SYN, after which a second SYN-ACK was no evidence.
 6fcc10d mends both, and leaves 37,247, mostly where the server's tap has an early clock. Its first version assumed a mirror of bare
 senders too, and the `variants` showed 11,520 wrong bytes where there had been none.
+
+With an early clock, the server's data ends the compact state before the SYN's copy comes, and the SYN's headers are forgotten by then. A
+SYN that repeats within 50 ms, after the server has gone on, is now a copy. That leaves 4,524, which were not traced.

@@ -44,6 +44,8 @@ pub struct Context {
     pub peer_ever_stalled: bool,
     /// Either side has resent its SYN after a timeout.
     pub handshake_retried: bool,
+    /// The peer has sent a SYN-ACK and gone on, which an early clock shows before the client's own ACK.
+    pub peer_is_established: bool,
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub young: bool,
     pub silence_us: u32,

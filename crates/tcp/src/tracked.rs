@@ -140,6 +140,7 @@ impl Sides<'_> {
             handshake_retried: [sender, peer]
                 .iter()
                 .any(|side| side.shown & (Shown::SYN_UNTIMED | Shown::QUICK_RETRY) == Shown::SYN_UNTIMED),
+            peer_is_established: peer.shown.contains(Shown::SYN_ACK | Shown::PLAIN_ACK),
             young: sender.is_young(),
             silence_us: seq::clock(segment).wrapping_sub(sender.last_us),
             origin: Opener { time_us: first_us, ts_val, ..Opener::default() },

@@ -125,7 +125,8 @@ impl Latest<'_> {
             true => is_plain && sender.has(Shown::SYN_ACK),
             false => {
                 let is_same = !is_bare(segment) && Print::of(segment) == self.print;
-                is_same || (is_plain && sender.shown.contains(Shown::SYN | Shown::PLAIN_ACK))
+                let is_answered = sender.has(Shown::PLAIN_ACK) || self.context.peer_is_established;
+                is_same || (is_plain && sender.has(Shown::SYN) && is_answered)
             }
         }
     }

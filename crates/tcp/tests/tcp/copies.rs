@@ -98,6 +98,22 @@ fn a_late_mirror_may_be_one_of_two_taps_in_series_or_both() {
 }
 
 #[test]
+fn late_copies_are_found_when_the_servers_tap_has_an_early_clock() {
+    for headers in ALL_HEADERS {
+        for (offset_ms, late_ms) in [(-45.0, 20.0), (-45.0, 35.0), (-60.0, 20.0)] {
+            let sent = shifted(&upload(10, headers), B, offset_ms);
+            let copies = sent.iter().map(|sighting| sighting.later(late_ms));
+            let mirrored = record(&sent.iter().copied().chain(copies).collect::<Vec<_>>());
+            assert_eq!(
+                counts(&mirrored.c2s),
+                counts(&record(&sent).c2s),
+                "{headers:?} {offset_ms} {late_ms}"
+            );
+        }
+    }
+}
+
+#[test]
 fn late_copies_are_found_after_a_resent_syn() {
     for headers in [Headers::Ids, Headers::Timestamps] {
         let reply = |index: u32| server(41.0 + f64::from(index) * 0.01, "A", 5_000 + index * 100, 1_100, 100);
