@@ -63,7 +63,20 @@ Nanoseconds to read and parse a frame, best of 84 alternating runs of `read_spee
 | GTP-U | 80.7 | 111.1 | 52.0 |
 | VXLAN | 76.2 | 111.0 | 46.4 |
 
-Both losses were the stall described above. ERF's record came from a call, and met pcap's in one stack slot (6e3aab8).
+Instructions tell a less kind story for plain frames. These are cachegrind's counts for `read_speed`, which reads each frame
+twice and parses it once, as the difference between files of 40,000 and 20,000 IPv4 frames:
+
+| | ea96e91 | 61b6dab |
+|---|---|---|
+| plain | 282 | 315 |
+| VLAN | 286 | 320 |
+| two MPLS labels | 783 | 701 |
+| GTP-U | 912 | 844 |
+
+By then the reader also chose between interfaces and watched for seams and silences on every frame. That is the likely
+source of the 33 more, but we did not isolate it.
+
+The first version's two losses of time were the stall described above. ERF's record came from a call, and met pcap's in one stack slot (6e3aab8).
 In the general parser every header's result did the same: perf put most of its time on the loads
 after each step. Inlining the loop alone won about 10 ns. What mattered was to rebuild each rare call's result field by
 field (`out_of_line`), so that the common results never go through memory.
@@ -95,3 +108,9 @@ Ten minutes for each target, on one core of a loaded machine, with AddressSaniti
 After the work on speed, each target ran for ten minutes at 5c2b2ad and, from that corpus, ten more at 624565d. None failed.
 In the order above, the two runs together took 30.2 M, 1.7 M, 3.4 M, 4.7 M and 1.3 M inputs. The first two targets were seeded
 with the public captures, and held to inputs of 8 KiB.
+
+With the carriers' formats and the decompressors, each target ran for ten minutes on the parsers of 61b6dab and, from that
+corpus, ten more at 658a40c. None failed. The two runs together took 16.7 M, 0.38 M, 3.1 M, 3.0 M and 0.94 M inputs. The seeds
+were the first 4 KiB of public and made-up captures, and one compressed with each tool at hand. The machine had several times more work
+than cores, so no target had a whole one. `capture_file`, `connection` and `delta` were still finding new paths, and deserve
+longer runs.
