@@ -44,6 +44,10 @@ of seven runs in alternation on a shared AMD EPYC machine, with the range.
 With four taps, looking at the files and comparing their clocks takes 1.8% of the `perf` samples. The last row pays for
 [grouping](grouping-files.md#cost), which ea96e91 had to be told with `NAME=`.
 
+Many small files cost most, since each is sampled whole. On 1 M packets in 140 files (`carrier,seed=9106,duration=1s`),
+ea96e91 takes 0.21 s and f7cd17a 0.68 s. A third of that went on asking every tap's sample for every direction, in the
+search for late starts and early ends. With one index of all directions it takes 0.40 s.
+
 ## Wrong guesses
 - That many slow answers, with no traffic back, prove an offset. Thirty connections that fell idle and woke up at another
   tap moved a true clock by 15 s: their first packets there acknowledge old data. Now eight of the answers must be of a

@@ -4,6 +4,7 @@
 //! not routed past another tap, or another tap that shows answers to packets which no tap shows.
 
 use crosstap_packet::{FlowKey, Side};
+use foldhash::HashMap;
 
 use crate::flows::{BUSY_DIRECTIONS, Direction, ahead};
 use crate::sample::Sample;
@@ -19,7 +20,13 @@ pub fn margin_us(tolerance_us: u64) -> u64 {
 
 pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64) {
     let offsets_us: Vec<_> = taps.iter().map(|tap| tap.clock_offset_us).collect();
-    let view = View { samples, offsets_us: &offsets_us, margin_us: margin_us(tolerance_us) };
+    let mut sightings = HashMap::<_, Vec<_>>::default();
+    for (tap, sample) in samples.iter().enumerate() {
+        for (id, direction) in &sample.flows.directions {
+            sightings.entry(*id).or_default().push((tap, direction));
+        }
+    }
+    let view = View { samples, sightings, offsets_us: &offsets_us, margin_us: margin_us(tolerance_us) };
     let first_packets_us =
         (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
     let Some(earliest_us) = first_packets_us.min() else { return };
@@ -41,6 +48,8 @@ type Id = (FlowKey, Side);
 /// All taps' samples on the corrected clock.
 struct View<'a> {
     samples: &'a [Sample],
+    /// The taps that show each direction.
+    sightings: HashMap<Id, Vec<(usize, &'a Direction)>>,
     offsets_us: &'a [i64],
     margin_us: u64,
 }
@@ -121,8 +130,7 @@ impl View<'_> {
     }
 
     fn sightings(&self, id: Id) -> impl Iterator<Item = (usize, &Direction)> {
-        let samples = self.samples.iter().enumerate();
-        samples.filter_map(move |(tap, sample)| Some((tap, sample.flows.directions.get(&id)?)))
+        self.sightings.get(&id).into_iter().flatten().copied()
     }
 
     /// A time from each tap that shows the direction.
