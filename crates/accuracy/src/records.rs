@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
-use crosstap_export::{Labels, PrefixGroups, Sink, read_records};
+use crosstap_export::{Labels, PrefixGroups};
 use crosstap_inputs::{Inputs, Options};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
+use crosstap_sink::{Sink, read_records};
 
 const MAX_SKEW_US: u64 = 250_000;
 

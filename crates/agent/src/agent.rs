@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use crosstap_clock::wall_us;
-use crosstap_cluster::tap::TapBuffer;
-use crosstap_cluster::wire::{Books, Hello, NodeAddress, SpoolState};
 use crosstap_config::{Config, Identity};
 use crosstap_net::Tls;
+use crosstap_protocol::messages::{Books, Hello, NodeAddress, SpoolState};
+use crosstap_protocol::tap_buffer::TapBuffer;
 use crosstap_slice::Sharding;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crosstap_clock::{steady_us, wall_us};
-use crosstap_cluster::clock::{ClusterClock, Reading};
-use crosstap_cluster::tap::{Answer, TapBuffer, Verdict};
-use crosstap_cluster::wire::{Hello, ToNode, ToTap};
+use crosstap_protocol::clock::{ClusterClock, Reading};
+use crosstap_protocol::messages::{Hello, ToNode, ToTap};
+use crosstap_protocol::tap_buffer::{Answer, TapBuffer, Verdict};
 use crosstap_slice::{Batch, Slice};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;

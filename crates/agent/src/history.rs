@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use crosstap_clock::wall_us;
-use crosstap_cluster::tap::Verdict;
-use crosstap_cluster::wire::{Books, Hello};
+use crosstap_protocol::messages::{Books, Hello};
+use crosstap_protocol::tap_buffer::Verdict;
 use crosstap_slice::Batch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

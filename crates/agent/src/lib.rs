@@ -1,4 +1,4 @@
-//! Tap agents: the threads, sockets and files around [`TapBuffer`](crosstap_cluster::tap::TapBuffer).
+//! Tap agents: the threads, sockets and files around [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer).
 //!
 //! Each tap has a [`Source`] thread that makes batches, one task per node that offers them, and a
 //! supervising thread that writes the spool and the history and decides when the tap is done. A

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crosstap_clock::steady_us;
-use crosstap_cluster::wire;
 use crosstap_net::{Link, Reader, Service, Tls, Writer};
+use crosstap_protocol::messages;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -106,7 +106,7 @@ async fn receive(
         let silent = |_| io::Error::other(format!("it has said nothing for {SILENCE:?}"));
         let frame = timeout(SILENCE, reader.recv(MAX_FRAME_BYTES)).await.map_err(silent)??;
         let frame = frame.ok_or_else(|| io::Error::other("it closed the connection"))?;
-        desk.handle_message(node, wire::decode(&frame).map_err(io::Error::other)?, transit_us);
+        desk.handle_message(node, messages::decode(&frame).map_err(io::Error::other)?, transit_us);
         heard.notify_one();
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use crosstap_clock::wall_us;
-use crosstap_cluster::wire::SpoolState;
+use crosstap_protocol::messages::SpoolState;
 use crosstap_slice::{Batch, Slice, SpoolWriter};
 
 /// One tap's spool files of one kind. A full spool takes no more until files are removed; none is ever deleted.

@@ -4,8 +4,9 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use crosstap_export::{Chunk, Exporter, Labels, Sink, layout, roll_up, seal};
+use crosstap_export::{Chunk, Exporter, Labels, layout, seal};
 use crosstap_record::Record;
+use crosstap_sink::{Sink, roll_up};
 use tokio::runtime::Runtime;
 
 use crate::block::SHARDS;

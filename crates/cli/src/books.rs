@@ -2,8 +2,8 @@
 
 use anstream::println;
 use crosstap_agent::Outcome;
-use crosstap_cluster::wire::Books;
 use crosstap_packet::SkipCounts;
+use crosstap_protocol::messages::Books;
 
 /// With more taps than this, only the total of the books is shown.
 pub const MAX_TAPS_LISTED: usize = 20;

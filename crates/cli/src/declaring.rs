@@ -1,10 +1,10 @@
 //! Declares taps that a command is about to feed, so that nobody has to do it by hand.
 
 use crosstap_agent::Source;
-use crosstap_cluster::ledger::{Admin, TapSpec};
-use crosstap_cluster::status::{TapState, TapStatus};
 use crosstap_config::{Config, Identity, TapEntry};
 use crosstap_node::AdminClient;
+use crosstap_protocol::admin::{Admin, TapSpec};
+use crosstap_protocol::status::{TapState, TapStatus};
 
 /// Declares, at one instant, the taps that are unknown or that finished with other traffic.
 /// Without the administrator's credentials it does nothing, and the cluster judges each tap as it is.

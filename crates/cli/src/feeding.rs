@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
-use crosstap_cluster::settings::BUFFER_MARGIN_US;
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_inputs::{CapturedTap, Inputs};
+use crosstap_timing::BUFFER_MARGIN_US;
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::output::ProgressTimer;

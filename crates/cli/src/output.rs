@@ -6,7 +6,8 @@ use std::borrow::Cow;
 use std::io::IsTerminal;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_export::{Problem, Sink};
+use crosstap_export::Problem;
+use crosstap_sink::Sink;
 
 /// The width of standard output, if it is a terminal that knows it.
 pub fn screen_width() -> Option<usize> {

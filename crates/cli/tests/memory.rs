@@ -7,9 +7,9 @@
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use crosstap_cluster::status::Status;
 use crosstap_config::{Config, TapEntry};
 use crosstap_local::{Launch, LocalCluster};
+use crosstap_protocol::status::Status;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_crosstap");
 const BUDGET_BYTES: u64 = 112 << 20;

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::ledger::{NodeId, Piece, PieceId};
+use crate::ledger::Piece;
+use crosstap_protocol::ids::{NodeId, PieceId};
 
 #[derive(Clone, Debug)]
 pub struct Blob {

@@ -95,7 +95,8 @@ impl Tuning {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::{CommitId, Content, Delta, Piece, PieceId};
+    use crate::ledger::{Delta, Piece};
+    use crosstap_protocol::ids::{CommitId, Content, PieceId};
 
     #[test]
     fn the_least_budget_that_the_error_names_is_accepted() {

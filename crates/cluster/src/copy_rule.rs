@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use crate::ledger::{Ledger, NodeId, Piece, Standing};
+use crate::ledger::{Ledger, Piece};
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::status::Standing;
 
 /// Two disks, in two sites whenever two sites have a node that takes copies.
 #[derive(Clone, Copy)]
@@ -70,8 +72,9 @@ pub(crate) mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::ledger::NodeSpec;
-    use crate::settings::{Layout, SECOND};
+    use crate::settings::Layout;
+    use crosstap_protocol::admin::NodeSpec;
+    use crosstap_timing::SECOND;
 
     /// One running node for each letter, which is its site.
     pub fn cluster(sites: &str) -> Ledger {

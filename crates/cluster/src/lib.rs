@@ -1,23 +1,17 @@
 //! The cluster's logic, free of clocks and I/O. Drivers and the simulator run this same code.
 //!
-//! A [`tap::TapBuffer`] offers slices to the nodes and keeps them until they are answered. A
+//! A [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer) offers slices to the nodes and keeps them until they are answered. A
 //! [`node::Node`] passes them to its [`owner::Worker`]s, stores what those produce on two disks, and
 //! proposes it to the [`ledger::Ledger`]. Answers and exported files follow from the ledger alone.
 
 pub mod blob;
 pub mod budget;
-pub mod clock;
 mod copy_rule;
-mod credit;
 mod leader;
 pub mod ledger;
 pub mod node;
 pub mod owner;
 pub mod settings;
-pub mod spans;
-pub mod status;
-pub mod tap;
-pub mod wire;
 
 /// The higher one, where two are in the middle.
 fn median(values: impl Iterator<Item = u64>) -> Option<u64> {

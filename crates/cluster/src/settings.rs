@@ -1,7 +1,6 @@
 //! The numbers that the logic runs by.
 
 use crosstap_tcp::Rules;
-pub use crosstap_timing::*;
 use serde::{Deserialize, Serialize};
 
 /// What is fixed when a cluster is created.

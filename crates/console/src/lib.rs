@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
-use crosstap_export::Sink;
+use crosstap_sink::Sink;
 use futures::future::BoxFuture;
 use tokio::net::TcpListener;
 

@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
-use crosstap_export::{Exporter, Labels, PrefixGroups, Sink, read_records, seal};
+use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
+use crosstap_sink::{Sink, read_records};
 use crosstap_testkit::{RecordMaker, cpu_seconds};
 
 const WORKERS: usize = 8;

@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader};
 
+use crate::FormatError;
 use crate::encode::SCHEMA;
-use crate::{FormatError, Sink, SinkError};
 
 const FORMAT_KEY: &str = "crosstap.format";
 const FORMAT_VERSION: &str = "2";
@@ -24,7 +24,7 @@ const MINUTES_KEY: &str = "crosstap.minutes";
 const MAGIC: &[u8] = b"crosstap checksums";
 
 pub struct Footer {
-    pub metadata: ParquetMetaData,
+    pub(crate) metadata: ParquetMetaData,
     /// By row group and then by column. `None` in version 1.
     checksums: Option<Vec<u32>>,
 }
@@ -51,23 +51,16 @@ impl Footer {
         Ok(footer)
     }
 
-    /// Reads little more of the file than its footer.
-    pub async fn fetch(sink: &Sink, path: &str) -> Result<Footer, SinkError> {
-        let mut wanted_bytes = 1 << 16;
-        loop {
-            let tail = sink.get_tail(path, wanted_bytes).await?;
-            match Footer::parse(&tail) {
-                Err(_) if tail.len() as u64 == wanted_bytes => wanted_bytes *= 8,
-                footer => return footer.map_err(|error| sink.unreadable(path, error)),
-            }
-        }
-    }
-
     pub fn check_path(&self, path: &str) -> Result<(), FormatError> {
         FormatError::check_path(self.value(PATH_KEY), path)
     }
 
-    pub fn check_chunk(&self, row_group: usize, column: usize, chunk: &[u8]) -> Result<(), FormatError> {
+    pub(crate) fn check_chunk(
+        &self,
+        row_group: usize,
+        column: usize,
+        chunk: &[u8],
+    ) -> Result<(), FormatError> {
         let index = row_group * SCHEMA.num_columns() + column;
         if self.checksums.as_ref().is_some_and(|all| all.get(index) != Some(&crc32fast::hash(chunk))) {
             let name = &SCHEMA.column(column).path().parts()[0].clone();

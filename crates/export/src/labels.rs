@@ -88,7 +88,7 @@ impl Labels {
         &self.groups
     }
 
-    pub(crate) fn sorted_by_name(&self, taps: &[TapId]) -> Taps {
+    pub fn sorted_by_name(&self, taps: &[TapId]) -> Taps {
         let mut sorted = Taps::from_slice(taps);
         sorted.sort_unstable_by_key(|&tap| self.tap_name(tap));
         sorted

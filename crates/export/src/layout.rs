@@ -7,12 +7,10 @@ use std::ops::Range;
 use chrono::{DateTime, NaiveDateTime, Utc};
 use siphasher::sip::SipHasher;
 
-use crate::{Sink, SinkError};
-
 pub const RECORDS: &str = "connections";
 /// Holds the record files that span more than [`USUAL_SPAN_MINUTES`], which a look-up by time could not
 /// otherwise find without listing every earlier folder.
-pub(crate) const LONG_RECORDS: &str = "connections/long";
+pub const LONG_RECORDS: &str = "connections/long";
 const USUAL_SPAN_MINUTES: u64 = 2;
 pub const SUMMARIES: &str = "summaries";
 /// Each node leaves a mark here as it starts, so a new cluster's sink holds only this.
@@ -39,7 +37,7 @@ fn start_of(minute: u64) -> DateTime<Utc> {
 }
 
 /// `ROOT/2027-01-05/09/41`
-pub(crate) fn minute_folder(root: &str, minute: u64) -> String {
+pub fn minute_folder(root: &str, minute: u64) -> String {
     format!("{root}/{}", start_of(minute).format("%Y-%m-%d/%H/%M"))
 }
 
@@ -51,7 +49,7 @@ pub fn minutes_text(minutes: Range<u64>) -> String {
 }
 
 /// The minutes that a folder holds, given as `2027-01-05`, `2027-01-05/09` or `2027-01-05/09/41`.
-fn folder_minutes(time: &str) -> Option<Range<u64>> {
+pub fn folder_minutes(time: &str) -> Option<Range<u64>> {
     let (rest, minutes) = [("/00/00", 24 * 60), ("/00", 60), ("", 1)].get(time.matches('/').count())?;
     let start = NaiveDateTime::parse_from_str(&format!("{time}{rest}"), "%Y-%m-%d/%H/%M").ok()?;
     let start = u64::try_from(start.and_utc().timestamp() / 60).ok()?;
@@ -77,7 +75,7 @@ pub struct RecordPath {
 
 impl RecordPath {
     /// `None` unless crosstap could have given a file this path.
-    pub(crate) fn parse(path: &str) -> Option<RecordPath> {
+    pub fn parse(path: &str) -> Option<RecordPath> {
         let rest = path.strip_prefix(LONG_RECORDS).or(path.strip_prefix(RECORDS))?;
         let (folder, file) = rest.strip_prefix('/')?.rsplit_once('/')?;
         let (name, span) = file.strip_suffix("m.parquet")?.rsplit_once('.')?;
@@ -89,105 +87,27 @@ impl RecordPath {
 }
 
 /// Whether a commit could have this name. File managers name copies with spaces and brackets.
-pub(crate) fn is_name(name: &str) -> bool {
+pub fn is_name(name: &str) -> bool {
     name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte))
 }
 
 /// Whether the name has the form `NODE-BOOT-EPOCH-SEQUENCE`, unlike those that `analyze` gives.
-pub(crate) fn is_nodes_commit(name: &str) -> bool {
+pub fn is_nodes_commit(name: &str) -> bool {
     let parts: Vec<_> = name.rsplitn(4, '-').collect();
     parts.len() == 4 && parts[..3].iter().all(|number| u64::from_str_radix(number, 16).is_ok())
 }
 
 /// Whether the name is `analyze` or has the form `analyze-LANE-SEQUENCE`.
-pub(crate) fn is_analyzes_commit(name: &str) -> bool {
+pub fn is_analyzes_commit(name: &str) -> bool {
     let numbers = name.strip_prefix("analyze-").and_then(|rest| rest.split_once('-'));
     name == "analyze" || numbers.is_some_and(|(a, b)| a.parse::<u64>().and(b.parse::<u64>()).is_ok())
 }
 
 /// The minutes whose folders under `root` may hold something about `minutes`.
-pub(crate) fn folder_range(root: &str, minutes: &Range<u64>) -> Range<u64> {
+pub fn folder_range(root: &str, minutes: &Range<u64>) -> Range<u64> {
     match root {
         RECORDS => minutes.start.saturating_sub(USUAL_SPAN_MINUTES - 1)..minutes.end,
         LONG_RECORDS => 0..minutes.end,
         _ => minutes.clone(),
     }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Order {
-    #[default]
-    OldestFirst,
-    NewestFirst,
-}
-
-/// Finds the minutes within a range that have a folder, and lists no more than it must.
-pub struct MinuteWalk {
-    sink: Sink,
-    root: &'static str,
-    minutes: Range<u64>,
-    order: Order,
-    /// Folders with their minutes, the next one last.
-    pending: Vec<(String, Range<u64>)>,
-}
-
-impl MinuteWalk {
-    pub fn new(sink: &Sink, root: &'static str, minutes: Range<u64>, order: Order) -> MinuteWalk {
-        MinuteWalk { sink: sink.clone(), root, minutes, order, pending: vec![(root.to_owned(), 0..u64::MAX)] }
-    }
-
-    pub async fn next(&mut self) -> Result<Option<u64>, SinkError> {
-        while let Some((folder, minutes)) = self.pending.pop() {
-            if minutes.end - minutes.start == 1 {
-                return Ok(Some(minutes.start));
-            }
-            let mut folders = self.sink.folders(&folder).await?;
-            if self.order == Order::OldestFirst {
-                folders.reverse();
-            }
-            for folder in folders {
-                let minutes = folder_minutes(&folder[self.root.len() + 1..]);
-                self.pending
-                    .extend(Some(folder).zip(minutes.filter(|minutes| overlap(minutes, &self.minutes))));
-            }
-        }
-        Ok(None)
-    }
-}
-
-/// Finds the record files that may hold a `last_seen` within a range of minutes, roughly in time order.
-pub struct RecordWalk {
-    usual: MinuteWalk,
-    long: MinuteWalk,
-    minutes: Range<u64>,
-    /// The next one last.
-    files: Vec<RecordPath>,
-}
-
-impl RecordWalk {
-    pub fn new(sink: &Sink, minutes: Range<u64>, order: Order) -> RecordWalk {
-        let [usual, long] = [RECORDS, LONG_RECORDS]
-            .map(|root| MinuteWalk::new(sink, root, folder_range(root, &minutes), order));
-        RecordWalk { usual, long, minutes, files: Vec::new() }
-    }
-
-    pub async fn next(&mut self) -> Result<Option<RecordPath>, SinkError> {
-        for walk in [&mut self.usual, &mut self.long] {
-            while self.files.is_empty()
-                && let Some(minute) = walk.next().await?
-            {
-                let paths = walk.sink.list(&minute_folder(walk.root, minute)).await?;
-                let files = paths.iter().filter_map(|path| RecordPath::parse(path));
-                self.files = files.filter(|file| overlap(&file.minutes, &self.minutes)).collect();
-                if walk.order == Order::OldestFirst {
-                    self.files.reverse();
-                }
-            }
-        }
-        Ok(self.files.pop())
-    }
-}
-
-fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
-    a.start < b.end && b.start < a.end
 }

@@ -4,8 +4,6 @@ use std::fmt;
 
 use parquet::errors::ParquetError;
 
-use crate::Sink;
-
 /// Why a file in a sink cannot be read.
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
@@ -20,7 +18,7 @@ pub enum FormatError {
 }
 
 impl FormatError {
-    pub(crate) fn damaged(problem: impl ToString) -> FormatError {
+    pub fn damaged(problem: impl ToString) -> FormatError {
         FormatError::Damaged(problem.to_string())
     }
 
@@ -48,10 +46,6 @@ pub struct Problem {
 }
 
 impl Problem {
-    pub fn new(sink: &Sink, path: &str, text: impl ToString) -> Problem {
-        Problem { location: sink.location(path), text: text.to_string() }
-    }
-
     /// Leaves each file's first problem, since the others follow from it.
     pub fn keep_first_of_each_file(problems: &mut Vec<Problem>) {
         problems.sort_by(|a, b| a.location.cmp(&b.location));

@@ -10,22 +10,9 @@ use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, Int64Type
 use crate::columns::{self, COLUMNS, Kind, Vocabulary};
 use crate::footer::Footer;
 use crate::pages::CheckedPages;
-use crate::{FormatError, Labels, Sink, SinkError, layout};
+use crate::{FormatError, Labels};
 
-/// Calls `each` with every record in the sink. Tap ids follow `labels`, which gains the taps that it lacks.
-pub async fn read_records(
-    sink: &Sink,
-    labels: &mut Labels,
-    mut each: impl FnMut(Record),
-) -> Result<(), SinkError> {
-    for path in sink.list(layout::RECORDS).await?.iter().filter(|path| path.ends_with(".parquet")) {
-        let file = RecordFile::fetch(sink, path).await?;
-        file.decode_all(labels, &mut each).map_err(|error| sink.unreadable(path, error))?;
-    }
-    Ok(())
-}
-
-/// Like [`read_records`], for one file.
+/// Calls `each` with every record in the file. Tap ids follow `labels`, which gains the taps that it lacks.
 pub fn decode_records(file: Bytes, labels: &mut Labels, each: impl FnMut(Record)) -> Result<(), FormatError> {
     RecordFile::open(file)?.decode_all(labels, each)
 }
@@ -44,18 +31,15 @@ impl RecordFile {
         Ok(RecordFile { footer: Footer::parse(&bytes)?, bytes })
     }
 
-    /// Refuses a file that was written under another path.
-    pub async fn fetch(sink: &Sink, path: &str) -> Result<RecordFile, SinkError> {
-        let file = RecordFile::open(sink.get(path).await?);
-        file.and_then(|file| file.footer.check_path(path).map(|()| file))
-            .map_err(|error| sink.unreadable(path, error))
+    pub fn footer(&self) -> &Footer {
+        &self.footer
     }
 
     pub fn row_groups(&self) -> usize {
         self.footer.metadata.num_row_groups()
     }
 
-    fn decode_all(&self, labels: &mut Labels, mut each: impl FnMut(Record)) -> Result<(), FormatError> {
+    pub fn decode_all(&self, labels: &mut Labels, mut each: impl FnMut(Record)) -> Result<(), FormatError> {
         (0..self.row_groups()).try_for_each(|index| self.decode(index, labels, |record, _| each(record)))
     }
 

@@ -7,10 +7,10 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use crosstap_agent::history::{self, Event};
-use crosstap_cluster::status::Status;
 use crosstap_config::{Config, Identity};
 use crosstap_export::decode_records;
 use crosstap_packet::TapId;
+use crosstap_protocol::status::Status;
 use crosstap_record::Record;
 use crosstap_slice::Sharding;
 use crosstap_traffic::{Profile, Traffic};

@@ -7,11 +7,11 @@ use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use crosstap_cluster::settings::SECOND;
 use crosstap_faults::check::check;
 use crosstap_faults::evidence::Evidence;
 use crosstap_faults::rig::Rig;
 use crosstap_faults::scenarios::{self, Scenario};
+use crosstap_timing::SECOND;
 use crosstap_traffic::Profile;
 
 const TRAFFIC: &str = "carrier,taps=14,skew=0,pps=150k,packets=100";

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use crosstap_agent::wall_us;
 use crosstap_config::Config;
-use crosstap_export::{Sink, layout};
+use crosstap_export::layout;
 use crosstap_node::AdminClient;
+use crosstap_sink::Sink;
 use tokio::time::sleep;
 
 use crate::evidence::{ARRIVALS, ARRIVED, Arrival, CLUSTER, STATUSES, Sample, append_line};
@@ -57,7 +58,7 @@ impl Copier<'_> {
     async fn keep_copying(&mut self) -> anyhow::Result<Infallible> {
         loop {
             match self.copy_new_files().await {
-                Err(error) if error.is::<crosstap_export::SinkError>() => eprintln!("{error}"),
+                Err(error) if error.is::<crosstap_sink::SinkError>() => eprintln!("{error}"),
                 copied => copied?,
             }
             sleep(SINK_POLL).await;

@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use crosstap_cluster::ledger::Admin;
-use crosstap_cluster::status::Status;
 use crosstap_config::{Config, FILE_NAME, NodeEntry};
 use crosstap_node::AdminClient;
+use crosstap_protocol::admin::Admin;
+use crosstap_protocol::status::Status;
 pub use node::{Node, Usage};
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use crosstap_cluster::ledger::{Admin, AdminCommand, AdminOutcome, Command, StoredCommand};
-use crosstap_cluster::status::{AdminReply, AdminRequest, Status};
-use crosstap_cluster::wire;
+use crosstap_cluster::ledger::{Command, StoredCommand};
 use crosstap_config::{Config, NodeEntry};
 use crosstap_consensus::{Consensus, Standing};
 use crosstap_net::{Identity, Link, Service, Tls};
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
+use crosstap_protocol::messages;
+use crosstap_protocol::status::Status;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -29,17 +30,17 @@ pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) ->
                 Standing::Waiting(reason) => reason,
                 _ => "it is starting".into(),
             };
-            writer.send(&[wire::encode(&AdminReply::Unavailable(reason))]).await?;
+            writer.send(&[messages::encode(&AdminReply::Unavailable(reason))]).await?;
             continue;
         };
-        let reply = match wire::decode(&frame)? {
+        let reply = match messages::decode(&frame)? {
             AdminRequest::Status => AdminReply::Status(Box::new(status)),
             AdminRequest::NextSequence => {
                 AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
             }
             AdminRequest::Change(change) => make_change(change, consensus).await,
         };
-        writer.send(&[wire::encode(&reply)]).await?;
+        writer.send(&[messages::encode(&reply)]).await?;
     }
     Ok(())
 }
@@ -176,8 +177,8 @@ impl AdminClient {
         let link = timeout_at(deadline, self.tls.connect(address, name, Service::Admin));
         let (mut reader, mut writer) = link.await.ok().with_context(silence)??.split();
         let exchange = async {
-            writer.send(&[wire::encode(request)]).await?;
-            anyhow::Ok(wire::decode(&reader.recv(MAX_FRAME_BYTES).await?.context("it closed the link")?)?)
+            writer.send(&[messages::encode(request)]).await?;
+            anyhow::Ok(messages::decode(&reader.recv(MAX_FRAME_BYTES).await?.context("it closed the link")?)?)
         };
         timeout_at(deadline, exchange).await.ok().with_context(silence)?.context(node)
     }

@@ -6,8 +6,8 @@
 use anyhow::{Context, ensure};
 use bytes::{Buf, BufMut, Bytes};
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::PieceId;
-use crosstap_cluster::wire;
+use crosstap_protocol::ids::PieceId;
+use crosstap_protocol::messages;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"XTAPBNDL";
@@ -56,7 +56,7 @@ impl Header {
             "it has format {}, and this release reads format {FORMAT}",
             self.format
         );
-        Ok(wire::decode(index)?)
+        Ok(messages::decode(index)?)
     }
 }
 
@@ -68,7 +68,7 @@ fn index_checksum(format: u32, index: &[u8]) -> u32 {
 
 /// The header with the index, and then each piece.
 pub fn pack(blobs: &[Blob]) -> Vec<Bytes> {
-    let index = wire::encode(&blobs.iter().map(Entry::of).collect::<Vec<_>>());
+    let index = messages::encode(&blobs.iter().map(Entry::of).collect::<Vec<_>>());
     let mut head = MAGIC.to_vec();
     head.put_u32_le(FORMAT);
     head.put_u32_le(index.len() as u32);

@@ -10,10 +10,11 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{NodeSpec, PieceId};
-use crosstap_cluster::wire;
-use crosstap_export::Sink;
 use crosstap_net::{Link, Service, Tls};
+use crosstap_protocol::admin::NodeSpec;
+use crosstap_protocol::ids::PieceId;
+use crosstap_protocol::messages;
+use crosstap_sink::Sink;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
@@ -50,7 +51,7 @@ pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Re
     let read = async move {
         while let Some(frame) = reader.recv(MAX_REQUEST_BYTES).await? {
             let (disk, sink, peer) = (disk.clone(), sink.clone(), peer.to_owned());
-            let reply = match wire::decode(&frame)? {
+            let reply = match messages::decode(&frame)? {
                 Request::Store => {
                     let turn = stores.clone().acquire_owned().await?;
                     let frame = reader.recv(MAX_BUNDLE_BYTES).await?.context("a bundle is missing")?;
@@ -156,7 +157,7 @@ impl Peers {
             });
         let (reply, answer) = oneshot::channel();
         let _ = line.send(Call {
-            frames: [vec![wire::encode(&request)]].into_iter().chain(body).collect(),
+            frames: [vec![messages::encode(&request)]].into_iter().chain(body).collect(),
             patience,
             reply,
         });

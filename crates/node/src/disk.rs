@@ -6,8 +6,8 @@ use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::PieceId;
 use crosstap_cluster::node::BundleId;
+use crosstap_protocol::ids::PieceId;
 use tokio::sync::oneshot;
 
 use crate::store::Store;

@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::clock::HostClock;
-use crosstap_cluster::ledger::{Ledger, NodeId, PieceId, Standing, StoredCommand};
+use crosstap_cluster::ledger::{Ledger, StoredCommand};
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::owner::Job;
-use crosstap_cluster::wire::ToTap;
 use crosstap_consensus::Consensus;
+use crosstap_protocol::clock::HostClock;
+use crosstap_protocol::ids::{NodeId, PieceId};
+use crosstap_protocol::messages::ToTap;
+use crosstap_protocol::status::Standing;
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;

@@ -1,8 +1,8 @@
 //! How tasks and threads reach the node's logic.
 
 use crosstap_cluster::node::{Input, LinkId};
-use crosstap_cluster::status::Status;
-use crosstap_cluster::wire::{Report, ToTap};
+use crosstap_protocol::messages::{Report, ToTap};
+use crosstap_protocol::status::Status;
 use tokio::sync::{mpsc, oneshot};
 
 pub enum Event {

@@ -6,10 +6,11 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use crosstap_cluster::node::{Input, LinkId};
-use crosstap_cluster::wire::{self, MAX_FEED_FRAME_BYTES, ToNode};
 use crosstap_consensus::Consensus;
-use crosstap_export::Sink;
 use crosstap_net::{Identity, Link, Service, Tls};
+use crosstap_protocol::messages;
+use crosstap_protocol::messages::{MAX_FEED_FRAME_BYTES, ToNode};
+use crosstap_sink::Sink;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
@@ -99,7 +100,7 @@ async fn serve_tap(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
     };
     let write = async {
         while let Some(message) = messages.recv().await {
-            writer.send(&[wire::encode(&message)]).await?;
+            writer.send(&[messages::encode(&message)]).await?;
         }
         anyhow::Ok(())
     };

@@ -8,7 +8,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use crosstap_export::{Sink, layout, off_thread};
+use crosstap_export::layout;
+use crosstap_sink::{Sink, off_thread};
 
 pub struct Marker {
     /// The marker's file name, which differs between clusters.

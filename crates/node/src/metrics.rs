@@ -13,10 +13,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use crosstap_cluster::ledger;
-use crosstap_cluster::status::{NodeStatus, Status, TapStatus};
-use crosstap_cluster::wire::Books;
 use crosstap_consensus::Standing;
+use crosstap_protocol::messages::Books;
+use crosstap_protocol::status::{NodeStatus, Status, TapStatus};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -179,7 +178,8 @@ impl Page {
         for (name, help, value) in gauges {
             self.gauge(&format!("cluster_{name}"), help, value);
         }
-        let members = status.nodes.iter().filter(|node| node.standing != ledger::Standing::Retired);
+        let members =
+            status.nodes.iter().filter(|node| node.standing != crosstap_protocol::status::Standing::Retired);
         let labels = |node: &NodeStatus| vec![("node", node.name.clone()), ("site", node.site.clone())];
         let up = members.clone().map(|node| (labels(node), node.up.into()));
         self.gauges("cluster_member_up", "Whether the cluster counts on this node", up);

@@ -1,7 +1,8 @@
 //! The ledger as Raft's state machine.
 
-use crosstap_cluster::ledger::{NodeSpec, StoredCommand, StoredLedger};
+use crosstap_cluster::ledger::{StoredCommand, StoredLedger};
 use crosstap_consensus::{Machine, Peer};
+use crosstap_protocol::admin::NodeSpec;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]

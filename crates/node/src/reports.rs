@@ -4,9 +4,12 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crosstap_cluster::ledger::{Ledger, NodeId, NodeSpec};
-use crosstap_cluster::wire::{self, Report};
+use crosstap_cluster::ledger::Ledger;
 use crosstap_net::{Link, Service, Tls};
+use crosstap_protocol::admin::NodeSpec;
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::messages;
+use crosstap_protocol::messages::Report;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -18,7 +21,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LIN
 pub async fn serve(from: &str, link: Link, node: &Handle) -> anyhow::Result<()> {
     let (mut reader, _writer) = link.split();
     while let Some(frame) = reader.recv(MAX_REPORT_BYTES).await? {
-        node.send(Event::Report { from: from.into(), report: wire::decode(&frame)? });
+        node.send(Event::Report { from: from.into(), report: messages::decode(&frame)? });
     }
     Ok(())
 }
@@ -35,7 +38,7 @@ impl Reporter {
     }
 
     pub fn send(&mut self, ledger: &Ledger, me: NodeId, report: &Report) {
-        let frame = wire::encode(report);
+        let frame = messages::encode(report);
         let mut former = std::mem::take(&mut self.voters);
         for (node, member) in ledger.nodes().filter(|&(node, member)| member.spec.voter && node != me) {
             let voter = former.remove(&node).filter(|(spec, _)| *spec == member.spec).unwrap_or_else(|| {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use crosstap_cluster::budget;
-use crosstap_cluster::ledger::{Ledger, NodeSpec, TapSpec};
+use crosstap_cluster::ledger::Ledger;
 use crosstap_cluster::settings::{Layout, Tuning};
 use crosstap_config::{Config, NodeEntry};
+use crosstap_protocol::admin::{NodeSpec, TapSpec};
 
 use crate::NodeOptions;
 

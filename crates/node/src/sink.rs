@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
 use crosstap_cluster::ledger::Ledger;
-use crosstap_export::{Sink, layout};
+use crosstap_export::layout;
+use crosstap_sink::Sink;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
 

@@ -10,8 +10,8 @@ use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Context;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{CommitId, Content, PieceId};
 use crosstap_cluster::node::{BundleId, Input};
+use crosstap_protocol::ids::{CommitId, Content, PieceId};
 use rustix::io::Errno;
 
 use crate::bundle::{self, Entry, HEADER_BYTES, Header};

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use crosstap_cluster::status::{Status, TapState};
-use crosstap_export::{Sink, SinkError, TapHealth, health_file, roll_up};
+use crosstap_export::{TapHealth, health_file};
+use crosstap_protocol::status::{Status, TapState};
+use crosstap_sink::{Sink, SinkError, roll_up};
 
 use crate::handle::Handle;
 

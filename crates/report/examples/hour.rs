@@ -12,8 +12,9 @@ use std::time::Instant;
 use clap::ValueEnum;
 use crosstap_export::layout::minute_of;
 use crosstap_export::summary::commit_file;
-use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, Sink, roll_up, seal};
+use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_report::{By, Kind, Query, report};
+use crosstap_sink::{Sink, roll_up};
 use crosstap_testkit::{RecordMaker, S3Server, cpu_seconds};
 use futures::{StreamExt, stream};
 

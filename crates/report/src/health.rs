@@ -2,8 +2,8 @@
 
 use crosstap_export::summary::HealthSample;
 
-use crate::Value;
 use crate::measures::{Cells, count};
+use crate::text::Value;
 
 /// `before` holds the latest samples before the range, or is `None` if the totals began within it.
 pub fn feed_health(samples: &[HealthSample], before: Option<&[HealthSample]>) -> Cells {

@@ -8,10 +8,10 @@ mod lookup;
 mod measures;
 mod query;
 mod report;
+pub mod text;
 mod time;
 
 pub use community_id::community_id;
-pub use crosstap_export::text::{Format, Value};
 pub use load::latest_minute_us;
 pub use lookup::{Found, RecordFilter, find_records};
 pub use query::{By, Kind, Query};

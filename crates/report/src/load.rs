@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use crosstap_export::layout::{MINUTE_US, MinuteWalk, Order, SUMMARIES, minute_of};
-use crosstap_export::summary::{Summary, Wanted, read_minute};
-use crosstap_export::{Sink, SinkError};
+use crosstap_export::layout::{MINUTE_US, SUMMARIES, minute_of};
+use crosstap_export::summary::{Summary, Wanted};
+use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, read_minute};
 use futures::{Stream, TryStreamExt, stream};
 
 use crate::time::now_us;

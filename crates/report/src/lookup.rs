@@ -4,11 +4,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use crosstap_export::layout::{Order, RecordPath, RecordWalk, minutes_text};
-use crosstap_export::{
-    FormatError, Labels, Problem, RecordFile, Sink, SinkError, Source, audit, off_thread, parse_prefix,
-};
+use crosstap_export::layout::{RecordPath, minutes_text};
+use crosstap_export::{FormatError, Labels, Problem, RecordFile, parse_prefix};
 use crosstap_record::{Direction, Handshake, Path, Record, Taps};
+use crosstap_sink::{Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
 
@@ -134,8 +133,7 @@ pub fn find_records(
     let filter = Arc::new(filter);
     let open = move |file: RecordPath| async move {
         let (source, path) = (sink.clone(), file.path.clone());
-        let parts: Vec<Part> = match unattended(async move { RecordFile::fetch(&source, &path).await }).await
-        {
+        let parts: Vec<Part> = match unattended(async move { source.record_file(&path).await }).await {
             Ok(records) => {
                 let records = Arc::new(records);
                 (0..records.row_groups()).map(|row_group| Ok((records.clone(), row_group))).collect()
@@ -154,7 +152,7 @@ pub fn find_records(
             Ok(found.await.unwrap_or_else(|cause| {
                 let text =
                     format!("{cause}. Its records of {} are left out", minutes_text(file.minutes.clone()));
-                Found { problems: vec![Problem::new(sink, &file.path, text)], ..Found::default() }
+                Found { problems: vec![sink.problem(&file.path, text)], ..Found::default() }
             }))
         }
     };

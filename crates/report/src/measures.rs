@@ -3,7 +3,8 @@
 use crosstap_export::summary::Tally;
 use crosstap_record::{Handshake, Path};
 
-use crate::{Kind, Value};
+use crate::Kind;
+use crate::text::Value;
 
 pub type Cells = Vec<(&'static str, Value)>;
 

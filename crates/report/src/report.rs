@@ -4,14 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
+use crate::text::{Format, RowPrinter, Value};
+use crosstap_export::Problem;
 use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::{HealthSample, Key, Link, NO_NAME, NameId, Scope, Summary, Tally, Wanted};
-use crosstap_export::text::RowPrinter;
-use crosstap_export::{Problem, Sink, SinkError, Source, audit};
+use crosstap_sink::{Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 
 use crate::measures::{Cells, count, measures, weight};
-use crate::{By, Format, Kind, Query, Value, clocks, health, load};
+use crate::{By, Kind, Query, clocks, health, load};
 
 /// How many of a row's lossiest links the loss report names.
 const LINKS_NAMED: usize = 3;

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use crosstap_cluster::node::{Input, LinkId};
-use crosstap_cluster::settings::{MILLISECOND, SECOND};
-use crosstap_cluster::tap::{Answer, TapBuffer};
-use crosstap_cluster::wire::{Hello, NodeAddress, ToNode, ToTap};
+use crosstap_protocol::messages::{Hello, NodeAddress, ToNode, ToTap};
+use crosstap_protocol::tap_buffer::{Answer, TapBuffer};
 use crosstap_slice::Batch;
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 
 use crate::clocks::AgentClocks;

@@ -1,6 +1,6 @@
 //! How the outbox drains into a sink that is narrow, slow or out of one node's reach.
 
-use crosstap_cluster::settings::SECOND;
+use crosstap_timing::SECOND;
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};

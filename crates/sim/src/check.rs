@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::tap::Verdict;
 use crosstap_export::{Labels, decode_records};
 use crosstap_packet::FlowKey;
+use crosstap_protocol::tap_buffer::Verdict;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::runs;
+use crosstap_timing::SECOND;
 
 use crate::agent::Agent;
 use crate::reference::Reference;

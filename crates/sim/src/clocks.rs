@@ -1,10 +1,10 @@
 //! Each host's clock, a capture that stamps its frames by one, and the checks that a wrong clock does no harm.
 
-use crosstap_cluster::clock::{ClockGuard, ClockId, ClusterClock, Guarded, Now};
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::tap::Verdict;
 use crosstap_packet::Frame;
+use crosstap_protocol::clock::{ClockGuard, ClockId, ClusterClock, Guarded, Now};
+use crosstap_protocol::tap_buffer::Verdict;
 use crosstap_slice::{Batch, Sharding};
+use crosstap_timing::SECOND;
 
 use crate::Violation;
 use crate::network::Party;

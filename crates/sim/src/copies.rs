@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use crosstap_cluster::ledger::{Commit, Ledger, Member, Standing};
+use crosstap_cluster::ledger::{Commit, Ledger, Member};
+use crosstap_protocol::status::Standing;
 
 /// `ledger` is the proposer's. A commit during which nodes came or went is left to repair.
 pub fn assert_two_sites(ledger: &Ledger, commit: &Commit) {

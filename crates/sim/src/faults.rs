@@ -1,7 +1,7 @@
 //! What each kind of fault does, and how it ends.
 
-use crosstap_cluster::ledger::Admin;
-use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use crosstap_protocol::admin::Admin;
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 
 use crate::network::{Cut, Party};

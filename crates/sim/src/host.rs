@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::clock::HostClock;
-use crosstap_cluster::ledger::{Command, PieceId, ShardId, Standing};
+use crosstap_cluster::ledger::Command;
 use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
 use crosstap_cluster::owner::{Job, Worker};
-use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use crosstap_protocol::clock::HostClock;
+use crosstap_protocol::ids::{PieceId, ShardId};
+use crosstap_protocol::status::Standing;
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 
 use crate::network::Party;

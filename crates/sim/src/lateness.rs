@@ -1,7 +1,7 @@
 //! Holds the late count and the worst delay in `status` against the times at which files reached the sink.
 
-use crosstap_cluster::ledger::Totals;
-use crosstap_cluster::settings::{EXPORT_ALLOWANCE_US, HEARTBEAT_US, SECOND};
+use crosstap_protocol::status::Totals;
+use crosstap_timing::{EXPORT_ALLOWANCE_US, HEARTBEAT_US, SECOND};
 
 use crate::Violation;
 use crate::scenario::Kind;
@@ -40,8 +40,8 @@ fn expected(world: &World, delays_us: impl Iterator<Item = u64>) -> (u64, u64) {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_cluster::status::Status;
     use crosstap_export::{Labels, decode_records};
+    use crosstap_protocol::status::Status;
 
     use super::*;
     use crate::check;

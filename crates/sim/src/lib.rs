@@ -42,8 +42,8 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Figures, Violation> {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_cluster::settings::SECOND;
-    use crosstap_cluster::tap::Verdict;
+    use crosstap_protocol::tap_buffer::Verdict;
+    use crosstap_timing::SECOND;
 
     use super::*;
     use crate::scenario::{Fault, Kind};

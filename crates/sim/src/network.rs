@@ -1,6 +1,6 @@
 //! Who can reach whom, and how soon.
 
-use crosstap_cluster::settings::MILLISECOND;
+use crosstap_timing::MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Party {

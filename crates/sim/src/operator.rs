@@ -1,7 +1,8 @@
 //! The operator, who gives orders and clears up what the cluster cannot decide by itself.
 
-use crosstap_cluster::ledger::{Admin, AdminCommand, Command, TapSpec};
-use crosstap_cluster::settings::SECOND;
+use crosstap_cluster::ledger::Command;
+use crosstap_protocol::admin::{Admin, AdminCommand, TapSpec};
+use crosstap_timing::SECOND;
 
 use crate::scenario::Kind;
 use crate::world::{Event, World};

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::io::Cursor;
 
-use crosstap_cluster::ledger::{Admin, ShardId, ShardMode};
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::tap::Verdict;
+use crosstap_cluster::ledger::ShardMode;
 use crosstap_export::{Labels, decode_records};
 use crosstap_packet::FlowKey;
+use crosstap_protocol::admin::Admin;
+use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::tap_buffer::Verdict;
 use crosstap_record::Record;
 use crosstap_slice::{Sharding, SpoolReader};
+use crosstap_timing::SECOND;
 
 use crate::check;
 use crate::host::Bug;

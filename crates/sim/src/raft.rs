@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crosstap_cluster::ledger::{Command, Ledger};
 use crosstap_cluster::node::Input;
-use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -116,7 +116,7 @@ impl World<'_> {
             _ => self.trace(format_args!("{command:?}")),
         }
         self.figures.log_entries += 1;
-        self.figures.log_bytes += crosstap_cluster::wire::encode(command).len() as u64;
+        self.figures.log_bytes += crosstap_protocol::messages::encode(command).len() as u64;
         Arc::make_mut(&mut self.raft.ledger).apply(command);
         if matches!(command, Command::Taps { .. } | Command::Admin(_)) {
             self.declarations.follow(&self.raft.ledger);

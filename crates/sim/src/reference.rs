@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_cluster::ledger::Ledger;
-use crosstap_cluster::tap::Verdict;
 use crosstap_packet::{FlowKey, TapId};
+use crosstap_protocol::tap_buffer::Verdict;
 use crosstap_record::Record;
 use crosstap_slice::runs;
 use crosstap_track::{Scratch, Tracker};

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crosstap_cluster::ledger::{Command, Ledger, TapChange};
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::wire::encode;
+use crosstap_protocol::messages::encode;
+use crosstap_timing::SECOND;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crosstap_cluster::settings::SECOND;
+use crosstap_timing::SECOND;
 
 use crate::network::Party;
 use crate::scenario::{Fault, Kind};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use crosstap_cluster::node::{Input, RequestId};
-use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 
 use crate::Violation;

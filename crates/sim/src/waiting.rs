@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::tap::Verdict;
+use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_timing::SECOND;
 
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::workload::Workload;

@@ -5,9 +5,11 @@ use std::fmt;
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{Admin, Command, Ledger, NodeSpec, PieceId};
+use crosstap_cluster::ledger::{Command, Ledger};
 use crosstap_cluster::node::LinkId;
-use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use crosstap_protocol::admin::{Admin, NodeSpec};
+use crosstap_protocol::ids::PieceId;
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

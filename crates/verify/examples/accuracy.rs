@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use crosstap_analyze::{Analysis, Rules, Settings};
-use crosstap_export::Sink;
+use crosstap_sink::Sink;
 use crosstap_traffic::Traffic;
 use crosstap_verify::{Options, check_sink, labels, taps};
 

@@ -4,8 +4,9 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crosstap_export::{Labels, Sink, SinkError, off_thread};
+use crosstap_export::Labels;
 use crosstap_record::Record;
+use crosstap_sink::{Sink, SinkError, off_thread};
 use rayon::slice::ParallelSliceMut;
 
 use crate::Totals;

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 pub use compare::{Difference, Unmatched, compare_sinks};
 use crosstap_analyze::Tap;
-use crosstap_export::{Exporter, Labels, PrefixGroups, Sink, SinkError, seal};
+use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
+use crosstap_sink::{Sink, SinkError};
 use crosstap_traffic::{Block, Sample, Traffic, key_hash};
 use entry::Entry;
 use rayon::prelude::*;
@@ -59,7 +60,7 @@ pub async fn check_sink(sink: &Sink, traffic: &Traffic, options: Options) -> Res
     let pick = move |record: Record| Entry::sampled(&record, options.sample);
     let (entries, all) = Scanner::new(labels(traffic)).collect(sink, pick).await?;
     let traffic = traffic.clone();
-    Ok(crosstap_export::off_thread(move || check(entries, all, &traffic, options)).await)
+    Ok(crosstap_sink::off_thread(move || check(entries, all, &traffic, options)).await)
 }
 
 /// Like [`check_sink`], for records whose tap ids are the traffic's tap indices.

@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, Mutex};
 
-use crosstap_export::{FormatError, Labels, PrefixGroups, RecordFile, Sink, SinkError, layout, off_thread};
+use crosstap_export::{FormatError, Labels, PrefixGroups, RecordFile, layout};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
+use crosstap_sink::{Sink, SinkError, off_thread};
 use futures::{StreamExt, stream};
 use rayon::prelude::*;
 
@@ -37,7 +38,7 @@ impl Scanner {
         let files = stream::iter(paths).map(move |path| {
             let (scanner, pick) = (self.clone(), pick.clone());
             async move {
-                let file = RecordFile::fetch(sink, &path).await?;
+                let file = sink.record_file(&path).await?;
                 let decoded = off_thread(move || {
                     let row_groups = (0..file.row_groups()).into_par_iter();
                     row_groups.map(|index| scanner.decode(&file, index, &pick)).collect::<Result<Vec<_>, _>>()

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::bail;
-use crosstap_cluster::settings::SECOND;
+use crosstap_timing::SECOND;
 
 use crate::desk::{Closed, Desk};
 

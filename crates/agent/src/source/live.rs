@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
-use crosstap_cluster::clock::{ClockGuard, Guarded, describe_time_ahead};
-use crosstap_cluster::settings::SECOND;
 use crosstap_packet::{Frame, TcpSearch};
+use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
+use crosstap_timing::SECOND;
 use parking_lot::Mutex;
 
 use super::Grid;

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
-use crosstap_cluster::settings::SECOND;
 use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
 use crosstap_slice::{Feed, Sharding};
+use crosstap_timing::SECOND;
 pub use playback::{Faults, Pace};
 pub use recording::Recording;
 

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, ensure};
-use crosstap_cluster::ledger::{Admin, TapSpec};
-use crosstap_cluster::status::TapState;
 use crosstap_config::Config;
 use crosstap_node::AdminClient;
+use crosstap_protocol::admin::{Admin, TapSpec};
+use crosstap_protocol::status::TapState;
 
 use crate::arguments::ConfigFile;
 

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, open_taps};
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW};
-use crosstap_export::text::{Format, RecordPrinter};
+use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_slice::Books;
 use humantime::{format_duration, parse_duration};
 

@@ -8,8 +8,8 @@ use anstream::println;
 use anyhow::Context;
 use crosstap_config::Config;
 use crosstap_console::{Console, Options, StatusSource};
-use crosstap_export::Sink;
 use crosstap_node::AdminClient;
+use crosstap_sink::Sink;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -9,10 +9,10 @@ use anstream::{print, println};
 use anyhow::Context;
 use crosstap_agent::{Faults, Source};
 use crosstap_config::Config;
-use crosstap_export::Sink;
-use crosstap_export::text::Format;
 use crosstap_local::{DEFAULT_SHARDS, LocalCluster};
+use crosstap_report::text::Format;
 use crosstap_report::{By, Kind, Query};
+use crosstap_sink::Sink;
 use crosstap_traffic::Profile;
 
 use crate::arguments::LocalMemory;

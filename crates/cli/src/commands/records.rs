@@ -2,10 +2,9 @@
 
 use std::io::BufWriter;
 
-use crosstap_export::Sink;
-use crosstap_export::layout::Order;
-use crosstap_export::text::{Format, RecordPrinter, Value};
+use crosstap_report::text::{Format, RecordPrinter, Value};
 use crosstap_report::{RecordFilter, community_id, find_records};
+use crosstap_sink::{Order, Sink};
 use futures::TryStreamExt;
 
 use crate::output;

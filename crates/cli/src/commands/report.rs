@@ -1,7 +1,8 @@
 //! `crosstap report`: answers one question from the summaries.
 
-use crosstap_export::Sink;
-use crosstap_report::{By, Format, Kind, Query, report};
+use crosstap_report::text::Format;
+use crosstap_report::{By, Kind, Query, report};
+use crosstap_sink::Sink;
 
 use crate::output;
 

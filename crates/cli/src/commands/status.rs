@@ -3,11 +3,10 @@
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
-use crosstap_cluster::clock::describe_time_ahead;
-use crosstap_cluster::ledger::Standing;
-use crosstap_cluster::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus};
-use crosstap_export::text::{Format, RowPrinter, Value};
 use crosstap_node::AdminClient;
+use crosstap_protocol::clock::describe_time_ahead;
+use crosstap_protocol::status::{NodeStatus, Standing, Status, StoppedShard, TapState, TapStatus};
+use crosstap_report::text::{Format, RowPrinter, Value};
 
 use crate::arguments::ConfigFile;
 use crate::output;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use crosstap_cluster::ledger::Admin;
-use crosstap_cluster::status::{TapState, TapStatus};
 use crosstap_config::{Config, TapEntry};
 use crosstap_local::{DEFAULT_SHARDS, Launch, LocalCluster};
+use crosstap_protocol::admin::Admin;
+use crosstap_protocol::status::{TapState, TapStatus};
 
 use crate::arguments::{LocalMemory, tap_entry};
 use crate::{declaring, output, process};

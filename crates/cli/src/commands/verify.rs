@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::ensure;
-use crosstap_export::Sink;
+use crosstap_sink::Sink;
 use crosstap_traffic::{Profile, Sample, Traffic};
 use crosstap_verify::{Options, check_sink, compare_sinks, extract};
 

@@ -6,8 +6,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use crosstap_agent::history::{self, Event};
-use crosstap_cluster::tap::Verdict;
 use crosstap_export::Labels;
+use crosstap_protocol::tap_buffer::Verdict;
 
 use crate::harness::*;
 

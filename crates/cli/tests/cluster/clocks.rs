@@ -7,9 +7,9 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::time::Duration;
 
 use crosstap_agent::wall_us;
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::status::{Status, TapState};
-use crosstap_cluster::wire::Books;
+use crosstap_protocol::messages::Books;
+use crosstap_protocol::status::{Status, TapState};
+use crosstap_timing::SECOND;
 use tempfile::TempDir;
 
 use crate::harness::*;

@@ -8,9 +8,10 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crosstap_config::{Config, TapEntry};
-use crosstap_export::{Labels, Sink};
+use crosstap_export::Labels;
 use crosstap_local::{Launch, LocalCluster};
 use crosstap_record::Record;
+use crosstap_sink::Sink;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -166,7 +167,7 @@ pub fn open(sink: &Path) -> Sink {
 
 pub fn read(sink: &Path, labels: &mut Labels) -> Vec<Record> {
     let mut records = Vec::new();
-    block_on(crosstap_export::read_records(&open(sink), labels, |record| records.push(record))).unwrap();
+    block_on(crosstap_sink::read_records(&open(sink), labels, |record| records.push(record))).unwrap();
     records
 }
 

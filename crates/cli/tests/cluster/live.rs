@@ -7,8 +7,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crosstap_agent::wall_us;
-use crosstap_cluster::status::{Status, TapState};
 use crosstap_export::Labels;
+use crosstap_protocol::status::{Status, TapState};
 use crosstap_record::{Ending, Handshake, Path};
 use crosstap_testkit::ip;
 

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crosstap_agent::wall_us;
-use crosstap_cluster::status::TapState;
+use crosstap_protocol::status::TapState;
 use crosstap_testkit::find_program;
 
 use crate::harness::{Job, LIMIT, Rig, crosstap, succeed};

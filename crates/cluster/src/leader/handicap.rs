@@ -1,7 +1,7 @@
 //! Takes load off a node that falls behind the others, be it for its processor, disk or network.
 
 use crate::ledger::{Ledger, Tap};
-use crate::settings::{RECOVER_US, SHED_US, TRAIL_US};
+use crosstap_timing::{RECOVER_US, SHED_US, TRAIL_US};
 
 /// A trailing node sheds one shard in this many.
 const SHED_ONE_IN: usize = 8;
@@ -66,7 +66,7 @@ impl Handicaps {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::settings::SECOND;
+    use crosstap_timing::SECOND;
 
     /// As in a sink outage, when its outbox fills before the others'.
     #[test]

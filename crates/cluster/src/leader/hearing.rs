@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 
-use crate::ledger::{Ledger, NodeId, TapChange};
-use crate::settings::RECONNECT_US;
-use crate::wire::{LagReport, Report};
+use crate::ledger::{Ledger, TapChange};
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::messages::{LagReport, Report};
+use crosstap_timing::RECONNECT_US;
 
 #[derive(Default)]
 pub struct Hearing {
@@ -71,7 +72,7 @@ impl Hearing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::settings::SECOND;
+    use crosstap_timing::SECOND;
 
     const SILENT: LagReport = LagReport { tap: 0, silent_us: 20 * SECOND, hung_up: false, waive_us: 0 };
     const OVERDUE: LagReport = LagReport { waive_us: 50 * SECOND, ..SILENT };

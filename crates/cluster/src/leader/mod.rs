@@ -14,9 +14,12 @@ use hearing::{Hearing, Judgement};
 use placement::Fitness;
 use watched::{Heard, Symptoms, Watched};
 
-use crate::ledger::{Command, Ledger, NodeId, Standing};
-use crate::settings::{HEARTBEAT_US, MUSTER_US, RESPITE_US, RETRY_US, SECOND, STALL_US, Tuning};
-use crate::wire::Report;
+use crate::ledger::{Command, Ledger};
+use crate::settings::Tuning;
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::messages::Report;
+use crosstap_protocol::status::Standing;
+use crosstap_timing::{HEARTBEAT_US, MUSTER_US, RESPITE_US, RETRY_US, SECOND, STALL_US};
 
 /// The pace at which shards move between running nodes. Their state shares the heir's link with its packets.
 const MOVE_BYTES_PER_US: u64 = 50;

@@ -1,6 +1,8 @@
 //! Where shards and their second copies should be.
 
-use crate::ledger::{Ledger, NodeId, Placement, Standing};
+use crate::ledger::{Ledger, Placement};
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::status::Standing;
 
 /// How much a node can be trusted with, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

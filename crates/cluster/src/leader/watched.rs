@@ -1,8 +1,8 @@
 //! One node as the leader has seen it over time.
 
 use super::placement::Fitness;
-use crate::settings::{DEAF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US};
-use crate::wire::Report;
+use crosstap_protocol::messages::Report;
+use crosstap_timing::{DEAF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US};
 
 #[derive(Default)]
 pub struct Watched {

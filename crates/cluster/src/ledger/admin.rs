@@ -3,30 +3,10 @@
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
-use serde::{Deserialize, Serialize};
+use crosstap_protocol::admin::{Admin, AdminCommand};
 
 use super::*;
 use crate::copy_rule::{CopyRule, holders_where};
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Admin {
-    /// Adds a node, or changes a member's site, address or vote and ends its draining.
-    AddNode(NodeSpec),
-    /// Moves a node's shards and copies to the others.
-    DrainNode(String),
-    /// Removes a node that is drained or down, for good.
-    RetireNode(String),
-    /// Declares taps, all at one instant. It also lets retired ones feed again.
-    AddTaps(Vec<TapSpec>),
-    /// Stops waiting for a tap, so that its absence no longer makes records partial.
-    RetireTap(String),
-    /// Gives up data whose copies are all gone. Each shard, named with its epoch, restarts empty.
-    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<PieceId> },
-    /// Lets the shards that a panic has stopped analyse again.
-    ResumeShards,
-    /// Starts capture time over once every feed has ended, and declares these taps again.
-    ResetTime(Vec<TapSpec>),
-}
 
 impl Ledger {
     /// Why `admin` would be refused, in words for the operator.

@@ -7,32 +7,10 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::Admin;
+use crosstap_protocol::admin::{AdminCommand, AdminOutcome};
 
 /// A sender that has been away for more changes than this cannot learn how its own ended.
 const OUTCOMES_KEPT: usize = 256;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AdminCommand {
-    /// [`AdminLog::next_sequence`], as the sender last saw it.
-    pub sequence: u64,
-    /// Random. It tells apart two senders that chose the same sequence number.
-    pub id: u64,
-    pub change: Admin,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum AdminOutcome {
-    Done,
-    /// The change is not allowed, for this reason.
-    Refused(String),
-    /// Another change took its sequence number. It had no effect, and may be sent again with this one.
-    Overtaken {
-        next_sequence: u64,
-    },
-    /// It can no longer take effect, but whether it did is not known.
-    Forgotten,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AdminLog {

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
+use crosstap_protocol::ids::CommitId;
 
 use super::*;
-use crate::settings::SECOND;
+use crosstap_timing::SECOND;
 
 /// How far above the committed positions a new tap starts while others are feeding, to clear what is
 /// analysed but not yet committed.

@@ -3,9 +3,13 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
+use crosstap_protocol::messages::FeedEnd;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminCommand, CommitId, Delta, NodeId, Outgoing, PieceId, ShardFailure, ShardId, Totals};
+use super::{Delta, Outgoing, ShardFailure};
+use crosstap_protocol::admin::AdminCommand;
+use crosstap_protocol::ids::{CommitId, NodeId, PieceId, ShardId};
+use crosstap_protocol::status::Totals;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -82,13 +86,4 @@ pub enum TapChange {
     Finish { feed: u64, end: FeedEnd },
     /// The leader gives up waiting for a tap's slices before this time.
     Waive { before_us: u64 },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FeedEnd {
-    pub until_us: u64,
-    /// Whether the input was cut short, as a truncated file is, so that what came after is missing.
-    pub broken: bool,
-    /// See [`Tap::missing_from_us`](super::Tap::missing_from_us).
-    pub missing_from_us: Option<u64>,
 }

@@ -18,20 +18,18 @@ mod v1;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub use admin::Admin;
-pub use admin_log::{AdminCommand, AdminLog, AdminOutcome};
-pub use command::{Command, Commit, FeedEnd, Placement, ShardCommit, TapChange};
+pub use admin_log::AdminLog;
+pub use command::{Command, Commit, Placement, ShardCommit, TapChange};
 use crosstap_packet::TapId;
+use crosstap_protocol::admin::{NodeSpec, TapSpec};
+use crosstap_protocol::ids::{Content, NodeId, PieceId, ShardId};
+use crosstap_protocol::status::{Standing, Totals};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 pub use stop::{ShardFailure, ShardMode, Stop};
 pub use stored::{StoredCommand, StoredLedger};
 
 use crate::settings::Layout;
-
-/// An index into [`Ledger::members`].
-pub type NodeId = u16;
-pub type ShardId = u16;
 
 const FENCED_FEEDS_KEPT: usize = 8;
 
@@ -54,15 +52,6 @@ pub struct Ledger {
     pub stopped: BTreeMap<ShardId, Stop>,
 }
 
-/// A node as the operator declares it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeSpec {
-    pub name: String,
-    pub site: String,
-    pub address: String,
-    pub voter: bool,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     pub spec: NodeSpec,
@@ -77,20 +66,6 @@ pub struct Member {
     pub last_commit: u64,
     /// Files of this node's commits that the sink does not have yet.
     pub outbox: BTreeMap<PieceId, Arc<Outgoing>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Standing {
-    Active,
-    Draining,
-    Retired,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TapSpec {
-    pub name: String,
-    pub site: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,25 +127,6 @@ pub struct Delta {
     pub open_connections: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CommitId {
-    pub node: NodeId,
-    pub epoch: u64,
-    pub sequence: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PieceId {
-    pub commit: CommitId,
-    pub content: Content,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Content {
-    Delta(ShardId),
-    File(u16),
-}
-
 /// Bytes that are synced to the disks of `holders`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
@@ -187,33 +143,6 @@ pub struct Outgoing {
     pub path: String,
     /// Its records of live taps, counted by the wall-clock time at which their deadlines began.
     pub deadline_starts: Vec<(u64, u64)>,
-}
-
-/// Sums over all commits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Totals {
-    pub packets: u64,
-    pub records: u64,
-    pub partial_records: u64,
-    pub evicted_records: u64,
-    /// Records of live taps that reached the sink after their deadline.
-    pub late_records: u64,
-    /// The longest that a record of live taps took from its last packet to the sink.
-    pub worst_delay_us: u64,
-    /// Deltas and files, one copy of each.
-    pub committed_bytes: u64,
-}
-
-impl Totals {
-    pub fn add(&mut self, other: &Totals) {
-        self.packets += other.packets;
-        self.records += other.records;
-        self.partial_records += other.partial_records;
-        self.evicted_records += other.evicted_records;
-        self.late_records += other.late_records;
-        self.worst_delay_us = self.worst_delay_us.max(other.worst_delay_us);
-        self.committed_bytes += other.committed_bytes;
-    }
 }
 
 pub(crate) fn add_gaps(sums_us: &mut BTreeMap<TapId, u64>, gaps_us: impl IntoIterator<Item = (TapId, u64)>) {

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Delta, Ledger, ShardId};
+use super::{Delta, Ledger};
+use crosstap_protocol::ids::ShardId;
 
 /// A panic, as the shard's owner reports it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,7 +90,8 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::{Admin, Command};
+    use crate::ledger::Command;
+    use crosstap_protocol::admin::Admin;
 
     #[test]
     fn a_copy_of_a_failure_neither_freezes_the_shard_nor_undoes_its_resumption() {

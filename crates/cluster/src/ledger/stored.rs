@@ -47,7 +47,7 @@ impl StoredLedger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{decode, encode};
+    use crosstap_protocol::messages::{decode, encode};
 
     /// Simulated runs of commit ea96e91: the first ledger, every command, and the last ledger.
     const RUNS: [&[u8]; 2] = [include_bytes!("v1/taps.run"), include_bytes!("v1/nodes.run")];

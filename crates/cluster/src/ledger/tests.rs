@@ -1,5 +1,6 @@
 use super::*;
-use crate::settings::SECOND;
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome};
+use crosstap_timing::SECOND;
 
 impl Ledger {
     /// One live tap, and two nodes with a shard at each of `positions_us`: the first half on the first node.
@@ -99,7 +100,7 @@ fn the_sender_of_an_overtaken_admin_command_can_tell_until_the_log_forgets() {
     (0..5000).for_each(|_| drop(ledger.administer_now(Admin::AddTaps(vec![tap()]))));
     assert_eq!(ledger.admin_log.outcome(&slow), Some(AdminOutcome::Forgotten));
     ledger.assert_ignores(Command::Admin(slow));
-    assert!(crate::wire::encode(&ledger).len() < 1000);
+    assert!(crosstap_protocol::messages::encode(&ledger).len() < 1000);
 }
 
 #[test]

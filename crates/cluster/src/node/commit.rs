@@ -7,11 +7,10 @@ use crosstap_export::Chunk;
 use super::io::{Context, Output, RequestId};
 use super::replicate::{Replication, Shunned};
 use crate::blob::Blob;
-use crate::ledger::{
-    Command, Commit, CommitId, Delta, Ledger, Outgoing, Piece, PieceId, ShardCommit, ShardId,
-};
+use crate::ledger::{Command, Commit, Delta, Ledger, Outgoing, Piece, ShardCommit};
 use crate::owner::{Cut, Job, ShardCut, Tally};
-use crate::settings::RETRY_US;
+use crosstap_protocol::ids::{CommitId, PieceId, ShardId};
+use crosstap_timing::RETRY_US;
 
 /// A commit that moves at least this fast is busy, not stalled.
 const SLOWEST_BYTES_PER_US: u64 = 20;

@@ -7,8 +7,10 @@ use super::io::{BundleId, Context, Output, RequestId};
 use super::scrub::Scrubber;
 use crate::blob::Blob;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::ledger::{Command, Content, NodeId, Piece, PieceId, Standing};
-use crate::settings::SECOND;
+use crate::ledger::{Command, Piece};
+use crosstap_protocol::ids::{Content, NodeId, PieceId};
+use crosstap_protocol::status::Standing;
+use crosstap_timing::SECOND;
 
 const SURVEY_US: u64 = SECOND;
 
@@ -129,7 +131,7 @@ impl Copies {
 mod tests {
     use super::*;
     use crate::copy_rule::tests::cluster;
-    use crate::ledger::CommitId;
+    use crosstap_protocol::ids::CommitId;
 
     fn repairer(sites: &str, holders: &[NodeId], down: &[NodeId], down_for_us: u64) -> Option<NodeId> {
         let mut ledger = cluster(sites);

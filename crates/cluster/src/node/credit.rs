@@ -1,8 +1,8 @@
 //! How far ahead of the analysis this node lets taps send.
 
 use super::Node;
-use crate::settings::MILLISECOND;
-use crate::wire::{Credit, ToTap};
+use crosstap_protocol::messages::{Credit, ToTap};
+use crosstap_timing::MILLISECOND;
 
 /// Sparse recorded traffic passes thousands of steps a second, and each credit goes to every tap.
 const CREDIT_INTERVAL_US: u64 = 10 * MILLISECOND;

@@ -5,7 +5,8 @@
 
 use super::lag::Lags;
 use crate::ledger::{Ledger, Outgoing, Tap};
-use crate::settings::{EXPORT_ALLOWANCE_US, Layout};
+use crate::settings::Layout;
+use crosstap_timing::EXPORT_ALLOWANCE_US;
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
 #[derive(Clone, Copy)]

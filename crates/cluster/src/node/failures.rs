@@ -6,7 +6,7 @@ use crosstap_slice::{Batch, SpoolWriter};
 use super::io::{Context, Output};
 use crate::ledger::{Command, Ledger, ShardFailure};
 use crate::owner::Failure;
-use crate::settings::{HEARTBEAT_US, RETRY_US};
+use crosstap_timing::{HEARTBEAT_US, RETRY_US};
 
 /// The ledger keeps this much of a panic's message. The log has all of it.
 const REASON_CHARS: usize = 300;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::io::{Context, Output, RequestId};
 use crate::blob::Blob;
-use crate::ledger::{NodeId, PieceId};
-use crate::settings::HEARTBEAT_US;
+use crosstap_protocol::ids::{NodeId, PieceId};
+use crosstap_timing::HEARTBEAT_US;
 
 #[derive(Default)]
 pub(super) struct Fetcher {

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::blob::Blob;
-use crate::clock::ClockSample;
-use crate::ledger::{Command, Ledger, NodeId, PieceId};
+use crate::ledger::{Command, Ledger};
 use crate::owner::{Done, Job};
-use crate::wire::{Report, ToNode, ToTap};
+use crosstap_protocol::clock::ClockSample;
+use crosstap_protocol::ids::{NodeId, PieceId};
+use crosstap_protocol::messages::{Report, ToNode, ToTap};
 
 /// The driver's number for one tap connection, never used twice.
 pub type LinkId = u64;

@@ -6,10 +6,11 @@ use crosstap_packet::TapId;
 
 use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
-use crate::credit::Outstanding;
-use crate::ledger::{Command, FeedEnd, ShardId, Tap, TapChange};
-use crate::settings::{LEADER_FIRST_US, RETRY_US};
-use crate::wire::{Credit, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToTap};
+use crate::ledger::{Command, Tap, TapChange};
+use crosstap_protocol::credit::Outstanding;
+use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::messages::{Credit, FeedEnd, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToTap};
+use crosstap_timing::{LEADER_FIRST_US, RETRY_US};
 
 const CREDIT_SLACK_BYTES: u64 = 64 << 20;
 const CREDIT_SLACK_OFFERS: usize = 8 * OFFERS_AHEAD;

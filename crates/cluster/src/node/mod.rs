@@ -1,5 +1,6 @@
 //! A node, apart from its workers: it follows the ledger, talks to taps, and commits.
 
+mod clocks;
 mod commit;
 mod copies;
 mod credit;
@@ -36,12 +37,14 @@ use refusals::Refusals;
 use replicate::Shunned;
 use shards::Shards;
 
-use crate::clock::NodeClocks;
+use self::clocks::NodeClocks;
 use crate::leader::Steward;
-use crate::ledger::{Command, CommitId, Ledger, Member, NodeId, ShardId, Tap};
+use crate::ledger::{Command, Ledger, Member, Tap};
 use crate::owner::{Done, Job, Outcome, Progress};
-use crate::settings::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND, Tuning};
-use crate::wire::{ToNode, ToTap};
+use crate::settings::Tuning;
+use crosstap_protocol::ids::{CommitId, NodeId, ShardId};
+use crosstap_protocol::messages::{ToNode, ToTap};
+use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND};
 
 /// After a takeover or a give-up, records are short of time: for a while, commits come this often.
 const HURRY_INTERVAL_US: u64 = SECOND / 2;

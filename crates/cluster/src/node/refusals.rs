@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 
-use crate::settings::SECOND;
-use crate::wire::Books;
+use crosstap_protocol::messages::Books;
+use crosstap_timing::SECOND;
 
 /// Longer than a commit or a failover, in which a tap may hear only of the refusals of some shards.
 const LASTING_US: u64 = 5 * SECOND;

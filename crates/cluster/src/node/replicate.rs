@@ -7,8 +7,10 @@ use smallvec::SmallVec;
 use super::io::{Context, Output, RequestId};
 use crate::blob::Blob;
 use crate::copy_rule::CopyRule;
-use crate::ledger::{Content, NodeId, Piece, PieceId, Standing};
-use crate::settings::{HEARTBEAT_US, SECOND, STORE_WAIT_US};
+use crate::ledger::Piece;
+use crosstap_protocol::ids::{Content, NodeId, PieceId};
+use crosstap_protocol::status::Standing;
+use crosstap_timing::{HEARTBEAT_US, SECOND, STORE_WAIT_US};
 
 /// What each byte of a commit adds to the time that a disk may take before another is tried too.
 const STORE_BYTES_PER_US: u64 = 50;
@@ -160,7 +162,7 @@ fn is_shunned(shunned: &Shunned, node: NodeId, now_us: u64) -> bool {
 mod tests {
     use super::*;
     use crate::copy_rule::tests::cluster;
-    use crate::ledger::CommitId;
+    use crosstap_protocol::ids::CommitId;
 
     /// Node 0 stores one file.
     struct Case {

@@ -1,8 +1,8 @@
 //! What this node tells the voters about itself and the taps.
 
 use super::{Node, Output};
-use crate::ledger::Content;
-use crate::wire::{Load, Report, ToTap};
+use crosstap_protocol::ids::Content;
+use crosstap_protocol::messages::{Load, Report, ToTap};
 
 impl Node {
     pub(super) fn report(&mut self) {

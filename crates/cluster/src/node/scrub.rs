@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::io::{BundleId, Context, Output};
-use crate::ledger::PieceId;
-use crate::settings::SECOND;
+use crosstap_protocol::ids::PieceId;
+use crosstap_timing::SECOND;
 
 /// Each second reads this share of the bundles, unless that would pass the pace.
 const ONE_IN: usize = 4;

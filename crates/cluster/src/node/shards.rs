@@ -8,10 +8,11 @@ use crosstap_packet::TapId;
 use super::fetch::Fetcher;
 use super::io::{Context, Output};
 use crate::blob::Blob;
-use crate::ledger::{Content, PieceId, ShardId};
 use crate::owner::{Account, Job, ShardCut, ShardState};
-use crate::settings::{HEARTBEAT_US, Tuning};
-use crate::wire::{Claim, Offer};
+use crate::settings::Tuning;
+use crosstap_protocol::ids::{Content, PieceId, ShardId};
+use crosstap_protocol::messages::{Claim, Offer};
+use crosstap_timing::HEARTBEAT_US;
 
 pub(super) struct Shards {
     tuning: Tuning,

@@ -3,9 +3,9 @@
 use super::Node;
 use super::deadlines::Lateness;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::ledger::{Piece, ShardMode, Tap, Totals};
-use crate::settings::SECOND;
-use crate::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus};
+use crate::ledger::{Piece, ShardMode, Tap};
+use crosstap_protocol::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus, Totals};
+use crosstap_timing::SECOND;
 
 impl Node {
     pub fn status(&self) -> Status {

@@ -6,7 +6,7 @@ use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Tap;
-use crate::spans::Spans;
+use crosstap_protocol::spans::Spans;
 
 /// What a shard has done with a tap's slices. It is committed with the shard, and answers come from it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -186,7 +186,7 @@ fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<u64>) -> Option<Range<u
 mod tests {
     use super::*;
     use crate::ledger::{Feed, Ledger};
-    use crate::settings::SECOND;
+    use crosstap_timing::SECOND;
 
     #[test]
     fn a_capture_that_ends_early_is_missing_while_a_recording_beside_it_goes_on() {

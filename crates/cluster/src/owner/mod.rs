@@ -17,9 +17,10 @@ use shard::Shard;
 pub use tally::Tally;
 
 use crate::blob::Blob;
-use crate::ledger::{CommitId, Content, PieceId, ShardId, ShardMode, Tap};
+use crate::ledger::{ShardMode, Tap};
 use crate::settings::Layout;
-use crate::wire::{Load, Offer};
+use crosstap_protocol::ids::{CommitId, Content, PieceId, ShardId};
+use crosstap_protocol::messages::{Load, Offer};
 
 /// What an exporter takes for its first few records. It counts among the program's own needs: charged to a
 /// small output budget, it would allow only one step's records in each commit.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Record};
 
-use crate::ledger::{Totals, add_gaps};
+use crate::ledger::add_gaps;
+use crosstap_protocol::status::Totals;
 
 /// Last packets are counted in buckets of about a quarter of a second.
 const BUCKET_BITS: u32 = 18;
@@ -62,7 +63,7 @@ impl Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::settings::{MILLISECOND, SECOND};
+    use crosstap_timing::{MILLISECOND, SECOND};
 
     #[test]
     fn every_record_of_a_file_can_be_counted_late() {

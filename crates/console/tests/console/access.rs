@@ -1,6 +1,6 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use crosstap_console::{Console, ConsoleError, Options};
-use crosstap_export::Sink;
+use crosstap_sink::Sink;
 
 use crate::server::Server;
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use crosstap_console::{Console, Options, StatusSource};
-use crosstap_export::{Exporter, Labels, PrefixGroups, Sink, seal};
+use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
+use crosstap_sink::Sink;
 use crosstap_testkit::RecordMaker;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

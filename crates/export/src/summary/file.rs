@@ -83,12 +83,12 @@ pub fn commit_file(minute: u64, name: &str, files: Vec<Vec<u8>>) -> ExportFile {
 }
 
 /// The names of the files that a roll-up stands for.
-pub(super) fn covers(file: &[u8]) -> Result<Vec<&str>, FormatError> {
+pub fn covers(file: &[u8]) -> Result<Vec<&str>, FormatError> {
     Ok(decode(file)?.covers)
 }
 
 impl Summary {
-    pub(super) fn encode(&self, covers: &[&str]) -> Vec<u8> {
+    pub fn encode(&self, covers: &[&str]) -> Vec<u8> {
         encode(
             &self.tables,
             &self.names,
@@ -100,7 +100,7 @@ impl Summary {
 
     /// Adds the file's rows, and returns the names of the files that it covers. `path` is where a commit's file
     /// was found.
-    pub(super) fn add_file<'a>(
+    pub fn add_file<'a>(
         &mut self,
         file: &'a [u8],
         path: Option<&str>,

@@ -1,21 +1,17 @@
 //! Per-minute summaries, from which reports are answered without reading records.
 //!
-//! Every commit adds one small file to each minute that its records ended in. [`roll_up`] merges a
+//! Every commit adds one small file to each minute that its records ended in. A roll-up merges a
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
 mod file;
 mod rows;
-mod store;
 mod summariser;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(crate) use file::summary_path;
-pub use file::{TapHealth, commit_file, health_file};
+pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
 pub use rows::{Flow, HealthSample, Link, Merge, Tally};
-pub(crate) use store::Listing;
-pub use store::{read_minute, roll_up};
 pub(crate) use summariser::Summariser;
 
 use crate::Problem;

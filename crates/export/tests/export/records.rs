@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
-use crosstap_export::text::{Format, RecordPrinter};
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, decode_records, seal};
 use crosstap_record::Record;
+use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_testkit::{DuckDb, RecordMaker};
 
 /// Names whose order is not that of their ids.

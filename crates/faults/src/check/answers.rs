@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use crosstap_agent::history::Event;
-use crosstap_cluster::tap::Verdict as Answer;
-use crosstap_cluster::wire::Books;
 use crosstap_packet::TapId;
+use crosstap_protocol::messages::Books;
+use crosstap_protocol::tap_buffer::Verdict as Answer;
 
 use super::{Check, Verdict, into_run};
 use crate::evidence::{Agent, Evidence};

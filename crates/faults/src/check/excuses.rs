@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use crosstap_cluster::settings::SECOND;
 use crosstap_packet::TapId;
+use crosstap_timing::SECOND;
 
 use crate::evidence::{Evidence, Note};
 

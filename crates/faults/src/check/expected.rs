@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use crosstap_analyze::{Analysis, Rules, Settings, Tap};
-use crosstap_cluster::tap::Verdict as Answer;
 use crosstap_packet::{FlowKey, Packet, TapId};
+use crosstap_protocol::tap_buffer::Verdict as Answer;
 use crosstap_record::Record;
 use crosstap_slice::Intake;
 use crosstap_traffic::Block;

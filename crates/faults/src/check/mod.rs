@@ -10,7 +10,7 @@ mod timing;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crosstap_cluster::settings::SECOND;
+use crosstap_timing::SECOND;
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::Evidence;

@@ -1,7 +1,7 @@
 //! Whether `status` tells the operator the truth about the sink.
 
-use crosstap_cluster::settings::SECOND;
 use crosstap_record::Ending;
+use crosstap_timing::SECOND;
 
 use super::excuses::Excuses;
 use super::timing::{ClockStarts, DEADLINE_US};

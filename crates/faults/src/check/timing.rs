@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use crosstap_agent::history::Event;
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::tap::Verdict as Answer;
+use crosstap_protocol::tap_buffer::Verdict as Answer;
+use crosstap_timing::SECOND;
 
 use super::excuses::{Excuses, UNCOMMITTED_US, overlap};
 use super::records::brief;

@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use crosstap_agent::wall_us;
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::status::Status;
 use crosstap_config::{Config, FILE_NAME, NodeEntry, TapEntry};
 use crosstap_node::AdminClient;
+use crosstap_protocol::status::Status;
 use crosstap_testkit::S3Server;
+use crosstap_timing::SECOND;
 use crosstap_traffic::{Profile, Traffic};
 use network::{Network, TAPS};
 use process::{Process, run};

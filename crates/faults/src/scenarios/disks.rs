@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use crosstap_agent::wall_us;
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::status::Status;
 use crosstap_config::FILE_NAME;
+use crosstap_protocol::status::Status;
+use crosstap_timing::SECOND;
 use rustix::process::Signal;
 
 use super::nodes::{kill, kill_all_and, kill_now};

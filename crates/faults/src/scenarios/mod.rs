@@ -149,7 +149,7 @@ enum Role {
 
 /// A node that has this role now, and owns shards.
 fn pick(rig: &Rig, role: Role) -> anyhow::Result<String> {
-    let find = |status: &crosstap_cluster::status::Status| {
+    let find = |status: &crosstap_protocol::status::Status| {
         let leader = status.leader.as_ref()?;
         let mut owners = status.nodes.iter().filter(|node| node.up && node.shards > 0);
         let node = owners.find(|node| match role {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use crosstap_agent::wall_us;
-use crosstap_cluster::status::Status;
+use crosstap_protocol::status::Status;
 use crosstap_traffic::Traffic;
 use rustix::process::Signal;
 

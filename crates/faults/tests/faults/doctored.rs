@@ -1,11 +1,11 @@
 //! Lies told about a real run in which a tap died, each of which one checker must catch.
 
 use crosstap_agent::history::Event;
-use crosstap_cluster::settings::SECOND;
-use crosstap_cluster::tap::Verdict as Answer;
 use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Evidence, Note};
+use crosstap_protocol::tap_buffer::Verdict as Answer;
 use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_timing::SECOND;
 
 type Lie = (&'static str, Check, fn(&mut Evidence));
 

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, Sink, seal};
+use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
-use crosstap_report::{Format, Kind, Query, report};
+use crosstap_report::text::Format;
+use crosstap_report::{Kind, Query, report};
+use crosstap_sink::Sink;
 use crosstap_testkit::RecordMaker;
 use tempfile::TempDir;
 

@@ -1,5 +1,5 @@
-use crosstap_export::layout::Order;
 use crosstap_report::{community_id, find_records};
+use crosstap_sink::Order;
 use crosstap_testkit::DuckDb;
 use futures::TryStreamExt;
 

@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
-use crosstap_export::text::{Format, RecordPrinter};
 use crosstap_export::{Exporter, seal};
 use crosstap_record::{Ending, Handshake, Record};
+use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_testkit::{DuckDb, RecordMaker, find_program};
 use serde_json::{Value, json};
 

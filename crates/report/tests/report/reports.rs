@@ -1,7 +1,8 @@
 //! Every report equals the same question asked of the raw records in DuckDB.
 
-use crosstap_export::roll_up;
-use crosstap_report::{Format, Kind, Query, report};
+use crosstap_report::text::Format;
+use crosstap_report::{Kind, Query, report};
+use crosstap_sink::roll_up;
 use crosstap_testkit::DuckDb;
 use serde_json::Value;
 

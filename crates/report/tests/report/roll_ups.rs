@@ -1,6 +1,5 @@
-use crosstap_export::layout::Order;
-use crosstap_export::{Sink, roll_up};
 use crosstap_report::{Kind, Query, RecordFilter, find_records, report};
+use crosstap_sink::{Order, Sink, roll_up};
 use crosstap_testkit::S3Server;
 use futures::TryStreamExt;
 

@@ -1,5 +1,6 @@
-use crosstap_export::{Exporter, Labels, TapHealth, health_file, roll_up, seal};
+use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
 use crosstap_report::{Kind, Query, parse_time};
+use crosstap_sink::roll_up;
 use crosstap_testkit::RecordMaker;
 use serde_json::json;
 

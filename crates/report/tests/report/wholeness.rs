@@ -4,9 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use crosstap_export::layout::Order;
-use crosstap_export::{Problem, roll_up};
-use crosstap_report::{Kind, Value, find_records, report};
+use crosstap_export::Problem;
+use crosstap_report::text::Value;
+use crosstap_report::{Kind, find_records, report};
+use crosstap_sink::{Order, roll_up};
 use futures::TryStreamExt;
 
 use crate::fixture::{Fixture, options};

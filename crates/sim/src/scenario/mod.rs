@@ -5,7 +5,8 @@ mod operations;
 mod waiting;
 
 use clocks::WrongClock;
-use crosstap_cluster::settings::{Layout, MILLISECOND, SECOND, Tuning};
+use crosstap_cluster::settings::{Layout, Tuning};
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

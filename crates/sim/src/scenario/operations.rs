@@ -1,6 +1,6 @@
 //! The second family of seeds: taps that come and go, lost state, tight buffers and other settings.
 
-use crosstap_cluster::settings::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

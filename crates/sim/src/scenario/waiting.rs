@@ -1,7 +1,7 @@
 //! The third family of seeds: one long silence of a tap, a site or all taps, at one node or all, on either side
 //! of `max-lag`.
 
-use crosstap_cluster::settings::SECOND;
+use crosstap_timing::SECOND;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -2,8 +2,9 @@ use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 
-use crosstap_export::{Exporter, Labels, PrefixGroups, Sink, seal};
+use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::{PartialReason, Record};
+use crosstap_sink::Sink;
 use crosstap_traffic::Sample;
 use crosstap_verify::{Options, check_sink, compare_sinks, extract, labels};
 

@@ -5,8 +5,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use crosstap_agent::{Fleet, wall_us};
-use crosstap_export::{Labels, Sink, decode_records, layout};
+use crosstap_export::{Labels, decode_records, layout};
 use crosstap_local::{LocalCluster, Usage};
+use crosstap_sink::Sink;
 
 use crate::process;
 

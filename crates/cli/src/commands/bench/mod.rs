@@ -12,10 +12,10 @@ use std::sync::atomic::Ordering;
 use anstream::println;
 use anyhow::{Context, ensure};
 use crosstap_agent::{Faults, Pace, Source};
-use crosstap_cluster::ledger::Totals;
 use crosstap_config::Config;
-use crosstap_export::Sink;
 use crosstap_local::{Launch, LocalCluster};
+use crosstap_protocol::status::Totals;
+use crosstap_sink::Sink;
 use crosstap_traffic::{Profile, Sample, Traffic};
 use meter::Meter;
 

@@ -12,9 +12,10 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    CommitId, Content, Feed, NodeId, NodeSpec, Piece, PieceId, Placement, ShardId, Standing, TapSpec,
-};
+use super::{Feed, Piece, Placement};
+use crosstap_protocol::admin::{NodeSpec, TapSpec};
+use crosstap_protocol::ids::{CommitId, Content, NodeId, PieceId, ShardId};
+use crosstap_protocol::status::Standing;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {

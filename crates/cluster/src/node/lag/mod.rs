@@ -13,8 +13,8 @@ use crosstap_packet::TapId;
 
 use crate::ledger::{Ledger, Tap};
 use crate::median;
-use crate::settings::{LAST_WORD_US, RECONNECT_US, SILENT_US};
-use crate::wire::{Heartbeat, LagReport};
+use crosstap_protocol::messages::{Heartbeat, LagReport};
+use crosstap_timing::{LAST_WORD_US, RECONNECT_US, SILENT_US};
 
 /// Over an hour of them, at one for each review.
 const PASSES_KEPT: usize = 1 << 14;

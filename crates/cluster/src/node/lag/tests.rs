@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::ledger::TapChange;
-use crate::settings::{HEARTBEAT_US, SECOND};
+use crosstap_timing::{HEARTBEAT_US, SECOND};
 
 const MAX_LAG_US: u64 = 30 * SECOND;
 /// Capture time less this node's own clock.

@@ -12,8 +12,9 @@ use super::deadlines::Lateness;
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
 use crate::blob::Blob;
-use crate::ledger::{Command, Outgoing, PieceId};
-use crate::settings::RETRY_US;
+use crate::ledger::{Command, Outgoing};
+use crosstap_protocol::ids::PieceId;
+use crosstap_timing::RETRY_US;
 
 pub(super) struct Outbox {
     /// No further file is read while half of this is on its way.

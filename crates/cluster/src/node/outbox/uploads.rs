@@ -4,7 +4,7 @@
 //! with bytes that never count. So the bytes on their way grow from one file's, as in TCP's slow start, and the
 //! time limit stays well ahead of the time that they have lately taken.
 
-use crate::settings::{RETRY_US, SECOND};
+use crosstap_timing::{RETRY_US, SECOND};
 
 const MAX_AT_ONCE: usize = 8;
 

@@ -1,4 +1,4 @@
-use crosstap_export::text::{Format, RowPrinter, Value};
+use crosstap_report::text::{Format, RowPrinter, Value};
 
 fn table(width: Option<usize>, rows: i64) -> String {
     let mut text = Vec::new();

@@ -1,27 +1,10 @@
-//! What an operator asks a node, and what it answers. `status --json` prints [`Status`] as it stands.
+//! The cluster as a node describes it. `status --json` prints [`Status`] as it stands.
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{AdminCommand, AdminOutcome, PieceId, ShardId, Standing, Totals};
-use crate::settings::SECOND;
-use crate::wire::{Books, Load, SpoolState};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AdminRequest {
-    Status,
-    /// Which sequence number the next change must have.
-    NextSequence,
-    Change(AdminCommand),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AdminReply {
-    Status(Box<Status>),
-    NextSequence(u64),
-    Decided(AdminOutcome),
-    /// This node cannot help now, for this reason; another may.
-    Unavailable(String),
-}
+use crate::ids::{PieceId, ShardId};
+use crate::messages::{Books, Load, SpoolState};
+use crosstap_timing::SECOND;
 
 /// The cluster as one node sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,5 +154,40 @@ impl TapState {
             TapState::Finished => "finished",
             TapState::Retired => "retired",
         }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Active,
+    Draining,
+    Retired,
+}
+
+/// Sums over all commits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub packets: u64,
+    pub records: u64,
+    pub partial_records: u64,
+    pub evicted_records: u64,
+    /// Records of live taps that reached the sink after their deadline.
+    pub late_records: u64,
+    /// The longest that a record of live taps took from its last packet to the sink.
+    pub worst_delay_us: u64,
+    /// Deltas and files, one copy of each.
+    pub committed_bytes: u64,
+}
+
+impl Totals {
+    pub fn add(&mut self, other: &Totals) {
+        self.packets += other.packets;
+        self.records += other.records;
+        self.partial_records += other.partial_records;
+        self.evicted_records += other.evicted_records;
+        self.late_records += other.late_records;
+        self.worst_delay_us = self.worst_delay_us.max(other.worst_delay_us);
+        self.committed_bytes += other.committed_bytes;
     }
 }

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use directory::Directory;
 use s3::Bucket;
 
-use crate::layout::{NODES, RECORDS, SUMMARIES};
-use crate::{FormatError, off_thread};
+use crate::off_thread;
+use crosstap_export::layout::{NODES, RECORDS, SUMMARIES};
+use crosstap_export::{FormatError, Problem};
 
 /// Paths are relative to the sink, with `/` between their parts.
 #[derive(Clone, Debug)]
@@ -193,6 +194,10 @@ impl Sink {
     /// The paths of the folders directly under the folder, sorted.
     pub async fn folders(&self, folder: &str) -> Result<Vec<String>, SinkError> {
         Ok(self.entries(folder).await?.folders)
+    }
+
+    pub fn problem(&self, path: &str, text: impl ToString) -> Problem {
+        Problem { location: self.location(path), text: text.to_string() }
     }
 
     /// The error for a file that was fetched but makes no sense.

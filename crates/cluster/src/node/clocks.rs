@@ -2,16 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::remote::RemoteClock;
-use super::vote::{Evidence, Role, Witness, vote};
-use super::{ClockSample, position_ahead_us};
-use crate::ledger::{Ledger, NodeId};
-use crate::node::LinkId;
-use crate::settings::{RECONNECT_US, ROUND_TRIP_US, SECOND};
-use crate::wire::Clocks;
+use crosstap_protocol::clock::{
+    ClockSample, Evidence, RemoteClock, Role, TAPS_PASSED_ON, Witness, position_ahead_us, vote,
+};
 
-/// A tap finds itself among these, and needs two others to outvote a node and break the tie.
-pub(super) const TAPS_PASSED_ON: usize = 4;
+use crate::ledger::Ledger;
+use crate::node::LinkId;
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::messages::Clocks;
+use crosstap_timing::{RECONNECT_US, ROUND_TRIP_US, SECOND};
 
 const FORGET_US: u64 = 5 * SECOND;
 const TRANSIT_US: u64 = ROUND_TRIP_US / 2;

@@ -8,10 +8,11 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 
-use crate::footer::Footer;
-use crate::layout::{self, LONG_RECORDS, MinuteWalk, Order, RECORDS, RecordPath, SUMMARIES, UNFINISHED};
-use crate::summary::{Listing, summary_path};
-use crate::{FormatError, Problem, Sink, SinkError};
+use crate::summaries::Listing;
+use crate::{MinuteWalk, Order, Sink, SinkError};
+use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED};
+use crosstap_export::summary::summary_path;
+use crosstap_export::{FormatError, Problem, layout};
 
 const REQUESTS_AT_ONCE: usize = 16;
 /// The audit stops once it has found this many.
@@ -47,7 +48,7 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
         let text = "the run of `crosstap analyze` that writes here has not finished, so records are missing";
-        audit.problems.push(Problem::new(sink, UNFINISHED, text));
+        audit.problems.push(sink.problem(UNFINISHED, text));
     }
     if !audit.minutes.is_empty() {
         audit.run().await?;
@@ -112,7 +113,7 @@ impl Audit<'_> {
                 Some(file) => self.open.push(OpenFile { file, summarised: BTreeSet::new() }),
                 None => {
                     let text = format!("{}. It was not read", FormatError::Misnamed);
-                    self.problems.push(Problem::new(self.sink, &path, text));
+                    self.problems.push(self.sink.problem(&path, text));
                 }
             }
         }
@@ -177,7 +178,7 @@ impl Audit<'_> {
             "its record file is missing, or it is a copy. Reports count records of {} that look-ups do not find",
             layout::minutes_text(minute..minute + 1)
         );
-        Ok(Some(Problem::new(self.sink, &path, text)))
+        Ok(Some(self.sink.problem(&path, text)))
     }
 
     async fn judge_records(&self, open: &OpenFile) -> Result<Option<Problem>, SinkError> {
@@ -190,10 +191,10 @@ impl Audit<'_> {
             .or(self.lacking(open, minutes.end - 1..minutes.end));
         // No record may have ended in a minute between those two.
         if lacking.is_none() {
-            lacking = match Footer::fetch(self.sink, path).await {
+            lacking = match self.sink.footer(path).await {
                 Ok(footer) => footer.minutes().find_map(|minutes| self.lacking(open, minutes)),
                 Err(SinkError::Unreadable { cause, .. }) => {
-                    return Ok(Some(Problem::new(self.sink, path, cause)));
+                    return Ok(Some(self.sink.problem(path, cause)));
                 }
                 Err(error) => return Err(error),
             };
@@ -203,7 +204,7 @@ impl Audit<'_> {
                 "its summary is missing, or it is a copy. Look-ups find records of {} that reports do not count",
                 layout::minutes_text(minute..minute + 1)
             );
-            Problem::new(self.sink, path, text)
+            self.sink.problem(path, text)
         }))
     }
 

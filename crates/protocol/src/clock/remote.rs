@@ -1,13 +1,13 @@
 //! Another process's clock, kept running between its samples by this host's steady clock.
 
 use super::ClockSample;
-use crate::settings::SECOND;
+use crosstap_timing::SECOND;
 
 /// The best sample is believed for between one and two of these.
 const WINDOW_US: u64 = 3 * SECOND;
 
 /// Delay only ever lowers a sample, so the highest recent one is the truest.
-pub(super) struct RemoteClock {
+pub struct RemoteClock {
     latest: ClockSample,
     pub heard_us: u64,
     window: u64,

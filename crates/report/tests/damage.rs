@@ -4,8 +4,8 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crosstap_export::text::{Format, RecordPrinter};
 use crosstap_export::{Exporter, FormatError, Labels, PrefixGroups, decode_records, seal};
+use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_testkit::RecordMaker;
 
 const VERSION_1: &[u8] = include_bytes!(

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::node::TAPS_PASSED_ON;
+use super::TAPS_PASSED_ON;
 use super::remote::RemoteClock;
 use super::vote::{Evidence, Role, Witness, vote};
 use super::{ClockId, ClockSample, HostClock, Now, position_ahead_us};
-use crate::settings::{MILLISECOND, SECOND};
-use crate::wire::{Clocks, ToNode};
+use crate::messages::{Clocks, ToNode};
+use crosstap_timing::{MILLISECOND, SECOND};
 
 const VOTE_INTERVAL_US: u64 = 100 * MILLISECOND;
 

@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Summary, Wanted, file};
-use crate::{FormatError, Problem, Sink, SinkError, layout, off_thread};
+use crate::{Sink, SinkError, off_thread};
+use crosstap_export::summary::{Summary, Wanted};
+use crosstap_export::{FormatError, layout};
 
 const FILES_AT_ONCE: usize = 8;
 /// [`roll_up`] looks back until it has passed this many minutes in a row that need nothing.
@@ -34,7 +35,7 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
                     } else {
                         format!("Its share of {minute} is not counted")
                     };
-                    Problem::new(sink, &path, format!("{cause}. {effect}"))
+                    sink.problem(&path, format!("{cause}. {effect}"))
                 });
                 summary.problems.extend(problems);
                 return Ok(summary);
@@ -47,8 +48,7 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
 ///
 /// Reports are right without it, only slower. A minute that fails does not hold up the others.
 pub async fn roll_up(sink: &Sink) -> Result<usize, SinkError> {
-    let mut minutes =
-        layout::MinuteWalk::new(sink, layout::SUMMARIES, 0..u64::MAX, layout::Order::NewestFirst);
+    let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..u64::MAX, crate::Order::NewestFirst);
     let (mut due, mut settled) = (Vec::new(), 0);
     while settled < SETTLED_MINUTES
         && let Some(minute) = minutes.next().await?
@@ -141,9 +141,9 @@ impl Listing {
         if let Some(roll_up) = self.best_roll_up().filter(|roll_up| !roll_up.stands_for(&self.summaries)) {
             match sink.get(&self.path(&roll_up.name)).await {
                 // A damaged one is named by whoever reads the minute.
-                Ok(file) => {
-                    files.extend(file::covers(&file).unwrap_or_default().into_iter().map(String::from))
-                }
+                Ok(file) => files.extend(
+                    crosstap_export::summary::covers(&file).unwrap_or_default().into_iter().map(String::from),
+                ),
                 // A larger one has replaced it, so the minute is too young to have lost its summaries.
                 Err(error) if error.is_not_found() => {}
                 Err(error) => return Err(error),

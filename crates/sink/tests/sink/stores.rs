@@ -1,13 +1,14 @@
 use bytes::Bytes;
-use crosstap_export::{Labels, Sink, read_records};
+use crosstap_export::{Exporter, Labels, seal};
+use crosstap_sink::{Sink, read_records};
 use crosstap_testkit::{RecordMaker, S3Server};
 
-use crate::records::{export, labels};
-
 async fn stores_lists_and_reads(sink: Sink) {
-    let records: Vec<_> = RecordMaker::new(1, 5).take(1000).collect();
+    let maker = RecordMaker::new(1, 5);
+    let mut exporter = Exporter::new(Labels::new(maker.tap_names_and_sites(), Default::default()).into());
+    maker.take(1000).for_each(|record| exporter.push(&record));
     assert!(sink.list("").await.unwrap().is_empty());
-    let files = export(&records, &labels(5), 2);
+    let files = seal("n1-0-1", vec![exporter.cut()]);
     for file in files.iter().chain(&files) {
         sink.put(&file.path, file.bytes.clone()).await.unwrap();
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::{ClockSample, position_ahead_us};
-use crate::settings::{LINK_TIMEOUT_US, SECOND};
+use crosstap_timing::{LINK_TIMEOUT_US, SECOND};
 
 /// Two processes on one host notice a step within this time of each other.
 const SAME_STEP_US: u64 = 2 * SECOND;
@@ -14,7 +14,7 @@ const RELAY_DELAY_US: u64 = 2 * LINK_TIMEOUT_US;
 
 /// A clock as it is known at the instant of the vote.
 #[derive(Clone, Copy)]
-pub(super) struct Witness {
+pub struct Witness {
     pub sample: ClockSample,
     /// The sample is too low by at most this.
     pub transit_us: u64,
@@ -22,7 +22,7 @@ pub(super) struct Witness {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Role {
+pub enum Role {
     Node,
     /// A tap's that is known first hand.
     Tap,
@@ -31,7 +31,7 @@ pub(super) enum Role {
 }
 
 /// What is known besides the clocks, to break ties.
-pub(super) struct Evidence {
+pub struct Evidence {
     pub max_skew_us: u64,
     pub position_us: u64,
     /// The last vote's result, advanced to now.
@@ -44,7 +44,7 @@ impl Evidence {
     }
 }
 
-pub(super) struct Winner {
+pub struct Winner {
     pub time_us: u64,
     pub transit_us: u64,
     /// Whether two nodes are behind it, or no clock is against it.
@@ -57,7 +57,7 @@ pub(super) struct Winner {
 /// 3. is not behind what the cluster has committed;
 /// 4. goes on from the last result;
 /// 5. is earlier, because that mistake can be undone.
-pub(super) fn vote(witnesses: &[Witness], evidence: &Evidence) -> Option<Winner> {
+pub fn vote(witnesses: &[Witness], evidence: &Evidence) -> Option<Winner> {
     let transit_us = witnesses.iter().map(|witness| witness.transit_us).max()?;
     let tolerance_us = evidence.max_skew_us + transit_us;
     let has_steps = witnesses.iter().any(|witness| witness.sample.step_us != 0);

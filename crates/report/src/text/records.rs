@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use crosstap_record::Record;
 
 use super::{Format, RowPrinter, Value};
-use crate::Labels;
-use crate::columns::{self, COLUMNS, Cell, Visitor};
+use crosstap_export::columns::{COLUMNS, Cell, Visitor};
+use crosstap_export::{Labels, columns};
 
 /// The columns that a table has room for.
 const TABLE_COLUMNS: [&str; 17] = [

@@ -1,5 +1,5 @@
 use super::*;
-use crate::wire::Clocks;
+use crate::messages::Clocks;
 
 const EPOCH_US: u64 = 1_800_000_000 * SECOND;
 const HOUR_S: i64 = 3600;

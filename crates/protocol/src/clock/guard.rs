@@ -166,7 +166,7 @@ mod tests {
 
     use super::*;
     use crate::clock::Estimate;
-    use crate::settings::{MILLISECOND, SECOND};
+    use crosstap_timing::{MILLISECOND, SECOND};
 
     const EPOCH_US: u64 = 1_800_000_000 * SECOND;
     const ROUND_US: u64 = 50 * MILLISECOND;

@@ -10,11 +10,12 @@ use crosstap_slice::{Batch, Slice};
 use lane::{Lane, cost_bytes};
 
 use crate::credit::Outstanding;
-use crate::ledger::{FeedEnd, ShardId};
-use crate::settings::HEARTBEAT_US;
-use crate::wire::{
-    Books, Claim, Credit, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, SpoolState, ToNode, ToTap,
+use crate::ids::ShardId;
+use crate::messages::{
+    Books, Claim, Credit, FeedEnd, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, SpoolState, ToNode,
+    ToTap,
 };
+use crosstap_timing::HEARTBEAT_US;
 
 /// An offer takes no further slices past this size, so that heartbeats get their turn.
 const OFFER_BYTES: usize = 2 << 20;

@@ -2,9 +2,9 @@ use bytes::Bytes;
 use crosstap_slice::{Batch, Slice};
 
 use super::TapBuffer;
-use crate::settings::SECOND;
+use crate::messages::{Claim, Credit, Hello, NodeAddress, OFFERS_AHEAD, ToNode, ToTap};
 use crate::spans::Spans;
-use crate::wire::{Claim, Credit, Hello, NodeAddress, OFFERS_AHEAD, ToNode, ToTap};
+use crosstap_timing::SECOND;
 
 #[test]
 fn a_long_sparse_recorded_feed_keeps_few_offers_waiting() {

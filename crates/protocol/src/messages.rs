@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::ClockSample;
-use crate::ledger::{FeedEnd, PieceId, ShardId};
+use crate::ids::{PieceId, ShardId};
 use crate::spans::Spans;
 
 /// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
@@ -46,6 +46,15 @@ pub struct Heartbeat {
     pub books: Books,
     pub spool: SpoolState,
     pub clock: Option<ClockSample>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FeedEnd {
+    pub until_us: u64,
+    /// Whether the input was cut short, as a truncated file is, so that what came after is missing.
+    pub broken: bool,
+    /// From when a capture that ended early counts as missing, while another recording goes on.
+    pub missing_from_us: Option<u64>,
 }
 
 /// How a tap fares with keeping its refused and dropped packets on disk.

@@ -2,13 +2,12 @@
 //!
 //! A watermark cannot be taken back, so a clock that is believed while it is ahead makes the cluster refuse all
 //! packets until its time really comes. Each process therefore watches its own clock for steps ([`HostClock`]), nodes
-//! pass on the clocks that they hear ([`NodeClocks`]), each tap and node holds a vote among them ([`ClusterClock`]), and a
+//! pass on the clocks that they hear, each tap and node holds a vote among them ([`ClusterClock`]), and a
 //! [`ClockGuard`] keeps its watermark to the result.
 
 mod cluster;
 mod guard;
 mod host;
-mod node;
 mod remote;
 #[cfg(test)]
 mod tests;
@@ -17,9 +16,13 @@ mod vote;
 pub use cluster::{ClusterClock, Estimate, Reading};
 pub use guard::{ClockGuard, Guarded};
 pub use host::{ClockId, ClockSample, HostClock, Now};
-pub(crate) use node::NodeClocks;
+pub use remote::RemoteClock;
+pub use vote::{Evidence, Role, Witness, vote};
 
-use crate::settings::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, SECOND};
+
+/// How many taps' clocks a node passes on. A tap finds itself among these, and needs two others to outvote a node and break the tie.
+pub const TAPS_PASSED_ON: usize = 4;
 
 /// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.
 const STEP_US: u64 = 10 * MILLISECOND;
@@ -29,7 +32,7 @@ const STEP_US: u64 = 10 * MILLISECOND;
 const POSITION_MARGIN_US: u64 = 10 * SECOND;
 
 /// How far the committed position is ahead of a clock, if that is too far for both to be right.
-fn position_ahead_us(position_us: u64, clock_us: u64, max_skew_us: u64) -> Option<u64> {
+pub fn position_ahead_us(position_us: u64, clock_us: u64, max_skew_us: u64) -> Option<u64> {
     position_us.checked_sub(clock_us).filter(|&ahead_us| ahead_us > max_skew_us + POSITION_MARGIN_US)
 }
 

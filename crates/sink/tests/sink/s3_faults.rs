@@ -1,7 +1,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crosstap_export::Sink;
+use crosstap_sink::Sink;
 use crosstap_testkit::{S3Fault, S3Mock};
 
 const TIMEOUT: Duration = Duration::from_millis(500);

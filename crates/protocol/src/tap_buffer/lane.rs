@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use crosstap_slice::Slice;
 
 use super::{Answer, Verdict};
-use crate::ledger::ShardId;
+use crate::ids::ShardId;
+use crate::messages::{Claim, Part};
 use crate::spans::Spans;
-use crate::wire::{Claim, Part};
 
 /// What keeping a slice costs beyond its bytes.
 pub(super) const SLICE_OVERHEAD_BYTES: u64 = 96;

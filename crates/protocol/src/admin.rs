@@ -1,0 +1,80 @@
+//! What an operator asks a node, and what it answers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{PieceId, ShardId};
+use crate::status::Status;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminRequest {
+    Status,
+    /// Which sequence number the next change must have.
+    NextSequence,
+    Change(AdminCommand),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminReply {
+    Status(Box<Status>),
+    NextSequence(u64),
+    Decided(AdminOutcome),
+    /// This node cannot help now, for this reason; another may.
+    Unavailable(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdminCommand {
+    /// The answer to [`AdminRequest::NextSequence`].
+    pub sequence: u64,
+    /// Random. It tells apart two senders that chose the same sequence number.
+    pub id: u64,
+    pub change: Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Admin {
+    /// Adds a node, or changes a member's site, address or vote and ends its draining.
+    AddNode(NodeSpec),
+    /// Moves a node's shards and copies to the others.
+    DrainNode(String),
+    /// Removes a node that is drained or down, for good.
+    RetireNode(String),
+    /// Declares taps, all at one instant. It also lets retired ones feed again.
+    AddTaps(Vec<TapSpec>),
+    /// Stops waiting for a tap, so that its absence no longer makes records partial.
+    RetireTap(String),
+    /// Gives up data whose copies are all gone. Each shard, named with its epoch, restarts empty.
+    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<PieceId> },
+    /// Lets the shards that a panic has stopped analyse again.
+    ResumeShards,
+    /// Starts capture time over once every feed has ended, and declares these taps again.
+    ResetTime(Vec<TapSpec>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminOutcome {
+    Done,
+    /// The change is not allowed, for this reason.
+    Refused(String),
+    /// Another change took its sequence number. It had no effect, and may be sent again with this one.
+    Overtaken {
+        next_sequence: u64,
+    },
+    /// It can no longer take effect, but whether it did is not known.
+    Forgotten,
+}
+
+/// A node as the operator declares it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub name: String,
+    pub site: String,
+    pub address: String,
+    pub voter: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TapSpec {
+    pub name: String,
+    pub site: String,
+}

@@ -1,0 +1,11 @@
+//! What taps, nodes and operators say to each other, and the tap's side of the exchange. It reads no clock and does
+//! no I/O, and knows nothing of how a node works inside.
+
+pub mod admin;
+pub mod clock;
+pub mod credit;
+pub mod ids;
+pub mod messages;
+pub mod spans;
+pub mod status;
+pub mod tap_buffer;

@@ -1,0 +1,16 @@
+//! The directory or S3 prefix that holds exported files: storing them, finding them, reading them back and
+//! rolling summaries up. `crosstap_export` knows what is in them.
+
+mod audit;
+mod off_thread;
+mod records;
+mod store;
+mod summaries;
+mod walk;
+
+pub use audit::{Source, audit};
+pub use off_thread::off_thread;
+pub use records::read_records;
+pub use store::{Sink, SinkError};
+pub use summaries::{read_minute, roll_up};
+pub use walk::{MinuteWalk, Order, RecordWalk};

@@ -1,0 +1,2 @@
+mod s3_faults;
+mod stores;
