@@ -1,6 +1,6 @@
 # What the fault test found
 
-The test (`crates/faults`, `docs/faults.md`) was written from the promises, apart from the cluster's code.
+The test (`tools/faults`, `docs/faults.md`) was written from the promises, apart from the cluster's code.
 Its first full run had 45 scenarios. Forty passed, two found bugs, one found a fault in the test, and two were
 disturbed from outside.
 

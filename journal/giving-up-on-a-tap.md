@@ -33,7 +33,7 @@ node's word is enough.
 ## When: now
 
 One limit, `max-lag`, at 30 s. [The protocol](../docs/protocol.md#waiting-for-a-tap) has the rules. Each alternative
-below is one edit of the code, run on 300 simulated seeds by `experiments/planted-bugs/run.sh waiting:`.
+below is one edit of the code, run on 300 simulated seeds by `tools/sim/planted-bugs.sh waiting:`.
 
 | Alternative | Seeds that fail |
 |---|---|

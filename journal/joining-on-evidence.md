@@ -50,7 +50,7 @@ harder test. The first four runs led to the last fix below. The last three were 
 The worst run has 0.7 wrong in 10,000 and 0.4% partial. Most marked records are in fact right. `carrier,seed=9105,duration=5s`
 has neither a wrong nor a partial record among 55,077.
 
-The cost, in instructions a packet under callgrind, is that of the functions of `crosstap-tcp` and `crosstap-track` in
+The cost, in instructions a packet under callgrind, is that of the functions of `crosstap-tcp` and `crosstap-conntrack` in
 `analyze --threads 1`. It includes the other changes to those crates since the release, such as those to copies and RTT.
 
 | traffic | ea96e91 | now |

@@ -16,7 +16,7 @@ later and loses 1%.
 
 ## Can the checkers fail?
 
-The first 200 seeds all passed, which proves nothing. `experiments/planted-bugs/run.sh` edits the production code, one
+The first 200 seeds all passed, which proves nothing. `tools/sim/planted-bugs.sh` edits the production code, one
 bug at a time, and runs 300 seeds:
 
 | planted bug | seeds that caught it |

@@ -6,7 +6,7 @@
 use crosstap_fuzz::{RULES, START_US, Script};
 use crosstap_packet::{Packet, TapId};
 use crosstap_slice::Encoder;
-use crosstap_track::{Scratch, Tracker};
+use crosstap_conntrack::{Scratch, Tracker};
 
 const HASH_KEY: [u8; 16] = [7; 16];
 const STEP_US: u64 = 250_000;

@@ -4,9 +4,9 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
+use crosstap_conntrack::PacketScratch;
 use crosstap_record::Record;
 use crosstap_slice::Books;
-use crosstap_track::PacketScratch;
 
 use crate::block::{Block, SHARDS};
 use crate::budget::Budget;

@@ -18,11 +18,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{bail, ensure};
+pub use crosstap_conntrack::Rules;
 use crosstap_export::{Labels, PrefixGroups};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::Books;
-pub use crosstap_track::Rules;
 
 use crate::budget::Budget;
 pub use crate::inputs::open_taps;

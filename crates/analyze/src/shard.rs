@@ -1,8 +1,8 @@
 //! One shard's work in a round.
 
+use crosstap_conntrack::{PacketScratch, Rules, Tracker};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::Record;
-use crosstap_track::{PacketScratch, Rules, Tracker};
 
 use crate::round::Round;
 

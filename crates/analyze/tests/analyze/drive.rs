@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use crosstap_analyze::{Analysis, Outcome, Rules, Settings, Tap};
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, Feed, Sharding};
-use crosstap_track::{Scratch, Tracker};
 use crosstap_traffic::{Block, Traffic};
 
 /// Short, so that short traffic has connections that close, and some that resume.

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use coverage::Account;
+use crosstap_conntrack::Scratch;
 use crosstap_export::{Chunk, Exporter, Labels};
 use crosstap_packet::TapId;
 use crosstap_slice::Slice;
-use crosstap_track::Scratch;
 use shard::Shard;
 pub use tally::Tally;
 

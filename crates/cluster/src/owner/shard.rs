@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::Slice;
-use crosstap_track::{Scratch, Tracker};
 
 use super::coverage::{Account, Coverage, Horizon};
 use super::tally::Tally;

@@ -1,6 +1,6 @@
 //! What a restore does with deltas that it should not have been given.
 
-use crosstap_track::{RestoreError, Tracker};
+use crosstap_conntrack::{RestoreError, Tracker};
 use rand::prelude::*;
 
 use crate::drive::Shard;

@@ -6,10 +6,10 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_slice::{Feed, Sharding, Slice};
-use crosstap_track::{Scratch, Tracker};
 use crosstap_traffic::{Block, Profile, Traffic};
 
 use crate::{Cost, HASH_KEY, RULES};

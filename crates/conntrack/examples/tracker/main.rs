@@ -1,13 +1,13 @@
 //! The tracker's speed, memory and commit traffic.
 //!
-//!     cargo run --release -p crosstap-track --example tracker -- load full,scale=0.0078125,duration=40s --shards 8
-//!     cargo run --release -p crosstap-track --example tracker -- fill established 4000000
+//!     cargo run --release -p crosstap-conntrack --example tracker -- load full,scale=0.0078125,duration=40s --shards 8
+//!     cargo run --release -p crosstap-conntrack --example tracker -- fill established 4000000
 
 mod fill;
 mod load;
 
 use clap::Parser;
-use crosstap_track::Rules;
+use crosstap_conntrack::Rules;
 
 /// The same as in the `crosstap` binary.
 #[global_allocator]

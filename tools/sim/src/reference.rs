@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_cluster::ledger::Ledger;
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_protocol::tap_buffer::Verdict;
 use crosstap_record::Record;
 use crosstap_slice::runs;
-use crosstap_track::{Scratch, Tracker};
 
 use crate::scenario::FIRST_OPERATIONS_SEED;
 use crate::workload::HASH_KEY;

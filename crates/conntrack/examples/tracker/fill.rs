@@ -1,8 +1,8 @@
 //! Resident memory per connection, after a timeout and a half of steady arrivals and expiry.
 
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side};
 use crosstap_slice::Encoder;
-use crosstap_track::{Scratch, Tracker};
 use rand::prelude::*;
 
 use crate::{Cost, HASH_KEY, RULES};

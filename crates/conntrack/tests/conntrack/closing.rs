@@ -1,8 +1,8 @@
 //! The closing rule, and connections side by side on one key.
 
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_slice::Encoder;
-use crosstap_track::{Scratch, Tracker};
 
 use crate::drive::{Shard, end_of, sightings_in, sorted};
 use crate::traffic::{Endpoints, at_one_tap};

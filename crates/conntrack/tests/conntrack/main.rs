@@ -10,7 +10,7 @@ mod model;
 mod siblings;
 mod traffic;
 
-use crosstap_track::Rules;
+use crosstap_conntrack::Rules;
 
 const MS: u64 = 1_000;
 const SECOND: u64 = 1_000_000;

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::Record;
 use crosstap_slice::{Encoder, Sharding};
-use crosstap_track::{Scratch, Tracker};
 use rand::prelude::*;
 
 use crate::traffic::Sighting;
