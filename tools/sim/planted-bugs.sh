@@ -23,20 +23,20 @@ plant() {
 }
 
 plant "ack before commit" cluster/src/node/mod.rs \
-    's/Outcome::Cut\(cut\) => \{?/Outcome::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::owner::ShardCut { delta: c.delta.clone(), accounts: c.accounts.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.links.send_claims(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
-plant "no fencing" cluster/src/ledger/apply.rs \
+    's/Outcome::Cut\(cut\) => \{?/Outcome::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::worker::ShardCut { delta: c.delta.clone(), accounts: c.accounts.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.links.send_claims(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
+plant "no fencing" cluster/src/state/apply.rs \
     's/if member.epoch != epoch \|\| sequence <= member.last_commit \{.*?return self.fence\(node\);\s*\}/if member.epoch == epoch && sequence <= member.last_commit { return; }/s'
-plant "a forgotten gap" cluster/src/owner/coverage.rs 's/report\(tap as TapId, missed\);//'
-plant "a refused slice is called counted" cluster/src/owner/coverage.rs 's/self.accounts\[tap\].uncounted.insert\(missed.clone\(\)\);//'
-plant "a new feed inherits the old account" cluster/src/owner/coverage.rs 's/uncounted: Spans::before\(\*received_us\)/uncounted: Spans::default()/'
-plant "one copy is enough" cluster/src/node/replicate.rs 's/let needed = cx.ledger.copies_needed\(\);/let needed = 1;/'
-plant "deltas deleted too early" cluster/src/ledger/apply.rs 's/saturating_add\(idle_timeout_us\)/saturating_add(idle_timeout_us \/ 2)/'
+plant "a forgotten gap" cluster/src/worker/coverage.rs 's/report\(tap as TapId, missed\);//'
+plant "a refused slice is called counted" cluster/src/worker/coverage.rs 's/self.accounts\[tap\].uncounted.insert\(missed.clone\(\)\);//'
+plant "a new feed inherits the old account" cluster/src/worker/coverage.rs 's/uncounted: Spans::before\(\*received_us\)/uncounted: Spans::default()/'
+plant "one copy is enough" cluster/src/node/replicate.rs 's/let needed = cx.cluster.copies_needed\(\);/let needed = 1;/'
+plant "deltas deleted too early" cluster/src/state/apply.rs 's/saturating_add\(idle_timeout_us\)/saturating_add(idle_timeout_us \/ 2)/'
 plant "each holder names a file its own way" cluster/src/node/outbox.rs 's/outgoing\(cx, blob.id\).path.clone\(\)/format!("{}{}", cx.me, outgoing(cx, blob.id).path)/'
-lag=cluster/src/node/lag/mod.rs hearing=cluster/src/leader/hearing.rs silent=2000000
+lag=cluster/src/node/lag/mod.rs hearing=cluster/src/controller/hearing.rs silent=2000000
 plant "waiting: only 5 s" $lag 's/> self.max_lag_us;/> 5_000_000;/' $silent
 plant "waiting: 12 s too long" $lag 's/> self.max_lag_us;/> self.max_lag_us + 12_000_000;/' $silent
 plant "waiting: the waiver trails by max-lag" $lag 's/waive_us = present_us;/waive_us = present_us - self.max_lag_us;/' $silent
 plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_up &= /'
 plant "waiting: any closed link means a dead agent" $lag 's/now_us - lag.heard_us < LAST_WORD_US/true/' $silent
 plant "waiting: one node may give up a tap" $hearing 's/is_most\(votes.clone\(\).count\(\)\)/true/' $silent
-plant "evictions go uncounted" cluster/src/owner/tally.rs 's/self.totals.evicted_records \+= [^;]*;//'
+plant "evictions go uncounted" cluster/src/worker/tally.rs 's/self.totals.evicted_records \+= [^;]*;//'

@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow};
 use crosstap_clock::wall_us;
 use crosstap_config::{Config, Identity};
 use crosstap_net::Tls;
-use crosstap_protocol::messages::{Books, Hello, NodeAddress, SpoolState};
+use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
 use crosstap_protocol::tap_buffer::TapBuffer;
 use crosstap_slice::Sharding;
 use tokio::runtime::Handle;
@@ -43,7 +43,7 @@ pub struct Options {
 #[derive(Debug)]
 pub struct Outcome {
     pub name: String,
-    pub books: Books,
+    pub books: TapCounters,
     /// Refused and dropped packets that are in the spool.
     pub spooled_lost: u64,
     /// Pending packets that are in the spool. The cluster may have counted them.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crosstap_clock::{steady_us, wall_us};
 use crosstap_protocol::clock::{ClusterClock, Reading};
 use crosstap_protocol::messages::{Hello, ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Answer, TapBuffer, Verdict};
+use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
 use crosstap_slice::{Batch, Slice};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -64,7 +64,7 @@ pub struct Delivery {
     /// Batches on a wrong clock, which go to the spool and not to the cluster.
     pub strays: Vec<Batch>,
     /// Totals since the source began.
-    pub books: crosstap_slice::Books,
+    pub books: crosstap_slice::ParseCounters,
     pub capture_drops: u64,
     /// Set if the input has ended with these batches.
     pub end: Option<End>,
@@ -189,12 +189,12 @@ impl Desk {
 
     fn collect_answers(&self, state: &mut State) {
         let wall_us = wall_us();
-        while let Some(Answer { step_us, slice, verdict }) = state.buffer.poll_answer() {
+        while let Some(Ack { step_us, slice, verdict }) = state.buffer.poll_answer() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
                 state.paperwork.answers.push(Event::Answer { shard, step_us, packets, verdict, wall_us });
             }
-            if verdict != Verdict::Counted {
+            if verdict != AckStatus::Counted {
                 state.paperwork.keep_lost(step_us, slice);
             }
         }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use crosstap_clock::wall_us;
-use crosstap_protocol::messages::{Books, Hello};
-use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_protocol::messages::{Hello, TapCounters};
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_slice::Batch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -44,19 +44,19 @@ pub enum Event {
         shard: u16,
         step_us: u64,
         packets: u32,
-        #[serde(with = "VerdictName")]
-        verdict: Verdict,
+        #[serde(with = "AckStatusName")]
+        verdict: AckStatus,
         wall_us: u64,
     },
     End {
-        books: Books,
+        books: TapCounters,
         wall_us: u64,
     },
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Verdict", rename_all = "snake_case")]
-enum VerdictName {
+#[serde(remote = "AckStatus", rename_all = "snake_case")]
+enum AckStatusName {
     Counted,
     Refused,
     Dropped,

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use anyhow::Context;
 use crosstap_conntrack::PacketScratch;
 use crosstap_record::Record;
-use crosstap_slice::Books;
+use crosstap_slice::ParseCounters;
 
 use crate::block::{Block, SHARDS};
 use crate::budget::Budget;
@@ -71,7 +71,7 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
         if let Some(error) = tally.error.take() {
             return Err(error);
         }
-        let mut books = Books::default();
+        let mut books = ParseCounters::default();
         taps.iter().for_each(|tap| books.merge(tap.inlet.books()));
         if round.is_last {
             taps.iter().for_each(|tap| tap.warn_of_early_end(round.horizon_us));

@@ -22,7 +22,7 @@ pub use crosstap_conntrack::Rules;
 use crosstap_export::{Labels, PrefixGroups};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
-use crosstap_slice::Books;
+use crosstap_slice::ParseCounters;
 
 use crate::budget::Budget;
 pub use crate::inputs::open_taps;
@@ -48,9 +48,9 @@ pub struct Progress {
 #[derive(Debug)]
 pub struct Outcome {
     /// Each tap's name and books, by tap number.
-    pub taps: Vec<(String, Books)>,
+    pub taps: Vec<(String, ParseCounters)>,
     /// The books of all taps together.
-    pub books: Books,
+    pub books: ParseCounters,
     pub records: u64,
     /// The records that were closed early for want of memory.
     pub evicted: u64,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::{Frame, Marks, Packet, prefetch};
-use crosstap_slice::{Books, Intake};
+use crosstap_slice::{Intake, ParseCounters};
 
 use crate::block::{Block, Piece};
 
@@ -151,7 +151,7 @@ impl Inlet {
         self.lost_since_us.get_or_insert(self.time_us);
     }
 
-    pub(crate) fn books(&self) -> &Books {
+    pub(crate) fn books(&self) -> &ParseCounters {
         &self.intake.books
     }
 

@@ -1,8 +1,8 @@
 //! The `crosstap` command line. Each command has a file under `commands/`.
 
 mod arguments;
-mod books;
 mod commands;
+mod counters;
 mod declaring;
 mod feeding;
 mod output;

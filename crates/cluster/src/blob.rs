@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::ledger::Piece;
+use crate::state::Piece;
 use crosstap_protocol::ids::{NodeId, PieceId};
 
 #[derive(Clone, Debug)]
@@ -18,7 +18,7 @@ impl Blob {
         Blob { id, checksum: crc32fast::hash(&bytes), bytes }
     }
 
-    /// How the ledger names these bytes once `holders` have them.
+    /// How the cluster state names these bytes once `holders` have them.
     pub fn piece(&self, holders: SmallVec<[NodeId; 2]>) -> Piece {
         Piece { id: self.id, len: self.bytes.len() as u64, checksum: self.checksum, holders }
     }

@@ -1,7 +1,7 @@
 //! How a node divides its memory. `docs/memory.md` has the measurements behind these numbers.
 
-use crate::ledger::Ledger;
 use crate::settings::Tuning;
+use crate::state::ClusterState;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -16,7 +16,7 @@ const FRAGMENTATION_ONE_IN: u64 = 32;
 
 /// A shard makes at most one delta a step, so at the default settings it keeps up to 73.
 const RESERVED_DELTAS: u64 = 76;
-/// What names one stored piece: in two versions of the ledger, its snapshots, and the disk's indexes.
+/// What names one stored piece: in two versions of the cluster state, its snapshots, and the disk's indexes.
 const PIECE_BYTES: u64 = 220;
 
 const RESERVED_TAPS: u64 = 16;
@@ -75,12 +75,12 @@ impl Tuning {
 
     /// The rest, less what has outgrown its reserve as the cluster runs: many taps, long chains of deltas, and
     /// room to load a shard that is larger than two commits, since it is read whole.
-    pub(crate) fn table_bytes(&self, ledger: &Ledger, owned_shards: usize) -> u64 {
+    pub(crate) fn table_bytes(&self, cluster: &ClusterState, owned_shards: usize) -> u64 {
         let rest_bytes = self.usable_bytes - self.queue_bytes() - 6 * self.commit_bytes();
-        let deltas: u64 = ledger.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
-        let grown_bytes = tap_bytes(ledger.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
-            + deltas.saturating_sub(RESERVED_DELTAS * u64::from(ledger.layout.shards)) * PIECE_BYTES
-            + ledger
+        let deltas: u64 = cluster.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
+        let grown_bytes = tap_bytes(cluster.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
+            + deltas.saturating_sub(RESERVED_DELTAS * u64::from(cluster.layout.shards)) * PIECE_BYTES
+            + cluster
                 .shards()
                 .map(|(_, shard)| shard.state_bytes())
                 .max()
@@ -95,7 +95,7 @@ impl Tuning {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::{Delta, Piece};
+    use crate::state::{Delta, Piece};
     use crosstap_protocol::ids::{CommitId, Content, PieceId};
 
     #[test]
@@ -122,10 +122,10 @@ mod tests {
             let id =
                 PieceId { commit: CommitId { node: 0, epoch: 0, sequence: 0 }, content: Content::Delta(0) };
             let piece = Piece { id, len, checksum: 0, holders: Default::default() };
-            let mut ledger = Ledger::sample(&[0, 0]);
-            std::sync::Arc::make_mut(&mut ledger.shards[0]).chain =
+            let mut cluster = ClusterState::sample(&[0, 0]);
+            std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =
                 vec![Delta { piece, position_us: 0, open_connections: 0 }; deltas];
-            tuning.table_bytes(&ledger, 1) / MIB
+            tuning.table_bytes(&cluster, 1) / MIB
         };
         assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [288, 270, 270]);
     }

@@ -4,41 +4,41 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use crate::ledger::{Ledger, Piece};
+use crate::state::{ClusterState, Piece};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::status::Standing;
 
 /// Two disks, in two sites whenever two sites have a node that takes copies.
 #[derive(Clone, Copy)]
 pub(crate) struct CopyRule<'a> {
-    ledger: &'a Ledger,
+    cluster: &'a ClusterState,
     disks: usize,
     needs_two_sites: bool,
 }
 
 impl<'a> CopyRule<'a> {
-    pub fn of(ledger: &'a Ledger) -> CopyRule<'a> {
-        CopyRule::among(ledger, |_| true)
+    pub fn of(cluster: &'a ClusterState) -> CopyRule<'a> {
+        CopyRule::among(cluster, |_| true)
     }
 
     /// The rule as it will be once `leaving` is retired.
-    pub fn without(ledger: &'a Ledger, leaving: NodeId) -> CopyRule<'a> {
-        let disks = ledger.nodes().filter(|&(node, _)| node != leaving).take(2).count();
-        CopyRule { disks, ..CopyRule::among(ledger, |node| node != leaving) }
+    pub fn without(cluster: &'a ClusterState, leaving: NodeId) -> CopyRule<'a> {
+        let disks = cluster.nodes().filter(|&(node, _)| node != leaving).take(2).count();
+        CopyRule { disks, ..CopyRule::among(cluster, |node| node != leaving) }
     }
 
     /// The rule for a commit that cannot wait for slow or failing disks.
     ///
     /// From three sites on, the loss of a site is within the promises, so nothing is relaxed: a single bad disk always
     /// leaves two sites. With two, waiting for the other site's only disk would let that disk stop the cluster.
-    pub fn despite(ledger: &'a Ledger, is_slow: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
-        let outlasts_a_site = count_sites(ledger, |_| true) > 2;
-        CopyRule::among(ledger, |node| outlasts_a_site || !is_slow(node))
+    pub fn despite(cluster: &'a ClusterState, is_slow: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
+        let outlasts_a_site = count_sites(cluster, |_| true) > 2;
+        CopyRule::among(cluster, |node| outlasts_a_site || !is_slow(node))
     }
 
-    fn among(ledger: &'a Ledger, is_usable: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
-        let sites = count_sites(ledger, |node| ledger.member(node).up && is_usable(node));
-        CopyRule { ledger, disks: ledger.nodes().take(2).count(), needs_two_sites: sites > 1 }
+    fn among(cluster: &'a ClusterState, is_usable: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
+        let sites = count_sites(cluster, |node| cluster.member(node).up && is_usable(node));
+        CopyRule { cluster, disks: cluster.nodes().take(2).count(), needs_two_sites: sites > 1 }
     }
 
     pub fn is_met(&self, holders: &[NodeId]) -> bool {
@@ -47,7 +47,7 @@ impl<'a> CopyRule<'a> {
 
     /// Whether a copy on `node` would leave all copies in one site, although they belong in two.
     pub fn crowds(&self, holders: &[NodeId], node: NodeId) -> bool {
-        let site = |node: NodeId| &self.ledger.member(node).spec.site;
+        let site = |node: NodeId| &self.cluster.member(node).spec.site;
         self.needs_two_sites && !holders.is_empty() && holders.iter().all(|&other| site(other) == site(node))
     }
 
@@ -62,8 +62,8 @@ pub(crate) fn holders_where(piece: &Piece, counts: impl Fn(NodeId) -> bool) -> S
 }
 
 /// The sites that have an active node which passes `test`.
-fn count_sites(ledger: &Ledger, test: impl Fn(NodeId) -> bool) -> usize {
-    let nodes = ledger.nodes().filter(|&(node, member)| member.standing == Standing::Active && test(node));
+fn count_sites(cluster: &ClusterState, test: impl Fn(NodeId) -> bool) -> usize {
+    let nodes = cluster.nodes().filter(|&(node, member)| member.standing == Standing::Active && test(node));
     nodes.map(|(_, member)| &member.spec.site).collect::<BTreeSet<_>>().len()
 }
 
@@ -77,7 +77,7 @@ pub(crate) mod tests {
     use crosstap_timing::SECOND;
 
     /// One running node for each letter, which is its site.
-    pub fn cluster(sites: &str) -> Ledger {
+    pub fn cluster(sites: &str) -> ClusterState {
         let layout = Layout { shards: 1, step_us: SECOND, idle_timeout_us: 18 * SECOND, max_skew_us: 0 };
         let spec = |(number, site): (usize, char)| NodeSpec {
             name: format!("n{number}"),
@@ -85,20 +85,21 @@ pub(crate) mod tests {
             address: number.to_string(),
             voter: true,
         };
-        let mut ledger = Ledger::genesis(layout, sites.chars().enumerate().map(spec).collect(), Vec::new());
-        ledger.members.iter_mut().for_each(|member| Arc::make_mut(member).up = true);
-        ledger
+        let mut cluster =
+            ClusterState::genesis(layout, sites.chars().enumerate().map(spec).collect(), Vec::new());
+        cluster.members.iter_mut().for_each(|member| Arc::make_mut(member).up = true);
+        cluster
     }
 
     #[test]
     fn two_disks_of_one_site_are_not_enough_while_another_site_is_up() {
-        let mut ledger = cluster("aab");
-        let rule = CopyRule::of(&ledger);
+        let mut cluster = cluster("aab");
+        let rule = CopyRule::of(&cluster);
         assert!(
             !rule.is_met(&[0, 1]) && !rule.is_met(&[2]) && rule.is_met(&[0, 2]) && rule.is_met(&[0, 1, 2])
         );
-        Arc::make_mut(&mut ledger.members[2]).up = false;
-        assert!(CopyRule::of(&ledger).is_met(&[0, 1]));
+        Arc::make_mut(&mut cluster.members[2]).up = false;
+        assert!(CopyRule::of(&cluster).is_met(&[0, 1]));
     }
 
     #[test]

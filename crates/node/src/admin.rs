@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use crosstap_cluster::ledger::{Command, StoredCommand};
+use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_config::{Config, NodeEntry};
 use crosstap_consensus::{Consensus, Standing};
 use crosstap_net::{Identity, Link, Service, Tls};

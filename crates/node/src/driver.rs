@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{Ledger, StoredCommand};
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
-use crosstap_cluster::owner::Job;
+use crosstap_cluster::state::{ClusterState, StoredCommand};
+use crosstap_cluster::worker::Job;
 use crosstap_consensus::Consensus;
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, PieceId};
@@ -42,7 +42,7 @@ pub struct Driver {
     pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
 }
 
-/// Waits until the ledger is no older than this process, and returns what the store said meanwhile.
+/// Waits until the cluster state is no older than this process, and returns what the store said meanwhile.
 /// Taps that connect are turned away, and try again.
 pub async fn await_log(
     consensus: &Consensus<Replica>,
@@ -71,7 +71,7 @@ impl Driver {
         leaders.mark_changed();
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while self.node.ledger().member(self.me).standing != Standing::Retired {
+        while self.node.cluster().member(self.me).standing != Standing::Retired {
             tokio::select! {
                 Some(event) = events.recv() => self.handle_event(event),
                 _ = ticks.tick() => {
@@ -80,18 +80,18 @@ impl Driver {
                     self.handle(Input::Tick);
                 }
                 Ok(()) = states.changed() => {
-                    let ledger = states.borrow_and_update().0.current();
-                    if ledger.version > self.node.ledger().version {
-                        if ledger.members.len() != self.node.ledger().members.len() {
+                    let cluster = states.borrow_and_update().0.current();
+                    if cluster.version > self.node.cluster().version {
+                        if cluster.members.len() != self.node.cluster().members.len() {
                             leaders.mark_changed();
                         }
-                        log_changes(self.node.ledger(), &ledger, self.me);
-                        self.handle(Input::Ledger(ledger));
+                        log_changes(self.node.cluster(), &cluster, self.me);
+                        self.handle(Input::ClusterState(cluster));
                     }
                 }
                 Ok(()) = leaders.changed() => {
                     let leader = leaders.borrow_and_update().clone();
-                    self.handle(Input::Leader(leader.and_then(|name| self.node.ledger().node_named(&name))));
+                    self.handle(Input::Leader(leader.and_then(|name| self.node.cluster().node_named(&name))));
                 }
             }
         }
@@ -110,7 +110,7 @@ impl Driver {
                 self.handle(Input::TapOpened { link, name });
             }
             Event::Report { from, report } => {
-                if let Some(from) = self.node.ledger().node_named(&from) {
+                if let Some(from) = self.node.cluster().node_named(&from) {
                     self.handle(Input::Report { from, report });
                 }
             }
@@ -132,7 +132,7 @@ impl Driver {
                     }
                 }
                 Output::CloseTap { link } => drop(self.taps.remove(&link)),
-                Output::Report(report) => self.reporter.send(self.node.ledger(), self.me, &report),
+                Output::Report(report) => self.reporter.send(self.node.cluster(), self.me, &report),
                 Output::Propose(command) => {
                     let consensus = self.services.consensus.clone();
                     tokio::spawn(async move { consensus.propose(StoredCommand::V2(command)).await.is_ok() });
@@ -164,7 +164,7 @@ impl Driver {
             let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
             self.services.disk.write(blobs).map(move |written| written.inspect_err(warn).is_ok()).boxed()
         } else {
-            self.peers.store(&self.node.ledger().member(node).spec, &blobs).boxed()
+            self.peers.store(&self.node.cluster().member(node).spec, &blobs).boxed()
         };
         self.answer(synced.map(move |synced| {
             tracing::debug!(node, bytes, synced, ms = began.elapsed().as_millis(), "stored");
@@ -176,7 +176,7 @@ impl Driver {
         let blob = if node == self.me {
             self.services.disk.read(piece).boxed()
         } else {
-            self.peers.fetch(&self.node.ledger().member(node).spec, piece, len).boxed()
+            self.peers.fetch(&self.node.cluster().member(node).spec, piece, len).boxed()
         };
         self.answer(blob.map(move |blob| Input::Fetched { request, blob }));
     }
@@ -198,12 +198,12 @@ impl Driver {
     }
 }
 
-fn log_changes(old: &Ledger, new: &Ledger, me: NodeId) {
+fn log_changes(old: &ClusterState, new: &ClusterState, me: NodeId) {
     if old.placed_version != new.placed_version {
         for (was, is) in old.members.iter().zip(&new.members).filter(|(was, is)| was.up != is.up) {
             tracing::info!("node {} is {}", is.spec.name, if was.up { "down" } else { "up" });
         }
-        let [before, after] = [old, new].map(|ledger| ledger.shard_counts()[usize::from(me)]);
+        let [before, after] = [old, new].map(|cluster| cluster.shard_counts()[usize::from(me)]);
         if before != after {
             tracing::info!("this node owns {after} shards");
         }

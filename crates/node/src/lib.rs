@@ -26,10 +26,10 @@ use std::time::Instant;
 pub use admin::AdminClient;
 use anyhow::Context;
 use copies::Peers;
-use crosstap_cluster::ledger::{Ledger, StoredLedger};
 use crosstap_cluster::node::Node;
-use crosstap_cluster::owner::Worker;
 use crosstap_cluster::settings::Tuning;
+use crosstap_cluster::state::{ClusterState, StoredState};
+use crosstap_cluster::worker::Worker;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Machine};
 use crosstap_export::PrefixGroups;
@@ -81,7 +81,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let disk = Disk::new(store)?;
     tokio::spawn(disk.scrub(|_| true));
     let genesis = Arc::new(setup::genesis(config));
-    let replica = Replica(StoredLedger::V2(genesis.clone()));
+    let replica = Replica(StoredState::V2(genesis.clone()));
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),
         name: name.clone(),
@@ -108,10 +108,10 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     result
 }
 
-/// Waits until this node knows the cluster's ledger, and then does its work until it is retired.
+/// Waits until this node knows the cluster's cluster state, and then does its work until it is retired.
 async fn join_and_serve(
     options: &NodeOptions,
-    genesis: &Ledger,
+    genesis: &ClusterState,
     tuning: Tuning,
     hash_key: [u8; 16],
     services: Services,
@@ -121,22 +121,22 @@ async fn join_and_serve(
     let (name, tls) = (&options.name, services.tls.clone());
     let mut peers = Peers::new(tls.clone());
     let held = driver::await_log(&services.consensus, &mut events).await;
-    let ledger = services.consensus.state().borrow().0.current();
-    setup::check_layout(genesis.layout, ledger.layout)?;
+    let cluster = services.consensus.state().borrow().0.current();
+    setup::check_layout(genesis.layout, cluster.layout)?;
     let me =
-        ledger.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
-    sink.join(&ledger, &mut peers).await?;
+        cluster.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
+    sink.join(&cluster, &mut peers).await?;
 
     let workers = (0..tuning.workers).map(|index| {
         let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
-        workers::spawn(index, Worker::new(ledger.layout, hash_key, budget_bytes), services.node.clone())
+        workers::spawn(index, Worker::new(cluster.layout, hash_key, budget_bytes), services.node.clone())
     });
     tokio::spawn(sink.clone().watch());
     tokio::spawn(upkeep::keep_up(sink.files().clone(), services.node.clone()));
     let driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,
-        node: Node::new(me, ledger, tuning, options.groups.clone(), rand::random(), 0),
+        node: Node::new(me, cluster, tuning, options.groups.clone(), rand::random(), 0),
         data_dir: options.data_dir.clone(),
         started: Instant::now(),
         clock: HostClock::new(crosstap_clock::id(), crosstap_clock::now()),

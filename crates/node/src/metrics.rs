@@ -14,7 +14,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use crosstap_consensus::Standing;
-use crosstap_protocol::messages::Books;
+use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::{NodeStatus, Status, TapStatus};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -209,10 +209,11 @@ impl Page {
         self.counters("tap_unspooled_packets", "Uncounted packets that the spool could not keep", unspooled);
 
         let booked = || taps.iter().filter_map(|tap| Some((tap, tap.books.as_ref()?)));
-        let each =
-            |entry: fn(&Books) -> u64| booked().map(move |(tap, books)| (labels(tap), entry(books) as f64));
+        let each = |entry: fn(&TapCounters) -> u64| {
+            booked().map(move |(tap, books)| (labels(tap), entry(books) as f64))
+        };
         let outcomes = booked().flat_map(|(tap, books)| {
-            let Books { counted, refused, dropped, .. } = *books;
+            let TapCounters { counted, refused, dropped, .. } = *books;
             [
                 ("counted", counted),
                 ("skipped", books.skipped.total()),

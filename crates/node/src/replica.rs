@@ -1,12 +1,12 @@
-//! The ledger as Raft's state machine.
+//! The cluster state as Raft's state machine.
 
-use crosstap_cluster::ledger::{StoredCommand, StoredLedger};
+use crosstap_cluster::state::{StoredCommand, StoredState};
 use crosstap_consensus::{Machine, Peer};
 use crosstap_protocol::admin::NodeSpec;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Replica(pub StoredLedger);
+pub struct Replica(pub StoredState);
 
 impl Machine for Replica {
     type Command = StoredCommand;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crosstap_cluster::ledger::Ledger;
+use crosstap_cluster::state::ClusterState;
 use crosstap_net::{Link, Service, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::NodeId;
@@ -37,10 +37,10 @@ impl Reporter {
         Reporter { tls, voters: HashMap::new() }
     }
 
-    pub fn send(&mut self, ledger: &Ledger, me: NodeId, report: &Report) {
+    pub fn send(&mut self, cluster: &ClusterState, me: NodeId, report: &Report) {
         let frame = messages::encode(report);
         let mut former = std::mem::take(&mut self.voters);
-        for (node, member) in ledger.nodes().filter(|&(node, member)| member.spec.voter && node != me) {
+        for (node, member) in cluster.nodes().filter(|&(node, member)| member.spec.voter && node != me) {
             let voter = former.remove(&node).filter(|(spec, _)| *spec == member.spec).unwrap_or_else(|| {
                 let (sender, latest) = watch::channel(Bytes::new());
                 tokio::spawn(forward(self.tls.clone(), member.spec.clone(), latest));

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use crosstap_cluster::budget;
-use crosstap_cluster::ledger::Ledger;
 use crosstap_cluster::settings::{Layout, Tuning};
+use crosstap_cluster::state::ClusterState;
 use crosstap_config::{Config, NodeEntry};
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
 
@@ -32,7 +32,7 @@ pub fn node_spec(node: &NodeEntry) -> NodeSpec {
     }
 }
 
-pub fn genesis(config: &Config) -> Ledger {
+pub fn genesis(config: &Config) -> ClusterState {
     let layout = Layout {
         shards: config.shards,
         step_us: micros(config.batch),
@@ -41,7 +41,7 @@ pub fn genesis(config: &Config) -> Ledger {
     };
     let nodes = config.nodes.iter().map(node_spec);
     let taps = config.taps.iter().map(|tap| TapSpec { name: tap.name.clone(), site: tap.site.clone() });
-    Ledger::genesis(layout, nodes.collect(), taps.collect())
+    ClusterState::genesis(layout, nodes.collect(), taps.collect())
 }
 
 pub fn check_layout(configured: Layout, actual: Layout) -> anyhow::Result<()> {

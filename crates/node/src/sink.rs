@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
-use crosstap_cluster::ledger::Ledger;
+use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout;
 use crosstap_sink::Sink;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -71,9 +71,9 @@ impl NodeSink {
 
     /// Marks a new cluster's sink, and fails if running nodes see another sink than this one.
     /// It must come before the node boots, so that a cluster in which any node has booted has its marker.
-    pub async fn join(&self, ledger: &Ledger, peers: &mut Peers) -> anyhow::Result<()> {
+    pub async fn join(&self, cluster: &ClusterState, peers: &mut Peers) -> anyhow::Result<()> {
         let Shared { sink, marker, node, mark, .. } = &*self.0;
-        if sink.is_directory() && !marker.was_seen() && ledger.members.iter().all(|member| member.epoch == 0)
+        if sink.is_directory() && !marker.was_seen() && cluster.members.iter().all(|member| member.epoch == 0)
         {
             marker.create().await?;
         }
@@ -86,7 +86,7 @@ impl NodeSink {
         if !self.note(written) && !is_unproven {
             return Ok(());
         }
-        let others = ledger.nodes().map(|(_, member)| &member.spec).filter(|other| other.name != *node);
+        let others = cluster.nodes().map(|(_, member)| &member.spec).filter(|other| other.name != *node);
         let answers = others.map(|other| {
             let [found, lacking] = [true, false].map(|present| peers.check_mark(other, *mark, present));
             async move { (found.await, lacking.await, other.name.as_str()) }

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::{Duration, Instant};
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::owner::{Job, Outcome, Worker};
+use crosstap_cluster::worker::{Job, Outcome, Worker};
 
 use crate::handle::Handle;
 

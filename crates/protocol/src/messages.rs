@@ -43,7 +43,7 @@ pub struct Heartbeat {
     pub watermark_us: u64,
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
-    pub books: Books,
+    pub books: TapCounters,
     pub spool: SpoolState,
     pub clock: Option<ClockSample>,
 }
@@ -68,7 +68,7 @@ pub struct SpoolState {
 
 /// Where every frame that a tap read has gone: read = skipped + counted + refused + dropped + pending.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Books {
+pub struct TapCounters {
     pub read: u64,
     pub skipped: SkipCounts,
     pub counted: u64,
@@ -116,7 +116,7 @@ pub enum ToTap {
         ended: bool,
         nodes: Vec<NodeAddress>,
     },
-    Claims(Vec<Claim>),
+    ShardAcks(Vec<ShardAck>),
     Credit(Credit),
     Clocks(Clocks),
     /// The agent must stop, for this reason.
@@ -131,7 +131,7 @@ pub struct NodeAddress {
 
 /// A node asks for a shard's slices, and answers those before `committed_us`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct ShardAck {
     pub shard: ShardId,
     pub epoch: u64,
     pub committed_us: u64,

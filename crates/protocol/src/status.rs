@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{PieceId, ShardId};
-use crate::messages::{Books, Load, SpoolState};
+use crate::messages::{Load, SpoolState, TapCounters};
 use crosstap_timing::SECOND;
 
 /// The cluster as one node sees it.
@@ -115,7 +115,7 @@ pub struct TapStatus {
     /// The length of all its gaps, as the mean over the shards.
     pub gap_us: u64,
     /// As of the agent's last heartbeat. They start from zero with each agent.
-    pub books: Option<Books>,
+    pub books: Option<TapCounters>,
     pub spool: Option<SpoolState>,
     /// Whether for some seconds all its packets have been refused or dropped.
     pub all_refused: bool,

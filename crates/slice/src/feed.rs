@@ -9,7 +9,7 @@ use crate::{Batcher, Sharding};
 
 /// What became of a tap's frames.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Books {
+pub struct ParseCounters {
     /// Frames that held a TCP segment.
     pub packets: u64,
     pub skipped: SkipCounts,
@@ -17,12 +17,12 @@ pub struct Books {
     pub restamped: u64,
 }
 
-impl Books {
+impl ParseCounters {
     pub fn read(&self) -> u64 {
         self.packets + self.skipped.total()
     }
 
-    pub fn merge(&mut self, other: &Books) {
+    pub fn merge(&mut self, other: &ParseCounters) {
         self.packets += other.packets;
         self.skipped.merge(&other.skipped);
         self.restamped += other.restamped;
@@ -33,7 +33,7 @@ impl Books {
 #[derive(Default)]
 pub struct Intake {
     parser: Parser,
-    pub books: Books,
+    pub books: ParseCounters,
 }
 
 impl Intake {
@@ -87,7 +87,7 @@ impl Feed {
         }
     }
 
-    pub fn books(&self) -> &Books {
+    pub fn books(&self) -> &ParseCounters {
         &self.intake.books
     }
 }

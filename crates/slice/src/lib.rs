@@ -13,7 +13,7 @@ mod spool;
 
 pub use batcher::{Batch, Batcher, Slice};
 pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
-pub use feed::{Books, Feed, Intake};
+pub use feed::{Feed, Intake, ParseCounters};
 pub use index::RunIndex;
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};

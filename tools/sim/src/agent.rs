@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::messages::{Hello, NodeAddress, ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Answer, TapBuffer};
+use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
 use crosstap_slice::Batch;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
@@ -33,7 +33,7 @@ pub struct Agent {
     /// By the buffer's index of the node.
     lines: Vec<Line>,
     pub pushed: Vec<Batch>,
-    pub answers: Vec<Answer>,
+    pub answers: Vec<Ack>,
     /// The step and shard of each slice that it still held when it stopped.
     pub unanswered: Vec<(u64, u16)>,
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crosstap_export::{Labels, decode_records};
 use crosstap_packet::FlowKey;
-use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::runs;
 use crosstap_timing::SECOND;
@@ -105,12 +105,12 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             let (verdict, id) = (verdicts.get(&(step_us, slice.shard)), (agent.tap, step_us, slice.shard));
             let (_, must, may) = slices.entry(id).or_insert((slice, false, false));
             let is_abandoned = step_us < world.abandoned_before_us;
-            *must |= verdict == Some(&Verdict::Counted) && !is_abandoned;
+            *must |= verdict == Some(&AckStatus::Counted) && !is_abandoned;
             // An abandoned shard has forgotten what it counted, and refuses it all.
             *may |= verdict.is_none_or(|&verdict| {
-                verdict == Verdict::Counted || (verdict == Verdict::Refused && is_abandoned)
+                verdict == AckStatus::Counted || (verdict == AckStatus::Refused && is_abandoned)
             });
-            if verdict == Some(&Verdict::Counted)
+            if verdict == Some(&AckStatus::Counted)
                 && world.scenario.is_live(agent.tap)
                 && !acknowledged.insert(id)
             {
@@ -221,7 +221,7 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
 
 /// A dropped slice leaves a gap that reaches to the next slice of its shard.
 fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
-    agent.answers.iter().filter(|answer| answer.verdict == Verdict::Dropped).map(|dropped| {
+    agent.answers.iter().filter(|answer| answer.verdict == AckStatus::Dropped).map(|dropped| {
         let mut later = agent.pushed.iter().filter(|batch| batch.from_us > dropped.step_us);
         let next = later.find(|batch| batch.slices.iter().any(|slice| slice.shard == dropped.slice.shard));
         dropped.step_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
@@ -232,7 +232,7 @@ fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
     let (gaps, idle_us) = (possible_gaps(world), world.scenario.layout.idle_timeout_us);
     // A node that hears a tap ignores its waiver, so a wrong one need not show in any record.
-    for (id, tap) in world.raft.ledger.taps.iter().enumerate() {
+    for (id, tap) in world.raft.cluster.taps.iter().enumerate() {
         if tap.waived_us > 0 && !tap.retired && gaps.iter().all(|(of, _)| *of != id) {
             return Err(Violation::NeedlesslyPartial(format!("a healthy tap was given up on: {tap:?}")));
         }
@@ -265,7 +265,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
 fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Violation> {
     let evicted: Vec<_> =
         exported.values().flatten().filter(|(record, _)| record.ending == Ending::Evicted).collect();
-    let counted = world.raft.ledger.totals.evicted_records;
+    let counted = world.raft.cluster.totals.evicted_records;
     if evicted.len() as u64 != counted
         || evicted.iter().any(|(r, _)| !r.partial_reasons.contains(PartialReason::Evicted))
     {

@@ -2,7 +2,7 @@
 
 use crosstap_packet::Frame;
 use crosstap_protocol::clock::{ClockGuard, ClockId, ClusterClock, Guarded, Now};
-use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_slice::{Batch, Sharding};
 use crosstap_timing::SECOND;
 
@@ -110,9 +110,9 @@ impl World<'_> {
         if self.scenario.misleads_a_tap() && self.capture_time_us(self.now_us) >= self.workload.end_us {
             return Ok(());
         }
-        let ledger = &self.raft.ledger;
+        let cluster = &self.raft.cluster;
         let reach_us =
-            ledger.taps.iter().map(|tap| tap.waived_us).fold(ledger.highest_position_us(), u64::max);
+            cluster.taps.iter().map(|tap| tap.waived_us).fold(cluster.highest_position_us(), u64::max);
         match reach_us.checked_sub(self.capture_time_us(self.now_us)) {
             Some(ahead_us) if ahead_us > AHEAD_US => Err(Violation::RanAway(format!("by {ahead_us} us"))),
             _ => Ok(()),
@@ -139,7 +139,7 @@ impl World<'_> {
             if let Some(answer) = agent
                 .answers
                 .iter()
-                .find(|a| is_healthy && a.step_us >= from_us && a.verdict != Verdict::Counted)
+                .find(|a| is_healthy && a.step_us >= from_us && a.verdict != AckStatus::Counted)
             {
                 let (tap, verdict, step_us) = (agent.tap, answer.verdict, answer.step_us);
                 return Err(Violation::NeedlesslyLost(format!("tap {tap}: {verdict:?} at {step_us}")));

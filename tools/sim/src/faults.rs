@@ -75,7 +75,7 @@ impl World<'_> {
             }
             Kind::TapNarrow => self.agents[agent].narrow_until_us = until_us,
             Kind::BothCopiesLost => {
-                let shard = self.raft.ledger.shard(0);
+                let shard = self.raft.cluster.shard(0);
                 for node in [shard.owner, shard.standby].into_iter().flatten().map(usize::from) {
                     self.kill(node);
                     self.hosts[node].disk.bundles.clear();

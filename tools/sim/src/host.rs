@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::Command;
 use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
-use crosstap_cluster::owner::{Job, Worker};
+use crosstap_cluster::state::Command;
+use crosstap_cluster::worker::{Job, Worker};
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{PieceId, ShardId};
 use crosstap_protocol::status::Standing;
@@ -50,8 +50,8 @@ pub struct Process {
     posted: u64,
     next_tick_us: u64,
     next_bundle: BundleId,
-    pub ledger_version: u64,
-    pub ledger_due_us: u64,
+    pub state_version: u64,
+    pub state_due_us: u64,
     pub leader: Option<usize>,
     pub leader_heard_us: u64,
 }
@@ -152,25 +152,26 @@ impl World<'_> {
             );
         }
         results.into_iter().for_each(|input| process.post(now_us, input));
-        if process.node.ledger().member(node as u16).standing == Standing::Retired {
+        if process.node.cluster().member(node as u16).standing == Standing::Retired {
             self.kill(node);
         }
     }
 
     fn boot(&mut self, node: usize) {
-        let (ledger, tuning, now_us) = (self.raft.ledger.clone(), self.scenario.tuning, self.now_us);
-        if !ledger.nodes().any(|(member, _)| usize::from(member) == node) {
+        let (cluster, tuning, now_us) = (self.raft.cluster.clone(), self.scenario.tuning, self.now_us);
+        if !cluster.nodes().any(|(member, _)| usize::from(member) == node) {
             return;
         }
         let clock = HostClock::new(self.clock_id(Party::Node(node)), self.read_clocks(Party::Node(node)));
         let host = &mut self.hosts[node];
-        let worker = || Worker::new(ledger.layout, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
+        let worker =
+            || Worker::new(cluster.layout, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
         let mut process = Process {
             workers: (0..tuning.workers).map(|_| (worker(), VecDeque::new())).collect(),
-            ledger_version: ledger.version,
+            state_version: cluster.version,
             node: Node::new(
                 node as u16,
-                ledger.clone(),
+                cluster.clone(),
                 tuning,
                 Default::default(),
                 self.rng.random(),
@@ -181,7 +182,7 @@ impl World<'_> {
             posted: 0,
             next_tick_us: 0,
             next_bundle: host.disk.bundles.last_key_value().map_or(0, |(bundle, _)| bundle + 1),
-            ledger_due_us: now_us,
+            state_due_us: now_us,
             leader: None,
             leader_heard_us: 0,
         };
@@ -218,7 +219,7 @@ impl World<'_> {
             }
             Output::Propose(command) => {
                 if let (Command::Commit(commit), Some(process)) = (&command, &self.hosts[node].process) {
-                    crate::copies::assert_two_sites(process.node.ledger(), commit);
+                    crate::copies::assert_two_sites(process.node.cluster(), commit);
                 }
                 self.propose(node, command)
             }

@@ -22,7 +22,7 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
     }
     let error_us = scenario.layout.step_us + 2 * HEARTBEAT_US + SECOND / 4;
     let least = expected(world, times_us.map(|(seen_us, at_us)| at_us.saturating_sub(seen_us + error_us)));
-    let Totals { late_records, worst_delay_us, .. } = world.raft.ledger.totals;
+    let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
     if late_records < least.0 || worst_delay_us < least.1 {
         return Err(Violation::UncountedLateness(format!(
             "{:?} is below {least:?}",
@@ -93,7 +93,7 @@ mod tests {
         let mut world = World::new(scenario, &workload, false);
         world.run().unwrap();
         check::promises(&mut world).unwrap();
-        let totals = world.raft.ledger.totals;
+        let totals = world.raft.cluster.totals;
         (assert_agrees(&world, totals, |seen_us, at_us| delay_us(&world, seen_us, at_us)), totals.records)
     }
 
@@ -147,7 +147,7 @@ mod tests {
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run().unwrap();
-        let totals = world.raft.ledger.totals;
+        let totals = world.raft.cluster.totals;
         assert!(world.now_us > 100 * SECOND && totals.records > 0);
         assert_eq!((totals.late_records, totals.worst_delay_us), (0, 0));
     }

@@ -1,6 +1,6 @@
 //! Runs the cluster's logic on a simulated clock, network and disks, and checks every promise.
 //!
-//! The taps' buffers, the nodes, the workers, the tracker, the ledger and the Parquet export are the
+//! The taps' buffers, the nodes, the workers, the tracker, the cluster state and the Parquet export are the
 //! production code. Sockets, disks and Raft are models. A seed decides everything, so it replays a failure.
 
 mod agent;
@@ -42,7 +42,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Figures, Violation> {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_protocol::tap_buffer::Verdict;
+    use crosstap_protocol::tap_buffer::AckStatus;
     use crosstap_timing::SECOND;
 
     use super::*;
@@ -72,7 +72,7 @@ mod tests {
             world.run().unwrap();
             check::promises(&mut world).unwrap();
             let answers = world.agents.iter().flat_map(|agent| &agent.answers);
-            let refused = answers.filter(|answer| answer.verdict == Verdict::Refused);
+            let refused = answers.filter(|answer| answer.verdict == AckStatus::Refused);
             let earliest_us = refused.map(|answer| answer.step_us).min().unwrap_or(u64::MAX);
             assert!(earliest_us >= world.capture_time_us(54 * SECOND), "seed {seed}: {earliest_us}");
         }

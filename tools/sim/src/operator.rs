@@ -1,6 +1,6 @@
 //! The operator, who gives orders and clears up what the cluster cannot decide by itself.
 
-use crosstap_cluster::ledger::Command;
+use crosstap_cluster::state::Command;
 use crosstap_protocol::admin::{Admin, AdminCommand, TapSpec};
 use crosstap_timing::SECOND;
 
@@ -15,7 +15,7 @@ const LOOK_FOR_LOSSES_US: u64 = 20 * SECOND;
 impl World<'_> {
     /// The next order goes in when it can. A node is retired only once it is drained.
     pub fn step_operator(&mut self) {
-        let ledger = self.raft.ledger.clone();
+        let cluster = self.raft.cluster.clone();
         let Some(leader) = self.raft.leader.filter(|&leader| self.leader_for(leader).is_some()) else {
             return;
         };
@@ -24,9 +24,9 @@ impl World<'_> {
             self.retire_the_dead();
         }
         let next = self.orders.iter().enumerate().position(|(index, order)| match order {
-            Admin::AddTaps(_) | Admin::RetireTap(_) => ledger.objection(order).is_none(),
+            Admin::AddTaps(_) | Admin::RetireTap(_) => cluster.objection(order).is_none(),
             _ if index > 0 => false,
-            Admin::RetireNode(name) => ledger.node_named(name).is_some_and(|node| ledger.is_drained(node)),
+            Admin::RetireNode(name) => cluster.node_named(name).is_some_and(|node| cluster.is_drained(node)),
             _ => true,
         });
         let Some(order) = next.map(|index| self.orders.remove(index)) else { return };
@@ -40,7 +40,7 @@ impl World<'_> {
     }
 
     fn give(&mut self, change: Admin) {
-        let sequence = self.raft.ledger.admin_log.next_sequence();
+        let sequence = self.raft.cluster.admin_log.next_sequence();
         let command = Command::Admin(AdminCommand { sequence, id: sequence, change });
         self.append(&command);
         self.repeat_later(&command);
@@ -60,7 +60,7 @@ impl World<'_> {
         };
         let (shards, files) = (status.unreadable_shards, status.unreadable_files);
         if !(shards.is_empty() && files.is_empty()) {
-            self.abandoned_before_us = self.raft.ledger.highest_position_us();
+            self.abandoned_before_us = self.raft.cluster.highest_position_us();
             self.give(Admin::Abandon { shards, files });
         }
     }
@@ -69,11 +69,11 @@ impl World<'_> {
         if self.now_us < RETIRE_THE_DEAD_US {
             return;
         }
-        for (id, tap) in self.raft.ledger.clone().taps.iter().enumerate() {
+        for (id, tap) in self.raft.cluster.clone().taps.iter().enumerate() {
             let is_running = self.agents.iter().any(|agent| agent.tap == id && agent.buffer.is_some());
             if self.scenario.kills_for_good(id)
                 && !is_running
-                && !tap.is_over(self.raft.ledger.lowest_position_us())
+                && !tap.is_over(self.raft.cluster.lowest_position_us())
             {
                 self.orders.push(Admin::RetireTap(tap.spec.name.clone()));
             }

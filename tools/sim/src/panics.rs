@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::io::Cursor;
 
-use crosstap_cluster::ledger::ShardMode;
+use crosstap_cluster::state::ShardMode;
 use crosstap_export::{Labels, decode_records};
 use crosstap_packet::FlowKey;
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::ShardId;
-use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_slice::{Sharding, SpoolReader};
 use crosstap_timing::SECOND;
@@ -42,8 +42,11 @@ fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
 /// The steps of the slices that were not counted, by shard.
 fn uncounted(world: &World) -> BTreeSet<(ShardId, u64)> {
     let answers = world.agents.iter().flat_map(|agent| &agent.answers);
-    assert!(answers.clone().all(|answer| answer.verdict != Verdict::Dropped));
-    answers.filter(|answer| answer.verdict == Verdict::Refused).map(|a| (a.slice.shard, a.step_us)).collect()
+    assert!(answers.clone().all(|answer| answer.verdict != AckStatus::Dropped));
+    answers
+        .filter(|answer| answer.verdict == AckStatus::Refused)
+        .map(|a| (a.slice.shard, a.step_us))
+        .collect()
 }
 
 fn records_of(world: &World, shard: ShardId) -> Vec<Record> {
@@ -67,7 +70,7 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         let from_us = world.capture_time_us(30 * SECOND);
         world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
         world.run_until(45 * SECOND).unwrap();
-        let owner = usize::from(world.raft.ledger.shard(VICTIM).owner.unwrap());
+        let owner = usize::from(world.raft.cluster.shard(VICTIM).owner.unwrap());
         world.begin(Fault {
             at_us: 45 * SECOND,
             for_us: 3 * SECOND,
@@ -84,7 +87,7 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         assert!(
             uncounted(&world).iter().all(|&(shard, step_us)| shard == VICTIM && step_us >= stop.since_us)
         );
-        let refused = world.agents[0].answers.iter().filter(|answer| answer.verdict == Verdict::Refused);
+        let refused = world.agents[0].answers.iter().filter(|answer| answer.verdict == AckStatus::Refused);
         let refused_bytes: usize = refused.map(|answer| answer.slice.bytes.len()).sum();
         assert!(refused_bytes as u64 > scenario.live_buffer_bytes, "{refused_bytes} would not fill a buffer");
         for shard in 0..SHARDS {
@@ -116,13 +119,13 @@ fn a_resumed_shard_makes_whole_records_again() {
     let from_us = world.capture_time_us(30 * SECOND);
     world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
     world.run_until(40 * SECOND).unwrap();
-    assert_eq!(world.raft.ledger.mode(VICTIM), ShardMode::Stopped);
+    assert_eq!(world.raft.cluster.mode(VICTIM), ShardMode::Stopped);
     world.bug = Some(Bug::Fixed);
     world.orders.push(Admin::ResumeShards);
     world.run().unwrap();
     check::promises(&mut world).unwrap();
 
-    assert!(world.raft.ledger.stopped.is_empty());
+    assert!(world.raft.cluster.stopped.is_empty());
     assert!(uncounted(&world).last().unwrap().1 < world.capture_time_us(40 * SECOND));
     let later = |record: &&Record| record.first_seen_us > world.capture_time_us(60 * SECOND);
     let records = records_of(&world, VICTIM);
@@ -140,7 +143,7 @@ fn connections_that_panic_as_they_close_are_frozen_and_exported_after_the_fix() 
     world.run_until(70 * SECOND).unwrap();
     world.bug = Some(Bug::Fixed);
     world.run_until(80 * SECOND).unwrap();
-    assert!((0..SHARDS).all(|shard| world.raft.ledger.mode(shard) == ShardMode::Frozen));
+    assert!((0..SHARDS).all(|shard| world.raft.cluster.mode(shard) == ShardMode::Frozen));
     assert!(world.sink.is_empty());
     world.orders.push(Admin::ResumeShards);
     world.run().unwrap();

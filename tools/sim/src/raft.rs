@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use crosstap_cluster::ledger::{Command, Ledger};
 use crosstap_cluster::node::Input;
+use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -18,15 +18,15 @@ use crate::world::{Event, World};
 const LEADER_MEMORY_US: u64 = 1100 * MILLISECOND;
 
 pub struct Raft {
-    pub ledger: Arc<Ledger>,
+    pub cluster: Arc<ClusterState>,
     pub leader: Option<usize>,
     /// When the next leader is elected, while this one lacks a majority.
     election_us: Option<u64>,
 }
 
 impl Raft {
-    pub fn new(genesis: Ledger) -> Raft {
-        Raft { ledger: Arc::new(genesis), leader: None, election_us: None }
+    pub fn new(genesis: ClusterState) -> Raft {
+        Raft { cluster: Arc::new(genesis), leader: None, election_us: None }
     }
 }
 
@@ -62,23 +62,23 @@ impl World<'_> {
             self.trace(format_args!("the leader is {:?}", self.raft.leader));
         }
         for node in 0..self.hosts.len() {
-            let (leader, now_us, ledger) = (self.leader_for(node), self.now_us, self.raft.ledger.clone());
+            let (leader, now_us, cluster) = (self.leader_for(node), self.now_us, self.raft.cluster.clone());
             let delay_us =
                 leader.map_or(0, |leader| self.network.delay_us(Party::Node(leader), Party::Node(node)));
             let host = &mut self.hosts[node];
             let Some(process) = &mut host.process else { continue };
             if leader.is_some() {
                 process.leader_heard_us = now_us;
-                if ledger.version > std::mem::replace(&mut process.ledger_version, ledger.version) {
-                    process.ledger_due_us =
-                        process.ledger_due_us.max(now_us + 2 * delay_us + host.disk.delay_us / 4);
-                    process.post(process.ledger_due_us, Input::Ledger(ledger));
+                if cluster.version > std::mem::replace(&mut process.state_version, cluster.version) {
+                    process.state_due_us =
+                        process.state_due_us.max(now_us + 2 * delay_us + host.disk.delay_us / 4);
+                    process.post(process.state_due_us, Input::ClusterState(cluster));
                 }
             }
             let named =
                 leader.or(process.leader.filter(|_| now_us < process.leader_heard_us + LEADER_MEMORY_US));
             if named != std::mem::replace(&mut process.leader, named) {
-                process.post(process.ledger_due_us.max(now_us), Input::Leader(named.map(|node| node as u16)));
+                process.post(process.state_due_us.max(now_us), Input::Leader(named.map(|node| node as u16)));
             }
         }
     }
@@ -107,7 +107,7 @@ impl World<'_> {
         if self.raft.election_us.is_some() {
             return;
         }
-        self.violation = self.violation.take().or(self.repeats.check(&self.raft.ledger, command).err());
+        self.violation = self.violation.take().or(self.repeats.check(&self.raft.cluster, command).err());
         match command {
             Command::Commit(commit) => {
                 self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))
@@ -117,9 +117,9 @@ impl World<'_> {
         }
         self.figures.log_entries += 1;
         self.figures.log_bytes += crosstap_protocol::messages::encode(command).len() as u64;
-        Arc::make_mut(&mut self.raft.ledger).apply(command);
+        Arc::make_mut(&mut self.raft.cluster).apply(command);
         if matches!(command, Command::Taps { .. } | Command::Admin(_)) {
-            self.declarations.follow(&self.raft.ledger);
+            self.declarations.follow(&self.raft.cluster);
         }
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crosstap_cluster::ledger::Ledger;
+use crosstap_cluster::state::ClusterState;
 use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::{FlowKey, TapId};
-use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_slice::runs;
 
@@ -14,15 +14,15 @@ use crate::scenario::FIRST_OPERATIONS_SEED;
 use crate::workload::HASH_KEY;
 use crate::world::World;
 
-/// By tap, the capture time for which the ledger has declared it, each with the version that did so.
+/// By tap, the capture time for which the cluster state has declared it, each with the version that did so.
 #[derive(Default)]
 pub struct Declarations(Vec<Vec<(u64, Range<u64>)>>);
 
 impl Declarations {
     /// A tap that broke off stays declared, and missing, until it is retired.
-    pub fn follow(&mut self, ledger: &Ledger) {
-        self.0.resize(ledger.taps.len(), Vec::new());
-        for (spans, tap) in self.0.iter_mut().zip(ledger.taps.iter()) {
+    pub fn follow(&mut self, cluster: &ClusterState) {
+        self.0.resize(cluster.taps.len(), Vec::new());
+        for (spans, tap) in self.0.iter_mut().zip(cluster.taps.iter()) {
             spans.pop_if(|(version, _)| *version == tap.declared_version);
             spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from_us));
             let until_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX);
@@ -51,7 +51,7 @@ impl Reference {
         let taps_stay = world.scenario.seed < FIRST_OPERATIONS_SEED;
         let (mut counted, mut unanswered) = (BTreeSet::new(), BTreeSet::new());
         for agent in &world.agents {
-            let answers = agent.answers.iter().filter(|answer| answer.verdict == Verdict::Counted);
+            let answers = agent.answers.iter().filter(|answer| answer.verdict == AckStatus::Counted);
             counted.extend(answers.map(|answer| (agent.tap, answer.step_us, answer.slice.shard)));
             unanswered.extend(agent.unanswered.iter().map(|&(step_us, shard)| (agent.tap, step_us, shard)));
         }
@@ -76,7 +76,7 @@ impl Reference {
         let end_us = if taps_stay {
             batches.iter().filter_map(|all| all.last()).map(|batch| batch.to_us).max()
         } else {
-            world.raft.ledger.taps.iter().filter_map(|tap| tap.until_us).max()
+            world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
         };
         let (mut tracker, mut scratch) = (Tracker::new(layout.rules(), HASH_KEY), Scratch::default());
         let mut records = Vec::new();
@@ -86,7 +86,7 @@ impl Reference {
         }
         tracker.finish(end_us.unwrap_or(0), out);
         let ends_in_the_past =
-            world.raft.ledger.taps.iter().any(|tap| {
+            world.raft.cluster.taps.iter().any(|tap| {
                 !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
             });
         Reference { records, undecided, ends_in_the_past }

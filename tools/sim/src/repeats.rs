@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use crosstap_cluster::ledger::{Command, Ledger, TapChange};
+use crosstap_cluster::state::{ClusterState, Command, TapChange};
 use crosstap_protocol::messages::encode;
 use crosstap_timing::SECOND;
 use rand::rngs::StdRng;
@@ -37,21 +37,21 @@ impl Repeats {
         (0..copies).map(|_| self.rng.random_range(0..LONGEST_DELAY_US)).collect()
     }
 
-    /// Call it with the ledger before the command is applied.
-    pub fn check(&mut self, ledger: &Ledger, command: &Command) -> Result<(), Violation> {
+    /// Call it with the cluster state before the command is applied.
+    pub fn check(&mut self, cluster: &ClusterState, command: &Command) -> Result<(), Violation> {
         if let Command::Taps { seen_version, changes } = command
             && changes.len() > 1
         {
-            let mut ledger = ledger.clone();
+            let mut cluster = cluster.clone();
             return changes.iter().try_for_each(|&change| {
                 let single = Command::Taps { seen_version: *seen_version, changes: vec![change] };
-                self.check(&ledger, &single).map(|()| ledger.apply(&single))
+                self.check(&cluster, &single).map(|()| cluster.apply(&single))
             });
         }
         let has_effect = || {
-            let mut after = ledger.clone();
+            let mut after = cluster.clone();
             after.apply(command);
-            Ledger { version: ledger.version, ..after } != *ledger
+            ClusterState { version: cluster.version, ..after } != *cluster
         };
         let bytes = encode(command);
         if self.spent.contains(&bytes) && has_effect() {

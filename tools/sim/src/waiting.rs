@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::SECOND;
 
 use crate::scenario::{Fault, Kind, Scenario};
@@ -36,9 +36,9 @@ fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
     let mut world = World::new(&scenario, &workload, false);
     world.run().unwrap();
     check::promises(&mut world).unwrap();
-    let taps = world.raft.ledger.taps.iter().enumerate();
+    let taps = world.raft.cluster.taps.iter().enumerate();
     let refused =
-        world.agents.iter().filter(|agent| agent.answers.iter().any(|a| a.verdict != Verdict::Counted));
+        world.agents.iter().filter(|agent| agent.answers.iter().any(|a| a.verdict != AckStatus::Counted));
     let arrivals_us: BTreeSet<_> = world.sink.values().map(|&(_, at_us)| at_us).collect();
     let waits = arrivals_us.iter().zip(arrivals_us.iter().skip(1)).map(|(&last, &next)| (next - last, next));
     Outcome {

@@ -5,8 +5,8 @@ use std::fmt;
 
 use bytes::Bytes;
 use crosstap_cluster::blob::Blob;
-use crosstap_cluster::ledger::{Command, Ledger};
 use crosstap_cluster::node::LinkId;
+use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::ids::PieceId;
 use crosstap_timing::{MILLISECOND, SECOND};
@@ -107,7 +107,7 @@ impl<'a> World<'a> {
             events: BTreeMap::new(),
             scheduled: 0,
             network: Network { sites: scenario.sites, cuts: Vec::new() },
-            raft: Raft::new(Ledger::genesis(scenario.layout, Vec::new(), Vec::new())),
+            raft: Raft::new(ClusterState::genesis(scenario.layout, Vec::new(), Vec::new())),
             hosts: (0..=scenario.nodes)
                 .map(|node| Host { powered: node < scenario.nodes, ..Host::default() })
                 .collect(),
@@ -131,7 +131,7 @@ impl<'a> World<'a> {
         let declared = (0..scenario.taps).filter(|&tap| !scenario.befalls(tap, Kind::TapAdded));
         let taps = declared.clone().map(|tap| world.tap_spec(tap));
         let nodes = (0..scenario.nodes).map(|node| world.spec(node));
-        world.raft = Raft::new(Ledger::genesis(scenario.layout, nodes.collect(), taps.collect()));
+        world.raft = Raft::new(ClusterState::genesis(scenario.layout, nodes.collect(), taps.collect()));
         for tap in declared.filter(|&tap| !scenario.befalls(tap, Kind::TapAbsent)) {
             let start_us = world.rng.random_range(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
             world.schedule(start_us, Event::StartAgent(tap));
@@ -176,9 +176,9 @@ impl<'a> World<'a> {
         let give_up_us = GIVE_UP_US + if waits { RETIRE_THE_DEAD_US } else { 0 };
         while !self.is_finished() && self.now_us < until_us {
             if self.now_us > give_up_us {
-                let ledger = &self.raft.ledger;
-                self.trace(format_args!("{ledger:#?}"));
-                return Err(Violation::Stuck(format!("committed up to {}", ledger.lowest_position_us())));
+                let cluster = &self.raft.cluster;
+                self.trace(format_args!("{cluster:#?}"));
+                return Err(Violation::Stuck(format!("committed up to {}", cluster.lowest_position_us())));
             }
             self.now_us += QUANTUM_US;
             self.step_raft();
@@ -204,7 +204,7 @@ impl<'a> World<'a> {
                 }
             }
             let is_running = |node: u16| self.hosts[usize::from(node)].process.is_some();
-            if self.raft.ledger.shards().all(|(_, shard)| shard.owner.is_some_and(is_running)) {
+            if self.raft.cluster.shards().all(|(_, shard)| shard.owner.is_some_and(is_running)) {
                 let unowned_us = self.now_us - owned_us.replace(self.now_us).unwrap_or(self.now_us);
                 self.figures.longest_failover_us = self.figures.longest_failover_us.max(unowned_us);
             }
@@ -216,7 +216,7 @@ impl<'a> World<'a> {
     fn is_finished(&self) -> bool {
         !self.agents.is_empty()
             && self.agents.iter().all(|agent| agent.buffer.is_none())
-            && self.raft.ledger.is_finished()
+            && self.raft.cluster.is_finished()
     }
 
     fn happen(&mut self, event: Event) -> Result<(), Violation> {

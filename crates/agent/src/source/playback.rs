@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, Event};
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Books, Feed};
+use crosstap_slice::{Batch, Feed, ParseCounters};
 use crosstap_traffic::Block;
 
 use super::Grid;
@@ -276,7 +276,7 @@ impl Player<'_> {
     /// Packets that were read ahead stay out of the books: for a live tap they have not happened yet.
     fn deliver(&mut self, batch: Option<Batch>, end: Option<End>) {
         self.delivered_packets += batch.as_ref().map_or(0, Batch::packets);
-        let books = Books { packets: self.delivered_packets, ..self.feed.books().clone() };
+        let books = ParseCounters { packets: self.delivered_packets, ..self.feed.books().clone() };
         let (batches, capture_drops) = (Vec::from_iter(batch), self.capture_drops);
         self.desk.deliver(Delivery { batches, strays: Vec::new(), books, capture_drops, end });
     }

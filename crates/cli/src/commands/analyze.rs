@@ -11,10 +11,10 @@ use bytesize::ByteSize;
 use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, open_taps};
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW};
 use crosstap_report::text::{Format, RecordPrinter};
-use crosstap_slice::Books;
+use crosstap_slice::ParseCounters;
 use humantime::{format_duration, parse_duration};
 
-use crate::books::{MAX_TAPS_LISTED, describe_reading};
+use crate::counters::{MAX_TAPS_LISTED, describe_reading};
 use crate::{feeding, output, process};
 
 #[derive(clap::Args)]
@@ -149,7 +149,7 @@ fn print_books(outcome: &Outcome, out: Option<&str>) {
     }
 }
 
-fn describe(books: &Books) -> String {
+fn describe(books: &ParseCounters) -> String {
     let mut text = describe_reading(books.read(), &books.skipped);
     text += &format!(", counted {}", books.packets);
     if books.restamped > 0 {

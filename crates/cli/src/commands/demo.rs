@@ -17,7 +17,7 @@ use crosstap_traffic::Profile;
 
 use crate::arguments::LocalMemory;
 use crate::feeding::{self, AgentArgs};
-use crate::{books, output, process};
+use crate::{counters, output, process};
 
 const ROWS_SHOWN: usize = 8;
 
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let records = cluster.config.sink.clone();
     cluster.stop()?;
 
-    books::print(&outcomes);
+    counters::print(&outcomes);
     println!(
         "\n{} connections from {} packets, {} of them partial, in {:.1} s.",
         totals.records,

@@ -12,7 +12,7 @@ use humantime::parse_duration;
 
 use crate::arguments::ConfigFile;
 use crate::feeding::{self, AgentArgs};
-use crate::{books, process};
+use crate::{counters, process};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let taps = taps.into_iter().map(|(tap, source)| (tap.name, source)).collect();
     let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
     let outcomes = feeding::watch(fleet, true, |_| Ok(()))?;
-    books::print(&outcomes);
+    counters::print(&outcomes);
     feeding::check(&outcomes)
 }
 

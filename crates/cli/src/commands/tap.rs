@@ -14,7 +14,7 @@ use crosstap_traffic::{Profile, Traffic};
 
 use crate::arguments::ConfigFile;
 use crate::feeding::{self, AgentArgs};
-use crate::{books, process};
+use crate::{counters, process};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("source").required(true)))]
@@ -69,11 +69,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let is_live = taps.iter().any(|(_, source)| source.is_live());
     let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
     let outcomes = feeding::watch(fleet, !is_live, |_| Ok(()))?;
-    books::print(&outcomes);
+    counters::print(&outcomes);
     let generator_cpu: Duration = outcomes.iter().map(|outcome| outcome.generator_cpu).sum();
     if !generator_cpu.is_zero() {
         let agent_s = process::cpu_time().saturating_sub(generator_cpu).as_secs_f64();
-        let rate = books::total(&outcomes).read as f64 / agent_s;
+        let rate = counters::total(&outcomes).read as f64 / agent_s;
         println!(
             "CPU: generator {generator_cpu:.1?}, agent {agent_s:.1}s, {rate:.0} packets per agent CPU-second"
         );

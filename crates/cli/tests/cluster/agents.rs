@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crosstap_agent::history::{self, Event};
 use crosstap_export::Labels;
-use crosstap_protocol::tap_buffer::Verdict;
+use crosstap_protocol::tap_buffer::AckStatus;
 
 use crate::harness::*;
 
@@ -56,7 +56,7 @@ fn a_killed_file_tap_resumes_and_a_repeated_one_counts_nothing_twice() {
             Event::Pushed { slices, .. } => {
                 pushed += slices.iter().map(|&(_, packets)| u64::from(packets)).sum::<u64>()
             }
-            Event::Answer { packets, verdict: Verdict::Counted, .. } => counted += u64::from(packets),
+            Event::Answer { packets, verdict: AckStatus::Counted, .. } => counted += u64::from(packets),
             _ => {}
         }
     }

@@ -7,7 +7,7 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::time::Duration;
 
 use crosstap_agent::wall_us;
-use crosstap_protocol::messages::Books;
+use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_timing::SECOND;
 use tempfile::TempDir;
@@ -73,7 +73,7 @@ fn wait(rig: &mut Rig, what: &str, condition: impl Fn(&Status) -> bool) -> Statu
     rig.cluster.wait_for(what, LIMIT, condition).unwrap()
 }
 
-fn books(status: &Status) -> Books {
+fn books(status: &Status) -> TapCounters {
     status.taps[0].books.clone().unwrap_or_default()
 }
 

@@ -6,8 +6,8 @@ use crosstap_protocol::clock::{
     ClockSample, Evidence, RemoteClock, Role, TAPS_PASSED_ON, Witness, position_ahead_us, vote,
 };
 
-use crate::ledger::Ledger;
 use crate::node::LinkId;
+use crate::state::ClusterState;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Clocks;
 use crosstap_timing::{RECONNECT_US, ROUND_TRIP_US, SECOND};
@@ -45,7 +45,7 @@ impl NodeClocks {
         self.own.map(|(sample, at_us)| RemoteClock::new(sample, at_us).sample_at(now_us))
     }
 
-    pub fn for_taps(&self, ledger: &Ledger, now_us: u64) -> Option<Clocks> {
+    pub fn for_taps(&self, cluster: &ClusterState, now_us: u64) -> Option<Clocks> {
         let samples = || self.taps.values().map(|clock| clock.sample_at(now_us));
         let (mut hosts, mut processes) = (BTreeSet::new(), BTreeSet::new());
         let other_hosts_first = samples().filter(|sample| hosts.insert(sample.id.host)).chain(samples());
@@ -53,15 +53,15 @@ impl NodeClocks {
         Some(Clocks {
             node: self.own(now_us)?,
             taps: taps.take(TAPS_PASSED_ON).collect(),
-            node_count: ledger.nodes().count(),
-            position_us: ledger.highest_position_us(),
+            node_count: cluster.nodes().count(),
+            position_us: cluster.highest_position_us(),
             awaits_taps: self.started_us.is_some_and(|started_us| now_us < started_us + RECONNECT_US)
-                && self.taps.len() < ledger.taps.iter().filter(|tap| tap.is_live()).count(),
+                && self.taps.len() < cluster.taps.iter().filter(|tap| tap.is_live()).count(),
         })
     }
 
     /// Works out the time by the rule that taps use.
-    pub fn vote(&mut self, ledger: &Ledger, now_us: u64) {
+    pub fn vote(&mut self, cluster: &ClusterState, now_us: u64) {
         let witness = |role| {
             move |clock: &RemoteClock| Witness {
                 sample: clock.sample_at(now_us),
@@ -72,8 +72,8 @@ impl NodeClocks {
         let witnesses =
             self.nodes.values().map(witness(Role::Node)).chain(self.taps.values().map(witness(Role::Tap)));
         let evidence = Evidence {
-            max_skew_us: ledger.layout.max_skew_us,
-            position_us: ledger.highest_position_us(),
+            max_skew_us: cluster.layout.max_skew_us,
+            position_us: cluster.highest_position_us(),
             // A node votes from its start, when it has heard nobody.
             previous_us: None,
         };
@@ -86,20 +86,20 @@ impl NodeClocks {
     }
 
     /// How far a node's clock is ahead, if that is too far either way.
-    pub fn error_us(&self, ledger: &Ledger, node: NodeId, now_us: u64) -> Option<i64> {
+    pub fn error_us(&self, cluster: &ClusterState, node: NodeId, now_us: u64) -> Option<i64> {
         let error_us =
             self.nodes.get(&node)?.sample_at(now_us).wall_us.wrapping_sub(self.time_us(now_us)?) as i64;
-        (error_us.unsigned_abs() > ledger.layout.max_skew_us + TRANSIT_US).then_some(error_us)
+        (error_us.unsigned_abs() > cluster.layout.max_skew_us + TRANSIT_US).then_some(error_us)
     }
 
     /// How far a position is in the future, if it is further than any can rightly be.
-    pub fn ahead_us(&self, ledger: &Ledger, position_us: u64, now_us: u64) -> Option<u64> {
-        position_ahead_us(position_us, self.time_us(now_us)?, ledger.layout.max_skew_us)
+    pub fn ahead_us(&self, cluster: &ClusterState, position_us: u64, now_us: u64) -> Option<u64> {
+        position_ahead_us(position_us, self.time_us(now_us)?, cluster.layout.max_skew_us)
     }
 
     /// The latest that a right clock can read.
-    pub fn latest_us(&self, ledger: &Ledger, now_us: u64) -> Option<u64> {
-        Some(self.time_us(now_us)?.saturating_add(ledger.layout.max_skew_us + TRANSIT_US))
+    pub fn latest_us(&self, cluster: &ClusterState, now_us: u64) -> Option<u64> {
+        Some(self.time_us(now_us)?.saturating_add(cluster.layout.max_skew_us + TRANSIT_US))
     }
 }
 

@@ -1,4 +1,4 @@
-//! One commit, from the workers' cut to its entry in the ledger. Analysis carries on meanwhile.
+//! One commit, from the workers' cut to its entry in the cluster state. Analysis carries on meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -7,8 +7,8 @@ use crosstap_export::Chunk;
 use super::io::{Context, Output, RequestId};
 use super::replicate::{Replication, Shunned};
 use crate::blob::Blob;
-use crate::ledger::{Command, Commit, Delta, Ledger, Outgoing, Piece, ShardCommit};
-use crate::owner::{Cut, Job, ShardCut, Tally};
+use crate::state::{ClusterState, Command, Commit, Delta, Outgoing, Piece, ShardCommit};
+use crate::worker::{Cut, Job, ShardCut, Tally};
 use crosstap_protocol::ids::{CommitId, PieceId, ShardId};
 use crosstap_timing::RETRY_US;
 
@@ -20,7 +20,7 @@ pub(super) struct InFlight {
     started_us: u64,
     /// The size of its pieces, once they are known.
     bytes: u64,
-    ledger_version: u64,
+    state_version: u64,
     released: Vec<ShardId>,
     pub shards: Vec<ShardCut>,
     files: Vec<(String, PieceId)>,
@@ -44,7 +44,7 @@ impl InFlight {
             id,
             started_us: cx.now_us,
             bytes: 0,
-            ledger_version: cx.ledger.version,
+            state_version: cx.cluster.version,
             released,
             shards: Vec::new(),
             files: Vec::new(),
@@ -74,8 +74,8 @@ impl InFlight {
             let CommitId { node, epoch, sequence } = self.id;
             let name = format!(
                 "{}-{:x}-{epoch}-{sequence}",
-                cx.ledger.member(node).spec.name,
-                cx.ledger.member(node).boot_nonce
+                cx.cluster.member(node).spec.name,
+                cx.cluster.member(node).boot_nonce
             );
             cx.emit(Output::ToWorker {
                 worker,
@@ -108,13 +108,13 @@ impl InFlight {
         cx: &mut Context,
         shunned: &mut Shunned,
         epoch_of: impl Fn(ShardId) -> u64,
-        start_us: impl Fn(&Ledger, u64) -> Option<u64>,
+        start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
     ) {
         if let Phase::Storing(replication) = &mut self.phase
             && let Some(pieces) = replication.poll(cx, shunned)
         {
             self.phase = Phase::Proposing {
-                commit: self.describe(pieces, epoch_of, |seen_us| start_us(&cx.ledger, seen_us)),
+                commit: self.describe(pieces, epoch_of, |seen_us| start_us(&cx.cluster, seen_us)),
                 due_us: 0,
             };
         }
@@ -152,7 +152,7 @@ impl InFlight {
         });
         Commit {
             id: self.id,
-            ledger_version: self.ledger_version,
+            state_version: self.state_version,
             shards: shards.collect(),
             released: self.released.clone(),
             files: files.collect(),

@@ -1,4 +1,4 @@
-//! Keeps this node's disk in step with the ledger: deletes what is done with, and makes up lost copies.
+//! Keeps this node's disk in step with the cluster state: deletes what is done with, and makes up lost copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use super::io::{BundleId, Context, Output, RequestId};
 use super::scrub::Scrubber;
 use crate::blob::Blob;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::ledger::{Command, Piece};
+use crate::state::{Command, Piece};
 use crosstap_protocol::ids::{Content, NodeId, PieceId};
 use crosstap_protocol::status::Standing;
 use crosstap_timing::SECOND;
@@ -49,7 +49,7 @@ impl Copies {
         self.storing.take_if(|storing| *storing == request);
     }
 
-    /// Needs a current ledger only to be useful; an old one does no harm.
+    /// Needs a current cluster state only to be useful; an old one does no harm.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
         self.scrubber.tick(cx, &self.bundles);
         if self.storing.is_some() {
@@ -66,7 +66,7 @@ impl Copies {
 
     pub fn collect_garbage(&mut self, cx: &mut Context) {
         self.bundles.retain(|&bundle, pieces| {
-            let needed = !pieces.iter().all(|&piece| cx.ledger.is_garbage(piece));
+            let needed = !pieces.iter().all(|&piece| cx.cluster.is_garbage(piece));
             if !needed {
                 cx.emit(Output::Delete { bundle });
             }
@@ -75,17 +75,17 @@ impl Copies {
     }
 
     fn repair(&mut self, cx: &mut Context, fetcher: &mut Fetcher, mut budget_bytes: u64) {
-        let ledger = cx.ledger.clone();
-        self.down_since_us.retain(|&node, _| !ledger.member(node).up);
-        for (node, _) in ledger.nodes().filter(|(_, member)| !member.up) {
+        let cluster = cx.cluster.clone();
+        self.down_since_us.retain(|&node, _| !cluster.member(node).up);
+        for (node, _) in cluster.nodes().filter(|(_, member)| !member.up) {
             self.down_since_us.entry(node).or_insert(cx.now_us);
         }
         let stuck: BTreeSet<_> = fetcher.unreadable().collect();
         self.fetching.retain(|id| stuck.contains(id));
         let on_disk: BTreeSet<_> = self.bundles.values().flatten().collect();
-        let rule = CopyRule::of(&ledger);
+        let rule = CopyRule::of(&cluster);
         let (mut copied, mut started) = (Vec::new(), 0);
-        for piece in ledger.pieces() {
+        for piece in cluster.pieces() {
             let listed = piece.holders.contains(&cx.me);
             if !listed && self.next_holder(cx, piece, rule) != Some(cx.me) {
                 continue;
@@ -105,7 +105,7 @@ impl Copies {
     /// The node that should make another copy, if one is lacking. All nodes come to the same choice.
     fn next_holder(&self, cx: &Context, piece: &Piece, rule: CopyRule) -> Option<NodeId> {
         let counts = |node: NodeId| {
-            cx.ledger.member(node).standing == Standing::Active
+            cx.cluster.member(node).standing == Standing::Active
                 && self.down_since_us.get(&node).is_none_or(|&since_us| cx.now_us < since_us + ABSENCE_US)
         };
         let holders = holders_where(piece, counts);
@@ -114,14 +114,14 @@ impl Copies {
         }
         let (Content::Delta(index) | Content::File(index)) = piece.id.content;
         let turn = piece.id.commit.sequence + u64::from(index);
-        let candidates = cx.ledger.nodes().filter(|&(node, member)| {
+        let candidates = cx.cluster.nodes().filter(|&(node, member)| {
             member.up
                 && member.standing == Standing::Active
                 && !piece.holders.contains(&node)
                 && rule.gains_from(&holders, node)
         });
         let best = candidates.min_by_key(|&(node, _)| {
-            (rule.crowds(&holders, node), (u64::from(node) + turn) % cx.ledger.members.len() as u64)
+            (rule.crowds(&holders, node), (u64::from(node) + turn) % cx.cluster.members.len() as u64)
         });
         best.map(|(node, _)| node)
     }
@@ -134,17 +134,17 @@ mod tests {
     use crosstap_protocol::ids::CommitId;
 
     fn repairer(sites: &str, holders: &[NodeId], down: &[NodeId], down_for_us: u64) -> Option<NodeId> {
-        let mut ledger = cluster(sites);
+        let mut cluster = cluster(sites);
         down.iter()
-            .for_each(|&node| std::sync::Arc::make_mut(&mut ledger.members[usize::from(node)]).up = false);
-        let cx = Context { now_us: down_for_us, ..Context::for_test(0, ledger) };
+            .for_each(|&node| std::sync::Arc::make_mut(&mut cluster.members[usize::from(node)]).up = false);
+        let cx = Context { now_us: down_for_us, ..Context::for_test(0, cluster) };
         let id = PieceId { commit: CommitId { node: 0, epoch: 1, sequence: 1 }, content: Content::File(0) };
         let copies =
             Copies { down_since_us: down.iter().map(|&node| (node, 0)).collect(), ..Copies::default() };
         copies.next_holder(
             &cx,
             &Blob::new(id, Default::default()).piece(holders.into()),
-            CopyRule::of(&cx.ledger),
+            CopyRule::of(&cx.cluster),
         )
     }
 

@@ -4,8 +4,8 @@
 //! any tap or node runs. So a commit gives the starts by the wall clock, against which any node can hold them.
 
 use super::lag::Lags;
-use crate::ledger::{Ledger, Outgoing, Tap};
 use crate::settings::Layout;
+use crate::state::{ClusterState, Outgoing, Tap};
 use crosstap_timing::EXPORT_ALLOWANCE_US;
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
@@ -16,11 +16,11 @@ pub(super) struct Instant {
 }
 
 /// When the deadline of a record began. Recorded traffic has none.
-pub(super) fn start_us(ledger: &Ledger, lags: &Lags, now: Instant, last_seen_us: u64) -> Option<u64> {
+pub(super) fn start_us(cluster: &ClusterState, lags: &Lags, now: Instant, last_seen_us: u64) -> Option<u64> {
     let was_live = |tap: &Tap| {
         tap.feed.is_some_and(|feed| feed.live) && tap.until_us.is_none_or(|until_us| last_seen_us < until_us)
     };
-    ledger.taps.iter().any(was_live).then(|| match lags.knows_delay(last_seen_us, now.now_us) {
+    cluster.taps.iter().any(was_live).then(|| match lags.knows_delay(last_seen_us, now.now_us) {
         true => now.wall_us.saturating_sub(lags.delay_us(last_seen_us, now.now_us)),
         // No deadline begins before the packet, and a live tap's capture time is the wall clock's.
         false => last_seen_us.min(now.wall_us),

@@ -1,14 +1,14 @@
-//! What a node does when a shard's analysis has panicked: it commits nothing more, has the ledger stop the
+//! What a node does when a shard's analysis has panicked: it commits nothing more, has the cluster state stop the
 //! shard, and then loads all its shards afresh. The records since the last commit mix all of a worker's shards.
 
 use crosstap_slice::{Batch, SpoolWriter};
 
 use super::io::{Context, Output};
-use crate::ledger::{Command, Ledger, ShardFailure};
-use crate::owner::Failure;
+use crate::state::{ClusterState, Command, ShardFailure};
+use crate::worker::Failure;
 use crosstap_timing::{HEARTBEAT_US, RETRY_US};
 
-/// The ledger keeps this much of a panic's message. The log has all of it.
+/// The cluster state keeps this much of a panic's message. The log has all of it.
 const REASON_CHARS: usize = 300;
 
 /// The panics since the node last started over.
@@ -26,7 +26,7 @@ impl Failures {
     /// `epoch` is the one in which the shard was loaded.
     pub fn add(&mut self, cx: &mut Context, Failure { shard, reason, step_us, slices }: Failure, epoch: u64) {
         tracing::error!("shard {shard} is being stopped, because its analysis panicked: {reason}");
-        let length_us = cx.ledger.layout.step_us;
+        let length_us = cx.cluster.layout.step_us;
         for (tap, slice) in slices {
             let batch =
                 Batch { from_us: step_us, to_us: step_us + length_us, lossy: true, slices: vec![slice] };
@@ -34,7 +34,7 @@ impl Failures {
             SpoolWriter::new(&mut bytes, length_us)
                 .and_then(|mut spool| spool.append(&batch))
                 .expect("a slice fits in a frame, and so in a spool");
-            let tap = &cx.ledger.taps[usize::from(tap)].spec.name;
+            let tap = &cx.cluster.taps[usize::from(tap)].spec.name;
             cx.emit(Output::Keep {
                 name: format!("{tap}.{step_us}.shard{shard}.spool"),
                 bytes: bytes.into(),
@@ -54,8 +54,8 @@ impl Failures {
         }
     }
 
-    /// Whether the ledger has stopped a failed shard, or taken it from this node.
-    pub fn are_decided(&self, ledger: &Ledger) -> bool {
-        self.shards.iter().any(|failure| ledger.shard(failure.shard).epoch != failure.epoch)
+    /// Whether the cluster state has stopped a failed shard, or taken it from this node.
+    pub fn are_decided(&self, cluster: &ClusterState) -> bool {
+        self.shards.iter().any(|failure| cluster.shard(failure.shard).epoch != failure.epoch)
     }
 }

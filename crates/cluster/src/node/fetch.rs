@@ -23,7 +23,7 @@ struct Want {
 }
 
 impl Fetcher {
-    /// Keeps trying until the piece arrives or leaves the ledger.
+    /// Keeps trying until the piece arrives or leaves the cluster state.
     pub fn want(&mut self, cx: &mut Context, piece: PieceId) {
         if let std::collections::btree_map::Entry::Vacant(entry) = self.wanted.entry(piece) {
             entry.insert(Want::default());
@@ -31,7 +31,7 @@ impl Fetcher {
         }
     }
 
-    /// Returns the blob if it is what the ledger names.
+    /// Returns the blob if it is what the cluster state names.
     pub fn handle_fetched(
         &mut self,
         cx: &mut Context,
@@ -39,7 +39,7 @@ impl Fetcher {
         blob: Option<Blob>,
     ) -> Option<Blob> {
         let id = self.requests.remove(&request)?;
-        let blob = blob.filter(|blob| cx.ledger.piece(id).is_some_and(|piece| blob.is(piece)));
+        let blob = blob.filter(|blob| cx.cluster.piece(id).is_some_and(|piece| blob.is(piece)));
         match blob {
             Some(_) => drop(self.wanted.remove(&id)),
             None => self.ask(cx, id),
@@ -62,12 +62,12 @@ impl Fetcher {
 
     /// Asks this node first and fenced ones last: those may well be running, but are the likeliest to hang.
     fn ask(&mut self, cx: &mut Context, id: PieceId) {
-        let (Some(piece), Some(want)) = (cx.ledger.piece(id), self.wanted.get_mut(&id)) else {
+        let (Some(piece), Some(want)) = (cx.cluster.piece(id), self.wanted.get_mut(&id)) else {
             self.wanted.remove(&id);
             return;
         };
         let unasked = piece.holders.iter().copied().filter(|node| !want.asked.contains(node));
-        match unasked.min_by_key(|&node| (node != cx.me, !cx.ledger.member(node).up)) {
+        match unasked.min_by_key(|&node| (node != cx.me, !cx.cluster.member(node).up)) {
             Some(node) => {
                 want.asked.push(node);
                 want.due_us = None;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::blob::Blob;
-use crate::ledger::{Command, Ledger};
-use crate::owner::{Done, Job};
+use crate::state::{ClusterState, Command};
+use crate::worker::{Done, Job};
 use crosstap_protocol::clock::ClockSample;
 use crosstap_protocol::ids::{NodeId, PieceId};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
@@ -27,7 +27,7 @@ pub enum Input {
     /// This host's wall clock, read just now. Due with every tick.
     Clock(ClockSample),
     /// A later committed state than the last one.
-    Ledger(Arc<Ledger>),
+    ClusterState(Arc<ClusterState>),
     Leader(Option<NodeId>),
     /// The holder of the certificate of tap `name` has connected.
     TapOpened {
@@ -130,7 +130,7 @@ pub enum Output {
 pub(super) struct Context {
     pub me: NodeId,
     pub now_us: u64,
-    pub ledger: Arc<Ledger>,
+    pub cluster: Arc<ClusterState>,
     pub outputs: VecDeque<Output>,
     pub last_request: RequestId,
 }
@@ -147,7 +147,7 @@ impl Context {
     }
 
     #[cfg(test)]
-    pub fn for_test(me: NodeId, ledger: Ledger) -> Context {
-        Context { me, now_us: 0, ledger: Arc::new(ledger), outputs: VecDeque::new(), last_request: 0 }
+    pub fn for_test(me: NodeId, cluster: ClusterState) -> Context {
+        Context { me, now_us: 0, cluster: Arc::new(cluster), outputs: VecDeque::new(), last_request: 0 }
     }
 }

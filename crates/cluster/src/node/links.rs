@@ -6,7 +6,7 @@ use crosstap_packet::TapId;
 
 use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
-use crate::ledger::{Command, Tap, TapChange};
+use crate::state::{Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::messages::{Credit, FeedEnd, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToTap};
@@ -25,9 +25,9 @@ pub(super) struct Links {
 struct Link {
     name: String,
     hello: Option<Hello>,
-    /// Known once the ledger has registered its feed.
+    /// Known once the cluster state has registered its feed.
     speaker: Option<Speaker>,
-    /// Where its input ends, until the ledger has that.
+    /// Where its input ends, until the cluster state has that.
     end: Option<FeedEnd>,
     waiting: Option<Waiting>,
     told_of_end: bool,
@@ -42,14 +42,14 @@ pub(super) struct Speaker {
     pub incarnation: u32,
 }
 
-/// A link's wait for a change to the ledger.
+/// A link's wait for a change to the cluster state.
 #[derive(Clone, Copy)]
 struct Waiting {
     since_us: u64,
     next_proposal_us: u64,
 }
 
-/// What links are held against in one review, and what they ask of the ledger.
+/// What links are held against in one review, and what they ask of the cluster state.
 struct Review<'a> {
     shards: &'a Shards,
     credit: Credit,
@@ -72,7 +72,7 @@ impl Links {
         self.links.get(&link)?.speaker
     }
 
-    /// Whether a new agent of this tap is waiting for the ledger to register its feed.
+    /// Whether a new agent of this tap is waiting for the cluster state to register its feed.
     pub fn is_registering(&self, tap: &Tap) -> bool {
         self.links
             .values()
@@ -81,7 +81,7 @@ impl Links {
 
     pub fn handle_hello(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        let layout = cx.ledger.layout;
+        let layout = cx.cluster.layout;
         if link.hello.replace(hello).is_some() {
             cx.emit(Output::CloseTap { link: id });
             self.close(id);
@@ -102,7 +102,7 @@ impl Links {
     pub fn admits(&mut self, cx: &mut Context, id: LinkId, offer: &Offer, credit: Credit) -> bool {
         let Some(link) = self.links.get_mut(&id) else { return false };
         link.ahead.forget_before(credit.analysed_us + 1);
-        let admitted = offer.step_us == cx.ledger.layout.floor(offer.step_us)
+        let admitted = offer.step_us == cx.cluster.layout.floor(offer.step_us)
             && link.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
             && link.ahead.offers() <= CREDIT_SLACK_OFFERS;
         link.ahead.push(offer.step_us, offer.parts.iter().map(|part| part.slice.len() as u64).sum());
@@ -118,10 +118,10 @@ impl Links {
         self.links.entry(link).and_modify(|link| link.end = end);
     }
 
-    /// Holds every link against the ledger. `leads` says that the ledger is known to be current, without
+    /// Holds every link against the cluster state. `leads` says that the cluster state is known to be current, without
     /// which a tap is not turned away for something that may have changed.
     pub fn review(&mut self, cx: &mut Context, shards: &Shards, credit: Credit, leads: bool) {
-        let nodes = || cx.ledger.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
+        let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
         let nodes_changed = !nodes().eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
         if nodes_changed {
             self.nodes = nodes().map(|(n, a)| NodeAddress { name: n.clone(), address: a.clone() }).collect();
@@ -131,7 +131,7 @@ impl Links {
         self.links.retain(|&id, link| link.review(cx, id, &mut review));
         if !review.changes.is_empty() {
             cx.emit(Output::Propose(Command::Taps {
-                seen_version: cx.ledger.version,
+                seen_version: cx.cluster.version,
                 changes: review.changes,
             }));
         }
@@ -151,11 +151,11 @@ impl Link {
     /// Returns false if the tap has been turned away.
     fn review(&mut self, cx: &mut Context, id: LinkId, review: &mut Review) -> bool {
         let Some(hello) = self.hello else { return true };
-        let ledger = cx.ledger.clone();
+        let cluster = cx.cluster.clone();
         let waiting = self.waiting.unwrap_or(Waiting { since_us: cx.now_us, next_proposal_us: 0 });
         let has_waited = cx.now_us - waiting.since_us > LEADER_FIRST_US;
-        let tap_id = self.speaker.map(|speaker| speaker.tap).or_else(|| ledger.tap_named(&self.name));
-        let tap = tap_id.map(|tap| &ledger.taps[usize::from(tap)]);
+        let tap_id = self.speaker.map(|speaker| speaker.tap).or_else(|| cluster.tap_named(&self.name));
+        let tap = tap_id.map(|tap| &cluster.taps[usize::from(tap)]);
         if let Some(reason) = rejection(tap, hello.feed, review.leads && has_waited) {
             cx.emit(Output::ToTap {
                 link: id,
@@ -202,12 +202,12 @@ impl Link {
         let Some(Speaker { tap, incarnation }) = self.speaker else { return };
         let claims: Vec<_> = ids.iter().filter_map(|&shard| shards.claim(shard, tap, incarnation)).collect();
         if !claims.is_empty() {
-            cx.emit(Output::ToTap { link, message: ToTap::Claims(claims) });
+            cx.emit(Output::ToTap { link, message: ToTap::ShardAcks(claims) });
         }
     }
 }
 
-/// Why `feed` may not speak for `tap`. Unless the ledger is `surely_current`, only what cannot change counts.
+/// Why `feed` may not speak for `tap`. Unless the cluster state is `surely_current`, only what cannot change counts.
 fn rejection(tap: Option<&Tap>, feed: u64, surely_current: bool) -> Option<&'static str> {
     match tap {
         None if surely_current => Some("is not declared; add it with `crosstap admin add-tap`"),

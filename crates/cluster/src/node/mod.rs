@@ -1,4 +1,4 @@
-//! A node, apart from its workers: it follows the ledger, talks to taps, and commits.
+//! A node, apart from its workers: it follows the cluster state, talks to taps, and commits.
 
 mod clocks;
 mod commit;
@@ -38,10 +38,10 @@ use replicate::Shunned;
 use shards::Shards;
 
 use self::clocks::NodeClocks;
-use crate::leader::Steward;
-use crate::ledger::{Command, Ledger, Member, Tap};
-use crate::owner::{Done, Job, Outcome, Progress};
+use crate::controller::Controller;
 use crate::settings::Tuning;
+use crate::state::{ClusterState, Command, Member, Tap};
+use crate::worker::{Done, Job, Outcome, Progress};
 use crosstap_protocol::ids::{CommitId, NodeId, ShardId};
 use crosstap_protocol::messages::{ToNode, ToTap};
 use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND};
@@ -50,7 +50,7 @@ use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND};
 const HURRY_INTERVAL_US: u64 = SECOND / 2;
 const HURRY_US: u64 = 3 * SECOND;
 
-/// Keeps the ledger small through a sink outage. At two files a commit it lasts over an hour.
+/// Keeps the cluster state small through a sink outage. At two files a commit it lasts over an hour.
 const OUTBOX_FILES: usize = 4096;
 
 /// The driver passes everything that happens to `handle`, and then carries out all that `poll` yields.
@@ -62,7 +62,7 @@ pub struct Node {
     leader: Option<NodeId>,
     /// Asked for in `Boot`. It also tells workers' results from those of an abandoned epoch.
     nonce: u64,
-    /// Known once the ledger shows the nonce, which proves that the ledger is no older than this process.
+    /// Known once the cluster state shows the nonce, which proves that the cluster state is no older than this process.
     epoch: Option<u64>,
     has_booted: bool,
     next_boot_us: u64,
@@ -87,22 +87,22 @@ pub struct Node {
     fetcher: Fetcher,
     copies: Copies,
     outbox: Outbox,
-    steward: Steward,
+    controller: Controller,
 }
 
 impl Node {
     /// `nonce` must be random, and `now_us` is any monotonic clock.
     pub fn new(
         me: NodeId,
-        ledger: Arc<Ledger>,
+        cluster: Arc<ClusterState>,
         tuning: Tuning,
         groups: PrefixGroups,
         nonce: u64,
         now_us: u64,
     ) -> Node {
         let mut node = Node {
-            labels: labels(&ledger.taps, &groups),
-            cx: Context { me, now_us, ledger, outputs: Default::default(), last_request: 0 },
+            labels: labels(&cluster.taps, &groups),
+            cx: Context { me, now_us, cluster, outputs: Default::default(), last_request: 0 },
             tuning,
             groups,
             leader: None,
@@ -128,7 +128,7 @@ impl Node {
             fetcher: Fetcher::default(),
             copies: Copies::default(),
             outbox: Outbox::new(tuning.commit_bytes()),
-            steward: Steward::new(&tuning),
+            controller: Controller::new(&tuning),
         };
         node.start_over();
         node.wake();
@@ -136,8 +136,8 @@ impl Node {
         node
     }
 
-    pub fn ledger(&self) -> &Arc<Ledger> {
-        &self.cx.ledger
+    pub fn cluster(&self) -> &Arc<ClusterState> {
+        &self.cx.cluster
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -152,13 +152,13 @@ impl Node {
         match input {
             Input::Tick => self.tick(),
             Input::Clock(sample) => self.clocks.handle_own(sample, now_us),
-            Input::Ledger(ledger) => self.handle_ledger(ledger),
+            Input::ClusterState(cluster) => self.handle_state(cluster),
             Input::Leader(leader) => {
-                self.leader = leader.filter(|&node| usize::from(node) < cx.ledger.members.len())
+                self.leader = leader.filter(|&node| usize::from(node) < cx.cluster.members.len())
             }
             Input::TapOpened { link, name } => {
                 self.links.open(link, name);
-                if let Some(clocks) = self.clocks.for_taps(&cx.ledger, now_us) {
+                if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now_us) {
                     cx.emit(Output::ToTap { link, message: ToTap::Clocks(clocks) });
                 }
             }
@@ -171,7 +171,7 @@ impl Node {
             }
             Input::Report { from, report } => {
                 self.clocks.handle_node(from, report.clock, now_us);
-                self.steward.handle_report(from, report, now_us)
+                self.controller.handle_report(from, report, now_us)
             }
             Input::FromWorker { worker, done } => self.handle_worker(worker, done),
             Input::Holding { bundle, pieces } => self.copies.handle_holding(bundle, pieces),
@@ -198,7 +198,7 @@ impl Node {
 
     fn wake(&mut self) {
         self.lags.wake(self.cx.now_us);
-        self.steward.wake(self.cx.now_us);
+        self.controller.wake(self.cx.now_us);
     }
 
     /// Drops everything that is not committed, and asks for a new epoch.
@@ -217,7 +217,7 @@ impl Node {
         let (now_us, cx) = (self.cx.now_us, &mut self.cx);
         if self.epoch.is_none() && now_us >= self.next_boot_us && self.leader.is_some() {
             self.next_boot_us = now_us + RETRY_US;
-            let epoch = cx.ledger.member(cx.me).epoch;
+            let epoch = cx.cluster.member(cx.me).epoch;
             cx.emit(Output::Propose(Command::Boot { node: cx.me, epoch, nonce: self.nonce }));
         }
         self.failures.tick(cx);
@@ -241,23 +241,23 @@ impl Node {
         self.review_links();
         self.drive_commit();
         let leading = self.leader == Some(self.cx.me);
-        for command in self.steward.tick(&self.cx.ledger, leading, now_us) {
+        for command in self.controller.tick(&self.cx.cluster, leading, now_us) {
             self.cx.emit(Output::Propose(command));
         }
     }
 
-    fn handle_ledger(&mut self, ledger: Arc<Ledger>) {
-        let before = std::mem::replace(&mut self.cx.ledger, ledger.clone());
-        if ledger.highest_position_us() < before.highest_position_us() {
+    fn handle_state(&mut self, cluster: Arc<ClusterState>) {
+        let before = std::mem::replace(&mut self.cx.cluster, cluster.clone());
+        if cluster.highest_position_us() < before.highest_position_us() {
             // The operator has reset the cluster's time.
             self.lags = Lags::new(self.tuning.max_lag_us);
             self.wake();
         }
-        if !Arc::ptr_eq(&before.taps, &ledger.taps) {
+        if !Arc::ptr_eq(&before.taps, &cluster.taps) {
             self.follow_taps(&before.taps);
         }
         self.outbox.sync(&self.cx);
-        let me = ledger.member(self.cx.me);
+        let me = cluster.member(self.cx.me);
         self.follow_epoch(me);
         if self.epoch.is_none() {
             return;
@@ -267,7 +267,7 @@ impl Node {
             self.shards.handle_committed(commit.shards);
             self.links.send_claims(&mut self.cx, &self.shards, &ids);
         }
-        if self.failures.are_decided(&ledger) || !self.shards.sync(&mut self.cx) {
+        if self.failures.are_decided(&cluster) || !self.shards.sync(&mut self.cx) {
             return self.start_over();
         }
         self.shards.start_loading(&mut self.cx, &mut self.fetcher);
@@ -276,7 +276,7 @@ impl Node {
     }
 
     fn follow_taps(&mut self, before: &[Tap]) {
-        let taps = &self.cx.ledger.taps;
+        let taps = &self.cx.cluster.taps;
         let mut pairs = before.iter().zip(taps.iter());
         if before.len() != taps.len() || pairs.clone().any(|(old, new)| old.spec != new.spec) {
             self.labels = labels(taps, &self.groups);
@@ -302,10 +302,10 @@ impl Node {
     }
 
     fn share_taps(&mut self) {
-        let running = self.cx.ledger.taps.iter().filter(|tap| !tap.retired).count();
+        let running = self.cx.cluster.taps.iter().filter(|tap| !tap.retired).count();
         self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
-        self.lags.sync(&self.cx.ledger, self.cx.now_us);
-        let mut taps = self.cx.ledger.taps.clone();
+        self.lags.sync(&self.cx.cluster, self.cx.now_us);
+        let mut taps = self.cx.cluster.taps.clone();
         self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].waived_us = 0);
         for worker in 0..self.tuning.workers {
             let job = Job::Taps { taps: taps.clone(), labels: self.labels.clone() };
@@ -315,7 +315,7 @@ impl Node {
 
     fn review_links(&mut self) {
         let leads =
-            self.leader == Some(self.cx.me) && self.steward.hears_quorum(&self.cx.ledger, self.cx.now_us);
+            self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now_us);
         let credit = self.credit();
         self.links.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
     }
@@ -330,10 +330,10 @@ impl Node {
             (ToNode::Heartbeat(mut beat), Some(Speaker { tap, .. })) => {
                 // A tap that has believed a wrong clock must not make the others look late.
                 beat.watermark_us -=
-                    self.clocks.ahead_us(&cx.ledger, beat.watermark_us, cx.now_us).unwrap_or(0);
+                    self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now_us).unwrap_or(0);
                 self.links.handle_end(link, beat.end);
                 self.refusals.handle_books(tap, &beat.books, cx.now_us);
-                self.lags.handle_heartbeat(&cx.ledger, cx.now_us, tap, beat);
+                self.lags.handle_heartbeat(&cx.cluster, cx.now_us, tap, beat);
             }
             (ToNode::Offer(offer), Some(Speaker { tap, incarnation })) => {
                 if self.links.admits(cx, link, &offer, credit) {
@@ -388,9 +388,9 @@ impl Node {
         if let Some(commit) = &mut self.commit {
             let now_us = self.cx.now_us;
             let wall_us = LazyCell::new(|| self.clocks.time_us(now_us));
-            let start_us = |ledger: &Ledger, last_seen_us| {
+            let start_us = |cluster: &ClusterState, last_seen_us| {
                 deadlines::start_us(
-                    ledger,
+                    cluster,
                     &self.lags,
                     deadlines::Instant { now_us, wall_us: (*wall_us)? },
                     last_seen_us,
@@ -411,7 +411,7 @@ impl Node {
         let due = now_us + early_us >= self.next_commit_us;
         let leaving = self.shards.leaving(cx);
         let wanted = !leaving.is_empty() || self.progress.iter().any(|p| p.urgent || (p.changed && due));
-        let me = cx.ledger.member(cx.me);
+        let me = cx.cluster.member(cx.me);
         let backlog_bytes = || me.outbox.values().map(|file| file.piece.len).sum::<u64>();
         if wanted && me.outbox.len() < OUTBOX_FILES && backlog_bytes() < self.tuning.outbox_bytes {
             let id = CommitId { node: cx.me, epoch, sequence: me.last_commit + 1 };

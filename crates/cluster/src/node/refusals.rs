@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 
-use crosstap_protocol::messages::Books;
+use crosstap_protocol::messages::TapCounters;
 use crosstap_timing::SECOND;
 
 /// Longer than a commit or a failover, in which a tap may hear only of the refusals of some shards.
@@ -23,7 +23,7 @@ struct Seen {
 }
 
 impl Refusals {
-    pub fn handle_books(&mut self, tap: TapId, books: &Books, now_us: u64) {
+    pub fn handle_books(&mut self, tap: TapId, books: &TapCounters, now_us: u64) {
         let (counted, lost) = (books.counted, books.refused.saturating_add(books.dropped));
         let rose_us = match self.0.get(&tap) {
             Some(seen) if seen.counted == counted && seen.lost == lost => seen.rose_us,
@@ -52,7 +52,11 @@ mod tests {
         let mut refusals = Refusals::default();
         let is_flagged = |&second: &u64| {
             let (counted, refused) = books(second);
-            refusals.handle_books(0, &Books { counted, refused, ..Books::default() }, second * SECOND);
+            refusals.handle_books(
+                0,
+                &TapCounters { counted, refused, ..TapCounters::default() },
+                second * SECOND,
+            );
             refusals.are_total(0, second * SECOND)
         };
         (0..60).filter(is_flagged).collect()

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::io::{Context, Output, RequestId};
 use crate::blob::Blob;
 use crate::copy_rule::CopyRule;
-use crate::ledger::Piece;
+use crate::state::Piece;
 use crosstap_protocol::ids::{Content, NodeId, PieceId};
 use crosstap_protocol::status::Standing;
 use crosstap_timing::{HEARTBEAT_US, SECOND, STORE_WAIT_US};
@@ -50,7 +50,7 @@ impl Replication {
         let mut groups: BTreeMap<_, Vec<Blob>> = BTreeMap::new();
         for blob in blobs {
             let key = match blob.id.content {
-                Content::Delta(shard) => (false, cx.ledger.shard(shard).standby),
+                Content::Delta(shard) => (false, cx.cluster.shard(shard).standby),
                 Content::File(_) => (true, None),
             };
             groups.entry(key).or_default().push(blob);
@@ -80,8 +80,8 @@ impl Replication {
 
     /// Starts whatever copies are lacking. Returns every piece once all have enough.
     pub fn poll(&mut self, cx: &mut Context, shunned: &mut Shunned) -> Option<BTreeMap<PieceId, Piece>> {
-        let ledger = cx.ledger.clone();
-        let rule = CopyRule::despite(&ledger, |node| is_shunned(shunned, node, cx.now_us));
+        let cluster = cx.cluster.clone();
+        let rule = CopyRule::despite(&cluster, |node| is_shunned(shunned, node, cx.now_us));
         if self.groups.iter().all(|group| rule.is_met(&group.holders)) {
             let pieces = self.groups.iter_mut().flat_map(|group| {
                 // The first holder that is up publishes, and this node has the bytes in its cache.
@@ -94,7 +94,7 @@ impl Replication {
         let is_hopeful = |attempt: &Attempt| {
             !attempt.failed
                 && cx.now_us < attempt.since_us + self.wait_us
-                && cx.ledger.member(attempt.node).up
+                && cx.cluster.member(attempt.node).up
         };
         let mut hoped: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();
         let mut tried = hoped.clone();
@@ -133,11 +133,11 @@ impl Group {
         hoped: &[NodeId],
         tried: &[NodeId],
     ) -> Option<NodeId> {
-        let members = cx.ledger.members.len() as u64;
+        let members = cx.cluster.members.len() as u64;
         let commit = self.blobs[0].id.commit;
         let turn = commit.sequence + u64::from(commit.node) + u64::from(self.standby.unwrap_or(0));
         let candidates = cx
-            .ledger
+            .cluster
             .nodes()
             .filter(|&(node, member)| member.up && !tried.contains(&node) && rule.gains_from(hoped, node));
         let best = candidates.min_by_key(|&(node, member)| {

@@ -26,7 +26,7 @@ impl Scrubber {
         let in_turn = held.range(self.next_bundle..).chain(held.range(..self.next_bundle));
         let (mut bundles, mut bytes) = (Vec::new(), 0);
         for (&bundle, pieces) in in_turn.take(held.len().div_ceil(ONE_IN)) {
-            bytes += pieces.iter().filter_map(|&id| cx.ledger.piece(id)).map(|piece| piece.len).sum::<u64>();
+            bytes += pieces.iter().filter_map(|&id| cx.cluster.piece(id)).map(|piece| piece.len).sum::<u64>();
             bundles.push(bundle);
             self.next_bundle = bundle + 1;
             if bytes >= BYTES_PER_US * SECOND {

@@ -1,4 +1,4 @@
-//! The shards that the ledger gives this node: loading them, and what may be said of them to taps.
+//! The shards that the cluster state gives this node: loading them, and what may be said of them to taps.
 
 use std::collections::BTreeMap;
 
@@ -8,10 +8,10 @@ use crosstap_packet::TapId;
 use super::fetch::Fetcher;
 use super::io::{Context, Output};
 use crate::blob::Blob;
-use crate::owner::{Account, Job, ShardCut, ShardState};
 use crate::settings::Tuning;
+use crate::worker::{Account, Job, ShardCut, ShardState};
 use crosstap_protocol::ids::{Content, PieceId, ShardId};
-use crosstap_protocol::messages::{Claim, Offer};
+use crosstap_protocol::messages::{Offer, ShardAck};
 use crosstap_timing::HEARTBEAT_US;
 
 pub(super) struct Shards {
@@ -76,11 +76,11 @@ impl Shards {
         let mut intact = true;
         self.owned.retain(|&id, owned| {
             let current =
-                cx.ledger.shard(id).owner == Some(cx.me) && cx.ledger.shard(id).epoch == owned.epoch;
+                cx.cluster.shard(id).owner == Some(cx.me) && cx.cluster.shard(id).epoch == owned.epoch;
             intact &= current || owned.state.worker().is_none();
             current
         });
-        for (id, shard) in cx.ledger.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
+        for (id, shard) in cx.cluster.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
             self.owned.entry(id).or_insert(Owned { epoch: shard.epoch, state: State::Queued });
         }
         if self.owned.len() != before || cx.now_us >= self.next_budget_us {
@@ -92,7 +92,7 @@ impl Shards {
     fn share_memory(&mut self, cx: &mut Context) {
         self.next_budget_us = cx.now_us + HEARTBEAT_US;
         let count = self.owned.len();
-        let shard_bytes = (self.tuning.table_bytes(&cx.ledger, count) / count.max(1) as u64) as usize;
+        let shard_bytes = (self.tuning.table_bytes(&cx.cluster, count) / count.max(1) as u64) as usize;
         if self.shard_bytes.replace(shard_bytes) != Some(shard_bytes) {
             for worker in 0..self.tuning.workers {
                 cx.emit(Output::ToWorker { worker, job: Job::Budget { shard_bytes } });
@@ -102,7 +102,7 @@ impl Shards {
 
     /// Starts loading as many shards as the memory for one commit has room for.
     pub fn start_loading(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
-        let ledger = cx.ledger.clone();
+        let cluster = cx.cluster.clone();
         let queued = self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Queued));
         let queued: Vec<_> = queued.map(|(&id, _)| id).collect();
         let mut busy_bytes = self.loading_bytes(cx, fetcher);
@@ -110,8 +110,8 @@ impl Shards {
             if busy_bytes > self.tuning.commit_bytes() {
                 break;
             }
-            busy_bytes += ledger.shard(id).state_bytes();
-            ledger.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.piece.id));
+            busy_bytes += cluster.shard(id).state_bytes();
+            cluster.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.piece.id));
             self.set_state(id, State::Fetching { deltas: BTreeMap::new() });
             self.load_if_fetched(cx, id);
         }
@@ -123,7 +123,7 @@ impl Shards {
         let loading = self.owned.iter().filter(|(id, owned)| {
             matches!(owned.state, State::Fetching { .. } | State::Loading { .. }) && !stuck.contains(id)
         });
-        loading.map(|(&id, _)| cx.ledger.shard(id).state_bytes()).sum()
+        loading.map(|(&id, _)| cx.cluster.shard(id).state_bytes()).sum()
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, blob: &Blob) {
@@ -137,7 +137,7 @@ impl Shards {
 
     fn load_if_fetched(&mut self, cx: &mut Context, id: ShardId) {
         let State::Fetching { deltas } = &self.owned[&id].state else { return };
-        let shard = cx.ledger.shard(id);
+        let shard = cx.cluster.shard(id);
         let Some(deltas) = shard.chain.iter().map(|delta| deltas.get(&delta.piece.id).cloned()).collect()
         else {
             return;
@@ -151,7 +151,7 @@ impl Shards {
                 shard: id,
                 position_us: shard.position_us,
                 deltas,
-                mode: cx.ledger.mode(id),
+                mode: cx.cluster.mode(id),
             }),
         });
         self.set_state(id, State::Loading { worker });
@@ -166,7 +166,7 @@ impl Shards {
     ) {
         let state = match accounts {
             Ok(accounts) => {
-                State::Serving { worker, committed_us: cx.ledger.shard(id).position_us, accounts }
+                State::Serving { worker, committed_us: cx.cluster.shard(id).position_us, accounts }
             }
             Err(reason) => {
                 tracing::error!("shard {id} has stopped: {reason}");
@@ -189,7 +189,7 @@ impl Shards {
     /// The shards that the leader wants elsewhere.
     pub fn leaving(&self, cx: &Context) -> Vec<ShardId> {
         let serving = self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Serving { .. }));
-        serving.map(|(&id, _)| id).filter(|&id| cx.ledger.shard(id).moving_to.is_some()).collect()
+        serving.map(|(&id, _)| id).filter(|&id| cx.cluster.shard(id).moving_to.is_some()).collect()
     }
 
     pub fn release(&mut self, shards: &[ShardId]) {
@@ -207,7 +207,7 @@ impl Shards {
     }
 
     /// What a feed is told of a shard that is being served.
-    pub fn claim(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<Claim> {
+    pub fn claim(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
         let Owned { epoch, state: State::Serving { committed_us, accounts, .. } } = self.owned.get(&shard)?
         else {
             return None;
@@ -215,7 +215,7 @@ impl Shards {
         let no_account = Account::default();
         let refused =
             accounts.get(usize::from(tap)).unwrap_or(&no_account).refused(incarnation, *committed_us)?;
-        Some(Claim { shard, epoch: *epoch, committed_us: *committed_us, refused })
+        Some(ShardAck { shard, epoch: *epoch, committed_us: *committed_us, refused })
     }
 
     pub fn ids(&self) -> Vec<ShardId> {

@@ -3,34 +3,35 @@
 use super::Node;
 use super::deadlines::Lateness;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::ledger::{Piece, ShardMode, Tap};
+use crate::state::{Piece, ShardMode, Tap};
 use crosstap_protocol::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus, Totals};
 use crosstap_timing::SECOND;
 
 impl Node {
     pub fn status(&self) -> Status {
-        let (ledger, now_us) = (&*self.cx.ledger, self.cx.now_us);
-        let (committed_us, counts) = (ledger.lowest_position_us(), ledger.shard_counts());
-        let reports = || ledger.nodes().filter_map(|(node, _)| self.steward.fresh_report(node, now_us));
-        // Without a majority nobody can be fenced, so the ledger goes on calling dead nodes up.
+        let (cluster, now_us) = (&*self.cx.cluster, self.cx.now_us);
+        let (committed_us, counts) = (cluster.lowest_position_us(), cluster.shard_counts());
+        let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now_us));
+        // Without a majority nobody can be fenced, so the cluster state goes on calling dead nodes up.
         let is_up = |node| {
-            ledger.member(node).up
-                && (self.leader.is_some() || self.steward.fresh_report(node, now_us).is_some())
+            cluster.member(node).up
+                && (self.leader.is_some() || self.controller.fresh_report(node, now_us).is_some())
         };
-        let nodes = ledger.nodes().map(|(node, member)| NodeStatus {
+        let nodes = cluster.nodes().map(|(node, member)| NodeStatus {
             name: member.spec.name.clone(),
             site: member.spec.site.clone(),
             address: member.spec.address.clone(),
             voter: member.spec.voter,
             up: is_up(node),
             standing: member.standing,
-            drained: ledger.is_drained(node),
+            drained: cluster.is_drained(node),
             shards: counts[usize::from(node)],
-            load: self.steward.fresh_report(node, now_us).map(|report| report.load),
-            clock_error_us: self.clocks.error_us(ledger, node, now_us),
+            load: self.controller.fresh_report(node, now_us).map(|report| report.load),
+            clock_error_us: self.clocks.error_us(cluster, node, now_us),
         });
-        let (typical_us, highest_us) = (self.lags.typical_watermark_us(ledger), ledger.highest_position_us());
-        let taps = ledger.taps.iter().enumerate().map(|(id, tap)| {
+        let (typical_us, highest_us) =
+            (self.lags.typical_watermark_us(cluster), cluster.highest_position_us());
+        let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {
             let lag = self.lags.of(id);
             TapStatus {
                 name: tap.spec.name.clone(),
@@ -43,30 +44,31 @@ impl Node {
                     .filter(|_| tap.until_us.is_none())
                     .map(|(typical_us, own_us)| typical_us.saturating_sub(own_us)),
                 waived_us: (tap.waived_us > 0 && !tap.retired).then_some(tap.waived_us),
-                gap_us: ledger
+                gap_us: cluster
                     .gaps_us
                     .get(&(id as u16))
-                    .map_or(0, |sum_us| sum_us / u64::from(ledger.layout.shards)),
+                    .map_or(0, |sum_us| sum_us / u64::from(cluster.layout.shards)),
                 books: lag.last.as_ref().map(|beat| beat.books.clone()),
                 spool: lag.last.as_ref().map(|beat| beat.spool),
                 all_refused: self.refusals.are_total(id as u16, now_us),
             }
         });
-        let rule = CopyRule::of(ledger);
+        let rule = CopyRule::of(cluster);
         let is_short = |piece: &&Piece| !rule.is_met(&holders_where(piece, is_up));
         let mut unreadable_files: Vec<_> =
             reports().flat_map(|report| report.unreadable_files.clone()).collect();
         unreadable_files.sort();
         unreadable_files.dedup();
-        let served = ledger.shards().all(|(_, shard)| shard.owner.is_some_and(|node| ledger.member(node).up));
-        let stopped_shards = ledger.stopped.iter().map(|(&shard, stop)| StoppedShard {
+        let served =
+            cluster.shards().all(|(_, shard)| shard.owner.is_some_and(|node| cluster.member(node).up));
+        let stopped_shards = cluster.stopped.iter().map(|(&shard, stop)| StoppedShard {
             shard,
-            epoch: ledger.shard(shard).epoch,
+            epoch: cluster.shard(shard).epoch,
             since_us: stop.since_us,
             reason: stop.reason.clone(),
-            frozen: ledger.mode(shard) == ShardMode::Frozen,
+            frozen: cluster.mode(shard) == ShardMode::Frozen,
         });
-        let time_ahead_us = self.clocks.ahead_us(ledger, highest_us, now_us);
+        let time_ahead_us = self.clocks.ahead_us(cluster, highest_us, now_us);
         let is_refused = |(id, tap): (usize, &Tap)| {
             tap.is_live()
                 && self.lags.silence_us(id, now_us) <= SECOND
@@ -74,25 +76,25 @@ impl Node {
         };
         let totals = self.totals_with_overdue();
         Status {
-            node: ledger.member(self.cx.me).spec.name.clone(),
-            leader: self.leader.map(|node| ledger.member(node).spec.name.clone()),
+            node: cluster.member(self.cx.me).spec.name.clone(),
+            leader: self.leader.map(|node| cluster.member(node).spec.name.clone()),
             ready: self.epoch.is_some()
                 && self.leader.is_some()
                 && served
-                && !(time_ahead_us.is_some() && ledger.taps.iter().enumerate().any(is_refused))
+                && !(time_ahead_us.is_some() && cluster.taps.iter().enumerate().any(is_refused))
                 && reports().all(|report| report.unreadable_shards.is_empty()),
-            finished: self.epoch.is_some() && ledger.is_finished(),
-            shards: ledger.layout.shards,
+            finished: self.epoch.is_some() && cluster.is_finished(),
+            shards: cluster.layout.shards,
             committed_us,
             time_ahead_us,
             totals,
-            overdue_records: totals.late_records - ledger.totals.late_records,
-            outbox_files: ledger.outbox().count(),
-            outbox_bytes: ledger.outbox().map(|file| file.piece.len).sum(),
-            pieces_short_of_copies: ledger.pieces().filter(is_short).count(),
+            overdue_records: totals.late_records - cluster.totals.late_records,
+            outbox_files: cluster.outbox().count(),
+            outbox_bytes: cluster.outbox().map(|file| file.piece.len).sum(),
+            pieces_short_of_copies: cluster.pieces().filter(is_short).count(),
             unreadable_shards: reports()
                 .flat_map(|report| &report.unreadable_shards)
-                .map(|&shard| (shard, ledger.shard(shard).epoch))
+                .map(|&shard| (shard, cluster.shard(shard).epoch))
                 .collect(),
             unreadable_files,
             stopped_shards: stopped_shards.collect(),
@@ -102,9 +104,9 @@ impl Node {
     }
 
     fn totals_with_overdue(&self) -> Totals {
-        let (ledger, mut totals) = (&self.cx.ledger, self.cx.ledger.totals);
+        let (cluster, mut totals) = (&self.cx.cluster, self.cx.cluster.totals);
         let Some(wall_us) = self.clocks.time_us(self.cx.now_us) else { return totals };
-        let waiting = ledger.outbox().map(|file| Lateness::of(file, &ledger.layout, wall_us));
+        let waiting = cluster.outbox().map(|file| Lateness::of(file, &cluster.layout, wall_us));
         for Lateness { late_records, worst_delay_us } in waiting.filter(|file| file.late_records > 0) {
             totals.add(&Totals { late_records, worst_delay_us, ..Totals::default() });
         }

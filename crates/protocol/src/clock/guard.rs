@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Books, Feed, Sharding};
+use crosstap_slice::{Batch, Feed, ParseCounters, Sharding};
 
 use super::{Reading, STEP_US};
 
@@ -13,7 +13,7 @@ pub struct Guarded {
     /// Batches on a wrong clock, which go to the spool and not to the cluster.
     pub strays: Vec<Batch>,
     /// Totals since the feed began.
-    pub books: Books,
+    pub books: ParseCounters,
 }
 
 /// A live feed. Call [`handle_clocks`](Self::handle_clocks) every few milliseconds, and after capturing
@@ -25,7 +25,7 @@ pub struct ClockGuard {
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
     strays: Feed,
-    earlier_stray_books: Books,
+    earlier_stray_books: ParseCounters,
     clocks: Reading,
     /// How far the host's clock is from the cluster's, while that is too far.
     skew_us: Option<i64>,
@@ -49,7 +49,7 @@ impl ClockGuard {
             sharding,
             step_us,
             max_skew_us,
-            earlier_stray_books: Books::default(),
+            earlier_stray_books: ParseCounters::default(),
             clocks,
             skew_us: None,
             watermark_us: 0,

@@ -1,19 +1,19 @@
 //! The tap's side of the protocol: it keeps every slice until the cluster has answered it.
 
-mod lane;
+mod shard_queue;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 
 use crosstap_slice::{Batch, Slice};
-use lane::{Lane, cost_bytes};
+use shard_queue::{ShardQueue, cost_bytes};
 
 use crate::credit::Outstanding;
 use crate::ids::ShardId;
 use crate::messages::{
-    Books, Claim, Credit, FeedEnd, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, SpoolState, ToNode,
-    ToTap,
+    Credit, FeedEnd, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ShardAck, SpoolState, TapCounters,
+    ToNode, ToTap,
 };
 use crosstap_timing::HEARTBEAT_US;
 
@@ -35,7 +35,7 @@ pub struct TapBuffer {
     hello: Hello,
     capacity_bytes: u64,
     held_bytes: u64,
-    lanes: Vec<Lane>,
+    queues: Vec<ShardQueue>,
     nodes: Vec<NodeAddress>,
     links: Vec<Option<Link>>,
     /// The end of the last batch.
@@ -45,13 +45,13 @@ pub struct TapBuffer {
     took_over: bool,
     settled_us: u64,
     end: Option<FeedEnd>,
-    /// Whether the ledger knows where the feed ends.
+    /// Whether the cluster state knows where the feed ends.
     end_is_committed: bool,
     rejection: Option<String>,
-    books: Books,
+    books: TapCounters,
     /// The driver keeps it, for the heartbeats.
     pub spool: SpoolState,
-    answers: VecDeque<Answer>,
+    answers: VecDeque<Ack>,
 }
 
 #[derive(Default)]
@@ -68,22 +68,22 @@ struct Link {
 
 impl Link {
     /// The start of the oldest step that one of the node's shards lacks.
-    fn sent_us(&self, lanes: &[Lane], captured_us: u64) -> u64 {
-        self.shards.iter().map(|&shard| lanes[usize::from(shard)].sent_us).fold(captured_us, u64::min)
+    fn sent_us(&self, queues: &[ShardQueue], captured_us: u64) -> u64 {
+        self.shards.iter().map(|&shard| queues[usize::from(shard)].sent_us).fold(captured_us, u64::min)
     }
 }
 
 /// A slice that has left the buffer.
 #[derive(Clone, Debug)]
-pub struct Answer {
+pub struct Ack {
     /// The start of its grid step.
     pub step_us: u64,
     pub slice: Slice,
-    pub verdict: Verdict,
+    pub verdict: AckStatus,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum AckStatus {
     /// Its packets are, or will be, in exactly one exported record each.
     Counted,
     /// The shard went on without it. Its packets are in no record.
@@ -98,7 +98,7 @@ impl TapBuffer {
             hello,
             capacity_bytes,
             held_bytes: 0,
-            lanes: (0..hello.shards).map(|_| Lane::default()).collect(),
+            queues: (0..hello.shards).map(|_| ShardQueue::default()).collect(),
             links: nodes.iter().map(|_| None).collect(),
             nodes,
             captured_us: 0,
@@ -108,7 +108,7 @@ impl TapBuffer {
             end: None,
             end_is_committed: false,
             rejection: None,
-            books: Books::default(),
+            books: TapCounters::default(),
             spool: SpoolState::default(),
             answers: VecDeque::new(),
         }
@@ -133,19 +133,19 @@ impl TapBuffer {
             self.mark_takeover();
         }
         if batch.lossy {
-            self.lanes.iter_mut().for_each(|lane| lane.gaps.insert(batch.from_us..batch.to_us));
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(batch.from_us..batch.to_us));
         }
         for slice in batch.slices {
             let shard = slice.shard;
             self.books.pending += u64::from(slice.packets);
             self.held_bytes += cost_bytes(&slice);
-            self.lanes[usize::from(shard)].hold(step_us, slice);
+            self.queues[usize::from(shard)].hold(step_us, slice);
             self.settle(shard);
         }
         while self.hello.live && self.held_bytes > self.capacity_bytes {
             let fullest =
-                self.lanes.iter_mut().filter(|lane| lane.can_drop()).max_by_key(|lane| lane.held_bytes);
-            let Some(answer) = fullest.and_then(|lane| lane.drop_oldest_unsent(self.captured_us)) else {
+                self.queues.iter_mut().filter(|queue| queue.can_drop()).max_by_key(|queue| queue.held_bytes);
+            let Some(answer) = fullest.and_then(|queue| queue.drop_oldest_unsent(self.captured_us)) else {
                 break;
             };
             self.book(answer);
@@ -173,11 +173,11 @@ impl TapBuffer {
     }
 
     /// The driver keeps `read`, `skipped` and `capture_drops`; the buffer keeps the rest.
-    pub fn books_mut(&mut self) -> &mut Books {
+    pub fn books_mut(&mut self) -> &mut TapCounters {
         &mut self.books
     }
 
-    pub fn books(&self) -> &Books {
+    pub fn books(&self) -> &TapCounters {
         &self.books
     }
 
@@ -187,7 +187,7 @@ impl TapBuffer {
 
     /// Every shard has committed the time before this.
     pub fn committed_us(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.committed_us).min().unwrap_or(0)
+        self.queues.iter().map(|queue| queue.committed_us).min().unwrap_or(0)
     }
 
     /// Whether the cluster needs nothing more of what was pushed, so that the agent may exit.
@@ -202,10 +202,10 @@ impl TapBuffer {
 
     /// The slices that still wait for an answer, each with the start of its step.
     pub fn unanswered(&self) -> impl Iterator<Item = &(u64, Slice)> {
-        self.lanes.iter().flat_map(|lane| &lane.held)
+        self.queues.iter().flat_map(|queue| &queue.held)
     }
 
-    pub fn poll_answer(&mut self) -> Option<Answer> {
+    pub fn poll_answer(&mut self) -> Option<Ack> {
         self.answers.pop_front()
     }
 
@@ -216,7 +216,7 @@ impl TapBuffer {
 
     pub fn handle_disconnected(&mut self, node: usize) {
         for shard in self.links[node].take().into_iter().flat_map(|link| link.shards) {
-            self.lanes[usize::from(shard)].route = None;
+            self.queues[usize::from(shard)].route = None;
         }
     }
 
@@ -232,7 +232,7 @@ impl TapBuffer {
                 }
                 nodes.into_iter().for_each(|address| self.learn(address));
             }
-            ToTap::Claims(claims) => self.handle_claims(node, claims),
+            ToTap::ShardAcks(claims) => self.handle_claims(node, claims),
             ToTap::Credit(credit) => {
                 link.waiting.forget_before(credit.analysed_us);
                 link.credit = Some(credit);
@@ -242,19 +242,20 @@ impl TapBuffer {
         }
     }
 
-    fn handle_claims(&mut self, node: usize, claims: Vec<Claim>) {
+    fn handle_claims(&mut self, node: usize, claims: Vec<ShardAck>) {
         for claim in claims {
             let shard = claim.shard;
-            let Some(lane) = self.lanes.get_mut(usize::from(shard)) else { continue };
-            let former = lane.route;
-            if lane.claim(node, claim) {
+            let Some(queue) = self.queues.get_mut(usize::from(shard)) else { continue };
+            let former = queue.route;
+            if queue.claim(node, claim) {
                 self.reroute(shard, former, node);
             }
             self.settle(shard);
         }
         // A restarted file tap asks about all its slices again.
         if self.hello.live {
-            self.settled_us = self.lanes.iter().filter_map(Lane::oldest_us).fold(self.captured_us, u64::min);
+            self.settled_us =
+                self.queues.iter().filter_map(ShardQueue::oldest_us).fold(self.captured_us, u64::min);
         }
     }
 
@@ -274,7 +275,7 @@ impl TapBuffer {
     /// too narrow a link is a lagging tap, but one that the cluster held back is not.
     fn heartbeat(&mut self, node: usize) -> Option<Heartbeat> {
         let link = self.links[node].as_mut()?;
-        let sent_us = link.sent_us(&self.lanes, self.captured_us);
+        let sent_us = link.sent_us(&self.queues, self.captured_us);
         let backlog_us = self.captured_us - sent_us;
         let excused_us = link.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
         link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
@@ -291,7 +292,7 @@ impl TapBuffer {
     fn offer(&mut self, node: usize) -> Option<Offer> {
         let link = self.links[node].as_mut()?;
         let credit = link.credit?;
-        let step_us = link.sent_us(&self.lanes, self.captured_us);
+        let step_us = link.sent_us(&self.queues, self.captured_us);
         if step_us == self.captured_us {
             return None;
         }
@@ -304,14 +305,14 @@ impl TapBuffer {
         }
         let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
         for &shard in &link.shards {
-            let lane = &mut self.lanes[usize::from(shard)];
-            if lane.sent_us == step_us && bytes < OFFER_BYTES {
-                let part = lane.offer(shard, self.captured_us);
+            let queue = &mut self.queues[usize::from(shard)];
+            if queue.sent_us == step_us && bytes < OFFER_BYTES {
+                let part = queue.offer(shard, self.captured_us);
                 (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
                 parts.push(part);
             }
         }
-        link.waiting.push(step_us, bytes as u64 + slices * lane::SLICE_OVERHEAD_BYTES);
+        link.waiting.push(step_us, bytes as u64 + slices * shard_queue::SLICE_OVERHEAD_BYTES);
         self.books.sent_bytes += bytes as u64;
         Some(Offer { step_us, settled_us: self.settled_us, parts })
     }
@@ -327,7 +328,7 @@ impl TapBuffer {
     /// Nobody knows what passed the tap between the end of a broken feed and the start of this one.
     fn mark_takeover(&mut self) {
         if let Some(lead_in_us) = self.lead_in_us.filter(|_| self.took_over) {
-            self.lanes.iter_mut().for_each(|lane| lane.gaps.insert(0..lead_in_us));
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..lead_in_us));
         }
     }
 
@@ -352,19 +353,19 @@ impl TapBuffer {
     }
 
     fn settle(&mut self, shard: ShardId) {
-        while let Some(answer) = self.lanes[usize::from(shard)].pop_answered() {
+        while let Some(answer) = self.queues[usize::from(shard)].pop_answered() {
             self.book(answer);
         }
     }
 
-    fn book(&mut self, answer: Answer) {
+    fn book(&mut self, answer: Ack) {
         let packets = u64::from(answer.slice.packets);
         self.held_bytes -= cost_bytes(&answer.slice);
         self.books.pending -= packets;
         *match answer.verdict {
-            Verdict::Counted => &mut self.books.counted,
-            Verdict::Refused => &mut self.books.refused,
-            Verdict::Dropped => &mut self.books.dropped,
+            AckStatus::Counted => &mut self.books.counted,
+            AckStatus::Refused => &mut self.books.refused,
+            AckStatus::Dropped => &mut self.books.dropped,
         } += packets;
         self.answers.push_back(answer);
     }

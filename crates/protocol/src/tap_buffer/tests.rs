@@ -2,7 +2,7 @@ use bytes::Bytes;
 use crosstap_slice::{Batch, Slice};
 
 use super::TapBuffer;
-use crate::messages::{Claim, Credit, Hello, NodeAddress, OFFERS_AHEAD, ToNode, ToTap};
+use crate::messages::{Credit, Hello, NodeAddress, OFFERS_AHEAD, ShardAck, ToNode, ToTap};
 use crate::spans::Spans;
 use crosstap_timing::SECOND;
 
@@ -18,8 +18,8 @@ fn a_long_sparse_recorded_feed_keeps_few_offers_waiting() {
     }
     buffer.handle_connected(0);
     buffer.handle_message(0, ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new() });
-    let claim = Claim { shard: 0, epoch: 1, committed_us: 0, refused: Spans::default() };
-    buffer.handle_message(0, ToTap::Claims(vec![claim]));
+    let claim = ShardAck { shard: 0, epoch: 1, committed_us: 0, refused: Spans::default() };
+    buffer.handle_message(0, ToTap::ShardAcks(vec![claim]));
 
     let mut offered_us = Vec::new();
     for analysed_us in (0..STEPS).step_by(7).map(|step| step * SECOND) {

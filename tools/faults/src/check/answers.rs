@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use crosstap_agent::history::Event;
 use crosstap_packet::TapId;
-use crosstap_protocol::messages::Books;
-use crosstap_protocol::tap_buffer::Verdict as Answer;
+use crosstap_protocol::messages::TapCounters;
+use crosstap_protocol::tap_buffer::AckStatus as Answer;
 
 use super::{Check, Verdict, into_run};
 use crate::evidence::{Agent, Evidence};
@@ -89,7 +89,7 @@ fn packets_with(sent: &Sent, answer: Option<Answer>) -> u64 {
     if sent.answer == answer { sent.packets.into() } else { 0 }
 }
 
-fn balances(books: &Books) -> bool {
+fn balances(books: &TapCounters) -> bool {
     books.read == books.skipped.total() + books.counted + books.refused + books.dropped + books.pending
 }
 

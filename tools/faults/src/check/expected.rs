@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crosstap_analyze::{Analysis, Rules, Settings, Tap};
 use crosstap_packet::{FlowKey, Packet, TapId};
-use crosstap_protocol::tap_buffer::Verdict as Answer;
+use crosstap_protocol::tap_buffer::AckStatus as Answer;
 use crosstap_record::Record;
 use crosstap_slice::Intake;
 use crosstap_traffic::Block;

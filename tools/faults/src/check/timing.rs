@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crosstap_agent::history::Event;
-use crosstap_protocol::tap_buffer::Verdict as Answer;
+use crosstap_protocol::tap_buffer::AckStatus as Answer;
 use crosstap_timing::SECOND;
 
 use super::excuses::{Excuses, UNCOMMITTED_US, overlap};

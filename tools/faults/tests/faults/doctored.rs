@@ -3,7 +3,7 @@
 use crosstap_agent::history::Event;
 use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Evidence, Note};
-use crosstap_protocol::tap_buffer::Verdict as Answer;
+use crosstap_protocol::tap_buffer::AckStatus as Answer;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_timing::SECOND;
 

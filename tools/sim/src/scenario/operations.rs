@@ -48,7 +48,7 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     let candidates: Vec<_> = TAP_FATES.iter().map(|&kind| fault(kind, 0)).collect();
     let (outage, loss) = (fault(Kind::SinkOutage, 0), fault(Kind::BothCopiesLost, 0));
     let mut added = Vec::new();
-    // A tap's id is its place in the ledger, so only the last can be added later.
+    // A tap's id is its place in the cluster state, so only the last can be added later.
     for tap in (1..scenario.taps).rev() {
         let fate = Fault { tap, ..*candidates.choose(rng).expect("there are fates") };
         if added.is_empty() || (fate.kind != Kind::TapAdded && rng.random_bool(0.25)) {

@@ -21,7 +21,7 @@ use meter::Meter;
 
 use crate::arguments::LocalMemory;
 use crate::feeding::{self, AgentArgs};
-use crate::{books, process};
+use crate::{counters, process};
 
 /// A hundredth of full load. With 14 taps and 96 shards, a slice holds 1,630 packets; at full load 1,530.
 const WORKLOAD: &str = "full,scale=0.01,taps=14,duration=50s";
@@ -86,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     cluster.stop()?;
     ensure!(!stop.load(Ordering::Relaxed), "stopped by a signal");
 
-    let (books, sink) = (books::total(&outcomes), Sink::open_existing(&config.sink)?);
+    let (books, sink) = (counters::total(&outcomes), Sink::open_existing(&config.sink)?);
     let runtime = tokio::runtime::Runtime::new()?;
     ensure!(
         books.counted == books.read,

@@ -2,7 +2,7 @@
 //!
 //! A packet cannot be captured again, so the cluster waits for a live tap until it is `max-lag` behind or its
 //! agent is gone. From then on it waits for none of the tap's time until the tap is back. A node only
-//! reports what it hears; the leader decides (`leader/hearing.rs`).
+//! reports what it hears; the leader decides (`controller/hearing.rs`).
 
 #[cfg(test)]
 mod tests;
@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 
 use crosstap_packet::TapId;
 
-use crate::ledger::{Ledger, Tap};
 use crate::median;
+use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_timing::{LAST_WORD_US, RECONNECT_US, SILENT_US};
 
@@ -110,17 +110,17 @@ impl Lags {
     }
 
     /// Makes room for new taps, and forgets the past of those that were declared anew.
-    pub fn sync(&mut self, ledger: &Ledger, now_us: u64) {
-        self.taps.resize_with(ledger.taps.len(), Lag::default);
-        for (lag, tap) in self.taps.iter_mut().zip(ledger.taps.iter()) {
+    pub fn sync(&mut self, cluster: &ClusterState, now_us: u64) {
+        self.taps.resize_with(cluster.taps.len(), Lag::default);
+        for (lag, tap) in self.taps.iter_mut().zip(cluster.taps.iter()) {
             if lag.declared_version != tap.declared_version {
                 *lag = Lag { declared_version: tap.declared_version, heard_us: now_us, ..Lag::default() };
             }
         }
     }
 
-    pub fn handle_heartbeat(&mut self, ledger: &Ledger, now_us: u64, tap: TapId, beat: Heartbeat) {
-        let is_live = ledger.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
+    pub fn handle_heartbeat(&mut self, cluster: &ClusterState, now_us: u64, tap: TapId, beat: Heartbeat) {
+        let is_live = cluster.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
         let lag = &mut self.taps[usize::from(tap)];
         let capture_us = beat.watermark_us;
         if capture_us > 0 && lag.watermark.is_none_or(|known| known.capture_us != capture_us) {
@@ -154,8 +154,8 @@ impl Lags {
     }
 
     /// The watermark of the rest: a median, so that a few wrong clocks cannot drag it along.
-    pub fn typical_watermark_us(&self, ledger: &Ledger) -> Option<u64> {
-        let running = self.taps.iter().zip(ledger.taps.iter()).filter(|(_, tap)| tap.until_us.is_none());
+    pub fn typical_watermark_us(&self, cluster: &ClusterState) -> Option<u64> {
+        let running = self.taps.iter().zip(cluster.taps.iter()).filter(|(_, tap)| tap.until_us.is_none());
         median(running.filter_map(|(lag, _)| lag.watermark_us()))
     }
 
@@ -181,36 +181,36 @@ impl Lags {
     }
 
     /// The taps that have a waiver, and that this node hears within `max-lag` again.
-    pub fn returned(&self, ledger: &Ledger, now_us: u64) -> Vec<TapId> {
+    pub fn returned(&self, cluster: &ClusterState, now_us: u64) -> Vec<TapId> {
         let present_us = self.present.map_or(0, |present| present.advanced_to(now_us));
         let is_back = |&(_, (lag, tap)): &(TapId, (&Lag, &Tap))| {
             tap.waived_us > 0 && !tap.retired && lag.is_back(present_us, now_us, self.max_lag_us)
         };
-        (0..).zip(self.taps.iter().zip(ledger.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
+        (0..).zip(self.taps.iter().zip(cluster.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
     }
 
     /// Names the taps that are silent or too far behind. `in_touch` says that this node has a leader and an epoch.
-    pub fn review(&mut self, ledger: &Ledger, now_us: u64, in_touch: bool) -> Vec<LagReport> {
+    pub fn review(&mut self, cluster: &ClusterState, now_us: u64, in_touch: bool) -> Vec<LagReport> {
         if !in_touch {
             self.out_of_touch_us = now_us;
         }
-        let (lowest_us, highest_us) = (ledger.lowest_position_us(), ledger.highest_position_us());
-        let open: Vec<_> = (0..self.taps.len()).filter(|&id| !ledger.taps[id].is_over(lowest_us)).collect();
-        self.present = self.find_present(ledger, &open, highest_us, now_us);
-        self.note_pass(ledger, now_us);
-        open.into_iter().filter_map(|id| self.report(&ledger.taps[id], id, highest_us, now_us)).collect()
+        let (lowest_us, highest_us) = (cluster.lowest_position_us(), cluster.highest_position_us());
+        let open: Vec<_> = (0..self.taps.len()).filter(|&id| !cluster.taps[id].is_over(lowest_us)).collect();
+        self.present = self.find_present(cluster, &open, highest_us, now_us);
+        self.note_pass(cluster, now_us);
+        open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now_us)).collect()
     }
 
     /// `None` while no open tap is known to be live, since one that was never heard may turn out to be a file.
     fn find_present(
         &self,
-        ledger: &Ledger,
+        cluster: &ClusterState,
         open: &[usize],
         position_us: u64,
         now_us: u64,
     ) -> Option<Reading> {
         let was_live = |tap: &Tap| tap.feed.map_or(tap.waived_us > 0, |feed| feed.live);
-        if !open.iter().any(|&id| was_live(&ledger.taps[id])) {
+        if !open.iter().any(|&id| was_live(&cluster.taps[id])) {
             return None;
         }
         let watermarks = open.iter().filter_map(|&id| self.taps[id].watermark);
@@ -220,9 +220,9 @@ impl Lags {
         heard.or(self.present).or((position_us > 0).then(|| reading(position_us)))
     }
 
-    fn note_pass(&mut self, ledger: &Ledger, now_us: u64) {
+    fn note_pass(&mut self, cluster: &ClusterState, now_us: u64) {
         let Some(present) = self.present else { return };
-        let awaited = self.taps.iter().zip(ledger.taps.iter()).filter(|(lag, tap)| {
+        let awaited = self.taps.iter().zip(cluster.taps.iter()).filter(|(lag, tap)| {
             tap.until_us.is_none() && !lag.has_ended() && tap.feed.is_none_or(|feed| feed.live)
         });
         let reach_us = |(lag, tap): (&Lag, &Tap)| {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::ledger::TapChange;
+use crate::state::TapChange;
 use crosstap_timing::{HEARTBEAT_US, SECOND};
 
 const MAX_LAG_US: u64 = 30 * SECOND;
@@ -10,7 +10,7 @@ const OFFSET_US: u64 = 1_000 * SECOND;
 
 /// A node that has heard three live taps for 10 s. The last is the one that things happen to.
 struct Listener {
-    ledger: Ledger,
+    cluster: ClusterState,
     lags: Lags,
     now_us: u64,
     in_touch: bool,
@@ -18,11 +18,11 @@ struct Listener {
 
 impl Listener {
     fn new() -> Listener {
-        let mut ledger = Ledger::sample(&[OFFSET_US; 2]);
-        ledger.taps = Arc::new(vec![ledger.taps[0].clone(); 3]);
+        let mut cluster = ClusterState::sample(&[OFFSET_US; 2]);
+        cluster.taps = Arc::new(vec![cluster.taps[0].clone(); 3]);
         let mut lags = Lags::new(MAX_LAG_US);
-        lags.sync(&ledger, 0);
-        let mut listener = Listener { ledger, lags, now_us: 0, in_touch: true };
+        lags.sync(&cluster, 0);
+        let mut listener = Listener { cluster, lags, now_us: 0, in_touch: true };
         assert_eq!(listener.listen(10, Some(0)), None);
         listener
     }
@@ -36,9 +36,9 @@ impl Listener {
                 let Some(late) = late else { continue };
                 let beat =
                     Heartbeat { watermark_us: self.present_us() - late * SECOND, ..Default::default() };
-                self.lags.handle_heartbeat(&self.ledger, self.now_us, tap, beat);
+                self.lags.handle_heartbeat(&self.cluster, self.now_us, tap, beat);
             }
-            reports = self.lags.review(&self.ledger, self.now_us, self.in_touch);
+            reports = self.lags.review(&self.cluster, self.now_us, self.in_touch);
             assert!(reports.iter().all(|report| report.tap == 2), "a healthy tap is reported: {reports:?}");
         }
         reports.pop()
@@ -49,7 +49,7 @@ impl Listener {
     }
 
     fn give_up(&mut self) {
-        self.ledger.change_tap_now(2, TapChange::Waive { before_us: self.present_us() });
+        self.cluster.change_tap_now(2, TapChange::Waive { before_us: self.present_us() });
     }
 
     fn present_us(&self) -> u64 {
@@ -69,9 +69,9 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
     let mut node = Listener::new();
     assert_eq!(node.waiver_us(5, Some(31)), node.present_us());
     node.give_up();
-    assert!(node.lags.returned(&node.ledger, node.now_us).is_empty());
+    assert!(node.lags.returned(&node.cluster, node.now_us).is_empty());
     assert_eq!(node.listen(1, Some(29)), None);
-    assert_eq!(node.lags.returned(&node.ledger, node.now_us), [2]);
+    assert_eq!(node.lags.returned(&node.cluster, node.now_us), [2]);
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_restarted_node_does_not_wait_again_for_a_tap_that_was_given_up_on() {
     node.give_up();
     node.lags = Lags::new(MAX_LAG_US);
     node.lags.wake(node.now_us);
-    node.lags.sync(&node.ledger, node.now_us);
+    node.lags.sync(&node.cluster, node.now_us);
     assert_eq!(node.waiver_us(4, None), node.present_us());
 }
 
@@ -120,9 +120,9 @@ fn a_node_that_restarts_after_a_long_outage_waits_all_of_max_lag() {
     node.now_us += 100 * SECOND;
     node.lags = Lags::new(MAX_LAG_US);
     node.lags.wake(node.now_us);
-    node.lags.sync(&node.ledger, node.now_us);
+    node.lags.sync(&node.cluster, node.now_us);
     // All that it knows of the present is the committed position.
-    node.lags.review(&node.ledger, node.now_us, true);
+    node.lags.review(&node.cluster, node.now_us, true);
     assert_eq!(node.waiver_us(30, None), 0);
     assert_eq!(node.waiver_us(1, None), node.present_us());
 }

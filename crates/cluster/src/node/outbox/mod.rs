@@ -12,7 +12,7 @@ use super::deadlines::Lateness;
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
 use crate::blob::Blob;
-use crate::ledger::{Command, Outgoing};
+use crate::state::{Command, Outgoing};
 use crosstap_protocol::ids::PieceId;
 use crosstap_timing::RETRY_US;
 
@@ -44,13 +44,13 @@ impl Outbox {
     }
 
     pub fn sync(&mut self, cx: &Context) {
-        self.files.retain(|&id, _| cx.ledger.piece(id).is_some());
-        for file in cx.ledger.outbox().filter(|file| file.piece.holders.contains(&cx.me)) {
+        self.files.retain(|&id, _| cx.cluster.piece(id).is_some());
+        for file in cx.cluster.outbox().filter(|file| file.piece.holders.contains(&cx.me)) {
             self.files.entry(file.piece.id).or_insert(State::Waiting { since_us: cx.now_us });
         }
     }
 
-    /// A file stays on the ledger's outbox until the wall clock is known, by which its delay is counted.
+    /// A file stays on the cluster state's outbox until the wall clock is known, by which its delay is counted.
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
         for (&id, state) in &mut self.files {
@@ -61,7 +61,7 @@ impl Outbox {
                 *due_us = cx.now_us + RETRY_US;
                 let arrived_us = wall_us.saturating_sub(cx.now_us - *at_us);
                 let Lateness { late_records, worst_delay_us } =
-                    Lateness::of(outgoing(cx, id), &cx.ledger.layout, arrived_us);
+                    Lateness::of(outgoing(cx, id), &cx.cluster.layout, arrived_us);
                 cx.emit(Output::Propose(Command::Published {
                     file: id,
                     delay_us: worst_delay_us,
@@ -94,7 +94,7 @@ impl Outbox {
         let head_start_us = self.uploads.head_start_us(cx.now_us);
         let turn = |(&id, state): (&PieceId, &State)| {
             let &State::Waiting { since_us } = state else { return None };
-            let first = outgoing(cx, id).piece.holders.iter().find(|&&node| cx.ledger.member(node).up);
+            let first = outgoing(cx, id).piece.holders.iter().find(|&&node| cx.cluster.member(node).up);
             if first == Some(&cx.me) {
                 Some((Turn::Own(since_us), id))
             } else {
@@ -131,5 +131,5 @@ impl Outbox {
 }
 
 fn outgoing(cx: &Context, id: PieceId) -> &Outgoing {
-    &cx.ledger.member(id.commit.node).outbox[&id]
+    &cx.cluster.member(id.commit.node).outbox[&id]
 }

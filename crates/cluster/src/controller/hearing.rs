@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 
-use crate::ledger::{Ledger, TapChange};
+use crate::state::{ClusterState, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
 use crosstap_timing::RECONNECT_US;
@@ -26,14 +26,14 @@ pub struct Judgement {
 impl Hearing {
     pub fn judge(
         &mut self,
-        ledger: &Ledger,
+        cluster: &ClusterState,
         reports: &[(NodeId, &Report)],
         failure_timeout_us: u64,
         now_us: u64,
     ) -> Judgement {
         // A node that comes back from a partition has missed every tap on the other side, and has no say.
         let mut reports: BTreeMap<_, _> = reports.iter().copied().collect();
-        reports.retain(|&node, report| report.epoch == Some(ledger.member(node).epoch));
+        reports.retain(|&node, report| report.epoch == Some(cluster.member(node).epoch));
         let is_most = |count: usize| count * 2 > reports.len();
         let mut by_tap: BTreeMap<TapId, Vec<(NodeId, LagReport)>> = BTreeMap::new();
         for (&node, report) in &reports {
@@ -61,8 +61,8 @@ impl Hearing {
             let votes = lags.iter().filter(|(_, lag)| lag.waive_us > 0 && (is_unheard || !lag.hung_up));
             let is_carried =
                 is_most(votes.clone().count()) || (owners_stay && votes.clone().any(|(n, _)| owns_shards(n)));
-            let before_us = ledger.layout.floor(crate::median(votes.map(|(_, lag)| lag.waive_us))?);
-            (is_carried && before_us > ledger.taps.get(usize::from(tap))?.waived_us)
+            let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.waive_us))?);
+            (is_carried && before_us > cluster.taps.get(usize::from(tap))?.waived_us)
                 .then_some((tap, TapChange::Waive { before_us }))
         });
         Judgement { waivers: waivers.collect(), deaf }
@@ -80,8 +80,8 @@ mod tests {
 
     /// Whether the tap is given up on, and who is deaf. Three nodes report, each with its epoch; 0 is current.
     fn judge(hearing: &mut Hearing, second: u64, said: [(u64, Option<LagReport>); 3]) -> (bool, Vec<NodeId>) {
-        let mut ledger = Ledger::sample(&[SECOND; 2]);
-        ledger.members.push(ledger.members[0].clone());
+        let mut cluster = ClusterState::sample(&[SECOND; 2]);
+        cluster.members.push(cluster.members[0].clone());
         let reports = said.map(|(epoch, lag)| Report {
             epoch: Some(epoch),
             shards: 1,
@@ -89,7 +89,7 @@ mod tests {
             ..Report::default()
         });
         let reports: Vec<_> = (0..).zip(&reports).collect();
-        let Judgement { waivers, deaf } = hearing.judge(&ledger, &reports, SECOND, second * SECOND);
+        let Judgement { waivers, deaf } = hearing.judge(&cluster, &reports, SECOND, second * SECOND);
         (!waivers.is_empty(), deaf.into_iter().collect())
     }
 

@@ -1,4 +1,4 @@
-//! What each command does to the ledger. Every replica must come to the same result, in every release,
+//! What each command does to the cluster state. Every replica must come to the same result, in every release,
 //! so policy stays with the proposers and this only checks conditions and records.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crosstap_timing::SECOND;
 /// analysed but not yet committed.
 const NEW_TAP_MARGIN_US: u64 = 5 * SECOND;
 
-impl Ledger {
+impl ClusterState {
     pub fn apply(&mut self, command: &Command) {
         self.version += 1;
         match command {
@@ -125,7 +125,7 @@ impl Ledger {
 
     fn is_valid(&self, commit: &Commit) -> bool {
         let owns = |shard| self.shard(shard).owner == Some(commit.id.node);
-        let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.ledger_version);
+        let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.state_version);
         let limit_us = unknown_taps.map(|tap| tap.from_us).min().unwrap_or(u64::MAX);
         commit.released.iter().all(|&shard| owns(shard))
             && commit.shards.iter().all(|part| {

@@ -1,6 +1,6 @@
 //! Where shards and their second copies should be.
 
-use crate::ledger::{Ledger, Placement};
+use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::status::Standing;
 
@@ -25,17 +25,22 @@ const MOVING_BYTES: u64 = 64 << 20;
 
 /// The changes that the shard map needs, given each member's fitness, and how many shards fewer than the
 /// others it should have. Unless `may_move`, no shard is taken from a running node.
-pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize], may_move: bool) -> Vec<Placement> {
+pub fn plan(
+    cluster: &ClusterState,
+    fitness: &[Fitness],
+    handicaps: &[usize],
+    may_move: bool,
+) -> Vec<Placement> {
     let level = |node: NodeId| fitness[usize::from(node)];
     let at_least = |wanted| -> Vec<NodeId> {
-        ledger
+        cluster
             .nodes()
             .map(|(node, _)| node)
-            .filter(|&node| level(node) >= wanted && is_active(ledger, node))
+            .filter(|&node| level(node) >= wanted && is_active(cluster, node))
             .collect()
     };
     let (fit, steady) = (at_least(Fitness::Fit), at_least(Fitness::Steady));
-    let current = ledger.shards().map(|(shard, s)| Placement {
+    let current = cluster.shards().map(|(shard, s)| Placement {
         shard,
         owner: s.owner,
         standby: s.standby,
@@ -64,14 +69,14 @@ pub fn plan(ledger: &Ledger, fitness: &[Fitness], handicaps: &[usize], may_move:
     }
 
     if may_move {
-        even_out(ledger, &mut plan, &mut counts, &steady, has_owner);
+        even_out(cluster, &mut plan, &mut counts, &steady, has_owner);
     }
-    scatter_standbys(ledger, &mut plan, &at_least(Fitness::Doubtful));
+    scatter_standbys(cluster, &mut plan, &at_least(Fitness::Doubtful));
     plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
 }
 
-fn is_active(ledger: &Ledger, node: NodeId) -> bool {
-    ledger.member(node).standing == Standing::Active
+fn is_active(cluster: &ClusterState, node: NodeId) -> bool {
+    cluster.member(node).standing == Standing::Active
 }
 
 /// `counts` holds each node's shards.
@@ -81,7 +86,7 @@ fn lightest(among: &[NodeId], counts: &[usize]) -> Option<NodeId> {
 
 /// Starts moving shards from draining nodes, and then from the fullest, to the `steady` nodes.
 fn even_out(
-    ledger: &Ledger,
+    cluster: &ClusterState,
     plan: &mut [Placement],
     counts: &mut [usize],
     steady: &[NodeId],
@@ -95,9 +100,9 @@ fn even_out(
         && let Some(heir) = lightest(steady, counts)
     {
         let weight =
-            |node: NodeId| if is_active(ledger, node) { counts[usize::from(node)] } else { usize::MAX };
+            |node: NodeId| if is_active(cluster, node) { counts[usize::from(node)] } else { usize::MAX };
         let settled =
-            plan.iter_mut().filter(|p| p.moving_to.is_none() && p.owner == ledger.shard(p.shard).owner);
+            plan.iter_mut().filter(|p| p.moving_to.is_none() && p.owner == cluster.shard(p.shard).owner);
         let Some(p) = settled.filter(|p| has_owner(p)).max_by_key(|p| p.owner.map(weight)) else { break };
         let Some(donor) = p.owner.filter(|&donor| weight(donor) > counts[usize::from(heir)] + 1) else {
             break;
@@ -106,14 +111,14 @@ fn even_out(
         counts[usize::from(donor)] -= 1;
         counts[usize::from(heir)] += 1;
         moving += 1;
-        moving_bytes += ledger.shard(p.shard).state_bytes();
+        moving_bytes += cluster.shard(p.shard).state_bytes();
     }
 }
 
 /// Deals each owner's shards round the nodes of the other sites, or round its neighbours if there is one site.
-fn scatter_standbys(ledger: &Ledger, plan: &mut [Placement], running: &[NodeId]) {
-    let site = |node: NodeId| &ledger.member(node).spec.site;
-    let mut owned: Vec<_> = ledger.members.iter().map(|_| Vec::new()).collect();
+fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[NodeId]) {
+    let site = |node: NodeId| &cluster.member(node).spec.site;
+    let mut owned: Vec<_> = cluster.members.iter().map(|_| Vec::new()).collect();
     for p in plan {
         if let Some(owner) = p.owner {
             owned[usize::from(owner)].push(p);

@@ -11,8 +11,8 @@ use crosstap_slice::Slice;
 
 use super::coverage::{Account, Coverage, Horizon};
 use super::tally::Tally;
-use crate::ledger::{ShardMode, Tap, add_gaps};
 use crate::settings::Layout;
+use crate::state::{ShardMode, Tap, add_gaps};
 use crosstap_protocol::messages::Part;
 
 /// A delta is this byte, the accounts in postcard encoding, and the tracker's changes, which a frozen shard

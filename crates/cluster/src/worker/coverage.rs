@@ -5,7 +5,7 @@ use std::ops::Range;
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Tap;
+use crate::state::Tap;
 use crosstap_protocol::spans::Spans;
 
 /// What a shard has done with a tap's slices. It is committed with the shard, and answers come from it.
@@ -185,7 +185,7 @@ fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<u64>) -> Option<Range<u
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::{Feed, Ledger};
+    use crate::state::{ClusterState, Feed};
     use crosstap_timing::SECOND;
 
     #[test]
@@ -195,7 +195,7 @@ mod tests {
                 from_us,
                 until_us,
                 feed: Some(Feed { id: 1, live, took_over: false }),
-                ..Ledger::sample(&[0]).taps[0].clone()
+                ..ClusterState::sample(&[0]).taps[0].clone()
             };
             let early = Tap { missing_from_us: Some(2 * SECOND), ..tap(0, Some(SECOND), false) };
             let mut coverage = Coverage::new(vec![Account::default(); 2], 0);
@@ -216,7 +216,7 @@ mod tests {
     /// If it is the last to end, the shard never goes past that line.
     #[test]
     fn a_feed_that_breaks_off_on_a_grid_line_leaves_a_gap() {
-        let tap = Tap { until_us: Some(SECOND), broken: true, ..Ledger::sample(&[0]).taps[0].clone() };
+        let tap = Tap { until_us: Some(SECOND), broken: true, ..ClusterState::sample(&[0]).taps[0].clone() };
         let mut coverage = Coverage::new(vec![Account::default()], 0);
         coverage.receive(0, 1, 0..SECOND, &Spans::default());
         let mut gaps = Vec::new();

@@ -22,11 +22,11 @@ pub struct Heard {
 pub struct Symptoms {
     /// It is fenced, or has been silent for the failure timeout.
     pub gone: bool,
-    /// It reports the epoch that the ledger gives it.
+    /// It reports the epoch that the cluster state gives it.
     pub booted: bool,
     /// It misses a tap that most others hear.
     pub deaf: bool,
-    /// It reports another epoch, or another number of shards, than the ledger gives it.
+    /// It reports another epoch, or another number of shards, than the cluster state gives it.
     pub unaware: bool,
     /// Its commit has stalled while others' go through.
     pub slow: bool,

@@ -17,8 +17,8 @@ use shard::Shard;
 pub use tally::Tally;
 
 use crate::blob::Blob;
-use crate::ledger::{ShardMode, Tap};
 use crate::settings::Layout;
+use crate::state::{ShardMode, Tap};
 use crosstap_protocol::ids::{CommitId, Content, PieceId, ShardId};
 use crosstap_protocol::messages::{Load, Offer};
 
@@ -57,7 +57,7 @@ pub enum Job {
     },
 }
 
-/// What the ledger has of a shard.
+/// What the cluster state has of a shard.
 pub struct ShardState {
     pub shard: ShardId,
     pub position_us: u64,

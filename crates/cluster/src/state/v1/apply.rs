@@ -5,7 +5,7 @@ use super::*;
 const NEW_TAP_MARGIN_US: u64 = 5_000_000;
 const FENCED_FEEDS_KEPT: usize = 8;
 
-impl Ledger {
+impl ClusterState {
     pub fn apply(&mut self, Command(command): &Command) {
         self.version += 1;
         match command {
@@ -117,7 +117,7 @@ impl Ledger {
 
     fn is_valid(&self, commit: &Commit) -> bool {
         let owns = |shard| self.shard(shard).owner == Some(commit.id.node);
-        let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.ledger_version);
+        let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.state_version);
         let limit_us = unknown_taps.map(|tap| tap.from_us).min().unwrap_or(u64::MAX);
         commit.released.iter().all(|&shard| owns(shard))
             && commit.shards.iter().all(|part| {

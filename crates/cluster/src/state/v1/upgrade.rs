@@ -1,18 +1,18 @@
-//! From version 1's ledger to today's. A field that is new gets its first value here.
+//! From version 1's cluster state to today's. A field that is new gets its first value here.
 //!
-//! Every replica must compute the same, so a value may follow from the old ledger, but never from a node's
+//! Every replica must compute the same, so a value may follow from the old cluster state, but never from a node's
 //! configuration or clock.
 
 use std::sync::Arc;
 
 use super::*;
-use crate::{ledger, settings};
+use crate::{settings, state};
 
-impl Ledger {
-    pub fn upgrade(&self) -> ledger::Ledger {
+impl ClusterState {
+    pub fn upgrade(&self) -> state::ClusterState {
         let Layout { shards, step_us, idle_timeout_us, max_skew_us } = self.layout;
         let is_live = self.taps.iter().any(|tap| tap.feed.is_some_and(|feed| feed.live));
-        ledger::Ledger {
+        state::ClusterState {
             layout: settings::Layout { shards, step_us, idle_timeout_us, max_skew_us },
             version: self.version,
             placed_version: self.placed_version,
@@ -28,24 +28,24 @@ impl Ledger {
 }
 
 impl Member {
-    fn upgrade(&self, is_live: bool) -> ledger::Member {
+    fn upgrade(&self, is_live: bool) -> state::Member {
         let Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox } = self.clone();
         let outbox = outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade(is_live)))).collect();
-        ledger::Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox }
+        state::Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox }
     }
 }
 
 impl Outgoing {
     /// A live tap's capture time is the wall clock's, so the last packets stand in for the deadlines' starts.
-    fn upgrade(self, is_live: bool) -> ledger::Outgoing {
+    fn upgrade(self, is_live: bool) -> state::Outgoing {
         let deadline_starts = if is_live { self.last_seen } else { Vec::new() };
-        ledger::Outgoing { piece: self.piece, path: self.path, deadline_starts }
+        state::Outgoing { piece: self.piece, path: self.path, deadline_starts }
     }
 }
 
 impl Tap {
-    fn upgrade(&self) -> ledger::Tap {
-        ledger::Tap {
+    fn upgrade(&self) -> state::Tap {
+        state::Tap {
             spec: self.spec.clone(),
             from_us: self.from_us,
             until_us: self.until_us,
@@ -63,23 +63,23 @@ impl Tap {
 }
 
 impl Shard {
-    fn upgrade(&self) -> ledger::Shard {
+    fn upgrade(&self) -> state::Shard {
         let Shard { owner, epoch, standby, moving_to, position_us, chain } = self.clone();
         let chain = chain.into_iter().map(Delta::upgrade).collect();
-        ledger::Shard { owner, epoch, standby, moving_to, position_us, chain }
+        state::Shard { owner, epoch, standby, moving_to, position_us, chain }
     }
 }
 
 impl Delta {
-    fn upgrade(self) -> ledger::Delta {
+    fn upgrade(self) -> state::Delta {
         let Delta { piece, position_us, open_connections } = self;
-        ledger::Delta { piece, position_us, open_connections }
+        state::Delta { piece, position_us, open_connections }
     }
 }
 
 impl Totals {
-    fn upgrade(self) -> ledger::Totals {
-        ledger::Totals {
+    fn upgrade(self) -> state::Totals {
+        state::Totals {
             packets: self.packets,
             records: self.records,
             partial_records: self.partial_records,

@@ -4,16 +4,16 @@ use std::collections::VecDeque;
 
 use crosstap_slice::Slice;
 
-use super::{Answer, Verdict};
+use super::{Ack, AckStatus};
 use crate::ids::ShardId;
-use crate::messages::{Claim, Part};
+use crate::messages::{Part, ShardAck};
 use crate::spans::Spans;
 
 /// What keeping a slice costs beyond its bytes.
 pub(super) const SLICE_OVERHEAD_BYTES: u64 = 96;
 
 #[derive(Default)]
-pub(super) struct Lane {
+pub(super) struct ShardQueue {
     /// Slices that wait for an answer, each with the start of its step, oldest first.
     pub held: VecDeque<(u64, Slice)>,
     pub held_bytes: u64,
@@ -33,7 +33,7 @@ pub(super) fn cost_bytes(slice: &Slice) -> u64 {
     slice.bytes.len() as u64 + SLICE_OVERHEAD_BYTES
 }
 
-impl Lane {
+impl ShardQueue {
     pub fn hold(&mut self, step_us: u64, slice: Slice) {
         self.held_bytes += cost_bytes(&slice);
         self.held.push_back((step_us, slice));
@@ -43,8 +43,8 @@ impl Lane {
         self.held.front().map(|&(step_us, _)| step_us)
     }
 
-    /// Takes in a node's claim. Returns whether the lane starts over at that node.
-    pub fn claim(&mut self, node: usize, claim: Claim) -> bool {
+    /// Takes in a node's claim. Returns whether the queue starts over at that node.
+    pub fn claim(&mut self, node: usize, claim: ShardAck) -> bool {
         // Even a deposed owner's answers are committed ones, and so true.
         if claim.committed_us >= self.committed_us {
             (self.committed_us, self.refused) = (claim.committed_us, claim.refused);
@@ -59,9 +59,9 @@ impl Lane {
     }
 
     /// The oldest slice, if the cluster has decided on it.
-    pub fn pop_answered(&mut self) -> Option<Answer> {
+    pub fn pop_answered(&mut self) -> Option<Ack> {
         let step_us = self.oldest_us().filter(|&step_us| step_us < self.committed_us)?;
-        self.remove(0, if self.refused.contains(step_us) { Verdict::Refused } else { Verdict::Counted })
+        self.remove(0, if self.refused.contains(step_us) { AckStatus::Refused } else { AckStatus::Counted })
     }
 
     pub fn can_drop(&self) -> bool {
@@ -69,9 +69,9 @@ impl Lane {
     }
 
     /// Drops the oldest slice that was never sent, leaving a gap that reaches to the next one.
-    pub fn drop_oldest_unsent(&mut self, captured_us: u64) -> Option<Answer> {
+    pub fn drop_oldest_unsent(&mut self, captured_us: u64) -> Option<Ack> {
         let index = self.index_from(self.ever_sent_us);
-        let answer = self.remove(index, Verdict::Dropped)?;
+        let answer = self.remove(index, AckStatus::Dropped)?;
         self.gaps.insert(answer.step_us..self.held.get(index).map_or(captured_us, |&(step_us, _)| step_us));
         Some(answer)
     }
@@ -96,9 +96,9 @@ impl Lane {
         self.held.partition_point(|&(step_us, _)| step_us < time_us)
     }
 
-    fn remove(&mut self, index: usize, verdict: Verdict) -> Option<Answer> {
+    fn remove(&mut self, index: usize, verdict: AckStatus) -> Option<Ack> {
         let (step_us, slice) = self.held.remove(index)?;
         self.held_bytes -= cost_bytes(&slice);
-        Some(Answer { step_us, slice, verdict })
+        Some(Ack { step_us, slice, verdict })
     }
 }

@@ -1,13 +1,13 @@
-//! The ledger and its commands as the Raft log stores them: each begins with the version that wrote it.
+//! The cluster state and its commands as the Raft log stores them: each begins with the version that wrote it.
 //!
-//! An old ledger stays in its own form, under its own rules, until the first new command in the log. All replicas
+//! An old cluster state stays in its own form, under its own rules, until the first new command in the log. All replicas
 //! therefore upgrade it at the same entry, wherever their snapshots were taken.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Ledger, v1};
+use super::{ClusterState, Command, v1};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoredCommand {
@@ -16,28 +16,28 @@ pub enum StoredCommand {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum StoredLedger {
-    V1(Box<v1::Ledger>),
-    V2(Arc<Ledger>),
+pub enum StoredState {
+    V1(Box<v1::ClusterState>),
+    V2(Arc<ClusterState>),
 }
 
-impl StoredLedger {
-    pub fn current(&self) -> Arc<Ledger> {
+impl StoredState {
+    pub fn current(&self) -> Arc<ClusterState> {
         match self {
-            StoredLedger::V1(old) => Arc::new(old.upgrade()),
-            StoredLedger::V2(ledger) => ledger.clone(),
+            StoredState::V1(old) => Arc::new(old.upgrade()),
+            StoredState::V2(cluster) => cluster.clone(),
         }
     }
 
     pub fn apply(&mut self, command: &StoredCommand) {
         match (&mut *self, command) {
-            (StoredLedger::V2(ledger), StoredCommand::V2(command)) => Arc::make_mut(ledger).apply(command),
-            (StoredLedger::V1(old), StoredCommand::V1(command)) => old.apply(command),
-            (StoredLedger::V1(_), StoredCommand::V2(_)) => {
-                *self = StoredLedger::V2(self.current());
+            (StoredState::V2(cluster), StoredCommand::V2(command)) => Arc::make_mut(cluster).apply(command),
+            (StoredState::V1(old), StoredCommand::V1(command)) => old.apply(command),
+            (StoredState::V1(_), StoredCommand::V2(_)) => {
+                *self = StoredState::V2(self.current());
                 self.apply(command);
             }
-            (StoredLedger::V2(_), StoredCommand::V1(_)) => {
+            (StoredState::V2(_), StoredCommand::V1(_)) => {
                 unreachable!("a release that writes version 1 can neither read nor be sent a later entry")
             }
         }
@@ -49,10 +49,10 @@ mod tests {
     use super::*;
     use crosstap_protocol::messages::{decode, encode};
 
-    /// Simulated runs of commit ea96e91: the first ledger, every command, and the last ledger.
+    /// Simulated runs of commit ea96e91: the first cluster state, every command, and the last cluster state.
     const RUNS: [&[u8]; 2] = [include_bytes!("v1/taps.run"), include_bytes!("v1/nodes.run")];
 
-    type Run = (v1::Ledger, Vec<v1::Command>, v1::Ledger);
+    type Run = (v1::ClusterState, Vec<v1::Command>, v1::ClusterState);
 
     #[test]
     fn old_commands_do_what_they_did_in_the_release_that_wrote_them() {
@@ -62,9 +62,9 @@ mod tests {
                 encode(&run) == bytes,
                 "a type that version 1 shares has changed; copy the old one to v1"
             );
-            let (mut ledger, commands, last) = run;
-            commands.iter().for_each(|command| ledger.apply(command));
-            assert_eq!(ledger, last);
+            let (mut cluster, commands, last) = run;
+            commands.iter().for_each(|command| cluster.apply(command));
+            assert_eq!(cluster, last);
         }
     }
 
@@ -78,10 +78,10 @@ mod tests {
 
         let log: Vec<_> =
             commands.into_iter().map(StoredCommand::V1).chain([StoredCommand::V2(boot)]).collect();
-        let mut leader = StoredLedger::V1(Box::new(first));
+        let mut leader = StoredState::V1(Box::new(first));
         for (index, command) in log.iter().enumerate() {
             leader.apply(command);
-            let mut replica: StoredLedger = decode(&encode(&leader)).unwrap();
+            let mut replica: StoredState = decode(&encode(&leader)).unwrap();
             log[index + 1..].iter().for_each(|command| replica.apply(command));
             assert_eq!(*replica.current(), expected, "from a snapshot after entry {index}");
         }

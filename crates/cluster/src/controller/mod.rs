@@ -14,8 +14,8 @@ use hearing::{Hearing, Judgement};
 use placement::Fitness;
 use watched::{Heard, Symptoms, Watched};
 
-use crate::ledger::{Command, Ledger};
 use crate::settings::Tuning;
+use crate::state::{ClusterState, Command};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Report;
 use crosstap_protocol::status::Standing;
@@ -24,7 +24,7 @@ use crosstap_timing::{HEARTBEAT_US, MUSTER_US, RESPITE_US, RETRY_US, SECOND, STA
 /// The pace at which shards move between running nodes. Their state shares the heir's link with its packets.
 const MOVE_BYTES_PER_US: u64 = 50;
 
-pub struct Steward {
+pub struct Controller {
     failure_timeout_us: u64,
     awake_us: u64,
     leading_since_us: Option<u64>,
@@ -40,9 +40,9 @@ pub struct Steward {
     hearing: Hearing,
 }
 
-impl Steward {
-    pub fn new(tuning: &Tuning) -> Steward {
-        Steward {
+impl Controller {
+    pub fn new(tuning: &Tuning) -> Controller {
+        Controller {
             failure_timeout_us: tuning.failure_timeout_us,
             handicaps: Handicaps::new(tuning.commit_interval_us),
             hearing: Hearing::default(),
@@ -72,13 +72,13 @@ impl Steward {
     }
 
     /// Without this, the fault may well be this node's own.
-    pub fn hears_quorum(&self, ledger: &Ledger, now_us: u64) -> bool {
-        let voters = || ledger.nodes().filter(|(_, member)| member.spec.voter);
+    pub fn hears_quorum(&self, cluster: &ClusterState, now_us: u64) -> bool {
+        let voters = || cluster.nodes().filter(|(_, member)| member.spec.voter);
         voters().filter(|&(node, _)| self.fresh_report(node, now_us).is_some()).count() * 2 > voters().count()
     }
 
-    pub fn tick(&mut self, ledger: &Ledger, leading: bool, now_us: u64) -> Vec<Command> {
-        let leading = leading && self.hears_quorum(ledger, now_us);
+    pub fn tick(&mut self, cluster: &ClusterState, leading: bool, now_us: u64) -> Vec<Command> {
+        let leading = leading && self.hears_quorum(cluster, now_us);
         self.leading_since_us = leading.then(|| self.leading_since_us.unwrap_or(now_us));
         let Some(leading_since_us) = self.leading_since_us else {
             self.nodes.values_mut().for_each(Watched::forget_symptoms);
@@ -90,39 +90,40 @@ impl Steward {
         }
         let timeout_us = self.failure_timeout_us;
         let report_of = |node| Some((node, self.nodes.get(&node)?.fresh_report(now_us, timeout_us)?));
-        let reports: Vec<_> = ledger.nodes().filter_map(|(node, _)| report_of(node)).collect();
-        let Judgement { waivers, deaf } = self.hearing.judge(ledger, &reports, timeout_us, now_us);
+        let reports: Vec<_> = cluster.nodes().filter_map(|(node, _)| report_of(node)).collect();
+        let Judgement { waivers, deaf } = self.hearing.judge(cluster, &reports, timeout_us, now_us);
         let mut commands = Vec::new();
         if !waivers.is_empty() && now_us >= self.next_waiver_us {
             self.next_waiver_us = now_us + HEARTBEAT_US;
-            commands.push(Command::Taps { seen_version: ledger.version, changes: waivers });
+            commands.push(Command::Taps { seen_version: cluster.version, changes: waivers });
         }
 
-        let fitness = self.assess(ledger, &deaf, now_us - leading_since_us, now_us);
+        let fitness = self.assess(cluster, &deaf, now_us - leading_since_us, now_us);
         let is_absent = |(node, _): (NodeId, _)| fitness[usize::from(node)] < Fitness::Fit;
-        let mustering = ledger.shard(0).owner.is_none()
+        let mustering = cluster.shard(0).owner.is_none()
             && now_us < leading_since_us + MUSTER_US
-            && ledger.nodes().any(is_absent);
+            && cluster.nodes().any(is_absent);
         if !mustering {
-            commands.extend(self.place(ledger, &fitness, now_us));
+            commands.extend(self.place(cluster, &fitness, now_us));
         }
         commands
     }
 
     /// Fences the nodes that are gone and moves shards, unless that was asked for a moment ago.
-    fn place(&mut self, ledger: &Ledger, fitness: &[Fitness], now_us: u64) -> Option<Command> {
-        let placed_version = ledger.placed_version;
+    fn place(&mut self, cluster: &ClusterState, fitness: &[Fitness], now_us: u64) -> Option<Command> {
+        let placed_version = cluster.placed_version;
         if self.placed_version == placed_version && now_us < self.next_placement_us {
             return None;
         }
-        let failed =
-            ledger.nodes().filter(|&(node, member)| member.up && fitness[usize::from(node)] == Fitness::Gone);
+        let failed = cluster
+            .nodes()
+            .filter(|&(node, member)| member.up && fitness[usize::from(node)] == Fitness::Gone);
         let fence: Vec<_> = failed.map(|(node, _)| node).collect();
         let may_move = now_us >= self.next_move_us.max(self.respite_until_us);
-        let shards = placement::plan(ledger, fitness, self.handicaps.update(ledger, now_us), may_move);
+        let shards = placement::plan(cluster, fitness, self.handicaps.update(cluster, now_us), may_move);
         let leaving =
-            shards.iter().filter(|p| p.moving_to.is_some() && ledger.shard(p.shard).moving_to.is_none());
-        let leaving_bytes: u64 = leaving.map(|p| ledger.shard(p.shard).state_bytes()).sum();
+            shards.iter().filter(|p| p.moving_to.is_some() && cluster.shard(p.shard).moving_to.is_none());
+        let leaving_bytes: u64 = leaving.map(|p| cluster.shard(p.shard).state_bytes()).sum();
         self.next_move_us = self.next_move_us.max(now_us + leaving_bytes / MOVE_BYTES_PER_US);
         if fence.is_empty() && shards.is_empty() {
             return None;
@@ -133,22 +134,22 @@ impl Steward {
 
     fn assess(
         &mut self,
-        ledger: &Ledger,
+        cluster: &ClusterState,
         deaf: &BTreeSet<NodeId>,
         tenure_us: u64,
         now_us: u64,
     ) -> Vec<Fitness> {
-        let counts = ledger.shard_counts();
-        let owners = ledger.nodes().filter(|&(node, _)| counts[usize::from(node)] > 0);
+        let counts = cluster.shard_counts();
+        let owners = cluster.nodes().filter(|&(node, _)| counts[usize::from(node)] > 0);
         let ages: Vec<_> =
             owners.filter_map(|(node, _)| Some(self.fresh_report(node, now_us)?.commit_age_us)).collect();
         // Commits wait for a leader too, so their age means little just after an election.
         let others_commit = tenure_us > 2 * SECOND
             && ages.iter().filter(|&&age| age < STALL_US / 2).count() * 2 >= ages.len();
 
-        let mut fitness = vec![Fitness::Gone; ledger.members.len()];
+        let mut fitness = vec![Fitness::Gone; cluster.members.len()];
         let mut failing = Vec::new();
-        for (node, member) in ledger.nodes() {
+        for (node, member) in cluster.nodes() {
             let index = usize::from(node);
             let watched = self.nodes.entry(node).or_default();
             if std::mem::replace(&mut watched.was_up, member.up) && !member.up {
@@ -168,9 +169,9 @@ impl Steward {
             failing.extend((diagnosis.failing && counts[index] > 0).then_some(index));
         }
         let can_take_over = |(node, _): (NodeId, _)| {
-            fitness[usize::from(node)] >= Fitness::Fit && ledger.member(node).standing == Standing::Active
+            fitness[usize::from(node)] >= Fitness::Fit && cluster.member(node).standing == Standing::Active
         };
-        if now_us >= self.respite_until_us && ledger.nodes().any(can_take_over) {
+        if now_us >= self.respite_until_us && cluster.nodes().any(can_take_over) {
             failing.into_iter().take(1).for_each(|index| fitness[index] = Fitness::Gone);
         }
         fitness

@@ -1,8 +1,8 @@
-//! The ledger and its commands as version 1 of the Raft log stores them.
+//! The cluster state and its commands as version 1 of the Raft log stores them.
 //!
 //! Replicas take snapshots at different entries, so each replays a different part of an old log. They agree only if
 //! every entry is applied by the rules under which it was written. So these types and `apply` never change. Before
-//! one of the imported types changes, its old definition is copied here. Only `upgrade` follows the current ledger.
+//! one of the imported types changes, its old definition is copied here. Only `upgrade` follows the current cluster state.
 
 mod apply;
 mod upgrade;
@@ -18,7 +18,7 @@ use crosstap_protocol::ids::{CommitId, Content, NodeId, PieceId, ShardId};
 use crosstap_protocol::status::Standing;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct ClusterState {
     layout: Layout,
     version: u64,
     placed_version: u64,
@@ -114,7 +114,7 @@ enum Kind {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Commit {
     id: CommitId,
-    ledger_version: u64,
+    state_version: u64,
     shards: Vec<ShardCommit>,
     released: Vec<ShardId>,
     files: Vec<Outgoing>,

@@ -1,7 +1,7 @@
 //! The state that Raft replicates: members, taps, the shard map, commits and the outbox.
 //!
 //! It names every stored piece with its checksum and holders, but contains no packet or record.
-//! Commands have no replies. A proposer watches the ledger and repeats its command until the effect
+//! Commands have no replies. A proposer watches the cluster state and repeats its command until the effect
 //! shows, and a copy may arrive at any later time. So each command names the state that it was made for,
 //! and is void once that has changed.
 
@@ -27,14 +27,14 @@ use crosstap_protocol::status::{Standing, Totals};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 pub use stop::{ShardFailure, ShardMode, Stop};
-pub use stored::{StoredCommand, StoredLedger};
+pub use stored::{StoredCommand, StoredState};
 
 use crate::settings::Layout;
 
 const FENCED_FEEDS_KEPT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct ClusterState {
     pub layout: Layout,
     /// The number of commands applied.
     pub version: u64,
@@ -74,9 +74,9 @@ pub struct Tap {
     /// Shards wait for this tap in `from_us..until_us`.
     pub from_us: u64,
     pub until_us: Option<u64>,
-    /// The ledger version that set `from_us`.
+    /// The cluster state version that set `from_us`.
     pub declared_version: u64,
-    /// The ledger version at which it was last declared or retired, or a feed began or ended.
+    /// The cluster state version at which it was last declared or retired, or a feed began or ended.
     pub changed_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap.
     pub waived_us: u64,
@@ -107,7 +107,7 @@ pub struct Feed {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Shard {
     pub owner: Option<NodeId>,
-    /// The ledger version from which the owner has to load it. Taps follow the highest.
+    /// The cluster state version from which the owner has to load it. Taps follow the highest.
     pub epoch: u64,
     /// Where second copies go, and so the next owner after a failure.
     pub standby: Option<NodeId>,
@@ -152,10 +152,10 @@ pub(crate) fn add_gaps(sums_us: &mut BTreeMap<TapId, u64>, gaps_us: impl IntoIte
     }
 }
 
-impl Ledger {
-    /// The ledger of a cluster that has done nothing yet.
-    pub fn genesis(layout: Layout, nodes: Vec<NodeSpec>, taps: Vec<TapSpec>) -> Ledger {
-        let mut ledger = Ledger {
+impl ClusterState {
+    /// The cluster state of a cluster that has done nothing yet.
+    pub fn genesis(layout: Layout, nodes: Vec<NodeSpec>, taps: Vec<TapSpec>) -> ClusterState {
+        let mut cluster = ClusterState {
             layout,
             version: 0,
             placed_version: 0,
@@ -167,9 +167,9 @@ impl Ledger {
             admin_log: Arc::default(),
             stopped: BTreeMap::new(),
         };
-        nodes.into_iter().for_each(|spec| ledger.add_node(spec));
-        ledger.add_taps(taps);
-        ledger
+        nodes.into_iter().for_each(|spec| cluster.add_node(spec));
+        cluster.add_taps(taps);
+        cluster
     }
 
     pub fn member(&self, node: NodeId) -> &Member {
@@ -250,7 +250,7 @@ impl Ledger {
         }
     }
 
-    /// Whether a piece is not needed and never will be. An old ledger errs towards keeping it.
+    /// Whether a piece is not needed and never will be. An old cluster state errs towards keeping it.
     pub fn is_garbage(&self, id: PieceId) -> bool {
         let decided = self.members.get(usize::from(id.commit.node)).is_some_and(|member| {
             (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)

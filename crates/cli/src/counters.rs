@@ -3,13 +3,13 @@
 use anstream::println;
 use crosstap_agent::Outcome;
 use crosstap_packet::SkipCounts;
-use crosstap_protocol::messages::Books;
+use crosstap_protocol::messages::TapCounters;
 
 /// With more taps than this, only the total of the books is shown.
 pub const MAX_TAPS_LISTED: usize = 20;
 
-pub fn total(outcomes: &[Outcome]) -> Books {
-    outcomes.iter().fold(Books::default(), |mut total, Outcome { books, .. }| {
+pub fn total(outcomes: &[Outcome]) -> TapCounters {
+    outcomes.iter().fold(TapCounters::default(), |mut total, Outcome { books, .. }| {
         total.read += books.read;
         total.skipped.merge(&books.skipped);
         total.counted += books.counted;
@@ -36,8 +36,8 @@ pub fn print(outcomes: &[Outcome]) {
     }
 }
 
-fn describe(books: &Books) -> String {
-    let Books { read, skipped, counted, refused, dropped, pending, capture_drops, .. } = books;
+fn describe(books: &TapCounters) -> String {
+    let TapCounters { read, skipped, counted, refused, dropped, pending, capture_drops, .. } = books;
     let mut text = describe_reading(*read, skipped);
     text += &format!(", counted {counted}, refused {refused}, dropped {dropped}, pending {pending}");
     if *capture_drops > 0 {

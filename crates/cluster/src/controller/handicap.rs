@@ -1,6 +1,6 @@
 //! Takes load off a node that falls behind the others, be it for its processor, disk or network.
 
-use crate::ledger::{Ledger, Tap};
+use crate::state::{ClusterState, Tap};
 use crosstap_timing::{RECOVER_US, SHED_US, TRAIL_US};
 
 /// A trailing node sheds one shard in this many.
@@ -27,11 +27,11 @@ impl Handicaps {
         Handicaps { limit_us: commit_interval_us + TRAIL_US, shards: Vec::new(), trails: Vec::new() }
     }
 
-    pub fn update(&mut self, ledger: &Ledger, now_us: u64) -> &[usize] {
-        self.shards.resize(ledger.members.len(), 0);
-        self.trails.resize(ledger.members.len(), Trail { trailed: false, behind_us: 0, judged_us: now_us });
-        let mut positions_us = vec![Vec::new(); ledger.members.len()];
-        for (_, shard) in ledger.shards().filter(|(_, shard)| shard.position_us > 0) {
+    pub fn update(&mut self, cluster: &ClusterState, now_us: u64) -> &[usize] {
+        self.shards.resize(cluster.members.len(), 0);
+        self.trails.resize(cluster.members.len(), Trail { trailed: false, behind_us: 0, judged_us: now_us });
+        let mut positions_us = vec![Vec::new(); cluster.members.len()];
+        for (_, shard) in cluster.shards().filter(|(_, shard)| shard.position_us > 0) {
             shard
                 .owner
                 .into_iter()
@@ -39,7 +39,7 @@ impl Handicaps {
         }
         let medians_us: Vec<_> = positions_us.iter().map(|own| crate::median(own.iter().copied())).collect();
         // Recorded traffic has no deadline, and runs far ahead between commits.
-        let is_live = ledger.taps.iter().any(Tap::is_live);
+        let is_live = cluster.taps.iter().any(Tap::is_live);
         let rest_us = crate::median(medians_us.iter().flatten().copied()).filter(|_| is_live).unwrap_or(0);
         let most = positions_us.iter().map(Vec::len).max().unwrap_or(0);
         for (node, last) in self.trails.iter_mut().enumerate() {
@@ -71,10 +71,10 @@ mod tests {
     /// As in a sink outage, when its outbox fills before the others'.
     #[test]
     fn a_node_that_cannot_hand_shards_over_is_not_marked_down_for_ever() {
-        let ledger = Ledger::sample(&[[10 * SECOND; 16], [60 * SECOND; 16]].concat());
+        let cluster = ClusterState::sample(&[[10 * SECOND; 16], [60 * SECOND; 16]].concat());
         let mut handicaps = Handicaps::new(2 * SECOND);
         for now_us in (0..3600).map(|second| second * SECOND) {
-            handicaps.update(&ledger, now_us);
+            handicaps.update(&cluster, now_us);
         }
         assert_eq!(handicaps.shards, [2, 0]);
     }

@@ -8,7 +8,7 @@ use crosstap_protocol::admin::{Admin, AdminCommand};
 use super::*;
 use crate::copy_rule::{CopyRule, holders_where};
 
-impl Ledger {
+impl ClusterState {
     /// Why `admin` would be refused, in words for the operator.
     pub fn objection(&self, admin: &Admin) -> Option<String> {
         match admin {

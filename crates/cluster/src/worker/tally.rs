@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Record};
 
-use crate::ledger::add_gaps;
+use crate::state::add_gaps;
 use crosstap_protocol::status::Totals;
 
 /// Last packets are counted in buckets of about a quarter of a second.
 const BUCKET_BITS: u32 = 18;
 
-/// Over half a minute's worth. A commit that spans more gets wider buckets, since the ledger holds them all.
+/// Over half a minute's worth. A commit that spans more gets wider buckets, since the cluster state holds them all.
 const MAX_BUCKETS: usize = 128;
 
 #[derive(Debug, Default)]

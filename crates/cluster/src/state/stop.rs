@@ -1,11 +1,11 @@
 //! Shards that are stopped because their analysis panicked.
 //!
-//! The taps would resend the same slices to every later owner, so the stop is part of the ledger. A stopped shard
+//! The taps would resend the same slices to every later owner, so the stop is part of the cluster state. A stopped shard
 //! keeps pace with the others and refuses all that it is sent, which the taps then spool.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Delta, Ledger};
+use super::{ClusterState, Delta};
 use crosstap_protocol::ids::ShardId;
 
 /// A panic, as the shard's owner reports it.
@@ -36,7 +36,7 @@ pub enum ShardMode {
     Frozen,
 }
 
-impl Ledger {
+impl ClusterState {
     pub fn mode(&self, shard: ShardId) -> ShardMode {
         match self.stopped.get(&shard) {
             None => ShardMode::Running,
@@ -90,27 +90,31 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::Command;
+    use crate::state::Command;
     use crosstap_protocol::admin::Admin;
 
     #[test]
     fn a_copy_of_a_failure_neither_freezes_the_shard_nor_undoes_its_resumption() {
-        let mut ledger = Ledger::sample(&[0, 0]);
-        let failure = |ledger: &Ledger| {
-            Command::Stop(vec![ShardFailure { shard: 1, epoch: ledger.shard(1).epoch, reason: "bug".into() }])
+        let mut cluster = ClusterState::sample(&[0, 0]);
+        let failure = |cluster: &ClusterState| {
+            Command::Stop(vec![ShardFailure {
+                shard: 1,
+                epoch: cluster.shard(1).epoch,
+                reason: "bug".into(),
+            }])
         };
-        let first = failure(&ledger);
-        ledger.apply(&first);
-        ledger.apply(&first);
-        assert_eq!([ledger.mode(0), ledger.mode(1)], [ShardMode::Running, ShardMode::Stopped]);
+        let first = failure(&cluster);
+        cluster.apply(&first);
+        cluster.apply(&first);
+        assert_eq!([cluster.mode(0), cluster.mode(1)], [ShardMode::Running, ShardMode::Stopped]);
 
-        let second = failure(&ledger);
-        ledger.apply(&second);
-        assert_eq!(ledger.mode(1), ShardMode::Frozen);
+        let second = failure(&cluster);
+        cluster.apply(&second);
+        assert_eq!(cluster.mode(1), ShardMode::Frozen);
 
-        ledger.administer_now(Admin::ResumeShards);
-        ledger.apply(&first);
-        ledger.apply(&second);
-        assert_eq!(ledger.mode(1), ShardMode::Running);
+        cluster.administer_now(Admin::ResumeShards);
+        cluster.apply(&first);
+        cluster.apply(&second);
+        assert_eq!(cluster.mode(1), ShardMode::Running);
     }
 }

@@ -1,0 +1,152 @@
+use super::*;
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome};
+use crosstap_timing::SECOND;
+
+impl ClusterState {
+    /// One live tap, and two nodes with a shard at each of `positions_us`: the first half on the first node.
+    pub(crate) fn sample(positions_us: &[u64]) -> ClusterState {
+        let shards = positions_us.len() as u16;
+        let layout = Layout { shards, step_us: SECOND, idle_timeout_us: 18 * SECOND, max_skew_us: 0 };
+        let node = |name: &str| NodeSpec {
+            name: name.into(),
+            site: String::new(),
+            address: name.into(),
+            voter: true,
+        };
+        let mut cluster = ClusterState::genesis(layout, vec![node("a"), node("b")], vec![tap()]);
+        cluster.change_tap_now(0, TapChange::Register { feed: 1, live: true });
+        for (id, &position_us) in (0..).zip(positions_us) {
+            let shard = cluster.shard_mut(id);
+            (shard.owner, shard.position_us) = (Some(id * 2 / shards), position_us);
+        }
+        cluster
+    }
+
+    /// Applies the change as one who knows this cluster state would propose it, and returns that command.
+    pub(crate) fn change_tap_now(&mut self, tap: TapId, change: TapChange) -> Command {
+        let command = Command::Taps { seen_version: self.version, changes: vec![(tap, change)] };
+        self.apply(&command);
+        command
+    }
+
+    pub(crate) fn administer_now(&mut self, change: Admin) -> AdminCommand {
+        let command = AdminCommand { sequence: self.admin_log.next_sequence(), id: self.version, change };
+        self.apply(&Command::Admin(command.clone()));
+        command
+    }
+
+    #[track_caller]
+    fn assert_ignores(&self, command: Command) {
+        let mut after = self.clone();
+        after.apply(&command);
+        assert_eq!(ClusterState { version: self.version, ..after }, *self, "{command:?}");
+    }
+}
+
+fn tap() -> TapSpec {
+    TapSpec { name: "t".into(), site: String::new() }
+}
+
+#[test]
+fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
+    let mut cluster = ClusterState::sample(&[10 * SECOND, 12 * SECOND]);
+    cluster.administer_now(Admin::RetireTap("t".into()));
+    let add = Admin::AddTaps(vec![tap()]);
+    assert!(cluster.objection(&add).is_some(), "a shard has yet to reach the tap's end");
+
+    cluster.shard_mut(0).position_us = 12 * SECOND;
+    cluster.administer_now(add);
+    let tap = &cluster.taps[0];
+    assert_eq!((tap.retired, tap.from_us, tap.until_us), (false, 12 * SECOND, None));
+}
+
+#[test]
+fn a_copy_of_an_admin_command_does_not_undo_a_later_one() {
+    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    let node = cluster.member(1).spec.clone();
+    let moved = NodeSpec { address: "elsewhere".into(), ..node.clone() };
+    let pairs = [
+        (Admin::RetireTap("t".into()), Admin::AddTaps(vec![tap()])),
+        (Admin::AddTaps(vec![tap()]), Admin::RetireTap("t".into())),
+        (Admin::DrainNode("b".into()), Admin::AddNode(node.clone())),
+        (Admin::AddNode(node.clone()), Admin::DrainNode("b".into())),
+        (Admin::AddNode(node), Admin::AddNode(moved)),
+    ];
+    for (first, second) in pairs {
+        let commands = [cluster.administer_now(first), cluster.administer_now(second)];
+        assert!(
+            commands.iter().all(|command| cluster.admin_log.outcome(command) == Some(AdminOutcome::Done))
+        );
+        commands.into_iter().for_each(|command| cluster.assert_ignores(Command::Admin(command)));
+    }
+}
+
+#[test]
+fn a_refused_admin_command_stays_refused() {
+    let mut cluster = ClusterState::sample(&[0, 0]);
+    let early = cluster.administer_now(Admin::RetireTap("u".into()));
+    cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
+    assert_eq!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused("there is no tap u".into())));
+    cluster.assert_ignores(Command::Admin(early));
+}
+
+#[test]
+fn the_sender_of_an_overtaken_admin_command_can_tell_until_the_log_forgets() {
+    let mut cluster = ClusterState::sample(&[0, 0]);
+    let slow = AdminCommand { sequence: 0, id: u64::MAX, change: Admin::RetireTap("t".into()) };
+    assert_eq!(cluster.admin_log.outcome(&slow), None);
+    cluster.administer_now(Admin::AddTaps(vec![tap()]));
+    assert_eq!(cluster.admin_log.outcome(&slow), Some(AdminOutcome::Overtaken { next_sequence: 1 }));
+    cluster.assert_ignores(Command::Admin(slow.clone()));
+
+    (0..5000).for_each(|_| drop(cluster.administer_now(Admin::AddTaps(vec![tap()]))));
+    assert_eq!(cluster.admin_log.outcome(&slow), Some(AdminOutcome::Forgotten));
+    cluster.assert_ignores(Command::Admin(slow));
+    assert!(crosstap_protocol::messages::encode(&cluster).len() < 1000);
+}
+
+#[test]
+fn a_copy_of_an_earlier_boot_does_not_fence_the_running_node() {
+    let mut cluster = ClusterState::sample(&[0, 0]);
+    let first = Command::Boot { node: 0, epoch: 0, nonce: 11 };
+    cluster.apply(&first);
+    cluster.apply(&Command::Boot { node: 0, epoch: 1, nonce: 22 });
+    assert_eq!(cluster.member(0).boot_nonce, 22);
+    cluster.assert_ignores(first);
+}
+
+#[test]
+fn a_delayed_registration_does_not_oust_a_later_agent() {
+    let register = |feed| TapChange::Register { feed, live: true };
+    let mut cluster = ClusterState::sample(&[0, 0]);
+    let never_applied = cluster.clone().change_tap_now(0, register(2));
+    let applied = cluster.change_tap_now(0, register(3));
+    (4..20).for_each(|feed| drop(cluster.change_tap_now(0, register(feed))));
+    assert_eq!(cluster.taps[0].feed.map(|feed| feed.id), Some(19));
+    cluster.assert_ignores(never_applied);
+    cluster.assert_ignores(applied);
+}
+
+#[test]
+fn a_copy_of_a_waiver_does_not_outlive_the_taps_retirement() {
+    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    let waiver = cluster.change_tap_now(0, TapChange::Waive { before_us: 9 * SECOND });
+    cluster.administer_now(Admin::RetireTap("t".into()));
+    cluster.administer_now(Admin::AddTaps(vec![tap()]));
+    cluster.assert_ignores(waiver);
+}
+
+#[test]
+fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
+    let mut cluster = ClusterState::sample(&[9000 * SECOND; 2]);
+    cluster.apply(&Command::Boot { node: 0, epoch: 0, nonce: 1 });
+    cluster.change_tap_now(0, TapChange::Waive { before_us: 9001 * SECOND });
+    let early = cluster.administer_now(Admin::ResetTime(vec![tap()]));
+    assert!(matches!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused(_))));
+
+    cluster.administer_now(Admin::RetireTap("t".into()));
+    cluster.administer_now(Admin::ResetTime(vec![tap()]));
+    let tap = &cluster.taps[0];
+    assert_eq!((tap.retired, tap.from_us, tap.until_us, tap.waived_us), (false, 0, None, 0));
+    assert_eq!((cluster.highest_position_us(), cluster.member(0).up, &tap.fenced[..]), (0, false, &[1][..]));
+}
