@@ -1,4 +1,9 @@
 //! Cuts one tap's packets into batches on a grid of capture time.
+//!
+//! A tap's batches tile time from zero without holes. All of a batch's packets lie in the step that holds its last
+//! microsecond, and any earlier part is quiet. A batch ends on the grid, except for the last of a feed, which ends just after
+//! its last packet. A batch is **lossy** if the tap may have missed packets anywhere in it. A packet stamped before its
+//! predecessor or before the open step is moved up to there and marked, so that it gives no RTT sample.
 
 use std::collections::VecDeque;
 

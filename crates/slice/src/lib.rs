@@ -2,7 +2,7 @@
 //!
 //! A [`Batcher`] splits packets by shard and by step of capture time. Each shard's part of a step
 //! becomes a slice: its packets grouped into one delta-coded run per connection key. The receiver
-//! calls [`check`] once and then reads the slice with [`runs`]. docs/slice-format.md has the bytes.
+//! calls [`check`] once and then reads the slice with [`runs`]. The `codec` module has the bytes.
 
 mod batcher;
 mod codec;

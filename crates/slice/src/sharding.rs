@@ -1,4 +1,7 @@
 //! Which shard owns a connection.
+//!
+//! The key is the two endpoints, lower first, each as address and port in network byte order: 12 bytes for IPv4 and 36 for
+//! IPv6. With `h` the SipHash-1-3 of those bytes under the cluster's secret, the shard is `(h >> 32) * shards >> 32`.
 
 use crosstap_packet::FlowKey;
 use siphasher::sip::SipHasher13;

@@ -1,4 +1,15 @@
 //! The spool: a file of batches that a tap could not deliver.
+//!
+//! Version 1 has these parts. Integers are little-endian, and checksums are CRC-32.
+//!
+//! | part | content (bytes) |
+//! |---|---|
+//! | file head | `XTAPSPOL` (8), version (1), step in µs (8), checksum of these (4) |
+//! | entry head | from and to in µs (8 each), lossy (1), body length (8), body checksum (4), checksum of these (4) |
+//! | entry body | for each slice: shard (2), length (4), the slice |
+//!
+//! Entries may be in any order and may share an interval. An entry that lacks some of its batch's slices is written as lossy.
+//! A file that ends inside an entry yields all the entries before it, and then an error.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 

@@ -1,7 +1,7 @@
 //! Codes each segment of a run as its difference from what the earlier ones predict.
 //!
 //! The differences that are common fit in a control byte and a few short fields, which are handled
-//! without a branch. The others follow as varints. docs/slice-format.md has the layout.
+//! without a branch. The others follow as varints. The parent module has the layout.
 
 mod read;
 mod write;

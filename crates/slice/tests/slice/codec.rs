@@ -77,7 +77,7 @@ fn decoding_in_stretches_of_any_length_gives_the_same_segments() {
     assert_eq!(decoded, by_key(packets)[&key]);
 }
 
-/// The example in docs/slice-format.md. If this fails, the format needs a new version.
+/// The example in the comment of `src/codec/mod.rs`. If this fails, the format needs a new version.
 #[test]
 fn the_bytes_are_as_documented() {
     let (key, _) = FlowKey::of("10.0.0.1:50000".parse().unwrap(), "10.0.0.2:443".parse().unwrap()).unwrap();
