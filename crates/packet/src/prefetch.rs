@@ -1,5 +1,7 @@
 //! Cache hints.
 
+#![allow(unsafe_code, reason = "the processor's prefetch instruction")]
+
 pub const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts loading the cache line that holds `address`, which need not be valid.

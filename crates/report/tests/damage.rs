@@ -1,5 +1,7 @@
 //! Record files with one bit flipped. This is a program of its own, since it watches every allocation.
 
+#![allow(unsafe_code, reason = "an allocator that watches sizes")]
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use clap::Parser;
 use crosstap_faults::check::check;
 use crosstap_faults::evidence::Evidence;
-use crosstap_faults::rig::Rig;
+use crosstap_faults::rig::{Programs, Rig};
 use crosstap_faults::scenarios::{self, Scenario};
 use crosstap_timing::SECOND;
 use crosstap_traffic::Profile;
@@ -71,9 +71,9 @@ fn judge(dir: &Path) -> anyhow::Result<bool> {
 }
 
 fn play(name: &str, dir: &Path, traffic: &Profile) -> anyhow::Result<bool> {
-    let (scenario, program) = (scenarios::find(name)?, std::env::current_exe()?);
-    let mut rig =
-        Rig::start(dir, program.parent().context("the program has no folder")?, traffic, scenario.setup)?;
+    let (scenario, faults) = (scenarios::find(name)?, std::env::current_exe()?);
+    let programs = Programs { crosstap: faults.with_file_name("crosstap"), faults };
+    let mut rig = Rig::start(dir, programs, traffic, scenario.setup)?;
     // What the cluster made of a script that broke off is worth knowing too.
     let played = (scenario.script)(&mut rig).and(rig.finish());
     let passed = judge(dir);

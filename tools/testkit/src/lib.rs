@@ -19,11 +19,29 @@ pub use records::RecordMaker;
 pub use s3::S3Server;
 pub use s3_mock::{S3Fault, S3Mock};
 
-/// The `shared/captures` folder beside the repository, if it is there.
+/// Says why a test cannot run here. The caller then returns early.
+///
+/// # Panics
+/// Under `CI=true`, where every test must run.
+#[track_caller]
+pub fn skip(reason: &str) {
+    assert!(!std::env::var("CI").is_ok_and(|ci| ci == "true"), "no test may be skipped in CI, but {reason}");
+    eprintln!("skipped: {reason}");
+}
+
+/// The folder of outside captures: `$CROSSTAP_CAPTURES`, or else `shared/captures` beside the repository.
+/// Without it, the test is [skipped](skip).
 pub fn captures() -> Option<PathBuf> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/captures");
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    if let Some(named) = std::env::var_os("CROSSTAP_CAPTURES") {
+        // Each test runs in its own crate's folder, so a relative path starts from the repository.
+        let folder = repository.join(named);
+        assert!(folder.is_dir(), "CROSSTAP_CAPTURES names {}, which is no folder", folder.display());
+        return Some(folder);
+    }
+    let folder = repository.join("../shared/captures");
     if !folder.is_dir() {
-        eprintln!("skipped: {} is absent", folder.display());
+        skip(&format!("{} is absent, and CROSSTAP_CAPTURES is not set", folder.display()));
     }
     folder.canonicalize().ok()
 }

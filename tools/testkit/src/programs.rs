@@ -3,13 +3,12 @@
 use std::path::PathBuf;
 use std::process::Command;
 
-/// Finds `name` on `PATH`. Without it a test should skip, except under `CI=true`, where this panics.
+/// Finds `name` on `PATH`. Without it, the test is [skipped](crate::skip).
 pub fn find_program(name: &str) -> Option<PathBuf> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     let found = std::env::split_paths(&path).map(|folder| folder.join(name)).find(|file| file.is_file());
     if found.is_none() {
-        assert!(!std::env::var("CI").is_ok_and(|ci| ci == "true"), "{name} is not on PATH");
-        eprintln!("skipped: {name} is not on PATH");
+        crate::skip(&format!("{name} is not on PATH"));
     }
     found
 }

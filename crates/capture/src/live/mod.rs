@@ -1,5 +1,7 @@
 //! Live capture from a Linux network interface.
 
+#![allow(unsafe_code, reason = "packet sockets and their memory-mapped rings")]
+
 mod filter;
 mod link;
 mod losses;

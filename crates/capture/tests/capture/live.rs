@@ -1,5 +1,7 @@
 //! Real kernel TCP in network namespaces of the tests' own. They are skipped without the right to make one.
 
+#![allow(unsafe_code, reason = "system calls that the standard library lacks")]
+
 use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
@@ -135,7 +137,7 @@ fn reaches_tcp_inside_the_kernels_vxlan() {
     };
     let probe = "link add name probe type vxlan id 1 dstport 4789".split(' ');
     if !Command::new("ip").args(probe).status().unwrap().success() {
-        return eprintln!("skipped: this kernel has no VXLAN");
+        return crosstap_testkit::skip("this kernel has no VXLAN");
     }
     let listener = far_listener(&format!("link set far up; {}", tunnel(2, 1)));
     ip(&tunnel(1, 2));

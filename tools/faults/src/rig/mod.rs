@@ -54,6 +54,13 @@ pub struct Setup {
     pub max_lag: Duration,
 }
 
+/// The binaries that a run starts.
+pub struct Programs {
+    pub crosstap: PathBuf,
+    /// `crosstap-faults`, which is the watcher.
+    pub faults: PathBuf,
+}
+
 pub struct Rig {
     pub config: Config,
     pub network: Network,
@@ -61,16 +68,16 @@ pub struct Rig {
     pub profile: Profile,
     pub dir: PathBuf,
     setup: Setup,
-    programs: PathBuf,
+    programs: Programs,
     admin: AdminClient,
     processes: BTreeMap<String, Process>,
     pub s3: Option<S3Server>,
 }
 
 impl Rig {
-    /// Starts everything in `dir`, which must be new. `programs` holds `crosstap` and `crosstap-faults`.
-    pub fn start(dir: &Path, programs: &Path, profile: &Profile, setup: Setup) -> anyhow::Result<Rig> {
-        ensure!(programs.join("crosstap").exists(), "build crosstap into {} first", programs.display());
+    /// Starts everything in `dir`, which must be new.
+    pub fn start(dir: &Path, programs: Programs, profile: &Profile, setup: Setup) -> anyhow::Result<Rig> {
+        ensure!(programs.crosstap.exists(), "build {} first", programs.crosstap.display());
         fs::create_dir(dir).with_context(|| dir.display().to_string())?;
         fs::create_dir(dir.join(HISTORIES))?;
         let profile = profile.with(&format!("duration={}s{}", setup.seconds, setup.traffic))?;
@@ -103,7 +110,7 @@ impl Rig {
             profile,
             dir: std::path::absolute(dir)?,
             setup,
-            programs: programs.into(),
+            programs,
             processes: BTreeMap::new(),
             s3,
         };
@@ -141,7 +148,7 @@ impl Rig {
     fn launch_traffic(&mut self) -> anyhow::Result<()> {
         self.profile = self.profile.starting_at((wall_us() / SECOND + 4) * SECOND)?;
         self.note(Note::Traffic { version: VERSION, profile: self.profile.to_string() })?;
-        let mut watcher = Command::new(self.programs.join("crosstap-faults"));
+        let mut watcher = Command::new(&self.programs.faults);
         let until = (self.profile.end_us() + LINGER_US) / SECOND;
         watcher.arg("watch").arg(&self.dir).arg(format!("--until={until}"));
         watcher.envs(self.s3.iter().flat_map(S3Server::settings));
@@ -211,7 +218,7 @@ impl Rig {
     pub fn operate(&self, arguments: &[&str]) -> anyhow::Result<()> {
         run(Command::new("timeout")
             .arg(PATIENCE.as_secs().to_string())
-            .arg(self.programs.join("crosstap"))
+            .arg(&self.programs.crosstap)
             .args(arguments)
             .env("CROSSTAP_CONFIG", self.config.dir.join(FILE_NAME)))
     }
@@ -258,7 +265,7 @@ impl Rig {
     }
 
     fn crosstap(&self, host: &str) -> Command {
-        let mut command = self.network.command(host, &self.programs.join("crosstap"));
+        let mut command = self.network.command(host, &self.programs.crosstap);
         command.env("CROSSTAP_CONFIG", self.config.dir.join(FILE_NAME));
         command.envs(self.s3.iter().flat_map(S3Server::settings));
         command

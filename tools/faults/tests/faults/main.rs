@@ -2,11 +2,9 @@
 
 mod doctored;
 
-use std::path::Path;
-
 use crosstap_faults::check::{Check, Verdict, check};
 use crosstap_faults::evidence::Evidence;
-use crosstap_faults::rig::Rig;
+use crosstap_faults::rig::{Programs, Rig};
 use crosstap_faults::scenarios;
 
 const TRAFFIC: &str = "carrier,taps=4,skew=0,pps=5k,packets=30";
@@ -15,7 +13,10 @@ const TIMED: [Check; 2] = [Check::Deadline, Check::Failover];
 
 fn play(name: &str) -> anyhow::Result<Evidence> {
     let (scenario, folder) = (scenarios::find(name)?, tempfile::tempdir()?);
-    let programs = Path::new(env!("CARGO_BIN_EXE_crosstap-faults")).parent().unwrap();
+    let programs = Programs {
+        crosstap: env!("CARGO_BIN_EXE_crosstap-under-test").into(),
+        faults: env!("CARGO_BIN_EXE_crosstap-faults").into(),
+    };
     let dir = folder.path().join(name);
     let mut rig = Rig::start(&dir, programs, &TRAFFIC.parse()?, scenario.setup)?;
     (scenario.script)(&mut rig)?;

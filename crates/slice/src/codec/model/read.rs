@@ -1,5 +1,7 @@
 //! The reading half of the model.
 
+#![allow(unsafe_code, reason = "unchecked reads in the decoder's inner loop")]
+
 use crosstap_packet::{Flags, Marks, Segment, Side};
 
 use super::{Expected, FLAG_BITS, LEN_BITS, Model, Step, more, opening, short};

@@ -1,0 +1,52 @@
+"""Checks the rules between crates that the compiler does not know."""
+
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+# These do no I/O, so that the simulator and the fuzzers can drive them.
+LOGIC = [
+    "packet",
+    "slice",
+    "tcp",
+    "conntrack",
+    "record",
+    "export",
+    "protocol",
+    "cluster",
+    "timing",
+]
+# `report` needs it only in a test.
+NEED_UNSAFE = ["capture", "packet", "slice", "report", "testkit"]
+
+
+def dependencies(crate: str) -> list[str]:
+    """Everything that is built into the crate, however indirectly."""
+    command = f"cargo tree --locked -p crosstap-{crate} -e normal --prefix none"
+    tree = subprocess.check_output(command.split(), text=True)
+    return [line.split()[0] for line in tree.splitlines()]
+
+
+def main() -> None:
+    faults = [
+        f"{crate} depends on tokio; see `cargo tree -p crosstap-{crate} -i tokio`"
+        for crate in LOGIC
+        if "tokio" in dependencies(crate)
+    ]
+    for manifest in [
+        *Path("crates").glob("*/Cargo.toml"),
+        *Path("tools").glob("*/Cargo.toml"),
+    ]:
+        lints = tomllib.loads(manifest.read_text()).get("lints", {})
+        if manifest.parent.name in NEED_UNSAFE:
+            if lints.get("rust", {}).get("unsafe_code") != "deny":
+                faults.append(f'{manifest} lacks `unsafe_code = "deny"`')
+        elif not lints.get("workspace"):
+            faults.append(f"{manifest} lacks `[lints] workspace = true`")
+    if faults:
+        sys.exit("\n".join(faults))
+
+
+if __name__ == "__main__":
+    main()

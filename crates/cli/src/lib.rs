@@ -1,0 +1,138 @@
+//! The `crosstap` command line. Each command has a file under `commands/`.
+//!
+//! It is a library only so that the fault test can build a copy of the program for itself.
+
+mod arguments;
+mod commands;
+mod counters;
+mod declaring;
+mod feeding;
+mod output;
+mod prefix_list;
+mod process;
+
+use std::io::{IsTerminal, Write};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
+use commands::*;
+use tracing_subscriber::EnvFilter;
+
+/// Unlike the system's allocator, it gives memory back after a burst.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Rebuilds TCP connections from many taps and exports one quality record for each.
+#[derive(Parser)]
+#[command(name = "crosstap", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// How log lines on standard error are written. CROSSTAP_LOG sets their level.
+    #[arg(long, global = true, display_order = 900, default_value = "text", env = "CROSSTAP_LOG_FORMAT")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Analyse capture files in one process, one file per tap
+    Analyze(analyze::Args),
+    /// Start a local cluster, feed it files or generated traffic, and print what it found
+    Demo(Box<demo::Args>),
+    /// Start a local cluster and keep it running
+    Up(up::Args),
+    /// Create a cluster's configuration and credentials
+    Init(init::Args),
+    /// Check a configuration file
+    Check(check::Args),
+    /// Run one node
+    Node(node::Args),
+    /// Run one tap agent
+    Tap(Box<tap::Args>),
+    /// Feed many capture files to a cluster on one clock
+    Replay(Box<replay::Args>),
+    /// Write generated traffic as one capture file per tap, with its truth
+    Gen(generate::Args),
+    /// Check exported records against generated traffic, or against another sink
+    Verify(verify::Args),
+    /// Show nodes, shards, and each tap's lag and books
+    Status(status::Args),
+    /// Add, drain or retire nodes and taps
+    Admin(admin::Args),
+    /// Look up exported records
+    Records(records::Args),
+    /// Summarise what was exported
+    Report(report::Args),
+    /// Serve the web console
+    Console(console::Args),
+    /// Measure a real cluster and check every answer
+    Bench(Box<bench::Args>),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+pub fn main() -> ExitCode {
+    crosstap_panic::abort_unless_contained();
+    let cli = Cli::parse();
+    start_logging(cli.log_format);
+    match run(cli.command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if reader_left(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("crosstap: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    // `gen` writes made-up traffic, and `init` a file that services must read and keys that it closes itself.
+    if !matches!(command, Command::Gen(_) | Command::Init(_)) {
+        process::keep_files_private();
+    }
+    match command {
+        Command::Analyze(args) => analyze::run(args),
+        Command::Demo(args) => demo::run(*args),
+        Command::Up(args) => up::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Check(args) => check::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Tap(args) => tap::run(*args),
+        Command::Replay(args) => replay::run(*args),
+        Command::Gen(args) => generate::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Admin(args) => admin::run(args),
+        Command::Records(args) => records::run(args),
+        Command::Report(args) => report::run(args),
+        Command::Console(args) => console::run(args),
+        Command::Bench(args) => bench::run(*args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "crosstap", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+/// Whether a bare write to standard output failed because its reader, such as `head`, had seen enough.
+fn reader_left(error: &anyhow::Error) -> bool {
+    error.chain().count() == 1
+        && error.downcast_ref::<std::io::Error>().is_some_and(|e| e.kind() == std::io::ErrorKind::BrokenPipe)
+}
+
+fn start_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("CROSSTAP_LOG")
+        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => logger.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().init(),
+    }
+}
