@@ -1,23 +1,21 @@
 //! One shard's connection tables: merge, expiry, eviction and deltas.
 //!
 //! A [`Tracker`] reads no clock and does no I/O. The same calls always give the same records in the same
-//! order. With enough memory, the set of records depends on the packets and the gaps alone.
+//! order. With enough memory, the set of records depends only on the packets and the declared outages.
+//!
+//! A step's segments pass through `merge`, which groups them by key and orders them in time, and `siblings`,
+//! which gives each to its connection in `table`. Connections leave through `expiry` or `eviction`, and
+//! `state` turns each into a record, which `outages` may mark as partial. `delta` stores and restores it all.
 
-mod books;
 mod cpu;
 mod delta;
-mod entry;
-mod evict;
-mod family;
-mod filter;
-mod gaps;
+mod eviction;
+mod expiry;
 mod hash;
-mod index;
-mod interleave;
 mod merge;
-mod packets;
-mod pipeline;
-mod store;
+mod outages;
+mod siblings;
+mod state;
 mod table;
 
 use std::ops::Range;
@@ -26,23 +24,22 @@ use crosstap_packet::TapId;
 use crosstap_record::Record;
 pub use crosstap_tcp::Rules;
 
-use books::{Books, Cause, Emit};
 pub use delta::RestoreError;
-use entry::Rank;
-use gaps::Gap;
-pub use merge::Scratch;
-pub use packets::PacketScratch;
-use store::Store;
+pub use merge::{PacketScratch, Scratch};
+use outages::Outage;
+use state::{CloseCause, TrackerState};
+use table::Store;
+use table::entry::EvictionRank;
 
 /// Turns one shard's slices into one record per connection.
 ///
-/// For each step in turn: declare its gaps, [`analyse`](Self::analyse) its slices, then
+/// For each step in turn: declare its outages, [`analyse`](Self::analyse) its slices, then
 /// [`advance`](Self::advance) to its end. Quiet steps need no calls, and `advance` may be left out until
 /// records or a delta are wanted.
 pub struct Tracker {
     v4: Store<12>,
     v6: Store<36>,
-    books: Books,
+    state: TrackerState,
     budget_bytes: usize,
     keeps_deltas: bool,
 }
@@ -60,12 +57,12 @@ pub struct Stats {
 impl Tracker {
     /// An empty tracker with no budget. `hash_key` is a secret, and must be the same for a restore.
     pub fn new(rules: Rules, hash_key: [u8; 16]) -> Tracker {
-        let books = Books {
+        let state = TrackerState {
             rules,
             hasher: hash::KeyHasher::new(hash_key),
             horizon_us: 0,
             clock_us: 0,
-            gaps: Default::default(),
+            outages: Default::default(),
             filter: Default::default(),
             removals: Default::default(),
             evicted: 0,
@@ -73,7 +70,7 @@ impl Tracker {
         Tracker {
             v4: Store::default(),
             v6: Store::default(),
-            books,
+            state,
             budget_bytes: usize::MAX,
             keeps_deltas: false,
         }
@@ -91,16 +88,16 @@ impl Tracker {
         size_of::<Tracker>()
             + self.v4.memory_bytes()
             + self.v6.memory_bytes()
-            + self.books.gaps.memory_bytes()
-            + self.books.filter.memory_bytes()
-            + self.books.removals.memory_bytes()
+            + self.state.outages.memory_bytes()
+            + self.state.filter.memory_bytes()
+            + self.state.removals.memory_bytes()
     }
 
     pub fn stats(&self) -> Stats {
         Stats {
             half_open: (self.v4.tables.compact.len() + self.v6.tables.compact.len()) as u64,
             established: (self.v4.tables.full.len() + self.v6.tables.full.len()) as u64,
-            evicted: self.books.evicted,
+            evicted: self.state.evicted,
         }
     }
 
@@ -116,9 +113,9 @@ impl Tracker {
     }
 
     fn declare(&mut self, tap: Option<TapId>, interval: Range<u64>) {
-        self.books
-            .gaps
-            .declare(Gap { tap, start_us: interval.start, end_us: interval.end }, self.books.horizon_us);
+        self.state
+            .outages
+            .declare(Outage { tap, start_us: interval.start, end_us: interval.end }, self.state.horizon_us);
     }
 
     /// Takes all taps' slices of one step, sorted by tap. Steps ascend, and each slice has passed
@@ -145,27 +142,13 @@ impl Tracker {
     /// Advances to `end_us` and closes all the rest. The tracker can be used again afterwards.
     pub fn finish(&mut self, end_us: u64, out: &mut impl FnMut(&Record)) {
         self.expire(end_us, out);
-        self.books.removals.gone_before(Rank::Open, u64::MAX);
-        self.v4.close_rest(Cause::EndOfFeed, &mut self.books, out);
-        self.v6.close_rest(Cause::EndOfFeed, &mut self.books, out);
+        self.state.removals.gone_before(EvictionRank::Open, u64::MAX);
+        self.v4.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
+        self.v6.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
     }
 
     fn begin_step(&mut self, step: &Range<u64>, out: &mut impl FnMut(&Record)) {
         self.advance(step.start, out);
-        self.books.clock_us = self.books.clock_us.max(step.end);
-    }
-
-    fn expire(&mut self, horizon_us: u64, out: Emit) {
-        let books = &mut self.books;
-        if horizon_us <= books.horizon_us {
-            return;
-        }
-        books.horizon_us = horizon_us;
-        books.clock_us = books.clock_us.max(horizon_us);
-        let cutoff_us = books.silent_before_us(horizon_us);
-        self.v4.close_before(cutoff_us, Cause::Idle, books, out);
-        self.v6.close_before(cutoff_us, Cause::Idle, books, out);
-        books.filter.forget(horizon_us);
-        books.gaps.forget(horizon_us, books.clock_us, books.rules.idle_timeout_us);
+        self.state.clock_us = self.state.clock_us.max(step.end);
     }
 }

@@ -51,7 +51,7 @@ pub fn run(args: &Args) {
     for &start_us in &starts_us {
         if start_us - first_us == args.warm_up.as_micros() as u64 {
             warm_packets = packets;
-            nodes.iter_mut().for_each(|node| node.tally = Tally::default());
+            nodes.iter_mut().for_each(|node| node.totals = Totals::default());
         }
         let mut slices: StepSlices = feeds.iter().flat_map(|feed| feed.recv().unwrap()).collect();
         slices.sort_by_key(|(tap, slice)| (slice.shard, *tap));
@@ -129,7 +129,7 @@ struct Node {
     commit_us: u64,
     shards: Vec<Shard>,
     sightings: u64,
-    tally: Tally,
+    totals: Totals,
 }
 
 struct Shard {
@@ -139,7 +139,7 @@ struct Shard {
 }
 
 #[derive(Default)]
-struct Tally {
+struct Totals {
     analyse: Cost,
     advance: Cost,
     delta: Cost,
@@ -154,7 +154,7 @@ struct Tally {
     established: u64,
 }
 
-impl Tally {
+impl Totals {
     fn count(&mut self, record: &Record) {
         let is_established =
             !matches!(record.handshake, Handshake::Unanswered | Handshake::HalfOpen | Handshake::Refused);
@@ -185,40 +185,40 @@ impl Node {
             commit_us: commit.as_micros() as u64,
             shards: shards.collect(),
             sightings: 0,
-            tally: Tally::default(),
+            totals: Totals::default(),
         }
     }
 
     fn step(&mut self, scratch: &mut Scratch, step: std::ops::Range<u64>, slices: &StepSlices) {
-        let tally = &mut self.tally;
-        let [mut analyse, mut advance] = [&mut tally.analyse, &mut tally.advance].map(std::mem::take);
+        let totals = &mut self.totals;
+        let [mut analyse, mut advance] = [&mut totals.analyse, &mut totals.advance].map(std::mem::take);
         let mut delta = Vec::new();
         for (number, Shard { tracker, deltas }) in self.shards.iter_mut().enumerate() {
             let own = slices.iter().filter(|(_, slice)| usize::from(slice.shard) == number);
             let own: Vec<_> = own.map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
             let mut out = |record: &Record| {
                 self.sightings += sightings(record);
-                tally.count(record);
+                totals.count(record);
             };
             analyse.add(|| tracker.analyse(scratch, step.clone(), &own, &mut out));
             advance.add(|| tracker.advance(step.end, &mut out));
-            tally.peak_bytes = tally.peak_bytes.max(tracker.memory_bytes());
+            totals.peak_bytes = totals.peak_bytes.max(tracker.memory_bytes());
             if step.end.is_multiple_of(self.commit_us) {
                 delta.clear();
-                tally.estimated_bytes += tracker.delta_bytes_estimate();
-                tally.delta.add(|| tracker.take_delta(&mut delta));
-                tally.delta_bytes += delta.len();
+                totals.estimated_bytes += tracker.delta_bytes_estimate();
+                totals.delta.add(|| tracker.take_delta(&mut delta));
+                totals.delta_bytes += delta.len();
                 if number == 0 {
                     deltas.push_back((step.end, delta.clone()));
                     deltas.retain(|(taken_us, _)| taken_us + RULES.idle_timeout_us > step.end);
                 }
             }
         }
-        (tally.analyse, tally.advance) = (analyse, advance);
+        (totals.analyse, totals.advance) = (analyse, advance);
     }
 
     fn report(&self, packets: f64, seconds: f64) {
-        let Tally { analyse, advance, delta, records, .. } = &self.tally;
+        let Totals { analyse, advance, delta, records, .. } = &self.totals;
         let shards = self.shards.len() as f64;
         let total_ns = (analyse.total_ns + advance.total_ns + delta.total_ns) as f64;
         println!("commit every {} ms", self.commit_us / 1000);
@@ -231,13 +231,13 @@ impl Node {
                 ns / *records as f64
             );
         }
-        let bytes = self.tally.delta_bytes as f64;
+        let bytes = self.totals.delta_bytes as f64;
         println!(
             "  deltas: {:.2} MB/s a shard, {:.2} B a packet, {:.0} B a record; estimate {:.2} of that",
             bytes / seconds / shards / 1e6,
             bytes / packets,
             bytes / *records as f64,
-            self.tally.estimated_bytes as f64 / bytes,
+            self.totals.estimated_bytes as f64 / bytes,
         );
         let first = &self.shards[0];
         let deltas: Vec<&[u8]> = first.deltas.iter().map(|(_, delta)| &delta[..]).collect();
@@ -247,18 +247,18 @@ impl Node {
             "  first shard: {:?} in {} B (peak of any: {} B); restore of {:.1} MB takes {:.0} ms",
             first.tracker.stats(),
             first.tracker.memory_bytes(),
-            self.tally.peak_bytes,
+            self.totals.peak_bytes,
             deltas.iter().map(|delta| delta.len()).sum::<usize>() as f64 / 1e6,
             restore.total_ns as f64 / 1e6,
         );
-        let Tally {
+        let Totals {
             established,
             evicted,
             evicted_established,
             after_eviction,
             established_after_eviction,
             ..
-        } = self.tally;
+        } = self.totals;
         println!(
             "  records (of them established): {records} ({established}), evicted {evicted} ({evicted_established}), \
              after eviction {after_eviction} ({established_after_eviction})"

@@ -2,14 +2,14 @@
 
 use crosstap_tcp::{Connection, HalfOpen};
 
-use crate::entry::{Compact, Entry, Full, LANES, Marks};
-use crate::store::Stored;
+use crate::table::Stored;
+use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS};
 
-/// An entry starts with its lane and these flags, which announce optional fields in its body.
-const HAS_MARKS: u8 = 0x40;
+/// An entry starts with its sibling id and these flags, which announce optional fields in its body.
+const HAS_REASONS: u8 = 0x40;
 const HAS_EXPOSURE: u8 = 0x80;
-const _: () = assert!(LANES == HAS_MARKS as usize);
-/// In place of a body's length, says that a number holds it.
+const _: () = assert!(MAX_SIBLINGS == HAS_REASONS as usize);
+/// In place of the length byte, says that the length follows as a `u64`.
 const LONG: u8 = u8::MAX;
 
 pub(super) trait Coded: Stored {
@@ -46,22 +46,24 @@ impl Coded for Full {
     }
 }
 
-/// Writes lane and flags, key, length, and then the body.
+/// Writes sibling id and flags, key, length, and then the body.
 #[inline]
 pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, out: &mut Vec<u8>) {
-    let has_marks = entry.marks != Marks::default();
-    let has_exposure = entry.state.exposed_since_us() != entry.state.first_seen_us();
-    out.push(entry.lane | (u8::from(has_marks) * HAS_MARKS) | (u8::from(has_exposure) * HAS_EXPOSURE));
+    let has_reasons = entry.reasons != EarlyReasons::default();
+    let has_exposure = entry.conn.exposed_since_us() != entry.conn.first_seen_us();
+    out.push(
+        entry.sibling_id | (u8::from(has_reasons) * HAS_REASONS) | (u8::from(has_exposure) * HAS_EXPOSURE),
+    );
     out.extend_from_slice(&entry.key);
     out.push(LONG);
     let body = out.len();
-    if has_marks {
-        out.push(entry.marks.0);
+    if has_reasons {
+        out.push(entry.reasons.0);
     }
     if has_exposure {
-        put(out, [entry.state.exposed_since_us()]);
+        put(out, [entry.conn.exposed_since_us()]);
     }
-    entry.state.encode(out);
+    entry.conn.encode(out);
     match out.len() - body {
         len if len < usize::from(LONG) => out[body - 1] = len as u8,
         len => drop(out.splice(body..body, (len as u64).to_le_bytes())),
@@ -86,16 +88,16 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
         Some(CodedEntry { key, head, body: input.split_off(..len)? })
     }
 
-    pub fn lane(&self) -> u8 {
-        self.head % LANES as u8
+    pub fn sibling_id(&self) -> u8 {
+        self.head % MAX_SIBLINGS as u8
     }
 
     pub fn decode<S: Coded>(&self, version: u8) -> Option<Entry<N, S>> {
         let body = &mut &*self.body;
-        let marks = Marks(if self.head & HAS_MARKS != 0 { *body.split_off_first()? } else { 0 });
+        let reasons = EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
         let exposed_since_us = if self.head & HAS_EXPOSURE != 0 { Some(take::<1>(body)?[0]) } else { None };
-        let state = S::decode(body, version, exposed_since_us)?;
-        body.is_empty().then_some(Entry { key: self.key, lane: self.lane(), marks, state })
+        let conn = S::decode(body, version, exposed_since_us)?;
+        body.is_empty().then_some(Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn })
     }
 }
 

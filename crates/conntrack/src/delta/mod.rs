@@ -4,9 +4,9 @@
 //! |---|---|
 //! | versions | one byte for this layout, one for the connections' own |
 //! | header | horizon, clock, evictions so far, and the times before which earlier deltas' entries are void |
-//! | gaps | all of them |
+//! | outages | all of them |
 //! | filter | the generations that changed |
-//! | IPv4 | the changed compact and full entries, whole; then key and lane of those that left early |
+//! | IPv4 | the changed compact and full entries, whole; then key and sibling id of those that left early |
 //! | IPv6 | the same |
 //!
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
@@ -22,11 +22,11 @@ use self::coding::{Coded, put, put_entry};
 pub(crate) use self::removals::Removals;
 pub use self::restore::RestoreError;
 use crate::Tracker;
-use crate::books::Books;
-use crate::entry::{Entry, State};
-use crate::filter::Generation;
-use crate::store::Store;
-use crate::table::Table;
+use crate::eviction::filter::Generation;
+use crate::state::TrackerState;
+use crate::table::Store;
+use crate::table::entry::{Entry, Tracked};
+use crate::table::paged::Table;
 
 /// A restore reads every version from 1 on.
 const VERSION: u8 = 2;
@@ -42,9 +42,9 @@ impl Tracker {
         fn entries<const N: usize, S: Coded>(table: &Table<N, S>) -> usize {
             table.changed() * (2 + N + S::TYPICAL_BYTES)
         }
-        let Books { gaps, filter, removals, .. } = &self.books;
+        let TrackerState { outages, filter, removals, .. } = &self.state;
         let changed = filter.generations.iter().filter(|generation| generation.changed);
-        128 + size_of_val(gaps.all())
+        128 + size_of_val(outages.all())
             + changed.map(|generation| size_of_val(&*generation.blocks)).sum::<usize>()
             + removals.memory_bytes()
             + entries(&self.v4.tables.compact)
@@ -59,17 +59,17 @@ impl Tracker {
     pub fn take_delta(&mut self, out: &mut Vec<u8>) {
         assert!(self.keeps_deltas, "keep_deltas comes first");
         out.reserve(self.delta_bytes_estimate());
-        let deleted_us = self.books.deadline_us(self.books.horizon_us);
-        let Books { horizon_us, clock_us, gaps, filter, removals, evicted, .. } = &mut self.books;
+        let deleted_us = self.state.deadline_us(self.state.horizon_us);
+        let TrackerState { horizon_us, clock_us, outages, filter, removals, evicted, .. } = &mut self.state;
         let removals =
             std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
         out.extend([VERSION, STATE_VERSION]);
         put(out, [*horizon_us, *clock_us, *evicted]);
         put(out, removals.before_us);
 
-        put(out, [gaps.all().len() as u64]);
-        for gap in gaps.all() {
-            put(out, [gap.tap.map_or(u64::MAX, u64::from), gap.start_us, gap.end_us]);
+        put(out, [outages.all().len() as u64]);
+        for outage in outages.all() {
+            put(out, [outage.tap.map_or(u64::MAX, u64::from), outage.start_us, outage.end_us]);
         }
         let changed = filter.generations.iter().filter(|generation| generation.changed).count();
         put(out, [filter.next_id, changed as u64]);
@@ -101,8 +101,8 @@ fn put_table<const N: usize, S: Coded>(table: &mut Table<N, S>, horizon_us: u64,
     });
 }
 
-/// Whether an entry can still be open when a delta taken at `horizon_us` is deleted, so that the next
-/// must hold it too. That takes a packet beyond the horizon.
-fn outlives_delta<const N: usize, S: State>(entry: &Entry<N, S>, horizon_us: u64) -> bool {
-    entry.state.last_seen_us() > horizon_us
+/// Whether an entry can still be open when a delta taken at `horizon_us` is deleted, so that the next delta
+/// must repeat it. That is so only if it has a packet beyond the horizon.
+fn outlives_delta<const N: usize, S: Tracked>(entry: &Entry<N, S>, horizon_us: u64) -> bool {
+    entry.conn.last_seen_us() > horizon_us
 }

@@ -1,6 +1,6 @@
-//! The connections that left before their time, which a restore must not bring back.
+//! The connections that were removed before their idle timeout, which a restore must not bring back.
 
-use crate::entry::{Compact, Entry, Rank, State};
+use crate::table::entry::{Compact, Entry, EvictionRank, Tracked};
 
 /// The removals since the last delta.
 #[derive(Default)]
@@ -10,7 +10,7 @@ pub(crate) struct Removals {
     /// Every compact and every full entry last seen before these times is gone. Eviction takes the oldest
     /// first, so two numbers stand for nearly all its removals.
     pub(super) before_us: [u64; 2],
-    /// Key and lane of each of the rest, for IPv4 and IPv6.
+    /// Key and sibling id of each of the rest, for IPv4 and IPv6.
     pub(super) named: [Vec<u8>; 2],
 }
 
@@ -21,22 +21,22 @@ impl Removals {
     }
 
     #[inline]
-    pub fn note<const N: usize, S: State>(&mut self, entry: &Entry<N, S>) {
+    pub fn note<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>) {
         let form = usize::from(S::FIRST_SLOT != Compact::FIRST_SLOT);
-        let is_implied = entry.state.last_seen_us() < self.before_us[form];
-        if entry.state.first_seen_us() < self.stored_before_us && !is_implied {
+        let is_implied = entry.conn.last_seen_us() < self.before_us[form];
+        if entry.conn.first_seen_us() < self.stored_before_us && !is_implied {
             let named = &mut self.named[usize::from(N > 12)];
             if named.capacity() - named.len() <= N {
                 named.reserve_exact(named.len() / 8 + N + 1);
             }
             named.extend_from_slice(&entry.key);
-            named.push(entry.lane);
+            named.push(entry.sibling_id);
         }
     }
 
     /// Notes that all connections of lower rank are gone, and those of `rank` last seen before `time_us`.
-    pub fn gone_before(&mut self, rank: Rank, time_us: u64) {
-        let forms = if rank == Rank::Open { 2 } else { 1 };
+    pub fn gone_before(&mut self, rank: EvictionRank, time_us: u64) {
+        let forms = if rank == EvictionRank::Open { 2 } else { 1 };
         self.before_us[..forms].iter_mut().for_each(|before_us| *before_us = time_us.max(*before_us));
     }
 }

@@ -9,11 +9,11 @@ use crosstap_tcp::{Rules, STATE_VERSION};
 use super::coding::{Coded, CodedEntry, take, take_key};
 use super::{VERSION, outlives_delta};
 use crate::Tracker;
-use crate::books::Books;
-use crate::entry::{Compact, Full};
-use crate::filter::{Block, Generation};
-use crate::gaps::Gap;
-use crate::store::{Store, in_table};
+use crate::eviction::filter::{Block, Generation};
+use crate::outages::Outage;
+use crate::state::TrackerState;
+use crate::table::entry::{Compact, Full};
+use crate::table::{Store, in_table};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RestoreError {
@@ -40,32 +40,34 @@ impl Tracker {
         if !headers.is_sorted_by_key(|header| header.horizon_us) {
             return Err(RestoreError::OutOfOrder);
         }
-        let books = &mut tracker.books;
-        (books.horizon_us, books.clock_us, books.evicted) =
+        let state = &mut tracker.state;
+        (state.horizon_us, state.clock_us, state.evicted) =
             (newest.horizon_us, newest.clock_us, newest.evicted);
-        books.removals.stored_before_us = newest.clock_us;
-        books.gaps.begin_round(newest.clock_us);
+        state.removals.stored_before_us = newest.clock_us;
+        state.outages.begin_round(newest.clock_us);
 
-        let overdue_before_us = books.silent_before_us(newest.horizon_us);
+        let overdue_before_us = state.silent_before_us(newest.horizon_us);
         let mut gone = (Gone::before(overdue_before_us), Gone::before(overdue_before_us));
         for (age, header) in headers.iter().rev().enumerate() {
             tracker.load(header, age == 0, &mut gone).ok_or(RestoreError::Damaged)?;
         }
-        tracker.v4.settle(&tracker.books);
-        tracker.v6.settle(&tracker.books);
+        tracker.v4.settle(&tracker.state);
+        tracker.v6.settle(&tracker.state);
         Ok(tracker)
     }
 
     fn load(&mut self, header: &Header, is_newest: bool, gone: &mut (Gone<12>, Gone<36>)) -> Option<()> {
-        let (input, books) = (&mut &*header.body, &mut self.books);
+        let (input, state) = (&mut &*header.body, &mut self.state);
         for _ in 0..take::<1>(input)?[0] {
             let [tap, start_us, end_us] = take(input)?;
             if is_newest {
-                books.gaps.declare(Gap { tap: tap.try_into().ok(), start_us, end_us }, books.horizon_us);
+                state
+                    .outages
+                    .declare(Outage { tap: tap.try_into().ok(), start_us, end_us }, state.horizon_us);
             }
         }
         let [next_id, generations] = take(input)?;
-        books.filter.next_id = books.filter.next_id.max(next_id);
+        state.filter.next_id = state.filter.next_id.max(next_id);
         for _ in 0..generations {
             let [id, begun_us, until_us, keys, blocks] = take(input)?;
             let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
@@ -73,13 +75,13 @@ impl Tracker {
                 return None;
             }
             let mut generation = Generation { id, begun_us, until_us, keys, blocks, changed: false };
-            generation.changed = generation.outlives(books.deadline_us(books.horizon_us));
-            if generation.outlives(books.horizon_us) {
-                books.filter.add(generation);
+            generation.changed = generation.outlives(state.deadline_us(state.horizon_us));
+            if generation.outlives(state.horizon_us) {
+                state.filter.add(generation);
             }
         }
-        self.v4.load(input, header, &mut gone.0, books)?;
-        self.v6.load(input, header, &mut gone.1, books)?;
+        self.v4.load(input, header, &mut gone.0, state)?;
+        self.v6.load(input, header, &mut gone.1, state)?;
         input.is_empty().then_some(())
     }
 }
@@ -136,10 +138,10 @@ impl<const N: usize> Store<N> {
         input: &mut &[u8],
         header: &Header,
         gone: &mut Gone<N>,
-        books: &mut Books,
+        state: &mut TrackerState,
     ) -> Option<()> {
-        self.load_entries::<Compact>(input, header, gone.before_us[0], &gone.named, books)?;
-        self.load_entries::<Full>(input, header, gone.before_us[1], &gone.named, books)?;
+        self.load_entries::<Compact>(input, header, gone.before_us[0], &gone.named, state)?;
+        self.load_entries::<Full>(input, header, gone.before_us[1], &gone.named, state)?;
         let [bytes] = take(input)?;
         let mut named = input.split_off(..usize::try_from(bytes).ok()?)?;
         while !named.is_empty() {
@@ -155,7 +157,7 @@ impl<const N: usize> Store<N> {
         header: &Header,
         void_before_us: u64,
         void: &BTreeSet<([u8; N], u8)>,
-        books: &mut Books,
+        state: &mut TrackerState,
     ) -> Option<()> {
         /// Entries whose look-ups overlap.
         const BATCH: u64 = 32;
@@ -164,37 +166,39 @@ impl<const N: usize> Store<N> {
         while left > 0 {
             for _ in 0..left.min(BATCH) {
                 let coded = CodedEntry::<N>::take(input)?;
-                let hash = books.hasher.hash(&coded.key);
+                let hash = state.hasher.hash(&coded.key);
                 self.prefetch_index(hash);
                 batch.push((hash, coded));
                 left -= 1;
             }
             batch.iter().for_each(|&(hash, _)| self.prefetch_keys(hash));
             for (hash, coded) in batch.drain(..) {
-                if self.holds(&coded.key, hash, coded.lane()) || void.contains(&(coded.key, coded.lane())) {
+                if self.holds(&coded.key, hash, coded.sibling_id())
+                    || void.contains(&(coded.key, coded.sibling_id()))
+                {
                     continue;
                 }
                 let entry = coded.decode::<S>(header.state_version)?;
-                if entry.state.last_seen_us() >= void_before_us {
-                    books.gaps.note_exposure(entry.state.exposed_since_us());
-                    self.insert(hash, entry, &books.hasher);
+                if entry.conn.last_seen_us() >= void_before_us {
+                    state.outages.note_exposure(entry.conn.exposed_since_us());
+                    self.insert(hash, entry, &state.hasher);
                 }
             }
         }
         Some(())
     }
 
-    fn holds(&self, key: &[u8; N], hash: u64, lane: u8) -> bool {
+    fn holds(&self, key: &[u8; N], hash: u64, sibling_id: u8) -> bool {
         let mut holds = false;
         self.find(key, hash, |slot| {
-            holds |= in_table!(&self.tables, slot, |table| table.get(slot).lane) == lane
+            holds |= in_table!(&self.tables, slot, |table| table.get(slot).sibling_id) == sibling_id
         });
         holds
     }
 
-    /// Ends a restore: what was loaded is stored already.
-    fn settle(&mut self, books: &Books) {
-        self.tables.compact.take_changed(|entry| outlives_delta(entry, books.horizon_us));
-        self.tables.full.take_changed(|entry| outlives_delta(entry, books.horizon_us));
+    /// Ends a restore. The loaded entries are in deltas already, so they do not count as changed.
+    fn settle(&mut self, state: &TrackerState) {
+        self.tables.compact.take_changed(|entry| outlives_delta(entry, state.horizon_us));
+        self.tables.full.take_changed(|entry| outlives_delta(entry, state.horizon_us));
     }
 }

@@ -113,6 +113,6 @@ fn a_connection_that_is_closed_early_for_a_65th_is_marked_in_both_pieces() {
     let records = sorted(shard.finish(START_US + 60 * SECOND));
     let is_marked = |record: &&Record| record.partial_reasons.contains(PartialReason::Overflow);
     let marked: Vec<_> = records.iter().filter(is_marked).map(|record| record.client_isn).collect();
-    // The second piece took the lane of one more.
+    // The second piece took the place of one more.
     assert_eq!((records.len(), marked), (66, vec![Some(7), Some(1 << 25), None]));
 }

@@ -96,7 +96,7 @@ pub struct Plan {
     pub shards: u16,
     /// The chances, after each step, of an advance, of a commit, and of a failover after that commit.
     pub chances: [f64; 3],
-    /// How long before it begins a gap is declared.
+    /// How long before it begins an outage is declared.
     pub notice_us: u64,
     pub budget_bytes: usize,
     pub seed: u64,
@@ -115,7 +115,7 @@ impl Plan {
     }
 
     /// The records in the order in which they came out, shard after shard.
-    pub fn run(&self, sightings: &[Sighting], gaps: &[(TapId, Range<u64>)], end_us: u64) -> Vec<Record> {
+    pub fn run(&self, sightings: &[Sighting], outages: &[(TapId, Range<u64>)], end_us: u64) -> Vec<Record> {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let sharding = Sharding::new(HASH_KEY, self.shards);
         let mut records = Vec::new();
@@ -127,11 +127,12 @@ impl Plan {
                 .collect();
             let mut shard = Shard::new();
             shard.set_budget(self.budget_bytes);
-            let mut undeclared = gaps.to_vec();
+            let mut undeclared = outages.to_vec();
             let mut declare = |shard: &mut Shard, before_us: u64| {
-                for (tap, gap) in undeclared.extract_if(.., |(_, gap)| gap.start < before_us + self.notice_us)
+                for (tap, outage) in
+                    undeclared.extract_if(.., |(_, outage)| outage.start < before_us + self.notice_us)
                 {
-                    shard.tracker.declare_gap(tap, gap);
+                    shard.tracker.declare_gap(tap, outage);
                 }
             };
             for (step, sightings) in steps(&own, self.step_us) {

@@ -5,8 +5,8 @@ mod deltas;
 mod drive;
 mod equivalence;
 mod eviction;
-mod gaps;
 mod model;
+mod outages;
 mod siblings;
 mod traffic;
 

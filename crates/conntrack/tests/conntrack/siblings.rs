@@ -1,4 +1,4 @@
-//! When one connection's doubt makes another on the same key partial.
+//! When one connection's taint makes another on the same key partial.
 
 use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{Ending, PartialReason, Record};
@@ -7,9 +7,9 @@ use crate::drive::{Shard, sorted};
 use crate::traffic::{Endpoints, at_one_tap};
 use crate::{MS, SECOND, START_US};
 
-/// An old connection lives through a gap of tap 3. Long after, `later` sends packets on its key.
+/// An old connection lives through an outage of tap 3. Long after, `later` sends packets on its key.
 /// Returns the record of the connection that they open.
-fn beside_a_doubted_one(
+fn beside_a_tainted_one(
     old_from_start: bool,
     later: impl FnOnce(&mut Endpoints, &mut Endpoints, u64) -> Vec<Packet>,
 ) -> Record {
@@ -31,33 +31,33 @@ fn beside_a_doubted_one(
 
 #[test]
 fn a_clean_start_beside_a_silent_connection_is_whole() {
-    let record = beside_a_doubted_one(true, |_, new, now_us| new.establish(now_us, MS).to_vec());
+    let record = beside_a_tainted_one(true, |_, new, now_us| new.establish(now_us, MS).to_vec());
     assert!(record.partial_reasons.is_empty());
 }
 
 #[test]
 fn a_syn_may_be_a_straggler_of_a_connection_whose_start_was_missed() {
-    let record = beside_a_doubted_one(false, |_, new, now_us| new.establish(now_us, MS).to_vec());
+    let record = beside_a_tainted_one(false, |_, new, now_us| new.establish(now_us, MS).to_vec());
     assert_eq!(record.missing_taps[..], [3]);
 }
 
 #[test]
-fn a_start_in_mid_stream_may_belong_to_the_doubted_connection() {
-    let record = beside_a_doubted_one(true, |_, new, now_us| vec![new.data(now_us)]);
+fn a_start_in_mid_stream_may_belong_to_the_tainted_connection() {
+    let record = beside_a_tainted_one(true, |_, new, now_us| vec![new.data(now_us)]);
     assert_eq!(record.missing_taps[..], [3]);
 }
 
 #[test]
-fn a_segment_that_the_doubted_connection_takes_may_be_the_others() {
-    let record = beside_a_doubted_one(true, |old, new, now_us| {
+fn a_segment_that_the_tainted_connection_takes_may_be_the_others() {
+    let record = beside_a_tainted_one(true, |old, new, now_us| {
         new.establish(now_us, MS).into_iter().chain([old.data(now_us + 10 * MS)]).collect()
     });
     assert_eq!(record.missing_taps[..], [3]);
 }
 
 #[test]
-fn a_segment_that_fits_both_equally_goes_to_the_newer_and_brings_the_doubt_along() {
-    let record = beside_a_doubted_one(true, |_, new, now_us| {
+fn a_segment_that_fits_both_equally_goes_to_the_newer_and_brings_the_taint_along() {
+    let record = beside_a_tainted_one(true, |_, new, now_us| {
         let stray_reset = Endpoints::new(1, 0xb800_0000).send(now_us + 10 * MS, Side::Low, Flags::RST, 0);
         new.establish(now_us, MS).into_iter().chain([stray_reset]).collect()
     });

@@ -55,13 +55,13 @@ impl Endpoints {
         self.send(time_us, Side::Low, Flags::ACK, 100)
     }
 
-    /// A handshake and one data segment, `gap_us` apart.
-    pub fn establish(&mut self, time_us: u64, gap_us: u64) -> [Packet; 4] {
+    /// A handshake and one data segment, `spacing_us` apart.
+    pub fn establish(&mut self, time_us: u64, spacing_us: u64) -> [Packet; 4] {
         [
             self.syn(time_us),
-            self.send(time_us + gap_us, Side::High, Flags::SYN | Flags::ACK, 0),
-            self.send(time_us + 2 * gap_us, Side::Low, Flags::ACK, 0),
-            self.data(time_us + 3 * gap_us),
+            self.send(time_us + spacing_us, Side::High, Flags::SYN | Flags::ACK, 0),
+            self.send(time_us + 2 * spacing_us, Side::Low, Flags::ACK, 0),
+            self.data(time_us + 3 * spacing_us),
         ]
     }
 

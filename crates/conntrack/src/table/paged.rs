@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use crate::cpu::{prefetch, set_bits};
-use crate::entry::{Entry, Rank, State, allocated_bytes};
+use crate::table::entry::{Entry, EvictionRank, Tracked, allocated_bytes};
 
 pub(crate) struct Table<const N: usize, S> {
     pages: Vec<Page<N, S>>,
@@ -39,7 +39,7 @@ impl<const N: usize, S> Default for Table<N, S> {
     }
 }
 
-impl<const N: usize, S: State> Table<N, S> {
+impl<const N: usize, S: Tracked> Table<N, S> {
     pub const ENTRY_BYTES: usize = size_of::<Entry<N, S>>();
     const PAGE_BYTES: usize = page_bytes(Self::ENTRY_BYTES);
     /// Entries per page.
@@ -90,32 +90,33 @@ impl<const N: usize, S: State> Table<N, S> {
         }
     }
 
-    /// Changes an entry, and keeps the page's summary true.
+    /// Changes an entry, marks it for the next delta, and updates its page's time bounds.
     #[inline]
     pub fn update<R>(&mut self, slot: u32, change: impl FnOnce(&mut Entry<N, S>) -> R) -> R {
         let (page, at) = Self::locate(slot);
         let page = &mut self.pages[page];
         let entry = &mut page.entries[at];
-        self.heap_bytes -= entry.state.heap_bytes();
+        self.heap_bytes -= entry.conn.heap_bytes();
         let result = change(entry);
-        self.heap_bytes += entry.state.heap_bytes();
+        self.heap_bytes += entry.conn.heap_bytes();
         self.changed += usize::from(page.changed >> at & 1 == 0);
         page.changed |= 1 << at;
-        page.cover(at);
+        page.lower_bound_to(at);
         result
     }
 
-    /// As [`update`](Self::update), for a change that keeps the entry's rank and heap, so the summary holds.
+    /// As [`update`](Self::update), for a change that keeps the entry's rank and heap size. Its last packet
+    /// time only grows, so the page's bounds still hold.
     #[inline]
-    pub fn prolong<R>(&mut self, slot: u32, change: impl FnOnce(&mut S) -> R) -> R {
+    pub fn update_same_rank<R>(&mut self, slot: u32, change: impl FnOnce(&mut S) -> R) -> R {
         let (page, at) = Self::locate(slot);
         let page = &mut self.pages[page];
         self.changed += usize::from(page.changed >> at & 1 == 0);
         page.changed |= 1 << at;
-        let state = &mut page.entries[at].state;
-        let before = cfg!(debug_assertions).then(|| (state.rank(), state.heap_bytes()));
-        let result = change(state);
-        debug_assert_eq!(before, Some((state.rank(), state.heap_bytes())));
+        let conn = &mut page.entries[at].conn;
+        let before = cfg!(debug_assertions).then(|| (conn.rank(), conn.heap_bytes()));
+        let result = change(conn);
+        debug_assert_eq!(before, Some((conn.rank(), conn.heap_bytes())));
         result
     }
 
@@ -125,12 +126,12 @@ impl<const N: usize, S: State> Table<N, S> {
         if at == 0 {
             self.add_page();
         }
-        self.heap_bytes += entry.state.heap_bytes();
-        self.earliest_us = self.earliest_us.min(entry.state.last_seen_us());
+        self.heap_bytes += entry.conn.heap_bytes();
+        self.earliest_us = self.earliest_us.min(entry.conn.last_seen_us());
         let page = &mut self.pages[self.len / Self::PAGE];
         page.entries.push(entry);
         page.changed |= 1 << at;
-        page.cover(at);
+        page.lower_bound_to(at);
         self.len += 1;
         self.changed += 1;
     }
@@ -150,13 +151,13 @@ impl<const N: usize, S: State> Table<N, S> {
             let was_changed = page.changed >> at & 1;
             page.changed ^= (was_changed ^ changed) << at;
             changed = was_changed;
-            page.cover(at);
+            page.lower_bound_to(at);
         }
         if last_at == 0 {
             self.drop_page();
         }
         self.changed -= changed as usize;
-        self.heap_bytes -= entry.state.heap_bytes();
+        self.heap_bytes -= entry.conn.heap_bytes();
         entry
     }
 
@@ -165,7 +166,7 @@ impl<const N: usize, S: State> Table<N, S> {
         let mut pages = self.pages.into_iter();
         while let Some(page) = pages.next() {
             let mut ahead = pages.as_slice().iter().map(|page| &page.entries);
-            ahead.next().into_iter().flatten().for_each(|entry| entry.state.prefetch_boxes());
+            ahead.next().into_iter().flatten().for_each(|entry| entry.conn.prefetch_heap());
             ahead.next().into_iter().flatten().for_each(prefetch);
             page.entries.iter().for_each(&mut visit);
         }
@@ -189,7 +190,7 @@ impl<const N: usize, S: State> Table<N, S> {
             }
             let page = &mut self.pages[*pages];
             if page.earliest_us() < cutoff_us {
-                page.sift(
+                page.list_leaving(
                     |last_seen_us, _| last_seen_us < cutoff_us,
                     |last_seen_us, at| due.push(Due { last_seen_us, slot: Self::slot(*pages, at) }),
                 );
@@ -199,16 +200,16 @@ impl<const N: usize, S: State> Table<N, S> {
     }
 
     /// Each page's lower bound for `rank`, leaving out pages known to have no such entry.
-    pub fn bounds_us(&self, rank: Rank) -> impl Iterator<Item = u64> {
+    pub fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = u64> {
         self.pages.iter().map(move |page| page.earliest_us[rank as usize]).filter(|&bound| bound != u64::MAX)
     }
 
     /// Lists the entries of `rank` last seen during `times_us`; any seen earlier have been listed before.
-    /// The caller removes each, or hands it to `spare`.
-    pub fn list_silent(&mut self, rank: Rank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
+    /// The caller removes each, or hands it to `keep`.
+    pub fn list_silent(&mut self, rank: EvictionRank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
         for (number, page) in self.pages.iter_mut().enumerate() {
             if page.earliest_us[rank as usize] < times_us.end {
-                page.sift(
+                page.list_leaving(
                     |last_seen_us, own_rank| last_seen_us < times_us.end && own_rank == rank,
                     |last_seen_us, at| {
                         if last_seen_us >= times_us.start {
@@ -221,9 +222,9 @@ impl<const N: usize, S: State> Table<N, S> {
     }
 
     /// Keeps an entry that `list_silent` listed.
-    pub fn spare(&mut self, slot: u32) {
+    pub fn keep(&mut self, slot: u32) {
         let (page, at) = Self::locate(slot);
-        self.pages[page].cover(at);
+        self.pages[page].lower_bound_to(at);
     }
 
     /// Visits the changed entries. Each counts as unchanged from now on, unless `visit` returns true.
@@ -237,7 +238,7 @@ impl<const N: usize, S: State> Table<N, S> {
                 set_bits(ahead.changed).for_each(|at| prefetch(&ahead.entries[at]));
             }
             if let Some(next) = self.pages.get(number + 1) {
-                set_bits(next.changed).for_each(|at| next.entries[at].state.prefetch_boxes());
+                set_bits(next.changed).for_each(|at| next.entries[at].conn.prefetch_heap());
             }
             let page = &mut self.pages[number];
             for at in set_bits(std::mem::take(&mut page.changed)) {
@@ -278,7 +279,7 @@ impl<const N: usize, S: State> Table<N, S> {
     }
 }
 
-impl<const N: usize, S: State> Page<N, S> {
+impl<const N: usize, S: Tracked> Page<N, S> {
     #[inline]
     fn earliest_us(&self) -> u64 {
         self.earliest_us[0].min(self.earliest_us[1]).min(self.earliest_us[2])
@@ -286,10 +287,10 @@ impl<const N: usize, S: State> Page<N, S> {
 
     /// Lists the entries that `leave`, last first, and makes the bounds exact for the rest.
     #[inline]
-    fn sift(&mut self, leave: impl Fn(u64, Rank) -> bool, mut list: impl FnMut(u64, usize)) {
+    fn list_leaving(&mut self, leave: impl Fn(u64, EvictionRank) -> bool, mut list: impl FnMut(u64, usize)) {
         let mut earliest_us = [u64::MAX; 3];
-        for (at, Entry { state, .. }) in self.entries.iter().enumerate().rev() {
-            let (last_seen_us, rank) = (state.last_seen_us(), state.rank());
+        for (at, Entry { conn, .. }) in self.entries.iter().enumerate().rev() {
+            let (last_seen_us, rank) = (conn.last_seen_us(), conn.rank());
             if leave(last_seen_us, rank) {
                 list(last_seen_us, at);
             } else {
@@ -301,10 +302,10 @@ impl<const N: usize, S: State> Page<N, S> {
 
     /// Makes the bounds hold for the entry at `at`.
     #[inline]
-    fn cover(&mut self, at: usize) {
-        let state = &self.entries[at].state;
-        let bound = &mut self.earliest_us[state.rank() as usize];
-        *bound = state.last_seen_us().min(*bound);
+    fn lower_bound_to(&mut self, at: usize) {
+        let conn = &self.entries[at].conn;
+        let bound = &mut self.earliest_us[conn.rank() as usize];
+        *bound = conn.last_seen_us().min(*bound);
     }
 }
 

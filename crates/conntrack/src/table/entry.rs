@@ -6,68 +6,70 @@ use crosstap_tcp::{Connection, HalfOpen, Rules};
 
 use crate::cpu::prefetch_bytes;
 
-/// The most connections that stand side by side on one key.
-pub(crate) const LANES: usize = 64;
+/// The most connections that can be open on one key at once.
+pub(crate) const MAX_SIBLINGS: usize = 64;
 
 #[repr(C)]
 pub(crate) struct Entry<const N: usize, S> {
     pub key: [u8; N],
-    /// Tells the connections on one key apart. Key and lane name a connection in deltas.
-    pub lane: u8,
-    pub marks: Marks,
-    pub state: S,
+    /// Tells the connections on one key apart: the lowest number that was free when this one opened. Key and
+    /// sibling id name a connection in deltas.
+    pub sibling_id: u8,
+    pub reasons: EarlyReasons,
+    pub conn: S,
 }
 
 /// Reasons for `partial` that are known before the record closes. They are among the first eight, so that an
 /// entry spends only a byte on them.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Marks(pub u8);
+pub(crate) struct EarlyReasons(pub u8);
 
-impl Marks {
+impl EarlyReasons {
     #[inline]
     pub fn insert(&mut self, reasons: PartialReasons) {
         self.0 |= u8::try_from(reasons.0).expect("only the first eight reasons are kept in an entry");
     }
 
     #[inline]
-    pub fn reasons(self) -> PartialReasons {
+    pub fn get(self) -> PartialReasons {
         PartialReasons(self.0.into())
     }
 }
 
-/// The order of eviction.
+/// The order of eviction: half-open connections go first, open ones last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Rank {
+pub(crate) enum EvictionRank {
     HalfOpen,
     Closed,
     Open,
 }
 
-impl Rank {
-    pub const ALL: [Rank; 3] = [Rank::HalfOpen, Rank::Closed, Rank::Open];
+impl EvictionRank {
+    pub const ALL: [EvictionRank; 3] = [EvictionRank::HalfOpen, EvictionRank::Closed, EvictionRank::Open];
 }
 
 /// What the compact and the full form of a connection have in common.
-pub(crate) trait State: Sized {
+pub(crate) trait Tracked: Sized {
     /// The kinds of table have disjoint slot numbers, starting here.
     const FIRST_SLOT: u32;
 
     fn first_seen_us(&self) -> u64;
     fn last_seen_us(&self) -> u64;
-    /// From when on a gap can have changed this connection's record, less the idle timeout.
+    /// An outage that ends within one idle timeout before this time, or later, may have changed the record.
+    /// It is the time of the first packet, unless a sibling's taint moved it back.
     fn exposed_since_us(&self) -> u64;
-    fn rank(&self) -> Rank;
+    fn rank(&self) -> EvictionRank;
     fn heap_bytes(&self) -> usize;
-    fn prefetch_boxes(&self) {}
+    fn prefetch_heap(&self) {}
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record;
 }
 
-/// Packed, so that an IPv4 entry needs no padding.
+/// A half-open connection. Packed, so that an IPv4 entry needs no padding.
 #[derive(Clone, Copy)]
 #[repr(C, packed(2))]
 pub(crate) struct Compact(pub HalfOpen);
 
-impl State for Compact {
+impl Tracked for Compact {
     const FIRST_SLOT: u32 = 0;
 
     #[inline]
@@ -86,8 +88,8 @@ impl State for Compact {
     }
 
     #[inline]
-    fn rank(&self) -> Rank {
-        Rank::HalfOpen
+    fn rank(&self) -> EvictionRank {
+        EvictionRank::HalfOpen
     }
 
     #[inline]
@@ -101,9 +103,10 @@ impl State for Compact {
     }
 }
 
+/// A connection with all its state.
 pub(crate) struct Full {
     pub connection: Connection,
-    /// Earlier than the first packet if it took over the doubts of an older connection on its key.
+    /// Earlier than the first packet if an older connection on its key has tainted it.
     pub exposed_since_us: u64,
 }
 
@@ -114,7 +117,7 @@ impl Full {
     }
 }
 
-impl State for Full {
+impl Tracked for Full {
     const FIRST_SLOT: u32 = 1 << 31;
 
     #[inline]
@@ -133,13 +136,13 @@ impl State for Full {
     }
 
     #[inline]
-    fn rank(&self) -> Rank {
+    fn rank(&self) -> EvictionRank {
         if self.connection.is_half_open() {
-            Rank::HalfOpen
+            EvictionRank::HalfOpen
         } else if self.connection.is_closed() {
-            Rank::Closed
+            EvictionRank::Closed
         } else {
-            Rank::Open
+            EvictionRank::Open
         }
     }
 
@@ -149,7 +152,7 @@ impl State for Full {
     }
 
     #[inline]
-    fn prefetch_boxes(&self) {
+    fn prefetch_heap(&self) {
         self.connection.heap_blocks(prefetch_bytes);
     }
 
@@ -173,7 +176,7 @@ pub(crate) fn flow_key(bytes: &[u8]) -> FlowKey {
     }
 }
 
-pub(crate) fn only(reason: PartialReason) -> PartialReasons {
+pub(crate) fn only_reason(reason: PartialReason) -> PartialReasons {
     let mut reasons = PartialReasons::default();
     reasons.insert(reason);
     reasons

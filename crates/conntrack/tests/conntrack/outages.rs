@@ -1,4 +1,4 @@
-//! A record is partial exactly when a gap could have changed it.
+//! A record is partial exactly when an outage could have changed it.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{self, Endpoints, TAPS, at_one_tap};
 use crate::{IDLE_US, MS, SECOND, START_US, model, seeds};
 
-fn random_gaps(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
+fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
     (0..rng.random_range(1..5))
         .map(|_| {
             let start_us = START_US + MS * rng.random_range(0..22_000);
@@ -19,11 +19,12 @@ fn random_gaps(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
         .collect()
 }
 
-fn taps_missing_around(record: &Record, gaps: &[(TapId, Range<u64>)], end_us: u64) -> Vec<TapId> {
-    let overlaps = |gap: &Range<u64>| {
-        gap.end - 1 + IDLE_US > record.first_seen_us && gap.start < end_us.min(record.last_seen_us + IDLE_US)
+fn taps_missing_around(record: &Record, outages: &[(TapId, Range<u64>)], end_us: u64) -> Vec<TapId> {
+    let overlaps = |outage: &Range<u64>| {
+        outage.end - 1 + IDLE_US > record.first_seen_us
+            && outage.start < end_us.min(record.last_seen_us + IDLE_US)
     };
-    (0..TAPS).filter(|&tap| gaps.iter().any(|gap| gap.0 == tap && overlaps(&gap.1))).collect()
+    (0..TAPS).filter(|&tap| outages.iter().any(|outage| outage.0 == tap && overlaps(&outage.1))).collect()
 }
 
 #[test]
@@ -34,16 +35,16 @@ fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
         let mut sightings = traffic::random(&mut rng, 150);
         let end_us = end_of(&sightings);
         let complete = model::records(&sightings, end_us);
-        let gaps = random_gaps(&mut rng);
+        let outages = random_outages(&mut rng);
         sightings.retain(|(tap, packet)| {
-            !gaps.iter().any(|gap| gap.0 == *tap && gap.1.contains(&packet.segment.time_us))
+            !outages.iter().any(|outage| outage.0 == *tap && outage.1.contains(&packet.segment.time_us))
         });
 
         let plans = [(); 2].map(|()| Plan::random(&mut rng));
-        let [records, again] = plans.each_ref().map(|plan| sorted(plan.run(&sightings, &gaps, end_us)));
+        let [records, again] = plans.each_ref().map(|plan| sorted(plan.run(&sightings, &outages, end_us)));
         assert_same(&again, &records, (seed, &plans));
         for record in &records {
-            let direct = taps_missing_around(record, &gaps, end_us);
+            let direct = taps_missing_around(record, &outages, end_us);
             assert!(direct.iter().all(|tap| record.missing_taps.contains(tap)), "seed {seed}: {record:?}");
             assert!(record.missing_taps.is_sorted_by(|a, b| a < b));
             assert_eq!(
@@ -57,12 +58,12 @@ fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
             }
         }
     }
-    // The rest shared a key with a connection that a gap touched, which this traffic does all the time.
-    assert!(whole * 10 > clear * 7, "{whole} of {clear} records clear of every gap are whole");
+    // The rest shared a key with a connection that an outage touched, which this traffic does all the time.
+    assert!(whole * 10 > clear * 7, "{whole} of {clear} records clear of every outage are whole");
 }
 
 #[test]
-fn a_gap_counts_from_one_timeout_before_the_first_packet_to_one_after_the_last() {
+fn an_outage_counts_from_one_timeout_before_the_first_packet_to_one_after_the_last() {
     let (first_us, last_us) = (START_US, START_US + 3 * MS);
     for (instant_us, is_partial) in [
         (first_us - IDLE_US, false),
@@ -80,7 +81,7 @@ fn a_gap_counts_from_one_timeout_before_the_first_packet_to_one_after_the_last()
 }
 
 #[test]
-fn a_connection_remembers_a_gap_far_older_than_the_deltas() {
+fn a_connection_remembers_an_outage_far_older_than_the_deltas() {
     let mut shard = Shard::new();
     let mut ends = Endpoints::new(1, 7);
     shard.feed(&at_one_tap(ends.establish(START_US, MS)));
@@ -101,10 +102,10 @@ fn a_connection_remembers_a_gap_far_older_than_the_deltas() {
 }
 
 #[test]
-fn a_key_that_is_never_silent_gives_whole_records_again_after_a_gap() {
-    let gap = START_US + SECOND..START_US + 2 * SECOND;
+fn a_key_that_is_never_silent_gives_whole_records_again_after_an_outage() {
+    let outage = START_US + SECOND..START_US + 2 * SECOND;
     let mut shard = Shard::new();
-    shard.tracker.declare_gap(1, gap.clone());
+    shard.tracker.declare_gap(1, outage.clone());
     for generation in 0..100 {
         let mut ends = Endpoints::new(1, u32::wrapping_mul(generation, 0x9e37_79b1));
         let start_us = START_US + u64::from(generation) * 200 * MS;
@@ -113,7 +114,7 @@ fn a_key_that_is_never_silent_gives_whole_records_again_after_a_gap() {
         ));
     }
     for record in shard.finish(START_US + 60 * SECOND) {
-        assert_eq!(record.partial_reasons.is_empty(), record.first_seen_us >= gap.end + IDLE_US);
+        assert_eq!(record.partial_reasons.is_empty(), record.first_seen_us >= outage.end + IDLE_US);
     }
 }
 

@@ -8,22 +8,23 @@ use crosstap_packet::{Segment, TapId};
 use crosstap_slice::{Run, Segments};
 use crosstap_tcp::Sighting;
 
-/// Places in a row. The one after the last segment holds a mark.
+/// Places in a row. The last is never a segment: reaching it means that the row must be refilled.
 const ROW: usize = 64;
 /// Each row costs memory, and time for every segment. More runs than this are sorted instead.
 const MAX_ROWS: usize = 256;
 /// Segments handed over at a time.
 const CHUNK: usize = 64;
-/// The turn of a run that has ended.
+/// The sort key of a run that has ended.
 const NEVER: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(crate) struct Interleaver {
     segments: Vec<Segment>,
-    /// For each place, its time within the step, then the place itself: their order is the one wanted.
-    turns: Vec<u64>,
+    /// For each place, its time within the step in the upper half, and the place itself in the lower. Rows
+    /// are in tap order, so these sort by (time, tap, position).
+    sort_keys: Vec<u64>,
     taps: Vec<TapId>,
-    /// The next turn of each run.
+    /// The sort key of each run's next segment.
     heads: Vec<u64>,
 }
 
@@ -83,7 +84,7 @@ impl Interleaver {
     fn make_row(&mut self, row: usize) {
         if self.segments.len() <= row * ROW {
             self.segments.resize((row + 1) * ROW, Segment::default());
-            self.turns.resize((row + 1) * ROW, NEVER);
+            self.sort_keys.resize((row + 1) * ROW, NEVER);
         }
     }
 
@@ -106,25 +107,26 @@ impl Interleaver {
             while !chunk.is_full() && !is_refill_mark(heads[0] as u32 as usize) {
                 let place = heads[0] as u32 as usize;
                 chunk.push((self.taps[place / ROW], &self.segments[place]));
-                replace_least(heads, self.turns[place + 1]);
+                replace_least(heads, self.sort_keys[place + 1]);
             }
             take(&chunk);
         }
     }
 
-    /// Fills a row, and returns its first turn.
+    /// Fills a row, and returns its first sort key.
     #[inline(never)]
     fn decode(&mut self, row: usize, rest: &mut Segments) -> u64 {
         let first = row * ROW;
         self.make_row(row);
         let len = rest.len().min(ROW - 1);
-        let (segments, turns) = (&mut self.segments[first..][..len], &mut self.turns[first..][..len + 1]);
+        let (segments, sort_keys) =
+            (&mut self.segments[first..][..len], &mut self.sort_keys[first..][..len + 1]);
         rest.fill_stamping(segments, |at, elapsed_us| {
-            turns[at] = u64::from(elapsed_us) << 32 | (first + at) as u64
+            sort_keys[at] = u64::from(elapsed_us) << 32 | (first + at) as u64
         });
-        // The mark takes its turn right after the row's last segment.
-        turns[len] = if rest.len() > 0 { turns[len - 1] + 1 } else { NEVER };
-        turns[0]
+        // The refill mark sorts right after the row's last segment.
+        sort_keys[len] = if rest.len() > 0 { sort_keys[len - 1] + 1 } else { NEVER };
+        sort_keys[0]
     }
 }
 
@@ -147,11 +149,11 @@ fn sorted<H: AsMut<[u64]>>(mut heads: H) -> H {
     heads
 }
 
-/// Drops the first of the sorted `heads` and sorts `turn` in, without a branch.
+/// Drops the first of the sorted `heads` and sorts `sort_key` in, without a branch.
 #[inline(always)]
-fn replace_least(heads: &mut [u64], mut turn: u64) {
+fn replace_least(heads: &mut [u64], mut sort_key: u64) {
     for at in 1..heads.len() {
-        (heads[at - 1], turn) = (turn.min(heads[at]), turn.max(heads[at]));
+        (heads[at - 1], sort_key) = (sort_key.min(heads[at]), sort_key.max(heads[at]));
     }
-    heads[heads.len() - 1] = turn;
+    heads[heads.len() - 1] = sort_key;
 }

@@ -1,12 +1,12 @@
 //! Remembers the keys of evicted connections for as long as a packet could still have joined them.
 
-use crate::entry::allocated_bytes;
 use crate::hash::{mix, scale};
+use crate::table::entry::allocated_bytes;
 
 /// At 21 bits a key, a full generation is wrong about once in 5,000 times.
 const KEYS_PER_BLOCK: u64 = 24;
-/// Generations per idle timeout. One more is being filled, and one more's worth is kept for the small
-/// ones with which a burst starts.
+/// Generations per idle timeout. Memory is planned for one more that is being filled, and a quarter of one
+/// for the small ones with which a burst starts.
 const SPANS: u64 = 4;
 /// Beyond this many, only age starts a generation. Each costs a look-up one cache line.
 const GENERATIONS: usize = 8;
@@ -129,7 +129,8 @@ impl EvictionFilter {
         let largest = (bytes / size_of::<Block>() * 4 / (4 * SPANS as usize + 5)).max(1);
         let Some(last) = self.generations.last() else { return Some(halvable(largest / 64)) };
         let age_us = now_us.saturating_sub(last.begun_us);
-        // One that is about as large as it may be goes on when full: more of them would not fit.
+        // A generation near the largest size goes on taking keys when it is full, because another would not
+        // fit.
         let outgrown = last.keys >= last.blocks.len() as u64 * KEYS_PER_BLOCK
             && last.blocks.len() <= largest * 2 / 3
             && self.generations.len() < GENERATIONS;

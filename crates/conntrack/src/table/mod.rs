@@ -1,14 +1,18 @@
 //! The connections of one IP version: two tables behind one index.
 
+pub(crate) mod entry;
+mod index;
+pub(crate) mod paged;
+
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::Rules;
 
-use crate::books::{Books, Cause, Emit};
 use crate::cpu::{prefetch, same_key};
-use crate::entry::{Compact, Entry, Full, State, only};
 use crate::hash::KeyHasher;
-use crate::index::{Hashes, Index};
-use crate::table::{Due, Table};
+use crate::state::{CloseCause, Emit, TrackerState};
+use crate::table::entry::{Compact, Entry, Full, Tracked, only_reason};
+use crate::table::index::{Hashes, Index};
+use crate::table::paged::{Due, Table};
 
 /// `N` is the key's length.
 #[derive(Default)]
@@ -26,11 +30,11 @@ pub(crate) struct Tables<const N: usize> {
 /// Evaluates `$body` with `$table` bound to whichever table holds `$slot`.
 macro_rules! in_table {
     ($tables:expr, $slot:expr, |$table:ident| $body:expr) => {
-        if $crate::store::is_compact($slot) {
-            let $crate::store::Tables { compact: $table, .. } = $tables;
+        if $crate::table::is_compact($slot) {
+            let $crate::table::Tables { compact: $table, .. } = $tables;
             $body
         } else {
-            let $crate::store::Tables { full: $table, .. } = $tables;
+            let $crate::table::Tables { full: $table, .. } = $tables;
             $body
         }
     };
@@ -42,8 +46,8 @@ pub(crate) fn is_compact(slot: u32) -> bool {
     slot < Full::FIRST_SLOT
 }
 
-/// A state that knows its table.
-pub(crate) trait Stored: State {
+/// Maps a form of connection state to the table that holds it.
+pub(crate) trait Stored: Tracked {
     fn table<const N: usize>(tables: &mut Tables<N>) -> &mut Table<N, Self>;
 }
 
@@ -63,7 +67,7 @@ impl Stored for Full {
 
 /// The slots that the index had for a hash at the start of a step. Entries may have moved or left since.
 #[derive(Clone, Copy, Default)]
-pub(crate) enum Forecast {
+pub(crate) enum SlotHint {
     #[default]
     Absent,
     Only(u32),
@@ -90,56 +94,56 @@ impl<const N: usize> Store<N> {
     }
 
     #[inline]
-    pub fn forecast(&self, hash: u64) -> Forecast {
+    pub fn hint(&self, hash: u64) -> SlotHint {
         let (mut candidates, mut last) = (0, 0);
         self.index.candidates(hash, |slot| (candidates, last) = (candidates + 1, slot));
         match candidates {
-            0 => Forecast::Absent,
-            1 => Forecast::Only(last),
-            _ => Forecast::Several,
+            0 => SlotHint::Absent,
+            1 => SlotHint::Only(last),
+            _ => SlotHint::Several,
         }
     }
 
     /// Starts loading what is needed to find where a key's entries are, or will go.
     #[inline]
-    pub fn prefetch_place(&self, hash: u64, forecast: Forecast) {
-        match forecast {
-            Forecast::Only(slot) => in_table!(&self.tables, slot, |table| table.prefetch_page(slot)),
+    pub fn prefetch_place(&self, hash: u64, hint: SlotHint) {
+        match hint {
+            SlotHint::Only(slot) => in_table!(&self.tables, slot, |table| table.prefetch_page(slot)),
             _ => self.index.prefetch(hash),
         }
     }
 
     #[inline]
-    pub fn prefetch_entries(&self, hash: u64, forecast: Forecast) {
+    pub fn prefetch_entries(&self, hash: u64, hint: SlotHint) {
         let fetch = |slot| in_table!(&self.tables, slot, |table| table.try_get(slot).map_or((), prefetch));
-        match forecast {
-            Forecast::Absent => {}
-            Forecast::Only(slot) => fetch(slot),
-            Forecast::Several => self.index.candidates(hash, fetch),
+        match hint {
+            SlotHint::Absent => {}
+            SlotHint::Only(slot) => fetch(slot),
+            SlotHint::Several => self.index.candidates(hash, fetch),
         }
     }
 
     #[inline]
-    pub fn prefetch_boxes(&self, forecast: Forecast) {
-        if let Forecast::Only(slot) = forecast
+    pub fn prefetch_heap(&self, hint: SlotHint) {
+        if let SlotHint::Only(slot) = hint
             && !is_compact(slot)
             && let Some(entry) = self.tables.full.try_get(slot)
         {
-            entry.state.prefetch_boxes();
+            entry.conn.prefetch_heap();
         }
     }
 
-    /// As [`find`](Self::find), for a key that has gained no connection since the `forecast`.
+    /// As [`find`](Self::find), for a key that has gained no connection since the `hint`.
     #[inline]
-    pub fn find_forecast(&self, key: &[u8; N], hash: u64, forecast: Forecast, mut visit: impl FnMut(u32)) {
+    pub fn find_hinted(&self, key: &[u8; N], hash: u64, hint: SlotHint, mut visit: impl FnMut(u32)) {
         let holds_key = |slot| {
             in_table!(&self.tables, slot, |table| table
                 .try_get(slot)
                 .is_some_and(|entry| same_key(&entry.key, key)))
         };
-        match forecast {
-            Forecast::Absent => {}
-            Forecast::Only(slot) if holds_key(slot) => visit(slot),
+        match hint {
+            SlotHint::Absent => {}
+            SlotHint::Only(slot) if holds_key(slot) => visit(slot),
             _ => self.find(key, hash, visit),
         }
     }
@@ -171,35 +175,37 @@ impl<const N: usize> Store<N> {
     pub fn promote(&mut self, hash: u64, slot: u32, hasher: &KeyHasher, rules: &Rules) -> (u32, Moved) {
         let new_slot = self.tables.full.next_slot();
         self.index.replace(hash, slot, new_slot);
-        let (Entry { key, lane, marks, state: Compact(half_open) }, moved) = self.vacate(slot, hasher);
-        self.tables.full.push(Entry { key, lane, marks, state: Full::new(half_open.promote(rules)) });
+        let (Entry { key, sibling_id, reasons, conn: Compact(half_open) }, moved) = self.vacate(slot, hasher);
+        self.tables.full.push(Entry { key, sibling_id, reasons, conn: Full::new(half_open.promote(rules)) });
         (new_slot, moved)
     }
 
-    pub fn mark(&mut self, slot: u32, marks: PartialReasons) {
-        in_table!(&mut self.tables, slot, |table| table.update(slot, |entry| entry.marks.insert(marks)));
+    pub fn mark(&mut self, slot: u32, reasons: PartialReasons) {
+        in_table!(&mut self.tables, slot, |table| table.update(slot, |entry| entry.reasons.insert(reasons)));
     }
 
     /// Exports a connection's record and forgets it.
     #[inline]
-    pub fn close(&mut self, slot: u32, cause: Cause, books: &mut Books, out: Emit) -> Moved {
+    pub fn close(&mut self, slot: u32, cause: CloseCause, state: &mut TrackerState, out: Emit) -> Moved {
         let key = *self.tables.key(slot);
-        let hash = books.hasher.hash(&key);
-        in_table!(&self.tables, slot, |table| books.close(table.get(slot), hash, cause, out));
-        let moved = self.remove(hash, slot, &books.hasher);
-        if cause == Cause::Evicted {
+        let hash = state.hasher.hash(&key);
+        in_table!(&self.tables, slot, |table| state.close(table.get(slot), hash, cause, out));
+        let moved = self.remove(hash, slot, &state.hasher);
+        if cause == CloseCause::Evicted {
             // Its later packets may join any other connection on its key.
             let mut siblings = Vec::new();
             self.find(&key, hash, |sibling| siblings.push(sibling));
-            siblings.into_iter().for_each(|sibling| self.mark(sibling, only(PartialReason::AfterEviction)));
+            siblings
+                .into_iter()
+                .for_each(|sibling| self.mark(sibling, only_reason(PartialReason::AfterEviction)));
         }
         moved
     }
 
     /// Forgets a connection whose packets another one's record will hold.
-    pub fn discard(&mut self, hash: u64, slot: u32, books: &mut Books) -> Moved {
-        in_table!(&self.tables, slot, |table| books.removals.note(table.get(slot)));
-        self.remove(hash, slot, &books.hasher)
+    pub fn discard(&mut self, hash: u64, slot: u32, state: &mut TrackerState) -> Moved {
+        in_table!(&self.tables, slot, |table| state.removals.note(table.get(slot)));
+        self.remove(hash, slot, &state.hasher)
     }
 
     #[inline]
@@ -214,55 +220,30 @@ impl<const N: usize> Store<N> {
 
     /// Closes the connections in `due`, which is sorted by descending slot, so that no removal moves
     /// one that is still to come.
-    pub fn close_all(&mut self, due: &[Due], cause: Cause, books: &mut Books, out: Emit) {
+    pub fn close_all(&mut self, due: &[Due], cause: CloseCause, state: &mut TrackerState, out: Emit) {
         const LOOK_AHEAD: usize = 8;
         for (at, &Due { slot, .. }) in due.iter().enumerate() {
             if let Some(ahead) = due.get(at + LOOK_AHEAD) {
-                self.prefetch_index(books.hasher.hash(self.tables.key(ahead.slot)));
+                self.prefetch_index(state.hasher.hash(self.tables.key(ahead.slot)));
             }
             // The entries at the table's end are about to move into the holes.
             in_table!(&self.tables, slot, |table| if table.len() > 2 * LOOK_AHEAD {
                 prefetch(table.get(table.next_slot() - 2 * LOOK_AHEAD as u32));
-                self.prefetch_index(books.hasher.hash(&table.get(table.next_slot() - LOOK_AHEAD as u32).key));
+                self.prefetch_index(state.hasher.hash(&table.get(table.next_slot() - LOOK_AHEAD as u32).key));
             });
-            self.close(slot, cause, books, out);
-        }
-    }
-
-    /// Closes every connection last seen before `cutoff_us`.
-    #[inline]
-    pub fn close_before(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Emit) {
-        if self.tables.compact.earliest_us().min(self.tables.full.earliest_us()) < cutoff_us {
-            self.sweep::<Compact>(cutoff_us, cause, books, out);
-            self.sweep::<Full>(cutoff_us, cause, books, out);
-            self.shrink(&books.hasher);
+            self.close(slot, cause, state, out);
         }
     }
 
     /// Closes every connection. That needs no work on the index.
-    pub fn close_rest(&mut self, cause: Cause, books: &mut Books, out: Emit) {
+    pub fn close_rest(&mut self, cause: CloseCause, state: &mut TrackerState, out: Emit) {
         let Tables { compact, full } = std::mem::take(self).tables;
-        compact.drain(|entry| books.close(entry, books.hasher.hash(&entry.key), cause, out));
-        full.drain(|entry| books.close(entry, books.hasher.hash(&entry.key), cause, out));
+        compact.drain(|entry| state.close(entry, state.hasher.hash(&entry.key), cause, out));
+        full.drain(|entry| state.close(entry, state.hasher.hash(&entry.key), cause, out));
     }
 
     pub fn shrink(&mut self, hasher: &KeyHasher) {
         self.index.shrink(&(&self.tables, hasher));
-    }
-
-    fn sweep<S: Stored>(&mut self, cutoff_us: u64, cause: Cause, books: &mut Books, out: Emit) {
-        /// Few enough to be still in the cache when they are closed.
-        const BATCH: usize = 256;
-        let mut due = Vec::new();
-        let mut pages = S::table(&mut self.tables).begin_expiry();
-        loop {
-            S::table(&mut self.tables).list_expired(cutoff_us, &mut pages, BATCH, &mut due);
-            self.close_all(&due, cause, books, out);
-            due.clear();
-            if pages == 0 {
-                return;
-            }
-        }
     }
 
     /// Takes an entry out of its table, once the index no longer points at it.

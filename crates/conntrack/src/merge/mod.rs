@@ -1,14 +1,23 @@
-//! Works through a step's keys, fetching each one's memory while the keys before it are analysed.
+//! Groups a step's segments by key, and feeds each key's to its connections in order.
+//!
+//! `slices` groups the cluster's input, and `packets` that of a single process. This file is what they share:
+//! it works through the keys, fetching each one's memory while the keys before it are analysed.
+
+mod interleave;
+mod packets;
+mod slices;
 
 use crosstap_packet::FlowKey;
 use crosstap_tcp::Sighting;
 
+pub use self::packets::PacketScratch;
+pub use self::slices::Scratch;
 use crate::Tracker;
-use crate::books::Emit;
-use crate::family::Family;
-use crate::store::Forecast;
+use crate::siblings::SiblingSet;
+use crate::state::Emit;
+use crate::table::SlotHint;
 
-/// Keys between two stages of a look-up: page header, entry, the entry's boxes, and use.
+/// Keys between two stages of a look-up: page header, entry, the entry's heap blocks, and use.
 pub(crate) const STAGE: usize = 10;
 /// How many keys ahead index buckets are fetched.
 const BUCKETS_AHEAD: usize = 16;
@@ -18,7 +27,7 @@ const BUDGET_CHECK_KEYS: usize = 8;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LookUp {
     pub hash: u64,
-    pub forecast: Forecast,
+    pub hint: SlotHint,
 }
 
 /// Evaluates `$body` with `$store` bound to the store for `$key`'s IP version.
@@ -41,14 +50,14 @@ impl Tracker {
     #[inline]
     pub(crate) fn hash(&self, key: &FlowKey) -> u64 {
         match key {
-            FlowKey::V4(key) => self.books.hasher.hash(key),
-            FlowKey::V6(key) => self.books.hasher.hash(key),
+            FlowKey::V4(key) => self.state.hasher.hash(key),
+            FlowKey::V6(key) => self.state.hasher.hash(key),
         }
     }
 
     /// Asks the index about all of a step's keys. `parts` gives each one's key and look-up.
     #[inline]
-    pub(crate) fn forecast<'k, T>(
+    pub(crate) fn fill_hints<'k, T>(
         &self,
         keys: &mut [T],
         parts: impl Fn(&mut T) -> (&'k FlowKey, &mut LookUp),
@@ -58,7 +67,7 @@ impl Tracker {
                 in_store!(self, key, |store| store.prefetch_index(ahead.hash));
             }
             if let Some((key, due)) = keys.get_mut(at.wrapping_sub(BUCKETS_AHEAD)).map(&parts) {
-                due.forecast = in_store!(self, key, |store| store.forecast(due.hash));
+                due.hint = in_store!(self, key, |store| store.hint(due.hash));
             }
         }
     }
@@ -76,23 +85,25 @@ impl Tracker {
     ) {
         for at in 0..keys {
             let ahead = |stages: usize| Some(at + stages * STAGE).filter(|&ahead| ahead < keys).map(&key);
-            if let Some((key, LookUp { hash, forecast })) = ahead(3) {
-                in_store!(self, key, |store| store.prefetch_place(hash, forecast));
+            if let Some((key, LookUp { hash, hint })) = ahead(3) {
+                in_store!(self, key, |store| store.prefetch_place(hash, hint));
             }
-            if let Some((key, LookUp { hash, forecast })) = ahead(2) {
-                in_store!(self, key, |store| store.prefetch_entries(hash, forecast));
+            if let Some((key, LookUp { hash, hint })) = ahead(2) {
+                in_store!(self, key, |store| store.prefetch_entries(hash, hint));
             }
-            if let Some((key, LookUp { forecast, .. })) = ahead(1) {
-                in_store!(self, key, |store| store.prefetch_boxes(forecast));
+            if let Some((key, LookUp { hint, .. })) = ahead(1) {
+                in_store!(self, key, |store| store.prefetch_heap(hint));
             }
             match key(at) {
                 (FlowKey::V4(key), look_up) => {
-                    let mut family = Family::look_up(&mut self.v4, &mut self.books, out, key, look_up, slots);
-                    feed(at, &mut |sightings| family.absorb(sightings));
+                    let mut siblings =
+                        SiblingSet::look_up(&mut self.v4, &mut self.state, out, key, look_up, slots);
+                    feed(at, &mut |sightings| siblings.absorb(sightings));
                 }
                 (FlowKey::V6(key), look_up) => {
-                    let mut family = Family::look_up(&mut self.v6, &mut self.books, out, key, look_up, slots);
-                    feed(at, &mut |sightings| family.absorb(sightings));
+                    let mut siblings =
+                        SiblingSet::look_up(&mut self.v6, &mut self.state, out, key, look_up, slots);
+                    feed(at, &mut |sightings| siblings.absorb(sightings));
                 }
             }
             if at % BUDGET_CHECK_KEYS == 0 {
@@ -103,8 +114,8 @@ impl Tracker {
     }
 }
 
-/// Most keys have a few packets, and cost mainly mispredicted loop ends. Among their like there are fewer.
-/// `spare` is working memory.
+/// A counting sort that puts keys with similar numbers of packets together. Most keys have few packets and
+/// cost mainly mispredicted loop exits, which this order makes predictable. `spare` is working memory.
 #[inline]
 pub(crate) fn sort_by_shape<T: Copy + Default, const SHAPES: usize>(
     keys: &mut Vec<T>,

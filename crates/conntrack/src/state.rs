@@ -4,22 +4,22 @@ use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_tcp::Rules;
 
 use crate::delta::Removals;
-use crate::entry::{Entry, State, flow_key};
-use crate::filter::EvictionFilter;
-use crate::gaps::Gaps;
+use crate::eviction::filter::EvictionFilter;
 use crate::hash::KeyHasher;
+use crate::outages::FeedOutages;
+use crate::table::entry::{Entry, Tracked, flow_key};
 
 /// Takes each record as it closes.
 pub(crate) type Emit<'a, 'b> = &'a mut (dyn FnMut(&Record) + 'b);
 
-pub(crate) struct Books {
+pub(crate) struct TrackerState {
     pub rules: Rules,
     pub hasher: KeyHasher,
     /// Every record that was due by this time has been closed.
     pub horizon_us: u64,
     /// Every packet analysed so far lies before this time. Inside a step it is ahead of the horizon.
     pub clock_us: u64,
-    pub gaps: Gaps,
+    pub outages: FeedOutages,
     pub filter: EvictionFilter,
     pub removals: Removals,
     pub evicted: u64,
@@ -27,49 +27,50 @@ pub(crate) struct Books {
 
 /// Why a record closes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Cause {
+pub(crate) enum CloseCause {
     Idle,
     EndOfFeed,
     Evicted,
-    /// Its key had no free lane for a connection that began at this time.
+    /// Closed early, to make room on its key for a connection that began at this time.
     Displaced(u64),
 }
 
-impl Books {
+impl TrackerState {
     /// The first instant at which a packet can no longer join a connection.
     #[inline]
     pub fn deadline_us(&self, last_seen_us: u64) -> u64 {
         last_seen_us.saturating_add(self.rules.idle_timeout_us)
     }
 
-    /// At `now_us`, the connections last seen before the returned time are over. So it is also the
-    /// first instant at which a packet could have joined one that began at `now_us`.
+    /// At `now_us`, the connections last seen before the returned time have expired. It is also the earliest
+    /// time of a packet that could belong to a connection first seen at `now_us`.
     #[inline]
     pub fn silent_before_us(&self, now_us: u64) -> u64 {
         now_us.checked_sub(self.rules.idle_timeout_us).map_or(0, |last_due_us| last_due_us.saturating_add(1))
     }
 
+    /// Emits an entry's record, with its ending and its reasons for being partial.
     #[inline]
-    pub fn close<const N: usize, S: State>(
+    pub fn close<const N: usize, S: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
         hash: u64,
-        cause: Cause,
+        cause: CloseCause,
         out: Emit,
     ) {
-        let mut record = entry.state.record(&flow_key(&entry.key), &self.rules);
-        record.partial_reasons.0 |= entry.marks.reasons().0;
-        let deadline_us = self.deadline_us(entry.state.last_seen_us());
+        let mut record = entry.conn.record(&flow_key(&entry.key), &self.rules);
+        record.partial_reasons.0 |= entry.reasons.get().0;
+        let deadline_us = self.deadline_us(entry.conn.last_seen_us());
         let closed_us = match cause {
-            Cause::Idle => deadline_us,
-            Cause::Displaced(now_us) => now_us + 1,
-            Cause::EndOfFeed => {
+            CloseCause::Idle => deadline_us,
+            CloseCause::Displaced(now_us) => now_us + 1,
+            CloseCause::EndOfFeed => {
                 if record.ending == Ending::Idle {
                     record.ending = Ending::EndOfFeed;
                 }
                 self.horizon_us
             }
-            Cause::Evicted => {
+            CloseCause::Evicted => {
                 record.ending = Ending::Evicted;
                 record.partial_reasons.insert(PartialReason::Evicted);
                 self.filter.insert(hash, deadline_us);
@@ -77,11 +78,12 @@ impl Books {
                 self.clock_us
             }
         };
-        // A restore drops by itself what is overdue.
+        // A restore skips expired entries anyway, so only early removals need noting.
         if deadline_us > self.horizon_us {
             self.removals.note(entry);
         }
-        let exposed = self.silent_before_us(entry.state.exposed_since_us())..closed_us;
-        self.gaps.export(&mut record, exposed, out);
+        // An outage anywhere in this window may have hidden one of its packets.
+        let window = self.silent_before_us(entry.conn.exposed_since_us())..closed_us;
+        self.outages.export(&mut record, window, out);
     }
 }

@@ -1,7 +1,7 @@
 //! A multimap from key hash to table slot, at 6 to 9 bytes an entry.
 //!
-//! It stores no keys: callers check candidates against their tables, and lend their hashes when it
-//! resizes. It is cut into parts that resize one by one, so no insert ever moves more than one part.
+//! It stores no keys: callers check candidates against their tables, and supply the hashes when it resizes.
+//! It is cut into parts that resize one by one, so no insert ever moves more than one part.
 
 use wide::u8x16;
 
@@ -131,7 +131,7 @@ impl Index {
         self.buckets -= std::mem::take(part).buckets.len();
         part.buckets = vec![Bucket::default(); buckets_for(entries.len())].into();
         self.buckets += part.buckets.len();
-        // Counting spares reading back tags that were just written, which stalls the processor.
+        // A separate count avoids reading back tags that were just written, which stalls the processor.
         let mut filled = vec![0u8; part.buckets.len()];
         for &(hash, slot) in entries {
             part.insert(hash, slot, |at, _| {

@@ -9,7 +9,7 @@ use crosstap_tcp::Sighting;
 
 use crate::Tracker;
 use crate::cpu::prefetch;
-use crate::pipeline::{LookUp, sort_by_shape};
+use crate::merge::{LookUp, sort_by_shape};
 
 /// How many packets ahead memory is fetched.
 const LOOK_AHEAD: usize = 20;
@@ -18,7 +18,7 @@ const LOOK_AHEAD: usize = 20;
 #[derive(Default)]
 pub struct PacketScratch {
     keys: Vec<Key>,
-    /// Those of `keys`, close together.
+    /// The bytes of each of `keys`, kept apart so that comparisons touch few cache lines.
     words: Vec<KeyWords>,
     spare_keys: Vec<Key>,
     index: RunIndex,
@@ -52,7 +52,7 @@ impl Tracker {
         sort_by_shape::<_, 32>(keys, spare_keys, |key| {
             usize::from(key.is_v6) << 4 | key.packets.min(15) as usize
         });
-        self.forecast(keys, |key| (&packets[key.first_packet as usize].1.key, &mut key.look_up));
+        self.fill_hints(keys, |key| (&packets[key.first_packet as usize].1.key, &mut key.look_up));
         self.absorb_keys(
             keys.len(),
             |at| (&packets[keys[at].first_packet as usize].1.key, keys[at].look_up),

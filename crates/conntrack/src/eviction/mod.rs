@@ -1,12 +1,14 @@
 //! Keeps a tracker within its budget.
 
+pub(crate) mod filter;
+
 use std::ops::Range;
 
 use crate::Tracker;
-use crate::books::{Cause, Emit};
-use crate::entry::{Compact, Full, Rank};
-use crate::store::{Store, in_table};
-use crate::table::{Due, Table};
+use crate::state::{CloseCause, Emit};
+use crate::table::entry::{Compact, EvictionRank, Full};
+use crate::table::paged::{Due, Table};
+use crate::table::{Store, in_table};
 
 /// Each round frees this share of the budget more than it must, which pays for finding the oldest.
 const SLACK_SHARE: usize = 128;
@@ -29,16 +31,16 @@ impl Tracker {
 
     #[cold]
     fn evict(&mut self, out: Emit) {
-        for rank in Rank::ALL {
+        for rank in EvictionRank::ALL {
             loop {
                 self.fit_filter();
-                self.v4.shrink(&self.books.hasher);
-                self.v6.shrink(&self.books.hasher);
+                self.v4.shrink(&self.state.hasher);
+                self.v6.shrink(&self.state.hasher);
                 let Some(excess_bytes @ 1..) = self.memory_bytes().checked_sub(self.budget_bytes) else {
                     return;
                 };
                 let entry_bytes = match rank {
-                    Rank::HalfOpen => Table::<36, Compact>::ENTRY_BYTES,
+                    EvictionRank::HalfOpen => Table::<36, Compact>::ENTRY_BYTES,
                     _ => Table::<36, Full>::ENTRY_BYTES,
                 };
                 let wanted = (excess_bytes + self.budget_bytes / SLACK_SHARE).div_ceil(entry_bytes);
@@ -49,35 +51,36 @@ impl Tracker {
         }
     }
 
-    /// The filter may take half of what the full connections leave: it must not push them out, and
-    /// handshakes need the other half to complete in.
+    /// The filter may take half of the memory that the full connections leave. It must not cause their
+    /// eviction, and half-open connections need the other half.
     fn fit_filter(&mut self) {
         let full_bytes = self.v4.tables.full.memory_bytes() + self.v6.tables.full.memory_bytes();
         let bytes = (self.budget_bytes.saturating_sub(full_bytes) / 2).max(self.budget_bytes / 16);
-        self.books.filter.allow(bytes, self.books.clock_us, self.books.rules.idle_timeout_us);
+        self.state.filter.allow(bytes, self.state.clock_us, self.state.rules.idle_timeout_us);
     }
 
     /// Evicts the `wanted` longest silent connections of `rank`, or all. False if there was none.
-    fn evict_oldest(&mut self, rank: Rank, wanted: usize, out: Emit) -> bool {
+    fn evict_oldest(&mut self, rank: EvictionRank, wanted: usize, out: Emit) -> bool {
         let mut victims = self.oldest(rank, wanted);
         let Some(newest_us) = victims.iter().map(|victim| victim.due.last_seen_us).max() else {
             return false;
         };
-        self.books.removals.gone_before(rank, newest_us);
+        self.state.removals.gone_before(rank, newest_us);
         victims.sort_unstable_by_key(|&Victim { due, is_v6 }| u64::from(is_v6) << 32 | u64::from(!due.slot));
         let v4_count = victims.partition_point(|victim| !victim.is_v6);
         let due: Vec<Due> = victims.into_iter().map(|victim| victim.due).collect();
-        self.v4.close_all(&due[..v4_count], Cause::Evicted, &mut self.books, out);
-        self.v6.close_all(&due[v4_count..], Cause::Evicted, &mut self.books, out);
+        self.v4.close_all(&due[..v4_count], CloseCause::Evicted, &mut self.state, out);
+        self.v6.close_all(&due[v4_count..], CloseCause::Evicted, &mut self.state, out);
         true
     }
 
     /// The `wanted` longest silent connections of `rank`.
-    fn oldest(&mut self, rank: Rank, wanted: usize) -> Vec<Victim> {
+    fn oldest(&mut self, rank: EvictionRank, wanted: usize) -> Vec<Victim> {
         let mut found = Vec::new();
         let mut bounds_us = Vec::new();
         let mut listed_before_us = 0;
-        // A page holds anything from one to dozens of the wanted, so the guess corrects itself.
+        // A page holds anything from one to dozens of the wanted entries, so each pass adjusts the number of
+        // pages by what the last one yielded.
         let mut pages = wanted.div_ceil(16);
         while found.len() < wanted && listed_before_us < u64::MAX {
             bounds_us.clear();
@@ -99,8 +102,8 @@ impl Tracker {
             found.select_nth_unstable(wanted);
             for Victim { due: Due { slot, .. }, is_v6 } in found.drain(wanted..) {
                 match is_v6 {
-                    false => in_table!(&mut self.v4.tables, slot, |table| table.spare(slot)),
-                    true => in_table!(&mut self.v6.tables, slot, |table| table.spare(slot)),
+                    false => in_table!(&mut self.v4.tables, slot, |table| table.keep(slot)),
+                    true => in_table!(&mut self.v6.tables, slot, |table| table.keep(slot)),
                 }
             }
         }
@@ -109,11 +112,11 @@ impl Tracker {
 }
 
 impl<const N: usize> Store<N> {
-    fn bounds_us(&self, rank: Rank) -> impl Iterator<Item = u64> {
+    fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = u64> {
         self.tables.compact.bounds_us(rank).chain(self.tables.full.bounds_us(rank))
     }
 
-    fn list_silent(&mut self, rank: Rank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
+    fn list_silent(&mut self, rank: EvictionRank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
         self.tables.compact.list_silent(rank, times_us.clone(), &mut list);
         self.tables.full.list_silent(rank, times_us, &mut list);
     }

@@ -6,11 +6,11 @@ use crosstap_packet::{FlowKey, TapId};
 use crosstap_slice::{Run, runs};
 
 use crate::Tracker;
-use crate::books::Emit;
 use crate::cpu::{prefetch, prefetch_bytes, same_key};
-use crate::interleave::Interleaver;
-use crate::pipeline::{LookUp, STAGE, sort_by_shape};
-use crate::store::{Forecast, is_compact};
+use crate::merge::interleave::Interleaver;
+use crate::merge::{LookUp, STAGE, sort_by_shape};
+use crate::state::Emit;
+use crate::table::{SlotHint, is_compact};
 
 /// Covers a short run. The processor's own prefetcher takes over in a long one.
 const RUN_PREFETCH_BYTES: usize = 65;
@@ -49,10 +49,10 @@ struct Group {
 impl Group {
     #[inline]
     fn class(&self) -> usize {
-        let kind = match self.look_up.forecast {
-            Forecast::Absent => 0,
-            Forecast::Only(slot) => 1 + usize::from(is_compact(slot)),
-            Forecast::Several => 3,
+        let kind = match self.look_up.hint {
+            SlotHint::Absent => 0,
+            SlotHint::Only(slot) => 1 + usize::from(is_compact(slot)),
+            SlotHint::Several => 3,
         };
         kind << 8 | usize::from(self.shape)
     }
@@ -93,7 +93,7 @@ impl Tracker {
         for listed in &mut lists {
             self.group(listed, scratch);
             let key = &listed.first().map_or(FlowKey::default(), |listed| listed.run.key);
-            self.forecast(&mut scratch.groups, |group| (key, &mut group.look_up));
+            self.fill_hints(&mut scratch.groups, |group| (key, &mut group.look_up));
             sort_by_shape::<_, 1024>(&mut scratch.groups, &mut scratch.spare_groups, Group::class);
             self.absorb_groups(listed, scratch, out);
         }

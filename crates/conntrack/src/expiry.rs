@@ -1,0 +1,50 @@
+//! Closes the connections that have been silent for the idle timeout.
+
+use crate::Tracker;
+use crate::state::{CloseCause, Emit, TrackerState};
+use crate::table::entry::{Compact, Full};
+use crate::table::{Store, Stored};
+
+impl Tracker {
+    /// Moves the horizon to `horizon_us`, unless it is there already.
+    pub(crate) fn expire(&mut self, horizon_us: u64, out: Emit) {
+        let state = &mut self.state;
+        if horizon_us <= state.horizon_us {
+            return;
+        }
+        state.horizon_us = horizon_us;
+        state.clock_us = state.clock_us.max(horizon_us);
+        let cutoff_us = state.silent_before_us(horizon_us);
+        self.v4.close_before(cutoff_us, CloseCause::Idle, state, out);
+        self.v6.close_before(cutoff_us, CloseCause::Idle, state, out);
+        state.filter.forget(horizon_us);
+        state.outages.forget(horizon_us, state.clock_us, state.rules.idle_timeout_us);
+    }
+}
+
+impl<const N: usize> Store<N> {
+    /// Closes every connection last seen before `cutoff_us`.
+    #[inline]
+    fn close_before(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        if self.tables.compact.earliest_us().min(self.tables.full.earliest_us()) < cutoff_us {
+            self.sweep::<Compact>(cutoff_us, cause, state, out);
+            self.sweep::<Full>(cutoff_us, cause, state, out);
+            self.shrink(&state.hasher);
+        }
+    }
+
+    fn sweep<S: Stored>(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        /// Few enough to be still in the cache when they are closed.
+        const BATCH: usize = 256;
+        let mut due = Vec::new();
+        let mut pages = S::table(&mut self.tables).begin_expiry();
+        loop {
+            S::table(&mut self.tables).list_expired(cutoff_us, &mut pages, BATCH, &mut due);
+            self.close_all(&due, cause, state, out);
+            due.clear();
+            if pages == 0 {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Outages: the intervals in which a tap's feed had a gap, or for which the shard's own state is lost.
+//!
+//! A record whose connection overlaps one is partial, with the reason `tap_gap` or `state_lost`.
+
+use std::ops::Range;
+
+use crosstap_packet::TapId;
+use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
+
+use crate::state::Emit;
+
+/// The outages that can still affect a record.
+///
+/// Every window that will be asked about ends at or after the horizon. So of the outages of one tap that
+/// began before the horizon, only the last matters. That bounds the state to one interval per tap plus those
+/// declared ahead, however old a connection is and however often a tap flaps.
+#[derive(Default)]
+pub(crate) struct FeedOutages {
+    /// Sorted. A source's outages neither overlap nor touch.
+    outages: Vec<Outage>,
+    latest_end_us: u64,
+    cached: CachedOverlap,
+    /// The earliest exposure among the connections that had a packet since `round_start_us`.
+    round_exposure_us: u64,
+    round_start_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Outage {
+    /// `None` for lost state.
+    pub tap: Option<TapId>,
+    pub start_us: u64,
+    pub end_us: u64,
+}
+
+/// The last overlap that was computed, and the window starts and ends for which it holds too. While many taps
+/// are down, that saves a scan for nearly every record.
+#[derive(Default)]
+struct CachedOverlap {
+    starts_us: Range<u64>,
+    ends_us: Range<u64>,
+    reasons: PartialReasons,
+    taps: Taps,
+}
+
+impl FeedOutages {
+    pub fn all(&self) -> &[Outage] {
+        &self.outages
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.outages.capacity() * size_of::<Outage>() + self.cached.taps.capacity() * size_of::<TapId>()
+    }
+
+    pub fn declare(&mut self, mut new: Outage, horizon_us: u64) {
+        if new.start_us >= new.end_us {
+            return;
+        }
+        let first =
+            self.outages.partition_point(|outage| (outage.tap, outage.end_us) < (new.tap, new.start_us));
+        let last =
+            self.outages.partition_point(|outage| (outage.tap, outage.start_us) <= (new.tap, new.end_us));
+        if first < last {
+            new.start_us = new.start_us.min(self.outages[first].start_us);
+            new.end_us = new.end_us.max(self.outages[last - 1].end_us);
+        }
+        self.outages.splice(first..last, [new]);
+
+        let own = self.outages.partition_point(|outage| outage.tap < new.tap);
+        let begun =
+            self.outages.partition_point(|outage| (outage.tap, outage.start_us) < (new.tap, horizon_us));
+        self.outages.drain(own..begun.saturating_sub(1).max(own));
+        self.latest_end_us = self.latest_end_us.max(new.end_us);
+        self.cached.starts_us = 0..0;
+    }
+
+    /// Called for every connection that has had a packet.
+    #[inline]
+    pub fn note_exposure(&mut self, since_us: u64) {
+        self.round_exposure_us = self.round_exposure_us.min(since_us);
+    }
+
+    /// Forgets the outages that no open or future connection can overlap. Every open connection has had a
+    /// packet within the idle timeout, so a round of that length sees them all.
+    #[inline]
+    pub fn forget(&mut self, horizon_us: u64, clock_us: u64, idle_timeout_us: u64) {
+        if horizon_us < self.round_start_us.saturating_add(idle_timeout_us) {
+            return;
+        }
+        let needed_us = self.round_exposure_us.min(horizon_us).saturating_sub(idle_timeout_us);
+        self.outages.retain(|outage| outage.end_us > needed_us);
+        self.outages.shrink_to_fit();
+        self.cached = CachedOverlap::default();
+        self.begin_round(clock_us);
+    }
+
+    pub fn begin_round(&mut self, clock_us: u64) {
+        (self.round_start_us, self.round_exposure_us) = (clock_us, u64::MAX);
+    }
+
+    /// Whether any outage overlaps `window`, which ends at or after the horizon.
+    #[inline]
+    pub fn overlap(&mut self, window: Range<u64>) -> bool {
+        if self.latest_end_us <= window.start {
+            return false;
+        }
+        if !(self.cached.starts_us.contains(&window.start) && self.cached.ends_us.contains(&window.end)) {
+            self.compute_overlap(window);
+        }
+        !self.cached.reasons.is_empty()
+    }
+
+    /// Hands `record` to `out`, marked with the outages that overlap `window`.
+    #[inline]
+    pub fn export(&mut self, record: &mut Record, window: Range<u64>, out: Emit) {
+        if !self.overlap(window) {
+            return out(record);
+        }
+        record.partial_reasons.0 |= self.cached.reasons.0;
+        std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
+        out(record);
+        std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
+    }
+
+    fn compute_overlap(&mut self, window: Range<u64>) {
+        /// Narrows `range` to the side of `edge` on which `at` lies, and says whether that is the lower one.
+        fn below(at: u64, edge: u64, range: &mut Range<u64>) -> bool {
+            if at < edge {
+                range.end = range.end.min(edge);
+            } else {
+                range.start = range.start.max(edge);
+            }
+            at < edge
+        }
+        let CachedOverlap { starts_us, ends_us, reasons, taps } = &mut self.cached;
+        (*starts_us, *ends_us, *reasons) = (0..u64::MAX, 0..u64::MAX, PartialReasons::default());
+        taps.clear();
+        for outage in &self.outages {
+            if below(window.start, outage.end_us, starts_us)
+                && !below(window.end, outage.start_us + 1, ends_us)
+            {
+                reasons.insert(if outage.tap.is_some() {
+                    PartialReason::TapGap
+                } else {
+                    PartialReason::StateLost
+                });
+                taps.extend(outage.tap.filter(|tap| taps.last() != Some(tap)));
+            }
+        }
+    }
+}

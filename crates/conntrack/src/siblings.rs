@@ -1,0 +1,354 @@
+//! Gives each segment on one key to the connection that it belongs to.
+//!
+//! Several connections can be open on one key, as when a NAT reuses a port: they are siblings. `crosstap_tcp`
+//! decides which takes a segment. This module keeps tsuccessor entries, and spreads taint: if one sibling's state
+//! is incomplete, that decision may be wrong, so the others' records must be partial too.
+
+use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_record::{PartialReason, PartialReasons};
+use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting};
+
+use crate::merge::LookUp;
+use crate::state::{CloseCause, Emit, TrackerState};
+use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, flow_key, only_reason};
+use crate::table::{Moved, Store, in_table, is_compact};
+
+/// The open connections on one key. Nearly always there is one, or none.
+pub(crate) struct SiblingSet<'a, 'b, const N: usize> {
+    store: &'a mut Store<N>,
+    state: &'a mut TrackerState,
+    out: Emit<'a, 'b>,
+    key: &'a [u8; N],
+    hash: u64,
+    /// Oldest first.
+    slots: &'a mut Vec<u32>,
+}
+
+/// Why a connection's state may differ from what it would be with nothing missing.
+#[derive(Clone, Copy)]
+struct Taint {
+    reasons: PartialReasons,
+    /// Set if an outage overlaps the connection. See [`Tracked::exposed_since_us`].
+    exposed_since_us: Option<u64>,
+}
+
+impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
+    #[inline]
+    pub fn look_up(
+        store: &'a mut Store<N>,
+        state: &'a mut TrackerState,
+        out: Emit<'a, 'b>,
+        key: &'a [u8; N],
+        LookUp { hash, hint }: LookUp,
+        slots: &'a mut Vec<u32>,
+    ) -> Self {
+        slots.clear();
+        store.find_hinted(key, hash, hint, |slot| slots.push(slot));
+        let mut siblings = SiblingSet { store, state, out, key, hash, slots };
+        if siblings.slots.len() > 1 {
+            siblings.sort();
+        }
+        siblings
+    }
+
+    /// Takes the key's next segments, in (time, tap, position) order.
+    #[inline]
+    pub fn absorb(&mut self, mut sightings: &[Sighting]) {
+        loop {
+            if let [only] = self.slots[..] {
+                sightings = &sightings[self.extend(only, sightings)..];
+            }
+            let Some(((tap, segment), rest)) = sightings.split_first() else { return };
+            if self.slots.is_empty() {
+                self.insert(*tap, segment);
+            } else {
+                self.place(*tap, segment, &{ self.state.rules });
+            }
+            sightings = rest;
+            if sightings.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Feeds a key's only connection for as long as nothing has to be decided. Returns how many it took.
+    #[inline]
+    fn extend(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
+        let rules = &self.state.rules;
+        let (taken, since_us) = if is_compact(slot) {
+            self.store.tables.compact.update(slot, |entry| {
+                let mut half_open = entry.conn.0;
+                let refused =
+                    sightings.iter().position(|(tap, segment)| !half_open.try_observe(*tap, segment, rules));
+                entry.conn = Compact(half_open);
+                (refused.unwrap_or(sightings.len()), entry.conn.exposed_since_us())
+            })
+        } else {
+            let table = &mut self.store.tables.full;
+            let (mut taken, since_us) = table.update_same_rank(slot, |conn| {
+                (conn.connection.observe_ordinary(sightings, rules), conn.exposed_since_us)
+            });
+            if taken < sightings.len() {
+                taken += table
+                    .update(slot, |entry| entry.conn.connection.observe_fitting(&sightings[taken..], rules));
+            }
+            (taken, since_us)
+        };
+        self.state.outages.note_exposure(since_us);
+        taken
+    }
+
+    /// Called before `taker` takes a segment. A tainted rival that also fits may be its true owner, which
+    /// taints the taker. A tainted taker may be taking a sibling's segment, which taints them all.
+    fn spread_taint(&mut self, taker: usize, is_contested: bool, tap: TapId, segment: &Segment) {
+        let now_us = segment.time_us;
+        if is_contested {
+            for rival in 0..self.slots.len() {
+                if let Some(taint) = self.taint(rival, now_us)
+                    && self.fit(rival, tap, segment).is_some()
+                {
+                    self.propagate(taint, taker, now_us);
+                }
+            }
+        }
+        if let Some(taint) = self.taint(taker, now_us) {
+            (0..self.slots.len()).for_each(|sibling| self.propagate(taint, sibling, now_us));
+        }
+    }
+
+    fn fit(&self, member: usize, tap: TapId, segment: &Segment) -> Option<Fit> {
+        self.read(member, |connection| connection.fit(tap, segment, &self.state.rules))
+    }
+
+    /// Opens a connection beside the key's others, and returns its position among them.
+    fn open_beside(&mut self, tap: TapId, segment: &Segment) -> usize {
+        let now_us = segment.time_us;
+        for member in (0..self.slots.len()).rev() {
+            if self.has_expired(member, now_us) {
+                self.close(member, CloseCause::Idle);
+            }
+        }
+        let overflowed = self.slots.len() >= MAX_SIBLINGS && self.displace(segment);
+        self.insert(tap, segment);
+        let new = self.slots.len() - 1;
+        if overflowed {
+            self.store.mark(self.slots[new], only_reason(PartialReason::Overflow));
+        }
+        // A tainted sibling may have refused the segment only because its state is incomplete. But one that
+        // knows its client's ISN can tell for certain that a SYN is not its own. Without that exception,
+        // taint would never end on a key that is reused without pause.
+        for sibling in 0..new {
+            if let Some(taint) = self.taint(sibling, now_us)
+                && self.is_new_to(taint, new, now_us)
+                && !(segment.flags.any(Flags::SYN) && self.knows_client_isn(sibling))
+            {
+                self.propagate(taint, new, now_us);
+            }
+        }
+        let slot = self.slots[new];
+        if new > 0 && self.age_order(self.slots[new - 1]) > self.age_order(slot) {
+            self.sort();
+        }
+        self.slots.iter().rposition(|&known| known == slot).expect("it was just added")
+    }
+
+    #[inline]
+    fn insert(&mut self, tap: TapId, segment: &Segment) {
+        let TrackerState { rules, hasher, filter, outages, .. } = &mut *self.state;
+        let id_of = |slot| in_table!(&self.store.tables, slot, |table| table.get(slot).sibling_id);
+        let sibling_id =
+            self.slots.iter().fold(0u64, |used, &slot| used | 1 << id_of(slot)).trailing_ones() as u8;
+        let mut reasons = EarlyReasons::default();
+        if filter.contains(self.hash, segment.time_us) {
+            reasons.insert(only_reason(PartialReason::AfterEviction));
+        }
+        outages.note_exposure(segment.time_us);
+        let key = *self.key;
+        self.slots.push(match HalfOpen::open(tap, segment, rules) {
+            Some(half_open) => self.store.insert(
+                self.hash,
+                Entry { key, sibling_id, reasons, conn: Compact(half_open) },
+                hasher,
+            ),
+            None => {
+                let conn = Full::new(Connection::open(tap, segment, rules));
+                self.store.insert(self.hash, Entry { key, sibling_id, reasons, conn }, hasher)
+            }
+        });
+    }
+
+    /// Makes room on a full key by closing the longest silent connection early. Its record is partial unless
+    /// it had ended. If it was seen within the maximum skew, copies of its packets may still come from a tap
+    /// whose clock is ahead and go to a sibling, so all siblings are tainted.
+    ///
+    /// Returns whether `opener` may belong to a displaced connection. The remaining siblings expire later
+    /// than that one would have, so the key stays full, and this check runs, for as long as such a packet can
+    /// come.
+    #[cold]
+    fn displace(&mut self, opener: &Segment) -> bool {
+        let now_us = opener.time_us;
+        let member =
+            (0..self.slots.len()).min_by_key(|&member| self.last_seen_us(member)).expect("it is full");
+        let overflowed = now_us.saturating_sub(self.last_seen_us(member)) <= self.state.rules.max_skew_us;
+        if overflowed {
+            let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
+            (0..self.slots.len()).for_each(|member| self.propagate(taint, member, now_us));
+        }
+        let (has_ended, is_half_open) =
+            self.read(member, |oldest| (oldest.is_closed(), oldest.is_half_open()));
+        if !has_ended {
+            self.store.mark(self.slots[member], only_reason(PartialReason::Overflow));
+        }
+        self.close(member, CloseCause::Displaced(now_us));
+        let may_be_retry = is_half_open && !has_ended;
+        overflowed || may_be_retry || !opener.flags.any(Flags::SYN)
+    }
+
+    #[inline]
+    fn taint(&mut self, member: usize, now_us: u64) -> Option<Taint> {
+        let (reasons, since_us) = (self.reasons(member), self.exposed_since_us(member));
+        let touched = self.state.outages.overlap(self.state.silent_before_us(since_us)..now_us + 1);
+        ((touched || !reasons.is_empty()) && !self.has_expired(member, now_us))
+            .then_some(Taint { reasons, exposed_since_us: touched.then_some(since_us) })
+    }
+
+    /// Whether `taint` says anything that a live member is not tainted with already.
+    fn is_new_to(&mut self, taint: Taint, member: usize, now_us: u64) -> bool {
+        match self.taint(member, now_us) {
+            Some(own) => {
+                taint.reasons.0 & !own.reasons.0 != 0
+                    || taint.exposed_since_us.is_some() && own.exposed_since_us.is_none()
+            }
+            None => !self.has_expired(member, now_us),
+        }
+    }
+
+    /// Passes `taint` on to a member.
+    fn propagate(&mut self, taint: Taint, member: usize, now_us: u64) {
+        if !self.is_new_to(taint, member, now_us) {
+            return;
+        }
+        self.store.mark(self.slots[member], taint.reasons);
+        if let Some(since_us) =
+            taint.exposed_since_us.filter(|&since_us| since_us < self.exposed_since_us(member))
+        {
+            let slot = self.promote(member);
+            self.store.tables.full.update(slot, |entry| entry.conn.exposed_since_us = since_us);
+            self.state.outages.note_exposure(since_us);
+        }
+    }
+
+    fn knows_client_isn(&self, member: usize) -> bool {
+        let (slot, key) = (self.slots[member], &flow_key(self.key));
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.record(key, &self.state.rules))
+            .client_isn
+            .is_some()
+    }
+
+    /// Whether a member is past its idle timeout but not yet closed. It must be treated as closed, so that
+    /// records do not depend on when expiry runs.
+    fn has_expired(&self, member: usize, now_us: u64) -> bool {
+        now_us >= self.state.deadline_us(self.last_seen_us(member))
+    }
+
+    /// Makes sure that a member has full state, and returns its slot.
+    fn promote(&mut self, member: usize) -> u32 {
+        if is_compact(self.slots[member]) {
+            let (slot, moved) =
+                self.store.promote(self.hash, self.slots[member], &self.state.hasher, &self.state.rules);
+            self.slots[member] = slot;
+            self.follow(moved);
+        }
+        self.slots[member]
+    }
+
+    fn close(&mut self, member: usize, cause: CloseCause) {
+        let moved = self.store.close(self.slots.remove(member), cause, self.state, self.out);
+        self.follow(moved);
+    }
+
+    /// Updates `slots` after a removal has moved an entry.
+    fn follow(&mut self, moved: Moved) {
+        self.slots.iter_mut().filter(|slot| **slot == moved.from).for_each(|slot| *slot = moved.to);
+    }
+
+    fn sort(&mut self) {
+        let mut slots = std::mem::take(self.slots);
+        slots.sort_by_cached_key(|&slot| self.age_order(slot));
+        *self.slots = slots;
+    }
+
+    /// Orders the members by age, whatever slots they happen to have.
+    fn age_order(&self, slot: u32) -> (u64, u8) {
+        in_table!(&self.store.tables, slot, |table| (
+            table.get(slot).conn.first_seen_us(),
+            table.get(slot).sibling_id
+        ))
+    }
+
+    #[inline]
+    fn reasons(&self, member: usize) -> PartialReasons {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).reasons).get()
+    }
+
+    #[inline]
+    fn exposed_since_us(&self, member: usize) -> u64 {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.exposed_since_us())
+    }
+}
+
+impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
+    #[inline]
+    fn count(&self) -> usize {
+        self.slots.len()
+    }
+
+    #[inline]
+    fn last_seen_us(&self, member: usize) -> u64 {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.last_seen_us())
+    }
+
+    #[inline]
+    fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
+        let slot = self.slots[member];
+        if is_compact(slot) {
+            read(&{ self.store.tables.compact.get(slot).conn.0 }.promote(&self.state.rules))
+        } else {
+            read(&self.store.tables.full.get(slot).conn.connection)
+        }
+    }
+
+    fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection)) {
+        let slot = self.promote(member);
+        self.store.tables.full.update(slot, |Entry { conn, .. }| {
+            edit(&mut conn.connection);
+            self.state.outages.note_exposure(conn.exposed_since_us);
+        });
+    }
+
+    fn remove(&mut self, member: usize, successor: usize, now_us: u64) -> Connection {
+        if let Some(taint) = self.taint(member, now_us) {
+            self.propagate(taint, successor, now_us);
+        }
+        let connection = self.read(member, Connection::clone);
+        let moved = self.store.discard(self.hash, self.slots.remove(member), self.state);
+        self.follow(moved);
+        connection
+    }
+
+    fn open(&mut self, tap: TapId, segment: &Segment, _rules: &Rules) -> usize {
+        self.open_beside(tap, segment)
+    }
+
+    fn observe(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules) {
+        if self.slots.len() > 1 {
+            self.spread_taint(member, is_contested, tap, segment);
+        }
+        if !is_compact(self.slots[member]) || self.extend(self.slots[member], &[(tap, segment)]) == 0 {
+            self.edit(member, |connection| connection.observe(tap, segment, rules));
+        }
+    }
+}
