@@ -156,8 +156,10 @@ impl<'a> Supervisor<'a> {
             if let Some(verdict) = watch.verdict(&state) {
                 return verdict;
             }
-            desk.changed.wait_for(&mut state, ROUND);
-            let paperwork = std::mem::take(&mut state.paperwork);
+            if state.spool_queue.is_empty() {
+                desk.changed.wait_for(&mut state, ROUND);
+            }
+            let paperwork = state.take_paperwork();
             drop(state);
             let spool = self.file(paperwork);
             desk.state.lock().buffer.spool = spool;
@@ -180,7 +182,10 @@ impl<'a> Supervisor<'a> {
         if desk.hello.live {
             desk.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), LAST_ANSWERS);
         }
-        self.file(std::mem::take(&mut state.paperwork));
+        self.file(state.take_paperwork());
+        while !state.spool_queue.is_empty() {
+            self.file(state.take_paperwork());
+        }
         if let Some(spool) = &mut self.unanswered {
             spool.keep(state.buffer.unanswered().cloned().collect());
         }

@@ -12,9 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
 use crate::history::{Event, History};
-
-/// Lost slices wait for the spool's disk up to this size. Further ones are only counted.
-const MAX_UNSPOOLED_BYTES: usize = 256 << 20;
+use crate::spool_queue::SpoolQueue;
 
 pub struct Desk {
     pub name: String,
@@ -41,20 +39,30 @@ pub struct State {
     /// The buffer has been told that the input has ended.
     pub finished: bool,
     pub generator_cpu: Duration,
-    pub paperwork: Paperwork,
+    /// For the history, which the supervisor writes.
+    answers: Vec<Event>,
+    pub spool_queue: SpoolQueue,
     /// Packets that have been read and are in no batch yet. The books show them as pending.
     staged: u64,
     booked_packets: u64,
 }
 
-/// What the supervisor has yet to write.
-#[derive(Default)]
+impl State {
+    pub fn take_paperwork(&mut self) -> Paperwork {
+        Paperwork {
+            answers: std::mem::take(&mut self.answers),
+            lost: self.spool_queue.take_write(),
+            overflow: self.spool_queue.take_overflow(),
+        }
+    }
+}
+
+/// What the supervisor writes in one round.
 pub struct Paperwork {
     pub answers: Vec<Event>,
     /// Refused and dropped slices, each with the start of its step.
     pub lost: Vec<(u64, Slice)>,
-    lost_bytes: usize,
-    /// The packets of those that found no room in `lost`.
+    /// The packets of those that found no room in the queue.
     pub overflow: u64,
 }
 
@@ -101,7 +109,8 @@ impl Desk {
             source_end: None,
             finished: false,
             generator_cpu: Duration::ZERO,
-            paperwork: Paperwork::default(),
+            answers: Vec::new(),
+            spool_queue: SpoolQueue::default(),
             staged: 0,
             booked_packets: 0,
         };
@@ -152,7 +161,7 @@ impl Desk {
         (state.staged, state.booked_packets) = (staged, delivery.books.packets);
         for batch in delivery.strays {
             let step_us = batch.step(self.hello.step_us).start;
-            batch.slices.into_iter().for_each(|slice| state.paperwork.keep_lost(step_us, slice));
+            batch.slices.into_iter().for_each(|slice| state.spool_queue.push(step_us, slice));
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch));
         if let Some(end) = delivery.end {
@@ -192,22 +201,12 @@ impl Desk {
         while let Some(Ack { step_us, slice, verdict }) = state.buffer.poll_answer() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
-                state.paperwork.answers.push(Event::Answer { shard, step_us, packets, verdict, wall_us });
+                state.answers.push(Event::Answer { shard, step_us, packets, verdict, wall_us });
             }
             if verdict != AckStatus::Counted {
-                state.paperwork.keep_lost(step_us, slice);
+                state.spool_queue.push(step_us, slice);
             }
         }
-    }
-}
-
-impl Paperwork {
-    fn keep_lost(&mut self, step_us: u64, slice: Slice) {
-        if self.lost_bytes < MAX_UNSPOOLED_BYTES {
-            self.lost_bytes += slice.bytes.len();
-            self.lost.push((step_us, slice));
-        } else {
-            self.overflow += u64::from(slice.packets);
-        }
+        state.spool_queue.shrink_to_fit(state.buffer.room_bytes());
     }
 }

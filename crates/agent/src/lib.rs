@@ -11,6 +11,7 @@ pub mod history;
 mod link;
 mod source;
 mod spool;
+mod spool_queue;
 
 pub use agent::{Options, Outcome};
 pub use crosstap_clock::wall_us;

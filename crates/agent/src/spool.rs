@@ -20,6 +20,7 @@ pub struct Spool {
     open: Option<OpenFile>,
     /// The size of the tap's files when the last write failed, if it did.
     failed_at_bytes: Option<u64>,
+    has_overflowed: bool,
     pub packets: u64,
     unspooled: u64,
 }
@@ -47,6 +48,7 @@ impl Spool {
             limit_bytes,
             open: None,
             failed_at_bytes: None,
+            has_overflowed: false,
             packets: 0,
             unspooled: 0,
         }
@@ -74,7 +76,16 @@ impl Spool {
 
     /// `overflow` is a number of further packets that came faster than the disk took them.
     pub fn review(&mut self, overflow: u64) -> SpoolState {
-        self.unspooled += if self.limit_bytes > 0 { overflow } else { 0 };
+        if overflow > 0 && self.limit_bytes > 0 {
+            self.unspooled += overflow;
+            if !std::mem::replace(&mut self.has_overflowed, true) {
+                tracing::error!(
+                    tap = self.tap,
+                    "packets that were not counted are not all being kept: the disk of {} is too slow",
+                    self.dir.display()
+                );
+            }
+        }
         let has_shrunk = |&failed_bytes: &u64| self.used_bytes().is_ok_and(|bytes| bytes < failed_bytes);
         self.failed_at_bytes = self.failed_at_bytes.filter(|bytes| !has_shrunk(bytes));
         SpoolState { full: self.failed_at_bytes.is_some(), unspooled: self.unspooled }

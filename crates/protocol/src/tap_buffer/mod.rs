@@ -121,7 +121,11 @@ impl TapBuffer {
 
     /// A tap that is not live must wait for this before it pushes a batch.
     pub fn has_room(&self) -> bool {
-        self.held_bytes < self.capacity_bytes
+        self.room_bytes() > 0
+    }
+
+    pub fn room_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.held_bytes)
     }
 
     pub fn push(&mut self, batch: Batch) {
