@@ -1,48 +1,42 @@
 //! Infers one connection's quality from its segments. It reads no clock and does no I/O.
 //!
-//! A segment passes through these layers:
+//! Start at [`Connection`]. A segment passes through these modules, in this order:
 //!
 //! | module | question |
 //! |---|---|
 //! | `fit` | Does it belong to this connection, or to another one on the same ports? Is that in doubt? |
-//! | `short_cut` | Does it simply continue its stream, as nearly all do? |
-//! | `half_open` | Is it part of a bare handshake, which 36 bytes can hold? |
+//! | `fast_path` | Does it simply continue its stream, as nearly all do? Then the rest is skipped. |
+//! | `half_open` | Is it part of a handshake without data, which 36 bytes can hold? |
 //! | `middlebox` | Has a proxy or firewall shifted its numbers? Does it show that a reset was ignored? |
-//! | `mirror`, `lanes` | Is it a copy of a packet that was already counted? |
-//! | `stream`, `holes`, `jump`, `cause`, `tail`, `tally` | Is it new, resent or overtaken? |
-//! | `timing`, `probe`, `sprayed`, `rtt` | Does it time a round trip? |
-//! | `handshake`, `outcome` | What does the record say in the end? |
+//! | `dedup` | Is it a copy of a packet that was already counted, at this tap or another? |
+//! | `sequence` | Is it new, retransmitted or reordered? |
+//! | `rtt` | Does it time a round trip? |
+//!
+//! `connection` holds the state that they share, calls them, and makes the record. `stored` encodes that state,
+//! and `seq` has the numbers that wrap.
+//!
+//! # Words
+//!
+//! - A *sighting* is one packet seen once at one tap. Further sightings of the same packet are *copies*.
+//! - A *vantage* is a place from which a direction is seen: a tap, and a TTL at that tap.
+//! - The `sender` is the endpoint that sent the segment in hand, and the `peer` is the other one.
+//! - A *pure ACK* has no payload, SYN or FIN.
+//! - A packet is *stamped* with its capture time by a tap. A *timestamp* is always the TCP option (RFC 7323).
+//! - A *hole* is a range of sequence numbers that the sender has passed and that no tap has seen yet.
 //!
 //! Captures and stored state are untrusted, so all arithmetic wraps or saturates and nothing relies on
 //! an invariant to avoid a panic.
 
-mod cause;
-mod codec;
 mod connection;
+mod dedup;
+mod fast_path;
 mod fit;
 mod half_open;
-mod handshake;
-mod holes;
-mod jump;
-mod lanes;
 mod middlebox;
-mod mirror;
-mod outcome;
-mod probe;
 mod rtt;
-mod sack;
-mod seen;
-mod sender;
 mod seq;
-mod short_cut;
-mod sprayed;
-mod stream;
-mod tail;
-mod tally;
-mod timestamps;
-mod timing;
-mod tracked;
-mod trouble;
+mod sequence;
+mod stored;
 
 pub use connection::Connection;
 use crosstap_packet::{Segment, TapId};

@@ -1,18 +1,18 @@
 //! Whether a segment belongs to a connection, or to another one between the same ports.
 
-mod leap;
+mod discontinuity;
 mod siblings;
+pub mod timestamps;
 
 use crosstap_packet::{Flags, Segment, Side, TapId};
 
-use self::leap::Leap;
-pub use self::leap::Resemblance;
+use self::discontinuity::Discontinuity;
+pub use self::discontinuity::Resemblance;
 pub use self::siblings::Siblings;
 use crate::Rules;
-use crate::sender::{Sender, Shown, is_ordinary, is_refusal};
+use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary, is_refusal};
+use crate::fit::timestamps::Timestamps;
 use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past, within};
-use crate::timestamps::Timestamps;
-use crate::tracked::Tracked;
 
 /// A number this close to where it is expected vouches for a segment whose other number is far off.
 pub const CLOSE: u32 = 1 << 20;
@@ -84,24 +84,24 @@ enum Place {
     Outside,
 }
 
-impl Tracked {
+impl FullState {
     #[inline]
     pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
         let (sender, peer) = self.pair(segment.sender);
         let acked = segment.ack.wrapping_sub(sender.ack);
         if is_ordinary(segment)
-            && sender.has(Shown::PLAIN_ACK)
+            && sender.has(SeenFlags::PLAIN_ACK)
             && segment.seq == sender.stream.next
             && acked <= IN_SEQUENCE
-            && !(sender.shown | peer.shown).contains(Shown::FIN)
+            && !(sender.seen | peer.seen).contains(SeenFlags::FIN)
         {
             return Some(Fit::at_cost(acked / 8));
         }
-        self.fit_any(tap, segment, rules)
+        self.fit_general(tap, segment, rules)
     }
 
     #[inline(never)]
-    fn fit_any(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
+    fn fit_general(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
         self.mismatch(tap, segment, rules)
             .map(Fit::at_cost)
             .or_else(|| self.tolerates(segment).then_some(Fit::WEAKEST))
@@ -114,21 +114,21 @@ impl Tracked {
         if segment.flags.any(Flags::SYN) && !resets {
             return self.syn_mismatch(tap, segment, rules);
         }
-        let only_syn = peer.has(Shown::SYN)
-            && !(sender.shown | peer.shown).intersects(Shown::PLAIN_ACK | Shown::SYN_ACK);
+        let only_syn = peer.has(SeenFlags::SYN)
+            && !(sender.seen | peer.seen).intersects(SeenFlags::PLAIN_ACK | SeenFlags::SYN_ACK);
         if resets && acks && (is_refusal(segment) || only_syn) {
             // It answers one segment, so its acknowledgement is not ahead of what was sent.
-            let answers = match (peer.has(Shown::POSITION), sender.highest_ack()) {
+            let answers = match (peer.has(SeenFlags::POSITION), sender.highest_ack()) {
                 (true, _) => within(segment.ack, peer.stream.start, peer.stream.next),
                 (false, ack) => ack == Some(segment.ack),
             };
             return answers.then(|| {
-                if peer.has(Shown::POSITION) { peer.stream.next.wrapping_sub(segment.ack) / 8 } else { 0 }
+                if peer.has(SeenFlags::POSITION) { peer.stream.next.wrapping_sub(segment.ack) / 8 } else { 0 }
             });
         }
         // The first answer to a SYN-ACK belongs with it, even if it proves that SYN-ACK wrong.
         if sender.sightings == 0
-            && peer.has(Shown::SYN_ACK)
+            && peer.has(SeenFlags::SYN_ACK)
             && acks
             && segment.ack == peer.stream.start.wrapping_add(1)
             && seq::distance(segment.seq, peer.first_ack) <= CLOSE
@@ -137,26 +137,26 @@ impl Tracked {
         }
         let end = if resets { segment.seq } else { seq::end(segment) };
         let seq = match place(segment.seq, end, sender, peer) {
-            Place::Outside if sender.has(Shown::FIN) && after(end, sender.stream.next) => Place::Outside,
-            _ if sender.lane_positions().any(|(next, _)| next == segment.seq) => Place::Near(0),
+            Place::Outside if sender.has(SeenFlags::FIN) && after(end, sender.stream.next) => Place::Outside,
+            _ if sender.vantage_positions().any(|(next, _)| next == segment.seq) => Place::Near(0),
             // Only a forged reset is followed by new data from the same side.
             Place::Near(_)
-                if sender.has(Shown::RESET) && !resets && after(segment.seq, sender.stream.next) =>
+                if sender.has(SeenFlags::RESET) && !resets && after(segment.seq, sender.stream.next) =>
             {
                 Place::Far
             }
             // The receiver is waiting for just this, however far the sender has gone on.
             Place::Near(_) if segment.len > 0 && peer.highest_ack() == Some(segment.seq) => Place::Near(0),
             Place::Near(cost) => {
-                let at_lanes = sender.lane_positions().map(|(next, _)| cost_from(next, segment.seq));
-                Place::Near(at_lanes.fold(cost, u32::min))
+                let at_vantages = sender.vantage_positions().map(|(next, _)| cost_from(next, segment.seq));
+                Place::Near(at_vantages.fold(cost, u32::min))
             }
             place => place,
         };
         let ack = if acks { place_ack(segment.ack, peer, sender) } else { Place::Unknown };
         // Beside a number that is far off, the other must be among the connection's own.
         let bears_far_number = || {
-            matches!(self.leap(tap, segment), Leap::None | Leap::Proved)
+            matches!(self.discontinuity(tap, segment), Discontinuity::None | Discontinuity::Proved)
                 && self.may_have_jumped(tap, segment, rules)
         };
         let cost = match (seq, ack) {
@@ -177,13 +177,13 @@ impl Tracked {
             (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
             _ => None,
         }?;
-        let doubt = match (self.leap(tap, segment), self.timestamps(segment)) {
-            (Leap::Unproved | Leap::Refuted, _) => return None,
-            (Leap::None, Timestamps::OtherClock | Timestamps::OtherEcho) => OTHER_CLOCK,
-            (Leap::None, _) => 0,
-            (Leap::Proved, _) => IN_SEQUENCE,
-            (Leap::Likely, _) => ONLY_NEAR,
-            (Leap::Doubtful, _) => DOUBTFUL,
+        let doubt = match (self.discontinuity(tap, segment), self.timestamps(segment)) {
+            (Discontinuity::Unproved | Discontinuity::Refuted, _) => return None,
+            (Discontinuity::None, Timestamps::OtherClock | Timestamps::OtherEcho) => OTHER_CLOCK,
+            (Discontinuity::None, _) => 0,
+            (Discontinuity::Proved, _) => IN_SEQUENCE,
+            (Discontinuity::Likely, _) => ONLY_NEAR,
+            (Discontinuity::Doubtful, _) => DOUBTFUL,
         };
         Some(cost.saturating_add(doubt))
     }
@@ -193,8 +193,8 @@ impl Tracked {
     fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
         let (sender, _) = self.pair(segment.sender);
         let has_paused =
-            sender.has(Shown::ACK) && seq::distance(seq::clock(segment), sender.last_us) > rules.lag_us();
-        has_paused || sender.has_lane(tap, segment.ttl) || self.shows_shift(tap, segment, rules)
+            sender.has(SeenFlags::ACK) && seq::distance(seq::clock(segment), sender.last_us) > rules.lag_us();
+        has_paused || sender.has_vantage(tap, segment.ttl) || self.shows_shift(tap, segment, rules)
     }
 
     /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.
@@ -202,61 +202,61 @@ impl Tracked {
         let (sender, peer) = self.pair(segment.sender);
         let age_us = segment.time_us.saturating_sub(self.first_us);
         let acks = segment.flags.any(Flags::ACK);
-        let answered_by = |answer: &Sender| answer.has(Shown::SYN_ACK | Shown::REFUSAL);
+        let answered_by = |answer: &HalfConnection| answer.has(SeenFlags::SYN_ACK | SeenFlags::REFUSAL);
         let same = if acks && answered_by(sender) && segment.ack == sender.first_ack {
             true
-        } else if acks && peer.has(Shown::SYN) {
+        } else if acks && peer.has(SeenFlags::SYN) {
             // Fast Open: the SYN-ACK may or may not acknowledge the SYN's data.
-            let most = if peer.has(Shown::SYN_DATA) { IN_SEQUENCE } else { 1 };
+            let most = if peer.has(SeenFlags::SYN_DATA) { IN_SEQUENCE } else { 1 };
             within(segment.ack, peer.stream.start, peer.stream.start.wrapping_add(most))
                 && !after(segment.ack, peer.stream.next)
-        } else if sender.has(Shown::ANY_SYN) {
-            segment.seq == sender.stream.start && (!acks || sender.has(Shown::SYN))
+        } else if sender.has(SeenFlags::ANY_SYN) {
+            segment.seq == sender.stream.start && (!acks || sender.has(SeenFlags::SYN))
         } else if !acks && is_split_handshake(segment, sender, peer) {
             true
         } else if answered_by(peer) {
             !acks && within(peer.first_ack, segment.seq, seq::end(segment))
-        } else if !(sender.shown | peer.shown).intersects(Shown::POSITION | Shown::ACK) {
+        } else if !(sender.seen | peer.seen).intersects(SeenFlags::POSITION | SeenFlags::ACK) {
             // Only a client's reset has been seen, which follows its SYN.
             let (client, after_syn) = if acks { (peer, segment.ack) } else { (sender, seq::end(segment)) };
-            client.has(Shown::RESET) && client.stream.next == after_syn
-        } else if peer.has(Shown::SYN) && sender.sightings == 0 && !peer.has(Shown::PLAIN_ACK) {
+            client.has(SeenFlags::RESET) && client.stream.next == after_syn
+        } else if peer.has(SeenFlags::SYN) && sender.sightings == 0 && !peer.has(SeenFlags::PLAIN_ACK) {
             // A simultaneous open.
             return (age_us <= ANSWER_US).then_some(HALF_WRONG);
         } else {
             // What followed the SYN was stamped before it.
-            let first = if sender.has(Shown::POSITION) {
+            let first = if sender.has(SeenFlags::POSITION) {
                 Some(sender.stream.start)
             } else {
-                let reset_at =
-                    (sender.has(Shown::RESET) && !sender.has(Shown::REFUSAL)).then_some(sender.stream.next);
+                let reset_at = (sender.has(SeenFlags::RESET) && !sender.has(SeenFlags::REFUSAL))
+                    .then_some(sender.stream.next);
                 peer.highest_ack().map(|_| peer.first_ack).or(reset_at)
             };
             let skipped = first?.wrapping_sub(segment.seq).wrapping_sub(1);
             let client_follows = acks
-                && peer.has(Shown::POSITION)
+                && peer.has(SeenFlags::POSITION)
                 && peer.stream.start.wrapping_sub(segment.ack) <= IN_SEQUENCE;
             // Only a tap that has shown nothing of the connection can be on a lagging clock, and far behind.
-            let (reach, patience_us) = if sender.taps().contains(&tap) || peer.taps().contains(&tap) {
+            let (reach, max_wait_us) = if sender.taps().contains(&tap) || peer.taps().contains(&tap) {
                 (IN_SEQUENCE, OVERTAKEN_US)
             } else {
                 (if client_follows { MAX_JUMP } else { CLOSE }, rules.lag_us().into())
             };
-            let timely = age_us <= patience_us
+            let timely = age_us <= max_wait_us
                 && skipped <= reach
                 && !self.timestamps(segment).disagree()
                 && (acks || !self.may_be_challenge_to(segment.sender));
-            return (!peer.has(Shown::SYN) && (skipped == 0 || timely)).then_some(skipped);
+            return (!peer.has(SeenFlags::SYN) && (skipped == 0 || timely)).then_some(skipped);
         };
         same.then_some(0)
     }
 
-    /// Whether all that it shows is one bare acknowledgement, which an old connection may have sent in answer to
+    /// Whether all that it shows is one pure ACK, which an old connection may have sent in answer to
     /// `client`'s SYN (RFC 5961, section 4.2).
     fn may_be_challenge_to(&self, client: Side) -> bool {
         let (client, server) = self.pair(client);
         client.sightings == 0
-            && server.has(Shown::PLAIN_ACK)
+            && server.has(SeenFlags::PLAIN_ACK)
             && (server.stream.start, server.first_ack) == (server.stream.next, server.ack)
     }
 
@@ -264,44 +264,47 @@ impl Tracked {
     fn tolerates(&self, segment: &Segment) -> bool {
         let (_, peer) = self.pair(segment.sender);
         // A client ignores a refusal that does not acknowledge its SYN (RFC 9293, section 3.10.7.3).
-        let is_false_refusal = peer.has(Shown::SYN) && segment.ack == peer.stream.start;
+        let is_false_refusal = peer.has(SeenFlags::SYN) && segment.ack == peer.stream.start;
         segment.flags.any(Flags::RST) && (!segment.flags.any(Flags::ACK) || is_false_refusal)
     }
 }
 
 /// Whether a bare SYN belongs to a handshake in which the server acknowledges first and sends its SYN after.
-fn is_split_handshake(segment: &Segment, sender: &Sender, peer: &Sender) -> bool {
+fn is_split_handshake(segment: &Segment, sender: &HalfConnection, peer: &HalfConnection) -> bool {
     // The acknowledgement carries the number of the SYN that is to come, or the one after it.
-    let is_servers = sender.has(Shown::PLAIN_ACK)
+    let is_servers = sender.has(SeenFlags::PLAIN_ACK)
         && sender.stream.start == sender.stream.next
-        && sender.stream.start.wrapping_sub(segment.seq) <= peer.has(Shown::SYN).into();
-    is_servers || (peer.has(Shown::SYN) && peer.has(Shown::ACK) && peer.first_ack == seq::end(segment))
+        && sender.stream.start.wrapping_sub(segment.seq) <= peer.has(SeenFlags::SYN).into();
+    is_servers
+        || (peer.has(SeenFlags::SYN) && peer.has(SeenFlags::ACK) && peer.first_ack == seq::end(segment))
 }
 
 /// Places `start..end` in `sender`'s stream, which failing all else `receiver`'s acknowledgements outline.
-fn place(start: u32, end: u32, sender: &Sender, receiver: &Sender) -> Place {
-    if sender.has(Shown::RIVAL_ISNS) {
+fn place(start: u32, end: u32, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
+    if sender.has(SeenFlags::RIVAL_ISNS) {
         return Place::Unknown;
     }
-    if !sender.has(Shown::POSITION) {
+    if !sender.has(SeenFlags::POSITION) {
         return place_among_acks(start, receiver);
     }
-    if sender.has(Shown::FIN) && after(end, sender.stream.next) {
+    if sender.has(SeenFlags::FIN) && after(end, sender.stream.next) {
         return Place::Outside;
     }
-    let first = sender.is_young().then_some(sender.stream.start);
-    place_in(start, first, sender.has(Shown::ANY_SYN), sender.stream.next, sender.sighted_bytes)
+    let first = sender.start_is_comparable().then_some(sender.stream.start);
+    place_in(start, first, sender.has(SeenFlags::ANY_SYN), sender.stream.next, sender.sighted_bytes)
 }
 
 /// Under a clock offset an acknowledgement can be far from the stream, but not from the one before it.
-fn place_ack(ack: u32, sender: &Sender, receiver: &Sender) -> Place {
+fn place_ack(ack: u32, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
     let in_stream = match place(ack, ack, sender, receiver) {
-        Place::Near(_) if sender.has(Shown::ANY_SYN) && ack == sender.stream.start => return Place::Outside,
+        Place::Near(_) if sender.has(SeenFlags::ANY_SYN) && ack == sender.stream.start => {
+            return Place::Outside;
+        }
         Place::Outside => return Place::Outside,
         in_stream => in_stream,
     };
-    let previous = receiver.lane_positions().map(|(_, previous)| previous);
-    let first = (sender.has(Shown::ANY_SYN) && !receiver.has(Shown::ACK))
+    let previous = receiver.vantage_positions().map(|(_, previous)| previous);
+    let first = (sender.has(SeenFlags::ANY_SYN) && !receiver.has(SeenFlags::ACK))
         .then_some(sender.stream.start.wrapping_add(1));
     if let Some(rise) = previous.chain(first).map(|previous| ack.wrapping_sub(previous)).min()
         && rise <= IN_SEQUENCE
@@ -316,14 +319,14 @@ fn place_ack(ack: u32, sender: &Sender, receiver: &Sender) -> Place {
     }
 }
 
-fn place_among_acks(number: u32, receiver: &Sender) -> Place {
-    if !receiver.has(Shown::ACK) {
+fn place_among_acks(number: u32, receiver: &HalfConnection) -> Place {
+    if !receiver.has(SeenFlags::ACK) {
         return Place::Unknown;
     }
     let range = receiver.ack.wrapping_sub(receiver.first_ack);
     let first =
         (range < MAX_WINDOW && receiver.sightings < 1 << 16).then_some(receiver.first_ack.wrapping_sub(1));
-    place_in(number, first, receiver.has(Shown::SYN_ACK | Shown::REFUSAL), receiver.ack, range.into())
+    place_in(number, first, receiver.has(SeenFlags::SYN_ACK | SeenFlags::REFUSAL), receiver.ack, range.into())
 }
 
 /// Places a number in a stream that runs from `first`, if that is known, to `next` and has carried `bytes`.

@@ -2,10 +2,9 @@
 
 use crosstap_packet::{Flags, Segment, Side, TapId};
 
-use super::leap::{Leap, Resemblance};
+use super::discontinuity::{Discontinuity, Resemblance};
 use super::{ANSWER_US, Fit};
-use crate::sender::Shown;
-use crate::tracked::Tracked;
+use crate::connection::{FullState, SeenFlags};
 use crate::{Connection, Rules};
 
 /// A certain fit ends the search, but not before this many of the newest connections have been asked:
@@ -18,8 +17,8 @@ pub trait Siblings: Sized {
     fn last_seen_us(&self, member: usize) -> u64;
     fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T;
     fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection));
-    /// Removes a connection without a record, so that the older `heir` can take it over.
-    fn remove(&mut self, member: usize, heir: usize, now_us: u64) -> Connection;
+    /// Removes a connection without a record, so that the older `target` can take it over.
+    fn remove(&mut self, member: usize, target: usize, now_us: u64) -> Connection;
     /// Starts a connection, and returns its place.
     fn open(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> usize;
     /// `is_contested` says that the segment may fit another connection too.
@@ -40,7 +39,7 @@ pub trait Siblings: Sized {
                 taker = taker.min(other);
                 self.edit(taker, |connection| connection.take_other_direction(newer, rules));
                 if !other_fit.is_likely() {
-                    self.edit(taker, |connection| connection.edit(rules, Tracked::mark_ambiguous));
+                    self.edit(taker, |connection| connection.edit(rules, FullState::mark_ambiguous));
                 }
             } else if other_fit.rivals(fit)
                 || (other_fit.is_possible()
@@ -49,7 +48,7 @@ pub trait Siblings: Sized {
                     && is_marked(other))
             {
                 for member in [taker, other] {
-                    self.edit(member, |connection| connection.edit(rules, Tracked::mark_ambiguous));
+                    self.edit(member, |connection| connection.edit(rules, FullState::mark_ambiguous));
                 }
             }
         }
@@ -109,9 +108,10 @@ fn are_one_connection(
     let holds_only = |member, side| siblings.read(member, |known| known.only_direction(rules)) == Some(side);
     // Two hosts' timestamps are the same in an old connection, so they do not tie its challenge ACK to a SYN.
     let is_challenge = |own, reverse| {
-        let has_syn = |own: &Tracked| own.pair(segment.sender).0.has(Shown::SYN);
-        let is_apart = |reverse: &Tracked| {
-            reverse.may_be_challenge_to(segment.sender) && reverse.leap(tap, segment) != Leap::None
+        let has_syn = |own: &FullState| own.pair(segment.sender).0.has(SeenFlags::SYN);
+        let is_apart = |reverse: &FullState| {
+            reverse.may_be_challenge_to(segment.sender)
+                && reverse.discontinuity(tap, segment) != Discontinuity::None
         };
         siblings.read(own, |own| own.read(rules, has_syn))
             && siblings.read(reverse, |reverse| reverse.read(rules, is_apart))
@@ -124,8 +124,9 @@ fn are_one_connection(
             && !is_challenge(own, reverse)
     };
     // A SYN and a SYN-ACK that are apart do not match.
-    let is_opened =
-        |tracked: &Tracked| tracked.senders.iter().any(|sender| sender.has(Shown::ANY_SYN | Shown::REFUSAL));
+    let is_opened = |full: &FullState| {
+        full.halves.iter().any(|sender| sender.has(SeenFlags::ANY_SYN | SeenFlags::REFUSAL))
+    };
     !segment.flags.any(Flags::RST)
         && (link(pair[0], pair[1]) || link(pair[1], pair[0]))
         && !pair.iter().all(|&(_, member)| siblings.read(member, |known| known.read(rules, is_opened)))
@@ -136,12 +137,11 @@ fn open_beside(siblings: &mut impl Siblings, tap: TapId, segment: &Segment, rule
         |member| Some((member, siblings.read(member, |known| known.resemblance(tap, segment, rules))?));
     let resembled: Vec<_> = open_members(siblings, segment, rules).filter_map(resemblance).collect();
     for &(member, resemblance) in &resembled {
-        siblings.edit(member, |known| known.edit(rules, |tracked| tracked.mark(resemblance, segment.sender)));
+        siblings.edit(member, |known| known.edit(rules, |full| full.mark(resemblance, segment.sender)));
     }
     let new = siblings.open(tap, segment, rules);
     for (_, resemblance) in resembled {
-        siblings
-            .edit(new, |new| new.edit(rules, |tracked| tracked.mark(resemblance, segment.sender.other())));
+        siblings.edit(new, |new| new.edit(rules, |full| full.mark(resemblance, segment.sender.other())));
     }
 }
 
@@ -157,35 +157,35 @@ fn rejecting_client(
     if answer == 0 || !reset.flags.any(Flags::RST) || reset.flags.any(Flags::ACK) {
         return None;
     }
-    let shows_only = |tracked: &Tracked, side: Side, what: Shown| {
-        let (sender, peer) = tracked.pair(side);
-        let steps = Shown::ANY_SYN | Shown::PLAIN_ACK | Shown::RESET;
-        peer.sightings == 0 && sender.shown & steps == what && sender.lanes.is_none() && sender.tap == tap
+    let shows_only = |full: &FullState, side: Side, what: SeenFlags| {
+        let (sender, peer) = full.pair(side);
+        let steps = SeenFlags::ANY_SYN | SeenFlags::PLAIN_ACK | SeenFlags::RESET;
+        peer.sightings == 0 && sender.seen & steps == what && sender.vantages.is_none() && sender.tap == tap
     };
-    let is_rejected = |tracked: &Tracked| {
-        let (_, server) = tracked.pair(reset.sender);
-        shows_only(tracked, reset.sender.other(), Shown::SYN_ACK) && server.first_ack == reset.seq
+    let is_rejected = |full: &FullState| {
+        let (_, server) = full.pair(reset.sender);
+        shows_only(full, reset.sender.other(), SeenFlags::SYN_ACK) && server.first_ack == reset.seq
     };
-    let awaits_answer = |tracked: &Tracked| {
-        shows_only(tracked, reset.sender, Shown::SYN)
-            && reset.time_us.saturating_sub(tracked.last_us) <= ANSWER_US
+    let awaits_answer = |full: &FullState| {
+        shows_only(full, reset.sender, SeenFlags::SYN)
+            && reset.time_us.saturating_sub(full.last_us) <= ANSWER_US
     };
     siblings.read(answer, |connection| connection.read(rules, is_rejected)).then_some(())?;
     let mut older = open_members(siblings, reset, rules).filter(|&member| member < answer);
     older.find(|&member| siblings.read(member, |connection| connection.read(rules, awaits_answer)))
 }
 
-impl Tracked {
+impl FullState {
     pub fn mark_ambiguous(&mut self) {
-        let shown = self.senders.iter_mut().filter(|sender| sender.sightings > 0);
-        shown.for_each(|sender| sender.shown.insert(Shown::AMBIGUOUS));
+        let seen = self.halves.iter_mut().filter(|sender| sender.sightings > 0);
+        seen.for_each(|sender| sender.seen.insert(SeenFlags::AMBIGUOUS));
     }
 
     /// A mark on a direction that is `missing` lasts only until that direction turns up.
     fn mark(&mut self, resemblance: Resemblance, missing: Side) {
         match resemblance {
             Resemblance::Overlap => self.mark_ambiguous(),
-            Resemblance::OtherDirection => self.senders[missing as usize].shown.insert(Shown::AMBIGUOUS),
+            Resemblance::OtherDirection => self.halves[missing as usize].seen.insert(SeenFlags::AMBIGUOUS),
         }
     }
 }
@@ -193,8 +193,8 @@ impl Tracked {
 impl Connection {
     /// The side whose segments are all that it has seen, in their own numbering.
     fn only_direction(&self, rules: &Rules) -> Option<Side> {
-        let only = |tracked: &Tracked| {
-            [Side::Low, Side::High].into_iter().find(|&side| tracked.pair(side).1.sightings == 0)
+        let only = |full: &FullState| {
+            [Side::Low, Side::High].into_iter().find(|&side| full.pair(side).1.sightings == 0)
         };
         if self.is_intercepted() { None } else { self.read(rules, only) }
     }
@@ -202,12 +202,12 @@ impl Connection {
     fn take_other_direction(&mut self, mut newer: Connection, rules: &Rules) {
         let Some(side) = newer.only_direction(rules) else { return };
         newer.edit(rules, |newer| {
-            self.edit(rules, |tracked| {
-                let sender = &mut tracked.senders[side as usize];
-                *sender = std::mem::take(&mut newer.senders[side as usize]);
-                sender.shown.remove(Shown::SPOKE_FIRST);
-                tracked.last_us = tracked.last_us.max(newer.last_us);
-                tracked.senders.iter_mut().for_each(|sender| sender.probe = Default::default());
+            self.edit(rules, |full| {
+                let sender = &mut full.halves[side as usize];
+                *sender = std::mem::take(&mut newer.halves[side as usize]);
+                sender.seen.remove(SeenFlags::SPOKE_FIRST);
+                full.last_us = full.last_us.max(newer.last_us);
+                full.halves.iter_mut().for_each(|sender| sender.sample = Default::default());
             })
         });
     }
@@ -216,9 +216,9 @@ impl Connection {
     fn take_rejected_answer(&mut self, answer: Connection, rules: &Rules) {
         let Some(side) = answer.only_direction(rules) else { return };
         self.take_other_direction(answer, rules);
-        self.edit(rules, |tracked| {
-            let server = &mut tracked.senders[side as usize];
-            (server.shown, server.ts_val, server.stream) = (Shown::WRONG_SYN_ACK, 0, Default::default());
+        self.edit(rules, |full| {
+            let server = &mut full.halves[side as usize];
+            (server.seen, server.ts_val, server.stream) = (SeenFlags::WRONG_SYN_ACK, 0, Default::default());
         });
     }
 }
@@ -241,7 +241,7 @@ impl Siblings for Vec<Connection> {
         edit(&mut self[member]);
     }
 
-    fn remove(&mut self, member: usize, _heir: usize, _now_us: u64) -> Connection {
+    fn remove(&mut self, member: usize, _target: usize, _now_us: u64) -> Connection {
         Vec::remove(self, member)
     }
 

@@ -2,7 +2,7 @@
 
 use crosstap_packet::Segment;
 
-use crate::mirror::is_bare;
+use crate::dedup::same_tap::lacks_id_and_timestamp;
 
 /// Defines getters and setters for the fields of a `u64`, lowest bits first. Setters cut off what does not fit.
 macro_rules! bit_fields {
@@ -42,7 +42,7 @@ pub const TTL_BITS: u32 = 7;
 pub const MAX_TAPS: u64 = 3;
 pub const MAX_PACKETS: u64 = 15;
 pub const MAX_SIGHTINGS: u64 = 63;
-/// The reply's delay has 22 bits: 4 beside the span, 6 in each leg and 6 in the head.
+/// The reply's delay has 22 bits: 4 beside the span, 6 in each direction and 6 in the head.
 pub const REPLY_BITS: u32 = 22;
 
 bit_fields! {
@@ -55,18 +55,18 @@ bit_fields! {
         /// The server's packets are resets, not SYN-ACKs.
         refused, set_refused: 1;
         /// The client's last packet is a reset.
-        abandoned, set_abandoned: 1;
+        client_reset, set_client_reset: 1;
         reply_part, set_reply_part: 6;
     }
 }
 
 bit_fields! {
     /// What one side has sent: one or more rounds of the same packet, each of them seen at the same taps.
-    Leg {
+    PackedHalf {
         taps, set_taps: TAP_BITS * 3;
         tap_count, set_tap_count: 2;
         /// One bit for each tap that has shown the latest round.
-        shown_at, set_shown_at: 3;
+        seen_at, set_seen_at: 3;
         packets, set_packets: 4;
         sightings, set_sightings: 6;
         mss, set_mss: 4;
@@ -82,39 +82,43 @@ bit_fields! {
 
 /// A hash of the latest round's IP ID and TCP timestamp, which a copy repeats and a retry does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stamp(u16);
+pub struct HeaderHash(u16);
 
-impl Stamp {
-    pub const UNKNOWN: Stamp = Stamp(0);
+impl HeaderHash {
+    pub const UNKNOWN: HeaderHash = HeaderHash(0);
     /// The round had neither.
-    pub const BARE: Stamp = Stamp(1);
+    pub const NEITHER: HeaderHash = HeaderHash(1);
     /// A bare SYN came again so soon that it may have been a late copy. It was counted as a retry.
-    pub const QUICK_RETRY: Stamp = Stamp(2);
+    pub const QUICK_RETRY: HeaderHash = HeaderHash(2);
 
     #[inline]
-    pub fn of(segment: &Segment) -> Stamp {
+    pub fn of(segment: &Segment) -> HeaderHash {
         let hash =
             (segment.ts_val ^ u32::from(segment.ip_id) << 16).wrapping_mul(0x9e37_79b1) >> (32 - TAP_BITS);
-        std::hint::select_unpredictable(is_bare(segment), Stamp::BARE, Stamp((hash as u16).max(3)))
+        std::hint::select_unpredictable(
+            lacks_id_and_timestamp(segment),
+            HeaderHash::NEITHER,
+            HeaderHash((hash as u16).max(3)),
+        )
     }
 }
 
-impl Leg {
+impl PackedHalf {
     #[inline]
     pub fn tap(self, index: u64) -> u16 {
         (self.taps() >> (index as u32 * TAP_BITS) & ((1 << TAP_BITS) - 1)) as u16
     }
 
-    /// The place of the last tap holds a [`Stamp`] while it is free.
+    /// The place of the last tap holds a [`HeaderHash`] while it is free.
     #[inline]
-    pub fn stamp(self) -> Stamp {
-        if self.tap_count() < MAX_TAPS { Stamp(self.tap(MAX_TAPS - 1)) } else { Stamp::UNKNOWN }
+    pub fn header_hash(self) -> HeaderHash {
+        if self.tap_count() < MAX_TAPS { HeaderHash(self.tap(MAX_TAPS - 1)) } else { HeaderHash::UNKNOWN }
     }
 
     #[inline]
-    pub fn set_stamp(&mut self, stamp: Stamp) {
+    pub fn set_header_hash(&mut self, header_hash: HeaderHash) {
         if self.tap_count() < MAX_TAPS {
-            self.set_tap(MAX_TAPS - 1, stamp.0);
+            self.set_tap(MAX_TAPS - 1, header_hash.0);
         }
     }
 
@@ -125,7 +129,7 @@ impl Leg {
     }
 
     #[inline]
-    pub fn is_shown_everywhere(self) -> bool {
-        self.shown_at() == (1 << self.tap_count()) - 1
+    pub fn is_seen_everywhere(self) -> bool {
+        self.seen_at() == (1 << self.tap_count()) - 1
     }
 }

@@ -3,19 +3,20 @@
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::{Direction, Ending, Handshake, Record, Taps};
 
-use super::packing::Leg;
+use super::packing::PackedHalf;
 use super::{HalfOpen, UNTIMED};
-use crate::{Rules, outcome};
+use crate::Rules;
+use crate::connection::record;
 
 impl HalfOpen {
     /// The same as [`crate::Connection::record`] of the promoted connection.
     #[inline]
     pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
-        let (head, [client, server], [client_isn, server_isn]) = (self.head, self.legs, self.isns);
+        let (head, [client, server], [client_isn, server_isn]) = (self.head, self.halves, self.isns);
         let (answered, refused) = (server.packets() > 0, head.refused() == 1);
         let accepted = answered && !refused;
-        let c2s_resent = client.packets().saturating_sub(1 + head.abandoned());
-        let s2c_resent = if accepted { server.packets() - 1 } else { 0 };
+        let c2s_retransmissions = client.packets().saturating_sub(1 + head.client_reset());
+        let s2c_retransmissions = if accepted { server.packets() - 1 } else { 0 };
         let server_rtt_us = self.server_rtt_us(rules);
         let rtt_taps = server_rtt_us.map(|_| (client.tap(0), server.tap(0)));
         Record {
@@ -31,7 +32,7 @@ impl HalfOpen {
                 (true, false) => Handshake::HalfOpen,
             },
             ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
-            path: outcome::path(&taps(client), &taps(server), answered),
+            path: record::path(&taps(client), &taps(server), answered),
             partial_reasons: Default::default(),
             missing_taps: Taps::new(),
             handshake_rtt_us: None,
@@ -44,15 +45,15 @@ impl HalfOpen {
             rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
             rtt_taps,
             // Built last and in place: they are large.
-            c2s: direction(client, c2s_resent, Some(client_isn)),
-            s2c: direction(server, s2c_resent, accepted.then_some(server_isn)),
+            c2s: direction(client, c2s_retransmissions, Some(client_isn)),
+            s2c: direction(server, s2c_retransmissions, accepted.then_some(server_isn)),
         }
     }
 
     #[inline]
     fn server_rtt_us(&self, rules: &Rules) -> Option<i32> {
-        let (head, [client, server], reply_us) = (self.head, self.legs, self.reply_us());
-        if client.packets() != 1 + head.abandoned() || server.packets() == 0 || reply_us == UNTIMED {
+        let (head, [client, server], reply_us) = (self.head, self.halves, self.reply_us());
+        if client.packets() != 1 + head.client_reset() || server.packets() == 0 || reply_us == UNTIMED {
             return None;
         }
         if head.server_first() == 0 {
@@ -64,22 +65,22 @@ impl HalfOpen {
 }
 
 #[inline(always)]
-fn taps(leg: Leg) -> Taps {
-    let count = leg.tap_count();
-    let tap = |at| if at < count { leg.tap(at) } else { TapId::MAX };
+fn taps(half: PackedHalf) -> Taps {
+    let count = half.tap_count();
+    let tap = |at| if at < count { half.tap(at) } else { TapId::MAX };
     let (low, high) = (tap(0).min(tap(1)), tap(0).max(tap(1)));
     let sorted = [low.min(tap(2)), high.min(low.max(tap(2))), high.max(tap(2)), 0, 0, 0, 0, 0];
     Taps::from_buf_and_len(sorted, count as usize)
 }
 
 #[inline(always)]
-fn direction(leg: Leg, resent: u64, isn: Option<u32>) -> Direction {
-    let zero = (leg.packets() > 0).then_some(0);
+fn direction(half: PackedHalf, retransmissions: u64, isn: Option<u32>) -> Direction {
+    let zero = (half.packets() > 0).then_some(0);
     Direction {
-        sightings: leg.sightings(),
-        packets: leg.packets(),
-        taps: taps(leg),
-        retransmissions: zero.map(|_| resent as u32),
+        sightings: half.sightings(),
+        packets: half.packets(),
+        taps: taps(half),
+        retransmissions: zero.map(|_| retransmissions as u32),
         retransmitted_bytes: zero.map(u64::from),
         reordered: zero,
         unclassified: zero,

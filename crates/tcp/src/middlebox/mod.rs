@@ -3,6 +3,7 @@
 //! Few connections are, so this state wraps the ordinary one and costs the others nothing.
 
 mod reset;
+mod sack;
 mod shifts;
 
 use crosstap_packet::{FlowKey, Segment, TapId};
@@ -10,20 +11,20 @@ use crosstap_record::Record;
 
 use self::reset::DisputedReset;
 use self::shifts::Shifts;
-use crate::codec::{Wire, wire_struct};
-use crate::tracked::Tracked;
+use crate::connection::FullState;
+use crate::stored::{Stored, stored_struct};
 use crate::{Fit, Rules};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Intercepted {
-    pub tracked: Tracked,
+    pub full: FullState,
     shifts: Option<Shifts>,
     reset: Option<DisputedReset>,
 }
 
-wire_struct!(Intercepted { tracked, shifts, reset });
+stored_struct!(Intercepted { full, shifts, reset });
 
-impl Tracked {
+impl FullState {
     /// Whether it takes an [`Intercepted`] to understand a segment. That is never so on the fast path.
     #[inline]
     pub fn shows_middlebox(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
@@ -37,8 +38,8 @@ impl Tracked {
 }
 
 impl Intercepted {
-    pub fn new(tracked: Tracked) -> Intercepted {
-        Intercepted { tracked, shifts: None, reset: None }
+    pub fn new(full: FullState) -> Intercepted {
+        Intercepted { full, shifts: None, reset: None }
     }
 
     /// Whether the ordinary state says everything again.
@@ -47,33 +48,32 @@ impl Intercepted {
     }
 
     pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
-        let translate = |shifts: &Shifts| shifts.translate(&self.tracked, tap, segment);
-        self.tracked.fit(tap, &self.shifts.as_ref().map_or(*segment, translate), rules)
+        let translate = |shifts: &Shifts| shifts.translate(&self.full, tap, segment);
+        self.full.fit(tap, &self.shifts.as_ref().map_or(*segment, translate), rules)
     }
 
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        let Intercepted { tracked, shifts, reset } = self;
+        let Intercepted { full, shifts, reset } = self;
         if shifts.is_none() {
-            *shifts =
-                shifts::shifted_side(tracked, tap, segment, rules).map(|side| Shifts::new(tracked, side));
+            *shifts = shifts::shifted_side(full, tap, segment, rules).map(|side| Shifts::new(full, side));
         }
-        let is_copy = shifts::is_shifted_copy(tracked, tap, segment, rules);
-        let segment = &shifts.as_mut().map_or(*segment, |shifts| shifts.learn(tracked, tap, segment, rules));
+        let is_copy = shifts::is_shifted_copy(full, tap, segment, rules);
+        let segment = &shifts.as_mut().map_or(*segment, |shifts| shifts.learn(full, tap, segment, rules));
         if is_copy {
-            tracked.last_us = tracked.last_us.max(segment.time_us);
-            return tracked.senders[segment.sender as usize].add_mirror_copies(1, false);
+            full.last_us = full.last_us.max(segment.time_us);
+            return full.halves[segment.sender as usize].add_mirror_copies(1, false);
         }
-        DisputedReset::update(reset, tracked, segment, rules);
-        tracked.note_doubt(tap, segment);
-        tracked.note_echo(segment);
-        tracked.observe(tap, segment, rules);
+        DisputedReset::update(reset, full, segment, rules);
+        full.mark_if_ambiguous(tap, segment);
+        full.note_echo(segment);
+        full.observe(tap, segment, rules);
         if let Some(shifts) = shifts {
-            shifts.qualify(tracked);
+            shifts.qualify(full);
         }
     }
 
     pub fn record(&self, key: &FlowKey) -> Record {
-        let mut record = self.tracked.record(key);
+        let mut record = self.full.record(key);
         if let Some(shifts) = &self.shifts {
             shifts.restore_numbers(key, &mut record);
         }
@@ -81,8 +81,6 @@ impl Intercepted {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        size_of::<Intercepted>()
-            + self.tracked.heap_bytes()
-            + self.shifts.as_ref().map_or(0, Shifts::heap_bytes)
+        size_of::<Intercepted>() + self.full.heap_bytes() + self.shifts.as_ref().map_or(0, Shifts::heap_bytes)
     }
 }

@@ -3,12 +3,11 @@
 use crosstap_packet::{Flags, Segment, Side};
 
 use crate::Rules;
-use crate::codec::{Wire, wire_struct};
+use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::rtt::Estimate;
-use crate::seen::Ack;
-use crate::sender::{Sender, Shown};
 use crate::seq::{self, after};
-use crate::tracked::Tracked;
+use crate::sequence::Ack;
+use crate::stored::{Stored, stored_struct};
 
 /// A reset whose supposed sender has carried on. It still ends the connection if its receiver believed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,33 +18,33 @@ pub struct DisputedReset {
     next: u32,
 }
 
-wire_struct!(DisputedReset { side, since_us, next });
+stored_struct!(DisputedReset { side, since_us, next });
 
 #[inline]
-pub fn is_disputed_by(tracked: &Tracked, segment: &Segment) -> bool {
-    let (sender, _) = tracked.pair(segment.sender);
-    sender.has(Shown::RESET) && makes_progress(sender, segment)
+pub fn is_disputed_by(full: &FullState, segment: &Segment) -> bool {
+    let (sender, _) = full.pair(segment.sender);
+    sender.has(SeenFlags::RESET) && makes_progress(sender, segment)
 }
 
-fn makes_progress(sender: &Sender, segment: &Segment) -> bool {
+fn makes_progress(sender: &HalfConnection, segment: &Segment) -> bool {
     !segment.flags.any(Flags::SYN | Flags::RST)
-        && (!sender.has(Shown::POSITION)
+        && (!sender.has(SeenFlags::POSITION)
             || after(seq::end(segment), sender.stream.next)
             || Ack::of(segment, sender.highest_ack()) == Ack::Advances)
 }
 
 impl DisputedReset {
-    /// Takes in a segment before `tracked` does, and withdraws the reset once its receiver has outlived it.
-    pub fn update(dispute: &mut Option<Self>, tracked: &mut Tracked, segment: &Segment, rules: &Rules) {
+    /// Takes in a segment before `full` does, and withdraws the reset once its receiver has outlived it.
+    pub fn update(dispute: &mut Option<Self>, full: &mut FullState, segment: &Segment, rules: &Rules) {
         match *dispute {
             _ if segment.flags.any(Flags::RST) => *dispute = None,
-            Some(reset) if reset.is_outlived_by(tracked, segment, rules) => {
-                tracked.senders[reset.side as usize].shown.remove(Shown::RESET);
+            Some(reset) if reset.is_outlived_by(full, segment, rules) => {
+                full.halves[reset.side as usize].seen.remove(SeenFlags::RESET);
                 *dispute = None;
             }
-            None if is_disputed_by(tracked, segment) => {
-                let (sender, _) = tracked.pair(segment.sender);
-                let next = if sender.has(Shown::POSITION) { sender.stream.next } else { segment.seq };
+            None if is_disputed_by(full, segment) => {
+                let (sender, _) = full.pair(segment.sender);
+                let next = if sender.has(SeenFlags::POSITION) { sender.stream.next } else { segment.seq };
                 *dispute = Some(DisputedReset { side: segment.sender, since_us: seq::clock(segment), next });
             }
             _ => {}
@@ -53,22 +52,22 @@ impl DisputedReset {
     }
 
     /// Whether the receiver acknowledges what followed the reset, or is active long after it must have arrived.
-    fn is_outlived_by(&self, tracked: &Tracked, segment: &Segment, rules: &Rules) -> bool {
-        let (resetter, receiver) = tracked.pair(self.side);
+    fn is_outlived_by(&self, full: &FullState, segment: &Segment, rules: &Rules) -> bool {
+        let (resetter, receiver) = full.pair(self.side);
         if segment.sender == self.side || !makes_progress(receiver, segment) {
             return false;
         }
         // Across parallel taps, the reset may only have been stamped before what it followed.
-        let is_in_order = resetter.lanes.as_ref().is_none_or(|lanes| lanes.between().is_some());
+        let is_in_order = resetter.vantages.as_ref().is_none_or(|vantages| vantages.loss_between().is_some());
         let is_one_clock =
-            resetter.lanes.is_none() && receiver.lanes.is_none() && resetter.tap == receiver.tap;
-        let patience_us = match tracked.rtt.estimate() {
+            resetter.vantages.is_none() && receiver.vantages.is_none() && resetter.tap == receiver.tap;
+        let max_wait_us = match full.rtt.estimate() {
             Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => {
                 rtt_us.saturating_mul(2).saturating_add(if is_one_clock { 0 } else { rules.lag_us() })
             }
             Estimate::Unknown => rules.lag_us(),
         };
         (is_in_order && segment.flags.any(Flags::ACK) && after(segment.ack, self.next))
-            || seq::clock(segment).wrapping_sub(self.since_us) > patience_us
+            || seq::clock(segment).wrapping_sub(self.since_us) > max_wait_us
     }
 }

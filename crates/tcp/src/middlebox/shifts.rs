@@ -10,12 +10,11 @@ use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
 
 use crate::Rules;
-use crate::codec::{Wire, wire_struct};
+use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary};
+use crate::fit::timestamps::Timestamps;
 use crate::fit::{ANSWER_US, CLOSE};
-use crate::sender::{Sender, Shown, is_ordinary};
 use crate::seq::{self, MAX_JUMP, after};
-use crate::timestamps::Timestamps;
-use crate::tracked::Tracked;
+use crate::stored::{Stored, stored_struct};
 
 const MAX_NUMBERINGS: usize = 8;
 const MAX_VIEWS: usize = 16;
@@ -53,29 +52,29 @@ struct View {
     is_settled: bool,
 }
 
-wire_struct!(Shifts { server, numberings, views, reported, proxied, in_handshake });
-wire_struct!(Numbering { offset, has_syn_ack, is_acknowledged });
-wire_struct!(View { sender, tap, ttl, numbering, is_settled });
+stored_struct!(Shifts { server, numberings, views, reported, proxied, in_handshake });
+stored_struct!(Numbering { offset, has_syn_ack, is_acknowledged });
+stored_struct!(View { sender, tap, ttl, numbering, is_settled });
 
 /// The server's side, if a segment is in a new numbering or is a proxy's SYN.
 #[inline]
-pub fn shifted_side(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Side> {
-    let (sender, peer) = tracked.pair(segment.sender);
+pub fn shifted_side(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Side> {
+    let (sender, peer) = full.pair(segment.sender);
     if !segment.flags.any(Flags::SYN) {
-        return acknowledges_other_syn_ack(tracked, tap, segment, rules).then_some(segment.sender.other());
+        return acknowledges_other_syn_ack(full, tap, segment, rules).then_some(segment.sender.other());
     }
-    if segment.flags.any(Flags::RST) || tracked.mismatch(tap, segment, rules).is_none() {
+    if segment.flags.any(Flags::RST) || full.mismatch(tap, segment, rules).is_none() {
         return None;
     }
     if !segment.flags.any(Flags::ACK) {
-        return is_proxys_syn(tracked, tap, segment, rules).then_some(segment.sender.other());
+        return is_proxys_syn(full, tap, segment, rules).then_some(segment.sender.other());
     }
-    let is_new = if sender.has(Shown::SYN_ACK) {
-        segment.seq != sender.stream.start && !sender.has(Shown::SYN)
+    let is_new = if sender.has(SeenFlags::SYN_ACK) {
+        segment.seq != sender.stream.start && !sender.has(SeenFlags::SYN)
     } else {
-        !sender.has(Shown::POSITION)
-            && peer.has(Shown::PLAIN_ACK)
-            && peer.stream.start.wrapping_add(peer.has(Shown::SYN).into()) == segment.ack
+        !sender.has(SeenFlags::POSITION)
+            && peer.has(SeenFlags::PLAIN_ACK)
+            && peer.stream.start.wrapping_add(peer.has(SeenFlags::SYN).into()) == segment.ack
             && peer.first_ack.wrapping_sub(seq::end(segment)) > CLOSE
     };
     is_new.then_some(segment.sender)
@@ -83,28 +82,28 @@ pub fn shifted_side(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Ru
 
 /// Whether the client's first acknowledgement at some tap has nothing to do with the known numbers.
 #[inline]
-fn acknowledges_other_syn_ack(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-    let (client, server) = tracked.pair(segment.sender);
-    let follows_syn = match client.has(Shown::SYN) {
+fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    let (client, server) = full.pair(segment.sender);
+    let follows_syn = match client.has(SeenFlags::SYN) {
         true => segment.seq == client.stream.start.wrapping_add(1),
-        false => server.has(Shown::SYN_ACK) && segment.seq == server.first_ack,
+        false => server.has(SeenFlags::SYN_ACK) && segment.seq == server.first_ack,
     };
-    if !follows_syn || !is_ordinary(segment) || server.has(Shown::RIVAL_ISNS) {
+    if !follows_syn || !is_ordinary(segment) || server.has(SeenFlags::RIVAL_ISNS) {
         return false;
     }
     let is_far_from = |number, reach| seq::distance(segment.ack, number) > reach;
-    let silence_us = segment.time_us.saturating_sub(tracked.last_us);
+    let silence_us = segment.time_us.saturating_sub(full.last_us);
     // After a longer silence, the taps may just have missed a large transfer.
-    if client.has(Shown::PLAIN_ACK) {
+    if client.has(SeenFlags::PLAIN_ACK) {
         is_other_view(client, tap, segment)
             && silence_us <= rules.lag_us().into()
             && is_far_from(client.ack, MAX_JUMP)
             && is_far_from(first_number(server, client), MAX_JUMP)
             && is_far_from(server.stream.next, MAX_JUMP)
     } else {
-        server.has(Shown::SYN_ACK)
+        server.has(SeenFlags::SYN_ACK)
             && silence_us <= ANSWER_US + u64::from(rules.lag_us())
-            && (after(server.stream.start, segment.ack) && server.is_young()
+            && (after(server.stream.start, segment.ack) && server.start_is_comparable()
                 || is_far_from(server.stream.next, CLOSE))
             && segment.ack.wrapping_sub(server.stream.start) > CLOSE
     }
@@ -112,42 +111,43 @@ fn acknowledges_other_syn_ack(tracked: &Tracked, tap: TapId, segment: &Segment, 
 
 /// A proxy's own SYN has the client's ISN and a later timestamp. No client repeats its SYN so soon, or after
 /// the handshake.
-fn is_proxys_syn(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-    let (client, server) = tracked.pair(segment.sender);
-    let is_early = segment.time_us.saturating_sub(tracked.first_us) <= rules.lag_us().into();
-    client.has(Shown::SYN)
-        && !server.has(Shown::SYN)
+fn is_proxys_syn(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    let (client, server) = full.pair(segment.sender);
+    let is_early = segment.time_us.saturating_sub(full.first_us) <= rules.lag_us().into();
+    client.has(SeenFlags::SYN)
+        && !server.has(SeenFlags::SYN)
         && is_other_view(client, tap, segment)
-        && (is_early || client.has(Shown::PLAIN_ACK))
-        && (client.has_older_numbers_than(segment) || tracked.timestamps(segment) == Timestamps::OtherClock)
+        && (is_early || client.has(SeenFlags::PLAIN_ACK))
+        && (client.has_older_numbers_than(segment) || full.timestamps(segment) == Timestamps::OtherClock)
 }
 
 /// Whether a SYN-ACK is the first one again, from the other side of a firewall that one tap mirrors. The
 /// compact state keeps no TTL to show it, but a server draws another ISN only for another SYN.
-pub fn is_shifted_copy(tracked: &Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-    let (server, client) = tracked.pair(segment.sender);
+pub fn is_shifted_copy(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    let (server, client) = full.pair(segment.sender);
     segment.flags.any(Flags::SYN)
         && segment.len == 0
-        && server.has(Shown::SYN_ACK)
+        && server.has(SeenFlags::SYN_ACK)
         && (server.tap, server.ttl) == (tap, 0)
-        && client.stream.tally().resent <= server.stream.tally().resent
+        && client.stream.counters().retransmissions <= server.stream.counters().retransmissions
         && seq::distance(seq::clock(segment), server.last_us) <= rules.lag_us()
-        && shifted_side(tracked, tap, segment, rules).is_some()
+        && shifted_side(full, tap, segment, rules).is_some()
 }
 
-fn is_other_view(sender: &Sender, tap: TapId, segment: &Segment) -> bool {
+fn is_other_view(sender: &HalfConnection, tap: TapId, segment: &Segment) -> bool {
     tap != sender.tap || (sender.ttl != 0 && segment.ttl != sender.ttl)
 }
 
 /// The number that follows the server's SYN, in the first numbering.
-fn first_number(server: &Sender, client: &Sender) -> u32 {
-    if server.has(Shown::SYN_ACK) { server.stream.start.wrapping_add(1) } else { client.first_ack }
+fn first_number(server: &HalfConnection, client: &HalfConnection) -> u32 {
+    if server.has(SeenFlags::SYN_ACK) { server.stream.start.wrapping_add(1) } else { client.first_ack }
 }
 
 impl Shifts {
-    pub fn new(tracked: &Tracked, side: Side) -> Shifts {
-        let (server, client) = tracked.pair(side);
-        let (has_syn_ack, is_acknowledged) = (server.has(Shown::SYN_ACK), client.has(Shown::PLAIN_ACK));
+    pub fn new(full: &FullState, side: Side) -> Shifts {
+        let (server, client) = full.pair(side);
+        let (has_syn_ack, is_acknowledged) =
+            (server.has(SeenFlags::SYN_ACK), client.has(SeenFlags::PLAIN_ACK));
         Shifts {
             server: side,
             numberings: [Numbering { offset: 0, has_syn_ack, is_acknowledged }].into(),
@@ -163,36 +163,36 @@ impl Shifts {
     }
 
     /// The segment as it would be in the first numbering.
-    pub fn translate(&self, tracked: &Tracked, tap: TapId, segment: &Segment) -> Segment {
-        self.translate_from(self.numbering_of(tracked, tap, segment), tracked, segment)
+    pub fn translate(&self, full: &FullState, tap: TapId, segment: &Segment) -> Segment {
+        self.translate_from(self.numbering_of(full, tap, segment), full, segment)
     }
 
     /// Notes what a segment says about the numberings, and translates it.
-    pub fn learn(&mut self, tracked: &mut Tracked, tap: TapId, segment: &Segment, rules: &Rules) -> Segment {
+    pub fn learn(&mut self, full: &mut FullState, tap: TapId, segment: &Segment, rules: &Rules) -> Segment {
         let (is_syn, from_server) = (segment.flags.any(Flags::SYN), segment.sender == self.server);
-        let mut at = self.numbering_of(tracked, tap, segment);
-        let translated = self.translate_from(at, tracked, segment);
+        let mut at = self.numbering_of(full, tap, segment);
+        let translated = self.translate_from(at, full, segment);
         self.in_handshake = is_syn;
-        if segment.flags.any(Flags::RST) || (is_syn && tracked.mismatch(tap, segment, rules).is_none()) {
+        if segment.flags.any(Flags::RST) || (is_syn && full.mismatch(tap, segment, rules).is_none()) {
             return translated;
         }
         if !segment.flags.any(Flags::ACK) {
-            if is_syn && !from_server && is_proxys_syn(tracked, tap, segment, rules) {
+            if is_syn && !from_server && is_proxys_syn(full, tap, segment, rules) {
                 self.proxied = true;
                 return without_timestamps(segment);
             }
             return translated;
         }
         let is_new_view = !self.views.iter().any(|view| view.shows(segment.sender, tap, segment.ttl))
-            && is_other_view(tracked.pair(segment.sender).0, tap, segment);
+            && is_other_view(full.pair(segment.sender).0, tap, segment);
         if is_syn && from_server {
-            self.follow_early_ack(tracked, segment);
-            at = self.add_syn_ack(tracked, segment);
+            self.follow_early_ack(full, segment);
+            at = self.add_syn_ack(full, segment);
             // A proxy keeps its window closed until the server has answered.
-            let is_closed = segment.window == 0 || tracked.pair(self.server).0.has(Shown::ZERO_WINDOW);
+            let is_closed = segment.window == 0 || full.pair(self.server).0.has(SeenFlags::ZERO_WINDOW);
             self.proxied |= at != 0 && is_closed;
-        } else if !from_server && acknowledges_other_syn_ack(tracked, tap, &translated, rules) {
-            let (server, client) = tracked.pair(self.server);
+        } else if !from_server && acknowledges_other_syn_ack(full, tap, &translated, rules) {
+            let (server, client) = full.pair(self.server);
             at = self.add(segment.ack.wrapping_sub(first_number(server, client)));
             self.in_handshake = true;
         }
@@ -207,26 +207,26 @@ impl Shifts {
             numbering: at,
             is_settled: !is_syn,
         }) {
-            tracked.mark_ambiguous();
+            full.mark_ambiguous();
         }
-        let translated = self.translate_from(at, tracked, segment);
+        let translated = self.translate_from(at, full, segment);
         // The server's SYN-ACK is stamped later than the proxy's, and is no retransmission of it.
         if is_syn && is_new_view && at != 0 { without_timestamps(&translated) } else { translated }
     }
 
-    /// After each segment, tells `tracked` how far its handshake is to be believed.
-    pub fn qualify(&self, tracked: &mut Tracked) {
+    /// After each segment, tells `full` how far its handshake is to be believed.
+    pub fn qualify(&self, full: &mut FullState) {
         let any = |test: fn(&Numbering) -> bool| self.numberings.iter().any(test);
         let is_assumed = any(|numbering| numbering.has_syn_ack)
             && any(|numbering| numbering.is_acknowledged)
             && !any(|numbering| numbering.has_syn_ack && numbering.is_acknowledged);
-        tracked.senders[self.server.other() as usize].shown.set(Shown::ASSUMED_SHIFT, is_assumed);
+        full.halves[self.server.other() as usize].seen.set(SeenFlags::ASSUMED_SHIFT, is_assumed);
         // With each direction tapped on its own side, a proxy cannot be told from a firewall.
         if self.in_handshake && (self.proxied || is_assumed) {
-            tracked.rtt = Default::default();
-            for sender in &mut tracked.senders {
-                sender.probe = Default::default();
-                sender.shown.insert(Shown::SYN_UNTIMED);
+            full.rtt = Default::default();
+            for sender in &mut full.halves {
+                sender.sample = Default::default();
+                sender.seen.insert(SeenFlags::SYN_UNTIMED);
             }
         }
     }
@@ -242,13 +242,13 @@ impl Shifts {
         }
     }
 
-    fn numbering_of(&self, tracked: &Tracked, tap: TapId, segment: &Segment) -> u8 {
-        let (server, client) = tracked.pair(self.server);
+    fn numbering_of(&self, full: &FullState, tap: TapId, segment: &Segment) -> u8 {
+        let (server, client) = full.pair(self.server);
         let number = if segment.sender == self.server { segment.seq } else { segment.ack };
         let first = first_number(server, client);
         let distance_in = |at: u8| {
             let number = number.wrapping_sub(self.offset(at));
-            let next = if server.has(Shown::POSITION) { server.stream.next } else { client.ack };
+            let next = if server.has(SeenFlags::POSITION) { server.stream.next } else { client.ack };
             seq::distance(number, first).min(seq::distance(number, next))
         };
         let nearest = (0..self.numberings.len() as u8).min_by_key(|&at| distance_in(at)).unwrap_or(0);
@@ -267,10 +267,10 @@ impl Shifts {
         self.numberings.get(usize::from(at)).map_or(0, |numbering| numbering.offset)
     }
 
-    fn translate_from(&self, at: u8, tracked: &Tracked, segment: &Segment) -> Segment {
+    fn translate_from(&self, at: u8, full: &FullState, segment: &Segment) -> Segment {
         let offset = self.offset(at);
         // Proxies shift the timestamps as well.
-        let mut translated = match tracked.timestamps(segment) {
+        let mut translated = match full.timestamps(segment) {
             Timestamps::OtherClock | Timestamps::OtherEcho => without_timestamps(segment),
             _ => *segment,
         };
@@ -288,13 +288,13 @@ impl Shifts {
 
     /// The client's acknowledgement of this SYN-ACK was stamped before it, and was close enough to an earlier
     /// SYN-ACK to be taken for that one's. So the first numbering is this one's.
-    fn follow_early_ack(&mut self, tracked: &mut Tracked, segment: &Segment) {
-        let (server, client) = tracked.pair(self.server);
+    fn follow_early_ack(&mut self, full: &mut FullState, segment: &Segment) {
+        let (server, client) = full.pair(self.server);
         let (earlier, next) = (first_number(server, client), segment.seq.wrapping_add(1));
         let is_early =
-            client.has(Shown::PLAIN_ACK) && client.first_ack == next && !server.has(Shown::PLAIN_ACK);
+            client.has(SeenFlags::PLAIN_ACK) && client.first_ack == next && !server.has(SeenFlags::PLAIN_ACK);
         if is_early && earlier != next && self.numberings.len() == 1 {
-            tracked.senders[self.server as usize].adopt_isn(next);
+            full.halves[self.server as usize].adopt_isn(next);
             self.numberings.push_back(Numbering {
                 offset: earlier.wrapping_sub(next),
                 has_syn_ack: true,
@@ -304,9 +304,9 @@ impl Shifts {
     }
 
     /// Finds or adds a SYN-ACK's numbering. It corrects an offset that an acknowledgement only suggested.
-    fn add_syn_ack(&mut self, tracked: &Tracked, segment: &Segment) -> u8 {
-        let (server, client) = tracked.pair(self.server);
-        let is_first = !server.has(Shown::SYN_ACK) && !client.has(Shown::ACK);
+    fn add_syn_ack(&mut self, full: &FullState, segment: &Segment) -> u8 {
+        let (server, client) = full.pair(self.server);
+        let is_first = !server.has(SeenFlags::SYN_ACK) && !client.has(SeenFlags::ACK);
         let offset = segment.seq.wrapping_add(1).wrapping_sub(first_number(server, client));
         let known = self.numberings.iter().position(|known| match known.has_syn_ack {
             true => known.offset == offset,

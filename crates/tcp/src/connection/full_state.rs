@@ -1,0 +1,197 @@
+//! The full state of a connection: both directions, and the timing between them.
+
+use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+
+use crate::Rules;
+use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
+use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
+use crate::seq::{self, MAX_JUMP};
+use crate::sequence::{Context, Data, HoleOpener, Mss, StreamFront};
+
+/// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
+const TIMELY_SIDE_US: i32 = 1_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FullState {
+    pub last_us: u64,
+    pub halves: [HalfConnection; 2],
+    pub rtt: Rtt,
+    pub first_us: u64,
+}
+
+/// A connection as one segment's sender sees it.
+pub struct PairMut<'a> {
+    pub side: Side,
+    pub sender: &'a mut HalfConnection,
+    pub peer: &'a mut HalfConnection,
+    pub rtt: &'a mut Rtt,
+}
+
+impl FullState {
+    pub fn starting_at(time_us: u64) -> FullState {
+        FullState { first_us: time_us, last_us: time_us, ..FullState::default() }
+    }
+
+    /// A side's state, and the other one's.
+    #[inline]
+    pub fn pair(&self, side: Side) -> (&HalfConnection, &HalfConnection) {
+        (&self.halves[side as usize], &self.halves[side.other() as usize])
+    }
+
+    #[inline(always)]
+    pub fn pair_mut(&mut self, side: Side) -> PairMut<'_> {
+        let [low, high] = &mut self.halves;
+        let (sender, peer) = if side == Side::Low { (low, high) } else { (high, low) };
+        PairMut { side, sender, peer, rtt: &mut self.rtt }
+    }
+
+    #[inline]
+    pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if self.fast_path(&[(tap, segment)], rules) == 0 {
+            self.observe_general(tap, segment, rules);
+        }
+    }
+
+    #[inline(never)]
+    pub fn observe_general(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        let opens = self.halves.iter().all(|sender| sender.sightings == 0);
+        let misfits = segment.flags.any(Flags::SYN | Flags::RST)
+            && !opens
+            && self.mismatch(tap, segment, rules).is_none();
+        self.last_us = self.last_us.max(segment.time_us);
+        let first_us = self.first_us as u32;
+        let mut pair = self.pair_mut(segment.sender);
+        let context = pair.context(segment, first_us, rules);
+        if misfits {
+            return pair.count_only(tap, segment, &context);
+        }
+        if opens {
+            pair.sender.seen.insert(SeenFlags::SPOKE_FIRST);
+        }
+        let mut segment = *segment;
+        pair.follow_isn(&segment);
+        pair.sender.check_crossing_syns(&mut segment);
+        pair.sender.check_sack(&mut segment, pair.peer);
+        let segment = &segment;
+        let ack_jumps = segment.flags.any(Flags::ACK)
+            && pair.sender.highest_ack().is_some_and(|ack| seq::distance(segment.ack, ack) > MAX_JUMP);
+        let handshake_us = pair.handshake_rtt_us(segment).or_else(|| pair.request_rtt_us(segment, first_us));
+        let peer_next = pair.peer.has(SeenFlags::POSITION).then_some(pair.peer.stream.next);
+        let retransmissions_before =
+            segment.flags.any(Flags::SYN).then(|| pair.sender.stream.counters().retransmissions);
+        let (before, had_refused) =
+            (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
+        let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
+        pair.sender.follow_jumps(segment, ack_jumps, pair.peer);
+        observed.timed &= !segment.marks.any(Marks::RESTAMPED);
+        if observed.moved {
+            pair.rtt.forget(Side::Low);
+            pair.rtt.forget(Side::High);
+        }
+        if observed.moved || (segment.marks.any(Marks::RESTAMPED) && pair.sender.has(SeenFlags::PLAIN_ACK)) {
+            (pair.sender.sample, pair.peer.sample) = Default::default();
+        }
+        if had_refused && !pair.sender.has(SeenFlags::REFUSAL) {
+            // The server has answered after all, so the reset was someone else's.
+            pair.rtt.forget(pair.side.other());
+        }
+        if retransmissions_before.is_some_and(|before| {
+            pair.sender.stream.counters().retransmissions > before || segment.marks.any(Marks::RESTAMPED)
+        }) {
+            pair.sender.seen.insert(SeenFlags::SYN_UNTIMED);
+            pair.rtt.forget(pair.side);
+            observed.data = Data::OutOfOrder;
+        }
+        if let Some(handshake_us) = handshake_us.filter(|_| observed.timed) {
+            pair.rtt.note_handshake(handshake_us, pair.sender.has(SeenFlags::SYN));
+        }
+        pair.time(segment, observed, context.silence_us, rules);
+        if pair.sender.has(SeenFlags::TIMING_PARALLEL) || pair.sender.needs_parallel_timing() {
+            self.time_parallel(tap, segment, observed, before, rules);
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.halves.iter().map(HalfConnection::heap_bytes).sum()
+    }
+}
+
+impl PairMut<'_> {
+    #[inline]
+    fn context(&self, segment: &Segment, first_us: u32, rules: &Rules) -> Context {
+        let (sender, peer) = (&*self.sender, &*self.peer);
+        let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
+        Context {
+            lag_us: rules.lag_us(),
+            rtt: self.rtt.estimate(),
+            mss: if peer.mss == Mss::default() { sender.mss } else { peer.mss },
+            ack: peer.highest_ack(),
+            ack_is_timely: sender.tap == peer.tap || self.rtt.side_us(self.side) > Some(TIMELY_SIDE_US),
+            clocks_agree: sender.tap == peer.tap
+                || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
+            peer_lacks_sack: peer.lacks_sack(),
+            peer_finished: peer.has(SeenFlags::FIN),
+            peer_had_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
+            handshake_retried: [sender, peer].iter().any(|side| {
+                side.seen & (SeenFlags::SYN_UNTIMED | SeenFlags::QUICK_RETRY) == SeenFlags::SYN_UNTIMED
+            }),
+            peer_is_established: peer.seen.contains(SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK),
+            start_is_comparable: sender.start_is_comparable(),
+            silence_us: seq::clock(segment).wrapping_sub(sender.last_us),
+            origin: HoleOpener { time_us: first_us, ts_val, ..HoleOpener::default() },
+            newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),
+        }
+    }
+
+    /// Counts a SYN or reset whose numbers do not match, and believes nothing that it says.
+    #[cold]
+    fn count_only(&mut self, tap: TapId, segment: &Segment, context: &Context) {
+        let kept = self.sender.seen;
+        let inert = Segment { flags: Flags::RST, marks: Marks::default(), ..*segment };
+        self.sender.observe(tap, &inert, None, context);
+        self.sender.seen = kept | (self.sender.seen & SeenFlags::OVERFLOW);
+        if !segment.flags.any(Flags::RST) {
+            self.sender.seen.insert(SeenFlags::WRONG_SYN_ACK);
+        }
+    }
+
+    /// The first segment that takes up one of several SYN-ACKs decides where the stream starts.
+    #[inline]
+    fn follow_isn(&mut self, segment: &Segment) {
+        if segment.flags.any(Flags::SYN | Flags::RST) {
+            return;
+        }
+        if self.sender.has(SeenFlags::RIVAL_ISNS) {
+            self.sender.adopt_isn(segment.seq);
+        }
+        if self.peer.has(SeenFlags::RIVAL_ISNS) && segment.flags.any(Flags::ACK) {
+            self.peer.adopt_isn(segment.ack);
+        }
+    }
+
+    /// The time since the sender's SYN, if this segment shows that the answer to it has arrived: the client's
+    /// pure ACK, or whatever the server sends next.
+    #[inline]
+    fn handshake_rtt_us(&self, segment: &Segment) -> Option<u32> {
+        let sender = &*self.sender;
+        let answered = match sender.seen & (SeenFlags::ANY_SYN | SeenFlags::PLAIN_ACK | SeenFlags::RESET) {
+            SeenFlags::SYN => segment.len == 0 && segment.seq == sender.stream.next,
+            SeenFlags::SYN_ACK => true,
+            _ => false,
+        };
+        (answered && is_ordinary(segment)).then_some(seq::clock(segment).wrapping_sub(sender.last_us))
+    }
+
+    /// The time since the client's SYN, if this is a request that was sent together with the bare
+    /// acknowledgement, and that one crossed another tap than the SYN.
+    #[inline]
+    fn request_rtt_us(&self, segment: &Segment, first_us: u32) -> Option<u32> {
+        let (sender, now_us) = (&*self.sender, seq::clock(segment));
+        let follows_at_once = sender.sightings == 2
+            && sender.vantages.is_some()
+            && sender.seen.contains(SeenFlags::SYN | SeenFlags::SPOKE_FIRST | SeenFlags::FOLLOWS_SYN)
+            && (segment.seq, segment.ack) == (sender.stream.start.wrapping_add(1), sender.first_ack)
+            && now_us.wrapping_sub(sender.last_us) <= BACK_TO_BACK_US;
+        (follows_at_once && is_ordinary(segment)).then_some(now_us.wrapping_sub(first_us))
+    }
+}

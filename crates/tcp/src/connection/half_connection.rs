@@ -1,0 +1,301 @@
+//! The state of one direction: what an endpoint has sent, over all taps.
+
+use crosstap_packet::{Flags, Marks, Segment, TapId};
+use crosstap_record::Taps;
+
+use super::SeenFlags;
+use crate::dedup::same_tap::{Fingerprint, LatestPacket};
+use crate::dedup::vantages::Vantages;
+use crate::rtt::{RttSample, TIMEOUT_US};
+use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after};
+use crate::sequence::{Ack, Context, Coverage, Data, Mss, Observation, Stream, is_linux_syn, is_zero_window};
+
+/// A direction that has shown this many packets and no copy is unlikely to cross a mirror.
+const PACKETS_WITHOUT_COPIES: u64 = 8;
+/// A SYN and its copy, an ACK, and an initial window (RFC 6928) with room to spare.
+const PACKETS_BEFORE_LATE_COPY: u64 = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HalfConnection {
+    pub sightings: u64,
+    pub sighted_bytes: u64,
+    pub stream: Stream,
+    /// Present once the direction has shown a second tap, a second TTL or a mirror copy.
+    pub vantages: Option<Box<Vantages>>,
+    pub seen: SeenFlags,
+    pub ack: u32,
+    pub first_ack: u32,
+    pub ts_val: u32,
+    /// The fingerprint and time of the latest packet that was not a copy.
+    pub fingerprint: Fingerprint,
+    pub last_us: u32,
+    pub sample: RttSample,
+    /// The vantage whose clock times this direction. A TTL of zero is not known yet.
+    pub tap: TapId,
+    pub ttl: u8,
+    /// The largest segment that this endpoint offered to receive.
+    pub mss: Mss,
+}
+
+/// Whether a segment has ACK and none of SYN, FIN and RST.
+#[inline]
+pub fn is_ordinary(segment: &Segment) -> bool {
+    segment.flags.0 & (Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK).0 == Flags::ACK.0
+}
+
+/// Whether a segment is the reset that answers a SYN: only that one has ACK and sequence number zero
+/// (RFC 9293, section 3.10.7.1).
+#[inline]
+pub fn is_refusal(segment: &Segment) -> bool {
+    segment.flags.any(Flags::RST) && segment.flags.any(Flags::ACK) && segment.seq == 0
+}
+
+impl HalfConnection {
+    #[inline]
+    pub fn has(&self, any_of: SeenFlags) -> bool {
+        self.seen.intersects(any_of)
+    }
+
+    #[inline]
+    pub fn highest_ack(&self) -> Option<u32> {
+        self.has(SeenFlags::ACK).then_some(self.ack)
+    }
+
+    /// Whether its duplicate acknowledgements never said what had arrived.
+    #[inline]
+    pub fn lacks_sack(&self) -> bool {
+        self.has(SeenFlags::PLAIN_DUPLICATE) && !self.has(SeenFlags::SACK)
+    }
+
+    /// Whether the stream is short enough for its start to be compared with new sequence numbers.
+    #[inline]
+    pub fn start_is_comparable(&self) -> bool {
+        self.sighted_bytes.saturating_add(self.stream.capture_loss().bytes) < u64::from(MAX_WINDOW)
+            && self.stream.next.wrapping_sub(self.stream.start) < MAX_WINDOW
+    }
+
+    /// Whether its SYN may have been copied late, and no packet has come since that a mirror would have shown.
+    #[inline(always)]
+    pub fn awaits_late_copy(&self) -> bool {
+        self.has(SeenFlags::QUICK_RETRY) && self.sightings <= PACKETS_BEFORE_LATE_COPY
+    }
+
+    #[inline]
+    pub fn needs_parallel_timing(&self) -> bool {
+        !self.has(SeenFlags::PARALLEL_TIMED)
+            && self.vantages.as_ref().is_some_and(|vantages| vantages.in_parallel())
+    }
+
+    pub fn taps(&self) -> Taps {
+        match &self.vantages {
+            Some(vantages) => vantages.taps(),
+            None if self.sightings > 0 => Taps::from_slice(&[self.tap]),
+            None => Taps::new(),
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.stream.heap_bytes() + self.vantages.as_ref().map_or(0, |vantages| vantages.heap_bytes())
+    }
+
+    /// Takes in any segment. `peer_next` is the other direction's position.
+    pub fn observe(
+        &mut self,
+        tap: TapId,
+        segment: &Segment,
+        peer_next: Option<u32>,
+        context: &Context,
+    ) -> Observation {
+        let first = self.sightings == 0;
+        if first {
+            self.tap = tap;
+        }
+        let fingerprint = Fingerprint::of(segment);
+        let latest = LatestPacket {
+            fingerprint: self.fingerprint,
+            time_us: self.last_us,
+            stream: &self.stream,
+            ack: self.highest_ack(),
+            is_timed: true,
+            sender: self,
+            context,
+        };
+        let alone = self.vantages.is_none()
+            && tap == self.tap
+            && (self.ttl == segment.ttl || self.ttl == 0)
+            && (first
+                || latest.is_copied_by(segment, fingerprint).is_none()
+                || self.excuses_first_duplicate(segment));
+        let (observed, counted) = if alone {
+            self.ttl = segment.ttl;
+            self.check_ip_id(segment, context);
+            (self.observe_alone(segment, context), true)
+        } else {
+            self.observe_in_vantages(tap, segment, fingerprint, context)
+        };
+        self.count_sighting(segment);
+        self.note_flags(segment);
+        if counted {
+            self.note_ack(segment, peer_next);
+            self.note_latest(segment, fingerprint);
+        }
+        observed
+    }
+
+    /// Without an IP ID, a retransmission that queued behind its original looks like a copy. A mirror will
+    /// show more of them, so the first is let through.
+    #[cold]
+    fn excuses_first_duplicate(&mut self, segment: &Segment) -> bool {
+        let excused = segment.ip_id == 0
+            && !segment.flags.any(Flags::SYN)
+            && !self.awaits_late_copy()
+            && self.sightings >= PACKETS_WITHOUT_COPIES
+            && self.has(SeenFlags::ANY_SYN)
+            && !self.has(SeenFlags::SUSPECTED_DUPLICATE);
+        self.seen.set(SeenFlags::SUSPECTED_DUPLICATE, excused);
+        excused
+    }
+
+    /// The analysis of a segment that cannot be a copy.
+    #[inline]
+    pub fn observe_alone(&mut self, segment: &Segment, context: &Context) -> Observation {
+        let coverage = self.mark_seen(segment, false, context);
+        self.stream.count(segment, &coverage, false, context);
+        Observation {
+            timed: true,
+            data: Data::of(&coverage),
+            ack: Ack::of(segment, self.highest_ack()),
+            moved: false,
+        }
+    }
+
+    #[inline]
+    pub fn mark_seen(&mut self, segment: &Segment, lagging: bool, context: &Context) -> Coverage {
+        if !self.has(SeenFlags::POSITION) {
+            self.seen.set(SeenFlags::POSITION, !segment.flags.any(Flags::RST));
+            (self.stream.start, self.stream.next) = (segment.seq, segment.seq);
+        }
+        let coverage = self.stream.mark_seen(segment, self.fingerprint.ip_id, lagging, context);
+        if coverage.jumped
+            && !self.has(SeenFlags::ANY_SYN)
+            && seq::clock(segment).wrapping_sub(context.origin.time_us) <= TIMEOUT_US
+        {
+            self.seen.insert(SeenFlags::EARLY_JUMP);
+        }
+        if coverage.unsure {
+            self.seen.insert(SeenFlags::OVERFLOW);
+        }
+        coverage
+    }
+
+    /// Whether a segment's acknowledgement or timestamp shows that it was sent after all that was seen.
+    #[inline]
+    pub fn has_older_numbers_than(&self, segment: &Segment) -> bool {
+        Ack::of(segment, self.highest_ack()) == Ack::Advances || self.has_older_timestamp_than(segment)
+    }
+
+    #[inline]
+    pub fn has_older_timestamp_than(&self, segment: &Segment) -> bool {
+        segment.marks.any(Marks::TIMESTAMPS)
+            && self.has(SeenFlags::TIMESTAMPS)
+            && after(segment.ts_val, self.ts_val)
+    }
+
+    /// Whether a segment brings the stream's next bytes, or newer numbers than all that was seen.
+    #[inline(always)]
+    pub fn is_extended_by(&self, segment: &Segment) -> bool {
+        (segment.seq == self.stream.next && segment.len > 0) || self.has_older_numbers_than(segment)
+    }
+
+    #[inline(always)]
+    pub fn is_first_to_follow_syn(&self, segment: &Segment) -> bool {
+        self.seen & (SeenFlags::SYN | SeenFlags::FOLLOWS_SYN) == SeenFlags::SYN
+            && segment.seq == self.stream.start.wrapping_add(1)
+    }
+
+    /// Settles rival SYN-ACKs in favour of the one that `next` follows.
+    pub fn adopt_isn(&mut self, next: u32) {
+        self.seen.remove(SeenFlags::RIVAL_ISNS);
+        (self.stream.start, self.stream.next) = (next.wrapping_sub(1), next);
+        if let Some(vantages) = &mut self.vantages {
+            vantages.restart_at(&self.stream);
+        }
+    }
+
+    #[inline(always)]
+    pub fn count_sighting(&mut self, segment: &Segment) {
+        self.sightings = self.sightings.wrapping_add(1);
+        self.sighted_bytes = self.sighted_bytes.wrapping_add(segment.len.into());
+    }
+
+    #[inline(always)]
+    pub fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
+        self.fingerprint = fingerprint;
+        self.note_times(segment);
+    }
+
+    #[inline(always)]
+    pub fn note_times(&mut self, segment: &Segment) {
+        self.last_us = seq::clock(segment);
+        if segment.marks.any(Marks::TIMESTAMPS) {
+            let known = self.has(SeenFlags::TIMESTAMPS);
+            self.ts_val = if known { seq::later(self.ts_val, segment.ts_val) } else { segment.ts_val };
+            self.seen.insert(SeenFlags::TIMESTAMPS);
+        }
+    }
+
+    fn note_flags(&mut self, segment: &Segment) {
+        let acks = segment.flags.any(Flags::ACK);
+        if segment.flags.any(Flags::RST) {
+            self.seen.insert(SeenFlags::RESET);
+            if is_refusal(segment) && !self.has(SeenFlags::POSITION) {
+                self.seen.insert(SeenFlags::REFUSAL);
+            }
+        } else if segment.flags.any(Flags::SYN) {
+            if acks && self.has(SeenFlags::REFUSAL) {
+                self.seen.remove(SeenFlags::REFUSAL | SeenFlags::RESET);
+            }
+            if acks && !self.has(SeenFlags::SYN_ACK) {
+                self.first_ack = segment.ack;
+            }
+            if !self.has(SeenFlags::ANY_SYN) {
+                self.mss = Mss::of(segment.mss);
+                self.seen.set(SeenFlags::PER_CONNECTION_IP_IDS, is_linux_syn(segment));
+            }
+            self.seen.insert(if acks { SeenFlags::SYN_ACK } else { SeenFlags::SYN });
+            if segment.len > 0 {
+                self.seen.insert(SeenFlags::SYN_DATA);
+            }
+        } else if acks && (after(segment.seq, self.stream.start) || !self.has(SeenFlags::ANY_SYN)) {
+            self.seen.insert(SeenFlags::PLAIN_ACK);
+            if self.is_first_to_follow_syn(segment) {
+                self.seen.insert(SeenFlags::FOLLOWS_SYN);
+            }
+        }
+        if is_zero_window(segment) {
+            self.seen.insert(SeenFlags::ZERO_WINDOW);
+        }
+        if segment.flags.any(Flags::FIN) && seq::end(segment) == self.stream.next {
+            self.seen.insert(SeenFlags::FIN);
+        }
+    }
+
+    fn note_ack(&mut self, segment: &Segment, peer_next: Option<u32>) {
+        let ack = segment.ack;
+        if !segment.flags.any(Flags::ACK) {
+            return;
+        }
+        if !self.has(SeenFlags::ACK) {
+            self.seen.insert(SeenFlags::ACK);
+            (self.first_ack, self.ack) = (ack, ack);
+        } else if seq::distance(ack, self.ack) <= MAX_JUMP {
+            self.ack = seq::later(self.ack, ack);
+            let overtaken = self.seen & SeenFlags::ANY_SYN == SeenFlags::SYN && self.sightings < 1 << 10;
+            if overtaken && self.first_ack.wrapping_sub(ack) <= MAX_JUMP {
+                self.first_ack = ack;
+            }
+        } else if peer_next.map_or(after(ack, self.ack), |next| seq::distance(ack, next) <= MAX_JUMP) {
+            self.ack = ack;
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! One connection, as the tracker holds it.
+
+mod full_state;
+mod half_connection;
+mod handshake;
+pub mod record;
+mod seen_flags;
+
+use crosstap_packet::{Flags, FlowKey, Segment, TapId};
+use crosstap_record::{Ending, Record};
+
+pub use self::full_state::{FullState, PairMut};
+pub use self::half_connection::{HalfConnection, is_ordinary, is_refusal};
+pub use self::seen_flags::SeenFlags;
+use crate::fit::Resemblance;
+use crate::middlebox::Intercepted;
+use crate::stored::{Reader, Stored};
+use crate::{Fit, HalfOpen, Rules, Sighting};
+
+/// The state of one connection. Give it the segments that [`Connection::fit`] accepts, in the order of
+/// their capture time, and ask for its [`Connection::record`] at the end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Connection(State);
+
+/// A connection that begins like a [`HalfOpen`] is one for as long as it can be. So the records do not depend
+/// on which of the two types the tracker keeps it in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum State {
+    Opening(HalfOpen),
+    Full(FullState),
+    Intercepted(Box<Intercepted>),
+}
+
+const _: () = assert!(size_of::<Connection>() <= 224);
+
+impl Connection {
+    pub fn open(tap: TapId, segment: &Segment, rules: &Rules) -> Connection {
+        if let Some(half_open) = HalfOpen::open(tap, segment, rules) {
+            return half_open.promote(rules);
+        }
+        let mut full = FullState::starting_at(segment.time_us);
+        full.note_echo(segment);
+        full.observe(tap, segment, rules);
+        Connection(State::Full(full))
+    }
+
+    pub(crate) fn opening(half_open: HalfOpen) -> Connection {
+        Connection(State::Opening(half_open))
+    }
+
+    /// How well a segment matches. `None` means that it belongs to another connection between the same ports.
+    #[inline]
+    pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
+        match &self.0 {
+            State::Opening(half_open) => half_open.fit(tap, segment, rules),
+            _ if rules.has_expired(self.last_seen_us(), segment.time_us) => None,
+            State::Full(full) => full.fit(tap, segment, rules),
+            State::Intercepted(intercepted) => intercepted.fit(tap, segment, rules),
+        }
+    }
+
+    #[inline]
+    pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if let State::Full(full) = &mut self.0
+            && full.fast_path(&[(tap, segment)], rules) == 1
+        {
+            return;
+        }
+        self.observe_by_general_path(tap, segment, rules);
+    }
+
+    /// Observes `sightings`, which are in time order, up to the first that has no [`Connection::fit`]. Returns
+    /// how many it took. It is much faster than the two calls for each.
+    #[inline]
+    pub fn observe_fitting(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        let mut taken = 0;
+        loop {
+            if let State::Full(full) = &mut self.0 {
+                taken += full.observe_ordinary(&sightings[taken..], rules);
+            }
+            match sightings.get(taken) {
+                Some(&(tap, segment)) if self.try_observe(tap, segment, rules) => taken += 1,
+                _ => return taken,
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        self.fit(tap, segment, rules).map(|_| self.observe_by_general_path(tap, segment, rules)).is_some()
+    }
+
+    /// As [`Connection::observe_fitting`], but it may stop early, and takes only segments that simply
+    /// continue their streams. Its heap, and whether it is half-open or closed, stay as they are.
+    #[inline]
+    pub fn observe_ordinary(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        match &mut self.0 {
+            // After a FIN, a mere acknowledgement can close it.
+            State::Full(full) if !full.halves.iter().any(|sender| sender.has(SeenFlags::FIN)) => {
+                full.observe_ordinary(sightings, rules)
+            }
+            _ => 0,
+        }
+    }
+
+    /// As [`Connection::observe`], without the fast path. Tests hold the two against each other.
+    #[inline(never)]
+    pub fn observe_by_general_path(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if let State::Opening(half_open) = &mut self.0 {
+            if half_open.try_observe(tap, segment, rules) {
+                return;
+            }
+            self.0 = State::Full(half_open.expand(rules));
+        }
+        if let State::Full(full) = &mut self.0 {
+            if !full.shows_middlebox(tap, segment, rules) {
+                full.mark_if_ambiguous(tap, segment);
+                full.note_echo(segment);
+                return full.observe_general(tap, segment, rules);
+            }
+            self.0 = State::Intercepted(Box::new(Intercepted::new(std::mem::take(full))));
+        }
+        if let State::Intercepted(intercepted) = &mut self.0 {
+            intercepted.observe(tap, segment, rules);
+            if intercepted.is_settled() {
+                self.0 = State::Full(std::mem::take(&mut intercepted.full));
+            }
+        }
+    }
+
+    pub(crate) fn resemblance(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Resemblance> {
+        match self.full() {
+            // A SYN with the one number of a bare handshake would have fitted it.
+            Err(_) if segment.flags.any(Flags::SYN) => None,
+            _ => self.read(rules, |full| full.resemblance(tap, segment, rules)),
+        }
+    }
+
+    pub(crate) fn is_ambiguous(&self) -> bool {
+        self.full().is_ok_and(|full| full.halves.iter().any(|sender| sender.has(SeenFlags::AMBIGUOUS)))
+    }
+
+    pub(crate) fn is_intercepted(&self) -> bool {
+        matches!(self.0, State::Intercepted(_))
+    }
+
+    pub(crate) fn read<T>(&self, rules: &Rules, read: impl FnOnce(&FullState) -> T) -> T {
+        match self.full() {
+            Ok(full) => read(full),
+            Err(half_open) => read(&half_open.expand(rules)),
+        }
+    }
+
+    pub(crate) fn edit(&mut self, rules: &Rules, edit: impl FnOnce(&mut FullState)) {
+        match &mut self.0 {
+            State::Full(full) => edit(full),
+            State::Intercepted(intercepted) => edit(&mut intercepted.full),
+            State::Opening(half_open) => {
+                let mut full = half_open.expand(rules);
+                edit(&mut full);
+                self.0 = State::Full(full);
+            }
+        }
+    }
+
+    /// The full state, or else the compact one.
+    #[inline(always)]
+    fn full(&self) -> Result<&FullState, &HalfOpen> {
+        match &self.0 {
+            State::Full(full) => Ok(full),
+            State::Intercepted(intercepted) => Ok(&intercepted.full),
+            State::Opening(half_open) => Err(half_open),
+        }
+    }
+
+    #[inline]
+    pub fn first_seen_us(&self) -> u64 {
+        self.full().map_or_else(HalfOpen::first_seen_us, |full| full.first_us)
+    }
+
+    #[inline]
+    pub fn last_seen_us(&self) -> u64 {
+        self.full().map_or_else(HalfOpen::last_seen_us, |full| full.last_us)
+    }
+
+    /// Whether it was reset, or closed by both sides.
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.full().map_or_else(HalfOpen::is_closed, |full| full.ending() != Ending::Idle)
+    }
+
+    /// Whether nothing but handshake segments and resets has been seen.
+    #[inline]
+    pub fn is_half_open(&self) -> bool {
+        self.full().map_or(true, FullState::is_half_open)
+    }
+
+    /// The memory that it holds beyond its own size.
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            State::Full(full) => full.heap_bytes(),
+            State::Intercepted(intercepted) => intercepted.heap_bytes(),
+            State::Opening(_) => 0,
+        }
+    }
+
+    /// Gives the address and size of each box that it points to, without reading them, so that they can be
+    /// prefetched.
+    #[inline]
+    pub fn heap_blocks(&self, mut visit: impl FnMut(*const u8, usize)) {
+        if let State::Full(full) = &self.0 {
+            for sender in &full.halves {
+                let blocks = [sender.stream.heap_block(), sender.vantages.as_deref().map(crate::block_of)];
+                blocks.into_iter().flatten().for_each(|(address, size)| visit(address, size));
+            }
+        }
+    }
+
+    /// Appends the state, in the format of [`crate::STATE_VERSION`].
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match &self.0 {
+            State::Full(full) => {
+                1u8.put(out);
+                full.put(out);
+            }
+            State::Opening(half_open) => {
+                0u8.put(out);
+                half_open.encode(out);
+            }
+            State::Intercepted(intercepted) => {
+                2u8.put(out);
+                intercepted.put(out);
+            }
+        }
+    }
+
+    /// Reads what [`Connection::encode`] wrote in `version`, and moves `input` past it.
+    pub fn decode(input: &mut &[u8], version: u8) -> Option<Connection> {
+        let reader = &mut Reader { bytes: input, version };
+        let state = match u8::get(reader)? {
+            1 => State::Full(FullState::get(reader)?),
+            0 => State::Opening(HalfOpen::decode(&mut reader.bytes, version)?),
+            2 => State::Intercepted(Stored::get(reader)?),
+            _ => return None,
+        };
+        *input = reader.bytes;
+        Some(Connection(state))
+    }
+
+    /// The record if the connection ended now. Without a FIN or reset, its ending is `Idle`.
+    pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
+        match &self.0 {
+            State::Full(full) => full.record(key),
+            State::Intercepted(intercepted) => intercepted.record(key),
+            State::Opening(half_open) => half_open.record(key, rules),
+        }
+    }
+}

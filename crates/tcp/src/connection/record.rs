@@ -1,0 +1,247 @@
+//! What a connection's state proves, as a record.
+
+use crosstap_packet::{FlowKey, Side};
+use crosstap_record::{Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps};
+
+use crate::connection::handshake::handshake;
+use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::rtt::RttStats;
+use crate::seq::{MAX_JUMP, after};
+use crate::sequence::{CaptureLoss, Hole};
+
+impl FullState {
+    pub fn record(&self, key: &FlowKey) -> Record {
+        let known_client = self.client();
+        let side = known_client.unwrap_or_else(|| self.guess_client(key));
+        let (client, server) = self.pair(side);
+        let handshake = if known_client.is_some() { handshake(client, server) } else { Handshake::Midstream };
+        let established =
+            matches!(handshake, Handshake::Complete | Handshake::Inferred | Handshake::Midstream);
+        let c2s = direction(client, server, established, self.may_have_passed_uncaptured(side));
+        let s2c = direction(server, client, established, self.may_have_passed_uncaptured(side.other()));
+
+        let answered_once =
+            !server.has(SeenFlags::SYN_ACK) || client.first_ack == server.stream.start.wrapping_add(1);
+        let handshake_rtt_us = self.rtt.handshake_us().filter(|_| {
+            established && answered_once && !(client.seen | server.seen).contains(SeenFlags::SYN_UNTIMED)
+        });
+        let mut stats = self.rtt.stats;
+        if let Some(rtt_us) = handshake_rtt_us.or(self.rtt.sum_of_sides_us().filter(|_| stats.count == 0)) {
+            stats.add(rtt_us);
+        }
+        self.parallel_rtt_us().into_iter().for_each(|rtt_us| stats.lower_to(rtt_us));
+        let RttStats { sum_us, count, min_us, max_us } = stats;
+        let (server_rtt_us, client_rtt_us) = (self.rtt.side_us(side), self.rtt.side_us(side.other()));
+        let rtt_taps = server_rtt_us.or(client_rtt_us).map(|_| (client.tap, server.tap));
+
+        let mut partial_reasons = PartialReasons::default();
+        if client.has(SeenFlags::OVERFLOW) || server.has(SeenFlags::OVERFLOW) {
+            partial_reasons.insert(PartialReason::Overflow);
+        }
+        if client.has(SeenFlags::AMBIGUOUS) || server.has(SeenFlags::AMBIGUOUS) {
+            partial_reasons.insert(PartialReason::Ambiguous);
+        }
+        Record {
+            client: key.endpoint(side),
+            server: key.endpoint(side.other()),
+            roles_guessed: known_client.is_none(),
+            client_isn: known_client.map(|_| match client.has(SeenFlags::SYN) {
+                true => client.stream.start,
+                false => server.first_ack.wrapping_sub(1),
+            }),
+            first_seen_us: self.first_us,
+            last_seen_us: self.last_us,
+            handshake,
+            ending: self.ending(),
+            path: path(&c2s.taps, &s2c.taps, client.has(SeenFlags::ACK) || server.has(SeenFlags::ACK)),
+            partial_reasons,
+            missing_taps: Taps::new(),
+            handshake_rtt_us,
+            rtt_min_us: (count > 0).then_some(min_us),
+            rtt_mean_us: sum_us.checked_div(count.into()).map(|mean_us| mean_us as u32),
+            rtt_max_us: (count > 0).then_some(max_us),
+            rtt_samples: count,
+            client_rtt_us,
+            server_rtt_us,
+            rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
+            rtt_taps,
+            c2s,
+            s2c,
+        }
+    }
+
+    pub fn ending(&self) -> Ending {
+        let [low, high] = &self.halves;
+        let reset = low.has(SeenFlags::RESET) || high.has(SeenFlags::RESET);
+        // A FIN that no tap showed is proved by its acknowledgement, and assumed of a direction that none sees.
+        let closes = |sender: &HalfConnection, peer: &HalfConnection| {
+            sender.has(SeenFlags::FIN) || (!reset && (sender.sightings == 0 || hides_fin(sender, peer)))
+        };
+        if (low.has(SeenFlags::FIN) || high.has(SeenFlags::FIN)) && closes(low, high) && closes(high, low) {
+            Ending::Fin
+        } else if reset {
+            Ending::Reset
+        } else {
+            Ending::Idle
+        }
+    }
+
+    /// Whether nothing but handshake segments and resets has been seen.
+    pub fn is_half_open(&self) -> bool {
+        let seen = self.halves[0].seen | self.halves[1].seen;
+        seen.intersects(SeenFlags::ANY_SYN | SeenFlags::REFUSAL) && !seen.contains(SeenFlags::PLAIN_ACK)
+    }
+
+    /// Whether acknowledged bytes that no tap showed may have passed before the capture began or after it ended.
+    fn may_have_passed_uncaptured(&self, side: Side) -> bool {
+        let (sender, peer) = self.pair(side);
+        // In loss recovery the first segment seen can be a retransmission, far behind the sender's next new one.
+        let starts_in_recovery = sender.has(SeenFlags::EARLY_JUMP)
+            && !peer.has(SeenFlags::ANY_SYN)
+            && peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE);
+        // Acknowledgements that are stamped before their data outrun it when all taps stop at one time.
+        let is_outrun = self.rtt.side_us(side).is_some_and(|side_us| side_us < 0)
+            && after(peer.ack, sender.stream.next)
+            && self.ending() == Ending::Idle;
+        starts_in_recovery || is_outrun
+    }
+
+    /// Services have the lower port. Between equal ports, whoever spoke first is taken for the client.
+    fn guess_client(&self, key: &FlowKey) -> Side {
+        let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(SeenFlags::SPOKE_FIRST));
+        if rank(Side::Low) > rank(Side::High) { Side::Low } else { Side::High }
+    }
+}
+
+/// `acknowledged` says that some segment acknowledged another, which proves that both directions existed.
+pub fn path(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
+    match (c2s.is_empty() || s2c.is_empty(), acknowledged) {
+        (true, true) => Path::OneWay,
+        (true, false) => Path::NoReply,
+        _ if c2s == s2c => Path::Symmetric,
+        _ => Path::Asymmetric,
+    }
+}
+
+/// Whether the stream's last sequence number was never shown although the peer, which has sent its own
+/// FIN, acknowledged it.
+fn hides_fin(sender: &HalfConnection, peer: &HalfConnection) -> bool {
+    let ends_in_hole = sender.stream.holes().next_back().is_some_and(|hole| hole.end == sender.stream.next);
+    peer.has(SeenFlags::FIN)
+        && sender.has(SeenFlags::POSITION)
+        && !sender.has(SeenFlags::FIN)
+        && (after(peer.ack, sender.stream.next) || (peer.ack == sender.stream.next && ends_in_hole))
+}
+
+/// The ranges that the peer acknowledged and no tap showed.
+fn capture_loss(sender: &HalfConnection, peer: &HalfConnection) -> CaptureLoss {
+    let mut capture_loss = sender.stream.capture_loss();
+    if !sender.has(SeenFlags::ANY_SYN) && peer.has(SeenFlags::ANY_SYN) {
+        capture_loss.add(
+            Some(sender.stream.start.wrapping_sub(peer.first_ack))
+                .filter(|&head| head <= MAX_JUMP)
+                .unwrap_or(0),
+        );
+    }
+    let mut open = 0;
+    let mut previous_end = None;
+    // A hole of gigabytes can start too far back to be compared.
+    let is_acked = |hole: &Hole| after(peer.ack, hole.start) || !after(hole.end, peer.ack);
+    let acked_holes = sender.stream.holes().filter(|hole| !hole.predates_capture && is_acked(hole));
+    let ranges = acked_holes.map(|hole| (hole.start, crate::seq::earlier(hole.end, peer.ack)));
+    // An acknowledgement of one more than was seen answers an unseen FIN or a keep-alive.
+    let tail = (sender.stream.next, peer.ack);
+    for (start, end) in ranges.chain(after(tail.1, tail.0).then_some(tail)) {
+        if previous_end.replace(end) != Some(start) {
+            capture_loss.add(std::mem::take(&mut open));
+        }
+        open = end.wrapping_sub(start).wrapping_add(open);
+    }
+    let ends_unsure = hides_fin(sender, peer) || (open == 1 && previous_end == Some(peer.ack));
+    capture_loss.add(open.saturating_sub(ends_unsure.into()));
+    capture_loss
+}
+
+/// Loss is only claimed of an established connection: a SYN that goes unanswered may well have arrived.
+fn direction(
+    sender: &HalfConnection,
+    peer: &HalfConnection,
+    established: bool,
+    gaps_unsure: bool,
+) -> Direction {
+    let (first_seq, last_seq) = if sender.has(SeenFlags::POSITION) {
+        (Some(sender.stream.start), Some(sender.stream.next))
+    } else {
+        let before_syn = u32::from(peer.has(SeenFlags::ANY_SYN | SeenFlags::REFUSAL));
+        (peer.highest_ack().map(|_| peer.first_ack.wrapping_sub(before_syn)), peer.highest_ack())
+    };
+    if sender.sightings == 0 {
+        return Direction { first_seq, last_seq, ..Direction::default() };
+    }
+    let mut counters = sender.stream.counters();
+    let vantages = sender.vantages.as_deref();
+    let (mut copies, mut copied_bytes) =
+        vantages.map_or((0, 0), |vantages| (vantages.copies, vantages.copied_bytes));
+    if let bytes @ 1.. = sender.doubtful_copied_bytes() {
+        (copies, copied_bytes, counters.repeats) = (copies - 1, 0, counters.repeats.saturating_add(1));
+        counters.count_retransmissions(1, bytes);
+    }
+    if sender.has(SeenFlags::QUICK_RETRY) && vantages.is_some_and(|vantages| vantages.has_duplicates()) {
+        copies = copies.saturating_add(1);
+        for count in [&mut counters.retransmissions, &mut counters.repeats, &mut counters.spurious] {
+            *count = count.saturating_sub(1);
+        }
+    }
+    // An assumed shift is confirmed if the acknowledgements end where the stream does.
+    let acks_match = !peer.has(SeenFlags::ASSUMED_SHIFT) || peer.ack == sender.stream.next;
+    let acks_seen = established && acks_match && peer.has(SeenFlags::ACK) && sender.has(SeenFlags::POSITION);
+    let spurious =
+        acks_seen.then(|| counters.spurious.max(peer.stream.counters().dsacks).min(counters.retransmissions));
+    let capture_loss = acks_seen
+        .then(|| capture_loss(sender, peer))
+        .filter(|capture_loss| capture_loss.count == 0 || !gaps_unsure);
+    let between = vantages.and_then(|vantages| vantages.loss_between()).filter(|_| established);
+    if let (Some(vantages), Some(between)) = (vantages, between) {
+        counters.unclassified -= vantages.classified_upstream(counters.unclassified, between.lost);
+    }
+    let unrequested = if peer.lacks_sack() { counters.unrequested } else { 0 };
+    let explained =
+        spurious.unwrap_or(0).max(unrequested).saturating_add(between.map_or(0, |between| between.lost));
+    // Without the acknowledgements, nothing tells a segment that was lost from one that was retransmitted spuriously.
+    let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
+    let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
+    let mut direction = Direction {
+        sightings: sender.sightings,
+        sighted_bytes: sender.sighted_bytes,
+        packets: sender.sightings.saturating_sub(copies),
+        bytes: sender.sighted_bytes.saturating_sub(copied_bytes),
+        taps: sender.taps(),
+        retransmissions: Some(counters.retransmissions),
+        retransmitted_bytes: Some(counters.retransmitted_bytes),
+        spurious_retransmissions: spurious,
+        reordered: Some(counters.reordered),
+        unclassified: Some(counters.unclassified.saturating_add(unexplained)),
+        gaps: capture_loss.map(|capture_loss| capture_loss.count),
+        gap_bytes: capture_loss.map(|capture_loss| capture_loss.bytes),
+        lost_before_tap: established.then(|| counters.retransmissions_into_holes()),
+        lost_between_taps: between.map(|between| between.lost),
+        lost_after_tap: lost_after.filter(|_| established),
+        lost_between: between.map(|between| between.taps),
+        zero_windows: Some(counters.zero_windows),
+        first_seq,
+        last_seq,
+    };
+    if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
+        forget_causes(&mut direction);
+    }
+    direction
+}
+
+/// For a direction in which a copy at another tap cannot be told from a retransmission.
+#[cold]
+fn forget_causes(direction: &mut Direction) {
+    (direction.retransmissions, direction.retransmitted_bytes) = (None, None);
+    (direction.spurious_retransmissions, direction.reordered, direction.unclassified) = (None, None, None);
+    (direction.lost_before_tap, direction.lost_after_tap) = (None, None);
+    (direction.lost_between_taps, direction.lost_between) = (None, None);
+}

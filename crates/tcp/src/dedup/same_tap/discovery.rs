@@ -1,0 +1,155 @@
+//! The first sign of a mirror, found without a list of recent packets.
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use super::{BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, is_distinctive, lacks_id_and_timestamp};
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::seq::{self, after};
+use crate::sequence::{Ack, Context, Stream};
+
+/// An IP ID that is further behind than this may as well be random.
+const MAX_IDS_BEHIND: u16 = 2_048;
+
+/// One vantage's latest packet, and what else tells a copy from a retransmission.
+pub struct LatestPacket<'a> {
+    pub fingerprint: Fingerprint,
+    pub time_us: u32,
+    pub stream: &'a Stream,
+    pub ack: Option<u32>,
+    /// The direction's sample is of this vantage.
+    pub is_timed: bool,
+    pub sender: &'a HalfConnection,
+    pub context: &'a Context,
+}
+
+/// What showed a segment to be a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyPattern {
+    /// It repeats the latest packet.
+    Adjacent,
+    /// It repeats an earlier one, so copies of the packets since are yet to come.
+    Interleaved,
+}
+
+impl LatestPacket<'_> {
+    /// Whether a segment shows that its tap delivers copies.
+    #[inline]
+    pub fn is_copied_by(&self, segment: &Segment, fingerprint: Fingerprint) -> Option<CopyPattern> {
+        if seq::span(segment) > 0 && self.seen_span(segment) == 0 {
+            return None;
+        }
+        let silence_us = self.silence_us(segment);
+        if fingerprint == self.fingerprint {
+            let max_wait_us = if segment.ip_id == 0 { COPY_US } else { LATE_COPY_US };
+            if silence_us <= max_wait_us
+                && (is_distinctive(segment) || self.is_first())
+                && !self.may_meet_late_original(segment)
+            {
+                return Some(CopyPattern::Adjacent);
+            }
+        }
+        let interleaves = silence_us <= LATE_COPY_US
+            && ((segment.len > 0 && self.repeats_timed_segment(segment))
+                || (segment.seq == self.stream.start && self.repeats_first_packet(segment))
+                || self.confirms_late_syn(segment))
+            && !self.is_older_than(segment);
+        interleaves.then_some(CopyPattern::Interleaved)
+    }
+
+    pub fn silence_us(&self, segment: &Segment) -> u32 {
+        seq::clock(segment).wrapping_sub(self.time_us)
+    }
+
+    /// How much of a segment the vantage has shown: all, none, or its head up to the stream's edge.
+    #[inline]
+    pub fn seen_span(&self, segment: &Segment) -> u32 {
+        let end = seq::earlier(seq::end(segment), self.stream.next);
+        let is_seen = after(end, segment.seq) && !self.stream.has_hole_in(segment.seq, end);
+        if is_seen { end.wrapping_sub(segment.seq) } else { 0 }
+    }
+
+    /// Whether a segment's IP ID, acknowledgement or timestamp shows that it was sent after the latest packet.
+    pub fn is_older_than(&self, segment: &Segment) -> bool {
+        Fingerprint::of(segment).counts_up_from(self.fingerprint)
+            || Ack::of(segment, self.ack) == Ack::Advances
+            || self.sender.has_older_timestamp_than(segment)
+    }
+
+    /// The latest packet is the direction's first, which is seldom a duplicate ACK.
+    fn is_first(&self) -> bool {
+        self.sender.sightings == 1
+    }
+
+    /// The segment being timed, usually the first of its burst, comes again: at once, or with its old timestamp.
+    fn repeats_timed_segment(&self, segment: &Segment) -> bool {
+        self.sender.sample.age_of(segment).is_some_and(|age_us| {
+            let outlasts_tick = self.is_timed && segment.marks.any(Marks::TIMESTAMPS) && age_us > COPY_US;
+            age_us <= BURST_COPY_US
+                || (outlasts_tick && age_us <= LATE_COPY_US && !self.may_meet_late_original(segment))
+        })
+    }
+
+    /// However late a mirror's copies are, the first of them repeats the direction's first packet.
+    #[cold]
+    fn repeats_first_packet(&self, segment: &Segment) -> bool {
+        let (sender, silence_us) = (self.sender, self.silence_us(segment));
+        if segment.flags.any(Flags::SYN) {
+            return self.repeats_syn(segment);
+        }
+        if sender.has(SeenFlags::ANY_SYN) || segment.flags.any(Flags::RST) || segment.ack != sender.first_ack
+        {
+            return false;
+        }
+        let has_old_id =
+            segment.ip_id != 0 && self.fingerprint.ip_id.wrapping_sub(segment.ip_id) <= MAX_IDS_BEHIND;
+        let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
+        let has_old_headers = has_old_id || (is_stamped && after(sender.ts_val, segment.ts_val));
+        if seq::span(segment) == 0 {
+            return (has_old_id || is_stamped) && self.ack != Some(segment.ack);
+        }
+        let is_at_once = seq::clock(segment).wrapping_sub(self.context.origin.time_us) <= BURST_COPY_US
+            || (self.is_first() && silence_us <= BURST_COPY_US);
+        (has_old_headers || is_at_once || (is_stamped && silence_us >= COPY_US)) && !self.has_disorder()
+    }
+
+    /// No timer retransmits a SYN within the time of a late copy (RFC 6298, section 2.1). But a challenge ACK makes a
+    /// client retry at once, and a retransmitted SYN draws a SYN-ACK just when the server's own timer does.
+    fn repeats_syn(&self, segment: &Segment) -> bool {
+        let sender = self.sender;
+        // A TTL of zero marks a round that the compact state plays back.
+        let is_plain = !self.context.handshake_retried && segment.ttl != 0;
+        // However often it was retried, that was before its sender had data out.
+        if segment.ttl != 0 && after(self.stream.next, seq::end(segment)) && self.ack.is_some() {
+            return true;
+        }
+        match segment.flags.any(Flags::ACK) {
+            true => is_plain && sender.has(SeenFlags::SYN_ACK),
+            false => {
+                let is_same =
+                    !lacks_id_and_timestamp(segment) && Fingerprint::of(segment) == self.fingerprint;
+                let is_answered = sender.has(SeenFlags::PLAIN_ACK) || self.context.peer_is_established;
+                is_same || (is_plain && sender.has(SeenFlags::SYN) && is_answered)
+            }
+        }
+    }
+
+    /// After a SYN that may have been a late copy, the client's next packet comes twice too.
+    #[inline]
+    fn confirms_late_syn(&self, segment: &Segment) -> bool {
+        self.sender.awaits_late_copy()
+            && self.sender.has(SeenFlags::PLAIN_ACK)
+            && !segment.flags.any(Flags::RST)
+            && (segment.seq, segment.ack) == (self.stream.start.wrapping_add(1), self.sender.first_ack)
+            && (seq::span(segment) > 0 || !segment.marks.any(Marks::SACK))
+    }
+
+    /// Without an IP ID, an overtaken segment and its retransmission look like a packet and its copy.
+    fn may_meet_late_original(&self, segment: &Segment) -> bool {
+        segment.ip_id == 0 && seq::end(segment) != self.stream.next && self.has_disorder()
+    }
+
+    fn has_disorder(&self) -> bool {
+        let counters = self.stream.counters();
+        counters.reordered > 0 || counters.retransmissions_into_holes() > 0
+    }
+}

@@ -1,0 +1,250 @@
+//! The list of recent packets that takes a known mirror's copies out.
+
+use std::collections::VecDeque;
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use super::{
+    BURST_COPY_US, COPY_US, CopyPattern, LATE_COPY_US, LatestPacket, hash, is_distinctive,
+    lacks_id_and_timestamp,
+};
+use crate::connection::SeenFlags;
+use crate::seq;
+use crate::stored::{Stored, stored_struct};
+
+/// After this many segments, it is known how often a mirror shows each.
+const STEADY: u8 = 4;
+
+/// The list is cut to this length while the copies come at once...
+const USUAL_RECENT: usize = 64;
+/// ...and otherwise to this one: 50 ms of full segments at 3.9 Gb/s.
+const MAX_RECENT: usize = 16_384;
+
+/// What a late copy adds to [`DuplicateFilter::lateness`], and the most that it can reach.
+const LATE: u8 = 2;
+const MAX_LATENESS: u8 = 8;
+
+/// A merged frame uses up one IP ID for each segment, and those are seldom shorter (RFC 9293, section 3.7.1).
+const LEAST_MSS: u32 = 536;
+
+/// The latest packets of a direction that has shown copies.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DuplicateFilter {
+    recent: VecDeque<RecentPacket>,
+    /// The most sightings that one packet has had.
+    multiplicity: u8,
+    /// Segments that have come since `multiplicity` last rose.
+    steady: u8,
+    /// When the first copy came. The packets just before it are not among the recent ones.
+    found_us: Option<u32>,
+    /// The copies of those packets may be late.
+    found_late: bool,
+    /// Above zero, copies are expected late. It falls with each that comes at once or never.
+    lateness: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct RecentPacket {
+    hash: u32,
+    /// When a copy of it can no longer come.
+    until_us: u32,
+    vantage: u8,
+    sightings: u8,
+    /// Whether `until_us` allows for a late copy.
+    allows_late_copy: bool,
+    frame: Frame,
+}
+
+/// What finds a packet's bytes in frames that offload has merged or split differently.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Frame {
+    seq: u32,
+    span: u32,
+    /// How much of it repeated earlier frames.
+    head: u32,
+    /// Sequence numbers that such frames have repeated.
+    repeated: u32,
+    ip_id: u16,
+    /// A hash of the fields that merged segments share.
+    shared: u16,
+}
+
+stored_struct!(DuplicateFilter { recent, multiplicity, steady, found_us, found_late @ 2, lateness @ 2 });
+stored_struct!(RecentPacket { hash, until_us, vantage, sightings, allows_late_copy @ 2, frame @ 2 });
+stored_struct!(Frame { seq, span, head, repeated, ip_id, shared });
+
+/// How much of a sighting its vantage has shown before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Copied {
+    Nothing,
+    /// So many sequence numbers at its head, up to all. It is a packet of its own.
+    Head(u32),
+    Packet,
+}
+
+impl Frame {
+    fn of(segment: &Segment) -> Frame {
+        let shared = (segment.ack ^ segment.ts_val.rotate_left(16)).wrapping_mul(0x9e37_79b1) >> 16;
+        let span = if segment.flags.any(Flags::SYN | Flags::RST) { 0 } else { seq::span(segment) };
+        Frame { seq: segment.seq, span, head: 0, repeated: 0, ip_id: segment.ip_id, shared: shared as u16 }
+    }
+
+    /// Whether `other`, which starts in this frame, has the IP ID of the segment there and not a later one.
+    fn has_id_of(&self, other: &Frame) -> bool {
+        let segments_before = other.seq.wrapping_sub(self.seq).div_ceil((other.span / 2).clamp(1, LEAST_MSS));
+        u32::from(other.ip_id.wrapping_sub(self.ip_id)) <= segments_before
+    }
+}
+
+impl RecentPacket {
+    fn is_fresh(&self, now_us: u32) -> bool {
+        self.until_us.wrapping_sub(now_us) <= LATE_COPY_US
+    }
+
+    fn is_copied(&self) -> bool {
+        self.sightings > 1 || self.frame.repeated >= self.frame.span.max(1)
+    }
+
+    fn age_us(&self, now_us: u32) -> u32 {
+        max_wait_us(self.allows_late_copy).wrapping_sub(self.until_us.wrapping_sub(now_us))
+    }
+
+    /// How many sequence numbers a mirror that shows each `multiplicity` times has yet to repeat.
+    fn unrepeated(&self, multiplicity: u8) -> u32 {
+        let copies = u32::from(multiplicity.saturating_sub(self.sightings));
+        self.frame.span.saturating_mul(copies).saturating_sub(self.frame.repeated)
+    }
+}
+
+fn max_wait_us(allows_late_copy: bool) -> u32 {
+    if allows_late_copy { LATE_COPY_US } else { COPY_US }
+}
+
+impl DuplicateFilter {
+    /// Starts with the knowledge that each packet is shown `multiplicity` times, at a distance that is not known.
+    pub fn with_multiplicity(multiplicity: u8) -> DuplicateFilter {
+        DuplicateFilter { multiplicity, lateness: LATE, ..DuplicateFilter::default() }
+    }
+
+    pub fn found_by(copy: &Segment, pattern: CopyPattern, latest: &LatestPacket) -> DuplicateFilter {
+        let follows_syn = copy.flags.any(Flags::SYN) || latest.sender.has(SeenFlags::QUICK_RETRY);
+        let is_sure = pattern == CopyPattern::Interleaved && (follows_syn || !lacks_id_and_timestamp(copy));
+        let is_late = is_sure || (!lacks_id_and_timestamp(copy) && latest.silence_us(copy) > BURST_COPY_US);
+        DuplicateFilter {
+            found_us: Some(seq::clock(copy)),
+            found_late: is_sure,
+            lateness: if is_late { LATE } else { 0 },
+            ..DuplicateFilter::with_multiplicity(2)
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.recent.capacity() * size_of::<RecentPacket>()
+    }
+
+    /// Says how much of a segment is a copy, and remembers it. It is `obvious` if `latest` says that it is one.
+    pub fn filter(&mut self, segment: &Segment, vantage: u8, latest: &LatestPacket, obvious: bool) -> Copied {
+        let (now_us, hash) = (seq::clock(segment), hash(segment));
+        self.forget_old(now_us);
+        // A long list is not searched for what is plainly new.
+        let is_new = self.recent.len() > USUAL_RECENT && latest.sender.is_extended_by(segment);
+        if !is_new && self.match_packet(segment, hash, vantage) {
+            return Copied::Packet;
+        }
+        self.steady = self.steady.saturating_add(is_distinctive(segment).into());
+        let mut frame = Frame::of(segment);
+        let seen = latest.seen_span(segment);
+        let mut copied = if seen > 0 { self.match_bytes(&frame, vantage, now_us) } else { Copied::Nothing };
+        if copied == Copied::Nothing && self.copies_unlisted(segment, latest, obvious) {
+            copied = if seen == seq::span(segment) { Copied::Packet } else { Copied::Head(seen) };
+        }
+        if let Copied::Head(head) = copied {
+            frame.head = head;
+            frame.repeated = head.saturating_mul(self.multiplicity.saturating_sub(1).into());
+        }
+        let allows_late_copy = self.lateness > 0 || !lacks_id_and_timestamp(segment);
+        let until_us = now_us.wrapping_add(max_wait_us(allows_late_copy));
+        let sightings = 1 + u8::from(copied == Copied::Packet);
+        self.recent.push_back(RecentPacket { hash, until_us, vantage, sightings, allows_late_copy, frame });
+        copied
+    }
+
+    fn forget_old(&mut self, now_us: u32) {
+        while let Some(oldest) = self.recent.front() {
+            let is_awaited = self.lateness > 0 && !oldest.is_copied();
+            let is_surplus = self.recent.len() >= if is_awaited { MAX_RECENT } else { USUAL_RECENT };
+            if oldest.is_fresh(now_us) && !is_surplus {
+                break;
+            }
+            self.lateness = self.lateness.saturating_sub((!oldest.is_copied()).into());
+            self.recent.pop_front();
+        }
+        let grace_us = if self.found_late { LATE_COPY_US } else { BURST_COPY_US };
+        self.found_us = self.found_us.filter(|&found_us| now_us.wrapping_sub(found_us) <= grace_us);
+    }
+
+    /// Looks for a recent packet with the same headers.
+    fn match_packet(&mut self, segment: &Segment, hash: u32, vantage: u8) -> bool {
+        let (now_us, multiplicity) = (seq::clock(segment), self.multiplicity);
+        let is_learning = is_distinctive(segment) && self.steady < STEADY;
+        let has_room = |recent: &RecentPacket| {
+            let is_beyond_doubt = segment.marks.any(Marks::TIMESTAMPS) || recent.age_us(now_us) <= COPY_US;
+            recent.sightings
+                < if segment.ip_id != 0 || (is_learning && is_beyond_doubt) { u8::MAX } else { multiplicity }
+        };
+        let Some(original) = self.recent.iter_mut().find(|recent| {
+            recent.hash == hash && recent.vantage == vantage && recent.is_fresh(now_us) && has_room(recent)
+        }) else {
+            return false;
+        };
+        original.sightings += 1;
+        self.lateness = match original.age_us(now_us) > BURST_COPY_US {
+            true => self.lateness.saturating_add(LATE).min(MAX_LATENESS),
+            false => self.lateness.saturating_sub(1),
+        };
+        if original.sightings > multiplicity {
+            (self.multiplicity, self.steady) = (original.sightings, 0);
+        } else if original.sightings == multiplicity && self.lateness == 0 && !is_learning {
+            (original.until_us, original.allows_late_copy) = (now_us.wrapping_add(COPY_US), false);
+        }
+        true
+    }
+
+    /// Looks for a frame's head in recent frames with other bounds, each byte as often as the mirror shows it.
+    fn match_bytes(&mut self, frame: &Frame, vantage: u8, now_us: u32) -> Copied {
+        let (mut head, mut splits) = (0, false);
+        for recent in &mut self.recent {
+            let offset = frame.seq.wrapping_add(head).wrapping_sub(recent.frame.seq);
+            if head < frame.span
+                && offset < recent.frame.span
+                && (recent.vantage, recent.frame.shared) == (vantage, frame.shared)
+                && recent.is_fresh(now_us)
+                && (head > 0 || recent.frame.has_id_of(frame))
+            {
+                let more = (recent.frame.span - offset)
+                    .min(frame.span - head)
+                    .min(recent.unrepeated(self.multiplicity));
+                // A later segment of a merged frame is a packet that has not been counted.
+                splits |= more > 0 && offset > recent.frame.head;
+                recent.frame.repeated = recent.frame.repeated.saturating_add(more);
+                head += more;
+            }
+        }
+        match head {
+            0 => Copied::Nothing,
+            _ if head == frame.span && !splits => Copied::Packet,
+            _ => Copied::Head(head),
+        }
+    }
+
+    /// Whether a segment copies a packet that came before the mirror was found.
+    fn copies_unlisted(&self, segment: &Segment, latest: &LatestPacket, obvious: bool) -> bool {
+        if obvious && (segment.ip_id != 0 || self.steady <= STEADY) {
+            return true;
+        }
+        let Some(found_us) = self.found_us else { return false };
+        let (has_span, is_seen) = (seq::span(segment) > 0, latest.seen_span(segment) > 0);
+        (is_seen && seq::clock(segment).wrapping_sub(found_us) <= BURST_COPY_US)
+            || (self.found_late && is_seen == has_span && !latest.is_older_than(segment))
+    }
+}

@@ -1,0 +1,74 @@
+//! Copies at one tap, as a mirror port that watches several ports or VLANs delivers them.
+
+mod discovery;
+mod filter;
+
+use crosstap_packet::{Marks, Segment};
+
+pub use self::discovery::{CopyPattern, LatestPacket};
+pub use self::filter::{Copied, DuplicateFilter};
+use crate::seq;
+use crate::stored::{Stored, stored_struct};
+
+/// Identical headers this close together are one packet.
+pub const COPY_US: u32 = 1_000;
+/// With further evidence, such as an IP ID, a timestamp or earlier late copies, a copy may trail by this much.
+pub const LATE_COPY_US: u32 = 50_000;
+
+/// Without the fingerprint to go by, a repeat must come sooner than any sender could react.
+const BURST_COPY_US: u32 = 200;
+
+/// The IP ID, and a hash of the other header fields that routers leave alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint {
+    pub ip_id: u16,
+    hash: u16,
+}
+
+stored_struct!(Fingerprint { ip_id, hash });
+
+impl Fingerprint {
+    /// Every packet pays for this, so it takes one multiplication.
+    #[inline(always)]
+    pub fn of(segment: &Segment) -> Fingerprint {
+        let [numbers, options, shape] = fields(segment);
+        let folded = numbers.wrapping_add(options.rotate_left(13)).wrapping_add(shape.rotate_left(22));
+        Fingerprint { ip_id: segment.ip_id, hash: (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16 }
+    }
+
+    /// Whether the IP IDs show that this packet was sent shortly after `earlier`.
+    #[inline]
+    pub fn counts_up_from(self, earlier: Fingerprint) -> bool {
+        earlier.ip_id != 0 && (1..=16).contains(&self.ip_id.wrapping_sub(earlier.ip_id))
+    }
+}
+
+#[inline(always)]
+fn fields(segment: &Segment) -> [u64; 3] {
+    let shape = u32::from(segment.window) << 8 | u32::from(segment.flags.0);
+    [
+        u64::from(segment.seq) << 32 | u64::from(segment.ack),
+        u64::from(segment.ts_val) << 32 | u64::from(segment.sack_end),
+        u64::from(segment.len) << 32 | u64::from(shape),
+    ]
+}
+
+/// A wider and better mixed hash than a fingerprint's, for comparing a packet with many.
+fn hash(segment: &Segment) -> u32 {
+    let mix = |hash: u64, field: u64| {
+        let product = u128::from(hash ^ field) * 0xd6e8_feb8_6659_fd93;
+        product as u64 ^ (product >> 64) as u64
+    };
+    fields(segment).into_iter().fold(mix(0x9e37_79b9_7f4a_7c15, segment.ip_id.into()), mix) as u32
+}
+
+/// Whether a segment has the same headers when it is sent again.
+#[inline]
+pub fn lacks_id_and_timestamp(segment: &Segment) -> bool {
+    (segment.ip_id == 0) & !segment.marks.any(Marks::TIMESTAMPS)
+}
+
+/// Whether two packets with these headers cannot have been sent in a row. Duplicate ACKs without an IP ID can.
+pub fn is_distinctive(segment: &Segment) -> bool {
+    segment.ip_id != 0 || seq::span(segment) > 0
+}

@@ -1,0 +1,346 @@
+//! One direction seen at several taps.
+//!
+//! A *vantage* is one view of the direction: a tap, and a TTL there, since a mirror port may show a router's
+//! both sides. Each vantage is in order on its own clock, however far the clocks are apart.
+//!
+//! Vantages *in series* see the same packets. Each keeps its own stream and counts, the direction takes the
+//! highest of each count, and the vantages' differences say what was lost between them. Vantages *in parallel*
+//! (a route change, per-packet spraying) share the packets out, so only their union is analysed. Nothing is
+//! kept per packet: whether vantages are in series is judged from whether they keep showing the same bytes.
+
+mod ack_evidence;
+mod fast_path;
+mod loss_between;
+mod observe;
+mod series_score;
+mod stored;
+
+use crosstap_packet::{Segment, TapId};
+use crosstap_record::Taps;
+use smallvec::{SmallVec, smallvec};
+
+use self::ack_evidence::AckEvidence;
+use self::loss_between::LossBetweenTaps;
+use self::series_score::SeriesScore;
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket};
+use crate::rtt::ParallelRtt;
+use crate::seq;
+use crate::sequence::{Ack, Context, SequenceCounters, Stream};
+
+const MAX_VANTAGES: usize = 250;
+/// Further TTLs at a tap share its last vantage.
+const MAX_VANTAGES_PER_TAP: usize = 4;
+
+/// A vantage in series that has missed fewer packets than this may just be behind a lossy link.
+const MISSES_TO_RETIRE: u8 = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Vantages {
+    pub copies: u64,
+    pub copied_bytes: u64,
+    list: SmallVec<[Vantage; 2]>,
+    duplicates: Option<Box<DuplicateFilter>>,
+    extras: Option<Box<Extras>>,
+    series_score: SeriesScore,
+    /// The first packet of a vantage that joined ahead of the others, or with a SACK block. If they are in series, they will show it too.
+    joining_packet: Option<Fingerprint>,
+}
+
+/// What vantages need only if they have not been in series from the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Extras {
+    /// Loss between vantages of which one has retired since.
+    settled: Option<LossBetweenTaps>,
+    acks: AckEvidence,
+    /// The timing of both directions. One of them keeps it.
+    parallel_rtt: Option<ParallelRtt>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Vantage {
+    stream: Stream,
+    ack: u32,
+    fingerprint: Fingerprint,
+    /// The time of its latest packet or, once it has missed one, of that one.
+    since_us: u32,
+    /// Packets that were counted at other vantages and may yet show up here.
+    pending_copies: u32,
+    tap: TapId,
+    ttl: u8,
+    /// Packets counted at other vantages since its latest one.
+    missed: u8,
+    /// In parallel, how far its stamps trail the leading vantage's, in units of 4 ms.
+    lag: u8,
+    active: bool,
+    has_position: bool,
+    has_ack: bool,
+}
+
+const _: () = assert!(size_of::<Vantages>() <= 144);
+
+impl Vantage {
+    fn highest_ack(&self) -> Option<u32> {
+        self.has_ack.then_some(self.ack)
+    }
+
+    /// Takes over the direction's state, as the vantage that has seen all of it.
+    fn inherit(&mut self, sender: &HalfConnection) {
+        self.stream = sender.stream.clone();
+        (self.has_position, self.has_ack) = (sender.has(SeenFlags::POSITION), sender.has(SeenFlags::ACK));
+        (self.ack, self.pending_copies) = (sender.ack, 0);
+    }
+
+    #[inline]
+    fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
+        (self.fingerprint, self.since_us, self.missed) = (fingerprint, seq::clock(segment), 0);
+        if Ack::of(segment, self.highest_ack()) == Ack::Advances {
+            (self.ack, self.has_ack) = (segment.ack, true);
+        }
+    }
+
+    /// Whether a sighting is the copy of a packet that was counted at another vantage in series. It is `timely` if
+    /// it comes soon enough after the direction's latest packet.
+    #[inline(always)]
+    fn expects_copy(&self, is_new: bool, timely: bool) -> bool {
+        !is_new && timely && self.pending_copies > 0
+    }
+
+    /// What a vantage has `passed` without showing, it never will show.
+    #[inline(always)]
+    fn settle(&mut self, is_copy: bool, passed: bool) {
+        self.pending_copies =
+            if is_copy { self.pending_copies - 1 } else { self.pending_copies * u32::from(!passed) };
+    }
+
+    #[inline]
+    fn is_gone(&self, series_score: SeriesScore, now_us: u32, lag_us: u32) -> bool {
+        let max_missed = if series_score.says_series() { MISSES_TO_RETIRE } else { 1 };
+        self.active && self.missed >= max_missed && self.is_overdue(now_us, lag_us)
+    }
+
+    /// Whether it should by now have shown a packet that another vantage did.
+    #[inline(always)]
+    fn is_overdue(&self, now_us: u32, lag_us: u32) -> bool {
+        self.missed > 0 && now_us.wrapping_sub(self.since_us) > lag_us
+    }
+
+    #[inline]
+    fn miss(&mut self, now_us: u32) {
+        if self.missed == 0 {
+            self.since_us = now_us;
+        }
+        self.missed = self.missed.saturating_add(1);
+        self.pending_copies = self.pending_copies.saturating_add(1);
+    }
+}
+
+impl Vantages {
+    pub fn taps(&self) -> Taps {
+        let mut taps: Taps = self.list.iter().map(|vantage| vantage.tap).collect();
+        taps.sort_unstable();
+        taps.dedup();
+        taps
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Vantages>()
+            + if self.list.spilled() { self.list.capacity() * size_of::<Vantage>() } else { 0 }
+            + self.list.iter().map(|vantage| vantage.stream.heap_bytes()).sum::<usize>()
+            + self
+                .duplicates
+                .as_ref()
+                .map_or(0, |duplicates| size_of::<DuplicateFilter>() + duplicates.heap_bytes())
+            + self
+                .extras
+                .as_ref()
+                .map_or(0, |_| size_of::<Extras>() + self.parallel_rtt().map_or(0, ParallelRtt::heap_bytes))
+    }
+
+    pub fn has_duplicates(&self) -> bool {
+        self.duplicates.is_some()
+    }
+
+    pub fn parallel_rtt(&self) -> Option<&ParallelRtt> {
+        self.extras.as_ref()?.parallel_rtt.as_ref()
+    }
+
+    pub fn take_parallel_rtt(&mut self) -> Option<ParallelRtt> {
+        self.extras.as_ref()?;
+        self.edit_extras(|extras| extras.parallel_rtt.take())
+    }
+
+    pub fn keep_parallel_rtt(&mut self, parallel_rtt: ParallelRtt) {
+        self.edit_extras(|extras| extras.parallel_rtt = Some(parallel_rtt));
+    }
+
+    fn edit_extras<T>(&mut self, edit: impl FnOnce(&mut Extras) -> T) -> T {
+        let result = edit(self.extras.get_or_insert_default());
+        self.extras.take_if(|extras| **extras == Extras::default());
+        result
+    }
+
+    /// Whether several taps share the packets out.
+    pub fn in_parallel(&self) -> bool {
+        let mut taps = self.active().map(|vantage| vantage.tap);
+        !self.in_series() && taps.next().is_some_and(|first| taps.any(|tap| tap != first))
+    }
+
+    pub fn restart_at(&mut self, stream: &Stream) {
+        for vantage in &mut self.list {
+            (vantage.stream.start, vantage.stream.next) = (stream.start, stream.next);
+        }
+    }
+
+    pub fn in_series(&self) -> bool {
+        self.series_score.says_series()
+    }
+
+    fn active(&self) -> impl Iterator<Item = &Vantage> {
+        self.list.iter().filter(|vantage| vantage.active)
+    }
+
+    /// The index of a sighting's vantage, which is inactive if new. `None` if there is no room for it.
+    fn find(&mut self, tap: TapId, ttl: u8) -> Option<usize> {
+        let (mut at_tap, mut last) = (0, None);
+        for (at, vantage) in self.list.iter_mut().enumerate().filter(|(_, vantage)| vantage.tap == tap) {
+            if vantage.ttl == ttl || vantage.ttl == 0 {
+                vantage.ttl = ttl;
+                return Some(at);
+            }
+            (at_tap, last) = (at_tap + 1, Some(at));
+        }
+        if at_tap >= MAX_VANTAGES_PER_TAP || self.list.len() >= MAX_VANTAGES {
+            return last;
+        }
+        self.list.push(Vantage { tap, ttl, ..Vantage::default() });
+        Some(self.list.len() - 1)
+    }
+
+    /// How much of a segment is a copy of what its own vantage has shown.
+    fn filter_duplicates(
+        &mut self,
+        at: usize,
+        segment: &Segment,
+        sender: &HalfConnection,
+        context: &Context,
+    ) -> Copied {
+        let vantage = &self.list[at];
+        let stream = if self.active().count() > 1 { &vantage.stream } else { &sender.stream };
+        let ack = if self.active().count() > 1 { vantage.highest_ack() } else { sender.highest_ack() };
+        let (time_us, is_timed) = (vantage.since_us, (vantage.tap, vantage.ttl) == (sender.tap, sender.ttl));
+        let mut latest = LatestPacket {
+            fingerprint: vantage.fingerprint,
+            time_us,
+            stream,
+            ack,
+            is_timed,
+            sender,
+            context,
+        };
+        let pattern =
+            vantage.active.then(|| latest.is_copied_by(segment, Fingerprint::of(segment))).flatten();
+        if let (Some(pattern), None) = (pattern, &self.duplicates) {
+            self.duplicates = Some(Box::new(DuplicateFilter::found_by(segment, pattern, &latest)));
+        }
+        let Some(duplicates) = &mut self.duplicates else { return Copied::Nothing };
+        // Only a vantage in series knows its own holes, and a new vantage has shown nothing.
+        if !(vantage.active && self.series_score.says_series()) {
+            latest.stream = &sender.stream;
+        }
+        let copied = duplicates.filter(segment, at as u8, &latest, pattern.is_some());
+        if vantage.active { copied } else { Copied::Nothing }
+    }
+
+    #[inline(always)]
+    fn count_copy(&mut self, is_copy: bool, bytes: u32) {
+        self.copies = self.copies.wrapping_add(is_copy.into());
+        self.copied_bytes = self.copied_bytes.wrapping_add(bytes.into());
+    }
+
+    /// Makes every vantage's counts the direction's, so that only later events tell them apart.
+    fn equalize_counters(&mut self, counters: SequenceCounters) {
+        self.list
+            .iter_mut()
+            .filter(|vantage| vantage.active)
+            .for_each(|vantage| vantage.stream.edit_counters(|own| *own = counters));
+    }
+
+    /// Owes a counted packet to the other vantages, and retires those that have fallen silent.
+    fn note_missed_by_others(&mut self, at: usize, now_us: u32, lag_us: u32, sender: &HalfConnection) {
+        let series_score = self.series_score;
+        let is_gone = |vantage: &Vantage| vantage.is_gone(series_score, now_us, lag_us);
+        for (_, vantage) in
+            self.list.iter_mut().enumerate().filter(|(other, vantage)| *other != at && vantage.active)
+        {
+            vantage.miss(now_us);
+        }
+        if !self.list.iter().any(is_gone) {
+            return;
+        }
+        let settled = self.loss_between();
+        self.edit_extras(|extras| (extras.settled, extras.acks) = (settled, AckEvidence::default()));
+        for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {
+            *vantage = Vantage { tap: vantage.tap, ttl: vantage.ttl, ..Vantage::default() };
+        }
+        let pending_at_all = self.active().map(|vantage| vantage.pending_copies).min().unwrap_or(0);
+        self.list.iter_mut().for_each(|vantage| {
+            vantage.pending_copies = vantage.pending_copies.saturating_sub(pending_at_all)
+        });
+        if self.active().count() > 1 {
+            self.equalize_counters(sender.stream.counters());
+        } else {
+            self.list[at].stream = Stream::default();
+        }
+    }
+}
+
+impl HalfConnection {
+    /// Whether a segment comes soon enough after the latest packet to be a copy at another tap.
+    #[inline(always)]
+    fn is_timely(&self, segment: &Segment, lag_us: u32) -> bool {
+        seq::clock(segment).wrapping_sub(self.last_us) <= lag_us
+    }
+
+    /// The next sequence number and the highest acknowledgement at each vantage, which may lag the direction's.
+    pub fn vantage_positions(&self) -> impl Iterator<Item = (u32, u32)> {
+        let vantages = self.vantages.iter().flat_map(|vantages| vantages.active());
+        vantages.filter(|vantage| vantage.has_position).map(|vantage| (vantage.stream.next, vantage.ack))
+    }
+
+    /// Bytes that were taken for a copy at another tap, although nothing confirmed it. With neither IP IDs nor
+    /// timestamps, a retransmission on another route looks the same.
+    pub fn doubtful_copied_bytes(&self) -> u64 {
+        let lacks_id_and_timestamp =
+            self.has(SeenFlags::ANY_SYN) && !self.has(SeenFlags::TIMESTAMPS) && self.fingerprint.ip_id == 0;
+        let vantages = self
+            .vantages
+            .as_ref()
+            .filter(|vantages| vantages.series_score.is_slight() && vantages.duplicates.is_none());
+        vantages
+            .filter(|vantages| lacks_id_and_timestamp && vantages.copies > 0)
+            .map_or(0, |vantages| vantages.copied_bytes)
+    }
+
+    /// Adds sightings that were copies at their own tap. With another TTL, they prove a vantage in series.
+    pub fn add_mirror_copies(&mut self, copies: u64, same_ttl: bool) {
+        let mut vantages = self.take_vantages();
+        if same_ttl {
+            let multiplicity = u8::try_from(copies.div_ceil(self.sightings.max(1)) + 1).unwrap_or(u8::MAX);
+            vantages.duplicates = Some(Box::new(DuplicateFilter::with_multiplicity(multiplicity)));
+        } else {
+            vantages.series_score = SeriesScore::PROOF;
+        }
+        vantages.copies = vantages.copies.wrapping_add(copies);
+        self.sightings = self.sightings.wrapping_add(copies);
+        self.vantages = Some(vantages);
+    }
+
+    fn take_vantages(&mut self) -> Box<Vantages> {
+        self.vantages.take().unwrap_or_else(|| {
+            let (tap, ttl, fingerprint, since_us) = (self.tap, self.ttl, self.fingerprint, self.last_us);
+            let first = Vantage { tap, ttl, fingerprint, since_us, active: true, ..Vantage::default() };
+            Box::new(Vantages { list: smallvec![first], ..Vantages::default() })
+        })
+    }
+}

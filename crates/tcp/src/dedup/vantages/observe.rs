@@ -1,0 +1,293 @@
+//! A sighting's way through the vantages.
+
+use crosstap_packet::{Flags, Segment, TapId};
+
+use super::{Vantage, Vantages};
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::dedup::same_tap::{Copied, Fingerprint};
+use crate::seq::{self, MAX_WINDOW, after};
+use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream};
+
+/// The unit of a vantage's `lag`.
+const LAG_UNIT_US: u32 = 4_000;
+
+/// A segment, and its place among all that the direction's vantages have shown.
+#[derive(Clone, Copy)]
+pub(super) struct Sighting<'a> {
+    pub segment: &'a Segment,
+    pub fingerprint: Fingerprint,
+    /// The index of its vantage.
+    pub at: usize,
+    /// Its vantage has shown nothing before.
+    pub joins: bool,
+    /// Its vantage had not shown the direction's latest packets.
+    pub was_behind: bool,
+    /// Its own vantage has shown nothing that follows it in sequence.
+    pub in_order_on_vantage: bool,
+    /// Its own tap has shown nothing that follows it in sequence.
+    pub in_order_here: bool,
+    /// It comes soon enough after the latest packet to be a copy.
+    pub timely: bool,
+    /// Its acknowledgement or timestamp is beyond all that was seen.
+    pub has_newer_numbers: bool,
+    /// Its place in the union of the vantages.
+    pub coverage: Coverage,
+}
+
+impl Sighting<'_> {
+    /// Whether it was sent after everything seen so far.
+    pub fn is_newest(&self) -> bool {
+        self.has_newer_numbers || self.coverage.ahead > 0 || self.coverage.jumped
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.is_newest() || self.coverage.has_new_bytes()
+    }
+
+    /// Whether it may be the first transmission of bytes whose retransmission a faster clock showed first.
+    pub fn may_be_late_original(&self, sender: &HalfConnection) -> bool {
+        self.coverage.repeated > 0
+            && self.in_order_here
+            && self.timely
+            && !self.is_newest()
+            && sender.stream.counters().retransmissions_into_holes() > 0
+            && seq::end(self.segment) != sender.stream.next
+    }
+}
+
+impl HalfConnection {
+    /// Whether a tap and TTL has lately shown an acknowledgement of this side's.
+    pub fn has_vantage(&self, tap: TapId, ttl: u8) -> bool {
+        match &self.vantages {
+            Some(vantages) => {
+                vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (tap, ttl) && vantage.has_ack)
+            }
+            None => (self.tap, self.ttl) == (tap, ttl) && self.has(SeenFlags::ACK),
+        }
+    }
+
+    /// The analysis of a segment that may be a copy. Also returns whether it counts as a packet.
+    pub fn observe_in_vantages(
+        &mut self,
+        tap: TapId,
+        segment: &Segment,
+        fingerprint: Fingerprint,
+        context: &Context,
+    ) -> (Observation, bool) {
+        let mut vantages = self.take_vantages();
+        let outcome = match vantages.find(tap, segment.ttl) {
+            Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
+                Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
+                Copied::Head(head) if head < seq::span(segment) => {
+                    vantages.count_copy(false, head.min(segment.len));
+                    let (seq, len) = (segment.seq.wrapping_add(head), segment.len.saturating_sub(head));
+                    self.observe_in_vantage(
+                        &mut vantages,
+                        at,
+                        &Segment { seq, len, ..*segment },
+                        fingerprint,
+                        context,
+                    )
+                }
+                copied => {
+                    vantages.count_copy(copied == Copied::Packet, segment.len);
+                    (Observation::default(), false)
+                }
+            },
+            None => {
+                self.seen.insert(SeenFlags::OVERFLOW);
+                (Observation { timed: false, ..self.observe_alone(segment, context) }, true)
+            }
+        };
+        self.vantages = Some(vantages);
+        outcome
+    }
+
+    fn observe_in_vantage(
+        &mut self,
+        vantages: &mut Vantages,
+        at: usize,
+        segment: &Segment,
+        fingerprint: Fingerprint,
+        context: &Context,
+    ) -> (Observation, bool) {
+        let (tap, ttl) = (vantages.list[at].tap, vantages.list[at].ttl);
+        if (self.tap, self.ttl) == (tap, 0) {
+            self.ttl = ttl;
+        }
+        // A vantage that is alone keeps no stream of its own: the direction's is the same.
+        if vantages.active().count() == 1 {
+            if vantages.list[at].active {
+                vantages.list[at].note_latest(segment, fingerprint);
+                return (self.observe_alone(segment, context), true);
+            }
+            vantages
+                .list
+                .iter_mut()
+                .filter(|vantage| vantage.active)
+                .for_each(|vantage| vantage.inherit(self));
+        }
+        let sighting = self.place(vantages, at, segment, fingerprint, context);
+        vantages.update_series_score(&sighting, self);
+        let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
+        let (mut observed, counted) = if vantages.in_series() && !joins_in_front {
+            self.observe_in_series(vantages, &sighting, context)
+        } else {
+            (self.observe_in_parallel(&mut vantages.list[at], &sighting, context), true)
+        };
+        vantages.list[at].active = true;
+        vantages.list[at].note_latest(segment, fingerprint);
+        if counted {
+            vantages.note_missed_by_others(at, seq::clock(segment), context.lag_us, self);
+            if !vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (self.tap, self.ttl)) {
+                observed.moved = tap != self.tap;
+                (self.tap, self.ttl) = (tap, ttl);
+            }
+        }
+        (observed, counted)
+    }
+
+    /// Adds a segment to the union of the vantages.
+    fn place<'a>(
+        &mut self,
+        vantages: &Vantages,
+        at: usize,
+        segment: &'a Segment,
+        fingerprint: Fingerprint,
+        context: &Context,
+    ) -> Sighting<'a> {
+        let own = &vantages.list[at];
+        let joins = !own.active;
+        let was_behind = (own.stream.next, own.ack) != (self.stream.next, self.ack);
+        let shares_order =
+            |vantage: &&Vantage| vantage.tap == own.tap && (vantage.ttl == own.ttl || !vantages.in_series());
+        let is_past = |vantage: &Vantage| vantage.has_position && after(vantage.stream.next, segment.seq);
+        let in_order_here = joins || !vantages.active().filter(shares_order).any(is_past);
+        let lagging = own.has_position && seq::distance(segment.seq, own.stream.next) <= MAX_WINDOW;
+        Sighting {
+            segment,
+            fingerprint,
+            at,
+            joins,
+            was_behind,
+            in_order_on_vantage: joins || !is_past(own),
+            in_order_here,
+            timely: self.is_timely(segment, context.lag_us),
+            has_newer_numbers: self.has_older_numbers_than(segment),
+            coverage: self.mark_seen(segment, lagging, context),
+        }
+    }
+
+    fn observe_in_parallel(
+        &mut self,
+        vantage: &mut Vantage,
+        sighting: &Sighting,
+        context: &Context,
+    ) -> Observation {
+        let Sighting { segment, mut coverage, in_order_here, joins, .. } = *sighting;
+        // A hole is as much younger than it looks as this vantage's clock trails the one that opened it.
+        match &mut coverage.opener {
+            Some(opener) if in_order_here => {
+                let lag_us = seq::clock(segment).wrapping_sub(opener.time_us).min(context.lag_us);
+                vantage.lag = u8::try_from(lag_us / LAG_UNIT_US).unwrap_or(u8::MAX);
+            }
+            Some(opener) => {
+                let without_lag = opener.time_us.wrapping_add(u32::from(vantage.lag) * LAG_UNIT_US);
+                opener.time_us = seq::earlier(without_lag, seq::clock(segment));
+            }
+            None if sighting.is_newest() => vantage.lag = 0,
+            None => {}
+        }
+        if sighting.may_be_late_original(self) {
+            self.stream.edit_counters(|counters| counters.repeats = counters.repeats.saturating_add(1));
+        } else {
+            let ack_is_timely = context.ack_is_timely && vantage.tap == self.tap;
+            self.stream.count(
+                segment,
+                &coverage,
+                in_order_here,
+                &Context { ack_is_timely, newest: None, ..*context },
+            );
+        }
+        let ack = Ack::of(segment, vantage.highest_ack());
+        if joins && sighting.is_newest() {
+            vantage.inherit(self);
+        } else if !segment.flags.any(Flags::RST) {
+            if !vantage.has_position {
+                (vantage.stream, vantage.has_position) = (Stream::at(segment.seq), true);
+            }
+            vantage.stream.next = seq::later(vantage.stream.next, seq::end(segment));
+        }
+        if sighting.is_newest() {
+            vantage.pending_copies = 0;
+        } else if joins {
+            vantage.pending_copies = u32::MAX;
+        }
+        let fills_in_order = in_order_here && coverage.has_new_bytes() && coverage.repeated == 0;
+        let data = if fills_in_order { Data::InOrder } else { Data::of(&coverage) };
+        // A first packet with another TTL may have been injected on the way.
+        Observation {
+            timed: vantage.tap == self.tap && (vantage.ttl == self.ttl || !joins),
+            data,
+            ack,
+            moved: false,
+        }
+    }
+
+    fn observe_in_series(
+        &mut self,
+        vantages: &mut Vantages,
+        sighting: &Sighting,
+        context: &Context,
+    ) -> (Observation, bool) {
+        let segment = sighting.segment;
+        let vantage = &mut vantages.list[sighting.at];
+        if sighting.joins {
+            // A follower that is there from the start will show all that was counted; a later one, an unknown part.
+            let from_start = segment.flags.any(Flags::SYN)
+                || seq::clock(segment).wrapping_sub(context.origin.time_us) <= context.lag_us;
+            vantage.stream.edit_counters(|counters| {
+                *counters = if from_start { SequenceCounters::default() } else { self.stream.counters() }
+            });
+            vantage.pending_copies =
+                u32::try_from(self.sightings.wrapping_sub(vantages.copies)).unwrap_or(u32::MAX);
+        }
+        if !vantage.has_position && !segment.flags.any(Flags::RST) {
+            (vantage.stream.start, vantage.stream.next, vantage.has_position) =
+                (segment.seq, segment.seq, true);
+        }
+        let timed = (vantage.tap, vantage.ttl) == (self.tap, self.ttl);
+        // The direction's silence was broken by the leader, which has judged any keep-alive by it.
+        let silence_us = if vantage.missed > 0 { u32::MAX } else { context.silence_us };
+        let context = Context {
+            ack_is_timely: context.ack_is_timely && timed,
+            peer_lacks_sack: context.peer_lacks_sack && timed,
+            silence_us,
+            newest: None,
+            ..*context
+        };
+        vantage.stream.follow_jump_of(&self.stream, segment);
+        let own = vantage.stream.mark_seen(segment, vantage.fingerprint.ip_id, false, &context);
+        let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
+        if SequenceCounters::concerns(segment, &own) {
+            vantage.stream.count(segment, &own, false, &context);
+            let repeated_before = self.stream.counters().repeated_bytes;
+            self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
+            new_bytes =
+                new_bytes.saturating_add((self.stream.counters().repeated_bytes - repeated_before) as u32);
+        }
+        let counted = !vantage.expects_copy(sighting.is_new(), sighting.timely);
+        vantage.settle(!counted, !sighting.timely || (sighting.is_newest() && !own.jumped));
+        if segment.flags.any(Flags::RST) && !counted {
+            new_bytes = 0;
+        }
+        let observed = Observation {
+            timed,
+            data: Data::of(&own),
+            ack: Ack::of(segment, vantage.highest_ack()),
+            moved: false,
+        };
+        vantages.count_copy(!counted, segment.len.saturating_sub(new_bytes));
+        (if timed { observed } else { Observation::default() }, counted)
+    }
+}

@@ -1,0 +1,68 @@
+//! The stored form of vantages. A vantage's numbers are close to its direction's, so their differences are stored.
+
+use super::{Extras, Vantage, Vantages};
+use crate::connection::HalfConnection;
+use crate::seq::past;
+use crate::sequence::Stream;
+use crate::stored::{Reader, Stored};
+
+impl Stored for Extras {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.settled, self.acks).put(out);
+        self.parallel_rtt.put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Extras> {
+        // Version 1 had only the settled loss, and never an empty box.
+        let settled = if input.version == 1 { Some(Stored::get(input)?) } else { Stored::get(input)? };
+        Some(Extras { settled, acks: input.since(2)?, parallel_rtt: input.since(2)? })
+    }
+}
+
+impl Vantages {
+    pub fn put(&self, sender: &HalfConnection, out: &mut Vec<u8>) {
+        (self.copies, self.copied_bytes).put(out);
+        self.duplicates.put(out);
+        self.extras.put(out);
+        (self.series_score, self.joining_packet).put(out);
+        (self.list.len() as u8).put(out);
+        for vantage in &self.list {
+            vantage.stream.put_near(sender.stream.start, sender.stream.next, out);
+            (past(vantage.ack, sender.ack), past(vantage.since_us, sender.last_us)).put(out);
+            (vantage.fingerprint, vantage.pending_copies).put(out);
+            let states = u8::from(vantage.active)
+                | u8::from(vantage.has_position) << 1
+                | u8::from(vantage.has_ack) << 2;
+            (vantage.tap, ((vantage.ttl, vantage.missed), (vantage.lag, states))).put(out);
+        }
+    }
+
+    pub fn get(sender: &HalfConnection, input: &mut Reader) -> Option<Vantages> {
+        let (copies, copied_bytes) = Stored::get(input)?;
+        let (duplicates, extras) = Stored::get(input)?;
+        let (series_score, joining_packet) = Stored::get(input)?;
+        let list = (0..u8::get(input)?).map(|_| get_vantage(sender, input)).collect::<Option<_>>()?;
+        Some(Vantages { copies, copied_bytes, list, duplicates, extras, series_score, joining_packet })
+    }
+}
+
+fn get_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantage> {
+    let stream = Stream::get_near(sender.stream.start, sender.stream.next, input)?;
+    let (ack, since_us) = Stored::get(input)?;
+    let (fingerprint, pending_copies) = Stored::get(input)?;
+    let (tap, ((ttl, missed), (lag, states))): (_, (_, (_, u8))) = Stored::get(input)?;
+    Some(Vantage {
+        stream,
+        ack: sender.ack.wrapping_add_signed(ack),
+        fingerprint,
+        since_us: sender.last_us.wrapping_add_signed(since_us),
+        pending_copies,
+        tap,
+        ttl,
+        missed,
+        lag,
+        active: states & 1 != 0,
+        has_position: states & 2 != 0,
+        has_ack: states & 4 != 0,
+    })
+}

@@ -1,0 +1,83 @@
+//! What a segment's TCP timestamps (RFC 7323) say about who sent it.
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::seq::{self, after};
+
+/// Timestamps further apart than this are from different clocks...
+const SAME_CLOCK: u32 = 1 << 26;
+/// ...if no more time lies between them than the fastest clocks, which tick every microsecond, need for it.
+const COMPARABLE_US: u32 = 60_000_000;
+/// Timestamps agree if such a clock can have got from one to the other, give or take this many ticks.
+const SLACK: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timestamps {
+    /// Its own timestamp and its echo are both on the connection's clocks.
+    Agree,
+    /// Nothing that can be compared disagrees.
+    Unknown,
+    /// It has timestamps and the connection has none, or the reverse (RFC 7323, section 3.2).
+    OtherUse,
+    OtherEcho,
+    OtherClock,
+}
+
+impl Timestamps {
+    pub fn disagree(self) -> bool {
+        !matches!(self, Timestamps::Agree | Timestamps::Unknown)
+    }
+}
+
+impl FullState {
+    pub fn timestamps(&self, segment: &Segment) -> Timestamps {
+        let (sender, peer) = self.pair(segment.sender);
+        let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
+        let is_near = |value: u32, side: &HalfConnection| {
+            let age_us = match side.has(SeenFlags::TIMESTAMPS) {
+                true => seq::distance(seq::clock(segment), side.last_us).into(),
+                false => segment.time_us.saturating_sub(self.first_us),
+            };
+            let distance = seq::distance(value, side.ts_val);
+            let is_same = u64::from(distance) <= age_us.saturating_add(SLACK);
+            let is_comparable =
+                is_stamped && value != 0 && side.ts_val != 0 && age_us <= COMPARABLE_US.into();
+            (is_comparable && (is_same || distance > SAME_CLOCK)).then_some(is_same)
+        };
+        let uses =
+            |side: &HalfConnection| side.has(SeenFlags::PLAIN_ACK).then_some(side.has(SeenFlags::TIMESTAMPS));
+        // A SYN only offers timestamps, and a reset need have none.
+        let may_differ = segment.marks.any(Marks::OPTIONS_CUT)
+            || segment.flags.any(Flags::RST)
+            || (is_stamped && !segment.flags.any(Flags::ACK));
+        let echo = is_near(segment.ts_ecr, peer).filter(|_| segment.flags.any(Flags::ACK));
+        match (is_near(segment.ts_val, sender), echo) {
+            (Some(false), _) => Timestamps::OtherClock,
+            (_, Some(false)) => Timestamps::OtherEcho,
+            (Some(true), Some(true)) => Timestamps::Agree,
+            _ if !may_differ && uses(sender).or(uses(peer)) == Some(!is_stamped) => Timestamps::OtherUse,
+            _ => Timestamps::Unknown,
+        }
+    }
+
+    /// Until a side shows a timestamp of its own, the first echo of one stands in for its clock.
+    #[inline]
+    pub fn note_echo(&mut self, segment: &Segment) {
+        let (sender, peer) = self.pair(segment.sender);
+        let is_first =
+            !sender.has(SeenFlags::PLAIN_ACK | SeenFlags::TIMESTAMPS) && !peer.has(SeenFlags::TIMESTAMPS);
+        let is_believed = segment.flags.any(Flags::ACK) && !segment.flags.any(Flags::RST);
+        if is_first && is_believed && segment.marks.any(Marks::TIMESTAMPS) {
+            self.halves[segment.sender.other() as usize].ts_val = segment.ts_ecr;
+        }
+    }
+}
+
+/// Whether a segment echoes a timestamp that `peer` must have sent after all that the taps showed of it.
+pub fn echoes_unseen(segment: &Segment, peer: &HalfConnection) -> bool {
+    segment.marks.any(Marks::TIMESTAMPS)
+        && peer.has(SeenFlags::TIMESTAMPS)
+        && after(segment.ts_ecr, peer.ts_val)
+        && seq::distance(segment.ts_ecr, peer.ts_val) <= SAME_CLOCK
+}

@@ -1,0 +1,139 @@
+//! Round-trip times.
+//!
+//! A segment and its acknowledgement time one *side*: from the taps to the receiver and back. If the two
+//! directions cross different taps, their clock offset adds to one side and subtracts from the other, so
+//! the sum of both sides is free of it.
+
+mod parallel;
+mod sample;
+mod sampling;
+
+use crosstap_packet::Side;
+
+pub use self::parallel::{BACK_TO_BACK_US, ParallelRtt, PriorState};
+pub use self::sample::RttSample;
+pub use self::sampling::TIMEOUT_US;
+use crate::stored::{Reader, Stored};
+
+const ONLY_A_BOUND: u32 = 1 << 31;
+
+/// What is known so far of the shortest round trip.
+#[derive(Clone, Copy, Debug)]
+pub enum Estimate {
+    Unknown,
+    AtMost(u32),
+    About(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rtt {
+    pub stats: RttStats,
+    /// With [`ONLY_A_BOUND`] set, a time that may include a pause, such as the server's view of the handshake.
+    handshake_us: u32,
+    /// By sender: the shortest time from one of its segments to the acknowledgement.
+    side_us: [i32; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C, packed(4))]
+pub struct RttStats {
+    pub sum_us: u64,
+    pub count: u32,
+    pub min_us: u32,
+    pub max_us: u32,
+}
+
+impl Default for Rtt {
+    fn default() -> Rtt {
+        Rtt { stats: RttStats::default(), handshake_us: u32::MAX, side_us: [i32::MAX; 2] }
+    }
+}
+
+impl RttStats {
+    #[inline]
+    pub fn add(&mut self, rtt_us: u32) {
+        self.min_us = if self.count == 0 { rtt_us } else { self.min_us.min(rtt_us) };
+        self.max_us = self.max_us.max(rtt_us);
+        if self.count < u32::MAX {
+            self.count += 1;
+            self.sum_us = self.sum_us.saturating_add(rtt_us.into());
+        }
+    }
+
+    /// Takes in a time that only bounds the minimum, unless a shorter one is known.
+    pub fn lower_to(&mut self, rtt_us: u32) {
+        if self.count == 0 || rtt_us < self.min_us {
+            self.add(rtt_us);
+        }
+    }
+}
+
+impl Rtt {
+    pub fn handshake_us(&self) -> Option<u32> {
+        (self.handshake_us < ONLY_A_BOUND).then_some(self.handshake_us)
+    }
+
+    pub fn note_handshake(&mut self, rtt_us: u32, at_client: bool) {
+        // A client that has waited any longer has retransmitted its SYN, or else the taps missed its first ACK.
+        let is_exact = at_client && rtt_us <= TIMEOUT_US;
+        self.handshake_us = self.handshake_us.min(if is_exact { rtt_us } else { rtt_us | ONLY_A_BOUND });
+    }
+
+    #[inline]
+    pub fn side_us(&self, sender: Side) -> Option<i32> {
+        Some(self.side_us[sender as usize]).filter(|&us| us != i32::MAX)
+    }
+
+    pub fn sum_of_sides_us(&self) -> Option<u32> {
+        u32::try_from(i64::from(self.side_us(Side::Low)?) + i64::from(self.side_us(Side::High)?)).ok()
+    }
+
+    #[inline]
+    pub fn estimate(&self) -> Estimate {
+        let sampled_us = if self.stats.count > 0 { self.stats.min_us } else { u32::MAX };
+        match sampled_us.min(self.handshake_us) {
+            u32::MAX => Estimate::Unknown,
+            rtt_us @ ..ONLY_A_BOUND => Estimate::About(rtt_us),
+            bound => Estimate::AtMost(bound - ONLY_A_BOUND),
+        }
+    }
+
+    pub fn forget(&mut self, sender: Side) {
+        self.side_us[sender as usize] = i32::MAX;
+    }
+
+    /// Takes in one side's time. With the other side's minimum and the queue that stands there, it makes an
+    /// end-to-end sample, unless it is of the handshake, which is sampled on one clock.
+    #[inline]
+    pub fn add_side(&mut self, sender: Side, side_us: i32, queue_us: u32, of_handshake: bool) {
+        let least_us = &mut self.side_us[sender as usize];
+        *least_us = side_us.min(*least_us);
+        if let Some(other_us) = self.side_us(sender.other())
+            && let Ok(rtt_us) = u32::try_from(i64::from(side_us) + i64::from(other_us))
+            && !of_handshake
+        {
+            self.stats.add(rtt_us.saturating_add(queue_us));
+            self.stats.min_us = rtt_us.min(self.stats.min_us);
+        }
+    }
+}
+
+impl Stored for Rtt {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        let RttStats { sum_us, count, min_us, max_us } = self.stats;
+        ((sum_us, count), (min_us, max_us)).put(out);
+        self.handshake_us.wrapping_add(1).put(out);
+        self.side_us(Side::Low).put(out);
+        self.side_us(Side::High).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Rtt> {
+        let ((sum_us, count), (min_us, max_us)) = Stored::get(input)?;
+        let stats = RttStats { sum_us, count, min_us, max_us };
+        let handshake_us = u32::get(input)?.wrapping_sub(1);
+        let side_us =
+            [Option::<i32>::get(input)?, Option::<i32>::get(input)?].map(|us| us.unwrap_or(i32::MAX));
+        Some(Rtt { stats, handshake_us, side_us })
+    }
+}

@@ -1,0 +1,234 @@
+//! The shortest round trip of a connection whose packets are spread over parallel taps.
+//!
+//! One tap for each direction sees too little of such a connection. So every pair of taps is timed: data at one,
+//! and its acknowledgement at the other. Each of these times holds the offset between two clocks, and the offsets
+//! cancel in any chain that ends at the tap where it began.
+
+use std::collections::VecDeque;
+
+use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+
+use super::sample::{Awaits, RttSample};
+use super::sampling::{TIMEOUT_US, fits_closely};
+use crate::Rules;
+use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::seq::{self, after};
+use crate::sequence::{Data, Observation};
+use crate::stored::{Stored, stored_struct};
+
+/// Two packets that were sent together cross parallel taps at most this far apart.
+pub const BACK_TO_BACK_US: u32 = 3_000;
+/// After this many times the minimum has settled, and the connection goes back to the fast path.
+const ENOUGH_TIMES: u8 = 48;
+/// Bounds the samples, and the pairs of taps.
+const MAX_ENTRIES: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ParallelRtt {
+    /// At most one for each direction and tap.
+    samples: VecDeque<TapSample>,
+    pairs: VecDeque<Pair>,
+    times: u8,
+    /// By sender: the tap of its latest packet...
+    latest_taps: (TapId, TapId),
+    /// ...and whether packets that it sent together were stamped together at two taps.
+    clocks_agree: (bool, bool),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct TapSample {
+    from_high: bool,
+    tap: TapId,
+    sample: RttSample,
+}
+
+/// The shortest time from one side's data at one tap to its acknowledgement at another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Pair {
+    from_high: bool,
+    data_tap: TapId,
+    ack_tap: TapId,
+    least_us: i32,
+}
+
+stored_struct!(ParallelRtt { samples, pairs, times, latest_taps, clocks_agree });
+stored_struct!(TapSample { from_high, tap, sample });
+stored_struct!(Pair { from_high, data_tap, ack_tap, least_us });
+
+/// Where a sender stood before a packet.
+#[derive(Clone, Copy)]
+pub struct PriorState {
+    next: u32,
+    ack: Option<u32>,
+    last_us: u32,
+    /// The timing tap and its sample: the sender's, then its peer's.
+    timing: [(TapId, RttSample); 2],
+}
+
+impl PriorState {
+    #[inline]
+    pub fn of(sender: &HalfConnection, peer: &HalfConnection) -> PriorState {
+        let timing = [(sender.tap, sender.sample), (peer.tap, peer.sample)];
+        PriorState { next: sender.stream.next, ack: sender.highest_ack(), last_us: sender.last_us, timing }
+    }
+}
+
+impl FullState {
+    /// Times a packet at any tap, from when its direction first shows parallel taps until enough is known.
+    #[cold]
+    pub fn time_parallel(
+        &mut self,
+        tap: TapId,
+        segment: &Segment,
+        observed: Observation,
+        before: PriorState,
+        rules: &Rules,
+    ) {
+        let mut parallel_rtt =
+            self.take_parallel_rtt().unwrap_or_else(|| self.start_parallel_rtt(segment.sender, before));
+        parallel_rtt.observe(tap, segment, observed, before, self.pair(segment.sender).1, rules);
+        let is_parallel =
+            self.halves.iter().any(|sender| sender.vantages.as_ref().is_some_and(|l| l.in_parallel()));
+        let is_series =
+            self.halves.iter().any(|sender| sender.vantages.as_ref().is_some_and(|l| l.in_series()));
+        let enough = parallel_rtt.times == u8::MAX
+            || (parallel_rtt.times >= ENOUGH_TIMES && (!is_parallel || parallel_rtt.chained_us().is_some()));
+        let host = self.halves.iter_mut().find_map(|sender| sender.vantages.as_mut());
+        let goes_on = match host.filter(|_| !enough && (is_parallel || !is_series)) {
+            Some(vantages) => {
+                vantages.keep_parallel_rtt(parallel_rtt);
+                true
+            }
+            None => {
+                parallel_rtt.least_us().into_iter().for_each(|rtt_us| self.rtt.stats.lower_to(rtt_us));
+                false
+            }
+        };
+        for sender in &mut self.halves {
+            sender.seen.set(SeenFlags::TIMING_PARALLEL, goes_on);
+            sender.seen.set(SeenFlags::PARALLEL_TIMED, enough);
+        }
+    }
+
+    pub fn parallel_rtt_us(&self) -> Option<u32> {
+        self.halves.iter().find_map(|sender| sender.vantages.as_ref()?.parallel_rtt())?.least_us()
+    }
+
+    fn take_parallel_rtt(&mut self) -> Option<ParallelRtt> {
+        self.halves.iter_mut().find_map(|sender| sender.vantages.as_mut()?.take_parallel_rtt())
+    }
+
+    /// Takes over what the one tap of each direction has timed so far.
+    fn start_parallel_rtt(&self, side: Side, before: PriorState) -> ParallelRtt {
+        let mut parallel_rtt = ParallelRtt::default();
+        let [own, peer] = before.timing;
+        for (side, (tap, sample), (ack_tap, _)) in [(side, own, peer), (side.other(), peer, own)] {
+            let from_high = side == Side::High;
+            *pick(&mut parallel_rtt.latest_taps, from_high) = tap;
+            if sample.awaits == Awaits::Ack {
+                parallel_rtt.samples.push_back(TapSample { from_high, tap, sample });
+            }
+            if let Some(least_us) = self.rtt.side_us(side) {
+                parallel_rtt.add(Pair { from_high, data_tap: tap, ack_tap, least_us });
+            }
+        }
+        parallel_rtt
+    }
+}
+
+fn pick<T>(by_side: &mut (T, T), high: bool) -> &mut T {
+    if high { &mut by_side.1 } else { &mut by_side.0 }
+}
+
+impl ParallelRtt {
+    pub fn heap_bytes(&self) -> usize {
+        self.samples.capacity() * size_of::<TapSample>() + self.pairs.capacity() * size_of::<Pair>()
+    }
+
+    fn observe(
+        &mut self,
+        tap: TapId,
+        segment: &Segment,
+        observed: Observation,
+        before: PriorState,
+        peer: &HalfConnection,
+        rules: &Rules,
+    ) {
+        let from_high = segment.sender == Side::High;
+        let usable = !segment.flags.any(Flags::RST) && !segment.marks.any(Marks::RESTAMPED);
+        let is_next = usable && segment.seq == before.next && before.ack == Some(segment.ack);
+        let changes_tap = std::mem::replace(pick(&mut self.latest_taps, from_high), tap) != tap;
+        *pick(&mut self.clocks_agree, from_high) |= is_next
+            && changes_tap
+            && observed.data == Data::InOrder
+            && seq::clock(segment).wrapping_sub(before.last_us) <= BACK_TO_BACK_US;
+
+        if segment.flags.any(Flags::ACK) {
+            let is_covered =
+                |own: &TapSample| own.from_high != from_high && !after(own.sample.seq, segment.ack);
+            // The acknowledgement answers the last of the segments that it covers.
+            let answered = self.samples.iter().filter(|own| is_covered(own));
+            let answered = answered.min_by_key(|own| segment.ack.wrapping_sub(own.sample.seq)).copied();
+            self.samples.retain(|own| !is_covered(own));
+            if let Some(TapSample { tap: data_tap, sample, .. }) = answered
+                && usable
+                && !segment.marks.any(Marks::SACK)
+                && fits_closely(segment, &sample, peer)
+                && sample.age_us(segment) <= TIMEOUT_US + rules.lag_us()
+                && let Some(least_us) = sample.side_us(segment)
+            {
+                self.add(Pair { from_high: !from_high, data_tap, ack_tap: tap, least_us });
+            }
+        }
+        let is_taken = self.samples.iter().any(|own| (own.from_high, own.tap) == (from_high, tap));
+        let is_unanswered = peer.highest_ack().is_none_or(|ack| after(seq::end(segment), ack));
+        match observed.data {
+            Data::OutOfOrder => self.samples.retain(|own| own.from_high != from_high),
+            Data::InOrder if usable && is_unanswered && !is_taken && self.samples.len() < MAX_ENTRIES => {
+                self.samples.push_back(TapSample { from_high, tap, sample: RttSample::of_data(segment) })
+            }
+            _ => {}
+        }
+    }
+
+    fn add(&mut self, pair: Pair) {
+        self.times = self.times.saturating_add(1);
+        let is_same = |known: &Pair| Pair { least_us: pair.least_us, ..*known } == pair;
+        if let Some(known) = self.pairs.iter_mut().find(|known| is_same(known)) {
+            known.least_us = known.least_us.min(pair.least_us);
+        } else if self.pairs.len() < MAX_ENTRIES {
+            self.pairs.push_back(pair);
+        }
+    }
+
+    /// Every time of the low side's data, with every time of the high side's.
+    fn round_trips(&self) -> impl Iterator<Item = (&Pair, &Pair)> {
+        let of = |from_high| self.pairs.iter().filter(move |pair| pair.from_high == from_high);
+        of(false).flat_map(move |low| of(true).map(move |high| (low, high)))
+    }
+
+    /// The least mean of two round trips that lead back to the tap where they began. They may be the same one.
+    fn chained_us(&self) -> Option<u32> {
+        let joined = || self.round_trips().filter(|(low, high)| low.ack_tap == high.data_tap);
+        let chains = joined().flat_map(|first| joined().map(move |second| (first, second)));
+        chains
+            .filter(|((a, b), (c, d))| b.ack_tap == c.data_tap && d.ack_tap == a.data_tap)
+            .filter_map(|((a, b), (c, d))| u32::try_from((sum_us(a, b) + sum_us(c, d)) / 2).ok())
+            .min()
+    }
+
+    /// Short of a chain, taps whose clocks were seen to agree stand in for each other.
+    fn least_us(&self) -> Option<u32> {
+        let (low_agree, high_agree) = self.clocks_agree;
+        let closes = |(low, high): &(&Pair, &Pair)| {
+            (low_agree || low.data_tap == high.ack_tap) && (high_agree || high.data_tap == low.ack_tap)
+        };
+        let sums =
+            self.round_trips().filter(closes).filter_map(|(low, high)| sum_us(low, high).try_into().ok());
+        self.chained_us().or_else(|| sums.min())
+    }
+}
+
+fn sum_us(low: &Pair, high: &Pair) -> i64 {
+    i64::from(low.least_us) + i64::from(high.least_us)
+}

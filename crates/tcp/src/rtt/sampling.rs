@@ -1,0 +1,212 @@
+//! Starts, cancels and completes the samples that time a connection's two sides.
+//!
+//! A pair of packets times a round trip only if the second can be the prompt answer to the first. Where a tap
+//! may have missed the real answer, there is no sample.
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use super::sample::{Awaits, RttSample};
+use crate::Rules;
+use crate::connection::{HalfConnection, PairMut, SeenFlags, is_refusal};
+use crate::seq::{self, after};
+use crate::sequence::{Ack, Data, Observation};
+
+/// A reply that carries data may have waited for its application. Past the longest usual delay of an
+/// acknowledgement, a bare one must have been missed.
+const MAX_ACK_DELAY_US: u32 = 200_000;
+/// A sender that waits this much longer than it ever has sends again (RFC 6298). If it did not, it had an answer.
+pub const TIMEOUT_US: u32 = 1_000_000;
+/// A time this close to the shortest can hide little.
+const JITTER_US: u32 = 10_000;
+/// A delayed acknowledgement covers a full segment or two beyond the timed one (RFC 9293, section 3.8.6.3).
+const USUAL_STRETCH: u32 = 3_000;
+/// A sender has built no queue before it has sent more than its initial window (RFC 6928).
+const BULK_BYTES: u64 = 16_000;
+
+impl PairMut<'_> {
+    /// `silence_us` is the time since the sender's previous packet.
+    #[inline(always)]
+    pub fn time(&mut self, segment: &Segment, observed: Observation, silence_us: u32, rules: &Rules) {
+        if self.peer.sample.awaits == Awaits::Echo && observed.timed {
+            self.time_echo(segment, silence_us);
+        }
+        match observed.data {
+            // Karn's rule: after a retransmission, nobody knows which transmission an ACK answers.
+            Data::OutOfOrder => self.sender.sample = RttSample::default(),
+            Data::InOrder => self.time_data(segment, observed.timed, rules),
+            Data::None => {}
+        }
+        match observed.ack {
+            Ack::Advances => self.time_ack(segment, observed.timed, silence_us, rules),
+            Ack::Duplicate => self.note_duplicate_ack(segment),
+            Ack::None => {}
+        }
+    }
+
+    #[inline(always)]
+    fn time_data(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
+        if self.sender.sample.awaits == Awaits::Ack {
+            return;
+        }
+        let end = seq::end(segment);
+        if self.sender.sample.awaits == Awaits::Data && !after(self.sender.sample.seq, end) {
+            self.complete_early_ack(segment, timed, rules);
+        }
+        if timed && self.peer.highest_ack().is_none_or(|ack| after(end, ack)) {
+            self.sender.sample = RttSample::of_data(segment);
+        } else if self.sender.sample.is_free() {
+            self.sender.sample = RttSample::default();
+        }
+    }
+
+    #[inline(always)]
+    fn time_ack(&mut self, segment: &Segment, timed: bool, silence_us: u32, rules: &Rules) {
+        let usable = timed && !segment.marks.any(Marks::SACK);
+        match self.peer.sample.awaits {
+            Awaits::Ack if after(self.peer.sample.seq, segment.ack) => {}
+            Awaits::Ack => self.complete(segment, usable, silence_us, rules),
+            Awaits::Data => {}
+            _ if usable && self.acks_unseen(segment) => self.peer.sample = RttSample::of_early_ack(segment),
+            _ => {}
+        }
+        self.sender.seen.remove(SeenFlags::DUPLICATE_ACK);
+        if matches!(self.sender.sample.awaits, Awaits::Nothing | Awaits::NextAck)
+            && timed
+            && self.will_be_echoed(segment)
+        {
+            self.sender.sample = RttSample::of_pure_ack(segment, self.sender.sample.queue_us());
+        }
+    }
+
+    /// Whether a bulk sender takes up this packet's timestamp on arrival (RFC 7323, section 4.3).
+    #[inline(always)]
+    fn will_be_echoed(&self, segment: &Segment) -> bool {
+        segment.marks.any(Marks::TIMESTAMPS)
+            && self.peer.sighted_bytes > BULK_BYTES
+            && seq::span(segment) == 0
+            && segment.seq == self.peer.ack
+    }
+
+    /// Times the sender's side of the taps, which only the echo of a pure ACK shows while the
+    /// receiver sends no data.
+    ///
+    /// The first packet with the echo may have waited for its application. But the one before it left before the
+    /// acknowledgement arrived, so that one's time is a lower bound that holds no idle time.
+    #[inline(always)]
+    fn time_echo(&mut self, segment: &Segment, silence_us: u32) {
+        let sample = &self.peer.sample;
+        let Some(ticks @ 0..) = sample.ticks_to(segment.ts_ecr, segment) else { return };
+        let bound_us = i64::from(sample.age_us(segment)) - i64::from(silence_us);
+        let least_us = self.rtt.side_us(self.side.other()).unwrap_or(i32::MAX);
+        let queue_us = match u32::try_from(bound_us - i64::from(least_us)) {
+            // A longer pause has drained the queue.
+            Ok(queue_us) if queue_us < silence_us => 0,
+            Ok(queue_us) if ticks == 0 => queue_us,
+            // The acknowledgement may have been lost, and then the bound is void.
+            Ok(queue_us) => queue_us.min(sample.queue_us()),
+            Err(_) => 0,
+        };
+        self.peer.sample = RttSample::after_echo(queue_us);
+    }
+
+    /// The receiver is missing something, and the ACK that follows will have waited for it.
+    #[inline(always)]
+    fn note_duplicate_ack(&mut self, segment: &Segment) {
+        let may_sack = segment.marks.any(Marks::SACK | Marks::OPTIONS_CUT);
+        self.sender.seen.insert(
+            SeenFlags::DUPLICATE_ACK | if may_sack { SeenFlags::SACK } else { SeenFlags::PLAIN_DUPLICATE },
+        );
+        if self.peer.sample.awaits == Awaits::Ack {
+            self.peer.sample = RttSample::default();
+        }
+    }
+
+    /// Whether an acknowledgement promptly answers a segment that has not been shown yet.
+    #[inline(always)]
+    fn acks_unseen(&self, segment: &Segment) -> bool {
+        if self.peer.has(SeenFlags::POSITION) {
+            after(segment.ack, self.peer.stream.next)
+                && !self.sender.has(SeenFlags::DUPLICATE_ACK)
+                && !segment.flags.any(Flags::RST)
+        } else {
+            self.sender.has(SeenFlags::ANY_SYN) || is_refusal(segment)
+        }
+    }
+
+    /// Ends the peer's sample with the acknowledgement that it awaited.
+    #[inline(always)]
+    fn complete(&mut self, segment: &Segment, usable: bool, silence_us: u32, rules: &Rules) {
+        let sample = std::mem::take(&mut self.peer.sample);
+        let Some(side_us) = sample.side_us(segment).filter(|_| usable) else { return };
+        let of_handshake = times_syn(self.peer, &sample);
+        let is_answer = match self.rtt.side_us(self.side.other()) {
+            // Anyone on the path can send a reset. Only a refusal is taken at its word.
+            _ if segment.flags.any(Flags::RST | Flags::SYN) => {
+                of_handshake && !self.peer.has(SeenFlags::SYN_ACK)
+            }
+            Some(least_us) => self.is_prompt(segment, &sample, side_us.saturating_sub(least_us), silence_us),
+            None => self.can_be_first_answer(segment, &sample, rules),
+        };
+        if is_answer {
+            self.rtt.add_side(self.side.other(), side_us, self.sender.sample.queue_us(), of_handshake);
+        }
+    }
+
+    /// Whether an acknowledgement that took `excess_us` longer than the fastest is the first to cover the sample.
+    #[inline(always)]
+    fn is_prompt(&self, segment: &Segment, sample: &RttSample, excess_us: i32, silence_us: u32) -> bool {
+        let excess_us = excess_us.max(0).cast_unsigned();
+        if excess_us <= JITTER_US {
+            return true;
+        }
+        if seq::span(segment) > 0 && excess_us > MAX_ACK_DELAY_US {
+            return false;
+        }
+        // A missed answer would lie in the silence. If that is short, the delay is a queue's.
+        let is_for_sample = segment.ack == sample.seq || sample.ticks_to(segment.ts_ecr, segment).is_some();
+        silence_us <= excess_us / 4
+            || (is_for_sample && excess_us <= TIMEOUT_US.saturating_add(self.rtt.stats.max_us))
+    }
+
+    /// With nothing to compare it with, a side is only timed by a pure ACK that fits the sample closely.
+    #[inline(never)]
+    fn can_be_first_answer(&self, segment: &Segment, sample: &RttSample, rules: &Rules) -> bool {
+        let offset_us = if self.sender.tap == self.peer.tap { 0 } else { rules.lag_us() };
+        seq::span(segment) == 0
+            && !after(segment.ack, self.peer.stream.next)
+            && fits_closely(segment, sample, self.peer)
+            && sample.age_us(segment) <= TIMEOUT_US + offset_us
+    }
+
+    /// Ends the sender's sample with the segment whose acknowledgement came first.
+    #[inline(always)]
+    fn complete_early_ack(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
+        let sample = std::mem::take(&mut self.sender.sample);
+        let Some(side_us) = sample.side_us(segment).filter(|_| timed && after(sample.seq, segment.seq))
+        else {
+            return;
+        };
+        let of_handshake = times_syn(self.sender, &sample);
+        if self.sender.tap != self.peer.tap || side_us == 0 {
+            if side_us.unsigned_abs() <= rules.lag_us() {
+                self.rtt.add_side(self.side, side_us, self.peer.sample.queue_us(), of_handshake);
+            }
+        } else if of_handshake {
+            // One clock cannot see an answer before its question: the capture's stamps are not to be trusted.
+            self.sender.seen.insert(SeenFlags::SYN_UNTIMED);
+            self.peer.sample = RttSample::default();
+        }
+    }
+}
+
+/// Whether an acknowledgement covers no more beyond `sender`'s sample than one answer to it would.
+pub fn fits_closely(segment: &Segment, sample: &RttSample, sender: &HalfConnection) -> bool {
+    let stretch = segment.ack.wrapping_sub(sample.seq);
+    let is_echoed = sample.ticks_to(segment.ts_ecr, segment).is_some();
+    stretch == 0 || (!times_syn(sender, sample) && (is_echoed || stretch <= USUAL_STRETCH))
+}
+
+#[inline]
+fn times_syn(sender: &HalfConnection, sample: &RttSample) -> bool {
+    sender.has(SeenFlags::ANY_SYN) && sample.seq == sender.stream.start.wrapping_add(1)
+}

@@ -1,0 +1,131 @@
+//! Why a segment is out of sequence.
+
+use crosstap_packet::{Marks, Segment};
+
+use super::holes::HoleOpener;
+use crate::rtt::Estimate;
+use crate::seq::{self, past};
+
+/// With no round-trip time to go by, a hole filled sooner than this was reordering...
+const SURELY_REORDERED_US: u32 = 3_000;
+/// ...and one filled later than this, Linux's shortest timeout, was loss.
+const SURELY_RETRANSMITTED_US: u32 = 200_000;
+/// It takes firm evidence to believe that a segment was held up for longer than this.
+const LONG_HOLD_US: u32 = 9_000;
+const LONGEST_TIMER_US: u32 = 2_000_000;
+
+/// The tick of TCP timestamps in today's stacks.
+const TICK_US: u32 = 1_000;
+/// IP IDs further apart than this may as well be random.
+const NEAR_IDS: u32 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Retransmitted,
+    Reordered,
+    Unknown,
+}
+
+/// The furthest that a direction had got when a segment arrived.
+#[derive(Clone, Copy, Debug)]
+pub struct StreamFront {
+    pub next: u32,
+    pub ts_val: Option<u32>,
+    pub ip_id: u16,
+}
+
+/// By how much a packet that was sent later came first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overtaken {
+    Briefly,
+    /// Long enough for its own retransmission to have passed it.
+    ByARoundTrip,
+}
+
+impl Cause {
+    /// Whether a segment that fills a hole left its sender before or after the one that opened it.
+    pub fn by_headers(segment: &Segment, opener: &HoleOpener) -> Option<Cause> {
+        if let Some(ts_val) = opener.ts_val
+            && segment.marks.any(Marks::TIMESTAMPS)
+            && segment.ts_val != ts_val
+        {
+            return Some(if past(segment.ts_val, ts_val) > 0 {
+                Cause::Retransmitted
+            } else {
+                Cause::Reordered
+            });
+        }
+        // An ID below the hole's own range proves nothing: some stacks repeat the first one when they retransmit.
+        let rise = segment.ip_id.wrapping_sub(opener.ip_id) as i16;
+        match opener.ip_id_step {
+            0 => None,
+            _ if rise > 0 => Some(Cause::Retransmitted),
+            step if rise < 0 && rise > -i16::from(step) => Some(Cause::Reordered),
+            _ => None,
+        }
+    }
+
+    /// A sender needs about one round trip to learn of a hole. But a short path that `reorders` can hold a
+    /// segment up for as long.
+    pub fn by_age(segment: &Segment, opener: &HoleOpener, rtt: Estimate, reorders: bool) -> Cause {
+        let age_us = seq::clock(segment).wrapping_sub(opener.time_us);
+        let (reordered_us, retransmitted_us) = match rtt {
+            Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
+            Estimate::AtMost(bound_us) => (
+                (bound_us / 4).clamp(SURELY_REORDERED_US, LONG_HOLD_US),
+                (bound_us / 4 * 3).min(SURELY_RETRANSMITTED_US),
+            ),
+            Estimate::Unknown => (SURELY_REORDERED_US, SURELY_RETRANSMITTED_US),
+        };
+        let same_tick = segment.marks.any(Marks::TIMESTAMPS) && opener.ts_val == Some(segment.ts_val);
+        if age_us < reordered_us || (same_tick && (TICK_US..LONG_HOLD_US).contains(&age_us)) {
+            Cause::Reordered
+        } else if age_us >= retransmitted_us && (age_us >= LONG_HOLD_US || !reorders) {
+            Cause::Retransmitted
+        } else {
+            Cause::Unknown
+        }
+    }
+}
+
+impl Overtaken {
+    /// `None` unless a segment's timestamp or IP ID is older than the newest.
+    pub fn of(segment: &Segment, newest: &StreamFront, rtt: Estimate) -> Option<Overtaken> {
+        let rtt_us = match rtt {
+            Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us,
+            Estimate::Unknown => u32::MAX,
+        };
+        if let Some(ts_val) = newest.ts_val
+            && segment.marks.any(Marks::TIMESTAMPS)
+            && segment.ts_val != ts_val
+        {
+            let ticks = u32::try_from(past(ts_val, segment.ts_val)).ok()?;
+            return Some(if ticks >= rtt_us / TICK_US {
+                Overtaken::ByARoundTrip
+            } else {
+                Overtaken::Briefly
+            });
+        }
+        let ids_behind = u32::from(newest.ip_id.wrapping_sub(segment.ip_id));
+        if segment.ip_id == 0 || newest.ip_id == 0 || ids_behind == 0 {
+            return None;
+        }
+        // A first transmission is older than all that follows it in sequence. So is a retransmission that
+        // repeats its ID, which is the likelier of the two unless the round trip is short.
+        let segments_behind = newest.next.wrapping_sub(seq::end(segment)).checked_div(segment.len)?;
+        match ids_behind.checked_sub(segments_behind) {
+            None => (ids_behind <= NEAR_IDS).then_some(Overtaken::Briefly),
+            Some(more) => (more <= NEAR_IDS && rtt_us < LONG_HOLD_US).then_some(Overtaken::ByARoundTrip),
+        }
+    }
+}
+
+/// Whether a retransmission timer may have ended a silence. It is too long for a wait for acknowledgements,
+/// and too short to hide a lost keep-alive.
+pub fn fits_timer(silence_us: u32, rtt: Estimate) -> bool {
+    let least_us = match rtt {
+        Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us.saturating_add(rtt_us / 2),
+        Estimate::Unknown => SURELY_RETRANSMITTED_US,
+    };
+    (least_us..LONGEST_TIMER_US).contains(&silence_us)
+}

@@ -1,0 +1,181 @@
+//! The counts of segments that are out of the ordinary.
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use super::cause::{Cause, Overtaken};
+use super::stream::{Context, Coverage};
+use crate::seq::{self, after};
+use crate::stored::{Stored, stored_struct};
+
+/// Counts of everything but ordinary segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SequenceCounters {
+    pub retransmissions: u32,
+    /// The retransmitted segments whose bytes had been seen before. The others filled a hole.
+    pub repeats: u32,
+    /// The repeats whose bytes had been acknowledged.
+    pub spurious: u32,
+    /// The repeats that no acknowledgement asked for, spurious ones included. Counted while the receiver seems to
+    /// lack SACK.
+    pub unrequested: u32,
+    /// Where a run of retransmissions would go on, as a `run_mark`. Kept only where `unrequested` depends on it.
+    pub run: Option<u32>,
+    pub reordered: u32,
+    pub unclassified: u32,
+    /// D-SACKs sent, each about a segment of the other direction.
+    pub dsacks: u32,
+    pub zero_windows: u32,
+    pub retransmitted_bytes: u64,
+    pub repeated_bytes: u64,
+}
+
+stored_struct!(SequenceCounters {
+    retransmissions,
+    repeats,
+    spurious,
+    unrequested,
+    run,
+    reordered,
+    unclassified,
+    dsacks,
+    zero_windows,
+    retransmitted_bytes,
+    repeated_bytes
+});
+
+/// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Mss(pub u8);
+
+impl Mss {
+    const UNIT: u16 = 100;
+
+    pub fn of(bytes: u16) -> Mss {
+        Mss(if bytes <= 15 * Mss::UNIT { bytes.div_ceil(Mss::UNIT) as u8 } else { 0 })
+    }
+
+    pub fn bytes(self) -> u16 {
+        u16::from(self.0) * Mss::UNIT
+    }
+
+    fn segments_in(self, bytes: u32) -> u32 {
+        if self.0 == 0 { 1 } else { bytes.div_ceil(self.bytes().into()).max(1) }
+    }
+}
+
+impl SequenceCounters {
+    /// Whether [`SequenceCounters::count`] might find anything to count.
+    #[inline]
+    pub fn concerns(segment: &Segment, coverage: &Coverage) -> bool {
+        coverage.is_old() || is_zero_window(segment) || segment.marks.any(Marks::DSACK)
+    }
+
+    /// `in_order_here` says that the segment's own tap saw it in sequence, whatever other taps saw.
+    /// `next` is the stream's edge.
+    pub fn count(
+        &mut self,
+        segment: &Segment,
+        coverage: &Coverage,
+        next: u32,
+        in_order_here: bool,
+        context: &Context,
+    ) {
+        add(&mut self.zero_windows, is_zero_window(segment).into());
+        // A one-byte keep-alive draws a D-SACK too.
+        let reports_segment = segment.sack_end.wrapping_sub(segment.sack_start) > 1 || context.peer_finished;
+        add(&mut self.dsacks, (segment.marks.any(Marks::DSACK) && reports_segment).into());
+
+        let old_bytes = coverage.repeated.saturating_add(coverage.filled).min(segment.len);
+        self.repeated_bytes = self.repeated_bytes.saturating_add(coverage.repeated_bytes(segment).into());
+        let overtaken = context.newest.and_then(|newest| Overtaken::of(segment, &newest, context.rtt));
+        let cause = match coverage.opener {
+            _ if coverage.is_probe => return,
+            _ if coverage.repeated > 0 => {
+                let segments = context.mss.segments_in(coverage.repeated_bytes(segment));
+                // The retransmission that filled its place has been counted.
+                let is_original = overtaken == Some(Overtaken::ByARoundTrip)
+                    && self.retransmissions_into_holes() >= segments;
+                add(&mut self.repeats, segments);
+                let is_spurious =
+                    context.ack_is_timely && context.ack.is_some_and(|ack| !after(seq::end(segment), ack));
+                if is_spurious {
+                    add(&mut self.spurious, segments);
+                }
+                if context.peer_lacks_sack && (is_spurious || self.is_unrequested(segment, next, context)) {
+                    add(&mut self.unrequested, segments);
+                }
+                if is_original { Cause::Reordered } else { Cause::Retransmitted }
+            }
+            Some(opener) => match Cause::by_headers(segment, &opener) {
+                Some(Cause::Retransmitted) => Cause::Retransmitted,
+                // Clocks and path lengths differ between taps, so their relative order proves nothing.
+                _ if in_order_here => return,
+                Some(cause) => cause,
+                None => Cause::by_age(segment, &opener, context.rtt, self.reordered > 0),
+            },
+            None => return,
+        };
+        let segments = context.mss.segments_in(old_bytes);
+        match cause {
+            Cause::Retransmitted => {
+                self.count_retransmissions(segments, old_bytes.into());
+                let end = seq::end(segment);
+                self.run = (context.peer_lacks_sack && !context.clocks_agree && end != next)
+                    .then(|| run_mark(end, next));
+                add(&mut self.reordered, if overtaken.is_some() { segments } else { 0 });
+            }
+            Cause::Reordered => add(&mut self.reordered, segments),
+            Cause::Unknown => add(&mut self.unclassified, segments),
+        }
+    }
+
+    /// Without SACK a receiver can only ask for the segment at its acknowledgement. After a timeout the sender
+    /// goes on from there through all that it had sent, whether that arrived or not. If the clocks disagree, the
+    /// acknowledgement is from another moment, and only the start of such a run is believed.
+    fn is_unrequested(&self, segment: &Segment, next: u32, context: &Context) -> bool {
+        let is_awaited = context.ack.is_some_and(|ack| ack.wrapping_sub(segment.seq) < seq::span(segment));
+        let goes_on = self.run == Some(run_mark(segment.seq, next));
+        !is_awaited && (context.clocks_agree || goes_on)
+    }
+
+    pub fn count_retransmissions(&mut self, segments: u32, bytes: u64) {
+        add(&mut self.retransmissions, segments);
+        self.retransmitted_bytes = self.retransmitted_bytes.saturating_add(bytes);
+    }
+
+    /// Retransmitted segments whose first transmission was not seen.
+    pub fn retransmissions_into_holes(&self) -> u32 {
+        self.retransmissions.saturating_sub(self.repeats)
+    }
+
+    /// Raises each count to `other`'s. Taps in series see the same events, so the best view wins.
+    pub fn raise_to(&mut self, other: &SequenceCounters) {
+        *self = SequenceCounters {
+            retransmissions: self.retransmissions.max(other.retransmissions),
+            repeats: self.repeats.max(other.repeats),
+            spurious: self.spurious.max(other.spurious),
+            unrequested: self.unrequested.max(other.unrequested),
+            run: self.run,
+            reordered: self.reordered.max(other.reordered),
+            unclassified: self.unclassified.max(other.unclassified),
+            dsacks: self.dsacks.max(other.dsacks),
+            zero_windows: self.zero_windows.max(other.zero_windows),
+            retransmitted_bytes: self.retransmitted_bytes.max(other.retransmitted_bytes),
+            repeated_bytes: self.repeated_bytes.max(other.repeated_bytes),
+        };
+    }
+}
+
+/// Changes with the stream's edge, so that new data ends a run.
+fn run_mark(seq: u32, next: u32) -> u32 {
+    seq.wrapping_add(next)
+}
+
+fn add(count: &mut u32, more: u32) {
+    *count = count.saturating_add(more);
+}
+
+#[inline]
+pub fn is_zero_window(segment: &Segment) -> bool {
+    segment.window == 0 && !segment.flags.any(Flags::RST)
+}

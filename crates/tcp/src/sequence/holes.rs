@@ -1,0 +1,244 @@
+//! The sequence ranges that a sender has passed and that have not been seen.
+
+use std::collections::VecDeque;
+
+use crosstap_packet::{Marks, Segment};
+
+use crate::seq::{self, MAX_WINDOW, after};
+use crate::stored::{Stored, stored_struct};
+
+/// Enough for 1% loss at 40 Gb/s over a 100 ms round trip.
+const MAX_HOLES: usize = 4096;
+
+/// Unacknowledged holes are given up after this long, when no sender is still trying.
+const MAX_AGE_US: u32 = 120_000_000;
+
+/// Holes in sequence order. The list exists only while it has something to remember.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holes {
+    list: VecDeque<Hole>,
+    /// The end of the last hole that was given up because the list was full.
+    forgotten: Option<u32>,
+    /// A segment far from the stream, as start and end, waiting for a second one to confirm the jump.
+    pub outlier: Option<(u32, u32)>,
+    /// This side's latest acknowledgement far from the other's stream, waiting for a segment near it.
+    pub outlier_ack: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hole {
+    pub start: u32,
+    pub end: u32,
+    pub opener: HoleOpener,
+    /// When the hole was first found acknowledged.
+    acked_us: Option<u32>,
+    /// It lies below the first segment seen, so it may have been sent before the capture began.
+    pub predates_capture: bool,
+}
+
+/// The segment that revealed a hole. What the hole first held was sent before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HoleOpener {
+    pub time_us: u32,
+    pub ts_val: Option<u32>,
+    pub ip_id: u16,
+    /// How far the IP ID rose across the hole; zero if the sender's IDs do not count up.
+    pub ip_id_step: u8,
+}
+
+/// Sequence ranges that no tap showed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CaptureLoss {
+    pub count: u32,
+    pub bytes: u64,
+}
+
+stored_struct!(Holes { list, forgotten, outlier, outlier_ack @ 2 });
+stored_struct!(Hole { start, end, opener, acked_us, predates_capture });
+stored_struct!(HoleOpener { time_us, ts_val, ip_id, ip_id_step });
+stored_struct!(CaptureLoss { count, bytes });
+
+impl HoleOpener {
+    pub fn of(segment: &Segment, previous_ip_id: u16) -> HoleOpener {
+        let step = u8::try_from(segment.ip_id.wrapping_sub(previous_ip_id)).unwrap_or(0);
+        HoleOpener {
+            time_us: seq::clock(segment),
+            ts_val: segment.marks.any(Marks::TIMESTAMPS).then_some(segment.ts_val),
+            ip_id: segment.ip_id,
+            ip_id_step: if previous_ip_id == 0 { 0 } else { step },
+        }
+    }
+}
+
+impl Hole {
+    pub fn new(start: u32, end: u32, opener: HoleOpener) -> Hole {
+        Hole { start, end, opener, acked_us: None, predates_capture: false }
+    }
+}
+
+impl CaptureLoss {
+    pub fn add(&mut self, bytes: u32) {
+        self.count = self.count.saturating_add(u32::from(bytes > 0));
+        self.bytes = self.bytes.saturating_add(bytes.into());
+    }
+
+    fn add_hole(&mut self, hole: &Hole) {
+        if !hole.predates_capture {
+            self.add(hole.end.wrapping_sub(hole.start));
+        }
+    }
+}
+
+impl Holes {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Hole> {
+        self.list.iter()
+    }
+
+    pub fn overlap(&self, start: u32, end: u32) -> bool {
+        self.list.get(self.first_ending_after(start)).is_some_and(|hole| after(end, hole.start))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.list.is_empty()
+            && self.forgotten.is_none()
+            && self.outlier.is_none()
+            && self.outlier_ack.is_none()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.list.capacity() * size_of::<Hole>()
+    }
+
+    /// Whether `seq` may lie in a hole that the list had no room for.
+    pub fn may_have_forgotten(&self, seq: u32) -> bool {
+        self.forgotten.is_some_and(|end| after(end, seq))
+    }
+
+    pub fn insert(&mut self, hole: Hole, capture_loss: &mut CaptureLoss) {
+        self.list.insert(self.first_ending_after(hole.start), hole);
+        if self.list.len() > MAX_HOLES
+            && let Some(oldest) = self.list.pop_front()
+        {
+            capture_loss.add_hole(&oldest);
+            self.forgotten = Some(oldest.end);
+        }
+    }
+
+    /// Takes `start..end` out of the holes. Returns how much of it they held, and the first one's opener.
+    pub fn fill(
+        &mut self,
+        start: u32,
+        end: u32,
+        capture_loss: &mut CaptureLoss,
+    ) -> (u32, Option<HoleOpener>) {
+        let (mut filled, mut opener) = (0u32, None);
+        let mut at = self.first_ending_after(start);
+        while let Some(hole) = self.list.get_mut(at).filter(|hole| after(end, hole.start)) {
+            opener = opener.or(Some(hole.opener));
+            filled =
+                filled.wrapping_add(seq::earlier(end, hole.end).wrapping_sub(seq::later(start, hole.start)));
+            match (after(start, hole.start), after(hole.end, end)) {
+                (false, false) => drop(self.list.remove(at)),
+                (true, false) => {
+                    hole.end = start;
+                    at += 1;
+                }
+                (false, true) => {
+                    hole.start = end;
+                    break;
+                }
+                (true, true) => {
+                    let upper = Hole { start: end, ..*hole };
+                    hole.end = start;
+                    self.insert(upper, capture_loss);
+                    break;
+                }
+            }
+        }
+        (filled, opener)
+    }
+
+    /// Turns the holes that nothing can fill any more into gaps. An acknowledged hole waits `lag_us`,
+    /// since the acknowledgement may have been stamped before its data.
+    pub fn sweep(
+        &mut self,
+        next: u32,
+        ack: Option<u32>,
+        now_us: u32,
+        lag_us: u32,
+        capture_loss: &mut CaptureLoss,
+    ) {
+        let is_stale = |seq: u32| next.wrapping_sub(seq) > MAX_WINDOW + MAX_WINDOW / 2;
+        if let Some(ack) = ack {
+            let acked = self.first_ending_after(ack);
+            for hole in self.list.range_mut(..acked).rev().take_while(|hole| hole.acked_us.is_none()) {
+                hole.acked_us = Some(now_us);
+            }
+        }
+        while let Some(hole) = self.list.front() {
+            let settled = match hole.acked_us {
+                Some(acked_us) => now_us.wrapping_sub(acked_us) > lag_us,
+                None => now_us.wrapping_sub(hole.opener.time_us) > MAX_AGE_US,
+            };
+            if !settled && !is_stale(hole.end) {
+                break;
+            }
+            capture_loss.add_hole(hole);
+            self.list.pop_front();
+        }
+        self.forgotten = self.forgotten.filter(|&end| !is_stale(end));
+    }
+
+    /// Turns every hole into a gap.
+    pub fn give_up(&mut self, capture_loss: &mut CaptureLoss) {
+        self.list.iter().for_each(|hole| capture_loss.add_hole(hole));
+        *self = Holes::default();
+    }
+
+    /// Wild sequence numbers can leave the list out of order. `partition_point` would then answer by how the
+    /// deque lies in memory, which differs after a restore.
+    fn first_ending_after(&self, seq: u32) -> usize {
+        let (mut low, mut high) = (0, self.list.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            if after(self.list[middle].end, seq) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        low
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn filling_agrees_with_a_bitmap_across_the_wrap() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let base = u32::MAX - 300;
+        for _ in 0..200 {
+            let (mut holes, mut capture_loss) = (Holes::default(), CaptureLoss::default());
+            holes.insert(Hole::new(base, base.wrapping_add(600), HoleOpener::default()), &mut capture_loss);
+            let mut missing = [true; 600];
+            for _ in 0..60 {
+                let start = rng.random_range(0..570);
+                let end = start + rng.random_range(1..30);
+                let expected = missing[start..end].iter().filter(|&&missing| missing).count();
+                missing[start..end].fill(false);
+                let (filled, opener) = holes.fill(
+                    base.wrapping_add(start as u32),
+                    base.wrapping_add(end as u32),
+                    &mut capture_loss,
+                );
+                assert_eq!((filled as usize, opener.is_some()), (expected, expected > 0));
+            }
+            holes.give_up(&mut capture_loss);
+            assert_eq!(capture_loss.bytes as usize, missing.iter().filter(|&&missing| missing).count());
+        }
+    }
+}

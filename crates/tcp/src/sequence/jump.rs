@@ -1,0 +1,131 @@
+//! Sequence numbers that jump far, as they do when a tap misses megabytes of a fast transfer.
+//!
+//! One such segment, an outlier, may be corrupt or forged. The stream moves once a second segment or the
+//! receiver's acknowledgement confirms it.
+
+use crosstap_packet::{Flags, Segment};
+
+use super::holes::{Hole, HoleOpener};
+use super::stream::{Coverage, Stream};
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::fit::timestamps::echoes_unseen;
+use crate::seq::{self, LARGEST_FLIGHT, MAX_JUMP, after};
+
+impl Stream {
+    /// The start and end of the segment that waits to be confirmed.
+    #[inline]
+    pub fn outlier(&self) -> Option<(u32, u32)> {
+        self.loss.boxed()?.holes.outlier
+    }
+
+    #[cold]
+    pub fn mark_outlier(&mut self, segment: &Segment) -> Coverage {
+        let (end, opener) = (seq::end(segment), HoleOpener::of(segment, 0));
+        match self.outlier() {
+            Some(outlier) if outlier == (segment.seq, end) => {
+                return Coverage { repeated: seq::span(segment), ..Coverage::default() };
+            }
+            Some((start, outlier_end)) if segment.seq.wrapping_sub(outlier_end) <= MAX_JUMP => {
+                self.jump_to((start, outlier_end), opener);
+                if outlier_end != segment.seq {
+                    self.loss.edit_holes(|holes, capture_loss| {
+                        holes.insert(Hole::new(outlier_end, segment.seq, opener), capture_loss)
+                    });
+                }
+                self.next = end;
+            }
+            _ => self.loss.edit_holes(|holes, _| holes.outlier = Some((segment.seq, end))),
+        }
+        Coverage { ahead: seq::span(segment), jumped: true, ..Coverage::default() }
+    }
+
+    /// Lets one tap's stream make the jump that its `direction` has made since.
+    #[inline]
+    pub fn follow_jump_of(&mut self, direction: &Stream, segment: &Segment) {
+        let is_made = |&outlier: &(u32, u32)| {
+            direction.outlier() != Some(outlier) && self.outlier_reached_by(direction.next).is_some()
+        };
+        if let Some(outlier) = self.outlier().filter(is_made).filter(|_| segment.seq != self.next) {
+            self.jump_to(outlier, HoleOpener::of(segment, 0));
+        }
+    }
+
+    fn jump_to(&mut self, (start, end): (u32, u32), opener: HoleOpener) {
+        let next = std::mem::replace(&mut self.next, end);
+        self.loss.edit_holes(|holes, capture_loss| {
+            holes.outlier = None;
+            // Nothing so far back will be sent again, and its numbers may soon come round a second time.
+            if start.wrapping_sub(next) > LARGEST_FLIGHT {
+                holes.give_up(capture_loss);
+            }
+            if after(start, next) {
+                holes.insert(Hole::new(next, start, opener), capture_loss);
+            } else {
+                capture_loss.add(start.wrapping_sub(next));
+            }
+        });
+    }
+
+    /// The outlier, if an acknowledgement has come close to it or passed it.
+    fn outlier_reached_by(&self, ack: u32) -> Option<(u32, u32)> {
+        self.outlier().filter(|&(start, _)| {
+            let is_passed = seq::within(start, self.next, ack) && after(ack, self.next);
+            seq::distance(start, self.next) > MAX_JUMP
+                && (is_passed || seq::distance(ack, start) < seq::distance(ack, self.next).min(MAX_JUMP))
+        })
+    }
+}
+
+impl HalfConnection {
+    /// Follows a jump in either direction that a segment, which has just been observed, confirms. `ack_jumps`
+    /// says that its acknowledgement is far from the one before.
+    #[inline]
+    pub fn follow_jumps(&mut self, segment: &Segment, ack_jumps: bool, peer: &mut HalfConnection) {
+        if segment.flags.any(Flags::SYN | Flags::RST) {
+            return;
+        }
+        if ack_jumps {
+            let is_ahead = after(segment.ack, self.ack) && echoes_unseen(segment, peer);
+            if is_ahead || peer.stream.outlier_reached_by(segment.ack).is_some() {
+                self.ack = segment.ack;
+                peer.follow_ack(self.ack, segment);
+            } else if seq::distance(segment.ack, peer.stream.next) > MAX_JUMP && self.is_new_ack(segment) {
+                self.stream.loss.edit_holes(|holes, _| holes.outlier_ack = Some(segment.ack));
+            }
+        }
+        if self.stream.outlier() == Some((segment.seq, seq::end(segment))) {
+            self.seen.set(SeenFlags::OUTLIER_FIN, segment.flags.any(Flags::FIN));
+            let outlier_ack = peer.stream.loss.boxed().and_then(|boxed| boxed.holes.outlier_ack);
+            if let Some(ack) = outlier_ack.filter(|&ack| self.stream.outlier_reached_by(ack).is_some()) {
+                peer.ack = ack;
+                peer.stream.loss.edit_holes(|holes, _| holes.outlier_ack = None);
+            }
+            peer.highest_ack().into_iter().for_each(|ack| self.follow_ack(ack, segment));
+        }
+        self.settle_fin();
+    }
+
+    /// Whether an acknowledgement was not believed, and is no lagging tap's copy of one that was.
+    fn is_new_ack(&self, segment: &Segment) -> bool {
+        segment.ack != self.ack && (after(segment.ack, self.ack) || self.vantages.is_none())
+    }
+
+    fn follow_ack(&mut self, ack: u32, segment: &Segment) {
+        if let Some(outlier) = self.stream.outlier_reached_by(ack) {
+            let ts_val = self.has(SeenFlags::TIMESTAMPS).then_some(self.ts_val);
+            self.stream.jump_to(
+                outlier,
+                HoleOpener { time_us: seq::clock(segment), ts_val, ..HoleOpener::default() },
+            );
+            self.settle_fin();
+        }
+    }
+
+    #[inline]
+    fn settle_fin(&mut self) {
+        if self.has(SeenFlags::OUTLIER_FIN) && self.stream.outlier().is_none() {
+            self.seen.toggle(SeenFlags::OUTLIER_FIN);
+            self.seen.insert(SeenFlags::FIN);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Sequence analysis of one direction: is a segment new, retransmitted or reordered?
+//!
+//! A [`Stream`] holds the range of sequence numbers seen so far, and the *holes* in it: ranges that the sender has
+//! passed and no tap has seen. [`Stream::mark_seen`] says how a segment overlaps that range, and
+//! [`Stream::count`] classifies it. A hole that is acknowledged and never filled is [`CaptureLoss`]: the receiver
+//! got the data, and the taps missed it.
+
+mod cause;
+mod counters;
+mod holes;
+mod jump;
+mod loss_state;
+mod observation;
+mod stream;
+mod tail_loss;
+
+pub use self::cause::StreamFront;
+pub use self::counters::{Mss, SequenceCounters, is_zero_window};
+pub use self::holes::{CaptureLoss, Hole, HoleOpener};
+pub use self::observation::{Ack, Data, Observation};
+pub use self::stream::{Context, Coverage, Stream};
+pub use self::tail_loss::is_linux_syn;

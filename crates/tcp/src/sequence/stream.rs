@@ -1,0 +1,279 @@
+//! Which sequence numbers of one direction have been seen.
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use super::cause::StreamFront;
+use super::counters::{Mss, SequenceCounters};
+use super::holes::{CaptureLoss, Hole, HoleOpener};
+use super::loss_state::LossState;
+use crate::rtt::Estimate;
+use crate::seq::{self, LARGEST_FLIGHT, MAX_JUMP, MAX_WINDOW, after, past};
+use crate::stored::{Reader, Stored, stored_struct};
+
+/// Holes are swept whenever the stream crosses a multiple of 2 to this power.
+const SWEEP_BITS: u32 = 18;
+
+/// With the acknowledgements unseen, a last byte that is repeated after this much silence is a keep-alive.
+const KEEP_ALIVE_SILENCE_US: u32 = 1_000_000;
+
+/// Everything in `start..next` has been seen, except for the holes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stream {
+    pub start: u32,
+    pub next: u32,
+    pub loss: LossState,
+}
+
+stored_struct!(Stream { start, next - start, loss });
+
+/// What the rest of the connection knows at the moment a segment arrives.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    pub lag_us: u32,
+    pub rtt: Estimate,
+    pub mss: Mss,
+    /// The receiver's highest acknowledgement.
+    pub ack: Option<u32>,
+    /// Whether `ack` is free of answers to segments that are yet to be shown.
+    pub ack_is_timely: bool,
+    /// Neither direction's acknowledgements are stamped before their data.
+    pub clocks_agree: bool,
+    /// The receiver seems to lack SACK. Of taps in series, only the one that times the direction goes by this.
+    pub peer_lacks_sack: bool,
+    pub peer_finished: bool,
+    pub peer_had_zero_window: bool,
+    /// Either side has retransmitted its SYN after a timeout.
+    pub handshake_retried: bool,
+    /// The peer has sent a SYN-ACK and gone on, which an early clock shows before the client's own ACK.
+    pub peer_is_established: bool,
+    /// The stream has not come near wrapping, so its start can still be compared with.
+    pub start_is_comparable: bool,
+    pub silence_us: u32,
+    /// Stands in for the opener of everything below the stream's start.
+    pub origin: HoleOpener,
+    /// `None` if another tap may have shown the newest packets, so that their order proves nothing.
+    pub newest: Option<StreamFront>,
+}
+
+/// How a segment's sequence range relates to what had been seen.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    /// Sequence numbers above everything seen.
+    pub ahead: u32,
+    /// Sequence numbers in holes or below the start.
+    pub filled: u32,
+    pub repeated: u32,
+    /// Set if anything was filled.
+    pub opener: Option<HoleOpener>,
+    /// The segment skipped sequence numbers.
+    pub jumped: bool,
+    /// What is repeated is the byte of a keep-alive or window probe.
+    pub is_probe: bool,
+    /// The answer may be wrong, because the list of holes was full.
+    pub unsure: bool,
+}
+
+impl Coverage {
+    #[inline]
+    pub fn is_old(&self) -> bool {
+        self.repeated > 0 || self.filled > 0
+    }
+
+    #[inline]
+    pub fn has_new_bytes(&self) -> bool {
+        self.ahead > 0 || self.filled > 0
+    }
+
+    #[inline]
+    pub fn repeated_bytes(&self, segment: &Segment) -> u32 {
+        self.repeated.min(segment.len)
+    }
+}
+
+impl Stream {
+    pub fn at(seq: u32) -> Stream {
+        Stream { start: seq, next: seq, loss: LossState::default() }
+    }
+
+    /// Stores it as its distances from another stream's ends.
+    pub fn put_near(&self, start: u32, next: u32, out: &mut Vec<u8>) {
+        (past(self.start, start), past(self.next, next)).put(out);
+        self.loss.put(out);
+    }
+
+    pub fn get_near(start: u32, next: u32, input: &mut Reader) -> Option<Stream> {
+        let ((to_start, to_next), loss) = Stored::get(input)?;
+        Some(Stream {
+            start: start.wrapping_add_signed(to_start),
+            next: next.wrapping_add_signed(to_next),
+            loss,
+        })
+    }
+
+    /// Whether a segment of `len` bytes at `seq` needs nothing but moving `next`.
+    #[inline]
+    pub fn simply_continues(&self, seq: u32, len: u32) -> bool {
+        seq == self.next && (u64::from(seq) ^ (u64::from(seq) + u64::from(len))) >> SWEEP_BITS == 0
+    }
+
+    #[inline]
+    pub fn counters(&self) -> SequenceCounters {
+        self.loss.counters()
+    }
+
+    #[inline]
+    pub fn edit_counters(&mut self, edit: impl FnOnce(&mut SequenceCounters)) {
+        self.loss.edit_counters(edit);
+    }
+
+    /// The gaps that are settled. More may be among the holes.
+    pub fn capture_loss(&self) -> CaptureLoss {
+        self.loss.boxed().map_or_else(CaptureLoss::default, |boxed| boxed.capture_loss)
+    }
+
+    pub fn holes(&self) -> impl DoubleEndedIterator<Item = &Hole> {
+        self.loss.boxed().into_iter().flat_map(|boxed| boxed.holes.iter())
+    }
+
+    /// Whether a segment lies below the edge and clear of the holes.
+    #[inline]
+    pub fn holds(&self, segment: &Segment) -> bool {
+        !after(seq::end(segment), self.next) && !self.has_hole_in(segment.seq, seq::end(segment))
+    }
+
+    #[inline]
+    pub fn has_hole_in(&self, start: u32, end: u32) -> bool {
+        self.loss.boxed().is_some_and(|boxed| boxed.holes.overlap(start, end))
+    }
+
+    #[inline]
+    pub fn has_holes(&self) -> bool {
+        self.loss.boxed().is_some_and(|boxed| !boxed.holes.is_idle())
+    }
+
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        self.loss.boxed().map_or(0, |boxed| size_of_val(boxed) + boxed.holes.heap_bytes())
+    }
+
+    #[inline]
+    pub fn heap_block(&self) -> Option<(*const u8, usize)> {
+        self.loss.boxed().map(crate::block_of)
+    }
+
+    /// Counts a segment that [`Stream::mark_seen`] has placed.
+    #[inline]
+    pub fn count(&mut self, segment: &Segment, coverage: &Coverage, in_order_here: bool, context: &Context) {
+        if SequenceCounters::concerns(segment, coverage) {
+            let next = self.next;
+            self.edit_counters(|counters| counters.count(segment, coverage, next, in_order_here, context));
+        }
+    }
+
+    /// Marks a segment's range as seen. `lagging` says that it continues what its own tap has shown,
+    /// so it is believed however far behind it is. A reset never moves anything.
+    #[inline]
+    pub fn mark_seen(
+        &mut self,
+        segment: &Segment,
+        previous_ip_id: u16,
+        lagging: bool,
+        context: &Context,
+    ) -> Coverage {
+        let (span, offset) = (seq::span(segment), past(segment.seq, self.next));
+        if segment.flags.any(Flags::RST) || (span == 0 && offset <= 0) {
+            return Coverage::default();
+        }
+        let before = self.next;
+        let coverage = if offset == 0 {
+            self.next = seq::end(segment);
+            Coverage { ahead: span, ..Coverage::default() }
+        } else if offset > 0 {
+            self.mark_ahead(segment, HoleOpener::of(segment, previous_ip_id))
+        } else {
+            self.mark_behind(segment, lagging, context)
+        };
+        // Bytes that come again settle nothing, or else the number of taps would decide when a hole is given up.
+        let moves_holes = coverage.jumped || coverage.filled > 0;
+        if (moves_holes || (before ^ self.next) >> SWEEP_BITS != 0) && self.has_holes() {
+            let next = self.next;
+            self.loss.edit_holes(|holes, capture_loss| {
+                holes.sweep(next, context.ack, seq::clock(segment), context.lag_us, capture_loss)
+            });
+        }
+        coverage
+    }
+
+    fn mark_ahead(&mut self, segment: &Segment, opener: HoleOpener) -> Coverage {
+        let skipped = segment.seq.wrapping_sub(self.next);
+        if skipped > MAX_JUMP {
+            return self.mark_outlier(segment);
+        }
+        if skipped == 1 && self.start == self.next {
+            // The stream was picked up at a keep-alive, which stands one below the next byte.
+            self.start = segment.seq;
+        } else {
+            let hole = Hole::new(self.next, segment.seq, opener);
+            self.loss.edit_holes(|holes, capture_loss| holes.insert(hole, capture_loss));
+        }
+        self.next = seq::end(segment);
+        Coverage { ahead: seq::span(segment), jumped: true, ..Coverage::default() }
+    }
+
+    fn mark_behind(&mut self, segment: &Segment, lagging: bool, context: &Context) -> Coverage {
+        if self.is_probe(segment, context) {
+            return Coverage { repeated: 1, is_probe: true, ..Coverage::default() };
+        }
+        let (start, end) = (segment.seq, seq::end(segment));
+        let below_start = context.start_is_comparable && after(self.start, start);
+        let too_far = match below_start {
+            true => self.start.wrapping_sub(start) > MAX_JUMP,
+            false => self.next.wrapping_sub(start) > MAX_WINDOW,
+        };
+        // No sender goes back so far behind what is acknowledged, so the numbers have jumped most of the way round.
+        let is_newer =
+            |newest: StreamFront| newest.ts_val.is_some_and(|ts_val| after(segment.ts_val, ts_val));
+        let has_wrapped = segment.marks.any(Marks::TIMESTAMPS)
+            && context.newest.is_some_and(is_newer)
+            && context.ack_is_timely
+            && context.ack.is_some_and(|ack| past(ack, end) > LARGEST_FLIGHT as i32);
+        if (too_far && !lagging) || has_wrapped || self.outlier() == Some((start, end)) {
+            return self.mark_outlier(segment);
+        }
+        let mut coverage = Coverage { ahead: past(end, self.next).max(0) as u32, ..Coverage::default() };
+        if self.has_holes() {
+            (coverage.filled, coverage.opener, coverage.unsure) =
+                self.loss.edit_holes(|holes, capture_loss| {
+                    let (filled, opener) = holes.fill(start, end, capture_loss);
+                    (filled, opener, opener.is_none() && holes.may_have_forgotten(start))
+                });
+        }
+        if below_start {
+            if after(self.start, end) {
+                let mut hole = Hole::new(end, self.start, context.origin);
+                hole.predates_capture = !segment.flags.any(Flags::SYN);
+                self.loss.edit_holes(|holes, capture_loss| holes.insert(hole, capture_loss));
+            }
+            coverage.filled = coverage.filled.wrapping_add(seq::earlier(end, self.start).wrapping_sub(start));
+            coverage.opener = Some(context.origin);
+            self.start = start;
+        }
+        coverage.repeated = seq::span(segment).saturating_sub(coverage.ahead).saturating_sub(coverage.filled);
+        // When a shut window opens, the sender starts again at the byte that it probed with.
+        coverage.is_probe = coverage.repeated == 1 && coverage.ahead > 0 && context.peer_had_zero_window;
+        self.next = seq::later(self.next, end);
+        coverage
+    }
+
+    /// Whether a segment is a keep-alive or window probe that carries the stream's last byte.
+    fn is_probe(&self, segment: &Segment, context: &Context) -> bool {
+        segment.len == 1
+            && seq::end(segment) == self.next
+            && !segment.flags.any(Flags::SYN | Flags::FIN)
+            && self.holes().next_back().is_none_or(|hole| hole.end != self.next)
+            && match context.ack {
+                Some(ack) => context.peer_had_zero_window || !after(self.next, ack),
+                None => context.silence_us >= KEEP_ALIVE_SILENCE_US,
+            }
+    }
+}

@@ -1,0 +1,75 @@
+//! Retransmissions that only the IP IDs betray.
+
+use crosstap_packet::{Flags, Segment};
+
+use super::cause::fits_timer;
+use super::stream::Context;
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::seq::{self, after};
+
+/// IP IDs that have counted up by one for this many packets are taken to be the connection's own.
+const PACKETS_WITH_OWN_IDS: u64 = 3;
+/// The most segments that a lost tail is taken to have.
+const MAX_TAIL: u16 = 4;
+/// A longer frame may have been merged from several segments, each with its own IP ID.
+const MAX_UNMERGED_BYTES: u32 = 1_460;
+/// Linux starts at this TTL. Windows starts above it, and shares its IP IDs between connections.
+const LINUX_TTL: u8 = 64;
+/// Linux has offered a first window of at least this many segments since 2.6.38. Embedded stacks offer fewer.
+const LINUX_WINDOW_SEGMENTS: u32 = 10;
+
+/// Whether a SYN or SYN-ACK looks like Linux's. Its window is a whole number of segments. And it sends a SYN-ACK
+/// before there is a socket, whose counter the IP IDs then come from, so that one has an ID of zero.
+#[inline]
+pub fn is_linux_syn(segment: &Segment) -> bool {
+    // Every SYN pays for this and stacks come in no order, so it has no branch to mispredict.
+    let (window, mss) = (u32::from(segment.window), u32::from(segment.mss));
+    let holds_whole_segments =
+        (mss > 0) & (window >= LINUX_WINDOW_SEGMENTS * mss) & window.is_multiple_of(mss.max(1));
+    let is_answer = segment.flags.any(Flags::ACK);
+    (segment.ttl <= LINUX_TTL) & ((is_answer & (segment.ip_id == 0)) | (!is_answer & holds_whole_segments))
+}
+
+impl HalfConnection {
+    /// Whether the IP IDs had been counting this direction's frames, and this one breaks the count.
+    #[inline(always)]
+    pub fn skips_ip_ids(&self, segment: &Segment) -> bool {
+        let skips =
+            (segment.ip_id.wrapping_sub(self.fingerprint.ip_id) > 1) | (segment.len > MAX_UNMERGED_BYTES);
+        skips & !self.has(SeenFlags::UNRELIABLE_IP_IDS)
+    }
+
+    /// A burst's tail that is lost before the tap leaves no hole, but it uses up IP IDs. Unless there was
+    /// something to acknowledge, the missing packets held what a timer now sends again. Or else they
+    /// were another connection's, which only a sender that is known to count each apart rules out.
+    pub fn check_ip_id(&mut self, segment: &Segment, context: &Context) {
+        if segment.len > MAX_UNMERGED_BYTES {
+            self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
+        }
+        let at_edge = segment.seq == self.stream.next;
+        let step = segment.ip_id.wrapping_sub(self.fingerprint.ip_id);
+        // A step back is reordering, after which the latest ID is no longer the highest.
+        let hole_explains = step.cast_signed() > 0
+            && (after(segment.seq, self.stream.next) || (!at_edge && self.stream.has_holes()));
+        if !self.skips_ip_ids(segment) || self.fingerprint.ip_id == 0 || hole_explains {
+            return;
+        }
+        let is_retransmitted = at_edge
+            && seq::span(segment) > 0
+            && step <= MAX_TAIL + 1
+            && self.highest_ack() == Some(segment.ack)
+            && self.sightings >= PACKETS_WITH_OWN_IDS
+            && segment.ttl <= LINUX_TTL
+            && fits_timer(context.silence_us, context.rtt);
+        if is_retransmitted && self.has(SeenFlags::PER_CONNECTION_IP_IDS) {
+            self.stream.edit_counters(|counters| counters.count_retransmissions(1, segment.len.into()));
+        } else {
+            if is_retransmitted {
+                self.stream.edit_counters(|counters| {
+                    counters.unclassified = counters.unclassified.saturating_add(1)
+                });
+            }
+            self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! The stored form of connection state: fields in order, wide integers in as few bytes as they need.
+//!
+//! Every changed connection is encoded at every commit, so integers are written without a branch per byte:
+//! the low bits of the first byte give the length.
+
+mod full_state;
+
+use std::collections::VecDeque;
+
+use crosstap_packet::Side;
+
+/// Stored bytes, and the [`crate::STATE_VERSION`] of the release that wrote them.
+pub struct Reader<'a> {
+    pub bytes: &'a [u8],
+    pub version: u8,
+}
+
+#[allow(dead_code, reason = "no field has been added yet")]
+impl Reader<'_> {
+    /// Reads a field that has been stored since `version`. Older state gets the default.
+    pub fn since<T: Stored + Default>(&mut self, version: u8) -> Option<T> {
+        if self.version >= version { T::get(self) } else { Some(T::default()) }
+    }
+}
+
+pub trait Stored: Sized {
+    fn put(&self, out: &mut Vec<u8>);
+    fn get(input: &mut Reader) -> Option<Self>;
+}
+
+/// Implements [`Stored`] for a struct. `a - b` stores field `a` as its distance from the earlier field `b`.
+/// `a @ 2` says that `a` has been stored since version 2.
+macro_rules! stored_struct {
+    ($name:ident { $($field:ident $(- $base:ident)? $(@ $since:literal)?),* }) => {
+        impl Stored for $name {
+            #[inline]
+            fn put(&self, out: &mut Vec<u8>) {
+                $($crate::stored::stored_struct!(@put $name self out $field $($base)?);)*
+            }
+
+            fn get(input: &mut $crate::stored::Reader) -> Option<$name> {
+                $(let $field = $crate::stored::stored_struct!(@get input $($base)? $(@ $since)?);)*
+                Some($name { $($field),* })
+            }
+        }
+    };
+    (@put $name:ident $this:ident $out:ident $field:ident) => { $this.$field.put($out) };
+    (@put $name:ident $this:ident $out:ident $field:ident $base:ident) => {
+        $crate::seq::past($this.$field, $this.$base).put($out)
+    };
+    (@get $input:ident) => { Stored::get($input)? };
+    (@get $input:ident @ $since:literal) => { $input.since($since)? };
+    (@get $input:ident $base:ident) => { u32::wrapping_add_signed($base, Stored::get($input)?) };
+}
+pub(crate) use stored_struct;
+
+pub fn get_array<const N: usize>(input: &mut Reader) -> Option<[u8; N]> {
+    let (bytes, rest) = input.bytes.split_first_chunk()?;
+    input.bytes = rest;
+    Some(*bytes)
+}
+
+impl Stored for u64 {
+    /// A value of up to `7 * n` bits takes `n` bytes, the first of which ends in a one and `n - 1` zeros.
+    /// One of more than 56 bits follows a zero byte.
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        let len = ((self | 1).ilog2() * 37 / 256 + 1) as usize;
+        if len > 8 {
+            out.push(0);
+            out.extend_from_slice(&self.to_le_bytes());
+            return;
+        }
+        let end = out.len() + len;
+        out.extend_from_slice(&((self << 1 | 1) << (len - 1)).to_le_bytes());
+        out.truncate(end);
+    }
+
+    fn get(input: &mut Reader) -> Option<u64> {
+        let len = input.bytes.first()?.trailing_zeros() as usize + 1;
+        let (bytes, rest) = input.bytes.split_at_checked(len)?;
+        input.bytes = rest;
+        if len > 8 {
+            return bytes.last_chunk().copied().map(u64::from_le_bytes);
+        }
+        Some(bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte)) >> len)
+    }
+}
+
+impl Stored for u32 {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        u64::from(*self).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<u32> {
+        u64::get(input)?.try_into().ok()
+    }
+}
+
+impl Stored for i32 {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        ((self << 1 ^ self >> 31) as u32).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<i32> {
+        u32::get(input).map(|zigzag| (zigzag >> 1) as i32 ^ -((zigzag & 1) as i32))
+    }
+}
+
+macro_rules! stored_fixed {
+    ($($integer:ty),*) => {$(
+        impl Stored for $integer {
+            #[inline]
+            fn put(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice(&self.to_le_bytes());
+            }
+
+            fn get(input: &mut Reader) -> Option<$integer> {
+                get_array(input).map(<$integer>::from_le_bytes)
+            }
+        }
+    )*};
+}
+stored_fixed!(u8, i8, u16);
+
+impl Stored for bool {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        out.push(u8::from(*self));
+    }
+
+    fn get(input: &mut Reader) -> Option<bool> {
+        u8::get(input).filter(|&byte| byte <= 1).map(|byte| byte == 1)
+    }
+}
+
+impl Stored for Side {
+    fn put(&self, out: &mut Vec<u8>) {
+        (*self == Side::High).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Side> {
+        bool::get(input).map(|is_high| if is_high { Side::High } else { Side::Low })
+    }
+}
+
+impl<T: Stored> Stored for Option<T> {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        self.is_some().put(out);
+        if let Some(value) = self {
+            value.put(out);
+        }
+    }
+
+    fn get(input: &mut Reader) -> Option<Option<T>> {
+        if bool::get(input)? { T::get(input).map(Some) } else { Some(None) }
+    }
+}
+
+impl<T: Stored> Stored for Box<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        T::put(self, out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Box<T>> {
+        T::get(input).map(Box::new)
+    }
+}
+
+impl<A: Stored, B: Stored> Stored for (A, B) {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+        self.1.put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<(A, B)> {
+        Some((A::get(input)?, B::get(input)?))
+    }
+}
+
+impl<T: Stored> Stored for VecDeque<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.len() as u64).put(out);
+        self.iter().for_each(|item| item.put(out));
+    }
+
+    // Room is taken item by item, so a false length cannot reserve memory.
+    fn get(input: &mut Reader) -> Option<VecDeque<T>> {
+        (0..u32::get(input)?).map(|_| T::get(input)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn integers_round_trip_at_every_width() {
+        for value in (0..64).flat_map(|bits| [(1u64 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
+            let mut bytes = Vec::new();
+            (value, value as i32).put(&mut bytes);
+            let mut input = Reader { bytes: &bytes, version: 1 };
+            assert_eq!(Stored::get(&mut input), Some((value, value as i32)));
+            assert!(input.bytes.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_field_that_older_state_lacks_gets_its_default() {
+        #[derive(Debug, PartialEq)]
+        struct Grown {
+            added: u8,
+            old: u8,
+        }
+        stored_struct!(Grown { added @ 2, old });
+        let read = |version| Grown::get(&mut Reader { bytes: &[7, 9], version });
+        assert_eq!(read(1), Some(Grown { added: 0, old: 7 }));
+        assert_eq!(read(2), Some(Grown { added: 7, old: 9 }));
+    }
+}
