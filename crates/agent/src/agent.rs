@@ -187,9 +187,9 @@ impl<'a> Supervisor<'a> {
             self.file(state.take_paperwork());
         }
         if let Some(spool) = &mut self.unanswered {
-            spool.keep(state.buffer.unanswered().cloned().collect());
+            spool.keep(state.buffer.unacked().cloned().collect());
         }
-        let books = state.buffer.books().clone();
+        let books = state.buffer.counters().clone();
         let mut result = verdict.and(state.source_end.take().unwrap_or(Ok(())));
         if let Some(history) = &desk.history {
             history.append([Event::End { books: books.clone(), wall_us: wall_us() }]);
@@ -243,7 +243,7 @@ impl Watch {
         }
         if state.closing || (source_ended && !state.finished) {
             let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > LAST_ANSWERS;
-            return (overdue || (source_ended && buffer.books().pending == 0)).then_some(Ok(()));
+            return (overdue || (source_ended && buffer.counters().pending == 0)).then_some(Ok(()));
         }
         None
     }

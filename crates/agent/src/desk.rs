@@ -153,7 +153,7 @@ impl Desk {
         let state = &mut *self.state.lock();
         let batched: u64 = delivery.batches.iter().chain(&delivery.strays).map(Batch::packets).sum();
         let staged = state.staged + (delivery.books.packets - state.booked_packets) - batched;
-        let books = state.buffer.books_mut();
+        let books = state.buffer.counters_mut();
         (books.read, books.capture_drops) = (delivery.books.read(), delivery.capture_drops);
         books.skipped = delivery.books.skipped;
         books.pending = books.pending + staged - state.staged;
@@ -198,7 +198,7 @@ impl Desk {
 
     fn collect_answers(&self, state: &mut State) {
         let wall_us = wall_us();
-        while let Some(Ack { step_us, slice, verdict }) = state.buffer.poll_answer() {
+        while let Some(Ack { step_us, slice, status: verdict }) = state.buffer.poll_ack() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
                 state.answers.push(Event::Answer { shard, step_us, packets, verdict, wall_us });

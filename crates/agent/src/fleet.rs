@@ -58,7 +58,7 @@ impl Fleet {
     /// How many frames all taps have read, and how many packets the cluster has acknowledged.
     pub fn read_and_counted(&self) -> (u64, u64) {
         self.desks.iter().map(|desk| desk.state.lock()).fold((0, 0), |(read, counted), state| {
-            (read + state.buffer.books().read, counted + state.buffer.books().counted)
+            (read + state.buffer.counters().read, counted + state.buffer.counters().counted)
         })
     }
 

@@ -9,20 +9,20 @@ const MIB: u64 = 1 << 20;
 /// The program's code, its other threads' heaps, the leader's roll-ups, and the links of [`RESERVED_TAPS`] taps.
 const PROGRAM_BYTES: u64 = 52 * MIB;
 const WORKER_BYTES: u64 = 2 * MIB;
-/// For each of the cluster's shards: its share of the Raft log, and [`RESERVED_DELTAS`] times [`PIECE_BYTES`].
+/// For each of the cluster's shards: its share of the Raft log, and [`RESERVED_DELTAS`] times [`OBJECT_REF_BYTES`].
 const SHARD_BYTES: u64 = 22 * KIB;
 /// The allocator's half-empty pages take one part in this many.
 const FRAGMENTATION_ONE_IN: u64 = 32;
 
 /// A shard makes at most one delta a step, so at the default settings it keeps up to 73.
 const RESERVED_DELTAS: u64 = 76;
-/// What names one stored piece: in two versions of the cluster state, its snapshots, and the disk's indexes.
-const PIECE_BYTES: u64 = 220;
+/// What names one stored object: in two versions of the cluster state, its snapshots, and the disk's indexes.
+const OBJECT_REF_BYTES: u64 = 220;
 
 const RESERVED_TAPS: u64 = 16;
-/// A tap's link, and its account at each shard that the node owns.
+/// A tap's link, and its ack state at each shard that the node owns.
 const LINK_BYTES: u64 = 64 * KIB;
-const ACCOUNT_BYTES: u64 = 256;
+const ACK_STATE_BYTES: u64 = 256;
 
 /// With less, commits would be too small to keep up with any traffic.
 const LEAST_USABLE_BYTES: u64 = 12 * MIB;
@@ -58,7 +58,7 @@ pub fn usable_bytes(
 }
 
 fn tap_bytes(taps: usize, owned_shards: usize) -> u64 {
-    (taps as u64).saturating_sub(RESERVED_TAPS) * (LINK_BYTES + owned_shards as u64 * ACCOUNT_BYTES)
+    (taps as u64).saturating_sub(RESERVED_TAPS) * (LINK_BYTES + owned_shards as u64 * ACK_STATE_BYTES)
 }
 
 impl Tuning {
@@ -79,7 +79,7 @@ impl Tuning {
         let rest_bytes = self.usable_bytes - self.queue_bytes() - 6 * self.commit_bytes();
         let deltas: u64 = cluster.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
         let grown_bytes = tap_bytes(cluster.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
-            + deltas.saturating_sub(RESERVED_DELTAS * u64::from(cluster.layout.shards)) * PIECE_BYTES
+            + deltas.saturating_sub(RESERVED_DELTAS * u64::from(cluster.layout.shards)) * OBJECT_REF_BYTES
             + cluster
                 .shards()
                 .map(|(_, shard)| shard.state_bytes())
@@ -95,8 +95,8 @@ impl Tuning {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::{Delta, Piece};
-    use crosstap_protocol::ids::{CommitId, Content, PieceId};
+    use crate::state::{Delta, ObjectRef};
+    use crosstap_protocol::ids::{CommitId, Content, ObjectId};
 
     #[test]
     fn the_least_budget_that_the_error_names_is_accepted() {
@@ -120,11 +120,11 @@ mod tests {
         };
         let table_mib = |deltas: usize, len: u64| {
             let id =
-                PieceId { commit: CommitId { node: 0, epoch: 0, sequence: 0 }, content: Content::Delta(0) };
-            let piece = Piece { id, len, checksum: 0, holders: Default::default() };
+                ObjectId { commit: CommitId { node: 0, epoch: 0, sequence: 0 }, content: Content::Delta(0) };
+            let object = ObjectRef { id, len, checksum: 0, holders: Default::default() };
             let mut cluster = ClusterState::sample(&[0, 0]);
             std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =
-                vec![Delta { piece, position_us: 0, open_connections: 0 }; deltas];
+                vec![Delta { object, position_us: 0, open_connections: 0 }; deltas];
             tuning.table_bytes(&cluster, 1) / MIB
         };
         assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [288, 270, 270]);

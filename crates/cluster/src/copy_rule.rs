@@ -1,12 +1,12 @@
-//! When a piece has enough copies. Commits, repair, draining and `status` all go by this one rule.
+//! When an object has enough copies. Commits, repair, draining and `status` all go by this one rule.
 
 use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use crate::state::{ClusterState, Piece};
+use crate::state::{ClusterState, ObjectRef};
 use crosstap_protocol::ids::NodeId;
-use crosstap_protocol::status::Standing;
+use crosstap_protocol::status::Membership;
 
 /// Two disks, in two sites whenever two sites have a node that takes copies.
 #[derive(Clone, Copy)]
@@ -57,13 +57,14 @@ impl<'a> CopyRule<'a> {
     }
 }
 
-pub(crate) fn holders_where(piece: &Piece, counts: impl Fn(NodeId) -> bool) -> SmallVec<[NodeId; 2]> {
-    piece.holders.iter().copied().filter(|&node| counts(node)).collect()
+pub(crate) fn holders_where(object: &ObjectRef, counts: impl Fn(NodeId) -> bool) -> SmallVec<[NodeId; 2]> {
+    object.holders.iter().copied().filter(|&node| counts(node)).collect()
 }
 
 /// The sites that have an active node which passes `test`.
 fn count_sites(cluster: &ClusterState, test: impl Fn(NodeId) -> bool) -> usize {
-    let nodes = cluster.nodes().filter(|&(node, member)| member.standing == Standing::Active && test(node));
+    let nodes =
+        cluster.nodes().filter(|&(node, member)| member.membership == Membership::Active && test(node));
     nodes.map(|(_, member)| &member.spec.site).collect::<BTreeSet<_>>().len()
 }
 

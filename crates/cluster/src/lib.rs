@@ -1,14 +1,14 @@
 //! The cluster's logic, free of clocks and I/O. Drivers and the simulator run this same code.
 //!
-//! A [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer) offers slices to the nodes and keeps them until they are answered. A
+//! A [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer) sends slices to the nodes and keeps them until they are answered. A
 //! [`node::Node`] passes them to its [`worker::Worker`]s, stores what those produce on two disks, and
 //! proposes it to the [`state::ClusterState`]. Answers and exported files follow from the cluster state alone.
 
-pub mod blob;
 pub mod budget;
 mod controller;
 mod copy_rule;
 pub mod node;
+pub mod object;
 pub mod settings;
 pub mod state;
 pub mod worker;

@@ -145,7 +145,7 @@ impl AdminClient {
                     continue;
                 }
                 Ok(AdminReply::Decided(AdminOutcome::Done)) => return Ok(()),
-                Ok(AdminReply::Decided(AdminOutcome::Refused(objection))) => bail!(objection),
+                Ok(AdminReply::Decided(AdminOutcome::Refused(refusal_reason))) => bail!(refusal_reason),
                 Ok(AdminReply::Decided(AdminOutcome::Forgotten)) => {
                     bail!(
                         "so many other changes have followed that this one's outcome is lost; see `crosstap status`"

@@ -1,7 +1,7 @@
-//! The `Copies` service: nodes store pieces on each other's disks and read them back.
+//! The `Copies` service: nodes store objects on each other's disks and read them back.
 //!
-//! A request is a frame with a [`Request`], and for a store a second frame with the bundle. Requests are
-//! pipelined and answered in order, each by one frame: a bundle for yes, and an empty frame for no.
+//! A request is a frame with a [`Request`], and for a store a second frame with the pack file. Requests are
+//! pipelined and answered in order, each by one frame: a pack file for yes, and an empty frame for no.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use crosstap_cluster::blob::Blob;
+use crosstap_cluster::object::Object;
 use crosstap_net::{Link, Service, Tls};
 use crosstap_protocol::admin::NodeSpec;
-use crosstap_protocol::ids::PieceId;
+use crosstap_protocol::ids::ObjectId;
 use crosstap_protocol::messages;
 use crosstap_sink::Sink;
 use serde::{Deserialize, Serialize};
@@ -20,15 +20,15 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::disk::Disk;
-use crate::{bundle, sink};
+use crate::{pack, sink};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
-const MAX_BUNDLE_BYTES: usize = u32::MAX as usize;
+const MAX_PACK_BYTES: usize = u32::MAX as usize;
 
 /// How many of one peer's requests are worked on at once.
 const SERVED_AT_ONCE: usize = 8;
 
-/// One commit's deltas and its files. While the disk has not taken them, the peer's next bundle stays unread.
+/// One commit's deltas and its files. While the disk has not taken them, the peer's next pack file stays unread.
 const STORED_AT_ONCE: usize = 2;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
@@ -36,7 +36,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LIN
 #[derive(Serialize, Deserialize)]
 enum Request {
     Store,
-    Fetch(PieceId),
+    Fetch(ObjectId),
     /// Whether the sink can be read, and holds or lacks this mark of the asking node.
     CheckMark {
         mark: u64,
@@ -54,13 +54,15 @@ pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Re
             let reply = match messages::decode(&frame)? {
                 Request::Store => {
                     let turn = stores.clone().acquire_owned().await?;
-                    let frame = reader.recv(MAX_BUNDLE_BYTES).await?.context("a bundle is missing")?;
+                    let frame = reader.recv(MAX_PACK_BYTES).await?.context("a bundle is missing")?;
                     tokio::spawn(async move {
                         let _turn = turn;
                         keep(frame, &disk, &peer).await.then(Vec::new)
                     })
                 }
-                Request::Fetch(piece) => tokio::spawn(async move { Some(vec![disk.read(piece).await?]) }),
+                Request::Fetch(object_id) => {
+                    tokio::spawn(async move { Some(vec![disk.read(object_id).await?]) })
+                }
                 Request::CheckMark { mark, present } => tokio::spawn(async move {
                     (sink::has_mark(&sink, &peer, mark).await == Some(present)).then(Vec::new)
                 }),
@@ -71,16 +73,16 @@ pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Re
     };
     let write = async move {
         while let Some(reply) = replies.recv().await {
-            writer.send(&reply.await?.map(|blobs| bundle::pack(&blobs)).unwrap_or_default()).await?;
+            writer.send(&reply.await?.map(|objects| pack::encode(&objects)).unwrap_or_default()).await?;
         }
         anyhow::Ok(())
     };
     tokio::try_join!(read, write).map(drop)
 }
 
-/// Returns whether a peer's bundle is synced to this node's disk.
-async fn keep(bundle: Bytes, disk: &Disk, peer: &str) -> bool {
-    let stored = async { anyhow::Ok(disk.write(bundle::unpack(bundle)?).await?) }.await;
+/// Returns whether a peer's pack file is synced to this node's disk.
+async fn keep(pack: Bytes, disk: &Disk, peer: &str) -> bool {
+    let stored = async { anyhow::Ok(disk.write(pack::decode(pack)?).await?) }.await;
     stored.inspect_err(|error| tracing::warn!("cannot store a copy for {peer}: {error}")).is_ok()
 }
 
@@ -109,20 +111,20 @@ impl Peers {
         Peers { tls, lines: HashMap::new() }
     }
 
-    pub fn store(&mut self, node: &NodeSpec, blobs: &[Blob]) -> impl Future<Output = bool> + use<> {
-        let len = blobs.iter().map(|blob| blob.bytes.len() as u64).sum();
-        let reply = self.call(node, Request::Store, Some(bundle::pack(blobs)), allowance(10, len));
+    pub fn store(&mut self, node: &NodeSpec, objects: &[Object]) -> impl Future<Output = bool> + use<> {
+        let len = objects.iter().map(|object| object.bytes.len() as u64).sum();
+        let reply = self.call(node, Request::Store, Some(pack::encode(objects)), allowance(10, len));
         async { reply.await.is_ok_and(|frame| !frame.is_empty()) }
     }
 
     pub fn fetch(
         &mut self,
         node: &NodeSpec,
-        piece: PieceId,
+        object_id: ObjectId,
         len: u64,
-    ) -> impl Future<Output = Option<Blob>> + use<> {
-        let reply = self.call(node, Request::Fetch(piece), None, allowance(2, len));
-        async { bundle::unpack(reply.await.ok()?).ok()?.pop() }
+    ) -> impl Future<Output = Option<Object>> + use<> {
+        let reply = self.call(node, Request::Fetch(object_id), None, allowance(2, len));
+        async { pack::decode(reply.await.ok()?).ok()?.pop() }
     }
 
     /// False also if the peer does not answer, or cannot read its sink.
@@ -208,7 +210,7 @@ async fn converse(
                 Some(call) = awaited.recv() => call,
                 _ = reader.recv(0) => anyhow::bail!("the peer closed the link"),
             };
-            let frame = timeout(patience, reader.recv(MAX_BUNDLE_BYTES)).await??;
+            let frame = timeout(patience, reader.recv(MAX_PACK_BYTES)).await??;
             let _ = reply.send(frame.context("the peer closed the link")?);
         }
     };

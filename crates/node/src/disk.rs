@@ -1,13 +1,13 @@
 //! The store for async callers, on a fixed number of threads.
 //!
-//! A failover asks for thousands of pieces at once, and each thread has a stack and a heap of its own.
+//! A failover asks for thousands of objects at once, and each thread has a stack and a heap of its own.
 
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 
-use crosstap_cluster::blob::Blob;
-use crosstap_cluster::node::BundleId;
-use crosstap_protocol::ids::PieceId;
+use crosstap_cluster::node::PackId;
+use crosstap_cluster::object::Object;
+use crosstap_protocol::ids::ObjectId;
 use tokio::sync::oneshot;
 
 use crate::store::Store;
@@ -38,23 +38,23 @@ impl Disk {
         })
     }
 
-    pub fn read(&self, piece: PieceId) -> impl Future<Output = Option<Blob>> + use<> {
-        self.run(&self.reads, move |store| store.read(piece))
+    pub fn read(&self, object_id: ObjectId) -> impl Future<Output = Option<Object>> + use<> {
+        self.run(&self.reads, move |store| store.read(object_id))
     }
 
-    pub fn write(&self, blobs: Vec<Blob>) -> impl Future<Output = io::Result<()>> + use<> {
-        self.run(&self.writes, move |store| store.write(&blobs))
+    pub fn write(&self, objects: Vec<Object>) -> impl Future<Output = io::Result<()>> + use<> {
+        self.run(&self.writes, move |store| store.write(&objects))
     }
 
     pub fn scrub<F>(&self, is_chosen: F) -> impl Future<Output = ()> + use<F>
     where
-        F: Fn(BundleId) -> bool + Send + 'static,
+        F: Fn(PackId) -> bool + Send + 'static,
     {
         self.run(&self.scrubs, move |store| store.scrub(is_chosen))
     }
 
-    pub fn delete(&self, bundles: Vec<BundleId>) -> impl Future<Output = ()> + use<> {
-        self.run(&self.deletions, move |store| store.delete(&bundles))
+    pub fn delete(&self, packs: Vec<PackId>) -> impl Future<Output = ()> + use<> {
+        self.run(&self.deletions, move |store| store.delete(&packs))
     }
 
     /// For a small write beside the store that nothing waits for.

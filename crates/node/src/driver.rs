@@ -6,15 +6,15 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crosstap_cluster::blob::Blob;
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
+use crosstap_cluster::object::Object;
 use crosstap_cluster::state::{ClusterState, StoredCommand};
 use crosstap_cluster::worker::Job;
 use crosstap_consensus::Consensus;
 use crosstap_protocol::clock::HostClock;
-use crosstap_protocol::ids::{NodeId, PieceId};
+use crosstap_protocol::ids::{NodeId, ObjectId};
 use crosstap_protocol::messages::ToTap;
-use crosstap_protocol::status::Standing;
+use crosstap_protocol::status::Membership;
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
@@ -71,7 +71,7 @@ impl Driver {
         leaders.mark_changed();
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while self.node.cluster().member(self.me).standing != Standing::Retired {
+        while self.node.cluster().member(self.me).membership != Membership::Retired {
             tokio::select! {
                 Some(event) = events.recv() => self.handle_event(event),
                 _ = ticks.tick() => {
@@ -137,20 +137,20 @@ impl Driver {
                     let consensus = self.services.consensus.clone();
                     tokio::spawn(async move { consensus.propose(StoredCommand::V2(command)).await.is_ok() });
                 }
-                Output::Store { request, node, blobs } => self.store(request, node, blobs),
-                Output::Fetch { request, node, piece, len } => self.fetch(request, node, piece, len),
+                Output::Store { request, node, objects } => self.store(request, node, objects),
+                Output::Fetch { request, node, object_id, len } => self.fetch(request, node, object_id, len),
                 Output::Publish { request, path, bytes, allowance_us } => {
                     let (sink, allowance) = (self.sink.clone(), Duration::from_micros(allowance_us));
                     self.answer(async move {
                         Input::Published { request, durable: sink.publish(&path, bytes, allowance).await }
                     });
                 }
-                Output::Scrub { bundles } => {
-                    let scrubbed = self.services.disk.scrub(move |bundle| bundles.contains(&bundle));
+                Output::Scrub { packs } => {
+                    let scrubbed = self.services.disk.scrub(move |pack| packs.contains(&pack));
                     self.answer(scrubbed.map(|()| Input::Scrubbed));
                 }
                 Output::Keep { name, bytes } => self.keep(name, bytes),
-                Output::Delete { bundle } => garbage.push(bundle),
+                Output::Delete { pack } => garbage.push(pack),
             }
         }
         if !garbage.is_empty() {
@@ -158,13 +158,13 @@ impl Driver {
         }
     }
 
-    fn store(&mut self, request: RequestId, node: NodeId, blobs: Vec<Blob>) {
-        let (began, bytes) = (Instant::now(), blobs.iter().map(|b| b.bytes.len()).sum::<usize>());
+    fn store(&mut self, request: RequestId, node: NodeId, objects: Vec<Object>) {
+        let (began, bytes) = (Instant::now(), objects.iter().map(|b| b.bytes.len()).sum::<usize>());
         let synced = if node == self.me {
             let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
-            self.services.disk.write(blobs).map(move |written| written.inspect_err(warn).is_ok()).boxed()
+            self.services.disk.write(objects).map(move |written| written.inspect_err(warn).is_ok()).boxed()
         } else {
-            self.peers.store(&self.node.cluster().member(node).spec, &blobs).boxed()
+            self.peers.store(&self.node.cluster().member(node).spec, &objects).boxed()
         };
         self.answer(synced.map(move |synced| {
             tracing::debug!(node, bytes, synced, ms = began.elapsed().as_millis(), "stored");
@@ -172,13 +172,13 @@ impl Driver {
         }));
     }
 
-    fn fetch(&mut self, request: RequestId, node: NodeId, piece: PieceId, len: u64) {
-        let blob = if node == self.me {
-            self.services.disk.read(piece).boxed()
+    fn fetch(&mut self, request: RequestId, node: NodeId, object_id: ObjectId, len: u64) {
+        let object = if node == self.me {
+            self.services.disk.read(object_id).boxed()
         } else {
-            self.peers.fetch(&self.node.cluster().member(node).spec, piece, len).boxed()
+            self.peers.fetch(&self.node.cluster().member(node).spec, object_id, len).boxed()
         };
-        self.answer(blob.map(move |blob| Input::Fetched { request, blob }));
+        self.answer(object.map(move |object| Input::Fetched { request, object }));
     }
 
     fn keep(&self, name: String, bytes: Bytes) {
@@ -212,9 +212,9 @@ fn log_changes(old: &ClusterState, new: &ClusterState, me: NodeId) {
         let reason = &stop.reason;
         tracing::error!("shard {shard} refuses its packets until `crosstap admin resume-shards`: {reason}");
     }
-    let waived =
+    let given_up =
         old.taps.iter().zip(new.taps.iter()).filter(|(was, is)| is.was_given_up_since(was) && !is.retired);
-    let names: Vec<_> = waived.map(|(_, tap)| tap.spec.name.as_str()).collect();
+    let names: Vec<_> = given_up.map(|(_, tap)| tap.spec.name.as_str()).collect();
     if !names.is_empty() {
         let names = crosstap_config::some_of(&names);
         tracing::warn!("going on without tap {names}; records are partial until each is back or retired");

@@ -1,7 +1,6 @@
 //! Runs a node: sockets, disks and threads around the cluster logic.
 
 mod admin;
-mod bundle;
 mod copies;
 mod direct_io;
 mod disk;
@@ -10,6 +9,7 @@ mod handle;
 mod listener;
 mod marker;
 mod metrics;
+mod pack;
 mod replica;
 mod reports;
 mod setup;
@@ -108,7 +108,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     result
 }
 
-/// Waits until this node knows the cluster's cluster state, and then does its work until it is retired.
+/// Waits until this node knows the cluster state, and then does its work until it is retired.
 async fn join_and_serve(
     options: &NodeOptions,
     genesis: &ClusterState,

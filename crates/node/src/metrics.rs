@@ -178,8 +178,10 @@ impl Page {
         for (name, help, value) in gauges {
             self.gauge(&format!("cluster_{name}"), help, value);
         }
-        let members =
-            status.nodes.iter().filter(|node| node.standing != crosstap_protocol::status::Standing::Retired);
+        let members = status
+            .nodes
+            .iter()
+            .filter(|node| node.standing != crosstap_protocol::status::Membership::Retired);
         let labels = |node: &NodeStatus| vec![("node", node.name.clone()), ("site", node.site.clone())];
         let up = members.clone().map(|node| (labels(node), node.up.into()));
         self.gauges("cluster_member_up", "Whether the cluster counts on this node", up);
@@ -208,24 +210,32 @@ impl Page {
         let unspooled = taps.iter().filter_map(|tap| Some((labels(tap), tap.spool?.unspooled as f64)));
         self.counters("tap_unspooled_packets", "Uncounted packets that the spool could not keep", unspooled);
 
-        let booked = || taps.iter().filter_map(|tap| Some((tap, tap.books.as_ref()?)));
+        let counted_taps = || taps.iter().filter_map(|tap| Some((tap, tap.books.as_ref()?)));
         let each = |entry: fn(&TapCounters) -> u64| {
-            booked().map(move |(tap, books)| (labels(tap), entry(books) as f64))
+            counted_taps().map(move |(tap, counters)| (labels(tap), entry(counters) as f64))
         };
-        let outcomes = booked().flat_map(|(tap, books)| {
-            let TapCounters { counted, refused, dropped, .. } = *books;
+        let outcomes = counted_taps().flat_map(|(tap, counters)| {
+            let TapCounters { counted, refused, dropped, .. } = *counters;
             [
                 ("counted", counted),
-                ("skipped", books.skipped.total()),
+                ("skipped", counters.skipped.total()),
                 ("refused", refused),
                 ("dropped", dropped),
             ]
             .map(|(outcome, packets)| (with(tap, "outcome", outcome), packets as f64))
         });
         self.counters("tap_packets", "What became of the frames that the agent read", outcomes);
-        self.gauges("tap_pending_packets", "Packets with no answer yet", each(|books| books.pending));
-        self.counters("tap_capture_drops", "Frames lost before the agent", each(|books| books.capture_drops));
-        self.counters("tap_sent_bytes", "Slice bytes sent, resends included", each(|books| books.sent_bytes));
+        self.gauges("tap_pending_packets", "Packets with no answer yet", each(|counters| counters.pending));
+        self.counters(
+            "tap_capture_drops",
+            "Frames lost before the agent",
+            each(|counters| counters.capture_drops),
+        );
+        self.counters(
+            "tap_sent_bytes",
+            "Slice bytes sent, resends included",
+            each(|counters| counters.sent_bytes),
+        );
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: f64) {

@@ -14,7 +14,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 pub async fn keep_up(sink: Sink, node: Handle) {
     let mut recorded = None;
     let (mut recording, mut rolling_up) =
-        (Chore::new("record the taps' health"), Chore::new("roll up summaries"));
+        (RepeatedTask::new("record the taps' health"), RepeatedTask::new("roll up summaries"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         let Some(status) = node.status().await.filter(Status::is_leaders_view) else {
@@ -33,14 +33,14 @@ pub async fn keep_up(sink: Sink, node: Handle) {
 }
 
 /// Work that is repeated. The log says when it starts to fail and when it works again.
-struct Chore {
+struct RepeatedTask {
     what: &'static str,
     failing: bool,
 }
 
-impl Chore {
-    fn new(what: &'static str) -> Chore {
-        Chore { what, failing: false }
+impl RepeatedTask {
+    fn new(what: &'static str) -> RepeatedTask {
+        RepeatedTask { what, failing: false }
     }
 
     fn note<T>(&mut self, outcome: Result<T, SinkError>) -> Option<T> {
@@ -55,15 +55,15 @@ impl Chore {
 
 fn health(status: &Status) -> Vec<TapHealth> {
     let taps = status.taps.iter().filter(|tap| tap.state != TapState::Retired).map(|tap| {
-        let books = tap.books.as_ref();
+        let counters = tap.books.as_ref();
         TapHealth {
             tap: tap.name.clone(),
             site: tap.site.clone(),
             lag_us: tap.lag_us,
             gap_us: tap.gap_us,
-            refused: books.map(|books| books.refused),
-            dropped: books.map(|books| books.dropped + books.capture_drops),
-            clock_correction_us: books.map_or(0, |books| books.clock_correction_us),
+            refused: counters.map(|counters| counters.refused),
+            dropped: counters.map(|counters| counters.dropped + counters.capture_drops),
+            clock_correction_us: counters.map_or(0, |counters| counters.clock_correction_us),
         }
     });
     taps.collect()

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{PieceId, ShardId};
+use crate::ids::{ObjectId, ShardId};
 use crate::status::Status;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ pub enum Admin {
     /// Stops waiting for a tap, so that its absence no longer makes records partial.
     RetireTap(String),
     /// Gives up data whose copies are all gone. Each shard, named with its epoch, restarts empty.
-    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<PieceId> },
+    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<ObjectId> },
     /// Lets the shards that a panic has stopped analyse again.
     ResumeShards,
     /// Starts capture time over once every feed has ended, and declares these taps again.

@@ -1,6 +1,6 @@
 //! What both ends of a link count against a tap's credit.
 
-/// Offers that a node has been sent, and has not analysed.
+/// Data messages that a node has been sent, and has not analysed.
 #[derive(Default)]
 pub struct Outstanding(Vec<Sent>);
 
@@ -18,7 +18,7 @@ impl Outstanding {
         self.0.retain(|sent| sent.step_us >= time_us);
     }
 
-    pub fn offers(&self) -> usize {
+    pub fn messages(&self) -> usize {
         self.0.len()
     }
 

@@ -14,7 +14,7 @@ pub struct CommitId {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PieceId {
+pub struct ObjectId {
     pub commit: CommitId,
     pub content: Content,
 }

@@ -1,6 +1,6 @@
 //! The messages between taps and nodes, and between nodes. `docs/protocol.md` describes the exchange.
 //!
-//! Each travels as one frame in postcard encoding, which an offer's slices follow as they are. The TLS
+//! Each travels as one frame in postcard encoding, which a data message's slices follow as they are. The TLS
 //! handshake settles the protocol's version.
 
 use bytes::Bytes;
@@ -9,14 +9,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::ClockSample;
-use crate::ids::{PieceId, ShardId};
+use crate::ids::{ObjectId, ShardId};
 use crate::spans::Spans;
 
 /// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
 pub const MAX_FEED_FRAME_BYTES: usize = 256 << 20;
 
-/// How many offers a tap may have waiting at a node, however small they are. Each costs the node work.
-pub const OFFERS_AHEAD: usize = 48;
+/// How many data messages a tap may have waiting at a node, however small they are. Each costs the node work.
+pub const MAX_MESSAGES_AHEAD: usize = 48;
 
 /// No capture time is this late (it is in the year 2554), which keeps sums of times from overflowing.
 const MAX_TIME_US: u64 = u64::MAX / 1000;
@@ -25,7 +25,7 @@ const MAX_TIME_US: u64 = u64::MAX / 1000;
 pub enum ToNode {
     Hello(Hello),
     Heartbeat(Heartbeat),
-    Offer(Offer),
+    Data(Data),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub struct Heartbeat {
     pub watermark_us: u64,
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
-    pub books: TapCounters,
+    pub counters: TapCounters,
     pub spool: SpoolState,
     pub clock: Option<ClockSample>,
 }
@@ -86,7 +86,7 @@ pub struct TapCounters {
 
 /// One grid step of some shards, and for each the quiet time that follows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Offer {
+pub struct Data {
     pub step_us: u64,
     /// The tap will never ask about time before this.
     pub settled_us: u64,
@@ -96,7 +96,7 @@ pub struct Offer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub shard: ShardId,
-    /// The part covers this much time from the offer's `step_us` on.
+    /// The part covers this much time from the data message's `step_us` on.
     pub covers_us: u64,
     /// Where in that time the tap may have missed packets.
     pub gaps: Spans,
@@ -172,7 +172,7 @@ pub struct Report {
     pub lags: Vec<LagReport>,
     /// Shards and outbox files for which every holder has been asked in vain.
     pub unreadable_shards: Vec<ShardId>,
-    pub unreadable_files: Vec<PieceId>,
+    pub unreadable_files: Vec<ObjectId>,
     pub load: Load,
     pub clock: Option<ClockSample>,
 }
@@ -183,10 +183,10 @@ pub struct LagReport {
     pub tap: TapId,
     /// Zero while the node hears it.
     pub silent_us: u64,
-    /// Whether `waive_us` rests only on the agent's having closed its link.
+    /// Whether `give_up_us` rests only on the agent's having closed its link.
     pub hung_up: bool,
     /// The time up to which this node would go on without the tap; zero while it would wait.
-    pub waive_us: u64,
+    pub give_up_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -236,7 +236,7 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, WireError> {
 impl ToNode {
     /// The parts of its frame: the message and the lengths of its slices, then the slices, which are not copied.
     pub fn encode(&self) -> Vec<Bytes> {
-        let parts = if let ToNode::Offer(offer) = self { &offer.parts[..] } else { &[] };
+        let parts = if let ToNode::Data(data) = self { &data.parts[..] } else { &[] };
         let lengths: Vec<_> = parts.iter().map(|part| part.slice.len()).collect();
         [encode(&(self, lengths))].into_iter().chain(parts.iter().map(|part| part.slice.clone())).collect()
     }
@@ -250,8 +250,8 @@ impl ToNode {
         let latest_us = match &mut message {
             ToNode::Hello(_) => 0,
             ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.end.map_or(0, |end| end.until_us)),
-            ToNode::Offer(offer) => {
-                for part in &mut offer.parts {
+            ToNode::Data(data) => {
+                for part in &mut data.parts {
                     if part.covers_us == 0 || part.covers_us > MAX_TIME_US {
                         return Err(WireError::Time);
                     }
@@ -261,7 +261,7 @@ impl ToNode {
                         part.packets = crosstap_slice::check(&part.slice)?;
                     }
                 }
-                offer.step_us
+                data.step_us
             }
         };
         if lengths.len() > 0 || !slices.is_empty() {
@@ -278,15 +278,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_offer_comes_back_whole_and_only_from_a_whole_frame() {
+    fn a_data_message_comes_back_whole_and_only_from_a_whole_frame() {
         let slice =
             Bytes::copy_from_slice(crosstap_slice::Encoder::default().encode(&[Packet::default(); 3], 0));
         let part =
             |shard, slice, packets| Part { shard, covers_us: 9, gaps: Spans::default(), slice, packets };
         let parts = vec![part(0, slice.clone(), 3), part(1, Bytes::new(), 0), part(2, slice, 3)];
-        let offer = ToNode::Offer(Offer { step_us: 0, settled_us: 0, parts });
-        let frame = Bytes::from(offer.encode().concat());
-        assert_eq!(ToNode::decode(&frame).unwrap(), offer);
+        let data = ToNode::Data(Data { step_us: 0, settled_us: 0, parts });
+        let frame = Bytes::from(data.encode().concat());
+        assert_eq!(ToNode::decode(&frame).unwrap(), data);
         assert!((0..frame.len()).all(|len| ToNode::decode(&frame.slice(..len)).is_err()));
         assert!(ToNode::decode(&[&frame[..], &[0]].concat().into()).is_err());
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{PieceId, ShardId};
+use crate::ids::{ObjectId, ShardId};
 use crate::messages::{Load, SpoolState, TapCounters};
 use crosstap_timing::SECOND;
 
@@ -28,11 +28,11 @@ pub struct Status {
     pub overdue_records: u64,
     pub outbox_files: usize,
     pub outbox_bytes: u64,
-    /// Pieces with fewer copies on running nodes than they should have.
+    /// Objects with fewer copies on running nodes than they should have.
     pub pieces_short_of_copies: usize,
     /// Shards, with their epochs, that have stopped because no copy of their state can be read.
     pub unreadable_shards: Vec<(ShardId, u64)>,
-    pub unreadable_files: Vec<PieceId>,
+    pub unreadable_files: Vec<ObjectId>,
     /// They leave `ready` as it is, so that a release with the fix can be rolled out node by node.
     pub stopped_shards: Vec<StoppedShard>,
     pub nodes: Vec<NodeStatus>,
@@ -90,7 +90,7 @@ pub struct NodeStatus {
     pub voter: bool,
     /// Whether the cluster counts on it. With no leader to decide that, whether it is also heard from.
     pub up: bool,
-    pub standing: Standing,
+    pub standing: Membership,
     /// Whether a draining node holds nothing that the others lack.
     pub drained: bool,
     pub shards: usize,
@@ -159,7 +159,7 @@ impl TapState {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum Membership {
     Active,
     Draining,
     Retired,

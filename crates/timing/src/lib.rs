@@ -98,9 +98,9 @@ const _: () = {
 // The leader's judgement of nodes
 
 /// How long a new cluster's leader waits for all nodes, to save moving shards afterwards.
-pub const MUSTER_US: u64 = 3 * SECOND;
-/// How long a node must be deaf to a tap, beyond the failure timeout, while most others hear it.
-pub const DEAF_US: u64 = 750 * MILLISECOND;
+pub const STARTUP_WAIT_US: u64 = 3 * SECOND;
+/// How long a node must be cut off from a tap, beyond the failure timeout, while most others hear it.
+pub const CUT_OFF_US: u64 = 750 * MILLISECOND;
 /// How long a commit may take, or a node may be unaware of its shards, while others are doing fine.
 pub const STALL_US: u64 = 5 * SECOND;
 /// How long a node must be fit before shards are moved to it, and how long if it has stalled.
@@ -108,7 +108,7 @@ pub const PROBATION_US: u64 = 3 * SECOND;
 pub const STALLED_PROBATION_US: u64 = 30 * SECOND;
 /// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
 /// node has gone down, only silence gets another one fenced, and no shards move to even the load.
-pub const RESPITE_US: u64 = 10 * SECOND;
+pub const COOL_DOWN_US: u64 = 10 * SECOND;
 /// How far a node's commits may trail the rest, beyond the commit interval.
 pub const TRAIL_US: u64 = 1500 * MILLISECOND;
 /// How often a trailing node sheds shards, and how often it gets one back.
@@ -116,21 +116,21 @@ pub const SHED_US: u64 = 2 * SECOND;
 pub const RECOVER_US: u64 = 20 * SECOND;
 
 const _: () = {
-    assert!(MUSTER_US > NEW_LINK_US + 3 * ROUND_TRIP_US, "a far node has to connect, boot and report");
-    assert!(DEAF_US > HEARTBEAT_US + ROUND_TRIP_US, "the first node to report a dead tap is not deaf");
+    assert!(STARTUP_WAIT_US > NEW_LINK_US + 3 * ROUND_TRIP_US, "a far node has to connect, boot and report");
+    assert!(CUT_OFF_US > HEARTBEAT_US + ROUND_TRIP_US, "the first node to report a dead tap is not deaf");
     assert!(
         STALL_US > 2 * STORE_WAIT_US + NEW_LINK_US + 3 * ROUND_TRIP_US,
         "a commit may try two more disks, connect to one, and pass through Raft"
     );
     assert!(
-        PROBATION_US > DEFAULT_FAILURE_TIMEOUT_US + DEAF_US,
+        PROBATION_US > DEFAULT_FAILURE_TIMEOUT_US + CUT_OFF_US,
         "a node that is still deaf shows it in time"
     );
     assert!(
-        STALLED_PROBATION_US > RESPITE_US + STALL_US,
+        STALLED_PROBATION_US > COOL_DOWN_US + STALL_US,
         "a node that stalls whenever it has shards mostly has none"
     );
-    assert!(RESPITE_US > FAILOVER_US + STALL_US, "it covers the survivors' first commit");
+    assert!(COOL_DOWN_US > FAILOVER_US + STALL_US, "it covers the survivors' first commit");
     assert!(TRAIL_US > STORE_WAIT_US, "another node's slow disk must not cost this one shards");
     assert!(SHED_US >= DEFAULT_COMMIT_INTERVAL_US, "shedding is judged by the next commit");
     assert!(
@@ -146,7 +146,7 @@ pub const SILENT_US: u64 = 3 * HEARTBEAT_US;
 /// A running agent has a link to a node again within this time of the way being clear.
 pub const RECONNECT_US: u64 = 3 * SECOND;
 /// A link that closes within this time of a heartbeat was closed by the agent's end, and did not time out.
-pub const LAST_WORD_US: u64 = 3 * SECOND;
+pub const PROMPT_CLOSE_US: u64 = 3 * SECOND;
 /// By how much `max-lag` must exceed `batch`. A healthy tap's watermark is a batch old when it moves, and
 /// nodes learn of that with a heartbeat and judge it with their next report.
 pub const MAX_LAG_MARGIN_US: u64 = 2 * HEARTBEAT_US;
@@ -164,7 +164,7 @@ const _: () = {
     assert!(LAST_ANSWERS_US > FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US, "a failover must fit in it");
     assert!(LAST_HEARTBEAT_US > HEARTBEAT_US + TRANSMIT_POLL_US, "one more heartbeat must leave");
     assert!(RECONNECT_US > NEW_LINK_US + SILENT_US, "or a tap is blamed while it connects");
-    assert!(LAST_WORD_US + 2 * SILENT_US < LINK_TIMEOUT_US, "or a cut link passes for a dead agent");
+    assert!(PROMPT_CLOSE_US + 2 * SILENT_US < LINK_TIMEOUT_US, "or a cut link passes for a dead agent");
     assert!(
         DEFAULT_MAX_LAG_US > LINK_TIMEOUT_US + RECONNECT_US,
         "replacing a dead link must cost no packets"

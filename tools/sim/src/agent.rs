@@ -33,9 +33,9 @@ pub struct Agent {
     /// By the buffer's index of the node.
     lines: Vec<Line>,
     pub pushed: Vec<Batch>,
-    pub answers: Vec<Ack>,
+    pub acks: Vec<Ack>,
     /// The step and shard of each slice that it still held when it stopped.
-    pub unanswered: Vec<(u64, u16)>,
+    pub unacked: Vec<(u64, u16)>,
 }
 
 impl Agent {
@@ -56,7 +56,7 @@ struct Connection {
     link: LinkId,
     peer: ProcessId,
     heard_us: u64,
-    /// A narrow link is busy with an offer until then.
+    /// A narrow link is busy with a data message until then.
     busy_until_us: u64,
     to_node: VecDeque<(u64, ToNode)>,
     to_tap: VecDeque<(u64, ToTap)>,
@@ -99,21 +99,21 @@ impl World<'_> {
             losing_until_us: 0,
             lines: Vec::new(),
             pushed: Vec::new(),
-            answers: Vec::new(),
-            unanswered: Vec::new(),
+            acks: Vec::new(),
+            unacked: Vec::new(),
         });
     }
 
     pub fn stop_agent(&mut self, index: usize) {
         let agent = &mut self.agents[index];
         if let Some(buffer) = agent.buffer.take() {
-            agent.unanswered = buffer.unanswered().map(|(step_us, slice)| (*step_us, slice.shard)).collect();
-            let books = buffer.books();
+            agent.unacked = buffer.unacked().map(|(step_us, slice)| (*step_us, slice.shard)).collect();
+            let counters = buffer.counters();
             let pushed: u64 = agent.pushed.iter().map(Batch::packets).sum();
             assert_eq!(
                 pushed,
-                books.counted + books.refused + books.dropped + books.pending,
-                "the books must balance"
+                counters.counted + counters.refused + counters.dropped + counters.pending,
+                "the counters must balance"
             );
         }
         for line in std::mem::take(&mut agent.lines) {
@@ -172,7 +172,7 @@ impl World<'_> {
             }
         }
         let agent = &mut self.agents[index];
-        agent.answers.extend(std::iter::from_fn(|| buffer.poll_answer()));
+        agent.acks.extend(std::iter::from_fn(|| buffer.poll_ack()));
         let exits = buffer.rejection().is_some() || (agent.finished && buffer.is_settled());
         (agent.buffer, agent.lines) = (Some(buffer), lines);
         if exits {
@@ -279,7 +279,7 @@ impl World<'_> {
             && now_us >= connection.busy_until_us
             && let Some((_, message)) = connection.to_node.pop_front_if(|(at_us, _)| *at_us <= now_us)
         {
-            if is_narrow && matches!(message, ToNode::Offer(_)) {
+            if is_narrow && matches!(message, ToNode::Data(_)) {
                 connection.busy_until_us = now_us + 2 * self.scenario.layout.step_us;
             }
             let frame = bytes::Bytes::from(message.encode().concat());

@@ -31,7 +31,7 @@ fn stored_bytes_at(world: &mut World, time_us: u64) -> f64 {
 }
 
 fn outbox_bytes(world: &World) -> f64 {
-    world.raft.cluster.outbox().map(|file| file.piece.len as f64).sum()
+    world.raft.cluster.outbox().map(|file| file.object.len as f64).sum()
 }
 
 #[test]

@@ -96,21 +96,21 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
     let mut slices = BTreeMap::new();
     let mut acknowledged = BTreeSet::new();
     for agent in &world.agents {
-        let verdicts: BTreeMap<_, _> =
-            agent.answers.iter().map(|a| ((a.step_us, a.slice.shard), a.verdict)).collect();
+        let statuses: BTreeMap<_, _> =
+            agent.acks.iter().map(|a| ((a.step_us, a.slice.shard), a.status)).collect();
         for (batch, slice) in
             agent.pushed.iter().flat_map(|batch| batch.slices.iter().map(move |s| (batch, s)))
         {
             let step_us = layout.floor(batch.to_us - 1);
-            let (verdict, id) = (verdicts.get(&(step_us, slice.shard)), (agent.tap, step_us, slice.shard));
+            let (status, id) = (statuses.get(&(step_us, slice.shard)), (agent.tap, step_us, slice.shard));
             let (_, must, may) = slices.entry(id).or_insert((slice, false, false));
             let is_abandoned = step_us < world.abandoned_before_us;
-            *must |= verdict == Some(&AckStatus::Counted) && !is_abandoned;
+            *must |= status == Some(&AckStatus::Counted) && !is_abandoned;
             // An abandoned shard has forgotten what it counted, and refuses it all.
-            *may |= verdict.is_none_or(|&verdict| {
-                verdict == AckStatus::Counted || (verdict == AckStatus::Refused && is_abandoned)
+            *may |= status.is_none_or(|&status| {
+                status == AckStatus::Counted || (status == AckStatus::Refused && is_abandoned)
             });
-            if verdict == Some(&AckStatus::Counted)
+            if status == Some(&AckStatus::Counted)
                 && world.scenario.is_live(agent.tap)
                 && !acknowledged.insert(id)
             {
@@ -221,7 +221,7 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
 
 /// A dropped slice leaves a gap that reaches to the next slice of its shard.
 fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
-    agent.answers.iter().filter(|answer| answer.verdict == AckStatus::Dropped).map(|dropped| {
+    agent.acks.iter().filter(|ack| ack.status == AckStatus::Dropped).map(|dropped| {
         let mut later = agent.pushed.iter().filter(|batch| batch.from_us > dropped.step_us);
         let next = later.find(|batch| batch.slices.iter().any(|slice| slice.shard == dropped.slice.shard));
         dropped.step_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
@@ -231,9 +231,9 @@ fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
     let (gaps, idle_us) = (possible_gaps(world), world.scenario.layout.idle_timeout_us);
-    // A node that hears a tap ignores its waiver, so a wrong one need not show in any record.
+    // A node that hears a tap ignores its give-up, so a wrong one need not show in any record.
     for (id, tap) in world.raft.cluster.taps.iter().enumerate() {
-        if tap.waived_us > 0 && !tap.retired && gaps.iter().all(|(of, _)| *of != id) {
+        if tap.given_up_us > 0 && !tap.retired && gaps.iter().all(|(of, _)| *of != id) {
             return Err(Violation::NeedlesslyPartial(format!("a healthy tap was given up on: {tap:?}")));
         }
     }

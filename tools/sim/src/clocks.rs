@@ -112,7 +112,7 @@ impl World<'_> {
         }
         let cluster = &self.raft.cluster;
         let reach_us =
-            cluster.taps.iter().map(|tap| tap.waived_us).fold(cluster.highest_position_us(), u64::max);
+            cluster.taps.iter().map(|tap| tap.given_up_us).fold(cluster.highest_position_us(), u64::max);
         match reach_us.checked_sub(self.capture_time_us(self.now_us)) {
             Some(ahead_us) if ahead_us > AHEAD_US => Err(Violation::RanAway(format!("by {ahead_us} us"))),
             _ => Ok(()),
@@ -136,13 +136,13 @@ impl World<'_> {
             if let Some(at_us) = agent.clocks.dropped_us.filter(|&at_us| at_us > excused_us) {
                 return Err(Violation::NeedlesslyLost(format!("tap {} dropped at {at_us} us", agent.tap)));
             }
-            if let Some(answer) = agent
-                .answers
+            if let Some(ack) = agent
+                .acks
                 .iter()
-                .find(|a| is_healthy && a.step_us >= from_us && a.verdict != AckStatus::Counted)
+                .find(|a| is_healthy && a.step_us >= from_us && a.status != AckStatus::Counted)
             {
-                let (tap, verdict, step_us) = (agent.tap, answer.verdict, answer.step_us);
-                return Err(Violation::NeedlesslyLost(format!("tap {tap}: {verdict:?} at {step_us}")));
+                let (tap, status, step_us) = (agent.tap, ack.status, ack.step_us);
+                return Err(Violation::NeedlesslyLost(format!("tap {tap}: {status:?} at {step_us}")));
             }
         }
         Ok(())

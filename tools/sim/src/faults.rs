@@ -30,15 +30,15 @@ impl World<'_> {
             Kind::FullDisk => self.hosts[node].disk.full = true,
             Kind::EmptyDisk => {
                 self.kill(node);
-                self.hosts[node].disk.bundles.clear();
+                self.hosts[node].disk.packs.clear();
             }
             Kind::RolledBackDisk => {
                 self.kill(node);
-                self.hosts[node].disk.bundles = self.hosts[node].backups.front().cloned().unwrap_or_default();
+                self.hosts[node].disk.packs = self.hosts[node].backups.front().cloned().unwrap_or_default();
             }
             Kind::DamagedDisk => {
-                for blob in self.hosts[node].disk.bundles.values_mut().flatten() {
-                    blob.bytes = blob.bytes.slice(usize::from(self.rng.random_bool(0.5))..);
+                for object in self.hosts[node].disk.packs.values_mut().flatten() {
+                    object.bytes = object.bytes.slice(usize::from(self.rng.random_bool(0.5))..);
                 }
             }
             Kind::PowerCut => (0..self.hosts.len()).for_each(|node| self.kill(node)),
@@ -78,7 +78,7 @@ impl World<'_> {
                 let shard = self.raft.cluster.shard(0);
                 for node in [shard.owner, shard.standby].into_iter().flatten().map(usize::from) {
                     self.kill(node);
-                    self.hosts[node].disk.bundles.clear();
+                    self.hosts[node].disk.packs.clear();
                     self.schedule(
                         fault.for_us,
                         Event::End(Fault { kind: Kind::Kill, node: Some(node), ..fault }),

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use crosstap_cluster::blob::Blob;
-use crosstap_cluster::node::{BundleId, Input, Node, Output, RequestId};
+use crosstap_cluster::node::{Input, Node, Output, PackId, RequestId};
+use crosstap_cluster::object::Object;
 use crosstap_cluster::state::Command;
 use crosstap_cluster::worker::{Job, Worker};
 use crosstap_protocol::clock::HostClock;
-use crosstap_protocol::ids::{PieceId, ShardId};
-use crosstap_protocol::status::Standing;
+use crosstap_protocol::ids::{ObjectId, ShardId};
+use crosstap_protocol::status::Membership;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 
@@ -29,13 +29,13 @@ pub struct Host {
     pub process: Option<Process>,
     pub disk: Disk,
     /// The disk as it was some time ago.
-    pub backups: VecDeque<BTreeMap<BundleId, Vec<Blob>>>,
+    pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
 }
 
 /// Holds only what is synced. A write that is under way dies with its process.
 #[derive(Default)]
 pub struct Disk {
-    pub bundles: BTreeMap<BundleId, Vec<Blob>>,
+    pub packs: BTreeMap<PackId, Vec<Object>>,
     /// The slices that were being analysed when a shard panicked.
     pub kept: BTreeMap<String, Bytes>,
     pub delay_us: u64,
@@ -49,7 +49,7 @@ pub struct Process {
     inbox: BTreeMap<(u64, u64), Input>,
     posted: u64,
     next_tick_us: u64,
-    next_bundle: BundleId,
+    next_pack: PackId,
     pub state_version: u64,
     pub state_due_us: u64,
     pub leader: Option<usize>,
@@ -152,7 +152,7 @@ impl World<'_> {
             );
         }
         results.into_iter().for_each(|input| process.post(now_us, input));
-        if process.node.cluster().member(node as u16).standing == Standing::Retired {
+        if process.node.cluster().member(node as u16).membership == Membership::Retired {
             self.kill(node);
         }
     }
@@ -181,14 +181,16 @@ impl World<'_> {
             inbox: BTreeMap::new(),
             posted: 0,
             next_tick_us: 0,
-            next_bundle: host.disk.bundles.last_key_value().map_or(0, |(bundle, _)| bundle + 1),
+            next_pack: host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
             state_due_us: now_us,
             leader: None,
             leader_heard_us: 0,
         };
-        for (&bundle, blobs) in &host.disk.bundles {
-            process
-                .post(now_us, Input::Holding { bundle, pieces: blobs.iter().map(|blob| blob.id).collect() });
+        for (&pack, objects) in &host.disk.packs {
+            process.post(
+                now_us,
+                Input::Holding { pack, object_ids: objects.iter().map(|object| object.id).collect() },
+            );
         }
         host.process = Some(process);
     }
@@ -223,34 +225,37 @@ impl World<'_> {
                 }
                 self.propose(node, command)
             }
-            Output::Store { request, node: to, blobs } => {
+            Output::Store { request, node: to, objects } => {
                 let call = call(request, to);
                 let delay_us = self.hosts[call.to.node].disk.delay_us
                     + self.rng.random_range(20 * MILLISECOND..80 * MILLISECOND);
-                self.schedule(delay_us, Event::Sync(call, blobs));
+                self.schedule(delay_us, Event::Sync(call, objects));
             }
-            Output::Fetch { request, node: to, piece, .. } => {
+            Output::Fetch { request, node: to, object_id, .. } => {
                 let call = call(request, to);
-                self.schedule(self.network.delay_us(me, Party::Node(call.to.node)), Event::Read(call, piece));
+                self.schedule(
+                    self.network.delay_us(me, Party::Node(call.to.node)),
+                    Event::Read(call, object_id),
+                );
             }
             Output::Publish { request, path, bytes, allowance_us } => {
                 self.start_upload(Upload { from, request, path, bytes }, allowance_us)
             }
-            Output::Scrub { bundles } => {
+            Output::Scrub { packs } => {
                 let disk = &self.hosts[node].disk;
-                let chosen = disk.bundles.iter().filter(|(bundle, _)| bundles.contains(bundle));
-                let damaged = chosen.flat_map(|(&bundle, blobs)| {
-                    blobs
+                let chosen = disk.packs.iter().filter(|(pack, _)| packs.contains(pack));
+                let damaged = chosen.flat_map(|(&pack, objects)| {
+                    objects
                         .iter()
-                        .filter(|blob| !is_intact(blob))
-                        .map(move |blob| Input::Damaged { bundle, piece: blob.id })
+                        .filter(|object| !is_intact(object))
+                        .map(move |object| Input::Damaged { pack, object_id: object.id })
                 });
                 let (inputs, delay_us): (Vec<_>, _) =
                     (damaged.chain([Input::Scrubbed]).collect(), disk.delay_us);
                 inputs.into_iter().for_each(|input| self.post(from, delay_us, input));
             }
             Output::Keep { name, bytes } => drop(self.hosts[node].disk.kept.insert(name, bytes)),
-            Output::Delete { bundle } => drop(self.hosts[node].disk.bundles.remove(&bundle)),
+            Output::Delete { pack } => drop(self.hosts[node].disk.packs.remove(&pack)),
         }
     }
 
@@ -281,7 +286,7 @@ impl World<'_> {
         }
     }
 
-    pub fn sync(&mut self, call: Call, blobs: Vec<Blob>) {
+    pub fn sync(&mut self, call: Call, objects: Vec<Object>) {
         let (request, timeout_us) = (call.request, 5 * SECOND);
         let failure = Input::Stored { request, synced: false };
         let full = self.hosts[call.to.node].disk.full;
@@ -289,38 +294,38 @@ impl World<'_> {
             return self.post(call.from, wait_us, failure);
         }
         let host = &mut self.hosts[call.to.node];
-        let bundle = match &mut host.process {
+        let pack = match &mut host.process {
             Some(process) => {
-                process.next_bundle += 1;
-                let pieces = blobs.iter().map(|blob| blob.id).collect();
-                process.post(self.now_us, Input::Holding { bundle: process.next_bundle - 1, pieces });
-                process.next_bundle - 1
+                process.next_pack += 1;
+                let object_ids = objects.iter().map(|object| object.id).collect();
+                process.post(self.now_us, Input::Holding { pack: process.next_pack - 1, object_ids });
+                process.next_pack - 1
             }
-            None => host.disk.bundles.last_key_value().map_or(0, |(bundle, _)| bundle + 1),
+            None => host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
         };
-        host.disk.bundles.insert(bundle, blobs);
+        host.disk.packs.insert(pack, objects);
         self.reply(call, Input::Stored { request, synced: true }, failure, timeout_us);
     }
 
-    pub fn read(&mut self, call: Call, piece: PieceId) {
+    pub fn read(&mut self, call: Call, object_id: ObjectId) {
         let (request, timeout_us) = (call.request, 2 * SECOND);
-        let failure = Input::Fetched { request, blob: None };
+        let failure = Input::Fetched { request, object: None };
         if let Some(wait_us) = self.obstacle_us(call, timeout_us) {
             return self.post(call.from, wait_us, failure);
         }
-        let (mut blob, mut damaged) = (None, Vec::new());
-        for (&bundle, blobs) in &self.hosts[call.to.node].disk.bundles {
-            match blobs.iter().find(|blob| blob.id == piece) {
-                Some(found) if is_intact(found) => blob = Some(found.clone()),
-                Some(_) => damaged.push(bundle),
+        let (mut object, mut damaged) = (None, Vec::new());
+        for (&pack, objects) in &self.hosts[call.to.node].disk.packs {
+            match objects.iter().find(|object| object.id == object_id) {
+                Some(found) if is_intact(found) => object = Some(found.clone()),
+                Some(_) => damaged.push(pack),
                 None => {}
             }
         }
-        damaged.into_iter().for_each(|bundle| self.post(call.to, 0, Input::Damaged { bundle, piece }));
-        self.reply(call, Input::Fetched { request, blob }, failure, timeout_us);
+        damaged.into_iter().for_each(|pack| self.post(call.to, 0, Input::Damaged { pack, object_id }));
+        self.reply(call, Input::Fetched { request, object }, failure, timeout_us);
     }
 }
 
-fn is_intact(blob: &Blob) -> bool {
-    Blob::new(blob.id, blob.bytes.clone()).checksum == blob.checksum
+fn is_intact(object: &Object) -> bool {
+    Object::new(object.id, object.bytes.clone()).checksum == object.checksum
 }

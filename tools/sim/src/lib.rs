@@ -71,9 +71,9 @@ mod tests {
             let mut world = world::World::new(&scenario, &workload, false);
             world.run().unwrap();
             check::promises(&mut world).unwrap();
-            let answers = world.agents.iter().flat_map(|agent| &agent.answers);
-            let refused = answers.filter(|answer| answer.verdict == AckStatus::Refused);
-            let earliest_us = refused.map(|answer| answer.step_us).min().unwrap_or(u64::MAX);
+            let acks = world.agents.iter().flat_map(|agent| &agent.acks);
+            let refused = acks.filter(|ack| ack.status == AckStatus::Refused);
+            let earliest_us = refused.map(|ack| ack.step_us).min().unwrap_or(u64::MAX);
             assert!(earliest_us >= world.capture_time_us(54 * SECOND), "seed {seed}: {earliest_us}");
         }
     }

@@ -24,7 +24,7 @@ impl World<'_> {
             self.retire_the_dead();
         }
         let next = self.orders.iter().enumerate().position(|(index, order)| match order {
-            Admin::AddTaps(_) | Admin::RetireTap(_) => cluster.objection(order).is_none(),
+            Admin::AddTaps(_) | Admin::RetireTap(_) => cluster.refusal_reason(order).is_none(),
             _ if index > 0 => false,
             Admin::RetireNode(name) => cluster.node_named(name).is_some_and(|node| cluster.is_drained(node)),
             _ => true,

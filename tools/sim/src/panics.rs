@@ -41,12 +41,9 @@ fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
 
 /// The steps of the slices that were not counted, by shard.
 fn uncounted(world: &World) -> BTreeSet<(ShardId, u64)> {
-    let answers = world.agents.iter().flat_map(|agent| &agent.answers);
-    assert!(answers.clone().all(|answer| answer.verdict != AckStatus::Dropped));
-    answers
-        .filter(|answer| answer.verdict == AckStatus::Refused)
-        .map(|a| (a.slice.shard, a.step_us))
-        .collect()
+    let acks = world.agents.iter().flat_map(|agent| &agent.acks);
+    assert!(acks.clone().all(|ack| ack.status != AckStatus::Dropped));
+    acks.filter(|ack| ack.status == AckStatus::Refused).map(|a| (a.slice.shard, a.step_us)).collect()
 }
 
 fn records_of(world: &World, shard: ShardId) -> Vec<Record> {
@@ -87,8 +84,8 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         assert!(
             uncounted(&world).iter().all(|&(shard, step_us)| shard == VICTIM && step_us >= stop.since_us)
         );
-        let refused = world.agents[0].answers.iter().filter(|answer| answer.verdict == AckStatus::Refused);
-        let refused_bytes: usize = refused.map(|answer| answer.slice.bytes.len()).sum();
+        let refused = world.agents[0].acks.iter().filter(|ack| ack.status == AckStatus::Refused);
+        let refused_bytes: usize = refused.map(|ack| ack.slice.bytes.len()).sum();
         assert!(refused_bytes as u64 > scenario.live_buffer_bytes, "{refused_bytes} would not fill a buffer");
         for shard in 0..SHARDS {
             let is_partial = |record: &Record| !record.partial_reasons.is_empty();

@@ -37,7 +37,7 @@ impl Declarations {
 
 pub struct Reference {
     pub records: Vec<Record>,
-    /// Keys with packets that a tap offered after the time of its retirement, and that got no answer.
+    /// Keys with packets that a tap sent after the time of its retirement, and that got no answer.
     pub undecided: BTreeSet<FlowKey>,
     /// Whether an order put the end of all feeds in time that shards had already passed.
     pub ends_in_the_past: bool,
@@ -49,11 +49,11 @@ impl Reference {
     pub fn new(world: &World) -> Reference {
         let (layout, batches) = (world.scenario.layout, &world.workload.batches);
         let taps_stay = world.scenario.seed < FIRST_OPERATIONS_SEED;
-        let (mut counted, mut unanswered) = (BTreeSet::new(), BTreeSet::new());
+        let (mut counted, mut unacked) = (BTreeSet::new(), BTreeSet::new());
         for agent in &world.agents {
-            let answers = agent.answers.iter().filter(|answer| answer.verdict == AckStatus::Counted);
-            counted.extend(answers.map(|answer| (agent.tap, answer.step_us, answer.slice.shard)));
-            unanswered.extend(agent.unanswered.iter().map(|&(step_us, shard)| (agent.tap, step_us, shard)));
+            let acks = agent.acks.iter().filter(|ack| ack.status == AckStatus::Counted);
+            counted.extend(acks.map(|ack| (agent.tap, ack.step_us, ack.slice.shard)));
+            unacked.extend(agent.unacked.iter().map(|&(step_us, shard)| (agent.tap, step_us, shard)));
         }
 
         let mut steps: BTreeMap<u64, Vec<(TapId, &[u8])>> = BTreeMap::new();
@@ -67,7 +67,7 @@ impl Reference {
                 let id = (tap, step_us, slice.shard);
                 if taps_stay || world.declarations.cover(tap, step_us) || counted.contains(&id) {
                     step.push((tap as TapId, &slice.bytes[..]));
-                } else if unanswered.contains(&id) {
+                } else if unacked.contains(&id) {
                     undecided
                         .extend(runs(&slice.bytes, step_us..step_us + layout.step_us).map(|run| run.key));
                 }

@@ -30,7 +30,7 @@ impl Repeats {
     pub fn delays_us(&mut self, command: &Command) -> Vec<u64> {
         let is_rare = match command {
             Command::Commit(_) | Command::Published { .. } | Command::Copied { .. } => false,
-            Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_waiver(change)),
+            Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_give_up(change)),
             _ => true,
         };
         let copies = if is_rare { 3 } else { usize::from(self.rng.random_bool(0.1)) };
@@ -65,6 +65,6 @@ impl Repeats {
     }
 }
 
-fn is_waiver(change: &TapChange) -> bool {
-    matches!(change, TapChange::Waive { .. })
+fn is_give_up(change: &TapChange) -> bool {
+    matches!(change, TapChange::GiveUp { .. })
 }

@@ -38,12 +38,12 @@ fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
     check::promises(&mut world).unwrap();
     let taps = world.raft.cluster.taps.iter().enumerate();
     let refused =
-        world.agents.iter().filter(|agent| agent.answers.iter().any(|a| a.verdict != AckStatus::Counted));
+        world.agents.iter().filter(|agent| agent.acks.iter().any(|a| a.status != AckStatus::Counted));
     let arrivals_us: BTreeSet<_> = world.sink.values().map(|&(_, at_us)| at_us).collect();
     let waits = arrivals_us.iter().zip(arrivals_us.iter().skip(1)).map(|(&last, &next)| (next - last, next));
     Outcome {
         figures: world.figures,
-        given_up: taps.filter(|(_, tap)| tap.waived_us > 0).map(|(tap, _)| tap % 3).collect(),
+        given_up: taps.filter(|(_, tap)| tap.given_up_us > 0).map(|(tap, _)| tap % 3).collect(),
         refused: refused.map(|agent| agent.tap % 3).collect(),
         site: world.begun[0].node.unwrap() % 3,
         longest_wait: waits.max().unwrap(),

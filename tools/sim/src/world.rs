@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
-use crosstap_cluster::blob::Blob;
 use crosstap_cluster::node::LinkId;
+use crosstap_cluster::object::Object;
 use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_protocol::admin::{Admin, NodeSpec};
-use crosstap_protocol::ids::PieceId;
+use crosstap_protocol::ids::ObjectId;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -91,8 +91,8 @@ pub enum Event {
     End(Fault),
     StartAgent(usize),
     Append(Command),
-    Sync(Call, Vec<Blob>),
-    Read(Call, PieceId),
+    Sync(Call, Vec<Object>),
+    Read(Call, ObjectId),
     Upload(Upload),
 }
 
@@ -199,7 +199,7 @@ impl<'a> World<'a> {
             }
             if self.now_us.is_multiple_of(4 * SECOND) {
                 for host in &mut self.hosts {
-                    host.backups.push_back(host.disk.bundles.clone());
+                    host.backups.push_back(host.disk.packs.clone());
                     host.backups.drain(..host.backups.len().saturating_sub(2));
                 }
             }
@@ -225,8 +225,8 @@ impl<'a> World<'a> {
             Event::End(fault) => self.end(fault),
             Event::StartAgent(tap) => self.start_agent(tap),
             Event::Append(command) => self.append(&command),
-            Event::Sync(call, blobs) => self.sync(call, blobs),
-            Event::Read(call, piece) => self.read(call, piece),
+            Event::Sync(call, objects) => self.sync(call, objects),
+            Event::Read(call, object_id) => self.read(call, object_id),
             Event::Upload(upload) => self.finish_upload(upload)?,
         }
         Ok(())

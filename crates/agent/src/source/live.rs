@@ -111,7 +111,7 @@ impl LiveFeed {
         self.hand_over(guarded);
     }
 
-    fn hand_over(&self, Guarded { batches, strays, books }: Guarded) {
+    fn hand_over(&self, Guarded { batches, strays, counters: books }: Guarded) {
         self.desk.deliver(Delivery { batches, strays, books, capture_drops: self.capture_drops, end: None });
     }
 }

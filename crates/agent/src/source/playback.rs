@@ -113,7 +113,7 @@ impl Playback {
 
 impl Player<'_> {
     fn play_captured(&mut self, tap: CapturedTap) -> anyhow::Result<()> {
-        self.desk.state.lock().buffer.books_mut().clock_correction_us = tap.clock_offset_us;
+        self.desk.state.lock().buffer.counters_mut().clock_correction_us = tap.clock_offset_us;
         let (mut is_open, mut gap_until_us, mut faults) = (true, 0, Vec::new());
         tap.read().read(|event| {
             match event {

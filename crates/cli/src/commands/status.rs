@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use bytesize::ByteSize;
 use crosstap_node::AdminClient;
 use crosstap_protocol::clock::describe_time_ahead;
-use crosstap_protocol::status::{NodeStatus, Standing, Status, StoppedShard, TapState, TapStatus};
+use crosstap_protocol::status::{Membership, NodeStatus, Status, StoppedShard, TapState, TapStatus};
 use crosstap_report::text::{Format, RowPrinter, Value};
 
 use crate::arguments::ConfigFile;
@@ -151,7 +151,7 @@ fn node_row(node: &NodeStatus, status: &Status) -> Vec<Value> {
     let state = match node.standing {
         _ if node.drained => "drained",
         _ if !node.up => "down",
-        Standing::Draining => "draining",
+        Membership::Draining => "draining",
         _ => "up",
     };
     let mut row = Vec::from([&*node.name, &node.site, &node.address, role, state].map(text));

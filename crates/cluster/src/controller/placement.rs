@@ -2,19 +2,19 @@
 
 use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::NodeId;
-use crosstap_protocol::status::Standing;
+use crosstap_protocol::status::Membership;
 
 /// How much a node can be trusted with, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Fitness {
+pub enum Health {
     /// Down, or about to be fenced.
     Gone,
     /// Keeps what it has, but gets nothing.
-    Doubtful,
+    Suspect,
     /// May take shards that have no owner.
-    Fit,
+    Healthy,
     /// Has been fit for a while, so shards are moved to it to even out the load.
-    Steady,
+    Stable,
 }
 
 /// At most one shard in this many is on the move, which bounds the cost of a node joining under load.
@@ -25,13 +25,8 @@ const MOVING_BYTES: u64 = 64 << 20;
 
 /// The changes that the shard map needs, given each member's fitness, and how many shards fewer than the
 /// others it should have. Unless `may_move`, no shard is taken from a running node.
-pub fn plan(
-    cluster: &ClusterState,
-    fitness: &[Fitness],
-    handicaps: &[usize],
-    may_move: bool,
-) -> Vec<Placement> {
-    let level = |node: NodeId| fitness[usize::from(node)];
+pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move: bool) -> Vec<Placement> {
+    let level = |node: NodeId| health[usize::from(node)];
     let at_least = |wanted| -> Vec<NodeId> {
         cluster
             .nodes()
@@ -39,7 +34,7 @@ pub fn plan(
             .filter(|&node| level(node) >= wanted && is_active(cluster, node))
             .collect()
     };
-    let (fit, steady) = (at_least(Fitness::Fit), at_least(Fitness::Steady));
+    let (healthy, stable) = (at_least(Health::Healthy), at_least(Health::Stable));
     let current = cluster.shards().map(|(shard, s)| Placement {
         shard,
         owner: s.owner,
@@ -48,35 +43,36 @@ pub fn plan(
     });
     let mut plan: Vec<_> = current.clone().collect();
 
-    let has_owner = |p: &Placement| p.owner.is_some_and(|node| level(node) > Fitness::Gone);
-    let mut counts = handicaps.to_vec();
+    let has_owner = |p: &Placement| p.owner.is_some_and(|node| level(node) > Health::Gone);
+    let mut counts = shed.to_vec();
     for p in &mut plan {
-        p.moving_to = p.moving_to.filter(|heir| has_owner(p) && fit.contains(heir));
+        p.moving_to = p.moving_to.filter(|target| has_owner(p) && healthy.contains(target));
         if let Some(node) = p.moving_to.or(p.owner).filter(|_| has_owner(p)) {
             counts[usize::from(node)] += 1;
         }
     }
 
-    // The standby has the shard's state on its own disk, so it is the quickest heir. But when a site fails,
+    // The standby has the shard's state on its own disk, so it is the quickest target. But when a site fails,
     // the standbys alone could be left with far more than their share.
-    let fair_share = (plan.len() + handicaps.iter().sum::<usize>()).div_ceil(fit.len().max(1));
+    let fair_share = (plan.len() + shed.iter().sum::<usize>()).div_ceil(healthy.len().max(1));
     for p in plan.iter_mut().filter(|p| !has_owner(p)) {
-        let standby = p.standby.filter(|&node| fit.contains(&node) && counts[usize::from(node)] < fair_share);
-        if let Some(heir) = standby.or_else(|| lightest(&fit, &counts)) {
-            p.owner = Some(heir);
-            counts[usize::from(heir)] += 1;
+        let standby =
+            p.standby.filter(|&node| healthy.contains(&node) && counts[usize::from(node)] < fair_share);
+        if let Some(target) = standby.or_else(|| lightest(&healthy, &counts)) {
+            p.owner = Some(target);
+            counts[usize::from(target)] += 1;
         }
     }
 
     if may_move {
-        even_out(cluster, &mut plan, &mut counts, &steady, has_owner);
+        even_out(cluster, &mut plan, &mut counts, &stable, has_owner);
     }
-    scatter_standbys(cluster, &mut plan, &at_least(Fitness::Doubtful));
+    scatter_standbys(cluster, &mut plan, &at_least(Health::Suspect));
     plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
 }
 
 fn is_active(cluster: &ClusterState, node: NodeId) -> bool {
-    cluster.member(node).standing == Standing::Active
+    cluster.member(node).membership == Membership::Active
 }
 
 /// `counts` holds each node's shards.
@@ -84,12 +80,12 @@ fn lightest(among: &[NodeId], counts: &[usize]) -> Option<NodeId> {
     among.iter().copied().min_by_key(|&node| counts[usize::from(node)])
 }
 
-/// Starts moving shards from draining nodes, and then from the fullest, to the `steady` nodes.
+/// Starts moving shards from draining nodes, and then from the fullest, to the `stable` nodes.
 fn even_out(
     cluster: &ClusterState,
     plan: &mut [Placement],
     counts: &mut [usize],
-    steady: &[NodeId],
+    stable: &[NodeId],
     has_owner: impl Fn(&Placement) -> bool,
 ) {
     let mut moving = plan.iter().filter(|p| p.moving_to.is_some()).count();
@@ -97,19 +93,19 @@ fn even_out(
     let mut moving_bytes = 0;
     while moving < limit
         && moving_bytes < MOVING_BYTES
-        && let Some(heir) = lightest(steady, counts)
+        && let Some(target) = lightest(stable, counts)
     {
         let weight =
             |node: NodeId| if is_active(cluster, node) { counts[usize::from(node)] } else { usize::MAX };
         let settled =
             plan.iter_mut().filter(|p| p.moving_to.is_none() && p.owner == cluster.shard(p.shard).owner);
         let Some(p) = settled.filter(|p| has_owner(p)).max_by_key(|p| p.owner.map(weight)) else { break };
-        let Some(donor) = p.owner.filter(|&donor| weight(donor) > counts[usize::from(heir)] + 1) else {
+        let Some(donor) = p.owner.filter(|&donor| weight(donor) > counts[usize::from(target)] + 1) else {
             break;
         };
-        p.moving_to = Some(heir);
+        p.moving_to = Some(target);
         counts[usize::from(donor)] -= 1;
-        counts[usize::from(heir)] += 1;
+        counts[usize::from(target)] += 1;
         moving += 1;
         moving_bytes += cluster.shard(p.shard).state_bytes();
     }
@@ -133,14 +129,14 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
         // A standby that is within its share stays, since it has the shard's earlier deltas.
         let share = shards.len().div_ceil(choices.len().max(1));
         let mut counts = vec![0; choices.len()];
-        let mut homeless = Vec::new();
+        let mut unassigned = Vec::new();
         for p in shards {
             match choices.iter().position(|&node| Some(node) == p.standby).filter(|&i| counts[i] < share) {
                 Some(index) => counts[index] += 1,
-                None => homeless.push(p),
+                None => unassigned.push(p),
             }
         }
-        for p in homeless {
+        for p in unassigned {
             turn += 1;
             let index = (0..choices.len()).map(|i| (i + turn) % choices.len()).min_by_key(|&i| counts[i]);
             p.standby = index.map(|index| choices[index]);

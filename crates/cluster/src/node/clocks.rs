@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_protocol::clock::{
-    ClockSample, Evidence, RemoteClock, Role, TAPS_PASSED_ON, Witness, position_ahead_us, vote,
+    ClockSample, ClockSource, RemoteClock, Role, TAPS_PASSED_ON, TieBreakers, position_ahead_us, vote,
 };
 
 use crate::node::LinkId;
@@ -62,22 +62,22 @@ impl NodeClocks {
 
     /// Works out the time by the rule that taps use.
     pub fn vote(&mut self, cluster: &ClusterState, now_us: u64) {
-        let witness = |role| {
-            move |clock: &RemoteClock| Witness {
+        let source = |role| {
+            move |clock: &RemoteClock| ClockSource {
                 sample: clock.sample_at(now_us),
                 transit_us: TRANSIT_US,
                 role,
             }
         };
-        let witnesses =
-            self.nodes.values().map(witness(Role::Node)).chain(self.taps.values().map(witness(Role::Tap)));
-        let evidence = Evidence {
+        let sources =
+            self.nodes.values().map(source(Role::Node)).chain(self.taps.values().map(source(Role::Tap)));
+        let tie_breakers = TieBreakers {
             max_skew_us: cluster.layout.max_skew_us,
             position_us: cluster.highest_position_us(),
             // A node votes from its start, when it has heard nobody.
             previous_us: None,
         };
-        self.voted = vote(&witnesses.collect::<Vec<_>>(), &evidence).map(|winner| (winner.time_us, now_us));
+        self.voted = vote(&sources.collect::<Vec<_>>(), &tie_breakers).map(|winner| (winner.time_us, now_us));
     }
 
     /// The wall clock, as the vote among the clocks has it.

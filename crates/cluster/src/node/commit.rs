@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use crosstap_export::Chunk;
 
 use super::io::{Context, Output, RequestId};
-use super::replicate::{Replication, Shunned};
-use crate::blob::Blob;
-use crate::state::{ClusterState, Command, Commit, Delta, Outgoing, Piece, ShardCommit};
-use crate::worker::{Cut, Job, ShardCut, Tally};
-use crosstap_protocol::ids::{CommitId, PieceId, ShardId};
+use super::replicate::{Replication, SlowDisks};
+use crate::object::Object;
+use crate::state::{ClusterState, Command, Commit, Delta, ObjectRef, OutboxFile, ShardCommit};
+use crate::worker::{Cut, Job, ShardCut, WorkCounters};
+use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
 use crosstap_timing::RETRY_US;
 
 /// A commit that moves at least this fast is busy, not stalled.
@@ -18,13 +18,13 @@ const SLOWEST_BYTES_PER_US: u64 = 20;
 pub(super) struct InFlight {
     pub id: CommitId,
     started_us: u64,
-    /// The size of its pieces, once they are known.
+    /// The size of its objects, once they are known.
     bytes: u64,
     state_version: u64,
     released: Vec<ShardId>,
     pub shards: Vec<ShardCut>,
-    files: Vec<(String, PieceId)>,
-    tally: Tally,
+    files: Vec<(String, ObjectId)>,
+    counters: WorkCounters,
     phase: Phase,
 }
 
@@ -48,7 +48,7 @@ impl InFlight {
             released,
             shards: Vec::new(),
             files: Vec::new(),
-            tally: Tally::default(),
+            counters: WorkCounters::default(),
             phase: Phase::Cutting { awaited: workers, chunks: Vec::new() },
         }
     }
@@ -67,7 +67,7 @@ impl InFlight {
             unreachable!("each worker cuts once")
         };
         self.shards.extend(cut.shards);
-        self.tally.add(&cut.tally);
+        self.counters.add(&cut.counters);
         chunks.push(cut.chunk);
         *awaited -= 1;
         if *awaited == 0 {
@@ -85,15 +85,15 @@ impl InFlight {
         }
     }
 
-    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Blob)>) {
-        let mut blobs: Vec<_> = self.shards.iter().map(|cut| cut.delta.clone()).collect();
-        for (path, blob) in files {
-            self.files.push((path, blob.id));
-            blobs.push(blob);
+    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>) {
+        let mut objects: Vec<_> = self.shards.iter().map(|cut| cut.delta.clone()).collect();
+        for (path, object) in files {
+            self.files.push((path, object.id));
+            objects.push(object);
         }
         self.shards.iter_mut().for_each(|cut| cut.delta.bytes = Default::default());
-        self.bytes = blobs.iter().map(|blob| blob.bytes.len() as u64).sum();
-        self.phase = Phase::Storing(Replication::new(cx, blobs));
+        self.bytes = objects.iter().map(|object| object.bytes.len() as u64).sum();
+        self.phase = Phase::Storing(Replication::new(cx, objects));
     }
 
     pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
@@ -106,15 +106,15 @@ impl InFlight {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        shunned: &mut Shunned,
+        slow_disks: &mut SlowDisks,
         epoch_of: impl Fn(ShardId) -> u64,
         start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
     ) {
         if let Phase::Storing(replication) = &mut self.phase
-            && let Some(pieces) = replication.poll(cx, shunned)
+            && let Some(stored) = replication.poll(cx, slow_disks)
         {
             self.phase = Phase::Proposing {
-                commit: self.describe(pieces, epoch_of, |seen_us| start_us(&cx.cluster, seen_us)),
+                commit: self.describe(stored, epoch_of, |seen_us| start_us(&cx.cluster, seen_us)),
                 due_us: 0,
             };
         }
@@ -128,25 +128,25 @@ impl InFlight {
 
     fn describe(
         &mut self,
-        pieces: BTreeMap<PieceId, Piece>,
+        stored: BTreeMap<ObjectId, ObjectRef>,
         epoch_of: impl Fn(ShardId) -> u64,
         start_us: impl Fn(u64) -> Option<u64>,
     ) -> Commit {
-        let mut totals = self.tally.totals;
+        let mut totals = self.counters.totals;
         totals.committed_bytes = self.bytes;
         let shards = self.shards.iter().map(|cut| ShardCommit {
             shard: cut.shard,
             epoch: epoch_of(cut.shard),
             delta: Delta {
-                piece: pieces[&cut.delta.id].clone(),
+                object: stored[&cut.delta.id].clone(),
                 position_us: cut.position_us,
                 open_connections: cut.open_connections,
             },
         });
-        let files = self.files.drain(..).map(|(path, id)| Outgoing {
-            piece: pieces[&id].clone(),
+        let files = self.files.drain(..).map(|(path, id)| OutboxFile {
+            object: stored[&id].clone(),
             path,
-            deadline_starts: (self.tally.last_seen.drain(..))
+            deadline_starts: (self.counters.last_seen.drain(..))
                 .filter_map(|(seen_us, records)| Some((start_us(seen_us)?, records)))
                 .collect(),
         });
@@ -157,7 +157,7 @@ impl InFlight {
             released: self.released.clone(),
             files: files.collect(),
             totals,
-            gaps_us: std::mem::take(&mut self.tally.gaps_us),
+            gaps_us: std::mem::take(&mut self.counters.gaps_us),
         }
     }
 }

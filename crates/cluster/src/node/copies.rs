@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::fetch::Fetcher;
-use super::io::{BundleId, Context, Output, RequestId};
+use super::io::{Context, Output, PackId, RequestId};
 use super::scrub::Scrubber;
-use crate::blob::Blob;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::state::{Command, Piece};
-use crosstap_protocol::ids::{Content, NodeId, PieceId};
-use crosstap_protocol::status::Standing;
+use crate::object::Object;
+use crate::state::{Command, ObjectRef};
+use crosstap_protocol::ids::{Content, NodeId, ObjectId};
+use crosstap_protocol::status::Membership;
 use crosstap_timing::SECOND;
 
 const SURVEY_US: u64 = SECOND;
@@ -21,27 +21,27 @@ const REPAIRS_AT_ONCE: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Copies {
-    bundles: BTreeMap<BundleId, Vec<PieceId>>,
+    packs: BTreeMap<PackId, Vec<ObjectId>>,
     down_since_us: BTreeMap<NodeId, u64>,
     next_survey_us: u64,
-    fetching: BTreeSet<PieceId>,
-    fetched: Vec<Blob>,
+    fetching: BTreeSet<ObjectId>,
+    fetched: Vec<Object>,
     storing: Option<RequestId>,
     pub scrubber: Scrubber,
 }
 
 impl Copies {
-    pub fn handle_holding(&mut self, bundle: BundleId, pieces: Vec<PieceId>) {
-        self.bundles.insert(bundle, pieces);
+    pub fn handle_holding(&mut self, pack: PackId, object_ids: Vec<ObjectId>) {
+        self.packs.insert(pack, object_ids);
     }
 
-    pub fn handle_damaged(&mut self, bundle: BundleId, piece: PieceId) {
-        self.bundles.entry(bundle).and_modify(|pieces| pieces.retain(|&other| other != piece));
+    pub fn handle_damaged(&mut self, pack: PackId, damaged: ObjectId) {
+        self.packs.entry(pack).and_modify(|object_ids| object_ids.retain(|&other| other != damaged));
     }
 
-    pub fn handle_fetched(&mut self, blob: &Blob) {
-        if self.fetching.remove(&blob.id) {
-            self.fetched.push(blob.clone());
+    pub fn handle_fetched(&mut self, object: &Object) {
+        if self.fetching.remove(&object.id) {
+            self.fetched.push(object.clone());
         }
     }
 
@@ -51,13 +51,13 @@ impl Copies {
 
     /// Needs a current cluster state only to be useful; an old one does no harm.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
-        self.scrubber.tick(cx, &self.bundles);
+        self.scrubber.tick(cx, &self.packs);
         if self.storing.is_some() {
             return;
         }
         if !self.fetched.is_empty() {
-            let (node, blobs) = (cx.me, std::mem::take(&mut self.fetched));
-            self.storing = Some(cx.request(|request| Output::Store { request, node, blobs }));
+            let (node, objects) = (cx.me, std::mem::take(&mut self.fetched));
+            self.storing = Some(cx.request(|request| Output::Store { request, node, objects }));
         } else if cx.now_us >= self.next_survey_us {
             self.next_survey_us = cx.now_us + SURVEY_US;
             self.repair(cx, fetcher, budget_bytes);
@@ -65,10 +65,10 @@ impl Copies {
     }
 
     pub fn collect_garbage(&mut self, cx: &mut Context) {
-        self.bundles.retain(|&bundle, pieces| {
-            let needed = !pieces.iter().all(|&piece| cx.cluster.is_garbage(piece));
+        self.packs.retain(|&pack, object_ids| {
+            let needed = !object_ids.iter().all(|&id| cx.cluster.is_garbage(id));
             if !needed {
-                cx.emit(Output::Delete { bundle });
+                cx.emit(Output::Delete { pack });
             }
             needed
         });
@@ -82,42 +82,42 @@ impl Copies {
         }
         let stuck: BTreeSet<_> = fetcher.unreadable().collect();
         self.fetching.retain(|id| stuck.contains(id));
-        let on_disk: BTreeSet<_> = self.bundles.values().flatten().collect();
+        let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
         let rule = CopyRule::of(&cluster);
         let (mut copied, mut started) = (Vec::new(), 0);
-        for piece in cluster.pieces() {
-            let listed = piece.holders.contains(&cx.me);
-            if !listed && self.next_holder(cx, piece, rule) != Some(cx.me) {
+        for object in cluster.objects() {
+            let listed = object.holders.contains(&cx.me);
+            if !listed && self.next_holder(cx, object, rule) != Some(cx.me) {
                 continue;
             }
-            if on_disk.contains(&piece.id) {
-                copied.extend((!listed).then_some(piece.id));
-            } else if budget_bytes > 0 && started < REPAIRS_AT_ONCE && self.fetching.insert(piece.id) {
-                (budget_bytes, started) = (budget_bytes.saturating_sub(piece.len), started + 1);
-                fetcher.want(cx, piece.id);
+            if on_disk.contains(&object.id) {
+                copied.extend((!listed).then_some(object.id));
+            } else if budget_bytes > 0 && started < REPAIRS_AT_ONCE && self.fetching.insert(object.id) {
+                (budget_bytes, started) = (budget_bytes.saturating_sub(object.len), started + 1);
+                fetcher.want(cx, object.id);
             }
         }
         if !copied.is_empty() {
-            cx.emit(Output::Propose(Command::Copied { holder: cx.me, pieces: copied }));
+            cx.emit(Output::Propose(Command::Copied { holder: cx.me, object_ids: copied }));
         }
     }
 
     /// The node that should make another copy, if one is lacking. All nodes come to the same choice.
-    fn next_holder(&self, cx: &Context, piece: &Piece, rule: CopyRule) -> Option<NodeId> {
+    fn next_holder(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Option<NodeId> {
         let counts = |node: NodeId| {
-            cx.cluster.member(node).standing == Standing::Active
+            cx.cluster.member(node).membership == Membership::Active
                 && self.down_since_us.get(&node).is_none_or(|&since_us| cx.now_us < since_us + ABSENCE_US)
         };
-        let holders = holders_where(piece, counts);
+        let holders = holders_where(object, counts);
         if rule.is_met(&holders) {
             return None;
         }
-        let (Content::Delta(index) | Content::File(index)) = piece.id.content;
-        let turn = piece.id.commit.sequence + u64::from(index);
+        let (Content::Delta(index) | Content::File(index)) = object.id.content;
+        let turn = object.id.commit.sequence + u64::from(index);
         let candidates = cx.cluster.nodes().filter(|&(node, member)| {
             member.up
-                && member.standing == Standing::Active
-                && !piece.holders.contains(&node)
+                && member.membership == Membership::Active
+                && !object.holders.contains(&node)
                 && rule.gains_from(&holders, node)
         });
         let best = candidates.min_by_key(|&(node, _)| {
@@ -138,12 +138,12 @@ mod tests {
         down.iter()
             .for_each(|&node| std::sync::Arc::make_mut(&mut cluster.members[usize::from(node)]).up = false);
         let cx = Context { now_us: down_for_us, ..Context::for_test(0, cluster) };
-        let id = PieceId { commit: CommitId { node: 0, epoch: 1, sequence: 1 }, content: Content::File(0) };
+        let id = ObjectId { commit: CommitId { node: 0, epoch: 1, sequence: 1 }, content: Content::File(0) };
         let copies =
             Copies { down_since_us: down.iter().map(|&node| (node, 0)).collect(), ..Copies::default() };
         copies.next_holder(
             &cx,
-            &Blob::new(id, Default::default()).piece(holders.into()),
+            &Object::new(id, Default::default()).to_ref(holders.into()),
             CopyRule::of(&cx.cluster),
         )
     }

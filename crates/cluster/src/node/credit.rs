@@ -37,6 +37,6 @@ impl Node {
     pub(super) fn send_credit(&mut self) {
         let credit = self.credit();
         (self.credits.analysed_us, self.credits.sent_us) = (credit.analysed_us, self.cx.now_us);
-        self.links.send_to_all(&mut self.cx, &ToTap::Credit(credit));
+        self.sessions.send_to_all(&mut self.cx, &ToTap::Credit(credit));
     }
 }

@@ -3,9 +3,9 @@
 //! Only a node that hears the taps knows when a deadline began, and a file can wait in the outbox for longer than
 //! any tap or node runs. So a commit gives the starts by the wall clock, against which any node can hold them.
 
-use super::lag::Lags;
+use super::lag::LagTracker;
 use crate::settings::Layout;
-use crate::state::{ClusterState, Outgoing, Tap};
+use crate::state::{ClusterState, OutboxFile, Tap};
 use crosstap_timing::EXPORT_ALLOWANCE_US;
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
@@ -16,7 +16,12 @@ pub(super) struct Instant {
 }
 
 /// When the deadline of a record began. Recorded traffic has none.
-pub(super) fn start_us(cluster: &ClusterState, lags: &Lags, now: Instant, last_seen_us: u64) -> Option<u64> {
+pub(super) fn start_us(
+    cluster: &ClusterState,
+    lags: &LagTracker,
+    now: Instant,
+    last_seen_us: u64,
+) -> Option<u64> {
     let was_live = |tap: &Tap| {
         tap.feed.is_some_and(|feed| feed.live) && tap.until_us.is_none_or(|until_us| last_seen_us < until_us)
     };
@@ -34,7 +39,7 @@ pub(super) struct Lateness {
 }
 
 impl Lateness {
-    pub fn of(file: &Outgoing, layout: &Layout, wall_us: u64) -> Lateness {
+    pub fn of(file: &OutboxFile, layout: &Layout, wall_us: u64) -> Lateness {
         let deadline_us = layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
         let delays = file.deadline_starts.iter().map(|&(start_us, n)| (wall_us.saturating_sub(start_us), n));
         Lateness {

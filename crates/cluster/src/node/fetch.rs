@@ -1,16 +1,16 @@
-//! Reads pieces from whichever holder has them intact.
+//! Reads objects from whichever holder has them intact.
 
 use std::collections::BTreeMap;
 
 use super::io::{Context, Output, RequestId};
-use crate::blob::Blob;
-use crosstap_protocol::ids::{NodeId, PieceId};
+use crate::object::Object;
+use crosstap_protocol::ids::{NodeId, ObjectId};
 use crosstap_timing::HEARTBEAT_US;
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    wanted: BTreeMap<PieceId, Want>,
-    requests: BTreeMap<RequestId, PieceId>,
+    wanted: BTreeMap<ObjectId, Want>,
+    requests: BTreeMap<RequestId, ObjectId>,
 }
 
 #[derive(Default)]
@@ -23,28 +23,29 @@ struct Want {
 }
 
 impl Fetcher {
-    /// Keeps trying until the piece arrives or leaves the cluster state.
-    pub fn want(&mut self, cx: &mut Context, piece: PieceId) {
-        if let std::collections::btree_map::Entry::Vacant(entry) = self.wanted.entry(piece) {
+    /// Keeps trying until the object arrives or leaves the cluster state.
+    pub fn want(&mut self, cx: &mut Context, id: ObjectId) {
+        if let std::collections::btree_map::Entry::Vacant(entry) = self.wanted.entry(id) {
             entry.insert(Want::default());
-            self.ask(cx, piece);
+            self.ask(cx, id);
         }
     }
 
-    /// Returns the blob if it is what the cluster state names.
+    /// Returns the object if it is what the cluster state names.
     pub fn handle_fetched(
         &mut self,
         cx: &mut Context,
         request: RequestId,
-        blob: Option<Blob>,
-    ) -> Option<Blob> {
+        object: Option<Object>,
+    ) -> Option<Object> {
         let id = self.requests.remove(&request)?;
-        let blob = blob.filter(|blob| cx.cluster.piece(id).is_some_and(|piece| blob.is(piece)));
-        match blob {
+        let object =
+            object.filter(|object| cx.cluster.object(id).is_some_and(|expected| object.matches(expected)));
+        match object {
             Some(_) => drop(self.wanted.remove(&id)),
             None => self.ask(cx, id),
         }
-        blob
+        object
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -55,25 +56,25 @@ impl Fetcher {
         }
     }
 
-    /// The pieces for which every holder has been asked in vain, more than once.
-    pub fn unreadable(&self) -> impl Iterator<Item = PieceId> {
+    /// The objects for which every holder has been asked in vain, more than once.
+    pub fn unreadable(&self) -> impl Iterator<Item = ObjectId> {
         self.wanted.iter().filter(|(_, want)| want.failed_rounds > 1).map(|(&id, _)| id)
     }
 
     /// Asks this node first and fenced ones last: those may well be running, but are the likeliest to hang.
-    fn ask(&mut self, cx: &mut Context, id: PieceId) {
-        let (Some(piece), Some(want)) = (cx.cluster.piece(id), self.wanted.get_mut(&id)) else {
+    fn ask(&mut self, cx: &mut Context, id: ObjectId) {
+        let (Some(object), Some(want)) = (cx.cluster.object(id), self.wanted.get_mut(&id)) else {
             self.wanted.remove(&id);
             return;
         };
-        let unasked = piece.holders.iter().copied().filter(|node| !want.asked.contains(node));
+        let unasked = object.holders.iter().copied().filter(|node| !want.asked.contains(node));
         match unasked.min_by_key(|&node| (node != cx.me, !cx.cluster.member(node).up)) {
             Some(node) => {
                 want.asked.push(node);
                 want.due_us = None;
-                let len = piece.len;
+                let len = object.len;
                 self.requests
-                    .insert(cx.request(|request| Output::Fetch { request, node, piece: id, len }), id);
+                    .insert(cx.request(|request| Output::Fetch { request, node, object_id: id, len }), id);
             }
             None => {
                 want.asked.clear();

@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::blob::Blob;
+use crate::object::Object;
 use crate::state::{ClusterState, Command};
 use crate::worker::{Done, Job};
 use crosstap_protocol::clock::ClockSample;
-use crosstap_protocol::ids::{NodeId, PieceId};
+use crosstap_protocol::ids::{NodeId, ObjectId};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
 
 /// The driver's number for one tap connection, never used twice.
 pub type LinkId = u64;
 
-/// The driver's number for some pieces that share a file on the node's disk.
-pub type BundleId = u64;
+/// The driver's number for some objects that share a file on the node's disk.
+pub type PackId = u64;
 
 /// Pairs a `Store`, `Fetch` or `Publish` with its result. The driver answers each one, in bounded time.
 pub type RequestId = u64;
@@ -49,16 +49,16 @@ pub enum Input {
         worker: usize,
         done: Done,
     },
-    /// This node's disk has a bundle: found at the start, or stored since for this node or another.
+    /// This node's disk has a pack file: found at the start, or stored since for this node or another.
     /// It comes before the sender learns of it.
     Holding {
-        bundle: BundleId,
-        pieces: Vec<PieceId>,
+        pack: PackId,
+        object_ids: Vec<ObjectId>,
     },
-    /// A piece on this node's disk could not be read back intact.
+    /// An object on this node's disk could not be read back intact.
     Damaged {
-        bundle: BundleId,
-        piece: PieceId,
+        pack: PackId,
+        object_id: ObjectId,
     },
     Scrubbed,
     Stored {
@@ -67,7 +67,7 @@ pub enum Input {
     },
     Fetched {
         request: RequestId,
-        blob: Option<Blob>,
+        object: Option<Object>,
     },
     Published {
         request: RequestId,
@@ -92,17 +92,17 @@ pub enum Output {
     Report(Report),
     /// For the Raft log. It may be lost, repeated or overtaken.
     Propose(Command),
-    /// Sync these to the disk of `node`, which may be this one, as one bundle.
+    /// Sync these to the disk of `node`, which may be this one, as one pack file.
     Store {
         request: RequestId,
         node: NodeId,
-        blobs: Vec<Blob>,
+        objects: Vec<Object>,
     },
-    /// Read a piece from the disk of `node`, which may be this one.
+    /// Read an object from the disk of `node`, which may be this one.
     Fetch {
         request: RequestId,
         node: NodeId,
-        piece: PieceId,
+        object_id: ObjectId,
         len: u64,
     },
     Publish {
@@ -118,11 +118,11 @@ pub enum Output {
         bytes: Bytes,
     },
     Delete {
-        bundle: BundleId,
+        pack: PackId,
     },
-    /// Read these back, report each damaged piece, and then answer `Scrubbed`.
+    /// Read these back, report each damaged object, and then answer `Scrubbed`.
     Scrub {
-        bundles: Vec<BundleId>,
+        packs: Vec<PackId>,
     },
 }
 

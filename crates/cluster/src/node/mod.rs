@@ -9,12 +9,12 @@ mod failures;
 mod fetch;
 mod io;
 mod lag;
-mod links;
 mod outbox;
 mod refusals;
 mod replicate;
 mod report;
 mod scrub;
+mod sessions;
 mod shards;
 mod status;
 
@@ -29,12 +29,12 @@ use crosstap_packet::TapId;
 use failures::Failures;
 use fetch::Fetcher;
 use io::Context;
-pub use io::{BundleId, Input, LinkId, Output, RequestId};
-use lag::Lags;
-use links::{Links, Speaker};
+pub use io::{Input, LinkId, Output, PackId, RequestId};
+use lag::LagTracker;
 use outbox::Outbox;
 use refusals::Refusals;
-use replicate::Shunned;
+use replicate::SlowDisks;
+use sessions::{RegisteredFeed, TapSessions};
 use shards::Shards;
 
 use self::clocks::NodeClocks;
@@ -72,16 +72,16 @@ pub struct Node {
     progress: Vec<Progress>,
     credits: Credits,
     /// Shards that are loaded, but not yet claimed from the taps.
-    unclaimed: Vec<ShardId>,
-    /// Taps whose waivers this node does not use. They are back, and a shard that the cluster has held up
+    unannounced: Vec<ShardId>,
+    /// Taps whose give-ups this node does not use. They are back, and a shard that the cluster has held up
     /// would otherwise pass over all that they have kept for it.
     returned: Vec<TapId>,
     commit: Option<InFlight>,
     failures: Failures,
-    shunned: Shunned,
+    slow_disks: SlowDisks,
     shards: Shards,
-    links: Links,
-    lags: Lags,
+    sessions: TapSessions,
+    lags: LagTracker,
     refusals: Refusals,
     clocks: NodeClocks,
     fetcher: Fetcher,
@@ -115,14 +115,14 @@ impl Node {
             hurry_until_us: 0,
             progress: Vec::new(),
             credits: Credits::default(),
-            unclaimed: Vec::new(),
+            unannounced: Vec::new(),
             returned: Vec::new(),
             commit: None,
             failures: Failures::default(),
-            shunned: Shunned::new(),
+            slow_disks: SlowDisks::new(),
             shards: Shards::new(tuning),
-            links: Links::default(),
-            lags: Lags::new(tuning.max_lag_us),
+            sessions: TapSessions::default(),
+            lags: LagTracker::new(tuning.max_lag_us),
             refusals: Refusals::default(),
             clocks: NodeClocks::default(),
             fetcher: Fetcher::default(),
@@ -157,36 +157,36 @@ impl Node {
                 self.leader = leader.filter(|&node| usize::from(node) < cx.cluster.members.len())
             }
             Input::TapOpened { link, name } => {
-                self.links.open(link, name);
+                self.sessions.open(link, name);
                 if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now_us) {
                     cx.emit(Output::ToTap { link, message: ToTap::Clocks(clocks) });
                 }
             }
             Input::FromTap { link, message } => self.handle_tap(link, message),
             Input::TapClosed { link } => {
-                if let Some(Speaker { tap, .. }) = self.links.speaker(link) {
+                if let Some(RegisteredFeed { tap, .. }) = self.sessions.registered(link) {
                     self.lags.handle_closed(now_us, tap);
                 }
-                self.links.close(link)
+                self.sessions.close(link)
             }
             Input::Report { from, report } => {
                 self.clocks.handle_node(from, report.clock, now_us);
                 self.controller.handle_report(from, report, now_us)
             }
             Input::FromWorker { worker, done } => self.handle_worker(worker, done),
-            Input::Holding { bundle, pieces } => self.copies.handle_holding(bundle, pieces),
-            Input::Damaged { bundle, piece } => self.copies.handle_damaged(bundle, piece),
+            Input::Holding { pack, object_ids } => self.copies.handle_holding(pack, object_ids),
+            Input::Damaged { pack, object_id } => self.copies.handle_damaged(pack, object_id),
             Input::Scrubbed => self.copies.scrubber.handle_scrubbed(now_us),
             Input::Stored { request, synced } => {
                 self.copies.handle_stored(request);
                 self.commit.iter_mut().for_each(|commit| commit.handle_stored(cx, request, synced));
                 self.drive_commit();
             }
-            Input::Fetched { request, blob } => {
-                if let Some(blob) = self.fetcher.handle_fetched(cx, request, blob) {
-                    self.shards.handle_fetched(cx, &blob);
-                    self.copies.handle_fetched(&blob);
-                    self.outbox.handle_fetched(cx, blob);
+            Input::Fetched { request, object } => {
+                if let Some(object) = self.fetcher.handle_fetched(cx, request, object) {
+                    self.shards.handle_fetched(cx, &object);
+                    self.copies.handle_fetched(&object);
+                    self.outbox.handle_fetched(cx, object);
                 }
             }
             Input::Published { request, durable } => {
@@ -207,7 +207,7 @@ impl Node {
         (self.epoch, self.commit, self.failures) = (None, None, Failures::default());
         self.shards = Shards::new(self.tuning);
         self.progress = vec![Progress::default(); self.tuning.workers];
-        self.unclaimed.clear();
+        self.unannounced.clear();
         for worker in 0..self.tuning.workers {
             self.cx.emit(Output::ToWorker { worker, job: Job::Reset { generation: self.nonce } });
         }
@@ -230,7 +230,7 @@ impl Node {
             self.poll_outbox();
         }
         let cx = &mut self.cx;
-        self.links.send_claims(cx, &self.shards, &std::mem::take(&mut self.unclaimed));
+        self.sessions.send_acks(cx, &self.shards, &std::mem::take(&mut self.unannounced));
         if now_us >= self.next_report_us {
             self.next_report_us = now_us + HEARTBEAT_US;
             self.copies.collect_garbage(cx);
@@ -238,7 +238,7 @@ impl Node {
             self.send_credit();
         }
         self.renew_credit();
-        self.review_links();
+        self.review_sessions();
         self.drive_commit();
         let leading = self.leader == Some(self.cx.me);
         for command in self.controller.tick(&self.cx.cluster, leading, now_us) {
@@ -250,7 +250,7 @@ impl Node {
         let before = std::mem::replace(&mut self.cx.cluster, cluster.clone());
         if cluster.highest_position_us() < before.highest_position_us() {
             // The operator has reset the cluster's time.
-            self.lags = Lags::new(self.tuning.max_lag_us);
+            self.lags = LagTracker::new(self.tuning.max_lag_us);
             self.wake();
         }
         if !Arc::ptr_eq(&before.taps, &cluster.taps) {
@@ -265,7 +265,7 @@ impl Node {
         if let Some(commit) = self.commit.take_if(|commit| commit.id.sequence <= me.last_commit) {
             let ids: Vec<_> = commit.shards.iter().map(|cut| cut.shard).collect();
             self.shards.handle_committed(commit.shards);
-            self.links.send_claims(&mut self.cx, &self.shards, &ids);
+            self.sessions.send_acks(&mut self.cx, &self.shards, &ids);
         }
         if self.failures.are_decided(&cluster) || !self.shards.sync(&mut self.cx) {
             return self.start_over();
@@ -285,7 +285,7 @@ impl Node {
             self.hurry_until_us = self.cx.now_us + HURRY_US;
         }
         self.share_taps();
-        self.review_links();
+        self.review_sessions();
     }
 
     /// Takes up the epoch that this node has asked for, or starts over if that has ended.
@@ -306,18 +306,18 @@ impl Node {
         self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
         self.lags.sync(&self.cx.cluster, self.cx.now_us);
         let mut taps = self.cx.cluster.taps.clone();
-        self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].waived_us = 0);
+        self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = 0);
         for worker in 0..self.tuning.workers {
             let job = Job::Taps { taps: taps.clone(), labels: self.labels.clone() };
             self.cx.emit(Output::ToWorker { worker, job });
         }
     }
 
-    fn review_links(&mut self) {
+    fn review_sessions(&mut self) {
         let leads =
             self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now_us);
         let credit = self.credit();
-        self.links.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
+        self.sessions.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
     }
 
     fn handle_tap(&mut self, link: LinkId, message: ToNode) {
@@ -325,19 +325,19 @@ impl Node {
         if let ToNode::Heartbeat(beat) = &message {
             self.clocks.handle_tap(link, beat.clock, cx.now_us);
         }
-        match (message, self.links.speaker(link)) {
-            (ToNode::Hello(hello), _) => self.links.handle_hello(cx, link, hello),
-            (ToNode::Heartbeat(mut beat), Some(Speaker { tap, .. })) => {
+        match (message, self.sessions.registered(link)) {
+            (ToNode::Hello(hello), _) => self.sessions.handle_hello(cx, link, hello),
+            (ToNode::Heartbeat(mut beat), Some(RegisteredFeed { tap, .. })) => {
                 // A tap that has believed a wrong clock must not make the others look late.
                 beat.watermark_us -=
                     self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now_us).unwrap_or(0);
-                self.links.handle_end(link, beat.end);
-                self.refusals.handle_books(tap, &beat.books, cx.now_us);
+                self.sessions.handle_end(link, beat.end);
+                self.refusals.handle_counters(tap, &beat.counters, cx.now_us);
                 self.lags.handle_heartbeat(&cx.cluster, cx.now_us, tap, beat);
             }
-            (ToNode::Offer(offer), Some(Speaker { tap, incarnation })) => {
-                if self.links.admits(cx, link, &offer, credit) {
-                    self.shards.route(cx, tap, incarnation, offer);
+            (ToNode::Data(data), Some(RegisteredFeed { tap, incarnation })) => {
+                if self.sessions.admits(cx, link, &data, credit) {
+                    self.shards.route(cx, tap, incarnation, data);
                 }
             }
             (_, None) => {}
@@ -350,9 +350,9 @@ impl Node {
         }
         let cx = &mut self.cx;
         match outcome {
-            Outcome::Loaded { shard, accounts } => {
-                self.shards.handle_loaded(cx, shard, worker, accounts);
-                self.unclaimed.push(shard);
+            Outcome::Loaded { shard, ack_states } => {
+                self.shards.handle_loaded(cx, shard, worker, ack_states);
+                self.unannounced.push(shard);
                 self.hurry_until_us = cx.now_us + HURRY_US;
                 return;
             }
@@ -398,7 +398,7 @@ impl Node {
             };
             return commit.poll(
                 &mut self.cx,
-                &mut self.shunned,
+                &mut self.slow_disks,
                 |shard| self.shards.epoch_of(shard),
                 start_us,
             );
@@ -412,7 +412,7 @@ impl Node {
         let leaving = self.shards.leaving(cx);
         let wanted = !leaving.is_empty() || self.progress.iter().any(|p| p.urgent || (p.changed && due));
         let me = cx.cluster.member(cx.me);
-        let backlog_bytes = || me.outbox.values().map(|file| file.piece.len).sum::<u64>();
+        let backlog_bytes = || me.outbox.values().map(|file| file.object.len).sum::<u64>();
         if wanted && me.outbox.len() < OUTBOX_FILES && backlog_bytes() < self.tuning.outbox_bytes {
             let id = CommitId { node: cx.me, epoch, sequence: me.last_commit + 1 };
             self.shards.release(&leaving);

@@ -23,8 +23,8 @@ struct Seen {
 }
 
 impl Refusals {
-    pub fn handle_books(&mut self, tap: TapId, books: &TapCounters, now_us: u64) {
-        let (counted, lost) = (books.counted, books.refused.saturating_add(books.dropped));
+    pub fn handle_counters(&mut self, tap: TapId, counters: &TapCounters, now_us: u64) {
+        let (counted, lost) = (counters.counted, counters.refused.saturating_add(counters.dropped));
         let rose_us = match self.0.get(&tap) {
             Some(seen) if seen.counted == counted && seen.lost == lost => seen.rose_us,
             Some(seen) if seen.counted == counted && seen.lost < lost => {
@@ -48,11 +48,11 @@ mod tests {
     use super::*;
 
     /// Takes the counted and refused packets of each second, and gives the seconds at which all are refused.
-    fn flagged(books: impl Fn(u64) -> (u64, u64)) -> Vec<u64> {
+    fn flagged(counters: impl Fn(u64) -> (u64, u64)) -> Vec<u64> {
         let mut refusals = Refusals::default();
         let is_flagged = |&second: &u64| {
-            let (counted, refused) = books(second);
-            refusals.handle_books(
+            let (counted, refused) = counters(second);
+            refusals.handle_counters(
                 0,
                 &TapCounters { counted, refused, ..TapCounters::default() },
                 second * SECOND,

@@ -1,25 +1,25 @@
-//! Gets one commit's pieces onto two disks each, going around disks that are slow, full or gone.
+//! Gets one commit's objects onto two disks each, going around disks that are slow, full or gone.
 
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
 use super::io::{Context, Output, RequestId};
-use crate::blob::Blob;
 use crate::copy_rule::CopyRule;
-use crate::state::Piece;
-use crosstap_protocol::ids::{Content, NodeId, PieceId};
-use crosstap_protocol::status::Standing;
+use crate::object::Object;
+use crate::state::ObjectRef;
+use crosstap_protocol::ids::{Content, NodeId, ObjectId};
+use crosstap_protocol::status::Membership;
 use crosstap_timing::{HEARTBEAT_US, SECOND, STORE_WAIT_US};
 
 /// What each byte of a commit adds to the time that a disk may take before another is tried too.
 const STORE_BYTES_PER_US: u64 = 50;
 
 /// How long a disk that was slow or failed is the last choice.
-const SHUN_US: u64 = 20 * SECOND;
+const SLOW_DISK_US: u64 = 20 * SECOND;
 
 /// By node, until when its disk is the last choice.
-pub(super) type Shunned = BTreeMap<NodeId, u64>;
+pub(super) type SlowDisks = BTreeMap<NodeId, u64>;
 
 pub(super) struct Replication {
     groups: Vec<Group>,
@@ -28,10 +28,10 @@ pub(super) struct Replication {
     wait_us: u64,
 }
 
-/// Pieces that go to the same disks.
+/// Objects that go to the same disks.
 struct Group {
-    blobs: Vec<Blob>,
-    /// Files leave the disk long before deltas do, so they do not share a bundle.
+    objects: Vec<Object>,
+    /// Files leave the disk long before deltas do, so they do not share a pack file.
     is_files: bool,
     standby: Option<NodeId>,
     holders: SmallVec<[NodeId; 2]>,
@@ -45,18 +45,18 @@ struct Attempt {
 }
 
 impl Replication {
-    pub fn new(cx: &Context, blobs: Vec<Blob>) -> Replication {
-        let bytes: u64 = blobs.iter().map(|blob| blob.bytes.len() as u64).sum();
-        let mut groups: BTreeMap<_, Vec<Blob>> = BTreeMap::new();
-        for blob in blobs {
-            let key = match blob.id.content {
+    pub fn new(cx: &Context, objects: Vec<Object>) -> Replication {
+        let bytes: u64 = objects.iter().map(|object| object.bytes.len() as u64).sum();
+        let mut groups: BTreeMap<_, Vec<Object>> = BTreeMap::new();
+        for object in objects {
+            let key = match object.id.content {
                 Content::Delta(shard) => (false, cx.cluster.shard(shard).standby),
                 Content::File(_) => (true, None),
             };
-            groups.entry(key).or_default().push(blob);
+            groups.entry(key).or_default().push(object);
         }
         let group =
-            |((is_files, standby), blobs)| Group { blobs, is_files, standby, holders: SmallVec::new() };
+            |((is_files, standby), objects)| Group { objects, is_files, standby, holders: SmallVec::new() };
         Replication {
             groups: groups.into_iter().map(group).collect(),
             attempts: BTreeMap::new(),
@@ -65,7 +65,7 @@ impl Replication {
         }
     }
 
-    /// Whether the pieces have taken longer than disks and links that keep up would need.
+    /// Whether the objects have taken longer than disks and links that keep up would need.
     pub fn is_overdue(&self, now_us: u64) -> bool {
         now_us >= self.started_us + self.wait_us
     }
@@ -78,45 +78,50 @@ impl Replication {
         }
     }
 
-    /// Starts whatever copies are lacking. Returns every piece once all have enough.
-    pub fn poll(&mut self, cx: &mut Context, shunned: &mut Shunned) -> Option<BTreeMap<PieceId, Piece>> {
+    /// Starts whatever copies are lacking. Returns every object once all have enough.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        slow_disks: &mut SlowDisks,
+    ) -> Option<BTreeMap<ObjectId, ObjectRef>> {
         let cluster = cx.cluster.clone();
-        let rule = CopyRule::despite(&cluster, |node| is_shunned(shunned, node, cx.now_us));
+        let rule = CopyRule::despite(&cluster, |node| is_slow(slow_disks, node, cx.now_us));
         if self.groups.iter().all(|group| rule.is_met(&group.holders)) {
-            let pieces = self.groups.iter_mut().flat_map(|group| {
+            let stored = self.groups.iter_mut().flat_map(|group| {
                 // The first holder that is up publishes, and this node has the bytes in its cache.
                 group.holders.sort_by_key(|&node| node != cx.me);
-                group.blobs.iter().map(|blob| (blob.id, blob.piece(group.holders.clone())))
+                group.objects.iter().map(|object| (object.id, object.to_ref(group.holders.clone())))
             });
-            return Some(pieces.collect());
+            return Some(stored.collect());
         }
         self.attempts.retain(|_, attempt| !attempt.failed || cx.now_us < attempt.since_us + HEARTBEAT_US);
-        let is_hopeful = |attempt: &Attempt| {
+        let is_pending = |attempt: &Attempt| {
             !attempt.failed
                 && cx.now_us < attempt.since_us + self.wait_us
                 && cx.cluster.member(attempt.node).up
         };
-        let mut hoped: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();
-        let mut tried = hoped.clone();
+        let mut expected: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();
+        let mut tried = expected.clone();
         for attempt in self.attempts.values() {
             attempt.groups.iter().for_each(|&group| tried[group].push(attempt.node));
-            if is_hopeful(attempt) {
-                attempt.groups.iter().for_each(|&group| hoped[group].push(attempt.node));
+            if is_pending(attempt) {
+                attempt.groups.iter().for_each(|&group| expected[group].push(attempt.node));
             } else {
-                shunned.insert(attempt.node, cx.now_us + SHUN_US);
+                slow_disks.insert(attempt.node, cx.now_us + SLOW_DISK_US);
             }
         }
         let mut stores: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
         for (index, group) in self.groups.iter().enumerate() {
-            while let Some(node) = group.next_holder(cx, rule, shunned, &hoped[index], &tried[index]) {
-                hoped[index].push(node);
+            while let Some(node) = group.next_holder(cx, rule, slow_disks, &expected[index], &tried[index]) {
+                expected[index].push(node);
                 tried[index].push(node);
                 stores.entry((node, group.is_files)).or_default().push(index);
             }
         }
         for ((node, _), groups) in stores {
-            let blobs = groups.iter().flat_map(|&group| self.groups[group].blobs.iter().cloned()).collect();
-            let request = cx.request(|request| Output::Store { request, node, blobs });
+            let objects =
+                groups.iter().flat_map(|&group| self.groups[group].objects.iter().cloned()).collect();
+            let request = cx.request(|request| Output::Store { request, node, objects });
             self.attempts.insert(request, Attempt { node, groups, since_us: cx.now_us, failed: false });
         }
         None
@@ -129,22 +134,22 @@ impl Group {
         &self,
         cx: &Context,
         rule: CopyRule,
-        shunned: &Shunned,
-        hoped: &[NodeId],
+        slow_disks: &SlowDisks,
+        expected: &[NodeId],
         tried: &[NodeId],
     ) -> Option<NodeId> {
         let members = cx.cluster.members.len() as u64;
-        let commit = self.blobs[0].id.commit;
+        let commit = self.objects[0].id.commit;
         let turn = commit.sequence + u64::from(commit.node) + u64::from(self.standby.unwrap_or(0));
         let candidates = cx
             .cluster
             .nodes()
-            .filter(|&(node, member)| member.up && !tried.contains(&node) && rule.gains_from(hoped, node));
+            .filter(|&(node, member)| member.up && !tried.contains(&node) && rule.gains_from(expected, node));
         let best = candidates.min_by_key(|&(node, member)| {
             (
-                rule.crowds(hoped, node),
-                is_shunned(shunned, node, cx.now_us),
-                member.standing != Standing::Active,
+                rule.crowds(expected, node),
+                is_slow(slow_disks, node, cx.now_us),
+                member.membership != Membership::Active,
                 node != cx.me,
                 Some(node) != self.standby,
                 (u64::from(node) + turn) % members,
@@ -154,8 +159,8 @@ impl Group {
     }
 }
 
-fn is_shunned(shunned: &Shunned, node: NodeId, now_us: u64) -> bool {
-    shunned.get(&node).is_some_and(|&until_us| now_us < until_us)
+fn is_slow(slow_disks: &SlowDisks, node: NodeId, now_us: u64) -> bool {
+    slow_disks.get(&node).is_some_and(|&until_us| now_us < until_us)
 }
 
 #[cfg(test)]
@@ -168,27 +173,27 @@ mod tests {
     struct Case {
         cx: Context,
         replication: Replication,
-        shunned: Shunned,
+        slow_disks: SlowDisks,
         requests: BTreeMap<NodeId, RequestId>,
     }
 
     impl Case {
         fn new(sites: &str, sequence: u64) -> Case {
             let cx = Context::for_test(0, cluster(sites));
-            let id = PieceId { commit: CommitId { node: 0, epoch: 1, sequence }, content: Content::File(0) };
-            let replication = Replication::new(&cx, vec![Blob::new(id, vec![0; 10].into())]);
-            Case { cx, replication, shunned: Shunned::new(), requests: BTreeMap::new() }
+            let id = ObjectId { commit: CommitId { node: 0, epoch: 1, sequence }, content: Content::File(0) };
+            let replication = Replication::new(&cx, vec![Object::new(id, vec![0; 10].into())]);
+            Case { cx, replication, slow_disks: SlowDisks::new(), requests: BTreeMap::new() }
         }
 
         /// The file's holders, once it has enough.
         fn poll(&mut self, now_us: u64) -> Option<Vec<NodeId>> {
             self.cx.now_us = now_us;
-            let pieces = self.replication.poll(&mut self.cx, &mut self.shunned);
+            let stored = self.replication.poll(&mut self.cx, &mut self.slow_disks);
             for output in self.cx.outputs.drain(..) {
                 let Output::Store { request, node, .. } = output else { panic!("it only stores") };
                 self.requests.insert(node, request);
             }
-            Some(pieces?.into_values().next()?.holders.to_vec())
+            Some(stored?.into_values().next()?.holders.to_vec())
         }
 
         fn answer(&mut self, node: NodeId, synced: bool) {

@@ -13,15 +13,15 @@ impl Node {
         self.clocks.handle_node(cx.me, clock, now_us);
         self.clocks.vote(&cx.cluster, now_us);
         let mut lags = self.lags.review(&cx.cluster, now_us, self.epoch.is_some() && self.leader.is_some());
-        // A waiver runs on with the steady clock, and would keep a cluster's time in the future once it had got there.
+        // A give-up runs on with the steady clock, and would keep a cluster's time in the future once it had got there.
         let latest_us = self.clocks.latest_us(&cx.cluster, now_us).unwrap_or(u64::MAX);
-        lags.iter_mut().for_each(|lag| lag.waive_us = lag.waive_us.min(latest_us));
+        lags.iter_mut().for_each(|lag| lag.give_up_us = lag.give_up_us.min(latest_us));
         // A new agent cannot be heard until it is registered, which takes a leader.
         if !self.lags.is_settled(now_us) {
-            let is_registering = |tap| self.links.is_registering(&cx.cluster.taps[usize::from(tap)]);
+            let is_registering = |tap| self.sessions.is_registering(&cx.cluster.taps[usize::from(tap)]);
             lags.iter_mut()
-                .filter(|lag| lag.waive_us > 0 && is_registering(lag.tap))
-                .for_each(|lag| lag.waive_us = 0);
+                .filter(|lag| lag.give_up_us > 0 && is_registering(lag.tap))
+                .for_each(|lag| lag.give_up_us = 0);
         }
         let report = Report {
             epoch: self.epoch,
@@ -41,7 +41,7 @@ impl Node {
         self.controller.handle_report(cx.me, report.clone(), now_us);
         cx.emit(Output::Report(report));
         if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now_us) {
-            self.links.send_to_all(cx, &ToTap::Clocks(clocks));
+            self.sessions.send_to_all(cx, &ToTap::Clocks(clocks));
         }
         if returned != self.returned {
             self.returned = returned;

@@ -7,11 +7,11 @@ use crosstap_packet::TapId;
 
 use super::fetch::Fetcher;
 use super::io::{Context, Output};
-use crate::blob::Blob;
+use crate::object::Object;
 use crate::settings::Tuning;
-use crate::worker::{Account, Job, ShardCut, ShardState};
-use crosstap_protocol::ids::{Content, PieceId, ShardId};
-use crosstap_protocol::messages::{Offer, ShardAck};
+use crate::worker::{AckState, Job, ShardCut, ShardState};
+use crosstap_protocol::ids::{Content, ObjectId, ShardId};
+use crosstap_protocol::messages::{Data, ShardAck};
 use crosstap_timing::HEARTBEAT_US;
 
 pub(super) struct Shards {
@@ -31,16 +31,16 @@ enum State {
     /// Waiting for its turn to load.
     Queued,
     Fetching {
-        deltas: BTreeMap<PieceId, Bytes>,
+        deltas: BTreeMap<ObjectId, Bytes>,
     },
     Loading {
         worker: usize,
     },
-    /// `accounts` are the committed ones, as of `committed_us`.
+    /// `ack_states` are the committed ones, as of `committed_us`.
     Serving {
         worker: usize,
         committed_us: u64,
-        accounts: Vec<Account>,
+        ack_states: Vec<AckState>,
     },
     /// Handed over in the commit in flight.
     Released,
@@ -111,7 +111,7 @@ impl Shards {
                 break;
             }
             busy_bytes += cluster.shard(id).state_bytes();
-            cluster.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.piece.id));
+            cluster.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.object.id));
             self.set_state(id, State::Fetching { deltas: BTreeMap::new() });
             self.load_if_fetched(cx, id);
         }
@@ -126,11 +126,11 @@ impl Shards {
         loading.map(|(&id, _)| cx.cluster.shard(id).state_bytes()).sum()
     }
 
-    pub fn handle_fetched(&mut self, cx: &mut Context, blob: &Blob) {
-        if let Content::Delta(id) = blob.id.content
+    pub fn handle_fetched(&mut self, cx: &mut Context, object: &Object) {
+        if let Content::Delta(id) = object.id.content
             && let Some(Owned { state: State::Fetching { deltas }, .. }) = self.owned.get_mut(&id)
         {
-            deltas.insert(blob.id, blob.bytes.clone());
+            deltas.insert(object.id, object.bytes.clone());
             self.load_if_fetched(cx, id);
         }
     }
@@ -138,7 +138,7 @@ impl Shards {
     fn load_if_fetched(&mut self, cx: &mut Context, id: ShardId) {
         let State::Fetching { deltas } = &self.owned[&id].state else { return };
         let shard = cx.cluster.shard(id);
-        let Some(deltas) = shard.chain.iter().map(|delta| deltas.get(&delta.piece.id).cloned()).collect()
+        let Some(deltas) = shard.chain.iter().map(|delta| deltas.get(&delta.object.id).cloned()).collect()
         else {
             return;
         };
@@ -162,11 +162,11 @@ impl Shards {
         cx: &Context,
         id: ShardId,
         worker: usize,
-        accounts: Result<Vec<Account>, String>,
+        ack_states: Result<Vec<AckState>, String>,
     ) {
-        let state = match accounts {
-            Ok(accounts) => {
-                State::Serving { worker, committed_us: cx.cluster.shard(id).position_us, accounts }
+        let state = match ack_states {
+            Ok(ack_states) => {
+                State::Serving { worker, committed_us: cx.cluster.shard(id).position_us, ack_states }
             }
             Err(reason) => {
                 tracing::error!("shard {id} has stopped: {reason}");
@@ -178,10 +178,10 @@ impl Shards {
 
     pub fn handle_committed(&mut self, cuts: Vec<ShardCut>) {
         for cut in cuts {
-            if let Some(Owned { state: State::Serving { committed_us, accounts, .. }, .. }) =
+            if let Some(Owned { state: State::Serving { committed_us, ack_states, .. }, .. }) =
                 self.owned.get_mut(&cut.shard)
             {
-                (*committed_us, *accounts) = (cut.position_us, cut.accounts);
+                (*committed_us, *ack_states) = (cut.position_us, cut.ack_states);
             }
         }
     }
@@ -197,7 +197,7 @@ impl Shards {
     }
 
     pub fn unreadable<'a>(&'a self, fetcher: &'a Fetcher) -> impl Iterator<Item = ShardId> + 'a {
-        let mut lacking: Vec<_> = fetcher.unreadable().map(|piece| piece.content).collect();
+        let mut lacking: Vec<_> = fetcher.unreadable().map(|id| id.content).collect();
         lacking.sort();
         self.owned.iter().filter_map(move |(&id, owned)| match owned.state {
             State::Fetching { .. } => lacking.binary_search(&Content::Delta(id)).ok().map(|_| id),
@@ -207,14 +207,15 @@ impl Shards {
     }
 
     /// What a feed is told of a shard that is being served.
-    pub fn claim(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
-        let Owned { epoch, state: State::Serving { committed_us, accounts, .. } } = self.owned.get(&shard)?
+    pub fn shard_ack(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
+        let Owned { epoch, state: State::Serving { committed_us, ack_states, .. } } =
+            self.owned.get(&shard)?
         else {
             return None;
         };
-        let no_account = Account::default();
+        let unknown = AckState::default();
         let refused =
-            accounts.get(usize::from(tap)).unwrap_or(&no_account).refused(incarnation, *committed_us)?;
+            ack_states.get(usize::from(tap)).unwrap_or(&unknown).refused(incarnation, *committed_us)?;
         Some(ShardAck { shard, epoch: *epoch, committed_us: *committed_us, refused })
     }
 
@@ -222,17 +223,17 @@ impl Shards {
         self.owned.keys().copied().collect()
     }
 
-    /// Deals an offer's parts out to the workers. The tap will offer the rest again to whoever claims them.
-    pub fn route(&self, cx: &mut Context, tap: TapId, incarnation: u32, offer: Offer) {
+    /// Deals a data message's parts out to the workers. The tap will send the rest again to whoever claims them.
+    pub fn route(&self, cx: &mut Context, tap: TapId, incarnation: u32, data: Data) {
         let mut parts = vec![Vec::new(); self.tuning.workers];
-        for part in offer.parts {
+        for part in data.parts {
             if let Some(Owned { state: State::Serving { worker, .. }, .. }) = self.owned.get(&part.shard) {
                 parts[*worker].push(part);
             }
         }
         for (worker, parts) in parts.into_iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
-            let offer = Offer { parts, ..offer };
-            cx.emit(Output::ToWorker { worker, job: Job::Offer { tap, incarnation, offer } });
+            let data = Data { parts, ..data };
+            cx.emit(Output::ToWorker { worker, job: Job::Data { tap, incarnation, data } });
         }
     }
 

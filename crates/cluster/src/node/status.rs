@@ -3,7 +3,7 @@
 use super::Node;
 use super::deadlines::Lateness;
 use crate::copy_rule::{CopyRule, holders_where};
-use crate::state::{Piece, ShardMode, Tap};
+use crate::state::{ObjectRef, ShardMode, Tap};
 use crosstap_protocol::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus, Totals};
 use crosstap_timing::SECOND;
 
@@ -23,7 +23,7 @@ impl Node {
             address: member.spec.address.clone(),
             voter: member.spec.voter,
             up: is_up(node),
-            standing: member.standing,
+            standing: member.membership,
             drained: cluster.is_drained(node),
             shards: counts[usize::from(node)],
             load: self.controller.fresh_report(node, now_us).map(|report| report.load),
@@ -43,18 +43,18 @@ impl Node {
                     .zip(lag.watermark_us())
                     .filter(|_| tap.until_us.is_none())
                     .map(|(typical_us, own_us)| typical_us.saturating_sub(own_us)),
-                waived_us: (tap.waived_us > 0 && !tap.retired).then_some(tap.waived_us),
+                waived_us: (tap.given_up_us > 0 && !tap.retired).then_some(tap.given_up_us),
                 gap_us: cluster
                     .gaps_us
                     .get(&(id as u16))
                     .map_or(0, |sum_us| sum_us / u64::from(cluster.layout.shards)),
-                books: lag.last.as_ref().map(|beat| beat.books.clone()),
+                books: lag.last.as_ref().map(|beat| beat.counters.clone()),
                 spool: lag.last.as_ref().map(|beat| beat.spool),
                 all_refused: self.refusals.are_total(id as u16, now_us),
             }
         });
         let rule = CopyRule::of(cluster);
-        let is_short = |piece: &&Piece| !rule.is_met(&holders_where(piece, is_up));
+        let is_short = |object: &&ObjectRef| !rule.is_met(&holders_where(object, is_up));
         let mut unreadable_files: Vec<_> =
             reports().flat_map(|report| report.unreadable_files.clone()).collect();
         unreadable_files.sort();
@@ -90,8 +90,8 @@ impl Node {
             totals,
             overdue_records: totals.late_records - cluster.totals.late_records,
             outbox_files: cluster.outbox().count(),
-            outbox_bytes: cluster.outbox().map(|file| file.piece.len).sum(),
-            pieces_short_of_copies: cluster.pieces().filter(is_short).count(),
+            outbox_bytes: cluster.outbox().map(|file| file.object.len).sum(),
+            pieces_short_of_copies: cluster.objects().filter(is_short).count(),
             unreadable_shards: reports()
                 .flat_map(|report| &report.unreadable_shards)
                 .map(|&shard| (shard, cluster.shard(shard).epoch))

@@ -10,7 +10,7 @@ use crate::copy_rule::{CopyRule, holders_where};
 
 impl ClusterState {
     /// Why `admin` would be refused, in words for the operator.
-    pub fn objection(&self, admin: &Admin) -> Option<String> {
+    pub fn refusal_reason(&self, admin: &Admin) -> Option<String> {
         match admin {
             Admin::AddNode(spec) => {
                 let other = |(_, m): &(NodeId, &Member)| m.spec.name != spec.name;
@@ -18,7 +18,11 @@ impl ClusterState {
                 {
                     return Some(format!("node {} already has the address {}", m.spec.name, spec.address));
                 }
-                if self.members.iter().any(|m| m.spec.name == spec.name && m.standing == Standing::Retired) {
+                if self
+                    .members
+                    .iter()
+                    .any(|m| m.spec.name == spec.name && m.membership == Membership::Retired)
+                {
                     return Some(format!("node {} was retired; give the new node another name", spec.name));
                 }
                 if !spec.voter && !self.nodes().filter(other).any(|(_, m)| m.spec.voter) {
@@ -31,7 +35,7 @@ impl ClusterState {
                     return Some(format!("there is no node {name}"));
                 };
                 let others = || self.nodes().filter(|&(other, _)| other != node).map(|(_, member)| member);
-                if !others().any(|member| member.standing == Standing::Active) {
+                if !others().any(|member| member.membership == Membership::Active) {
                     return Some(format!("node {name} is the last active node"));
                 }
                 if matches!(admin, Admin::DrainNode(_)) {
@@ -60,7 +64,7 @@ impl ClusterState {
             Admin::ResetTime(_) if !self.is_finished() => {
                 Some("a tap is still declared, or records have yet to reach the sink".into())
             }
-            Admin::ResetTime(specs) => self.objection(&Admin::AddTaps(specs.clone())),
+            Admin::ResetTime(specs) => self.refusal_reason(&Admin::AddTaps(specs.clone())),
             Admin::Abandon { shards, files } => {
                 (shards.iter().any(|&(shard, _)| shard >= self.layout.shards)
                     || files.iter().any(|file| usize::from(file.commit.node) >= self.members.len()))
@@ -69,31 +73,31 @@ impl ClusterState {
         }
     }
 
-    /// Whether a node can be switched off with no piece left short of copies.
+    /// Whether a node can be switched off with no object left short of copies.
     pub fn is_drained(&self, node: NodeId) -> bool {
         let rule = CopyRule::without(self, node);
-        let stays = |holder: NodeId| holder != node && self.member(holder).standing == Standing::Active;
-        self.member(node).standing == Standing::Draining
+        let stays = |holder: NodeId| holder != node && self.member(holder).membership == Membership::Active;
+        self.member(node).membership == Membership::Draining
             && self.shards.iter().all(|shard| shard.owner != Some(node))
-            && self.pieces().all(|p| !p.holders.contains(&node) || rule.is_met(&holders_where(p, stays)))
+            && self.objects().all(|p| !p.holders.contains(&node) || rule.is_met(&holders_where(p, stays)))
     }
 
     pub(super) fn administer(&mut self, command: &AdminCommand) {
         if command.sequence != self.admin_log.next_sequence() {
             return;
         }
-        let objection = self.objection(&command.change);
-        if objection.is_none() {
+        let refusal_reason = self.refusal_reason(&command.change);
+        if refusal_reason.is_none() {
             self.carry_out(&command.change);
         }
-        Arc::make_mut(&mut self.admin_log).record(command.id, objection);
+        Arc::make_mut(&mut self.admin_log).record(command.id, refusal_reason);
     }
 
     fn carry_out(&mut self, admin: &Admin) {
         match admin {
             Admin::AddNode(spec) => self.add_node(spec.clone()),
-            Admin::DrainNode(name) => self.set_standing(name, Standing::Draining),
-            Admin::RetireNode(name) => self.set_standing(name, Standing::Retired),
+            Admin::DrainNode(name) => self.set_membership(name, Membership::Draining),
+            Admin::RetireNode(name) => self.set_membership(name, Membership::Retired),
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
             Admin::ResumeShards => self.resume_shards(),
@@ -117,11 +121,11 @@ impl ClusterState {
         self.placed_version = self.version;
         if let Some(node) = self.node_named(&spec.name) {
             let member = self.member_mut(node);
-            (member.spec, member.standing) = (spec, Standing::Active);
+            (member.spec, member.membership) = (spec, Membership::Active);
         } else {
             self.members.push(Arc::new(Member {
                 spec,
-                standing: Standing::Active,
+                membership: Membership::Active,
                 up: false,
                 epoch: 0,
                 boot_nonce: 0,
@@ -131,11 +135,11 @@ impl ClusterState {
         }
     }
 
-    fn set_standing(&mut self, name: &str, standing: Standing) {
+    fn set_membership(&mut self, name: &str, membership: Membership) {
         let Some(node) = self.node_named(name) else { return };
-        self.member_mut(node).standing = standing;
+        self.member_mut(node).membership = membership;
         self.placed_version = self.version;
-        if standing == Standing::Retired {
+        if membership == Membership::Retired {
             self.fence(node);
         }
     }
@@ -160,7 +164,7 @@ impl ClusterState {
                     until_us: None,
                     declared_version,
                     changed_version: declared_version,
-                    waived_us: 0,
+                    given_up_us: 0,
                     broken: false,
                     missing_from_us: None,
                     retired: false,
@@ -195,7 +199,7 @@ impl ClusterState {
         let highest_us = self.highest_position_us();
         let tap = self.changed_tap_mut(id);
         let until_us = tap.until_us.map_or(highest_us, |until_us| until_us.min(highest_us));
-        (tap.retired, tap.broken, tap.until_us, tap.waived_us) = (true, false, Some(until_us), until_us);
+        (tap.retired, tap.broken, tap.until_us, tap.given_up_us) = (true, false, Some(until_us), until_us);
         tap.missing_from_us = None;
     }
 }

@@ -32,14 +32,16 @@ impl AdminLog {
             Some((id, _)) if *id != command.id => {
                 AdminOutcome::Overtaken { next_sequence: self.next_sequence }
             }
-            Some((_, objection)) => objection.clone().map_or(AdminOutcome::Done, AdminOutcome::Refused),
+            Some((_, refusal_reason)) => {
+                refusal_reason.clone().map_or(AdminOutcome::Done, AdminOutcome::Refused)
+            }
         })
     }
 
     /// A refusal uses up its number too, or a copy could succeed after the operator was told that it failed.
-    pub(super) fn record(&mut self, id: u64, objection: Option<String>) {
+    pub(super) fn record(&mut self, id: u64, refusal_reason: Option<String>) {
         self.next_sequence += 1;
-        self.latest.push_front((id, objection));
+        self.latest.push_front((id, refusal_reason));
         self.latest.truncate(OUTCOMES_KEPT);
     }
 }

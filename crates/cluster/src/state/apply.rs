@@ -25,7 +25,9 @@ impl ClusterState {
                     self.totals.add(&Totals { worst_delay_us, late_records, ..Totals::default() });
                 }
             }
-            Command::Copied { holder, pieces } => pieces.iter().for_each(|&id| self.add_holder(id, *holder)),
+            Command::Copied { holder, object_ids } => {
+                object_ids.iter().for_each(|&id| self.add_holder(id, *holder))
+            }
             Command::Place { placed_version, fence, shards } => {
                 if *placed_version == self.placed_version {
                     fence.iter().for_each(|&node| self.fence(node));
@@ -63,7 +65,7 @@ impl ClusterState {
 
     fn boot(&mut self, node: NodeId, epoch: u64, nonce: u64) {
         let member = self.member(node);
-        if member.epoch != epoch || member.boot_nonce == nonce || member.standing == Standing::Retired {
+        if member.epoch != epoch || member.boot_nonce == nonce || member.membership == Membership::Retired {
             return;
         }
         self.fence(node);
@@ -113,12 +115,12 @@ impl ClusterState {
             self.append_delta(*shard, delta.clone());
         }
         for &shard in &commit.released {
-            let heir = self.shard(shard).moving_to.filter(|&heir| self.member(heir).up);
-            self.hand_over(shard, heir.or(Some(node)));
+            let target = self.shard(shard).moving_to.filter(|&target| self.member(target).up);
+            self.hand_over(shard, target.or(Some(node)));
         }
         let member = self.member_mut(node);
         member.last_commit = sequence;
-        member.outbox.extend(commit.files.iter().map(|file| (file.piece.id, Arc::new(file.clone()))));
+        member.outbox.extend(commit.files.iter().map(|file| (file.object.id, Arc::new(file.clone()))));
         self.totals.add(&commit.totals);
         add_gaps(&mut self.gaps_us, commit.gaps_us.clone());
     }
@@ -135,20 +137,22 @@ impl ClusterState {
             })
     }
 
-    fn add_holder(&mut self, id: PieceId, holder: NodeId) {
-        let piece = match id.content {
+    fn add_holder(&mut self, id: ObjectId, holder: NodeId) {
+        let object = match id.content {
             Content::Delta(shard) => self
                 .shard_mut(shard)
                 .chain
                 .iter_mut()
-                .map(|delta| &mut delta.piece)
-                .find(|piece| piece.id == id),
-            Content::File(_) => {
-                self.member_mut(id.commit.node).outbox.get_mut(&id).map(|file| &mut Arc::make_mut(file).piece)
-            }
+                .map(|delta| &mut delta.object)
+                .find(|object| object.id == id),
+            Content::File(_) => self
+                .member_mut(id.commit.node)
+                .outbox
+                .get_mut(&id)
+                .map(|file| &mut Arc::make_mut(file).object),
         };
-        if let Some(piece) = piece.filter(|piece| !piece.holders.contains(&holder)) {
-            piece.holders.push(holder);
+        if let Some(object) = object.filter(|object| !object.holders.contains(&holder)) {
+            object.holders.push(holder);
         }
     }
 
@@ -166,9 +170,9 @@ impl ClusterState {
                     tap.missing_from_us = end.missing_from_us;
                 }
             }
-            TapChange::Waive { before_us } => {
-                if before_us > tap.waived_us && tap.feed.is_none_or(|feed| feed.live) {
-                    self.tap_mut(id).waived_us = before_us;
+            TapChange::GiveUp { before_us } => {
+                if before_us > tap.given_up_us && tap.feed.is_none_or(|feed| feed.live) {
+                    self.tap_mut(id).given_up_us = before_us;
                 }
             }
         }

@@ -6,9 +6,9 @@ use crosstap_packet::TapId;
 use crosstap_protocol::messages::FeedEnd;
 use serde::{Deserialize, Serialize};
 
-use super::{Delta, Outgoing, ShardFailure};
+use super::{Delta, OutboxFile, ShardFailure};
 use crosstap_protocol::admin::AdminCommand;
-use crosstap_protocol::ids::{CommitId, NodeId, PieceId, ShardId};
+use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::Totals;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,14 +22,14 @@ pub enum Command {
     Commit(Commit),
     /// The sink has a file durably. `delay_us` and `late_records` are as in [`Totals`].
     Published {
-        file: PieceId,
+        file: ObjectId,
         delay_us: u64,
         late_records: u64,
     },
-    /// A node has synced further copies of these pieces.
+    /// A node has synced further copies of these objects.
     Copied {
         holder: NodeId,
-        pieces: Vec<PieceId>,
+        object_ids: Vec<ObjectId>,
     },
     /// The leader fences nodes and moves shards, unless `placed_version` is out of date.
     Place {
@@ -57,7 +57,7 @@ pub struct Commit {
     pub shards: Vec<ShardCommit>,
     /// Shards that the node has stopped analysing, as `moving_to` asked.
     pub released: Vec<ShardId>,
-    pub files: Vec<Outgoing>,
+    pub files: Vec<OutboxFile>,
     pub totals: Totals,
     pub gaps_us: BTreeMap<TapId, u64>,
 }
@@ -85,5 +85,5 @@ pub enum TapChange {
     /// A feed has reached the end of its input.
     Finish { feed: u64, end: FeedEnd },
     /// The leader gives up waiting for a tap's slices before this time.
-    Waive { before_us: u64 },
+    GiveUp { before_us: u64 },
 }

@@ -1,6 +1,6 @@
 //! The state that Raft replicates: members, taps, the shard map, commits and the outbox.
 //!
-//! It names every stored piece with its checksum and holders, but contains no packet or record.
+//! It names every stored object with its checksum and holders, but contains no packet or record.
 //! Commands have no replies. A proposer watches the cluster state and repeats its command until the effect
 //! shows, and a copy may arrive at any later time. So each command names the state that it was made for,
 //! and is void once that has changed.
@@ -22,8 +22,8 @@ pub use admin_log::AdminLog;
 pub use command::{Command, Commit, Placement, ShardCommit, TapChange};
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
-use crosstap_protocol::ids::{Content, NodeId, PieceId, ShardId};
-use crosstap_protocol::status::{Standing, Totals};
+use crosstap_protocol::ids::{Content, NodeId, ObjectId, ShardId};
+use crosstap_protocol::status::{Membership, Totals};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 pub use stop::{ShardFailure, ShardMode, Stop};
@@ -55,7 +55,7 @@ pub struct ClusterState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     pub spec: NodeSpec,
-    pub standing: Standing,
+    pub membership: Membership,
     /// Whether it has booted and not been fenced since.
     pub up: bool,
     /// Raised by every boot and fence. Only commits of the current epoch are accepted.
@@ -65,7 +65,7 @@ pub struct Member {
     /// The sequence number of the epoch's last accepted commit.
     pub last_commit: u64,
     /// Files of this node's commits that the sink does not have yet.
-    pub outbox: BTreeMap<PieceId, Arc<Outgoing>>,
+    pub outbox: BTreeMap<ObjectId, Arc<OutboxFile>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ pub struct Tap {
     /// The cluster state version at which it was last declared or retired, or a feed began or ended.
     pub changed_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap.
-    pub waived_us: u64,
+    pub given_up_us: u64,
     /// Whether its input broke off, so that it counts as missing after `until_us`.
     pub broken: bool,
     /// Its capture was stopped while its link was busy. From this time on it counts as missing, for as long
@@ -122,15 +122,15 @@ pub struct Shard {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
-    pub piece: Piece,
+    pub object: ObjectRef,
     pub position_us: u64,
     pub open_connections: u64,
 }
 
 /// Bytes that are synced to the disks of `holders`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Piece {
-    pub id: PieceId,
+pub struct ObjectRef {
+    pub id: ObjectId,
     pub len: u64,
     pub checksum: u32,
     pub holders: SmallVec<[NodeId; 2]>,
@@ -138,8 +138,8 @@ pub struct Piece {
 
 /// A file on its way to the sink.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outgoing {
-    pub piece: Piece,
+pub struct OutboxFile {
+    pub object: ObjectRef,
     pub path: String,
     /// Its records of live taps, counted by the wall-clock time at which their deadlines began.
     pub deadline_starts: Vec<(u64, u64)>,
@@ -192,7 +192,7 @@ impl ClusterState {
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         (0..=NodeId::MAX)
             .zip(self.members.iter().map(|m| &**m))
-            .filter(|(_, m)| m.standing != Standing::Retired)
+            .filter(|(_, m)| m.membership != Membership::Retired)
     }
 
     pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> + Clone {
@@ -227,41 +227,41 @@ impl ClusterState {
             && self.outbox().next().is_none()
     }
 
-    pub fn outbox(&self) -> impl Iterator<Item = &Outgoing> {
+    pub fn outbox(&self) -> impl Iterator<Item = &OutboxFile> {
         self.members.iter().flat_map(|member| member.outbox.values().map(|file| &**file))
     }
 
-    /// Every piece that is still needed.
-    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
-        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.piece);
-        deltas.chain(self.outbox().map(|file| &file.piece))
+    /// Every object that is still needed.
+    pub fn objects(&self) -> impl Iterator<Item = &ObjectRef> {
+        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.object);
+        deltas.chain(self.outbox().map(|file| &file.object))
     }
 
-    pub fn piece(&self, id: PieceId) -> Option<&Piece> {
+    pub fn object(&self, id: ObjectId) -> Option<&ObjectRef> {
         match id.content {
             Content::Delta(shard) => self
                 .shards
                 .get(usize::from(shard))?
                 .chain
                 .iter()
-                .map(|d| &d.piece)
-                .find(|piece| piece.id == id),
-            Content::File(_) => Some(&self.members.get(usize::from(id.commit.node))?.outbox.get(&id)?.piece),
+                .map(|d| &d.object)
+                .find(|object| object.id == id),
+            Content::File(_) => Some(&self.members.get(usize::from(id.commit.node))?.outbox.get(&id)?.object),
         }
     }
 
-    /// Whether a piece is not needed and never will be. An old cluster state errs towards keeping it.
-    pub fn is_garbage(&self, id: PieceId) -> bool {
+    /// Whether an object is not needed and never will be. An old cluster state errs towards keeping it.
+    pub fn is_garbage(&self, id: ObjectId) -> bool {
         let decided = self.members.get(usize::from(id.commit.node)).is_some_and(|member| {
             (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)
         });
-        decided && self.piece(id).is_none()
+        decided && self.object(id).is_none()
     }
 }
 
 impl Shard {
     pub fn state_bytes(&self) -> u64 {
-        self.chain.iter().map(|delta| delta.piece.len).sum()
+        self.chain.iter().map(|delta| delta.object.len).sum()
     }
 }
 
@@ -269,7 +269,7 @@ impl Tap {
     /// Declares a tap that is over anew, with no feed yet.
     fn reopen(&mut self, from_us: u64, version: u64) {
         (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        (self.waived_us, self.broken, self.missing_from_us) = (0, false, None);
+        (self.given_up_us, self.broken, self.missing_from_us) = (0, false, None);
         self.fence_feed();
     }
 

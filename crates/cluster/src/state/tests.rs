@@ -52,7 +52,7 @@ fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
     let mut cluster = ClusterState::sample(&[10 * SECOND, 12 * SECOND]);
     cluster.administer_now(Admin::RetireTap("t".into()));
     let add = Admin::AddTaps(vec![tap()]);
-    assert!(cluster.objection(&add).is_some(), "a shard has yet to reach the tap's end");
+    assert!(cluster.refusal_reason(&add).is_some(), "a shard has yet to reach the tap's end");
 
     cluster.shard_mut(0).position_us = 12 * SECOND;
     cluster.administer_now(add);
@@ -128,25 +128,25 @@ fn a_delayed_registration_does_not_oust_a_later_agent() {
 }
 
 #[test]
-fn a_copy_of_a_waiver_does_not_outlive_the_taps_retirement() {
+fn a_copy_of_a_give_up_does_not_outlive_the_taps_retirement() {
     let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
-    let waiver = cluster.change_tap_now(0, TapChange::Waive { before_us: 9 * SECOND });
+    let give_up = cluster.change_tap_now(0, TapChange::GiveUp { before_us: 9 * SECOND });
     cluster.administer_now(Admin::RetireTap("t".into()));
     cluster.administer_now(Admin::AddTaps(vec![tap()]));
-    cluster.assert_ignores(waiver);
+    cluster.assert_ignores(give_up);
 }
 
 #[test]
 fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
     let mut cluster = ClusterState::sample(&[9000 * SECOND; 2]);
     cluster.apply(&Command::Boot { node: 0, epoch: 0, nonce: 1 });
-    cluster.change_tap_now(0, TapChange::Waive { before_us: 9001 * SECOND });
+    cluster.change_tap_now(0, TapChange::GiveUp { before_us: 9001 * SECOND });
     let early = cluster.administer_now(Admin::ResetTime(vec![tap()]));
     assert!(matches!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused(_))));
 
     cluster.administer_now(Admin::RetireTap("t".into()));
     cluster.administer_now(Admin::ResetTime(vec![tap()]));
     let tap = &cluster.taps[0];
-    assert_eq!((tap.retired, tap.from_us, tap.until_us, tap.waived_us), (false, 0, None, 0));
+    assert_eq!((tap.retired, tap.from_us, tap.until_us, tap.given_up_us), (false, 0, None, 0));
     assert_eq!((cluster.highest_position_us(), cluster.member(0).up, &tap.fenced[..]), (0, false, &[1][..]));
 }

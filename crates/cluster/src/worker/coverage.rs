@@ -10,14 +10,14 @@ use crosstap_protocol::spans::Spans;
 
 /// What a shard has done with a tap's slices. It is committed with the shard, and answers come from it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Account {
-    /// The feed that the account is about.
+pub struct AckState {
+    /// The feed that the ack state is about.
     incarnation: u32,
     /// The time that the shard passed without that feed's slices.
     uncounted: Spans,
 }
 
-impl Account {
+impl AckState {
     /// Which time before `position_us` is refused to a feed. `None` if the feed has been replaced, since
     /// then nobody knows any more.
     pub fn refused(&self, incarnation: u32, position_us: u64) -> Option<Spans> {
@@ -42,7 +42,7 @@ pub enum Horizon {
 pub struct Coverage {
     /// By tap: all time before this has been received or passed.
     received_us: Vec<u64>,
-    accounts: Vec<Account>,
+    ack_states: Vec<AckState>,
     /// Gaps that taps have declared, and the shard has not reached yet.
     declared: Vec<(TapId, Range<u64>)>,
     /// The tap that held the shard back when it was last asked.
@@ -50,13 +50,13 @@ pub struct Coverage {
 }
 
 impl Coverage {
-    pub fn new(accounts: Vec<Account>, position_us: u64) -> Coverage {
-        Coverage { received_us: vec![position_us; accounts.len()], accounts, ..Coverage::default() }
+    pub fn new(ack_states: Vec<AckState>, position_us: u64) -> Coverage {
+        Coverage { received_us: vec![position_us; ack_states.len()], ack_states, ..Coverage::default() }
     }
 
     pub fn grow(&mut self, taps: usize, position_us: u64) {
         self.received_us.resize(taps, position_us);
-        self.accounts.resize_with(taps, Account::default);
+        self.ack_states.resize_with(taps, AckState::default);
     }
 
     /// Never below the shard's position.
@@ -73,13 +73,13 @@ impl Coverage {
         span: Range<u64>,
         gaps: &Spans,
     ) -> Option<Range<u64>> {
-        let (received_us, account) =
-            (&mut self.received_us[usize::from(tap)], &mut self.accounts[usize::from(tap)]);
-        if incarnation < account.incarnation || !span.contains(received_us) {
+        let (received_us, ack_state) =
+            (&mut self.received_us[usize::from(tap)], &mut self.ack_states[usize::from(tap)]);
+        if incarnation < ack_state.incarnation || !span.contains(received_us) {
             return None;
         }
-        if incarnation > account.incarnation {
-            *account = Account { incarnation, uncounted: Spans::before(*received_us) };
+        if incarnation > ack_state.incarnation {
+            *ack_state = AckState { incarnation, uncounted: Spans::before(*received_us) };
         }
         let new = std::mem::replace(received_us, span.end)..span.end;
         self.declared.extend(gaps.within(new.clone()).map(|gap| (tap, gap)));
@@ -90,7 +90,7 @@ impl Coverage {
     /// No shard waits for such slices, so which of them came in time would be chance, and leave no gap.
     pub fn confine(&mut self, id: TapId, tap: &Tap, span: Range<u64>) -> Range<u64> {
         let declared = span.start.max(tap.from_us)..span.end.min(tap.until_us.unwrap_or(u64::MAX));
-        let uncounted = &mut self.accounts[usize::from(id)].uncounted;
+        let uncounted = &mut self.ack_states[usize::from(id)].uncounted;
         uncounted.insert(span.start..declared.start.min(span.end));
         uncounted.insert(declared.end.max(span.start)..span.end);
         declared
@@ -98,18 +98,18 @@ impl Coverage {
 
     /// Refuses what has just been received of a tap.
     pub fn refuse(&mut self, tap: TapId, span: Range<u64>) {
-        self.accounts[usize::from(tap)].uncounted.insert(span);
+        self.ack_states[usize::from(tap)].uncounted.insert(span);
     }
 
     /// Forgets refusals that the tap has taken note of.
     pub fn settle(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
-        let account = &mut self.accounts[usize::from(tap)];
-        if account.incarnation == incarnation {
-            account.uncounted.forget_before(settled_us);
+        let ack_state = &mut self.ack_states[usize::from(tap)];
+        if ack_state.incarnation == incarnation {
+            ack_state.uncounted.forget_before(settled_us);
         }
     }
 
-    /// Whether no tap holds the shard below `time_us`. Asking after every offer costs one pass over the
+    /// Whether no tap holds the shard below `time_us`. Asking after every data message costs one pass over the
     /// taps per step, since the search goes on where it stopped.
     pub fn reaches(&mut self, taps: &[Tap], time_us: u64) -> bool {
         let mut order = (self.blocker..taps.len()).chain(0..self.blocker);
@@ -127,8 +127,8 @@ impl Coverage {
 
     /// `None` once the tap has nothing more to give.
     fn reach_us(&self, taps: &[Tap], tap: usize) -> Option<u64> {
-        let Tap { from_us, until_us, waived_us, .. } = taps[tap];
-        let reach_us = self.received_us[tap].max(waived_us).max(from_us);
+        let Tap { from_us, until_us, given_up_us, .. } = taps[tap];
+        let reach_us = self.received_us[tap].max(given_up_us).max(from_us);
         until_us.is_none_or(|until_us| reach_us < until_us).then_some(reach_us)
     }
 
@@ -150,7 +150,7 @@ impl Coverage {
         let mut early_ends = Vec::new();
         for (tap, received_us) in self.received_us.iter_mut().enumerate().filter(|(_, r)| **r < to_us) {
             let missed = std::mem::replace(received_us, to_us)..to_us;
-            self.accounts[tap].uncounted.insert(missed.clone());
+            self.ack_states[tap].uncounted.insert(missed.clone());
             early_ends.extend(after_early_end(taps, &taps[tap], &missed).map(|gap| (tap as TapId, gap)));
             // A feed breaks off at its last frame, which is all that records overlap if no other goes on.
             let breaks_off = taps[tap].broken && taps[tap].until_us == Some(missed.start);
@@ -163,13 +163,13 @@ impl Coverage {
         }
     }
 
-    /// The accounts as of `position_us`. What was received beyond it would not survive a failover.
-    pub fn accounts(&self, position_us: u64) -> Vec<Account> {
-        let clip = |a: &Account| Account {
+    /// The ack states as of `position_us`. What was received beyond it would not survive a failover.
+    pub fn ack_states(&self, position_us: u64) -> Vec<AckState> {
+        let clip = |a: &AckState| AckState {
             incarnation: a.incarnation,
             uncounted: a.uncounted.clipped(0..position_us),
         };
-        self.accounts.iter().map(clip).collect()
+        self.ack_states.iter().map(clip).collect()
     }
 }
 
@@ -198,7 +198,7 @@ mod tests {
                 ..ClusterState::sample(&[0]).taps[0].clone()
             };
             let early = Tap { missing_from_us: Some(2 * SECOND), ..tap(0, Some(SECOND), false) };
-            let mut coverage = Coverage::new(vec![Account::default(); 2], 0);
+            let mut coverage = Coverage::new(vec![AckState::default(); 2], 0);
             coverage.receive(0, 1, 0..SECOND, &Spans::default());
             let mut gaps = Vec::new();
             coverage.pass(&[early, tap(from_us, until_us, live)], 9 * SECOND, |tap, gap| {
@@ -217,7 +217,7 @@ mod tests {
     #[test]
     fn a_feed_that_breaks_off_on_a_grid_line_leaves_a_gap() {
         let tap = Tap { until_us: Some(SECOND), broken: true, ..ClusterState::sample(&[0]).taps[0].clone() };
-        let mut coverage = Coverage::new(vec![Account::default()], 0);
+        let mut coverage = Coverage::new(vec![AckState::default()], 0);
         coverage.receive(0, 1, 0..SECOND, &Spans::default());
         let mut gaps = Vec::new();
         coverage.pass(&[tap], SECOND, |tap, gap| gaps.push((tap, gap)));

@@ -1,26 +1,26 @@
 //! A worker: some of a node's shards, owned outright by one thread.
 
+mod counters;
 mod coverage;
 mod shard;
-mod tally;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use coverage::Account;
+pub use counters::WorkCounters;
+pub use coverage::AckState;
 use crosstap_conntrack::Scratch;
 use crosstap_export::{Chunk, Exporter, Labels};
 use crosstap_packet::TapId;
 use crosstap_slice::Slice;
 use shard::Shard;
-pub use tally::Tally;
 
-use crate::blob::Blob;
+use crate::object::Object;
 use crate::settings::Layout;
 use crate::state::{ShardMode, Tap};
-use crosstap_protocol::ids::{CommitId, Content, PieceId, ShardId};
-use crosstap_protocol::messages::{Load, Offer};
+use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
+use crosstap_protocol::messages::{Data, Load};
 
 /// What an exporter takes for its first few records. It counts among the program's own needs: charged to a
 /// small output budget, it would allow only one step's records in each commit.
@@ -39,10 +39,10 @@ pub enum Job {
         shard_bytes: usize,
     },
     Load(ShardState),
-    Offer {
+    Data {
         tap: TapId,
         incarnation: u32,
-        offer: Offer,
+        data: Data,
     },
     /// Hand in all changes and records for a commit, then let go of `release`.
     Cut {
@@ -74,7 +74,7 @@ pub struct Done {
 pub enum Outcome {
     Loaded {
         shard: ShardId,
-        accounts: Result<Vec<Account>, String>,
+        ack_states: Result<Vec<AckState>, String>,
     },
     Progress(Progress),
     /// A new tap starts in time that a shard has passed or received, so what is not committed must be done again.
@@ -83,7 +83,7 @@ pub enum Outcome {
     Failed(Failure),
     Cut(Box<Cut>),
     /// Each file with its path in the sink. The record file comes first.
-    Sealed(Vec<(String, Blob)>),
+    Sealed(Vec<(String, Object)>),
 }
 
 /// A panic in one shard's work.
@@ -108,15 +108,15 @@ pub struct Progress {
 pub struct Cut {
     pub shards: Vec<ShardCut>,
     pub chunk: Chunk,
-    pub tally: Tally,
+    pub counters: WorkCounters,
 }
 
 pub struct ShardCut {
     pub shard: ShardId,
     pub position_us: u64,
     pub open_connections: u64,
-    pub delta: Blob,
-    pub accounts: Vec<Account>,
+    pub delta: Object,
+    pub ack_states: Vec<AckState>,
 }
 
 /// The driver passes jobs in order to `handle`, calls `work` whenever no job waits, and passes
@@ -139,7 +139,7 @@ pub struct Worker {
     loads: VecDeque<ShardState>,
     scratch: Scratch,
     exporter: Exporter,
-    tally: Tally,
+    counters: WorkCounters,
     delta_bytes: usize,
     /// Packets analysed before the last cut.
     packets: u64,
@@ -165,7 +165,7 @@ impl Worker {
             oversized: Vec::new(),
             loads: VecDeque::new(),
             scratch: Scratch::default(),
-            tally: Tally::default(),
+            counters: WorkCounters::default(),
             delta_bytes: 0,
             packets: 0,
             has_failed: false,
@@ -190,12 +190,12 @@ impl Worker {
                 self.oversized = self.shard_ids(|shard| shard.tracker.memory_bytes() > shard_bytes);
             }
             Job::Load(state) => self.loads.push_back(state),
-            Job::Offer { tap, incarnation, offer } => {
-                for part in offer.parts {
+            Job::Data { tap, incarnation, data } => {
+                for part in data.parts {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
-                    shard.receive(&self.taps, tap, incarnation, offer.step_us, part);
-                    shard.coverage.settle(tap, incarnation, offer.settled_us);
+                    shard.receive(&self.taps, tap, incarnation, data.step_us, part);
+                    shard.coverage.settle(tap, incarnation, data.settled_us);
                     if shard.is_ready(&self.taps) {
                         self.ready.insert((shard.position_us, id));
                     }
@@ -204,7 +204,7 @@ impl Worker {
             Job::Cut { commit, release } => self.cut(commit, &release),
             Job::Seal { commit, name, chunks } => {
                 let files = crosstap_export::seal(&name, chunks).into_iter().zip(0..).map(|(file, index)| {
-                    (file.path, Blob::new(PieceId { commit, content: Content::File(index) }, file.bytes))
+                    (file.path, Object::new(ObjectId { commit, content: Content::File(index) }, file.bytes))
                 });
                 self.emit(Outcome::Sealed(files.collect()));
             }
@@ -219,9 +219,9 @@ impl Worker {
     /// As [`work`](Self::work), and tells `observe` the shard and the step whenever a tracker has taken in slices.
     pub fn work_observed(&mut self, observe: impl FnOnce(ShardId, u64)) -> bool {
         if let Some(state) = self.loads.pop_front_if(|_| self.oversized.is_empty()) {
-            if let Some(accounts) = self.contain(state.shard, |worker| worker.load(&state)) {
+            if let Some(ack_states) = self.contain(state.shard, |worker| worker.load(&state)) {
                 self.report_progress();
-                self.emit(Outcome::Loaded { shard: state.shard, accounts });
+                self.emit(Outcome::Loaded { shard: state.shard, ack_states });
             }
             return true;
         }
@@ -250,7 +250,7 @@ impl Worker {
     fn step(&mut self, id: ShardId, observe: impl FnOnce(u64)) {
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
         self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
-        shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.tally, observe);
+        shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.counters, observe);
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
 
         if shard.is_ready(&self.taps) {
@@ -266,7 +266,7 @@ impl Worker {
             Err(reason) => reason,
         };
         let (step_us, slices) =
-            self.shards.remove(&id).map(|shard| shard.into_suspects()).unwrap_or_default();
+            self.shards.remove(&id).map(|shard| shard.into_current_step()).unwrap_or_default();
         self.ready.retain(|&(_, other)| other != id);
         self.discard_output();
         (self.scratch, self.has_failed) = (Scratch::default(), true);
@@ -276,7 +276,7 @@ impl Worker {
 
     fn discard_output(&mut self) {
         self.exporter = Exporter::new(self.labels.clone());
-        (self.tally, self.delta_bytes) = (Tally::default(), 0);
+        (self.counters, self.delta_bytes) = (WorkCounters::default(), 0);
     }
 
     fn shard_ids(&self, is_chosen: impl Fn(&Shard) -> bool) -> Vec<ShardId> {
@@ -285,7 +285,7 @@ impl Worker {
 
     /// A worker with nothing to commit is never full, or no cut would come to free it.
     fn is_full(&self) -> bool {
-        self.tally.totals.packets + self.tally.totals.records > 0
+        self.counters.totals.packets + self.counters.totals.records > 0
             && self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES)
                 >= self.output_budget_bytes
     }
@@ -321,7 +321,7 @@ impl Worker {
         }
     }
 
-    fn load(&mut self, state: &ShardState) -> Result<Vec<Account>, String> {
+    fn load(&mut self, state: &ShardState) -> Result<Vec<AckState>, String> {
         let ShardState { shard: id, position_us, ref deltas, mode } = *state;
         let mut shard = Box::new(Shard::load(self.layout, self.hash_key, position_us, deltas, mode)?);
         shard.tracker.set_budget(self.shard_budget_bytes);
@@ -332,16 +332,16 @@ impl Worker {
         if shard.is_ready(&self.taps) {
             self.ready.insert((position_us, id));
         }
-        let accounts = shard.coverage.accounts(position_us);
+        let ack_states = shard.coverage.ack_states(position_us);
         self.shards.insert(id, shard);
-        Ok(accounts)
+        Ok(ack_states)
     }
 
     fn shrink(&mut self, id: ShardId) {
         // It may have been released, or have failed.
         let Some(shard) = self.shards.get_mut(&id) else { return };
         self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
-        shard.evict(&mut self.exporter, &mut self.tally);
+        shard.evict(&mut self.exporter, &mut self.counters);
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
     }
 
@@ -355,26 +355,26 @@ impl Worker {
         self.shards.retain(|id, _| !release.contains(id));
         self.ready.retain(|(_, id)| !release.contains(id));
         self.delta_bytes = 0;
-        self.packets += self.tally.totals.packets;
-        let cut = Cut { shards, chunk: self.exporter.cut(), tally: std::mem::take(&mut self.tally) };
+        self.packets += self.counters.totals.packets;
+        let cut = Cut { shards, chunk: self.exporter.cut(), counters: std::mem::take(&mut self.counters) };
         self.emit(Outcome::Cut(Box::new(cut)));
         self.report_progress();
     }
 
     fn cut_shard(&mut self, commit: CommitId, id: ShardId) -> ShardCut {
         let shard = self.shards.get_mut(&id).expect("the shard is loaded");
-        let (bytes, accounts) = shard.take_delta();
+        let (bytes, ack_states) = shard.take_delta();
         ShardCut {
             shard: id,
             position_us: shard.position_us,
             open_connections: shard.open_connections(),
-            delta: Blob::new(PieceId { commit, content: Content::Delta(id) }, bytes),
-            accounts,
+            delta: Object::new(ObjectId { commit, content: Content::Delta(id) }, bytes),
+            ack_states,
         }
     }
 
     fn report_progress(&mut self) {
-        let mut load = Load { packets: self.packets + self.tally.totals.packets, ..Load::default() };
+        let mut load = Load { packets: self.packets + self.counters.totals.packets, ..Load::default() };
         for shard in self.shards.values() {
             let stats = shard.tracker.stats();
             load.half_open += stats.half_open;

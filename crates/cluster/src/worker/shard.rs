@@ -9,13 +9,13 @@ use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::Slice;
 
-use super::coverage::{Account, Coverage, Horizon};
-use super::tally::Tally;
+use super::counters::WorkCounters;
+use super::coverage::{AckState, Coverage, Horizon};
 use crate::settings::Layout;
 use crate::state::{ShardMode, Tap, add_gaps};
 use crosstap_protocol::messages::Part;
 
-/// A delta is this byte, the accounts in postcard encoding, and the tracker's changes, which a frozen shard
+/// A delta is this byte, the ack states in postcard encoding, and the tracker's changes, which a frozen shard
 /// leaves out.
 const DELTA_FORMAT: u8 = 1;
 
@@ -52,13 +52,13 @@ impl Shard {
         deltas: &[Bytes],
         mode: ShardMode,
     ) -> Result<Shard, String> {
-        let (mut accounts, mut changes) = (Vec::new(), Vec::new());
+        let (mut ack_states, mut changes) = (Vec::new(), Vec::new());
         for delta in deltas {
             let Some((&DELTA_FORMAT, body)) = delta.split_first() else {
                 return Err("its state is in a format that this release does not know".into());
             };
             let rest;
-            (accounts, rest) = postcard::take_from_bytes(body).map_err(|error| error.to_string())?;
+            (ack_states, rest) = postcard::take_from_bytes(body).map_err(|error| error.to_string())?;
             changes.push(rest);
         }
         // With no delta its state was abandoned, and with an empty one it has been frozen.
@@ -73,7 +73,7 @@ impl Shard {
             layout,
             mode,
             tracker,
-            coverage: Coverage::new(accounts, position_us),
+            coverage: Coverage::new(ack_states, position_us),
             queue: BTreeMap::new(),
             current: None,
             queued_bytes: 0,
@@ -83,7 +83,7 @@ impl Shard {
         })
     }
 
-    /// Queues what is new in a tap's part of an offer for the step at `step_us`.
+    /// Queues what is new in a tap's part of a data message for the step at `step_us`.
     pub fn receive(&mut self, taps: &[Tap], tap: TapId, incarnation: u32, step_us: u64, part: Part) {
         let Some(new) =
             self.coverage.receive(tap, incarnation, step_us..step_us + part.covers_us, &part.gaps)
@@ -113,7 +113,7 @@ impl Shard {
         taps: &[Tap],
         scratch: &mut Scratch,
         exporter: &mut Exporter,
-        tally: &mut Tally,
+        counters: &mut WorkCounters,
         observe: impl FnOnce(u64),
     ) {
         let horizon = self.coverage.horizon(taps);
@@ -129,14 +129,14 @@ impl Shard {
         let to_us = self.current.as_ref().map_or(quiet_us, |(step_us, _)| step_us + self.layout.step_us);
         self.coverage.pass(taps, to_us, |tap, gap| {
             // The time before a tap's first start reaches back to 1970, and is no outage.
-            add_gaps(&mut tally.gaps_us, (gap.start > 0).then_some((tap, gap.end - gap.start)));
+            add_gaps(&mut counters.gaps_us, (gap.start > 0).then_some((tap, gap.end - gap.start)));
             self.tracker.declare_gap(tap, gap);
         });
         if self.mode != ShardMode::Running {
             self.tracker.declare_state_lost(self.position_us..to_us);
         }
-        tally.totals.packets += self.current.as_ref().map_or(0, |(_, step)| step.packets);
-        let out = &mut export(exporter, tally);
+        counters.totals.packets += self.current.as_ref().map_or(0, |(_, step)| step.packets);
+        let out = &mut export(exporter, counters);
 
         let mut analysed_us = self.position_us;
         if let Some((step_us, ref mut step)) = self.current {
@@ -162,15 +162,15 @@ impl Shard {
     }
 
     /// After a panic: the start of the step that was being analysed, and its slices, if there was one.
-    pub fn into_suspects(self) -> (u64, Vec<(TapId, Slice)>) {
+    pub fn into_current_step(self) -> (u64, Vec<(TapId, Slice)>) {
         self.current.map_or((self.position_us, Vec::new()), |(step_us, step)| (step_us, step.slices))
     }
 
     /// Evicts what does not fit its budget, without waiting for the next step.
-    pub fn evict(&mut self, exporter: &mut Exporter, tally: &mut Tally) {
-        let records = tally.totals.records;
-        self.tracker.advance(self.position_us, &mut export(exporter, tally));
-        self.changed |= tally.totals.records > records;
+    pub fn evict(&mut self, exporter: &mut Exporter, counters: &mut WorkCounters) {
+        let records = counters.totals.records;
+        self.tracker.advance(self.position_us, &mut export(exporter, counters));
+        self.changed |= counters.totals.records > records;
     }
 
     pub fn open_connections(&self) -> u64 {
@@ -178,24 +178,25 @@ impl Shard {
         stats.half_open + stats.established
     }
 
-    /// What has changed since the last delta, with the accounts that it commits.
-    pub fn take_delta(&mut self) -> (Bytes, Vec<Account>) {
-        let accounts = self.coverage.accounts(self.position_us);
-        let mut delta = Vec::with_capacity(self.tracker.delta_bytes_estimate() + 4 * accounts.len());
+    /// What has changed since the last delta, with the ack states that it commits.
+    pub fn take_delta(&mut self) -> (Bytes, Vec<AckState>) {
+        let ack_states = self.coverage.ack_states(self.position_us);
+        let mut delta = Vec::with_capacity(self.tracker.delta_bytes_estimate() + 4 * ack_states.len());
         delta.push(DELTA_FORMAT);
-        let mut delta = postcard::to_extend(&accounts, delta).expect("accounts have no unserialisable parts");
+        let mut delta =
+            postcard::to_extend(&ack_states, delta).expect("accounts have no unserialisable parts");
         if self.mode != ShardMode::Frozen {
             self.tracker.take_delta(&mut delta);
         }
         self.changed = false;
-        (delta.into(), accounts)
+        (delta.into(), ack_states)
     }
 }
 
 #[inline]
-fn export(exporter: &mut Exporter, tally: &mut Tally) -> impl FnMut(&Record) {
+fn export(exporter: &mut Exporter, counters: &mut WorkCounters) -> impl FnMut(&Record) {
     |record| {
-        tally.count(record);
+        counters.count(record);
         exporter.push(record);
     }
 }

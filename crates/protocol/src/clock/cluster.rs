@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::TAPS_PASSED_ON;
 use super::remote::RemoteClock;
-use super::vote::{Evidence, Role, Witness, vote};
+use super::vote::{ClockSource, Role, TieBreakers, vote};
 use super::{ClockId, ClockSample, HostClock, Now, position_ahead_us};
 use crate::messages::{Clocks, ToNode};
 use crosstap_timing::{MILLISECOND, SECOND};
@@ -143,15 +143,16 @@ impl ClusterClock {
     }
 
     fn vote(&mut self, own: ClockSample, latest: &Clocks, steady_us: u64) {
-        let witnesses = self.witnesses(own, steady_us);
+        let sources = self.sources(own, steady_us);
         let previous_us = self.estimate.map(|estimate| steady_us.saturating_add_signed(estimate.offset_us));
-        let evidence = Evidence { max_skew_us: self.max_skew_us, position_us: self.position_us, previous_us };
-        let Some(winner) = vote(&witnesses, &evidence) else { return };
+        let tie_breakers =
+            TieBreakers { max_skew_us: self.max_skew_us, position_us: self.position_us, previous_us };
+        let Some(winner) = vote(&sources, &tie_breakers) else { return };
 
         // The tap's own host is no check on its clock, so it waits if others are about to be heard. A cluster of
         // several nodes needs two to commit.
         let has_heard_enough = (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps)
-            || witnesses.iter().any(|witness| witness.sample.id.host != own.id.host);
+            || sources.iter().any(|source| source.sample.id.host != own.id.host);
         let has_waited = self.first_heard_us.is_some_and(|first_us| steady_us >= first_us + FIRST_VOTE_US);
         if self.estimate.is_some() || (has_heard_enough && (winner.is_clear || has_waited)) {
             let offset_us = winner.time_us.wrapping_sub(steady_us) as i64;
@@ -160,18 +161,18 @@ impl ClusterClock {
         }
     }
 
-    fn witnesses(&self, own: ClockSample, steady_us: u64) -> Vec<Witness> {
-        let mut witnesses = vec![Witness { sample: own, transit_us: 0, role: Role::Tap }];
+    fn sources(&self, own: ClockSample, steady_us: u64) -> Vec<ClockSource> {
+        let mut sources = vec![ClockSource { sample: own, transit_us: 0, role: Role::Tap }];
         let mut processes = BTreeSet::from([own.id.process]);
         let mut nodes: Vec<_> = self.nodes.values().collect();
         // Of several reports of one tap's clock, the latest counts.
         nodes.sort_by_key(|node| std::cmp::Reverse(node.clock.heard_us));
         for &HeardNode { ref clock, ref taps, transit_us } in nodes {
-            witnesses.push(Witness { sample: clock.sample_at(steady_us), transit_us, role: Role::Node });
+            sources.push(ClockSource { sample: clock.sample_at(steady_us), transit_us, role: Role::Node });
             let samples = taps.iter().map(|tap| tap.sample_at(steady_us));
             let new = samples.filter(|sample| processes.insert(sample.id.process));
-            witnesses.extend(new.map(|sample| Witness { sample, transit_us, role: Role::RelayedTap }));
+            sources.extend(new.map(|sample| ClockSource { sample, transit_us, role: Role::RelayedTap }));
         }
-        witnesses
+        sources
     }
 }

@@ -13,7 +13,7 @@ pub struct Guarded {
     /// Batches on a wrong clock, which go to the spool and not to the cluster.
     pub strays: Vec<Batch>,
     /// Totals since the feed began.
-    pub books: ParseCounters,
+    pub counters: ParseCounters,
 }
 
 /// A live feed. Call [`handle_clocks`](Self::handle_clocks) every few milliseconds, and after capturing
@@ -25,7 +25,7 @@ pub struct ClockGuard {
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
     strays: Feed,
-    earlier_stray_books: ParseCounters,
+    earlier_stray_counters: ParseCounters,
     clocks: Reading,
     /// How far the host's clock is from the cluster's, while that is too far.
     skew_us: Option<i64>,
@@ -49,7 +49,7 @@ impl ClockGuard {
             sharding,
             step_us,
             max_skew_us,
-            earlier_stray_books: ParseCounters::default(),
+            earlier_stray_counters: ParseCounters::default(),
             clocks,
             skew_us: None,
             watermark_us: 0,
@@ -143,10 +143,10 @@ impl ClockGuard {
         self.strays.batcher.finish();
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
         let fresh = Feed::new(self.sharding.clone(), self.step_us);
-        self.earlier_stray_books.merge(std::mem::replace(&mut self.strays, fresh).books());
-        let mut books = self.feed.books().clone();
-        books.merge(&self.earlier_stray_books);
-        Guarded { batches, strays, books }
+        self.earlier_stray_counters.merge(std::mem::replace(&mut self.strays, fresh).books());
+        let mut counters = self.feed.books().clone();
+        counters.merge(&self.earlier_stray_counters);
+        Guarded { batches, strays, counters }
     }
 
     fn move_watermark(&mut self, time_us: u64) {
@@ -210,7 +210,7 @@ mod tests {
             assert!(watermark_us.abs_diff(EPOCH_US + steady_us) <= 500 * MILLISECOND, "at {steady_us} us");
         }
         deliveries.push(guard.close());
-        assert_eq!(deliveries.last().unwrap().books.read(), 200);
+        assert_eq!(deliveries.last().unwrap().counters.read(), 200);
 
         let mut run = Run::default();
         for delivery in deliveries {

@@ -17,7 +17,7 @@ pub use cluster::{ClusterClock, Estimate, Reading};
 pub use guard::{ClockGuard, Guarded};
 pub use host::{ClockId, ClockSample, HostClock, Now};
 pub use remote::RemoteClock;
-pub use vote::{Evidence, Role, Witness, vote};
+pub use vote::{ClockSource, Role, TieBreakers, vote};
 
 use crosstap_timing::{MILLISECOND, SECOND};
 

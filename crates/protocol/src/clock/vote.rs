@@ -14,7 +14,7 @@ const RELAY_DELAY_US: u64 = 2 * LINK_TIMEOUT_US;
 
 /// A clock as it is known at the instant of the vote.
 #[derive(Clone, Copy)]
-pub struct Witness {
+pub struct ClockSource {
     pub sample: ClockSample,
     /// The sample is too low by at most this.
     pub transit_us: u64,
@@ -31,14 +31,14 @@ pub enum Role {
 }
 
 /// What is known besides the clocks, to break ties.
-pub struct Evidence {
+pub struct TieBreakers {
     pub max_skew_us: u64,
     pub position_us: u64,
     /// The last vote's result, advanced to now.
     pub previous_us: Option<u64>,
 }
 
-impl Evidence {
+impl TieBreakers {
     fn is_past(&self, time_us: u64) -> bool {
         position_ahead_us(self.position_us, time_us, self.max_skew_us).is_some()
     }
@@ -57,41 +57,43 @@ pub struct Winner {
 /// 3. is not behind what the cluster has committed;
 /// 4. goes on from the last result;
 /// 5. is earlier, because that mistake can be undone.
-pub fn vote(witnesses: &[Witness], evidence: &Evidence) -> Option<Winner> {
-    let transit_us = witnesses.iter().map(|witness| witness.transit_us).max()?;
-    let tolerance_us = evidence.max_skew_us + transit_us;
-    let has_steps = witnesses.iter().any(|witness| witness.sample.step_us != 0);
-    let time_us = |Witness { sample, .. }: &Witness| {
-        if has_steps { believed_us(sample, witnesses, evidence, tolerance_us) } else { sample.wall_us }
+pub fn vote(sources: &[ClockSource], tie_breakers: &TieBreakers) -> Option<Winner> {
+    let transit_us = sources.iter().map(|source| source.transit_us).max()?;
+    let tolerance_us = tie_breakers.max_skew_us + transit_us;
+    let has_steps = sources.iter().any(|source| source.sample.step_us != 0);
+    let time_us = |ClockSource { sample, .. }: &ClockSource| {
+        if has_steps { believed_us(sample, sources, tie_breakers, tolerance_us) } else { sample.wall_us }
     };
-    let mut times: Vec<_> = witnesses.iter().map(|witness| (time_us(witness), witness)).collect();
+    let mut times: Vec<_> = sources.iter().map(|source| (time_us(source), source)).collect();
     times.sort_by_key(|&(time_us, _)| time_us);
 
     // Processes on one host disagree only if each has a clock of its own, as in some sandboxes.
-    let one_host = witnesses.iter().all(|witness| witness.sample.id.host == witnesses[0].sample.id.host);
-    let count_clocks = |group: &[(u64, &Witness)]| {
-        let ids = group.iter().map(|(_, witness)| witness.sample.id);
+    let one_host = sources.iter().all(|source| source.sample.id.host == sources[0].sample.id.host);
+    let count_clocks = |group: &[(u64, &ClockSource)]| {
+        let ids = group.iter().map(|(_, source)| source.sample.id);
         ids.map(|id| if one_host { id.process } else { id.host }).collect::<BTreeSet<_>>().len()
     };
     let is_far_from_first_hand = |time_us: u64| {
-        let mut first_hand = times.iter().filter(|(_, witness)| witness.role != Role::RelayedTap);
+        let mut first_hand = times.iter().filter(|(_, source)| source.role != Role::RelayedTap);
         first_hand.all(|&(other_us, _)| other_us.abs_diff(time_us) > RELAY_DELAY_US)
     };
     let candidates = times.chunk_by(|a, b| b.0 - a.0 <= tolerance_us).filter_map(|group| {
-        let nodes: Vec<_> = group.iter().copied().filter(|(_, witness)| witness.role == Role::Node).collect();
-        let tap = group.iter().rfind(|(_, witness)| witness.role == Role::Tap);
+        let nodes: Vec<_> = group.iter().copied().filter(|(_, source)| source.role == Role::Node).collect();
+        let tap = group.iter().rfind(|(_, source)| source.role == Role::Tap);
         let relayed = || group.last().filter(|&&(time_us, _)| is_far_from_first_hand(time_us));
-        let &(time_us, witness) = nodes.get(nodes.len() / 2).or(tap).or_else(relayed)?;
+        let &(time_us, source) = nodes.get(nodes.len() / 2).or(tap).or_else(relayed)?;
         let node_votes = Some(count_clocks(&nodes)).filter(|&votes| votes >= 2);
         let rank = (
             node_votes,
             count_clocks(group),
-            !evidence.is_past(time_us),
-            evidence.previous_us.is_some_and(|previous_us| previous_us.abs_diff(time_us) <= 2 * tolerance_us),
+            !tie_breakers.is_past(time_us),
+            tie_breakers
+                .previous_us
+                .is_some_and(|previous_us| previous_us.abs_diff(time_us) <= 2 * tolerance_us),
             Reverse(time_us),
         );
         let is_clear = node_votes.is_some() || group.len() == times.len();
-        Some((rank, Winner { time_us, transit_us: witness.transit_us, is_clear }))
+        Some((rank, Winner { time_us, transit_us: source.transit_us, is_clear }))
     });
     candidates.max_by_key(|(rank, _)| *rank).map(|(_, winner)| winner)
 }
@@ -99,9 +101,14 @@ pub fn vote(witnesses: &[Witness], evidence: &Evidence) -> Option<Winner> {
 /// A clock's time. After a step that no independent clock confirms, it is the time with or without the step: the
 /// earliest that is not behind the committed position. A process that started on a wrong clock sees its correction as
 /// the step, so the time without it need not be the right one.
-fn believed_us(clock: &ClockSample, witnesses: &[Witness], evidence: &Evidence, tolerance_us: u64) -> u64 {
+fn believed_us(
+    clock: &ClockSample,
+    sources: &[ClockSource],
+    tie_breakers: &TieBreakers,
+    tolerance_us: u64,
+) -> u64 {
     let agreeing = || {
-        let samples = witnesses.iter().map(|witness| &witness.sample);
+        let samples = sources.iter().map(|source| &source.sample);
         samples.filter(|other| other.wall_us.abs_diff(clock.wall_us) <= tolerance_us)
     };
     // A process that started after the step knows nothing of it, but another on its host may.
@@ -114,5 +121,5 @@ fn believed_us(clock: &ClockSample, witnesses: &[Witness], evidence: &Evidence, 
         return clock.wall_us;
     }
     let times_us = stepped().map(ClockSample::unstepped_us).chain([clock.wall_us]);
-    times_us.min_by_key(|&time_us| (evidence.is_past(time_us), time_us)).unwrap_or(clock.wall_us)
+    times_us.min_by_key(|&time_us| (tie_breakers.is_past(time_us), time_us)).unwrap_or(clock.wall_us)
 }

@@ -12,13 +12,13 @@ use shard_queue::{ShardQueue, cost_bytes};
 use crate::credit::Outstanding;
 use crate::ids::ShardId;
 use crate::messages::{
-    Credit, FeedEnd, Heartbeat, Hello, NodeAddress, OFFERS_AHEAD, Offer, ShardAck, SpoolState, TapCounters,
-    ToNode, ToTap,
+    Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, SpoolState,
+    TapCounters, ToNode, ToTap,
 };
 use crosstap_timing::HEARTBEAT_US;
 
-/// An offer takes no further slices past this size, so that heartbeats get their turn.
-const OFFER_BYTES: usize = 2 << 20;
+/// A data message takes no further slices past this size, so that heartbeats get their turn.
+const MESSAGE_BYTES: usize = 2 << 20;
 
 /// A few steps keep a node busy. More would only crowd commits off its link when it is behind, so past
 /// them a tap sends ahead only as much as sparse traffic needs.
@@ -30,14 +30,14 @@ const FAR_AHEAD_BYTES: u64 = 256 << 10;
 /// The driver keeps a connection to each of [`nodes`](Self::nodes), addressed by index, and reports
 /// them with `handle_connected`, `handle_disconnected` and `handle_message`. It calls `poll_transmit`
 /// for a node whenever that connection can take a frame: after any input, and at least every 100 ms.
-/// It must drain `poll_answer`.
+/// It must drain `poll_ack`.
 pub struct TapBuffer {
     hello: Hello,
     capacity_bytes: u64,
     held_bytes: u64,
     queues: Vec<ShardQueue>,
     nodes: Vec<NodeAddress>,
-    links: Vec<Option<Link>>,
+    sessions: Vec<Option<NodeSession>>,
     /// The end of the last batch.
     captured_us: u64,
     /// The quiet time before the feed's start.
@@ -48,14 +48,14 @@ pub struct TapBuffer {
     /// Whether the cluster state knows where the feed ends.
     end_is_committed: bool,
     rejection: Option<String>,
-    books: TapCounters,
+    counters: TapCounters,
     /// The driver keeps it, for the heartbeats.
     pub spool: SpoolState,
-    answers: VecDeque<Ack>,
+    acks: VecDeque<Ack>,
 }
 
 #[derive(Default)]
-struct Link {
+struct NodeSession {
     greeted: bool,
     welcomed: bool,
     shards: Vec<ShardId>,
@@ -66,7 +66,7 @@ struct Link {
     excused_us: Option<u64>,
 }
 
-impl Link {
+impl NodeSession {
     /// The start of the oldest step that one of the node's shards lacks.
     fn sent_us(&self, queues: &[ShardQueue], captured_us: u64) -> u64 {
         self.shards.iter().map(|&shard| queues[usize::from(shard)].sent_us).fold(captured_us, u64::min)
@@ -79,7 +79,7 @@ pub struct Ack {
     /// The start of its grid step.
     pub step_us: u64,
     pub slice: Slice,
-    pub verdict: AckStatus,
+    pub status: AckStatus,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +99,7 @@ impl TapBuffer {
             capacity_bytes,
             held_bytes: 0,
             queues: (0..hello.shards).map(|_| ShardQueue::default()).collect(),
-            links: nodes.iter().map(|_| None).collect(),
+            sessions: nodes.iter().map(|_| None).collect(),
             nodes,
             captured_us: 0,
             lead_in_us: None,
@@ -108,9 +108,9 @@ impl TapBuffer {
             end: None,
             end_is_committed: false,
             rejection: None,
-            books: TapCounters::default(),
+            counters: TapCounters::default(),
             spool: SpoolState::default(),
-            answers: VecDeque::new(),
+            acks: VecDeque::new(),
         }
     }
 
@@ -141,7 +141,7 @@ impl TapBuffer {
         }
         for slice in batch.slices {
             let shard = slice.shard;
-            self.books.pending += u64::from(slice.packets);
+            self.counters.pending += u64::from(slice.packets);
             self.held_bytes += cost_bytes(&slice);
             self.queues[usize::from(shard)].hold(step_us, slice);
             self.settle(shard);
@@ -149,10 +149,10 @@ impl TapBuffer {
         while self.hello.live && self.held_bytes > self.capacity_bytes {
             let fullest =
                 self.queues.iter_mut().filter(|queue| queue.can_drop()).max_by_key(|queue| queue.held_bytes);
-            let Some(answer) = fullest.and_then(|queue| queue.drop_oldest_unsent(self.captured_us)) else {
+            let Some(ack) = fullest.and_then(|queue| queue.drop_oldest_unsent(self.captured_us)) else {
                 break;
             };
-            self.book(answer);
+            self.record_ack(ack);
         }
         if self.hello.live {
             self.send_heartbeats();
@@ -177,12 +177,12 @@ impl TapBuffer {
     }
 
     /// The driver keeps `read`, `skipped` and `capture_drops`; the buffer keeps the rest.
-    pub fn books_mut(&mut self) -> &mut TapCounters {
-        &mut self.books
+    pub fn counters_mut(&mut self) -> &mut TapCounters {
+        &mut self.counters
     }
 
-    pub fn books(&self) -> &TapCounters {
-        &self.books
+    pub fn counters(&self) -> &TapCounters {
+        &self.counters
     }
 
     pub fn captured_us(&self) -> u64 {
@@ -205,30 +205,30 @@ impl TapBuffer {
     }
 
     /// The slices that still wait for an answer, each with the start of its step.
-    pub fn unanswered(&self) -> impl Iterator<Item = &(u64, Slice)> {
+    pub fn unacked(&self) -> impl Iterator<Item = &(u64, Slice)> {
         self.queues.iter().flat_map(|queue| &queue.held)
     }
 
-    pub fn poll_answer(&mut self) -> Option<Ack> {
-        self.answers.pop_front()
+    pub fn poll_ack(&mut self) -> Option<Ack> {
+        self.acks.pop_front()
     }
 
     pub fn handle_connected(&mut self, node: usize) {
         self.handle_disconnected(node);
-        self.links[node] = Some(Link::default());
+        self.sessions[node] = Some(NodeSession::default());
     }
 
     pub fn handle_disconnected(&mut self, node: usize) {
-        for shard in self.links[node].take().into_iter().flat_map(|link| link.shards) {
+        for shard in self.sessions[node].take().into_iter().flat_map(|session| session.shards) {
             self.queues[usize::from(shard)].route = None;
         }
     }
 
     pub fn handle_message(&mut self, node: usize, message: ToTap) {
-        let Some(link) = &mut self.links[node] else { return };
+        let Some(session) = &mut self.sessions[node] else { return };
         match message {
             ToTap::Welcome { took_over, ended, nodes } => {
-                link.welcomed = true;
+                session.welcomed = true;
                 self.end_is_committed |= ended;
                 if took_over && !self.took_over {
                     self.took_over = true;
@@ -236,22 +236,22 @@ impl TapBuffer {
                 }
                 nodes.into_iter().for_each(|address| self.learn(address));
             }
-            ToTap::ShardAcks(claims) => self.handle_claims(node, claims),
+            ToTap::ShardAcks(acks) => self.handle_acks(node, acks),
             ToTap::Credit(credit) => {
-                link.waiting.forget_before(credit.analysed_us);
-                link.credit = Some(credit);
+                session.waiting.forget_before(credit.analysed_us);
+                session.credit = Some(credit);
             }
             ToTap::Clocks(_) => {}
             ToTap::Rejected(reason) => self.rejection = Some(reason),
         }
     }
 
-    fn handle_claims(&mut self, node: usize, claims: Vec<ShardAck>) {
-        for claim in claims {
-            let shard = claim.shard;
+    fn handle_acks(&mut self, node: usize, acks: Vec<ShardAck>) {
+        for ack in acks {
+            let shard = ack.shard;
             let Some(queue) = self.queues.get_mut(usize::from(shard)) else { continue };
             let former = queue.route;
-            if queue.claim(node, claim) {
+            if queue.handle_ack(node, ack) {
                 self.reroute(shard, former, node);
             }
             self.settle(shard);
@@ -264,61 +264,62 @@ impl TapBuffer {
     }
 
     pub fn poll_transmit(&mut self, node: usize, now_us: u64) -> Option<ToNode> {
-        let link = self.links[node].as_mut()?;
-        if !std::mem::replace(&mut link.greeted, true) {
+        let session = self.sessions[node].as_mut()?;
+        if !std::mem::replace(&mut session.greeted, true) {
             return Some(ToNode::Hello(self.hello));
         }
-        if now_us >= link.next_heartbeat_us {
-            link.next_heartbeat_us = now_us + HEARTBEAT_US;
+        if now_us >= session.next_heartbeat_us {
+            session.next_heartbeat_us = now_us + HEARTBEAT_US;
             return self.heartbeat(node).map(ToNode::Heartbeat);
         }
-        if link.welcomed { self.offer(node).map(ToNode::Offer) } else { None }
+        if session.welcomed { self.next_data(node).map(ToNode::Data) } else { None }
     }
 
     /// The watermark leaves out backlog that has built up although the node was ready for it: a tap on
     /// too narrow a link is a lagging tap, but one that the cluster held back is not.
     fn heartbeat(&mut self, node: usize) -> Option<Heartbeat> {
-        let link = self.links[node].as_mut()?;
-        let sent_us = link.sent_us(&self.queues, self.captured_us);
+        let session = self.sessions[node].as_mut()?;
+        let sent_us = session.sent_us(&self.queues, self.captured_us);
         let backlog_us = self.captured_us - sent_us;
-        let excused_us = link.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
-        link.excused_us = Some(excused_us).filter(|_| sent_us > 0);
+        let excused_us = session.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
+        session.excused_us = Some(excused_us).filter(|_| sent_us > 0);
         Some(Heartbeat {
             watermark_us: sent_us + excused_us,
             end: self.end,
-            books: self.books.clone(),
+            counters: self.counters.clone(),
             spool: self.spool,
             clock: None,
         })
     }
 
-    /// Offers the oldest step that any of the node's shards lacks, so resends go first.
-    fn offer(&mut self, node: usize) -> Option<Offer> {
-        let link = self.links[node].as_mut()?;
-        let credit = link.credit?;
-        let step_us = link.sent_us(&self.queues, self.captured_us);
+    /// Sends the oldest step that any of the node's shards lacks, so resends go first.
+    fn next_data(&mut self, node: usize) -> Option<Data> {
+        let session = self.sessions[node].as_mut()?;
+        let credit = session.credit?;
+        let step_us = session.sent_us(&self.queues, self.captured_us);
         if step_us == self.captured_us {
             return None;
         }
         let is_near = step_us < credit.analysed_us + STEPS_AHEAD * self.hello.step_us;
         let limit_bytes = if is_near { credit.share_bytes } else { credit.share_bytes.min(FAR_AHEAD_BYTES) };
-        let has_credit = link.waiting.bytes() < limit_bytes && link.waiting.offers() < OFFERS_AHEAD;
+        let has_credit =
+            session.waiting.bytes() < limit_bytes && session.waiting.messages() < MAX_MESSAGES_AHEAD;
         if step_us > credit.analysed_us && !has_credit {
-            link.excused_us = None;
+            session.excused_us = None;
             return None;
         }
         let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
-        for &shard in &link.shards {
+        for &shard in &session.shards {
             let queue = &mut self.queues[usize::from(shard)];
-            if queue.sent_us == step_us && bytes < OFFER_BYTES {
-                let part = queue.offer(shard, self.captured_us);
+            if queue.sent_us == step_us && bytes < MESSAGE_BYTES {
+                let part = queue.next_part(shard, self.captured_us);
                 (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
                 parts.push(part);
             }
         }
-        link.waiting.push(step_us, bytes as u64 + slices * shard_queue::SLICE_OVERHEAD_BYTES);
-        self.books.sent_bytes += bytes as u64;
-        Some(Offer { step_us, settled_us: self.settled_us, parts })
+        session.waiting.push(step_us, bytes as u64 + slices * shard_queue::SLICE_OVERHEAD_BYTES);
+        self.counters.sent_bytes += bytes as u64;
+        Some(Data { step_us, settled_us: self.settled_us, parts })
     }
 
     fn step_of(&self, time_us: u64) -> u64 {
@@ -326,7 +327,7 @@ impl TapBuffer {
     }
 
     fn send_heartbeats(&mut self) {
-        self.links.iter_mut().flatten().for_each(|link| link.next_heartbeat_us = 0);
+        self.sessions.iter_mut().flatten().for_each(|session| session.next_heartbeat_us = 0);
     }
 
     /// Nobody knows what passed the tap between the end of a broken feed and the start of this one.
@@ -341,36 +342,36 @@ impl TapBuffer {
             Some(known) => *known = address,
             None => {
                 self.nodes.push(address);
-                self.links.push(None);
+                self.sessions.push(None);
             }
         }
     }
 
     fn reroute(&mut self, shard: ShardId, former: Option<usize>, node: usize) {
-        if let Some(link) = former.and_then(|former| self.links[former].as_mut()) {
-            link.shards.retain(|&other| other != shard);
+        if let Some(session) = former.and_then(|former| self.sessions[former].as_mut()) {
+            session.shards.retain(|&other| other != shard);
         }
-        if let Some(link) = &mut self.links[node] {
-            link.shards.push(shard);
-            link.excused_us = None;
+        if let Some(session) = &mut self.sessions[node] {
+            session.shards.push(shard);
+            session.excused_us = None;
         }
     }
 
     fn settle(&mut self, shard: ShardId) {
-        while let Some(answer) = self.queues[usize::from(shard)].pop_answered() {
-            self.book(answer);
+        while let Some(ack) = self.queues[usize::from(shard)].pop_acked() {
+            self.record_ack(ack);
         }
     }
 
-    fn book(&mut self, answer: Ack) {
-        let packets = u64::from(answer.slice.packets);
-        self.held_bytes -= cost_bytes(&answer.slice);
-        self.books.pending -= packets;
-        *match answer.verdict {
-            AckStatus::Counted => &mut self.books.counted,
-            AckStatus::Refused => &mut self.books.refused,
-            AckStatus::Dropped => &mut self.books.dropped,
+    fn record_ack(&mut self, ack: Ack) {
+        let packets = u64::from(ack.slice.packets);
+        self.held_bytes -= cost_bytes(&ack.slice);
+        self.counters.pending -= packets;
+        *match ack.status {
+            AckStatus::Counted => &mut self.counters.counted,
+            AckStatus::Refused => &mut self.counters.refused,
+            AckStatus::Dropped => &mut self.counters.dropped,
         } += packets;
-        self.answers.push_back(answer);
+        self.acks.push_back(ack);
     }
 }

@@ -21,7 +21,7 @@ pub(super) struct ShardQueue {
     /// The node that claims the shard, while it is connected.
     pub route: Option<usize>,
     epoch: u64,
-    /// The routed node has been offered all time before this.
+    /// The routed node has been sent all time before this.
     pub sent_us: u64,
     /// Some node may have seen the slices before this, so they cannot be dropped.
     ever_sent_us: u64,
@@ -44,22 +44,22 @@ impl ShardQueue {
     }
 
     /// Takes in a node's claim. Returns whether the queue starts over at that node.
-    pub fn claim(&mut self, node: usize, claim: ShardAck) -> bool {
+    pub fn handle_ack(&mut self, node: usize, ack: ShardAck) -> bool {
         // Even a deposed owner's answers are committed ones, and so true.
-        if claim.committed_us >= self.committed_us {
-            (self.committed_us, self.refused) = (claim.committed_us, claim.refused);
+        if ack.committed_us >= self.committed_us {
+            (self.committed_us, self.refused) = (ack.committed_us, ack.refused);
             self.gaps.forget_before(self.committed_us);
         }
-        let starts_over = claim.epoch > self.epoch || (claim.epoch == self.epoch && self.route.is_none());
+        let starts_over = ack.epoch > self.epoch || (ack.epoch == self.epoch && self.route.is_none());
         if starts_over {
-            (self.route, self.epoch, self.sent_us) = (Some(node), claim.epoch, 0);
+            (self.route, self.epoch, self.sent_us) = (Some(node), ack.epoch, 0);
         }
         self.sent_us = self.sent_us.max(self.committed_us);
         starts_over
     }
 
     /// The oldest slice, if the cluster has decided on it.
-    pub fn pop_answered(&mut self) -> Option<Ack> {
+    pub fn pop_acked(&mut self) -> Option<Ack> {
         let step_us = self.oldest_us().filter(|&step_us| step_us < self.committed_us)?;
         self.remove(0, if self.refused.contains(step_us) { AckStatus::Refused } else { AckStatus::Counted })
     }
@@ -71,13 +71,13 @@ impl ShardQueue {
     /// Drops the oldest slice that was never sent, leaving a gap that reaches to the next one.
     pub fn drop_oldest_unsent(&mut self, captured_us: u64) -> Option<Ack> {
         let index = self.index_from(self.ever_sent_us);
-        let answer = self.remove(index, AckStatus::Dropped)?;
-        self.gaps.insert(answer.step_us..self.held.get(index).map_or(captured_us, |&(step_us, _)| step_us));
-        Some(answer)
+        let ack = self.remove(index, AckStatus::Dropped)?;
+        self.gaps.insert(ack.step_us..self.held.get(index).map_or(captured_us, |&(step_us, _)| step_us));
+        Some(ack)
     }
 
-    /// Offers the step at `sent_us`, and the quiet time that follows it.
-    pub fn offer(&mut self, shard: ShardId, captured_us: u64) -> Part {
+    /// Sends the step at `sent_us`, and the quiet time that follows it.
+    pub fn next_part(&mut self, shard: ShardId, captured_us: u64) -> Part {
         let mut unsent = self.held.range(self.index_from(self.sent_us)..).peekable();
         let slice = unsent.next_if(|(step_us, _)| *step_us == self.sent_us).map(|(_, slice)| slice);
         let to_us = unsent.next().map_or(captured_us, |&(step_us, _)| step_us);
@@ -96,9 +96,9 @@ impl ShardQueue {
         self.held.partition_point(|&(step_us, _)| step_us < time_us)
     }
 
-    fn remove(&mut self, index: usize, verdict: AckStatus) -> Option<Ack> {
+    fn remove(&mut self, index: usize, status: AckStatus) -> Option<Ack> {
         let (step_us, slice) = self.held.remove(index)?;
         self.held_bytes -= cost_bytes(&slice);
-        Some(Ack { step_us, slice, verdict })
+        Some(Ack { step_us, slice, status })
     }
 }

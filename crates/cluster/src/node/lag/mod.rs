@@ -14,32 +14,32 @@ use crosstap_packet::TapId;
 use crate::median;
 use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
-use crosstap_timing::{LAST_WORD_US, RECONNECT_US, SILENT_US};
+use crosstap_timing::{PROMPT_CLOSE_US, RECONNECT_US, SILENT_US};
 
 /// Over an hour of them, at one for each review.
 const PASSES_KEPT: usize = 1 << 14;
 
-pub(super) struct Lags {
+pub(super) struct LagTracker {
     max_lag_us: u64,
-    taps: Vec<Lag>,
+    taps: Vec<TapLag>,
     /// Since when the process has run without a pause.
     awake_us: u64,
     /// When this node last lacked a leader or an epoch. Its own links were in doubt until then.
     out_of_touch_us: u64,
     /// The present in capture time. It runs on by itself while no tap is heard.
-    present: Option<Reading>,
+    present: Option<Observation>,
     /// The progress of the slowest live tap, in ascending order.
     passes: VecDeque<Pass>,
 }
 
 /// A capture time, and when this node learnt of it.
 #[derive(Clone, Copy)]
-struct Reading {
+struct Observation {
     capture_us: u64,
     at_us: u64,
 }
 
-impl Reading {
+impl Observation {
     /// Where capture time is now if it has run on like the wall clock.
     fn advanced_to(self, now_us: u64) -> u64 {
         self.capture_us + (now_us - self.at_us)
@@ -48,7 +48,7 @@ impl Reading {
 
 /// Every live tap had passed a capture time, or had been given up on.
 struct Pass {
-    reading: Reading,
+    observation: Observation,
     /// Whether the node was listening before, so that earlier time was not passed any sooner either.
     witnessed: bool,
     /// Whether some tap was still capturing, so that the reading shows how far behind the taps run.
@@ -56,23 +56,23 @@ struct Pass {
 }
 
 #[derive(Default)]
-pub(super) struct Lag {
+pub(super) struct TapLag {
     declared_version: u64,
     pub last: Option<Heartbeat>,
     heard_us: u64,
     /// A live feed's watermark, and when it last moved.
-    watermark: Option<Reading>,
+    watermark: Option<Observation>,
     /// When a tap that has shown no watermark was first missed. It is not in capture time, because the present
     /// leaps when a node that started from an old position first hears another tap.
     missed_us: Option<u64>,
-    /// The last waiver since which it has been back. That is over, even if its watermark has yet to pass it.
-    outlived_us: u64,
+    /// The last give-up since which it has been back. That is over, even if its watermark has yet to pass it.
+    recovered_from_us: u64,
     /// Whether the agent's end closed the link while it was still speaking, as happens when a process dies.
     /// A cut or a stall is silent first.
     hung_up: bool,
 }
 
-impl Lag {
+impl TapLag {
     pub fn watermark_us(&self) -> Option<u64> {
         self.last.as_ref().map(|beat| beat.watermark_us).filter(|&watermark_us| watermark_us > 0)
     }
@@ -97,10 +97,10 @@ impl Lag {
     }
 }
 
-impl Lags {
-    pub fn new(max_lag_us: u64) -> Lags {
+impl LagTracker {
+    pub fn new(max_lag_us: u64) -> LagTracker {
         let (taps, passes) = Default::default();
-        Lags { max_lag_us, taps, awake_us: 0, out_of_touch_us: 0, present: None, passes }
+        LagTracker { max_lag_us, taps, awake_us: 0, out_of_touch_us: 0, present: None, passes }
     }
 
     /// While this node could not listen, it learnt nothing against any tap.
@@ -111,10 +111,11 @@ impl Lags {
 
     /// Makes room for new taps, and forgets the past of those that were declared anew.
     pub fn sync(&mut self, cluster: &ClusterState, now_us: u64) {
-        self.taps.resize_with(cluster.taps.len(), Lag::default);
+        self.taps.resize_with(cluster.taps.len(), TapLag::default);
         for (lag, tap) in self.taps.iter_mut().zip(cluster.taps.iter()) {
             if lag.declared_version != tap.declared_version {
-                *lag = Lag { declared_version: tap.declared_version, heard_us: now_us, ..Lag::default() };
+                *lag =
+                    TapLag { declared_version: tap.declared_version, heard_us: now_us, ..TapLag::default() };
             }
         }
     }
@@ -124,7 +125,7 @@ impl Lags {
         let lag = &mut self.taps[usize::from(tap)];
         let capture_us = beat.watermark_us;
         if capture_us > 0 && lag.watermark.is_none_or(|known| known.capture_us != capture_us) {
-            lag.watermark = is_live.then_some(Reading { capture_us, at_us: now_us });
+            lag.watermark = is_live.then_some(Observation { capture_us, at_us: now_us });
         }
         (lag.last, lag.heard_us, lag.hung_up) = (Some(beat), now_us, false);
     }
@@ -132,10 +133,10 @@ impl Lags {
     pub fn handle_closed(&mut self, now_us: u64, tap: TapId) {
         let lag = &mut self.taps[usize::from(tap)];
         // What a node reads just after a pause has waited in its sockets for any length of time.
-        lag.hung_up |= now_us - lag.heard_us < LAST_WORD_US && now_us >= self.awake_us + SILENT_US;
+        lag.hung_up |= now_us - lag.heard_us < PROMPT_CLOSE_US && now_us >= self.awake_us + SILENT_US;
     }
 
-    pub fn of(&self, tap: usize) -> &Lag {
+    pub fn of(&self, tap: usize) -> &TapLag {
         &self.taps[tap]
     }
 
@@ -163,9 +164,9 @@ impl Lags {
     /// watermark passed `last_seen_us`, or that tap was given up on. Recorded traffic has none.
     pub fn delay_us(&self, last_seen_us: u64, at_us: u64) -> u64 {
         let index = self.pass_after(last_seen_us);
-        self.passes.get(index).map_or(0, |Pass { reading, witnessed, .. }| {
-            let earlier_us = if *witnessed && index > 0 { 0 } else { reading.capture_us - last_seen_us };
-            (at_us + earlier_us).saturating_sub(reading.at_us)
+        self.passes.get(index).map_or(0, |Pass { observation, witnessed, .. }| {
+            let earlier_us = if *witnessed && index > 0 { 0 } else { observation.capture_us - last_seen_us };
+            (at_us + earlier_us).saturating_sub(observation.at_us)
         })
     }
 
@@ -177,14 +178,14 @@ impl Lags {
     }
 
     fn pass_after(&self, capture_us: u64) -> usize {
-        self.passes.partition_point(|pass| pass.reading.capture_us <= capture_us)
+        self.passes.partition_point(|pass| pass.observation.capture_us <= capture_us)
     }
 
-    /// The taps that have a waiver, and that this node hears within `max-lag` again.
+    /// The taps that have a give-up, and that this node hears within `max-lag` again.
     pub fn returned(&self, cluster: &ClusterState, now_us: u64) -> Vec<TapId> {
         let present_us = self.present.map_or(0, |present| present.advanced_to(now_us));
-        let is_back = |&(_, (lag, tap)): &(TapId, (&Lag, &Tap))| {
-            tap.waived_us > 0 && !tap.retired && lag.is_back(present_us, now_us, self.max_lag_us)
+        let is_back = |&(_, (lag, tap)): &(TapId, (&TapLag, &Tap))| {
+            tap.given_up_us > 0 && !tap.retired && lag.is_back(present_us, now_us, self.max_lag_us)
         };
         (0..).zip(self.taps.iter().zip(cluster.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
     }
@@ -208,16 +209,16 @@ impl Lags {
         open: &[usize],
         position_us: u64,
         now_us: u64,
-    ) -> Option<Reading> {
-        let was_live = |tap: &Tap| tap.feed.map_or(tap.waived_us > 0, |feed| feed.live);
+    ) -> Option<Observation> {
+        let was_live = |tap: &Tap| tap.feed.map_or(tap.given_up_us > 0, |feed| feed.live);
         if !open.iter().any(|&id| was_live(&cluster.taps[id])) {
             return None;
         }
         let watermarks = open.iter().filter_map(|&id| self.taps[id].watermark);
         let recent = watermarks.filter(|watermark| now_us - watermark.at_us <= self.max_lag_us);
-        let reading = |capture_us| Reading { capture_us, at_us: now_us };
-        let heard = median(recent.map(|watermark| watermark.advanced_to(now_us))).map(reading);
-        heard.or(self.present).or((position_us > 0).then(|| reading(position_us)))
+        let observation = |capture_us| Observation { capture_us, at_us: now_us };
+        let heard = median(recent.map(|watermark| watermark.advanced_to(now_us))).map(observation);
+        heard.or(self.present).or((position_us > 0).then(|| observation(position_us)))
     }
 
     fn note_pass(&mut self, cluster: &ClusterState, now_us: u64) {
@@ -225,15 +226,15 @@ impl Lags {
         let awaited = self.taps.iter().zip(cluster.taps.iter()).filter(|(lag, tap)| {
             tap.until_us.is_none() && !lag.has_ended() && tap.feed.is_none_or(|feed| feed.live)
         });
-        let reach_us = |(lag, tap): (&Lag, &Tap)| {
-            lag.watermark.map_or(0, |watermark| watermark.capture_us).max(tap.waived_us).max(tap.from_us)
+        let reach_us = |(lag, tap): (&TapLag, &Tap)| {
+            lag.watermark.map_or(0, |watermark| watermark.capture_us).max(tap.given_up_us).max(tap.from_us)
         };
         let slowest_us = awaited.map(reach_us).min();
         let capture_us = slowest_us.unwrap_or(present.advanced_to(now_us));
-        if capture_us > self.passes.back().map_or(0, |pass| pass.reading.capture_us) {
-            let reading = Reading { capture_us, at_us: now_us };
+        if capture_us > self.passes.back().map_or(0, |pass| pass.observation.capture_us) {
+            let observation = Observation { capture_us, at_us: now_us };
             self.passes.push_back(Pass {
-                reading,
+                observation,
                 witnessed: self.has_heard(now_us),
                 is_running: slowest_us.is_some(),
             });
@@ -245,7 +246,7 @@ impl Lags {
         let silence_us = self.silence_us(id, now_us);
         let silent_us = if tap.feed.is_some() && silence_us > SILENT_US { silence_us } else { 0 };
         let is_settled = self.is_settled(now_us);
-        let mut report = LagReport { tap: id as TapId, silent_us, hung_up: false, waive_us: 0 };
+        let mut report = LagReport { tap: id as TapId, silent_us, hung_up: false, give_up_us: 0 };
         // Recorded traffic can wait, so it is never given up on.
         if let Some(present) = self.present.filter(|_| tap.feed.is_none_or(|feed| feed.live)) {
             let (lag, present_us) = (&mut self.taps[id], present.advanced_to(now_us));
@@ -253,10 +254,10 @@ impl Lags {
             let is_far_behind = lag.behind_us(present_us, now_us) > self.max_lag_us;
             let is_away = silence_us > RECONNECT_US;
             if lag.is_back(present_us, now_us, self.max_lag_us) {
-                lag.outlived_us = tap.waived_us;
+                lag.recovered_from_us = tap.given_up_us;
             }
             let is_given_up =
-                tap.waived_us > lag.outlived_us && tap.is_given_up(lag.watermark_us(), position_us);
+                tap.given_up_us > lag.recovered_from_us && tap.is_given_up(lag.watermark_us(), position_us);
             let is_overdue = if is_given_up {
                 is_away || (is_far_behind && now_us >= self.awake_us + RECONNECT_US)
             } else {
@@ -265,21 +266,21 @@ impl Lags {
             };
             report.hung_up = lag.hung_up && is_away && !is_overdue;
             if is_overdue || report.hung_up {
-                report.waive_us = present_us;
+                report.give_up_us = present_us;
             }
         }
-        (report.silent_us > 0 || report.waive_us > 0).then_some(report)
+        (report.silent_us > 0 || report.give_up_us > 0).then_some(report)
     }
 }
 
 impl Tap {
-    /// Whether it has a waiver that neither its watermark nor any shard has got beyond.
+    /// Whether it has a give-up that neither its watermark nor any shard has got beyond.
     pub(super) fn is_given_up(&self, watermark_us: Option<u64>, highest_position_us: u64) -> bool {
-        self.waived_us > watermark_us.unwrap_or(0) && self.waived_us >= highest_position_us
+        self.given_up_us > watermark_us.unwrap_or(0) && self.given_up_us >= highest_position_us
     }
 
-    /// Whether its waiver is a new one. One that stands is extended with every heartbeat.
+    /// Whether its give-up is a new one. One that stands is extended with every heartbeat.
     pub fn was_given_up_since(&self, before: &Tap) -> bool {
-        self.waived_us > before.waived_us + RECONNECT_US
+        self.given_up_us > before.given_up_us + RECONNECT_US
     }
 }

@@ -11,7 +11,7 @@ const OFFSET_US: u64 = 1_000 * SECOND;
 /// A node that has heard three live taps for 10 s. The last is the one that things happen to.
 struct Listener {
     cluster: ClusterState,
-    lags: Lags,
+    lags: LagTracker,
     now_us: u64,
     in_touch: bool,
 }
@@ -20,7 +20,7 @@ impl Listener {
     fn new() -> Listener {
         let mut cluster = ClusterState::sample(&[OFFSET_US; 2]);
         cluster.taps = Arc::new(vec![cluster.taps[0].clone(); 3]);
-        let mut lags = Lags::new(MAX_LAG_US);
+        let mut lags = LagTracker::new(MAX_LAG_US);
         lags.sync(&cluster, 0);
         let mut listener = Listener { cluster, lags, now_us: 0, in_touch: true };
         assert_eq!(listener.listen(10, Some(0)), None);
@@ -44,12 +44,12 @@ impl Listener {
         reports.pop()
     }
 
-    fn waiver_us(&mut self, seconds: u64, late: Option<u64>) -> u64 {
-        self.listen(seconds, late).map_or(0, |report| report.waive_us)
+    fn give_up_us(&mut self, seconds: u64, late: Option<u64>) -> u64 {
+        self.listen(seconds, late).map_or(0, |report| report.give_up_us)
     }
 
     fn give_up(&mut self) {
-        self.cluster.change_tap_now(2, TapChange::Waive { before_us: self.present_us() });
+        self.cluster.change_tap_now(2, TapChange::GiveUp { before_us: self.present_us() });
     }
 
     fn present_us(&self) -> u64 {
@@ -60,14 +60,14 @@ impl Listener {
 #[test]
 fn a_silent_tap_is_waited_for_until_max_lag_and_then_not_at_all() {
     let mut node = Listener::new();
-    assert_eq!(node.waiver_us(30, None), 0);
-    assert_eq!(node.waiver_us(1, None), node.present_us());
+    assert_eq!(node.give_up_us(30, None), 0);
+    assert_eq!(node.give_up_us(1, None), node.present_us());
 }
 
 #[test]
 fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
     let mut node = Listener::new();
-    assert_eq!(node.waiver_us(5, Some(31)), node.present_us());
+    assert_eq!(node.give_up_us(5, Some(31)), node.present_us());
     node.give_up();
     assert!(node.lags.returned(&node.cluster, node.now_us).is_empty());
     assert_eq!(node.listen(1, Some(29)), None);
@@ -78,12 +78,12 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
 fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
     let mut node = Listener::new();
     node.lags.handle_closed(node.now_us, 2);
-    assert_eq!(node.waiver_us(2, None), 0);
+    assert_eq!(node.give_up_us(2, None), 0);
     let report = node.listen(2, None).unwrap();
-    assert_eq!((report.hung_up, report.waive_us), (true, node.present_us()));
+    assert_eq!((report.hung_up, report.give_up_us), (true, node.present_us()));
 
     assert_eq!(node.listen(1, Some(0)), None);
-    assert_eq!(node.waiver_us(20, None), 0);
+    assert_eq!(node.give_up_us(20, None), 0);
 }
 
 #[test]
@@ -91,50 +91,50 @@ fn a_link_that_times_out_is_no_sign_that_the_agent_is_gone() {
     let mut node = Listener::new();
     node.listen(5, None);
     node.lags.handle_closed(node.now_us, 2);
-    assert_eq!(node.waiver_us(20, None), 0);
+    assert_eq!(node.give_up_us(20, None), 0);
 }
 
 #[test]
 fn taps_have_time_to_reconnect_after_a_long_partition() {
     let mut node = Listener::new();
     node.in_touch = false;
-    assert_eq!(node.waiver_us(60, None), 0);
+    assert_eq!(node.give_up_us(60, None), 0);
     node.in_touch = true;
-    assert_eq!(node.waiver_us(2, None), 0);
-    assert_eq!(node.waiver_us(2, None), node.present_us());
+    assert_eq!(node.give_up_us(2, None), 0);
+    assert_eq!(node.give_up_us(2, None), node.present_us());
 }
 
 #[test]
 fn a_restarted_node_does_not_wait_again_for_a_tap_that_was_given_up_on() {
     let mut node = Listener::new();
     node.give_up();
-    node.lags = Lags::new(MAX_LAG_US);
+    node.lags = LagTracker::new(MAX_LAG_US);
     node.lags.wake(node.now_us);
     node.lags.sync(&node.cluster, node.now_us);
-    assert_eq!(node.waiver_us(4, None), node.present_us());
+    assert_eq!(node.give_up_us(4, None), node.present_us());
 }
 
 #[test]
 fn a_node_that_restarts_after_a_long_outage_waits_all_of_max_lag() {
     let mut node = Listener::new();
     node.now_us += 100 * SECOND;
-    node.lags = Lags::new(MAX_LAG_US);
+    node.lags = LagTracker::new(MAX_LAG_US);
     node.lags.wake(node.now_us);
     node.lags.sync(&node.cluster, node.now_us);
     // All that it knows of the present is the committed position.
     node.lags.review(&node.cluster, node.now_us, true);
-    assert_eq!(node.waiver_us(30, None), 0);
-    assert_eq!(node.waiver_us(1, None), node.present_us());
+    assert_eq!(node.give_up_us(30, None), 0);
+    assert_eq!(node.give_up_us(1, None), node.present_us());
 }
 
 #[test]
-fn a_tap_that_came_back_is_waited_for_although_it_has_not_passed_its_waiver() {
+fn a_tap_that_came_back_is_waited_for_although_it_has_not_passed_its_give_up() {
     let mut node = Listener::new();
     node.listen(31, None);
     node.give_up();
     node.listen(1, Some(5));
-    assert_eq!(node.waiver_us(24, None), 0);
-    assert_eq!(node.waiver_us(2, None), node.present_us());
+    assert_eq!(node.give_up_us(24, None), 0);
+    assert_eq!(node.give_up_us(2, None), node.present_us());
 }
 
 #[test]

@@ -11,16 +11,16 @@ use uploads::Uploads;
 use super::deadlines::Lateness;
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
-use crate::blob::Blob;
-use crate::state::{Command, Outgoing};
-use crosstap_protocol::ids::PieceId;
+use crate::object::Object;
+use crate::state::{Command, OutboxFile};
+use crosstap_protocol::ids::ObjectId;
 use crosstap_timing::RETRY_US;
 
 pub(super) struct Outbox {
     /// No further file is read while half of this is on its way.
     budget_bytes: u64,
     /// The unpublished files that this node holds.
-    files: BTreeMap<PieceId, State>,
+    files: BTreeMap<ObjectId, State>,
     uploads: Uploads,
 }
 
@@ -44,9 +44,9 @@ impl Outbox {
     }
 
     pub fn sync(&mut self, cx: &Context) {
-        self.files.retain(|&id, _| cx.cluster.piece(id).is_some());
-        for file in cx.cluster.outbox().filter(|file| file.piece.holders.contains(&cx.me)) {
-            self.files.entry(file.piece.id).or_insert(State::Waiting { since_us: cx.now_us });
+        self.files.retain(|&id, _| cx.cluster.object(id).is_some());
+        for file in cx.cluster.outbox().filter(|file| file.object.holders.contains(&cx.me)) {
+            self.files.entry(file.object.id).or_insert(State::Waiting { since_us: cx.now_us });
         }
     }
 
@@ -61,7 +61,7 @@ impl Outbox {
                 *due_us = cx.now_us + RETRY_US;
                 let arrived_us = wall_us.saturating_sub(cx.now_us - *at_us);
                 let Lateness { late_records, worst_delay_us } =
-                    Lateness::of(outgoing(cx, id), &cx.cluster.layout, arrived_us);
+                    Lateness::of(outbox_file(cx, id), &cx.cluster.layout, arrived_us);
                 cx.emit(Output::Propose(Command::Published {
                     file: id,
                     delay_us: worst_delay_us,
@@ -73,28 +73,28 @@ impl Outbox {
 
     fn start_uploads(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
         let stuck: Vec<_> = fetcher.unreadable().collect();
-        let is_busy = |(id, state): &(&PieceId, &State)| {
+        let is_busy = |(id, state): &(&ObjectId, &State)| {
             matches!(state, State::Fetching | State::Uploading { .. }) && !stuck.contains(id)
         };
         let mut busy: Vec<_> =
-            self.files.iter().filter(is_busy).map(|(&id, _)| outgoing(cx, id).piece.len).collect();
+            self.files.iter().filter(is_busy).map(|(&id, _)| outbox_file(cx, id).object.len).collect();
         while busy.iter().sum::<u64>() <= self.budget_bytes / 2
             && let Some(id) = self.next_file(cx)
-            && self.uploads.admits(cx.now_us, &busy, outgoing(cx, id).piece.len)
+            && self.uploads.admits(cx.now_us, &busy, outbox_file(cx, id).object.len)
         {
             self.files.insert(id, State::Fetching);
-            busy.push(outgoing(cx, id).piece.len);
+            busy.push(outbox_file(cx, id).object.len);
             fetcher.want(cx, id);
         }
     }
 
     /// The oldest file of which this node is the first running holder. With none, it helps other nodes, which
     /// may be unable to reach the sink. They may also be working through a backlog, so it starts at the far end.
-    fn next_file(&self, cx: &Context) -> Option<PieceId> {
+    fn next_file(&self, cx: &Context) -> Option<ObjectId> {
         let head_start_us = self.uploads.head_start_us(cx.now_us);
-        let turn = |(&id, state): (&PieceId, &State)| {
+        let turn = |(&id, state): (&ObjectId, &State)| {
             let &State::Waiting { since_us } = state else { return None };
-            let first = outgoing(cx, id).piece.holders.iter().find(|&&node| cx.cluster.member(node).up);
+            let first = outbox_file(cx, id).object.holders.iter().find(|&&node| cx.cluster.member(node).up);
             if first == Some(&cx.me) {
                 Some((Turn::Own(since_us), id))
             } else {
@@ -104,9 +104,9 @@ impl Outbox {
         self.files.iter().filter_map(turn).min().map(|(_, id)| id)
     }
 
-    pub fn handle_fetched(&mut self, cx: &mut Context, blob: Blob) {
-        if let Some(state @ State::Fetching) = self.files.get_mut(&blob.id) {
-            let (path, bytes) = (outgoing(cx, blob.id).path.clone(), blob.bytes);
+    pub fn handle_fetched(&mut self, cx: &mut Context, object: Object) {
+        if let Some(state @ State::Fetching) = self.files.get_mut(&object.id) {
+            let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
             let allowance_us = self.uploads.allowance_us(cx.now_us, bytes.len() as u64);
             let request = cx.request(|request| Output::Publish { request, path, bytes, allowance_us });
             *state = State::Uploading { request, began_us: cx.now_us };
@@ -118,7 +118,7 @@ impl Outbox {
             if let State::Uploading { request, began_us } = *state
                 && request == answered
             {
-                self.uploads.handle_end(cx.now_us, began_us, outgoing(cx, id).piece.len, durable);
+                self.uploads.handle_end(cx.now_us, began_us, outbox_file(cx, id).object.len, durable);
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {
                     State::Published { at_us: cx.now_us, due_us: 0 }
@@ -130,6 +130,6 @@ impl Outbox {
     }
 }
 
-fn outgoing(cx: &Context, id: PieceId) -> &Outgoing {
+fn outbox_file(cx: &Context, id: ObjectId) -> &OutboxFile {
     &cx.cluster.member(id.commit.node).outbox[&id]
 }

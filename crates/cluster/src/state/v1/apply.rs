@@ -16,7 +16,9 @@ impl ClusterState {
                     self.totals.add(&Totals { worst_delay_us: delay_us, late_records, ..Totals::default() });
                 }
             }
-            Kind::Copied { holder, pieces } => pieces.iter().for_each(|&id| self.add_holder(id, *holder)),
+            Kind::Copied { holder, object_ids } => {
+                object_ids.iter().for_each(|&id| self.add_holder(id, *holder))
+            }
             Kind::Place { placed_version, fence, shards } if *placed_version == self.placed_version => {
                 fence.iter().for_each(|&node| self.fence(node));
                 shards.iter().for_each(|placement| self.place(placement));
@@ -37,7 +39,7 @@ impl ClusterState {
     }
 
     fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> + Clone {
-        (0..=NodeId::MAX).zip(&self.members).filter(|(_, member)| member.standing != Standing::Retired)
+        (0..=NodeId::MAX).zip(&self.members).filter(|(_, member)| member.membership != Membership::Retired)
     }
 
     fn node_named(&self, name: &str) -> Option<NodeId> {
@@ -51,7 +53,7 @@ impl ClusterState {
     }
 
     fn boot(&mut self, node: NodeId, nonce: u64) {
-        if self.member(node).boot_nonce == nonce || self.member(node).standing == Standing::Retired {
+        if self.member(node).boot_nonce == nonce || self.member(node).membership == Membership::Retired {
             return;
         }
         self.fence(node);
@@ -107,7 +109,7 @@ impl ClusterState {
         }
         let member = &mut self.members[usize::from(node)];
         member.last_commit = sequence;
-        member.outbox.extend(commit.files.iter().map(|file| (file.piece.id, file.clone())));
+        member.outbox.extend(commit.files.iter().map(|file| (file.object.id, file.clone())));
         self.totals.add(&commit.totals);
         for (&tap, &gap_us) in &commit.gaps_us {
             let sum_us = self.gaps_us.entry(tap).or_default();
@@ -127,18 +129,18 @@ impl ClusterState {
             })
     }
 
-    fn add_holder(&mut self, id: PieceId, holder: NodeId) {
-        let piece = match id.content {
+    fn add_holder(&mut self, id: ObjectId, holder: NodeId) {
+        let object = match id.content {
             Content::Delta(shard) => {
                 let chain = &mut self.shards[usize::from(shard)].chain;
-                chain.iter_mut().map(|delta| &mut delta.piece).find(|piece| piece.id == id)
+                chain.iter_mut().map(|delta| &mut delta.object).find(|object| object.id == id)
             }
             Content::File(_) => {
-                self.members[usize::from(id.commit.node)].outbox.get_mut(&id).map(|file| &mut file.piece)
+                self.members[usize::from(id.commit.node)].outbox.get_mut(&id).map(|file| &mut file.object)
             }
         };
-        if let Some(piece) = piece.filter(|piece| !piece.holders.contains(&holder)) {
-            piece.holders.push(holder);
+        if let Some(object) = object.filter(|object| !object.holders.contains(&holder)) {
+            object.holders.push(holder);
         }
     }
 
@@ -166,10 +168,10 @@ impl ClusterState {
             TapChange::Finish { feed, end } if tap.until_us.is_none() && current == Some(feed) => {
                 (tap.until_us, tap.broken) = (Some(end.until_us), end.broken);
             }
-            TapChange::Waive { before_us } if tap.feed.is_none_or(|feed| feed.live) => {
-                tap.waived_us = tap.waived_us.max(before_us);
+            TapChange::GiveUp { before_us } if tap.feed.is_none_or(|feed| feed.live) => {
+                tap.given_up_us = tap.given_up_us.max(before_us);
             }
-            TapChange::Finish { .. } | TapChange::Waive { .. } => {}
+            TapChange::Finish { .. } | TapChange::GiveUp { .. } => {}
         }
     }
 
@@ -187,7 +189,7 @@ impl ClusterState {
         let others = |name: &str| -> Vec<&Member> {
             self.nodes().map(|(_, member)| member).filter(|member| member.spec.name != name).collect()
         };
-        let has_active = |name| others(name).iter().any(|member| member.standing == Standing::Active);
+        let has_active = |name| others(name).iter().any(|member| member.membership == Membership::Active);
         let has_voter = |name| others(name).iter().any(|member| member.spec.voter);
         match admin {
             Admin::AddNode(spec) => {
@@ -195,7 +197,7 @@ impl ClusterState {
                     && !self
                         .members
                         .iter()
-                        .any(|m| m.spec.name == spec.name && m.standing == Standing::Retired)
+                        .any(|m| m.spec.name == spec.name && m.membership == Membership::Retired)
                     && (spec.voter || has_voter(&spec.name))
                     && self.members.len() < usize::from(NodeId::MAX)
             }
@@ -219,10 +221,11 @@ impl ClusterState {
 
     fn is_drained(&self, node: NodeId) -> bool {
         let needed = self.nodes().filter(|&(other, _)| other != node).take(2).count();
-        let stays = |&&holder: &&NodeId| holder != node && self.member(holder).standing == Standing::Active;
-        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.piece);
-        let files = self.members.iter().flat_map(|member| member.outbox.values()).map(|file| &file.piece);
-        self.member(node).standing == Standing::Draining
+        let stays =
+            |&&holder: &&NodeId| holder != node && self.member(holder).membership == Membership::Active;
+        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.object);
+        let files = self.members.iter().flat_map(|member| member.outbox.values()).map(|file| &file.object);
+        self.member(node).membership == Membership::Draining
             && self.shards.iter().all(|shard| shard.owner != Some(node))
             && deltas
                 .chain(files)
@@ -232,15 +235,15 @@ impl ClusterState {
     fn administer(&mut self, admin: &Admin) {
         match admin {
             Admin::AddNode(spec) => self.add_node(spec.clone()),
-            Admin::DrainNode(name) => self.set_standing(name, Standing::Draining),
-            Admin::RetireNode(name) => self.set_standing(name, Standing::Retired),
+            Admin::DrainNode(name) => self.set_membership(name, Membership::Draining),
+            Admin::RetireNode(name) => self.set_membership(name, Membership::Retired),
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => {
                 let (_, highest_us) = self.positions_us();
                 if let Some(tap) = self.taps.iter_mut().find(|tap| tap.spec.name == *name) {
                     let until_us = tap.until_us.map_or(highest_us, |until_us| until_us.min(highest_us));
                     (tap.retired, tap.broken) = (true, false);
-                    (tap.until_us, tap.waived_us) = (Some(until_us), until_us);
+                    (tap.until_us, tap.given_up_us) = (Some(until_us), until_us);
                 }
             }
             Admin::Abandon { shards, files } => {
@@ -259,15 +262,15 @@ impl ClusterState {
 
     fn add_node(&mut self, spec: NodeSpec) {
         self.placed_version = self.version;
-        let standing = Standing::Active;
+        let membership = Membership::Active;
         if let Some(node) = self.node_named(&spec.name) {
             let member = &mut self.members[usize::from(node)];
-            (member.spec, member.standing) = (spec, standing);
+            (member.spec, member.membership) = (spec, membership);
         } else {
             let outbox = BTreeMap::new();
             self.members.push(Member {
                 spec,
-                standing,
+                membership,
                 up: false,
                 epoch: 0,
                 boot_nonce: 0,
@@ -277,11 +280,11 @@ impl ClusterState {
         }
     }
 
-    fn set_standing(&mut self, name: &str, standing: Standing) {
+    fn set_membership(&mut self, name: &str, membership: Membership) {
         let Some(node) = self.node_named(name) else { return };
-        self.members[usize::from(node)].standing = standing;
+        self.members[usize::from(node)].membership = membership;
         self.placed_version = self.version;
-        if standing == Standing::Retired {
+        if membership == Membership::Retired {
             self.fence(node);
         }
     }
@@ -302,7 +305,7 @@ impl ClusterState {
                     from_us,
                     until_us: None,
                     declared_version: self.version,
-                    waived_us: 0,
+                    given_up_us: 0,
                     broken: false,
                     retired: false,
                     feed: None,
@@ -317,7 +320,7 @@ impl ClusterState {
 impl Tap {
     fn reopen(&mut self, from_us: u64, version: u64) {
         (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        (self.waived_us, self.broken) = (0, false);
+        (self.given_up_us, self.broken) = (0, false);
         self.fence_feed();
     }
 

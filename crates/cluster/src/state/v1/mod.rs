@@ -12,10 +12,10 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
-use super::{Feed, Piece, Placement};
+use super::{Feed, ObjectRef, Placement};
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
-use crosstap_protocol::ids::{CommitId, Content, NodeId, PieceId, ShardId};
-use crosstap_protocol::status::Standing;
+use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
+use crosstap_protocol::status::Membership;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
@@ -40,12 +40,12 @@ struct Layout {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Member {
     spec: NodeSpec,
-    standing: Standing,
+    membership: Membership,
     up: bool,
     epoch: u64,
     boot_nonce: u64,
     last_commit: u64,
-    outbox: BTreeMap<PieceId, Outgoing>,
+    outbox: BTreeMap<ObjectId, OutboxFile>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ struct Tap {
     from_us: u64,
     until_us: Option<u64>,
     declared_version: u64,
-    waived_us: u64,
+    given_up_us: u64,
     broken: bool,
     retired: bool,
     feed: Option<Feed>,
@@ -74,14 +74,14 @@ struct Shard {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Delta {
-    piece: Piece,
+    object: ObjectRef,
     position_us: u64,
     open_connections: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Outgoing {
-    piece: Piece,
+struct OutboxFile {
+    object: ObjectRef,
     path: String,
     last_seen: Vec<(u64, u64)>,
 }
@@ -104,8 +104,8 @@ pub struct Command(Kind);
 enum Kind {
     Boot { node: NodeId, nonce: u64 },
     Commit(Commit),
-    Published { file: PieceId, delay_us: u64, late_records: u64 },
-    Copied { holder: NodeId, pieces: Vec<PieceId> },
+    Published { file: ObjectId, delay_us: u64, late_records: u64 },
+    Copied { holder: NodeId, object_ids: Vec<ObjectId> },
     Place { placed_version: u64, fence: Vec<NodeId>, shards: Vec<Placement> },
     Taps(Vec<(TapId, TapChange)>),
     Admin(Admin),
@@ -117,7 +117,7 @@ struct Commit {
     state_version: u64,
     shards: Vec<ShardCommit>,
     released: Vec<ShardId>,
-    files: Vec<Outgoing>,
+    files: Vec<OutboxFile>,
     totals: Totals,
     gaps_us: BTreeMap<TapId, u64>,
 }
@@ -133,7 +133,7 @@ struct ShardCommit {
 enum TapChange {
     Register { feed: u64, live: bool },
     Finish { feed: u64, end: FeedEnd },
-    Waive { before_us: u64 },
+    GiveUp { before_us: u64 },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -149,5 +149,5 @@ enum Admin {
     RetireNode(String),
     AddTaps(Vec<TapSpec>),
     RetireTap(String),
-    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<PieceId> },
+    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<ObjectId> },
 }

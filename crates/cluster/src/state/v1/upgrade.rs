@@ -29,17 +29,17 @@ impl ClusterState {
 
 impl Member {
     fn upgrade(&self, is_live: bool) -> state::Member {
-        let Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox } = self.clone();
+        let Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox } = self.clone();
         let outbox = outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade(is_live)))).collect();
-        state::Member { spec, standing, up, epoch, boot_nonce, last_commit, outbox }
+        state::Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox }
     }
 }
 
-impl Outgoing {
+impl OutboxFile {
     /// A live tap's capture time is the wall clock's, so the last packets stand in for the deadlines' starts.
-    fn upgrade(self, is_live: bool) -> state::Outgoing {
+    fn upgrade(self, is_live: bool) -> state::OutboxFile {
         let deadline_starts = if is_live { self.last_seen } else { Vec::new() };
-        state::Outgoing { piece: self.piece, path: self.path, deadline_starts }
+        state::OutboxFile { object: self.object, path: self.path, deadline_starts }
     }
 }
 
@@ -51,7 +51,7 @@ impl Tap {
             until_us: self.until_us,
             declared_version: self.declared_version,
             changed_version: self.declared_version,
-            waived_us: self.waived_us,
+            given_up_us: self.given_up_us,
             broken: self.broken,
             missing_from_us: None,
             retired: self.retired,
@@ -72,8 +72,8 @@ impl Shard {
 
 impl Delta {
     fn upgrade(self) -> state::Delta {
-        let Delta { piece, position_us, open_connections } = self;
-        state::Delta { piece, position_us, open_connections }
+        let Delta { object, position_us, open_connections } = self;
+        state::Delta { object, position_us, open_connections }
     }
 }
 

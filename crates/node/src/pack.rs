@@ -1,12 +1,12 @@
-//! Pieces packed together, the same on disk and between nodes.
+//! Objects packed together, the same on disk and between nodes.
 //!
-//! A bundle is a fixed header (magic, format, and the index's length and CRC-32, little-endian), the index
-//! in postcard encoding, and then the pieces' bytes in the index's order. On disk, padding follows.
+//! A pack file is a fixed header (magic, format, and the index's length and CRC-32, little-endian), the index
+//! in postcard encoding, and then the objects' bytes in the index's order. On disk, padding follows.
 
 use anyhow::{Context, ensure};
 use bytes::{Buf, BufMut, Bytes};
-use crosstap_cluster::blob::Blob;
-use crosstap_protocol::ids::PieceId;
+use crosstap_cluster::object::Object;
+use crosstap_protocol::ids::ObjectId;
 use crosstap_protocol::messages;
 use serde::{Deserialize, Serialize};
 
@@ -16,14 +16,14 @@ pub const HEADER_BYTES: usize = 20;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Entry {
-    pub id: PieceId,
+    pub id: ObjectId,
     pub len: u64,
     pub checksum: u32,
 }
 
 impl Entry {
-    pub fn of(blob: &Blob) -> Entry {
-        Entry { id: blob.id, len: blob.bytes.len() as u64, checksum: blob.checksum }
+    pub fn of(object: &Object) -> Entry {
+        Entry { id: object.id, len: object.bytes.len() as u64, checksum: object.checksum }
     }
 }
 
@@ -66,27 +66,27 @@ fn index_checksum(format: u32, index: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-/// The header with the index, and then each piece.
-pub fn pack(blobs: &[Blob]) -> Vec<Bytes> {
-    let index = messages::encode(&blobs.iter().map(Entry::of).collect::<Vec<_>>());
+/// The header with the index, and then each object.
+pub fn encode(objects: &[Object]) -> Vec<Bytes> {
+    let index = messages::encode(&objects.iter().map(Entry::of).collect::<Vec<_>>());
     let mut head = MAGIC.to_vec();
     head.put_u32_le(FORMAT);
     head.put_u32_le(index.len() as u32);
     head.put_u32_le(index_checksum(FORMAT, &index));
     head.put(index);
-    std::iter::once(head.into()).chain(blobs.iter().map(|blob| blob.bytes.clone())).collect()
+    std::iter::once(head.into()).chain(objects.iter().map(|object| object.bytes.clone())).collect()
 }
 
-/// Checks every piece against its checksum, so that a node never vouches for damaged bytes.
-pub fn unpack(mut bytes: Bytes) -> anyhow::Result<Vec<Blob>> {
+/// Checks every object against its checksum, so that a node never vouches for damaged bytes.
+pub fn decode(mut bytes: Bytes) -> anyhow::Result<Vec<Object>> {
     let header = Header::parse(&bytes)?;
     bytes.advance(HEADER_BYTES);
     let mut take = |len: usize| (len <= bytes.len()).then(|| bytes.split_to(len)).context("it is cut short");
     let entries = header.entries(&take(header.index_bytes)?)?;
-    let blobs = entries.into_iter().map(|entry| {
-        let blob = Blob::new(entry.id, take(entry.len as usize)?);
-        ensure!(blob.checksum == entry.checksum, "a piece is damaged");
-        Ok(blob)
+    let objects = entries.into_iter().map(|entry| {
+        let object = Object::new(entry.id, take(entry.len as usize)?);
+        ensure!(object.checksum == entry.checksum, "a piece is damaged");
+        Ok(object)
     });
-    blobs.collect()
+    objects.collect()
 }

@@ -1,7 +1,7 @@
 //! Whose fault it is when nodes miss a tap.
 //!
 //! Where most nodes miss it, it is the tap's, and it is given up on once most say so. Where few do, those
-//! nodes are deaf and lose their shards, long before `max-lag` is over.
+//! nodes are cut off and lose their shards, long before `max-lag` is over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,24 +13,24 @@ use crosstap_protocol::messages::{LagReport, Report};
 use crosstap_timing::RECONNECT_US;
 
 #[derive(Default)]
-pub struct Hearing {
+pub struct TapMonitor {
     /// When each tap was last silent at most nodes. On its return it does not reach them all at once.
     away_us: BTreeMap<TapId, u64>,
 }
 
-pub struct Judgement {
-    pub waivers: Vec<(TapId, TapChange)>,
-    pub deaf: BTreeSet<NodeId>,
+pub struct TapFindings {
+    pub give_ups: Vec<(TapId, TapChange)>,
+    pub cut_off: BTreeSet<NodeId>,
 }
 
-impl Hearing {
-    pub fn judge(
+impl TapMonitor {
+    pub fn review(
         &mut self,
         cluster: &ClusterState,
         reports: &[(NodeId, &Report)],
         failure_timeout_us: u64,
         now_us: u64,
-    ) -> Judgement {
+    ) -> TapFindings {
         // A node that comes back from a partition has missed every tap on the other side, and has no say.
         let mut reports: BTreeMap<_, _> = reports.iter().copied().collect();
         reports.retain(|&node, report| report.epoch == Some(cluster.member(node).epoch));
@@ -40,32 +40,32 @@ impl Hearing {
             report.lags.iter().for_each(|lag| by_tap.entry(lag.tap).or_default().push((node, *lag)));
         }
 
-        let mut deaf = BTreeSet::new();
+        let mut cut_off = BTreeSet::new();
         for (&tap, lags) in &by_tap {
             if is_most(lags.iter().filter(|(_, lag)| lag.silent_us > 0).count()) {
                 self.away_us.insert(tap, now_us);
             } else if self.away_us.get(&tap).is_none_or(|away_us| now_us >= away_us + RECONNECT_US) {
-                deaf.extend(
+                cut_off.extend(
                     lags.iter().filter(|(_, lag)| lag.silent_us > failure_timeout_us).map(|(n, _)| n),
                 );
             }
         }
         // Too few nodes would be left to take over, so the owners stay, and a tap that one of them lacks gives way.
-        let owners_stay = is_most(deaf.len());
+        let owners_stay = is_most(cut_off.len());
         let owns_shards = |node: &NodeId| reports[node].shards > 0;
-        deaf.retain(|node| !(owners_stay && owns_shards(node)));
+        cut_off.retain(|node| !(owners_stay && owns_shards(node)));
 
-        let waivers = by_tap.iter().filter_map(|(&tap, lags)| {
+        let give_ups = by_tap.iter().filter_map(|(&tap, lags)| {
             // An agent that any node still hears has only lost some links.
             let is_unheard = lags.iter().filter(|(_, lag)| lag.silent_us > 0).count() == reports.len();
-            let votes = lags.iter().filter(|(_, lag)| lag.waive_us > 0 && (is_unheard || !lag.hung_up));
-            let is_carried =
+            let votes = lags.iter().filter(|(_, lag)| lag.give_up_us > 0 && (is_unheard || !lag.hung_up));
+            let has_votes =
                 is_most(votes.clone().count()) || (owners_stay && votes.clone().any(|(n, _)| owns_shards(n)));
-            let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.waive_us))?);
-            (is_carried && before_us > cluster.taps.get(usize::from(tap))?.waived_us)
-                .then_some((tap, TapChange::Waive { before_us }))
+            let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up_us))?);
+            (has_votes && before_us > cluster.taps.get(usize::from(tap))?.given_up_us)
+                .then_some((tap, TapChange::GiveUp { before_us }))
         });
-        Judgement { waivers: waivers.collect(), deaf }
+        TapFindings { give_ups: give_ups.collect(), cut_off }
     }
 }
 
@@ -74,12 +74,16 @@ mod tests {
     use super::*;
     use crosstap_timing::SECOND;
 
-    const SILENT: LagReport = LagReport { tap: 0, silent_us: 20 * SECOND, hung_up: false, waive_us: 0 };
-    const OVERDUE: LagReport = LagReport { waive_us: 50 * SECOND, ..SILENT };
+    const SILENT: LagReport = LagReport { tap: 0, silent_us: 20 * SECOND, hung_up: false, give_up_us: 0 };
+    const OVERDUE: LagReport = LagReport { give_up_us: 50 * SECOND, ..SILENT };
     const HUNG_UP: LagReport = LagReport { hung_up: true, ..OVERDUE };
 
-    /// Whether the tap is given up on, and who is deaf. Three nodes report, each with its epoch; 0 is current.
-    fn judge(hearing: &mut Hearing, second: u64, said: [(u64, Option<LagReport>); 3]) -> (bool, Vec<NodeId>) {
+    /// Whether the tap is given up on, and who is cut off. Three nodes report, each with its epoch; 0 is current.
+    fn review(
+        tap_monitor: &mut TapMonitor,
+        second: u64,
+        said: [(u64, Option<LagReport>); 3],
+    ) -> (bool, Vec<NodeId>) {
         let mut cluster = ClusterState::sample(&[SECOND; 2]);
         cluster.members.push(cluster.members[0].clone());
         let reports = said.map(|(epoch, lag)| Report {
@@ -89,38 +93,39 @@ mod tests {
             ..Report::default()
         });
         let reports: Vec<_> = (0..).zip(&reports).collect();
-        let Judgement { waivers, deaf } = hearing.judge(&cluster, &reports, SECOND, second * SECOND);
-        (!waivers.is_empty(), deaf.into_iter().collect())
+        let TapFindings { give_ups, cut_off } =
+            tap_monitor.review(&cluster, &reports, SECOND, second * SECOND);
+        (!give_ups.is_empty(), cut_off.into_iter().collect())
     }
 
-    fn judge_once(said: [Option<LagReport>; 3]) -> (bool, Vec<NodeId>) {
-        judge(&mut Hearing::default(), 0, said.map(|lag| (0, lag)))
+    fn review_once(said: [Option<LagReport>; 3]) -> (bool, Vec<NodeId>) {
+        review(&mut TapMonitor::default(), 0, said.map(|lag| (0, lag)))
     }
 
     #[test]
-    fn most_nodes_give_a_tap_up_and_one_is_deaf() {
-        assert_eq!(judge_once([Some(OVERDUE), Some(OVERDUE), None]), (true, vec![]));
-        assert_eq!(judge_once([Some(OVERDUE), None, None]), (false, vec![0]));
+    fn most_nodes_give_a_tap_up_and_one_is_cut_off() {
+        assert_eq!(review_once([Some(OVERDUE), Some(OVERDUE), None]), (true, vec![]));
+        assert_eq!(review_once([Some(OVERDUE), None, None]), (false, vec![0]));
     }
 
     #[test]
     fn an_agent_is_gone_only_if_no_node_hears_it() {
-        assert_eq!(judge_once([Some(HUNG_UP), Some(HUNG_UP), Some(SILENT)]), (true, vec![]));
-        assert_eq!(judge_once([Some(HUNG_UP), Some(HUNG_UP), None]), (false, vec![]));
-        assert_eq!(judge_once([Some(HUNG_UP), Some(SILENT), Some(SILENT)]), (false, vec![]));
+        assert_eq!(review_once([Some(HUNG_UP), Some(HUNG_UP), Some(SILENT)]), (true, vec![]));
+        assert_eq!(review_once([Some(HUNG_UP), Some(HUNG_UP), None]), (false, vec![]));
+        assert_eq!(review_once([Some(HUNG_UP), Some(SILENT), Some(SILENT)]), (false, vec![]));
     }
 
     #[test]
     fn nodes_that_were_fenced_have_no_say() {
         let said = [(7, Some(OVERDUE)), (7, Some(OVERDUE)), (0, None)];
-        assert_eq!(judge(&mut Hearing::default(), 0, said), (false, vec![]));
+        assert_eq!(review(&mut TapMonitor::default(), 0, said), (false, vec![]));
     }
 
     #[test]
-    fn the_last_node_that_a_returning_tap_reaches_is_not_deaf_at_once() {
-        let (hearing, one) = (&mut Hearing::default(), [(0, Some(SILENT)), (0, None), (0, None)]);
-        judge(hearing, 10, [(0, Some(SILENT)); 3]);
-        assert_eq!(judge(hearing, 12, one), (false, vec![]));
-        assert_eq!(judge(hearing, 13, one), (false, vec![0]));
+    fn the_last_node_that_a_returning_tap_reaches_is_not_cut_off_at_once() {
+        let (tap_monitor, one) = (&mut TapMonitor::default(), [(0, Some(SILENT)), (0, None), (0, None)]);
+        review(tap_monitor, 10, [(0, Some(SILENT)); 3]);
+        assert_eq!(review(tap_monitor, 12, one), (false, vec![]));
+        assert_eq!(review(tap_monitor, 13, one), (false, vec![0]));
     }
 }

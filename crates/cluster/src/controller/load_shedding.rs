@@ -6,7 +6,7 @@ use crosstap_timing::{RECOVER_US, SHED_US, TRAIL_US};
 /// A trailing node sheds one shard in this many.
 const SHED_ONE_IN: usize = 8;
 
-pub struct Handicaps {
+pub struct LoadShedding {
     limit_us: u64,
     /// By node, how many shards fewer than the others it should have.
     shards: Vec<usize>,
@@ -19,17 +19,17 @@ pub struct Handicaps {
 struct Trail {
     trailed: bool,
     behind_us: u64,
-    judged_us: u64,
+    checked_us: u64,
 }
 
-impl Handicaps {
-    pub fn new(commit_interval_us: u64) -> Handicaps {
-        Handicaps { limit_us: commit_interval_us + TRAIL_US, shards: Vec::new(), trails: Vec::new() }
+impl LoadShedding {
+    pub fn new(commit_interval_us: u64) -> LoadShedding {
+        LoadShedding { limit_us: commit_interval_us + TRAIL_US, shards: Vec::new(), trails: Vec::new() }
     }
 
     pub fn update(&mut self, cluster: &ClusterState, now_us: u64) -> &[usize] {
         self.shards.resize(cluster.members.len(), 0);
-        self.trails.resize(cluster.members.len(), Trail { trailed: false, behind_us: 0, judged_us: now_us });
+        self.trails.resize(cluster.members.len(), Trail { trailed: false, behind_us: 0, checked_us: now_us });
         let mut positions_us = vec![Vec::new(); cluster.members.len()];
         for (_, shard) in cluster.shards().filter(|(_, shard)| shard.position_us > 0) {
             shard
@@ -44,10 +44,10 @@ impl Handicaps {
         let most = positions_us.iter().map(Vec::len).max().unwrap_or(0);
         for (node, last) in self.trails.iter_mut().enumerate() {
             let behind_us = medians_us[node].map_or(0, |own_us| rest_us.saturating_sub(own_us));
-            let current = Trail { trailed: behind_us > self.limit_us, behind_us, judged_us: now_us };
+            let current = Trail { trailed: behind_us > self.limit_us, behind_us, checked_us: now_us };
             if current.trailed && !last.trailed {
                 *last = current;
-            } else if last.trailed && now_us >= last.judged_us + SHED_US {
+            } else if last.trailed && now_us >= last.checked_us + SHED_US {
                 // One that is catching up, as after a takeover, is left alone.
                 if current.trailed && behind_us >= last.behind_us {
                     // Only what it has really shed adds up, since one that cannot commit cannot shed.
@@ -55,8 +55,8 @@ impl Handicaps {
                     self.shards[node] = self.shards[node].min(most - own) + own.div_ceil(SHED_ONE_IN);
                 }
                 *last = current;
-            } else if now_us >= last.judged_us + RECOVER_US {
-                (self.shards[node], last.judged_us) = (self.shards[node].saturating_sub(1), now_us);
+            } else if now_us >= last.checked_us + RECOVER_US {
+                (self.shards[node], last.checked_us) = (self.shards[node].saturating_sub(1), now_us);
             }
         }
         &self.shards
@@ -72,10 +72,10 @@ mod tests {
     #[test]
     fn a_node_that_cannot_hand_shards_over_is_not_marked_down_for_ever() {
         let cluster = ClusterState::sample(&[[10 * SECOND; 16], [60 * SECOND; 16]].concat());
-        let mut handicaps = Handicaps::new(2 * SECOND);
+        let mut load_shedding = LoadShedding::new(2 * SECOND);
         for now_us in (0..3600).map(|second| second * SECOND) {
-            handicaps.update(&cluster, now_us);
+            load_shedding.update(&cluster, now_us);
         }
-        assert_eq!(handicaps.shards, [2, 0]);
+        assert_eq!(load_shedding.shards, [2, 0]);
     }
 }

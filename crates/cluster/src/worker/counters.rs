@@ -15,7 +15,7 @@ const BUCKET_BITS: u32 = 18;
 const MAX_BUCKETS: usize = 128;
 
 #[derive(Debug, Default)]
-pub struct Tally {
+pub struct WorkCounters {
     pub totals: Totals,
     pub gaps_us: BTreeMap<TapId, u64>,
     /// Pairs of a time and a number of records, oldest first.
@@ -24,7 +24,7 @@ pub struct Tally {
     doublings: u32,
 }
 
-impl Tally {
+impl WorkCounters {
     #[inline]
     pub fn count(&mut self, record: &Record) {
         self.totals.records += 1;
@@ -33,7 +33,7 @@ impl Tally {
         self.count_last_seen(record.last_seen_us, 1);
     }
 
-    pub fn add(&mut self, other: &Tally) {
+    pub fn add(&mut self, other: &WorkCounters) {
         self.totals.add(&other.totals);
         add_gaps(&mut self.gaps_us, other.gaps_us.clone());
         other.last_seen.iter().for_each(|&(bucket_us, records)| self.count_last_seen(bucket_us, records));
@@ -67,7 +67,7 @@ mod tests {
 
     #[test]
     fn every_record_of_a_file_can_be_counted_late() {
-        let (mut first, mut second) = (Tally::default(), Tally::default());
+        let (mut first, mut second) = (WorkCounters::default(), WorkCounters::default());
         (0..60_000).for_each(|ms| first.count_last_seen(ms * MILLISECOND, 1));
         (0..100).for_each(|second_of| second.count_last_seen(second_of * SECOND, 1));
         first.add(&second);

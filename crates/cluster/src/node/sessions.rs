@@ -9,24 +9,24 @@ use super::shards::Shards;
 use crate::state::{Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::ShardId;
-use crosstap_protocol::messages::{Credit, FeedEnd, Hello, NodeAddress, OFFERS_AHEAD, Offer, ToTap};
+use crosstap_protocol::messages::{Credit, Data, FeedEnd, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap};
 use crosstap_timing::{LEADER_FIRST_US, RETRY_US};
 
 const CREDIT_SLACK_BYTES: u64 = 64 << 20;
-const CREDIT_SLACK_OFFERS: usize = 8 * OFFERS_AHEAD;
+const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
 
 #[derive(Default)]
-pub(super) struct Links {
-    links: BTreeMap<LinkId, Link>,
+pub(super) struct TapSessions {
+    sessions: BTreeMap<LinkId, TapSession>,
     nodes: Vec<NodeAddress>,
 }
 
 #[derive(Default)]
-struct Link {
+struct TapSession {
     name: String,
     hello: Option<Hello>,
     /// Known once the cluster state has registered its feed.
-    speaker: Option<Speaker>,
+    registered: Option<RegisteredFeed>,
     /// Where its input ends, until the cluster state has that.
     end: Option<FeedEnd>,
     waiting: Option<Waiting>,
@@ -37,7 +37,7 @@ struct Link {
 
 /// Whom a link speaks for.
 #[derive(Clone, Copy)]
-pub(super) struct Speaker {
+pub(super) struct RegisteredFeed {
     pub tap: TapId,
     pub incarnation: u32,
 }
@@ -59,30 +59,30 @@ struct Review<'a> {
     changes: Vec<(TapId, TapChange)>,
 }
 
-impl Links {
+impl TapSessions {
     pub fn open(&mut self, link: LinkId, name: String) {
-        self.links.insert(link, Link { name, ..Link::default() });
+        self.sessions.insert(link, TapSession { name, ..TapSession::default() });
     }
 
     pub fn close(&mut self, link: LinkId) {
-        self.links.remove(&link);
+        self.sessions.remove(&link);
     }
 
-    pub fn speaker(&self, link: LinkId) -> Option<Speaker> {
-        self.links.get(&link)?.speaker
+    pub fn registered(&self, link: LinkId) -> Option<RegisteredFeed> {
+        self.sessions.get(&link)?.registered
     }
 
     /// Whether a new agent of this tap is waiting for the cluster state to register its feed.
     pub fn is_registering(&self, tap: &Tap) -> bool {
-        self.links
-            .values()
-            .any(|link| link.hello.is_some() && link.speaker.is_none() && link.name == tap.spec.name)
+        self.sessions.values().any(|session| {
+            session.hello.is_some() && session.registered.is_none() && session.name == tap.spec.name
+        })
     }
 
     pub fn handle_hello(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
-        let Some(link) = self.links.get_mut(&id) else { return };
+        let Some(session) = self.sessions.get_mut(&id) else { return };
         let layout = cx.cluster.layout;
-        if link.hello.replace(hello).is_some() {
+        if session.hello.replace(hello).is_some() {
             cx.emit(Output::CloseTap { link: id });
             self.close(id);
         } else if (hello.shards, hello.step_us) != (layout.shards, layout.step_us) {
@@ -99,15 +99,15 @@ impl Links {
     }
 
     /// Holds a tap to its credit, with room for what was under way when that last changed.
-    pub fn admits(&mut self, cx: &mut Context, id: LinkId, offer: &Offer, credit: Credit) -> bool {
-        let Some(link) = self.links.get_mut(&id) else { return false };
-        link.ahead.forget_before(credit.analysed_us + 1);
-        let admitted = offer.step_us == cx.cluster.layout.floor(offer.step_us)
-            && link.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
-            && link.ahead.offers() <= CREDIT_SLACK_OFFERS;
-        link.ahead.push(offer.step_us, offer.parts.iter().map(|part| part.slice.len() as u64).sum());
+    pub fn admits(&mut self, cx: &mut Context, id: LinkId, data: &Data, credit: Credit) -> bool {
+        let Some(session) = self.sessions.get_mut(&id) else { return false };
+        session.ahead.forget_before(credit.analysed_us + 1);
+        let admitted = data.step_us == cx.cluster.layout.floor(data.step_us)
+            && session.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
+            && session.ahead.messages() <= CREDIT_SLACK_MESSAGES;
+        session.ahead.push(data.step_us, data.parts.iter().map(|part| part.slice.len() as u64).sum());
         if !admitted {
-            tracing::warn!("tap {} has sent an offer off the grid, or far past its credit", link.name);
+            tracing::warn!("tap {} has sent data off the grid, or far past its credit", session.name);
             cx.emit(Output::CloseTap { link: id });
             self.close(id);
         }
@@ -115,7 +115,7 @@ impl Links {
     }
 
     pub fn handle_end(&mut self, link: LinkId, end: Option<FeedEnd>) {
-        self.links.entry(link).and_modify(|link| link.end = end);
+        self.sessions.entry(link).and_modify(|session| session.end = end);
     }
 
     /// Holds every link against the cluster state. `leads` says that the cluster state is known to be current, without
@@ -128,7 +128,7 @@ impl Links {
         }
         let mut review =
             Review { shards, credit, leads, nodes: &self.nodes, nodes_changed, changes: Vec::new() };
-        self.links.retain(|&id, link| link.review(cx, id, &mut review));
+        self.sessions.retain(|&id, session| session.review(cx, id, &mut review));
         if !review.changes.is_empty() {
             cx.emit(Output::Propose(Command::Taps {
                 seen_version: cx.cluster.version,
@@ -139,22 +139,23 @@ impl Links {
 
     /// Goes to every link, since it also shows the tap that the node is alive.
     pub fn send_to_all(&self, cx: &mut Context, message: &ToTap) {
-        self.links.keys().for_each(|&link| cx.emit(Output::ToTap { link, message: message.clone() }));
+        self.sessions.keys().for_each(|&link| cx.emit(Output::ToTap { link, message: message.clone() }));
     }
 
-    pub fn send_claims(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {
-        self.links.iter().for_each(|(&id, link)| link.send_claims(cx, id, shards, ids));
+    pub fn send_acks(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {
+        self.sessions.iter().for_each(|(&id, session)| session.send_acks(cx, id, shards, ids));
     }
 }
 
-impl Link {
+impl TapSession {
     /// Returns false if the tap has been turned away.
     fn review(&mut self, cx: &mut Context, id: LinkId, review: &mut Review) -> bool {
         let Some(hello) = self.hello else { return true };
         let cluster = cx.cluster.clone();
         let waiting = self.waiting.unwrap_or(Waiting { since_us: cx.now_us, next_proposal_us: 0 });
         let has_waited = cx.now_us - waiting.since_us > LEADER_FIRST_US;
-        let tap_id = self.speaker.map(|speaker| speaker.tap).or_else(|| cluster.tap_named(&self.name));
+        let tap_id =
+            self.registered.map(|registered| registered.tap).or_else(|| cluster.tap_named(&self.name));
         let tap = tap_id.map(|tap| &cluster.taps[usize::from(tap)]);
         if let Some(reason) = rejection(tap, hello.feed, review.leads && has_waited) {
             cx.emit(Output::ToTap {
@@ -186,7 +187,8 @@ impl Link {
 
     /// Tells the tap's registered feed whatever is news to it.
     fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &Review) {
-        let is_new = self.speaker.replace(Speaker { tap: tap_id, incarnation: tap.incarnation }).is_none();
+        let is_new =
+            self.registered.replace(RegisteredFeed { tap: tap_id, incarnation: tap.incarnation }).is_none();
         let (took_over, ended) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us.is_some());
         if std::mem::replace(&mut self.told_of_end, ended) != ended || is_new || review.nodes_changed {
             let message = ToTap::Welcome { took_over, ended, nodes: review.nodes.to_vec() };
@@ -194,15 +196,16 @@ impl Link {
         }
         if is_new {
             cx.emit(Output::ToTap { link, message: ToTap::Credit(review.credit) });
-            self.send_claims(cx, link, review.shards, &review.shards.ids());
+            self.send_acks(cx, link, review.shards, &review.shards.ids());
         }
     }
 
-    fn send_claims(&self, cx: &mut Context, link: LinkId, shards: &Shards, ids: &[ShardId]) {
-        let Some(Speaker { tap, incarnation }) = self.speaker else { return };
-        let claims: Vec<_> = ids.iter().filter_map(|&shard| shards.claim(shard, tap, incarnation)).collect();
-        if !claims.is_empty() {
-            cx.emit(Output::ToTap { link, message: ToTap::ShardAcks(claims) });
+    fn send_acks(&self, cx: &mut Context, link: LinkId, shards: &Shards, ids: &[ShardId]) {
+        let Some(RegisteredFeed { tap, incarnation }) = self.registered else { return };
+        let acks: Vec<_> =
+            ids.iter().filter_map(|&shard| shards.shard_ack(shard, tap, incarnation)).collect();
+        if !acks.is_empty() {
+            cx.emit(Output::ToTap { link, message: ToTap::ShardAcks(acks) });
         }
     }
 }

@@ -1,19 +1,19 @@
 //! One node as the leader has seen it over time.
 
-use super::placement::Fitness;
+use super::placement::Health;
 use crosstap_protocol::messages::Report;
-use crosstap_timing::{DEAF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US};
+use crosstap_timing::{CUT_OFF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US};
 
 #[derive(Default)]
-pub struct Watched {
-    pub heard: Option<Heard>,
+pub struct NodeMonitor {
+    pub last_report: Option<LastReport>,
     pub was_up: bool,
-    deaf_since_us: Option<u64>,
-    unaware_since_us: Option<u64>,
-    steady_from_us: u64,
+    cut_off_since_us: Option<u64>,
+    out_of_date_since_us: Option<u64>,
+    stable_from_us: u64,
 }
 
-pub struct Heard {
+pub struct LastReport {
     pub at_us: u64,
     pub report: Report,
 }
@@ -25,26 +25,29 @@ pub struct Symptoms {
     /// It reports the epoch that the cluster state gives it.
     pub booted: bool,
     /// It misses a tap that most others hear.
-    pub deaf: bool,
+    pub cut_off: bool,
     /// It reports another epoch, or another number of shards, than the cluster state gives it.
-    pub unaware: bool,
+    pub out_of_date: bool,
     /// Its commit has stalled while others' go through.
     pub slow: bool,
 }
 
 pub struct Diagnosis {
-    pub fitness: Fitness,
+    pub health: Health,
     /// It runs, but should lose its shards if others can take them.
     pub failing: bool,
 }
 
-impl Watched {
+impl NodeMonitor {
     pub fn fresh_report(&self, now_us: u64, timeout_us: u64) -> Option<&Report> {
-        self.heard.as_ref().filter(|heard| now_us - heard.at_us < timeout_us).map(|heard| &heard.report)
+        self.last_report
+            .as_ref()
+            .filter(|last_report| now_us - last_report.at_us < timeout_us)
+            .map(|last_report| &last_report.report)
     }
 
     pub fn forget_symptoms(&mut self) {
-        (self.deaf_since_us, self.unaware_since_us) = (None, None);
+        (self.cut_off_since_us, self.out_of_date_since_us) = (None, None);
     }
 
     pub fn diagnose(&mut self, symptoms: Symptoms, now_us: u64) -> Diagnosis {
@@ -52,21 +55,21 @@ impl Watched {
             *since_us = holds.then(|| since_us.unwrap_or(now_us));
             since_us.is_some_and(|since_us| now_us >= since_us + limit_us)
         };
-        let stays_deaf = lasted(&mut self.deaf_since_us, symptoms.deaf, DEAF_US);
-        let stalled = lasted(&mut self.unaware_since_us, symptoms.unaware, STALL_US) || symptoms.slow;
-        let fitness = if symptoms.gone {
-            Fitness::Gone
-        } else if !symptoms.booted || symptoms.deaf || stalled {
-            Fitness::Doubtful
-        } else if now_us < self.steady_from_us {
-            Fitness::Fit
+        let stays_cut_off = lasted(&mut self.cut_off_since_us, symptoms.cut_off, CUT_OFF_US);
+        let stalled = lasted(&mut self.out_of_date_since_us, symptoms.out_of_date, STALL_US) || symptoms.slow;
+        let health = if symptoms.gone {
+            Health::Gone
+        } else if !symptoms.booted || symptoms.cut_off || stalled {
+            Health::Suspect
+        } else if now_us < self.stable_from_us {
+            Health::Healthy
         } else {
-            Fitness::Steady
+            Health::Stable
         };
-        if fitness < Fitness::Fit {
+        if health < Health::Healthy {
             let probation_us = if stalled { STALLED_PROBATION_US } else { PROBATION_US };
-            self.steady_from_us = self.steady_from_us.max(now_us + probation_us);
+            self.stable_from_us = self.stable_from_us.max(now_us + probation_us);
         }
-        Diagnosis { fitness, failing: stays_deaf || stalled }
+        Diagnosis { health, failing: stays_cut_off || stalled }
     }
 }
