@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crosstap_clock::{steady_us, wall_us};
+use crosstap_clock::{steady, wall_us};
 use crosstap_protocol::clock::{ClusterClock, Reading};
 use crosstap_protocol::messages::{Hello, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
@@ -177,7 +177,7 @@ impl Desk {
 
     pub fn poll_transmit(&self, node: usize) -> Option<ToNode> {
         let state = &mut *self.state.lock();
-        let mut message = state.buffer.poll_transmit(node, steady_us())?;
+        let mut message = state.buffer.poll_transmit(node, steady())?;
         state.clock.stamp(&mut message, crosstap_clock::now);
         Some(message)
     }

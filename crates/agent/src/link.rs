@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use crosstap_clock::steady_us;
+use crosstap_clock::steady;
 use crosstap_net::{Link, Reader, Service, Tls, Writer};
 use crosstap_protocol::messages;
 use tokio::sync::Notify;
@@ -66,9 +66,9 @@ async fn connect(desk: &Desk, tls: &Tls, node: usize, report: impl Fn(String)) -
             () = sleep_until(next_attempt) => {
                 let (target, tls) = (desk.state.lock().buffer.nodes()[node].clone(), tls.clone());
                 attempts.spawn(async move {
-                    let began_us = steady_us();
+                    let began_at = steady();
                     let link = tls.connect(&target.address, &target.name, Service::Feed).await?;
-                    io::Result::Ok((link, MAX_TRANSIT_US.min((steady_us() - began_us) / crosstap_timing::HANDSHAKE_ROUND_TRIPS)))
+                    io::Result::Ok((link, MAX_TRANSIT_US.min((steady() - began_at) / crosstap_timing::HANDSHAKE_ROUND_TRIPS)))
                 });
                 next_attempt = Instant::now() + RETRY_BESIDE_HUNG;
                 continue;

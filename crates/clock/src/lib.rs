@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_protocol::clock::{ClockId, Now};
+use crosstap_timing::SteadyTime;
 use rustix::time::clock_gettime;
 use siphasher::sip::SipHasher13;
 
@@ -12,20 +13,19 @@ pub fn wall_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
-/// Microseconds on a clock that never steps.
-pub fn steady_us() -> u64 {
+pub fn steady() -> SteadyTime {
     static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    ORIGIN.elapsed().as_micros() as u64
+    SteadyTime::from_micros(ORIGIN.elapsed().as_micros() as u64)
 }
 
 pub fn now() -> Now {
     loop {
         // Losing the CPU between two clocks would look like a step.
-        let before_us = steady_us();
+        let before = steady();
         let uptime = Duration::try_from(clock_gettime(rustix::time::ClockId::Boottime)).unwrap_or_default();
-        let (wall_us, steady_us) = (wall_us(), steady_us());
-        if steady_us - before_us < 1000 {
-            return Now { steady_us, uptime_us: uptime.as_micros() as u64, wall_us };
+        let (wall_us, steady) = (wall_us(), steady());
+        if steady - before < 1000 {
+            return Now { steady, uptime_us: uptime.as_micros() as u64, wall_us };
         }
     }
 }

@@ -96,7 +96,7 @@ impl Tuning {
 mod tests {
     use super::*;
     use crate::state::{Delta, ObjectRef};
-    use crosstap_protocol::ids::{CommitId, Content, ObjectId};
+    use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
 
     #[test]
     fn the_least_budget_that_the_error_names_is_accepted() {
@@ -119,8 +119,10 @@ mod tests {
             outbox_bytes: 0,
         };
         let table_mib = |deltas: usize, len: u64| {
-            let id =
-                ObjectId { commit: CommitId { node: 0, epoch: 0, sequence: 0 }, content: Content::Delta(0) };
+            let id = ObjectId {
+                commit: CommitId { node: NodeId(0), epoch: 0, sequence: 0 },
+                content: Content::Delta(ShardId(0)),
+            };
             let object = ObjectRef { id, len, checksum: 0, holders: Default::default() };
             let mut cluster = ClusterState::sample(&[0, 0]);
             std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =

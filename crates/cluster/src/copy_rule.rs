@@ -97,30 +97,36 @@ pub(crate) mod tests {
         let mut cluster = cluster("aab");
         let rule = CopyRule::of(&cluster);
         assert!(
-            !rule.is_met(&[0, 1]) && !rule.is_met(&[2]) && rule.is_met(&[0, 2]) && rule.is_met(&[0, 1, 2])
+            !rule.is_met(&[0, 1].map(NodeId))
+                && !rule.is_met(&[2].map(NodeId))
+                && rule.is_met(&[0, 2].map(NodeId))
+                && rule.is_met(&[0, 1, 2].map(NodeId))
         );
         Arc::make_mut(&mut cluster.members[2]).up = false;
-        assert!(CopyRule::of(&cluster).is_met(&[0, 1]));
+        assert!(CopyRule::of(&cluster).is_met(&[0, 1].map(NodeId)));
     }
 
     #[test]
     fn a_single_node_needs_one_copy_and_a_single_site_two() {
         let (one, three) = (cluster("a"), cluster("aaa"));
-        assert!(CopyRule::of(&one).is_met(&[0]) && !CopyRule::of(&one).is_met(&[]));
-        assert!(CopyRule::of(&three).is_met(&[0, 1]) && !CopyRule::of(&three).is_met(&[0]));
+        assert!(CopyRule::of(&one).is_met(&[0].map(NodeId)) && !CopyRule::of(&one).is_met(&[]));
+        assert!(
+            CopyRule::of(&three).is_met(&[0, 1].map(NodeId))
+                && !CopyRule::of(&three).is_met(&[0].map(NodeId))
+        );
     }
 
     #[test]
     fn slow_disks_excuse_one_site_only_in_a_cluster_of_two_sites() {
-        assert!(CopyRule::despite(&cluster("aab"), |node| node == 2).is_met(&[0, 1]));
-        assert!(!CopyRule::despite(&cluster("aabb"), |node| node == 2).is_met(&[0, 1]));
-        assert!(!CopyRule::despite(&cluster("aabc"), |node| node >= 2).is_met(&[0, 1]));
+        assert!(CopyRule::despite(&cluster("aab"), |node| node == NodeId(2)).is_met(&[0, 1].map(NodeId)));
+        assert!(!CopyRule::despite(&cluster("aabb"), |node| node == NodeId(2)).is_met(&[0, 1].map(NodeId)));
+        assert!(!CopyRule::despite(&cluster("aabc"), |node| node >= NodeId(2)).is_met(&[0, 1].map(NodeId)));
     }
 
     #[test]
     fn a_node_may_leave_once_the_others_meet_the_rule() {
-        assert!(CopyRule::without(&cluster("ab"), 1).is_met(&[0]));
-        assert!(CopyRule::without(&cluster("aab"), 2).is_met(&[0, 1]));
-        assert!(!CopyRule::without(&cluster("aabc"), 2).is_met(&[0, 1]));
+        assert!(CopyRule::without(&cluster("ab"), NodeId(1)).is_met(&[0].map(NodeId)));
+        assert!(CopyRule::without(&cluster("aab"), NodeId(2)).is_met(&[0, 1].map(NodeId)));
+        assert!(!CopyRule::without(&cluster("aabc"), NodeId(2)).is_met(&[0, 1].map(NodeId)));
     }
 }

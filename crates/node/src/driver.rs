@@ -32,7 +32,7 @@ pub struct Driver {
     pub me: NodeId,
     pub node: Node,
     pub data_dir: PathBuf,
-    pub started: Instant,
+
     pub clock: HostClock,
     pub services: Services,
     pub workers: Vec<std::sync::mpsc::Sender<Job>>,
@@ -119,7 +119,7 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) {
-        self.node.handle(self.started.elapsed().as_micros() as u64, input);
+        self.node.handle(crosstap_clock::steady(), input);
         let mut garbage = Vec::new();
         while let Some(output) = self.node.poll() {
             match output {
@@ -167,7 +167,7 @@ impl Driver {
             self.peers.store(&self.node.cluster().member(node).spec, &objects).boxed()
         };
         self.answer(synced.map(move |synced| {
-            tracing::debug!(node, bytes, synced, ms = began.elapsed().as_millis(), "stored");
+            tracing::debug!(%node, bytes, synced, ms = began.elapsed().as_millis(), "stored");
             Input::Stored { request, synced }
         }));
     }
@@ -203,7 +203,7 @@ fn log_changes(old: &ClusterState, new: &ClusterState, me: NodeId) {
         for (was, is) in old.members.iter().zip(&new.members).filter(|(was, is)| was.up != is.up) {
             tracing::info!("node {} is {}", is.spec.name, if was.up { "down" } else { "up" });
         }
-        let [before, after] = [old, new].map(|cluster| cluster.shard_counts()[usize::from(me)]);
+        let [before, after] = [old, new].map(|cluster| cluster.shard_counts()[me.index()]);
         if before != after {
             tracing::info!("this node owns {after} shards");
         }

@@ -21,7 +21,6 @@ mod workers;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 pub use admin::AdminClient;
 use anyhow::Context;
@@ -136,9 +135,16 @@ async fn join_and_serve(
     let driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,
-        node: Node::new(me, cluster, tuning, options.groups.clone(), rand::random(), 0),
+        node: Node::new(
+            me,
+            cluster,
+            tuning,
+            options.groups.clone(),
+            rand::random(),
+            crosstap_clock::steady(),
+        ),
         data_dir: options.data_dir.clone(),
-        started: Instant::now(),
+
         clock: HostClock::new(crosstap_clock::id(), crosstap_clock::now()),
         services,
         peers,

@@ -183,11 +183,15 @@ fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
 mod tests {
     use std::sync::mpsc;
 
+    use crosstap_protocol::ids::{NodeId, ShardId};
+
     use super::*;
 
     fn object(shard: u16) -> Object {
-        let id =
-            ObjectId { commit: CommitId { node: 1, epoch: 2, sequence: 3 }, content: Content::Delta(shard) };
+        let id = ObjectId {
+            commit: CommitId { node: NodeId(1), epoch: 2, sequence: 3 },
+            content: Content::Delta(ShardId(shard)),
+        };
         Object::new(id, vec![shard as u8; 1000].into())
     }
 

@@ -281,8 +281,13 @@ mod tests {
     fn a_data_message_comes_back_whole_and_only_from_a_whole_frame() {
         let slice =
             Bytes::copy_from_slice(crosstap_slice::Encoder::default().encode(&[Packet::default(); 3], 0));
-        let part =
-            |shard, slice, packets| Part { shard, covers_us: 9, gaps: Spans::default(), slice, packets };
+        let part = |shard, slice, packets| Part {
+            shard: ShardId(shard),
+            covers_us: 9,
+            gaps: Spans::default(),
+            slice,
+            packets,
+        };
         let parts = vec![part(0, slice.clone(), 3), part(1, Bytes::new(), 0), part(2, slice, 3)];
         let data = ToNode::Data(Data { step_us: 0, settled_us: 0, parts });
         let frame = Bytes::from(data.encode().concat());

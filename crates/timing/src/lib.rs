@@ -1,6 +1,10 @@
 //! The time constants that depend on each other, in microseconds. Each relation between them is asserted at
 //! compile time, with its reason. A constant that stands alone stays beside its use.
 
+mod steady;
+
+pub use steady::SteadyTime;
+
 pub const MILLISECOND: u64 = 1_000;
 pub const SECOND: u64 = 1_000_000;
 

@@ -268,7 +268,7 @@ impl World<'_> {
         }
         let is_narrow = now_us < self.agents[index].narrow_until_us;
         while connection.to_node.len() < if is_narrow { 4 } else { 64 }
-            && let Some(mut message) = buffer.poll_transmit(slot, now_us)
+            && let Some(mut message) = buffer.poll_transmit(slot, self.steady())
         {
             let now = self.read_clocks(tap);
             self.agents[index].clocks.cluster.stamp(&mut message, || now);

@@ -45,7 +45,7 @@ impl World<'_> {
     pub fn read_clocks(&self, party: Party) -> Now {
         let wall_us =
             self.capture_time_us(self.now_us).saturating_add_signed(self.error_us(party, self.now_us));
-        Now { steady_us: self.now_us, uptime_us: self.now_us, wall_us }
+        Now { steady: self.steady(), uptime_us: self.now_us, wall_us }
     }
 
     /// For a process that starts now.

@@ -1,6 +1,7 @@
 //! What each kind of fault does, and how it ends.
 
 use crosstap_protocol::admin::Admin;
+use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 
@@ -75,8 +76,8 @@ impl World<'_> {
             }
             Kind::TapNarrow => self.agents[agent].narrow_until_us = until_us,
             Kind::BothCopiesLost => {
-                let shard = self.raft.cluster.shard(0);
-                for node in [shard.owner, shard.standby].into_iter().flatten().map(usize::from) {
+                let shard = self.raft.cluster.shard(ShardId(0));
+                for node in [shard.owner, shard.standby].into_iter().flatten().map(NodeId::index) {
                     self.kill(node);
                     self.hosts[node].disk.packs.clear();
                     self.schedule(

@@ -8,7 +8,7 @@ use crosstap_cluster::object::Object;
 use crosstap_cluster::state::Command;
 use crosstap_cluster::worker::{Job, Worker};
 use crosstap_protocol::clock::HostClock;
-use crosstap_protocol::ids::{ObjectId, ShardId};
+use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
@@ -131,7 +131,7 @@ impl World<'_> {
             process.post(now_us, Input::Tick);
         }
         while let Some(entry) = process.inbox.first_entry().filter(|entry| entry.key().0 <= now_us) {
-            process.node.handle(now_us, entry.remove());
+            process.node.handle(now.steady, entry.remove());
         }
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         outputs.into_iter().for_each(|output| self.carry_out(node, output));
@@ -152,17 +152,18 @@ impl World<'_> {
             );
         }
         results.into_iter().for_each(|input| process.post(now_us, input));
-        if process.node.cluster().member(node as u16).membership == Membership::Retired {
+        if process.node.cluster().member(NodeId(node as u16)).membership == Membership::Retired {
             self.kill(node);
         }
     }
 
     fn boot(&mut self, node: usize) {
         let (cluster, tuning, now_us) = (self.raft.cluster.clone(), self.scenario.tuning, self.now_us);
-        if !cluster.nodes().any(|(member, _)| usize::from(member) == node) {
+        if !cluster.nodes().any(|(member, _)| member.index() == node) {
             return;
         }
         let clock = HostClock::new(self.clock_id(Party::Node(node)), self.read_clocks(Party::Node(node)));
+        let steady = self.steady();
         let host = &mut self.hosts[node];
         let worker =
             || Worker::new(cluster.layout, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
@@ -170,12 +171,12 @@ impl World<'_> {
             workers: (0..tuning.workers).map(|_| (worker(), VecDeque::new())).collect(),
             state_version: cluster.version,
             node: Node::new(
-                node as u16,
+                NodeId(node as u16),
                 cluster.clone(),
                 tuning,
                 Default::default(),
                 self.rng.random(),
-                now_us,
+                steady,
             ),
             clock,
             inbox: BTreeMap::new(),
@@ -197,7 +198,7 @@ impl World<'_> {
 
     fn carry_out(&mut self, node: usize, output: Output) {
         let (me, from) = (Party::Node(node), self.current_process(node));
-        let call = |request, to: u16| Call { request, from, to: self.current_process(to.into()) };
+        let call = |request, to: NodeId| Call { request, from, to: self.current_process(to.index()) };
         match output {
             Output::ToWorker { worker, mut job } => {
                 if let (Some(Bug::InRecords), Job::Taps { labels, .. }) = (self.bug, &mut job) {
@@ -214,7 +215,7 @@ impl World<'_> {
                     if self.network.reaches(me, Party::Node(voter)) {
                         self.figures.reports += 1;
                         let to = self.current_process(voter);
-                        let input = Input::Report { from: node as u16, report: report.clone() };
+                        let input = Input::Report { from: NodeId(node as u16), report: report.clone() };
                         self.post(to, self.network.delay_us(me, Party::Node(voter)), input);
                     }
                 }

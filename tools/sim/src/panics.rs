@@ -20,7 +20,7 @@ use crate::workload::{HASH_KEY, Workload};
 use crate::world::World;
 
 const SHARDS: u16 = 6;
-const VICTIM: ShardId = 4;
+const VICTIM: ShardId = ShardId(4);
 
 fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
     let fault = |&(kind, at): &(Kind, u64)| Fault {
@@ -43,7 +43,7 @@ fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
 fn uncounted(world: &World) -> BTreeSet<(ShardId, u64)> {
     let acks = world.agents.iter().flat_map(|agent| &agent.acks);
     assert!(acks.clone().all(|ack| ack.status != AckStatus::Dropped));
-    acks.filter(|ack| ack.status == AckStatus::Refused).map(|a| (a.slice.shard, a.step_us)).collect()
+    acks.filter(|ack| ack.status == AckStatus::Refused).map(|a| (ShardId(a.slice.shard), a.step_us)).collect()
 }
 
 fn records_of(world: &World, shard: ShardId) -> Vec<Record> {
@@ -52,7 +52,7 @@ fn records_of(world: &World, shard: ShardId) -> Vec<Record> {
         decode_records(bytes.clone(), &mut Labels::default(), |record| records.push(record)).unwrap();
     }
     records
-        .retain(|record| sharding.shard_of(&FlowKey::of(record.client, record.server).unwrap().0) == shard);
+        .retain(|record| sharding.shard_of(&FlowKey::of(record.client, record.server).unwrap().0) == shard.0);
     records
 }
 
@@ -67,7 +67,7 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         let from_us = world.capture_time_us(30 * SECOND);
         world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
         world.run_until(45 * SECOND).unwrap();
-        let owner = usize::from(world.raft.cluster.shard(VICTIM).owner.unwrap());
+        let owner = world.raft.cluster.shard(VICTIM).owner.unwrap().index();
         world.begin(Fault {
             at_us: 45 * SECOND,
             for_us: 3 * SECOND,
@@ -87,7 +87,7 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         let refused = world.agents[0].acks.iter().filter(|ack| ack.status == AckStatus::Refused);
         let refused_bytes: usize = refused.map(|ack| ack.slice.bytes.len()).sum();
         assert!(refused_bytes as u64 > scenario.live_buffer_bytes, "{refused_bytes} would not fill a buffer");
-        for shard in 0..SHARDS {
+        for shard in (0..SHARDS).map(ShardId) {
             let is_partial = |record: &Record| !record.partial_reasons.is_empty();
             assert_eq!(records_of(&world, shard).iter().any(is_partial), shard == VICTIM);
         }
@@ -102,7 +102,7 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         });
         let sent = workload.tap_names.iter().zip(&workload.batches).filter_map(|(name, batches)| {
             let batch = batches.iter().find(|batch| batch.from_us == from_us)?;
-            Some((name.as_str(), batch.slices.iter().find(|slice| slice.shard == VICTIM)?.bytes.clone()))
+            Some((name.as_str(), batch.slices.iter().find(|slice| slice.shard == VICTIM.0)?.bytes.clone()))
         });
         assert_eq!(kept.collect::<BTreeSet<_>>(), sent.collect());
     }
@@ -140,14 +140,14 @@ fn connections_that_panic_as_they_close_are_frozen_and_exported_after_the_fix() 
     world.run_until(70 * SECOND).unwrap();
     world.bug = Some(Bug::Fixed);
     world.run_until(80 * SECOND).unwrap();
-    assert!((0..SHARDS).all(|shard| world.raft.cluster.mode(shard) == ShardMode::Frozen));
+    assert!((0..SHARDS).map(ShardId).all(|shard| world.raft.cluster.mode(shard) == ShardMode::Frozen));
     assert!(world.sink.is_empty());
     world.orders.push(Admin::ResumeShards);
     world.run().unwrap();
     // This finds every packet that was acknowledged before the panics.
     check::promises(&mut world).unwrap();
 
-    for shard in 0..SHARDS {
+    for shard in (0..SHARDS).map(ShardId) {
         let began_early = |record: &Record| record.first_seen_us < world.capture_time_us(15 * SECOND);
         assert!(records_of(&world, shard).iter().any(began_early));
         let refused = uncounted(&world).into_iter().filter(|&(other, _)| other == shard);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crosstap_cluster::node::Input;
 use crosstap_cluster::state::{ClusterState, Command};
+use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -78,7 +79,10 @@ impl World<'_> {
             let named =
                 leader.or(process.leader.filter(|_| now_us < process.leader_heard_us + LEADER_MEMORY_US));
             if named != std::mem::replace(&mut process.leader, named) {
-                process.post(process.state_due_us.max(now_us), Input::Leader(named.map(|node| node as u16)));
+                process.post(
+                    process.state_due_us.max(now_us),
+                    Input::Leader(named.map(|node| NodeId(node as u16))),
+                );
             }
         }
     }

@@ -8,8 +8,8 @@ use crosstap_cluster::node::LinkId;
 use crosstap_cluster::object::Object;
 use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_protocol::admin::{Admin, NodeSpec};
-use crosstap_protocol::ids::ObjectId;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_protocol::ids::{NodeId, ObjectId};
+use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -149,6 +149,11 @@ impl<'a> World<'a> {
         }
     }
 
+    /// The steady clock of every simulated process.
+    pub fn steady(&self) -> SteadyTime {
+        SteadyTime::from_micros(self.now_us)
+    }
+
     pub fn capture_time_us(&self, now_us: u64) -> u64 {
         self.workload.start_us + now_us - TRAFFIC_STARTS_US
     }
@@ -203,7 +208,7 @@ impl<'a> World<'a> {
                     host.backups.drain(..host.backups.len().saturating_sub(2));
                 }
             }
-            let is_running = |node: u16| self.hosts[usize::from(node)].process.is_some();
+            let is_running = |node: NodeId| self.hosts[node.index()].process.is_some();
             if self.raft.cluster.shards().all(|(_, shard)| shard.owner.is_some_and(is_running)) {
                 let unowned_us = self.now_us - owned_us.replace(self.now_us).unwrap_or(self.now_us);
                 self.figures.longest_failover_us = self.figures.longest_failover_us.max(unowned_us);

@@ -2,19 +2,19 @@
 
 use super::placement::Health;
 use crosstap_protocol::messages::Report;
-use crosstap_timing::{CUT_OFF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US};
+use crosstap_timing::{CUT_OFF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US, SteadyTime};
 
 #[derive(Default)]
 pub struct NodeMonitor {
     pub last_report: Option<LastReport>,
     pub was_up: bool,
-    cut_off_since_us: Option<u64>,
-    out_of_date_since_us: Option<u64>,
-    stable_from_us: u64,
+    cut_off_since: Option<SteadyTime>,
+    out_of_date_since: Option<SteadyTime>,
+    stable_from: SteadyTime,
 }
 
 pub struct LastReport {
-    pub at_us: u64,
+    pub at: SteadyTime,
     pub report: Report,
 }
 
@@ -39,36 +39,36 @@ pub struct Diagnosis {
 }
 
 impl NodeMonitor {
-    pub fn fresh_report(&self, now_us: u64, timeout_us: u64) -> Option<&Report> {
+    pub fn fresh_report(&self, now: SteadyTime, timeout_us: u64) -> Option<&Report> {
         self.last_report
             .as_ref()
-            .filter(|last_report| now_us - last_report.at_us < timeout_us)
+            .filter(|last_report| now - last_report.at < timeout_us)
             .map(|last_report| &last_report.report)
     }
 
     pub fn forget_symptoms(&mut self) {
-        (self.cut_off_since_us, self.out_of_date_since_us) = (None, None);
+        (self.cut_off_since, self.out_of_date_since) = (None, None);
     }
 
-    pub fn diagnose(&mut self, symptoms: Symptoms, now_us: u64) -> Diagnosis {
-        let lasted = |since_us: &mut Option<u64>, holds: bool, limit_us: u64| {
-            *since_us = holds.then(|| since_us.unwrap_or(now_us));
-            since_us.is_some_and(|since_us| now_us >= since_us + limit_us)
+    pub fn diagnose(&mut self, symptoms: Symptoms, now: SteadyTime) -> Diagnosis {
+        let lasted = |since: &mut Option<SteadyTime>, holds: bool, limit_us: u64| {
+            *since = holds.then(|| since.unwrap_or(now));
+            since.is_some_and(|since| now >= since + limit_us)
         };
-        let stays_cut_off = lasted(&mut self.cut_off_since_us, symptoms.cut_off, CUT_OFF_US);
-        let stalled = lasted(&mut self.out_of_date_since_us, symptoms.out_of_date, STALL_US) || symptoms.slow;
+        let stays_cut_off = lasted(&mut self.cut_off_since, symptoms.cut_off, CUT_OFF_US);
+        let stalled = lasted(&mut self.out_of_date_since, symptoms.out_of_date, STALL_US) || symptoms.slow;
         let health = if symptoms.gone {
             Health::Gone
         } else if !symptoms.booted || symptoms.cut_off || stalled {
             Health::Suspect
-        } else if now_us < self.stable_from_us {
+        } else if now < self.stable_from {
             Health::Healthy
         } else {
             Health::Stable
         };
         if health < Health::Healthy {
             let probation_us = if stalled { STALLED_PROBATION_US } else { PROBATION_US };
-            self.stable_from_us = self.stable_from_us.max(now_us + probation_us);
+            self.stable_from = self.stable_from.max(now + probation_us);
         }
         Diagnosis { health, failing: stays_cut_off || stalled }
     }

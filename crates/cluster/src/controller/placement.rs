@@ -26,7 +26,7 @@ const MOVING_BYTES: u64 = 64 << 20;
 /// The changes that the shard map needs, given each member's fitness, and how many shards fewer than the
 /// others it should have. Unless `may_move`, no shard is taken from a running node.
 pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move: bool) -> Vec<Placement> {
-    let level = |node: NodeId| health[usize::from(node)];
+    let level = |node: NodeId| health[node.index()];
     let at_least = |wanted| -> Vec<NodeId> {
         cluster
             .nodes()
@@ -48,7 +48,7 @@ pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move:
     for p in &mut plan {
         p.moving_to = p.moving_to.filter(|target| has_owner(p) && healthy.contains(target));
         if let Some(node) = p.moving_to.or(p.owner).filter(|_| has_owner(p)) {
-            counts[usize::from(node)] += 1;
+            counts[node.index()] += 1;
         }
     }
 
@@ -56,11 +56,10 @@ pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move:
     // the standbys alone could be left with far more than their share.
     let fair_share = (plan.len() + shed.iter().sum::<usize>()).div_ceil(healthy.len().max(1));
     for p in plan.iter_mut().filter(|p| !has_owner(p)) {
-        let standby =
-            p.standby.filter(|&node| healthy.contains(&node) && counts[usize::from(node)] < fair_share);
+        let standby = p.standby.filter(|&node| healthy.contains(&node) && counts[node.index()] < fair_share);
         if let Some(target) = standby.or_else(|| lightest(&healthy, &counts)) {
             p.owner = Some(target);
-            counts[usize::from(target)] += 1;
+            counts[target.index()] += 1;
         }
     }
 
@@ -77,7 +76,7 @@ fn is_active(cluster: &ClusterState, node: NodeId) -> bool {
 
 /// `counts` holds each node's shards.
 fn lightest(among: &[NodeId], counts: &[usize]) -> Option<NodeId> {
-    among.iter().copied().min_by_key(|&node| counts[usize::from(node)])
+    among.iter().copied().min_by_key(|&node| counts[node.index()])
 }
 
 /// Starts moving shards from draining nodes, and then from the fullest, to the `stable` nodes.
@@ -95,17 +94,16 @@ fn even_out(
         && moving_bytes < MOVING_BYTES
         && let Some(target) = lightest(stable, counts)
     {
-        let weight =
-            |node: NodeId| if is_active(cluster, node) { counts[usize::from(node)] } else { usize::MAX };
+        let weight = |node: NodeId| if is_active(cluster, node) { counts[node.index()] } else { usize::MAX };
         let settled =
             plan.iter_mut().filter(|p| p.moving_to.is_none() && p.owner == cluster.shard(p.shard).owner);
         let Some(p) = settled.filter(|p| has_owner(p)).max_by_key(|p| p.owner.map(weight)) else { break };
-        let Some(donor) = p.owner.filter(|&donor| weight(donor) > counts[usize::from(target)] + 1) else {
+        let Some(donor) = p.owner.filter(|&donor| weight(donor) > counts[target.index()] + 1) else {
             break;
         };
         p.moving_to = Some(target);
-        counts[usize::from(donor)] -= 1;
-        counts[usize::from(target)] += 1;
+        counts[donor.index()] -= 1;
+        counts[target.index()] += 1;
         moving += 1;
         moving_bytes += cluster.shard(p.shard).state_bytes();
     }
@@ -117,11 +115,11 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
     let mut owned: Vec<_> = cluster.members.iter().map(|_| Vec::new()).collect();
     for p in plan {
         if let Some(owner) = p.owner {
-            owned[usize::from(owner)].push(p);
+            owned[owner.index()].push(p);
         }
     }
     let mut turn = 0;
-    for (owner, shards) in (0..).zip(owned) {
+    for (owner, shards) in NodeId::all().zip(owned) {
         let mut choices: Vec<_> = running.iter().copied().filter(|&node| site(node) != site(owner)).collect();
         if choices.is_empty() {
             choices.extend(running.iter().filter(|&&node| node != owner));

@@ -10,12 +10,12 @@ use crosstap_packet::TapId;
 use crate::state::{ClusterState, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
-use crosstap_timing::RECONNECT_US;
+use crosstap_timing::{RECONNECT_US, SteadyTime};
 
 #[derive(Default)]
 pub struct TapMonitor {
     /// When each tap was last silent at most nodes. On its return it does not reach them all at once.
-    away_us: BTreeMap<TapId, u64>,
+    silent_at: BTreeMap<TapId, SteadyTime>,
 }
 
 pub struct TapFindings {
@@ -29,7 +29,7 @@ impl TapMonitor {
         cluster: &ClusterState,
         reports: &[(NodeId, &Report)],
         failure_timeout_us: u64,
-        now_us: u64,
+        now: SteadyTime,
     ) -> TapFindings {
         // A node that comes back from a partition has missed every tap on the other side, and has no say.
         let mut reports: BTreeMap<_, _> = reports.iter().copied().collect();
@@ -43,8 +43,8 @@ impl TapMonitor {
         let mut cut_off = BTreeSet::new();
         for (&tap, lags) in &by_tap {
             if is_most(lags.iter().filter(|(_, lag)| lag.silent_us > 0).count()) {
-                self.away_us.insert(tap, now_us);
-            } else if self.away_us.get(&tap).is_none_or(|away_us| now_us >= away_us + RECONNECT_US) {
+                self.silent_at.insert(tap, now);
+            } else if self.silent_at.get(&tap).is_none_or(|&silent_at| now >= silent_at + RECONNECT_US) {
                 cut_off.extend(
                     lags.iter().filter(|(_, lag)| lag.silent_us > failure_timeout_us).map(|(n, _)| n),
                 );
@@ -83,7 +83,7 @@ mod tests {
         tap_monitor: &mut TapMonitor,
         second: u64,
         said: [(u64, Option<LagReport>); 3],
-    ) -> (bool, Vec<NodeId>) {
+    ) -> (bool, Vec<u16>) {
         let mut cluster = ClusterState::sample(&[SECOND; 2]);
         cluster.members.push(cluster.members[0].clone());
         let reports = said.map(|(epoch, lag)| Report {
@@ -92,13 +92,13 @@ mod tests {
             lags: lag.into_iter().collect(),
             ..Report::default()
         });
-        let reports: Vec<_> = (0..).zip(&reports).collect();
+        let reports: Vec<_> = NodeId::all().zip(&reports).collect();
         let TapFindings { give_ups, cut_off } =
-            tap_monitor.review(&cluster, &reports, SECOND, second * SECOND);
-        (!give_ups.is_empty(), cut_off.into_iter().collect())
+            tap_monitor.review(&cluster, &reports, SECOND, SteadyTime::from_micros(second * SECOND));
+        (!give_ups.is_empty(), cut_off.into_iter().map(|node| node.0).collect())
     }
 
-    fn review_once(said: [Option<LagReport>; 3]) -> (bool, Vec<NodeId>) {
+    fn review_once(said: [Option<LagReport>; 3]) -> (bool, Vec<u16>) {
         review(&mut TapMonitor::default(), 0, said.map(|lag| (0, lag)))
     }
 

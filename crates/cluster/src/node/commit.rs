@@ -10,14 +10,14 @@ use crate::object::Object;
 use crate::state::{ClusterState, Command, Commit, Delta, ObjectRef, OutboxFile, ShardCommit};
 use crate::worker::{Cut, Job, ShardCut, WorkCounters};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
-use crosstap_timing::RETRY_US;
+use crosstap_timing::{RETRY_US, SteadyTime};
 
 /// A commit that moves at least this fast is busy, not stalled.
 const SLOWEST_BYTES_PER_US: u64 = 20;
 
 pub(super) struct InFlight {
     pub id: CommitId,
-    started_us: u64,
+    started_at: SteadyTime,
     /// The size of its objects, once they are known.
     bytes: u64,
     state_version: u64,
@@ -32,7 +32,7 @@ enum Phase {
     Cutting { awaited: usize, chunks: Vec<Chunk> },
     Sealing,
     Storing(Replication),
-    Proposing { commit: Commit, due_us: u64 },
+    Proposing { commit: Commit, due: SteadyTime },
 }
 
 impl InFlight {
@@ -42,7 +42,7 @@ impl InFlight {
         }
         InFlight {
             id,
-            started_us: cx.now_us,
+            started_at: cx.now,
             bytes: 0,
             state_version: cx.cluster.version,
             released,
@@ -54,12 +54,12 @@ impl InFlight {
     }
 
     /// How long it has taken, beyond what its size excuses.
-    pub fn age_us(&self, now_us: u64) -> u64 {
-        (now_us - self.started_us).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
+    pub fn age_us(&self, now: SteadyTime) -> u64 {
+        (now - self.started_at).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
     }
 
-    pub fn is_slow_to_store(&self, now_us: u64) -> bool {
-        matches!(&self.phase, Phase::Storing(replication) if replication.is_overdue(now_us))
+    pub fn is_slow_to_store(&self, now: SteadyTime) -> bool {
+        matches!(&self.phase, Phase::Storing(replication) if replication.is_overdue(now))
     }
 
     pub fn handle_cut(&mut self, cx: &mut Context, worker: usize, cut: Cut) {
@@ -115,13 +115,13 @@ impl InFlight {
         {
             self.phase = Phase::Proposing {
                 commit: self.describe(stored, epoch_of, |seen_us| start_us(&cx.cluster, seen_us)),
-                due_us: 0,
+                due: SteadyTime::ZERO,
             };
         }
-        if let Phase::Proposing { commit, due_us } = &mut self.phase
-            && cx.now_us >= *due_us
+        if let Phase::Proposing { commit, due } = &mut self.phase
+            && cx.now >= *due
         {
-            *due_us = cx.now_us + RETRY_US;
+            *due = cx.now + RETRY_US;
             cx.emit(Output::Propose(Command::Commit(commit.clone())));
         }
     }

@@ -8,9 +8,9 @@ use super::scrub::Scrubber;
 use crate::copy_rule::{CopyRule, holders_where};
 use crate::object::Object;
 use crate::state::{Command, ObjectRef};
-use crosstap_protocol::ids::{Content, NodeId, ObjectId};
+use crosstap_protocol::ids::{Content, NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::Membership;
-use crosstap_timing::SECOND;
+use crosstap_timing::{SECOND, SteadyTime};
 
 const SURVEY_US: u64 = SECOND;
 
@@ -22,8 +22,8 @@ const REPAIRS_AT_ONCE: usize = 1024;
 #[derive(Default)]
 pub(super) struct Copies {
     packs: BTreeMap<PackId, Vec<ObjectId>>,
-    down_since_us: BTreeMap<NodeId, u64>,
-    next_survey_us: u64,
+    down_since: BTreeMap<NodeId, SteadyTime>,
+    next_survey: SteadyTime,
     fetching: BTreeSet<ObjectId>,
     fetched: Vec<Object>,
     storing: Option<RequestId>,
@@ -58,8 +58,8 @@ impl Copies {
         if !self.fetched.is_empty() {
             let (node, objects) = (cx.me, std::mem::take(&mut self.fetched));
             self.storing = Some(cx.request(|request| Output::Store { request, node, objects }));
-        } else if cx.now_us >= self.next_survey_us {
-            self.next_survey_us = cx.now_us + SURVEY_US;
+        } else if cx.now >= self.next_survey {
+            self.next_survey = cx.now + SURVEY_US;
             self.repair(cx, fetcher, budget_bytes);
         }
     }
@@ -76,9 +76,9 @@ impl Copies {
 
     fn repair(&mut self, cx: &mut Context, fetcher: &mut Fetcher, mut budget_bytes: u64) {
         let cluster = cx.cluster.clone();
-        self.down_since_us.retain(|&node, _| !cluster.member(node).up);
+        self.down_since.retain(|&node, _| !cluster.member(node).up);
         for (node, _) in cluster.nodes().filter(|(_, member)| !member.up) {
-            self.down_since_us.entry(node).or_insert(cx.now_us);
+            self.down_since.entry(node).or_insert(cx.now);
         }
         let stuck: BTreeSet<_> = fetcher.unreadable().collect();
         self.fetching.retain(|id| stuck.contains(id));
@@ -106,13 +106,13 @@ impl Copies {
     fn next_holder(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Option<NodeId> {
         let counts = |node: NodeId| {
             cx.cluster.member(node).membership == Membership::Active
-                && self.down_since_us.get(&node).is_none_or(|&since_us| cx.now_us < since_us + ABSENCE_US)
+                && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE_US)
         };
         let holders = holders_where(object, counts);
         if rule.is_met(&holders) {
             return None;
         }
-        let (Content::Delta(index) | Content::File(index)) = object.id.content;
+        let (Content::Delta(ShardId(index)) | Content::File(index)) = object.id.content;
         let turn = object.id.commit.sequence + u64::from(index);
         let candidates = cx.cluster.nodes().filter(|&(node, member)| {
             member.up
@@ -121,7 +121,7 @@ impl Copies {
                 && rule.gains_from(&holders, node)
         });
         let best = candidates.min_by_key(|&(node, _)| {
-            (rule.crowds(&holders, node), (u64::from(node) + turn) % cx.cluster.members.len() as u64)
+            (rule.crowds(&holders, node), (u64::from(node.0) + turn) % cx.cluster.members.len() as u64)
         });
         best.map(|(node, _)| node)
     }
@@ -133,19 +133,24 @@ mod tests {
     use crate::copy_rule::tests::cluster;
     use crosstap_protocol::ids::CommitId;
 
-    fn repairer(sites: &str, holders: &[NodeId], down: &[NodeId], down_for_us: u64) -> Option<NodeId> {
+    fn repairer(sites: &str, holders: &[u16], down: &[u16], down_for_us: u64) -> Option<u16> {
         let mut cluster = cluster(sites);
         down.iter()
             .for_each(|&node| std::sync::Arc::make_mut(&mut cluster.members[usize::from(node)]).up = false);
-        let cx = Context { now_us: down_for_us, ..Context::for_test(0, cluster) };
-        let id = ObjectId { commit: CommitId { node: 0, epoch: 1, sequence: 1 }, content: Content::File(0) };
-        let copies =
-            Copies { down_since_us: down.iter().map(|&node| (node, 0)).collect(), ..Copies::default() };
-        copies.next_holder(
-            &cx,
-            &Object::new(id, Default::default()).to_ref(holders.into()),
-            CopyRule::of(&cx.cluster),
-        )
+        let cx =
+            Context { now: SteadyTime::from_micros(down_for_us), ..Context::for_test(NodeId(0), cluster) };
+        let id = ObjectId {
+            commit: CommitId { node: NodeId(0), epoch: 1, sequence: 1 },
+            content: Content::File(0),
+        };
+        let copies = Copies {
+            down_since: down.iter().map(|&node| (NodeId(node), SteadyTime::ZERO)).collect(),
+            ..Copies::default()
+        };
+        let holders = holders.iter().copied().map(NodeId).collect();
+        copies
+            .next_holder(&cx, &Object::new(id, Default::default()).to_ref(holders), CopyRule::of(&cx.cluster))
+            .map(|node| node.0)
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crosstap_protocol::messages::{Credit, ToTap};
-use crosstap_timing::MILLISECOND;
+use crosstap_timing::{MILLISECOND, SteadyTime};
 
 /// Sparse recorded traffic passes thousands of steps a second, and each credit goes to every tap.
 const CREDIT_INTERVAL_US: u64 = 10 * MILLISECOND;
@@ -13,14 +13,14 @@ pub(super) struct Credits {
     pub share_bytes: u64,
     /// The position in the last credit sent.
     analysed_us: u64,
-    sent_us: u64,
+    sent_at: SteadyTime,
 }
 
 impl Node {
     pub(super) fn credit(&self) -> Credit {
         let analysed_us = self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0);
         // More packets would only compete with the commit, and make the next one larger.
-        let holds_back = self.commit.as_ref().is_some_and(|commit| commit.is_slow_to_store(self.cx.now_us));
+        let holds_back = self.commit.as_ref().is_some_and(|commit| commit.is_slow_to_store(self.cx.now));
         Credit {
             analysed_us: if holds_back { analysed_us.min(self.credits.analysed_us) } else { analysed_us },
             share_bytes: self.credits.share_bytes,
@@ -28,15 +28,15 @@ impl Node {
     }
 
     pub(super) fn renew_credit(&mut self) {
-        let Credits { analysed_us, sent_us, .. } = self.credits;
-        if self.cx.now_us >= sent_us + CREDIT_INTERVAL_US && self.credit().analysed_us != analysed_us {
+        let Credits { analysed_us, sent_at, .. } = self.credits;
+        if self.cx.now >= sent_at + CREDIT_INTERVAL_US && self.credit().analysed_us != analysed_us {
             self.send_credit();
         }
     }
 
     pub(super) fn send_credit(&mut self) {
         let credit = self.credit();
-        (self.credits.analysed_us, self.credits.sent_us) = (credit.analysed_us, self.cx.now_us);
+        (self.credits.analysed_us, self.credits.sent_at) = (credit.analysed_us, self.cx.now);
         self.sessions.send_to_all(&mut self.cx, &ToTap::Credit(credit));
     }
 }

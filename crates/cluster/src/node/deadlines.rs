@@ -6,12 +6,12 @@
 use super::lag::LagTracker;
 use crate::settings::Layout;
 use crate::state::{ClusterState, OutboxFile, Tap};
-use crosstap_timing::EXPORT_ALLOWANCE_US;
+use crosstap_timing::{EXPORT_ALLOWANCE_US, SteadyTime};
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
 #[derive(Clone, Copy)]
-pub(super) struct Instant {
-    pub now_us: u64,
+pub(super) struct BothClocks {
+    pub steady: SteadyTime,
     pub wall_us: u64,
 }
 
@@ -19,14 +19,14 @@ pub(super) struct Instant {
 pub(super) fn start_us(
     cluster: &ClusterState,
     lags: &LagTracker,
-    now: Instant,
+    now: BothClocks,
     last_seen_us: u64,
 ) -> Option<u64> {
     let was_live = |tap: &Tap| {
         tap.feed.is_some_and(|feed| feed.live) && tap.until_us.is_none_or(|until_us| last_seen_us < until_us)
     };
-    cluster.taps.iter().any(was_live).then(|| match lags.knows_delay(last_seen_us, now.now_us) {
-        true => now.wall_us.saturating_sub(lags.delay_us(last_seen_us, now.now_us)),
+    cluster.taps.iter().any(was_live).then(|| match lags.knows_delay(last_seen_us, now.steady) {
+        true => now.wall_us.saturating_sub(lags.delay_us(last_seen_us, now.steady)),
         // No deadline begins before the packet, and a live tap's capture time is the wall clock's.
         false => last_seen_us.min(now.wall_us),
     })

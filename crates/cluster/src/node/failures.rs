@@ -6,7 +6,7 @@ use crosstap_slice::{Batch, SpoolWriter};
 use super::io::{Context, Output};
 use crate::state::{ClusterState, Command, ShardFailure};
 use crate::worker::Failure;
-use crosstap_timing::{HEARTBEAT_US, RETRY_US};
+use crosstap_timing::{HEARTBEAT_US, RETRY_US, SteadyTime};
 
 /// The cluster state keeps this much of a panic's message. The log has all of it.
 const REASON_CHARS: usize = 300;
@@ -15,7 +15,7 @@ const REASON_CHARS: usize = 300;
 #[derive(Default)]
 pub(super) struct Failures {
     shards: Vec<ShardFailure>,
-    due_us: u64,
+    due: SteadyTime,
 }
 
 impl Failures {
@@ -42,14 +42,14 @@ impl Failures {
         }
         if self.is_empty() {
             // A bug that strikes many shards then costs one reload for all that reach it together.
-            self.due_us = cx.now_us + HEARTBEAT_US;
+            self.due = cx.now + HEARTBEAT_US;
         }
         self.shards.push(ShardFailure { shard, epoch, reason: reason.chars().take(REASON_CHARS).collect() });
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if !self.is_empty() && cx.now_us >= self.due_us {
-            self.due_us = cx.now_us + RETRY_US;
+        if !self.is_empty() && cx.now >= self.due {
+            self.due = cx.now + RETRY_US;
             cx.emit(Output::Propose(Command::Stop(self.shards.clone())));
         }
     }

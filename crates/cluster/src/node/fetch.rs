@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::io::{Context, Output, RequestId};
 use crate::object::Object;
 use crosstap_protocol::ids::{NodeId, ObjectId};
-use crosstap_timing::HEARTBEAT_US;
+use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 
 #[derive(Default)]
 pub(super) struct Fetcher {
@@ -18,7 +18,7 @@ struct Want {
     /// The holders asked in this round.
     asked: Vec<NodeId>,
     /// When the next round starts, if this one is over.
-    due_us: Option<u64>,
+    due: Option<SteadyTime>,
     failed_rounds: u32,
 }
 
@@ -49,8 +49,7 @@ impl Fetcher {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let due =
-            self.wanted.iter().filter(|(_, want)| want.due_us.is_some_and(|due_us| cx.now_us >= due_us));
+        let due = self.wanted.iter().filter(|(_, want)| want.due.is_some_and(|due| cx.now >= due));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.ask(cx, id);
         }
@@ -71,14 +70,14 @@ impl Fetcher {
         match unasked.min_by_key(|&node| (node != cx.me, !cx.cluster.member(node).up)) {
             Some(node) => {
                 want.asked.push(node);
-                want.due_us = None;
+                want.due = None;
                 let len = object.len;
                 self.requests
                     .insert(cx.request(|request| Output::Fetch { request, node, object_id: id, len }), id);
             }
             None => {
                 want.asked.clear();
-                (want.due_us, want.failed_rounds) = (Some(cx.now_us + HEARTBEAT_US), want.failed_rounds + 1);
+                (want.due, want.failed_rounds) = (Some(cx.now + HEARTBEAT_US), want.failed_rounds + 1);
             }
         }
     }

@@ -11,6 +11,7 @@ use crate::worker::{Done, Job};
 use crosstap_protocol::clock::ClockSample;
 use crosstap_protocol::ids::{NodeId, ObjectId};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
+use crosstap_timing::SteadyTime;
 
 /// The driver's number for one tap connection, never used twice.
 pub type LinkId = u64;
@@ -129,7 +130,7 @@ pub enum Output {
 /// What the parts of a node share while they handle one input.
 pub(super) struct Context {
     pub me: NodeId,
-    pub now_us: u64,
+    pub now: SteadyTime,
     pub cluster: Arc<ClusterState>,
     pub outputs: VecDeque<Output>,
     pub last_request: RequestId,
@@ -148,6 +149,12 @@ impl Context {
 
     #[cfg(test)]
     pub fn for_test(me: NodeId, cluster: ClusterState) -> Context {
-        Context { me, now_us: 0, cluster: Arc::new(cluster), outputs: VecDeque::new(), last_request: 0 }
+        Context {
+            me,
+            now: SteadyTime::ZERO,
+            cluster: Arc::new(cluster),
+            outputs: VecDeque::new(),
+            last_request: 0,
+        }
     }
 }

@@ -44,7 +44,7 @@ use crate::state::{ClusterState, Command, Member, Tap};
 use crate::worker::{Done, Job, Outcome, Progress};
 use crosstap_protocol::ids::{CommitId, NodeId, ShardId};
 use crosstap_protocol::messages::{ToNode, ToTap};
-use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND};
+use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND, SteadyTime};
 
 /// After a takeover or a give-up, records are short of time: for a while, commits come this often.
 const HURRY_INTERVAL_US: u64 = SECOND / 2;
@@ -65,10 +65,10 @@ pub struct Node {
     /// Known once the cluster state shows the nonce, which proves that the cluster state is no older than this process.
     epoch: Option<u64>,
     has_booted: bool,
-    next_boot_us: u64,
-    next_report_us: u64,
-    next_commit_us: u64,
-    hurry_until_us: u64,
+    next_boot: SteadyTime,
+    next_report: SteadyTime,
+    next_commit: SteadyTime,
+    hurry_until: SteadyTime,
     progress: Vec<Progress>,
     credits: Credits,
     /// Shards that are loaded, but not yet claimed from the taps.
@@ -91,28 +91,28 @@ pub struct Node {
 }
 
 impl Node {
-    /// `nonce` must be random, and `now_us` is any monotonic clock.
+    /// `nonce` must be random, and `now` is any monotonic clock.
     pub fn new(
         me: NodeId,
         cluster: Arc<ClusterState>,
         tuning: Tuning,
         groups: PrefixGroups,
         nonce: u64,
-        now_us: u64,
+        now: SteadyTime,
     ) -> Node {
         let mut node = Node {
             labels: labels(&cluster.taps, &groups),
-            cx: Context { me, now_us, cluster, outputs: Default::default(), last_request: 0 },
+            cx: Context { me, now, cluster, outputs: Default::default(), last_request: 0 },
             tuning,
             groups,
             leader: None,
             nonce,
             epoch: None,
             has_booted: false,
-            next_boot_us: 0,
-            next_report_us: 0,
-            next_commit_us: 0,
-            hurry_until_us: 0,
+            next_boot: SteadyTime::ZERO,
+            next_report: SteadyTime::ZERO,
+            next_commit: SteadyTime::ZERO,
+            hurry_until: SteadyTime::ZERO,
             progress: Vec::new(),
             credits: Credits::default(),
             unannounced: Vec::new(),
@@ -144,39 +144,39 @@ impl Node {
         self.cx.outputs.pop_front()
     }
 
-    pub fn handle(&mut self, now_us: u64, input: Input) {
-        if now_us - std::mem::replace(&mut self.cx.now_us, now_us) > PAUSE_US {
+    pub fn handle(&mut self, now: SteadyTime, input: Input) {
+        if now - std::mem::replace(&mut self.cx.now, now) > PAUSE_US {
             self.wake();
         }
         let cx = &mut self.cx;
         match input {
             Input::Tick => self.tick(),
-            Input::Clock(sample) => self.clocks.handle_own(sample, now_us),
+            Input::Clock(sample) => self.clocks.handle_own(sample, now),
             Input::ClusterState(cluster) => self.handle_state(cluster),
             Input::Leader(leader) => {
-                self.leader = leader.filter(|&node| usize::from(node) < cx.cluster.members.len())
+                self.leader = leader.filter(|&node| node.index() < cx.cluster.members.len())
             }
             Input::TapOpened { link, name } => {
                 self.sessions.open(link, name);
-                if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now_us) {
+                if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now) {
                     cx.emit(Output::ToTap { link, message: ToTap::Clocks(clocks) });
                 }
             }
             Input::FromTap { link, message } => self.handle_tap(link, message),
             Input::TapClosed { link } => {
                 if let Some(RegisteredFeed { tap, .. }) = self.sessions.registered(link) {
-                    self.lags.handle_closed(now_us, tap);
+                    self.lags.handle_closed(now, tap);
                 }
                 self.sessions.close(link)
             }
             Input::Report { from, report } => {
-                self.clocks.handle_node(from, report.clock, now_us);
-                self.controller.handle_report(from, report, now_us)
+                self.clocks.handle_node(from, report.clock, now);
+                self.controller.handle_report(from, report, now)
             }
             Input::FromWorker { worker, done } => self.handle_worker(worker, done),
             Input::Holding { pack, object_ids } => self.copies.handle_holding(pack, object_ids),
             Input::Damaged { pack, object_id } => self.copies.handle_damaged(pack, object_id),
-            Input::Scrubbed => self.copies.scrubber.handle_scrubbed(now_us),
+            Input::Scrubbed => self.copies.scrubber.handle_scrubbed(now),
             Input::Stored { request, synced } => {
                 self.copies.handle_stored(request);
                 self.commit.iter_mut().for_each(|commit| commit.handle_stored(cx, request, synced));
@@ -197,8 +197,8 @@ impl Node {
     }
 
     fn wake(&mut self) {
-        self.lags.wake(self.cx.now_us);
-        self.controller.wake(self.cx.now_us);
+        self.lags.wake(self.cx.now);
+        self.controller.wake(self.cx.now);
     }
 
     /// Drops everything that is not committed, and asks for a new epoch.
@@ -214,9 +214,9 @@ impl Node {
     }
 
     fn tick(&mut self) {
-        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
-        if self.epoch.is_none() && now_us >= self.next_boot_us && self.leader.is_some() {
-            self.next_boot_us = now_us + RETRY_US;
+        let (now, cx) = (self.cx.now, &mut self.cx);
+        if self.epoch.is_none() && now >= self.next_boot && self.leader.is_some() {
+            self.next_boot = now + RETRY_US;
             let epoch = cx.cluster.member(cx.me).epoch;
             cx.emit(Output::Propose(Command::Boot { node: cx.me, epoch, nonce: self.nonce }));
         }
@@ -231,8 +231,8 @@ impl Node {
         }
         let cx = &mut self.cx;
         self.sessions.send_acks(cx, &self.shards, &std::mem::take(&mut self.unannounced));
-        if now_us >= self.next_report_us {
-            self.next_report_us = now_us + HEARTBEAT_US;
+        if now >= self.next_report {
+            self.next_report = now + HEARTBEAT_US;
             self.copies.collect_garbage(cx);
             self.report();
             self.send_credit();
@@ -241,7 +241,7 @@ impl Node {
         self.review_sessions();
         self.drive_commit();
         let leading = self.leader == Some(self.cx.me);
-        for command in self.controller.tick(&self.cx.cluster, leading, now_us) {
+        for command in self.controller.tick(&self.cx.cluster, leading, now) {
             self.cx.emit(Output::Propose(command));
         }
     }
@@ -282,7 +282,7 @@ impl Node {
             self.labels = labels(taps, &self.groups);
         }
         if pairs.any(|(old, new)| new.was_given_up_since(old)) {
-            self.hurry_until_us = self.cx.now_us + HURRY_US;
+            self.hurry_until = self.cx.now + HURRY_US;
         }
         self.share_taps();
         self.review_sessions();
@@ -293,7 +293,7 @@ impl Node {
         if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
             self.epoch = Some(me.epoch);
             if !std::mem::replace(&mut self.has_booted, true) {
-                self.lags.wake(self.cx.now_us);
+                self.lags.wake(self.cx.now);
             }
         } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
             tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
@@ -304,7 +304,7 @@ impl Node {
     fn share_taps(&mut self) {
         let running = self.cx.cluster.taps.iter().filter(|tap| !tap.retired).count();
         self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
-        self.lags.sync(&self.cx.cluster, self.cx.now_us);
+        self.lags.sync(&self.cx.cluster, self.cx.now);
         let mut taps = self.cx.cluster.taps.clone();
         self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = 0);
         for worker in 0..self.tuning.workers {
@@ -315,7 +315,7 @@ impl Node {
 
     fn review_sessions(&mut self) {
         let leads =
-            self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now_us);
+            self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now);
         let credit = self.credit();
         self.sessions.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
     }
@@ -323,17 +323,17 @@ impl Node {
     fn handle_tap(&mut self, link: LinkId, message: ToNode) {
         let (credit, cx) = (self.credit(), &mut self.cx);
         if let ToNode::Heartbeat(beat) = &message {
-            self.clocks.handle_tap(link, beat.clock, cx.now_us);
+            self.clocks.handle_tap(link, beat.clock, cx.now);
         }
         match (message, self.sessions.registered(link)) {
             (ToNode::Hello(hello), _) => self.sessions.handle_hello(cx, link, hello),
             (ToNode::Heartbeat(mut beat), Some(RegisteredFeed { tap, .. })) => {
                 // A tap that has believed a wrong clock must not make the others look late.
                 beat.watermark_us -=
-                    self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now_us).unwrap_or(0);
+                    self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now).unwrap_or(0);
                 self.sessions.handle_end(link, beat.end);
-                self.refusals.handle_counters(tap, &beat.counters, cx.now_us);
-                self.lags.handle_heartbeat(&cx.cluster, cx.now_us, tap, beat);
+                self.refusals.handle_counters(tap, &beat.counters, cx.now);
+                self.lags.handle_heartbeat(&cx.cluster, cx.now, tap, beat);
             }
             (ToNode::Data(data), Some(RegisteredFeed { tap, incarnation })) => {
                 if self.sessions.admits(cx, link, &data, credit) {
@@ -353,7 +353,7 @@ impl Node {
             Outcome::Loaded { shard, ack_states } => {
                 self.shards.handle_loaded(cx, shard, worker, ack_states);
                 self.unannounced.push(shard);
-                self.hurry_until_us = cx.now_us + HURRY_US;
+                self.hurry_until = cx.now + HURRY_US;
                 return;
             }
             Outcome::Progress(progress) => {
@@ -378,21 +378,21 @@ impl Node {
     }
 
     fn poll_outbox(&mut self) {
-        let now_us = self.cx.now_us;
+        let now = self.cx.now;
         // A node that has only just started knows no clock but its own.
-        let wall_us = || self.clocks.time_us(now_us).filter(|_| self.lags.has_heard(now_us));
+        let wall_us = || self.clocks.time_us(now).filter(|_| self.lags.has_heard(now));
         self.outbox.poll(&mut self.cx, &mut self.fetcher, wall_us);
     }
 
     fn drive_commit(&mut self) {
         if let Some(commit) = &mut self.commit {
-            let now_us = self.cx.now_us;
-            let wall_us = LazyCell::new(|| self.clocks.time_us(now_us));
+            let now = self.cx.now;
+            let wall_us = LazyCell::new(|| self.clocks.time_us(now));
             let start_us = |cluster: &ClusterState, last_seen_us| {
                 deadlines::start_us(
                     cluster,
                     &self.lags,
-                    deadlines::Instant { now_us, wall_us: (*wall_us)? },
+                    deadlines::BothClocks { steady: now, wall_us: (*wall_us)? },
                     last_seen_us,
                 )
             };
@@ -404,11 +404,10 @@ impl Node {
             );
         }
         let Some(epoch) = self.epoch.filter(|_| self.failures.is_empty()) else { return };
-        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
+        let (now, cx) = (self.cx.now, &mut self.cx);
         let interval_us = self.tuning.commit_interval_us;
-        let early_us =
-            if now_us < self.hurry_until_us { interval_us.saturating_sub(HURRY_INTERVAL_US) } else { 0 };
-        let due = now_us + early_us >= self.next_commit_us;
+        let early_us = if now < self.hurry_until { interval_us.saturating_sub(HURRY_INTERVAL_US) } else { 0 };
+        let due = now + early_us >= self.next_commit;
         let leaving = self.shards.leaving(cx);
         let wanted = !leaving.is_empty() || self.progress.iter().any(|p| p.urgent || (p.changed && due));
         let me = cx.cluster.member(cx.me);
@@ -417,7 +416,7 @@ impl Node {
             let id = CommitId { node: cx.me, epoch, sequence: me.last_commit + 1 };
             self.shards.release(&leaving);
             self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving));
-            self.next_commit_us = now_us + interval_us;
+            self.next_commit = now + interval_us;
         }
     }
 }

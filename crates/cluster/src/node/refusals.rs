@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 
 use crosstap_protocol::messages::TapCounters;
-use crosstap_timing::SECOND;
+use crosstap_timing::{SECOND, SteadyTime};
 
 /// Longer than a commit or a failover, in which a tap may hear only of the refusals of some shards.
 const LASTING_US: u64 = 5 * SECOND;
@@ -19,27 +19,25 @@ struct Seen {
     counted: u64,
     lost: u64,
     /// When `lost` first and last rose since `counted` changed.
-    rose_us: Option<(u64, u64)>,
+    rose: Option<(SteadyTime, SteadyTime)>,
 }
 
 impl Refusals {
-    pub fn handle_counters(&mut self, tap: TapId, counters: &TapCounters, now_us: u64) {
+    pub fn handle_counters(&mut self, tap: TapId, counters: &TapCounters, now: SteadyTime) {
         let (counted, lost) = (counters.counted, counters.refused.saturating_add(counters.dropped));
-        let rose_us = match self.0.get(&tap) {
-            Some(seen) if seen.counted == counted && seen.lost == lost => seen.rose_us,
+        let rose = match self.0.get(&tap) {
+            Some(seen) if seen.counted == counted && seen.lost == lost => seen.rose,
             Some(seen) if seen.counted == counted && seen.lost < lost => {
-                Some((seen.rose_us.map_or(now_us, |(first_us, _)| first_us), now_us))
+                Some((seen.rose.map_or(now, |(first, _)| first), now))
             }
             _ => None,
         };
-        self.0.insert(tap, Seen { counted, lost, rose_us });
+        self.0.insert(tap, Seen { counted, lost, rose });
     }
 
-    pub fn are_total(&self, tap: TapId, now_us: u64) -> bool {
-        let rose_us = self.0.get(&tap).and_then(|seen| seen.rose_us);
-        rose_us.is_some_and(|(first_us, last_us)| {
-            last_us >= first_us + LASTING_US && now_us < last_us + FORGET_US
-        })
+    pub fn are_total(&self, tap: TapId, now: SteadyTime) -> bool {
+        let rose = self.0.get(&tap).and_then(|seen| seen.rose);
+        rose.is_some_and(|(first, last)| last >= first + LASTING_US && now < last + FORGET_US)
     }
 }
 
@@ -55,9 +53,9 @@ mod tests {
             refusals.handle_counters(
                 0,
                 &TapCounters { counted, refused, ..TapCounters::default() },
-                second * SECOND,
+                SteadyTime::from_micros(second * SECOND),
             );
-            refusals.are_total(0, second * SECOND)
+            refusals.are_total(0, SteadyTime::from_micros(second * SECOND))
         };
         (0..60).filter(is_flagged).collect()
     }

@@ -10,7 +10,7 @@ use crate::object::Object;
 use crate::state::ObjectRef;
 use crosstap_protocol::ids::{Content, NodeId, ObjectId};
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{HEARTBEAT_US, SECOND, STORE_WAIT_US};
+use crosstap_timing::{HEARTBEAT_US, SECOND, STORE_WAIT_US, SteadyTime};
 
 /// What each byte of a commit adds to the time that a disk may take before another is tried too.
 const STORE_BYTES_PER_US: u64 = 50;
@@ -19,12 +19,12 @@ const STORE_BYTES_PER_US: u64 = 50;
 const SLOW_DISK_US: u64 = 20 * SECOND;
 
 /// By node, until when its disk is the last choice.
-pub(super) type SlowDisks = BTreeMap<NodeId, u64>;
+pub(super) type SlowDisks = BTreeMap<NodeId, SteadyTime>;
 
 pub(super) struct Replication {
     groups: Vec<Group>,
     attempts: BTreeMap<RequestId, Attempt>,
-    started_us: u64,
+    started_at: SteadyTime,
     wait_us: u64,
 }
 
@@ -40,7 +40,7 @@ struct Group {
 struct Attempt {
     node: NodeId,
     groups: Vec<usize>,
-    since_us: u64,
+    since: SteadyTime,
     failed: bool,
 }
 
@@ -60,21 +60,21 @@ impl Replication {
         Replication {
             groups: groups.into_iter().map(group).collect(),
             attempts: BTreeMap::new(),
-            started_us: cx.now_us,
+            started_at: cx.now,
             wait_us: STORE_WAIT_US + bytes / STORE_BYTES_PER_US,
         }
     }
 
     /// Whether the objects have taken longer than disks and links that keep up would need.
-    pub fn is_overdue(&self, now_us: u64) -> bool {
-        now_us >= self.started_us + self.wait_us
+    pub fn is_overdue(&self, now: SteadyTime) -> bool {
+        now >= self.started_at + self.wait_us
     }
 
     pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
         if synced && let Some(attempt) = self.attempts.remove(&request) {
             attempt.groups.iter().for_each(|&group| self.groups[group].holders.push(attempt.node));
         } else if let Some(attempt) = self.attempts.get_mut(&request) {
-            (attempt.failed, attempt.since_us) = (true, cx.now_us);
+            (attempt.failed, attempt.since) = (true, cx.now);
         }
     }
 
@@ -85,7 +85,7 @@ impl Replication {
         slow_disks: &mut SlowDisks,
     ) -> Option<BTreeMap<ObjectId, ObjectRef>> {
         let cluster = cx.cluster.clone();
-        let rule = CopyRule::despite(&cluster, |node| is_slow(slow_disks, node, cx.now_us));
+        let rule = CopyRule::despite(&cluster, |node| is_slow(slow_disks, node, cx.now));
         if self.groups.iter().all(|group| rule.is_met(&group.holders)) {
             let stored = self.groups.iter_mut().flat_map(|group| {
                 // The first holder that is up publishes, and this node has the bytes in its cache.
@@ -94,11 +94,9 @@ impl Replication {
             });
             return Some(stored.collect());
         }
-        self.attempts.retain(|_, attempt| !attempt.failed || cx.now_us < attempt.since_us + HEARTBEAT_US);
+        self.attempts.retain(|_, attempt| !attempt.failed || cx.now < attempt.since + HEARTBEAT_US);
         let is_pending = |attempt: &Attempt| {
-            !attempt.failed
-                && cx.now_us < attempt.since_us + self.wait_us
-                && cx.cluster.member(attempt.node).up
+            !attempt.failed && cx.now < attempt.since + self.wait_us && cx.cluster.member(attempt.node).up
         };
         let mut expected: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();
         let mut tried = expected.clone();
@@ -107,7 +105,7 @@ impl Replication {
             if is_pending(attempt) {
                 attempt.groups.iter().for_each(|&group| expected[group].push(attempt.node));
             } else {
-                slow_disks.insert(attempt.node, cx.now_us + SLOW_DISK_US);
+                slow_disks.insert(attempt.node, cx.now + SLOW_DISK_US);
             }
         }
         let mut stores: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
@@ -122,7 +120,7 @@ impl Replication {
             let objects =
                 groups.iter().flat_map(|&group| self.groups[group].objects.iter().cloned()).collect();
             let request = cx.request(|request| Output::Store { request, node, objects });
-            self.attempts.insert(request, Attempt { node, groups, since_us: cx.now_us, failed: false });
+            self.attempts.insert(request, Attempt { node, groups, since: cx.now, failed: false });
         }
         None
     }
@@ -140,7 +138,8 @@ impl Group {
     ) -> Option<NodeId> {
         let members = cx.cluster.members.len() as u64;
         let commit = self.objects[0].id.commit;
-        let turn = commit.sequence + u64::from(commit.node) + u64::from(self.standby.unwrap_or(0));
+        let turn =
+            commit.sequence + u64::from(commit.node.0) + u64::from(self.standby.map_or(0, |node| node.0));
         let candidates = cx
             .cluster
             .nodes()
@@ -148,19 +147,19 @@ impl Group {
         let best = candidates.min_by_key(|&(node, member)| {
             (
                 rule.crowds(expected, node),
-                is_slow(slow_disks, node, cx.now_us),
+                is_slow(slow_disks, node, cx.now),
                 member.membership != Membership::Active,
                 node != cx.me,
                 Some(node) != self.standby,
-                (u64::from(node) + turn) % members,
+                (u64::from(node.0) + turn) % members,
             )
         });
         best.map(|(node, _)| node)
     }
 }
 
-fn is_slow(slow_disks: &SlowDisks, node: NodeId, now_us: u64) -> bool {
-    slow_disks.get(&node).is_some_and(|&until_us| now_us < until_us)
+fn is_slow(slow_disks: &SlowDisks, node: NodeId, now: SteadyTime) -> bool {
+    slow_disks.get(&node).is_some_and(|&until| now < until)
 }
 
 #[cfg(test)]
@@ -174,33 +173,36 @@ mod tests {
         cx: Context,
         replication: Replication,
         slow_disks: SlowDisks,
-        requests: BTreeMap<NodeId, RequestId>,
+        requests: BTreeMap<u16, RequestId>,
     }
 
     impl Case {
         fn new(sites: &str, sequence: u64) -> Case {
-            let cx = Context::for_test(0, cluster(sites));
-            let id = ObjectId { commit: CommitId { node: 0, epoch: 1, sequence }, content: Content::File(0) };
+            let cx = Context::for_test(NodeId(0), cluster(sites));
+            let id = ObjectId {
+                commit: CommitId { node: NodeId(0), epoch: 1, sequence },
+                content: Content::File(0),
+            };
             let replication = Replication::new(&cx, vec![Object::new(id, vec![0; 10].into())]);
             Case { cx, replication, slow_disks: SlowDisks::new(), requests: BTreeMap::new() }
         }
 
         /// The file's holders, once it has enough.
-        fn poll(&mut self, now_us: u64) -> Option<Vec<NodeId>> {
-            self.cx.now_us = now_us;
+        fn poll(&mut self, elapsed_us: u64) -> Option<Vec<u16>> {
+            self.cx.now = SteadyTime::from_micros(elapsed_us);
             let stored = self.replication.poll(&mut self.cx, &mut self.slow_disks);
             for output in self.cx.outputs.drain(..) {
                 let Output::Store { request, node, .. } = output else { panic!("it only stores") };
-                self.requests.insert(node, request);
+                self.requests.insert(node.0, request);
             }
-            Some(stored?.into_values().next()?.holders.to_vec())
+            Some(stored?.into_values().next()?.holders.iter().map(|node| node.0).collect())
         }
 
-        fn answer(&mut self, node: NodeId, synced: bool) {
+        fn answer(&mut self, node: u16, synced: bool) {
             self.replication.handle_stored(&self.cx, self.requests.remove(&node).unwrap(), synced);
         }
 
-        fn asked(&self) -> Vec<NodeId> {
+        fn asked(&self) -> Vec<u16> {
             self.requests.keys().copied().collect()
         }
     }

@@ -6,18 +6,18 @@ use crosstap_protocol::messages::{Load, Report, ToTap};
 
 impl Node {
     pub(super) fn report(&mut self) {
-        let (now_us, cx) = (self.cx.now_us, &mut self.cx);
+        let (now, cx) = (self.cx.now, &mut self.cx);
         let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
         self.progress.iter().for_each(|progress| load.add(&progress.load));
-        let clock = self.clocks.own(now_us);
-        self.clocks.handle_node(cx.me, clock, now_us);
-        self.clocks.vote(&cx.cluster, now_us);
-        let mut lags = self.lags.review(&cx.cluster, now_us, self.epoch.is_some() && self.leader.is_some());
+        let clock = self.clocks.own(now);
+        self.clocks.handle_node(cx.me, clock, now);
+        self.clocks.vote(&cx.cluster, now);
+        let mut lags = self.lags.review(&cx.cluster, now, self.epoch.is_some() && self.leader.is_some());
         // A give-up runs on with the steady clock, and would keep a cluster's time in the future once it had got there.
-        let latest_us = self.clocks.latest_us(&cx.cluster, now_us).unwrap_or(u64::MAX);
+        let latest_us = self.clocks.latest_us(&cx.cluster, now).unwrap_or(u64::MAX);
         lags.iter_mut().for_each(|lag| lag.give_up_us = lag.give_up_us.min(latest_us));
         // A new agent cannot be heard until it is registered, which takes a leader.
-        if !self.lags.is_settled(now_us) {
+        if !self.lags.is_settled(now) {
             let is_registering = |tap| self.sessions.is_registering(&cx.cluster.taps[usize::from(tap)]);
             lags.iter_mut()
                 .filter(|lag| lag.give_up_us > 0 && is_registering(lag.tap))
@@ -26,7 +26,7 @@ impl Node {
         let report = Report {
             epoch: self.epoch,
             shards: self.shards.len(),
-            commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now_us)),
+            commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now)),
             lags,
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
             unreadable_files: self
@@ -37,10 +37,10 @@ impl Node {
             load,
             clock,
         };
-        let returned = self.lags.returned(&cx.cluster, now_us);
-        self.controller.handle_report(cx.me, report.clone(), now_us);
+        let returned = self.lags.returned(&cx.cluster, now);
+        self.controller.handle_report(cx.me, report.clone(), now);
         cx.emit(Output::Report(report));
-        if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now_us) {
+        if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now) {
             self.sessions.send_to_all(cx, &ToTap::Clocks(clocks));
         }
         if returned != self.returned {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::io::{Context, Output, PackId};
 use crosstap_protocol::ids::ObjectId;
-use crosstap_timing::SECOND;
+use crosstap_timing::{SECOND, SteadyTime};
 
 /// Each second reads this share of the pack files, unless that would pass the pace.
 const ONE_IN: usize = 4;
@@ -13,14 +13,14 @@ const BYTES_PER_US: u64 = 8;
 #[derive(Default)]
 pub(super) struct Scrubber {
     next_pack: PackId,
-    due_us: u64,
+    due: SteadyTime,
     /// When the reads under way began.
-    started_us: Option<u64>,
+    started_at: Option<SteadyTime>,
 }
 
 impl Scrubber {
     pub fn tick(&mut self, cx: &mut Context, held: &BTreeMap<PackId, Vec<ObjectId>>) {
-        if self.started_us.is_some() || cx.now_us < self.due_us || held.is_empty() {
+        if self.started_at.is_some() || cx.now < self.due || held.is_empty() {
             return;
         }
         let in_turn = held.range(self.next_pack..).chain(held.range(..self.next_pack));
@@ -37,13 +37,13 @@ impl Scrubber {
                 break;
             }
         }
-        (self.started_us, self.due_us) = (Some(cx.now_us), cx.now_us + SECOND.max(bytes / BYTES_PER_US));
+        (self.started_at, self.due) = (Some(cx.now), cx.now + SECOND.max(bytes / BYTES_PER_US));
         cx.emit(Output::Scrub { packs });
     }
 
     /// A slow disk is left alone for nine tenths of the time.
-    pub fn handle_scrubbed(&mut self, now_us: u64) {
-        let took_us = self.started_us.take().map_or(0, |started_us| now_us - started_us);
-        self.due_us = self.due_us.max(now_us + 9 * took_us);
+    pub fn handle_scrubbed(&mut self, now: SteadyTime) {
+        let took_us = self.started_at.take().map_or(0, |started_at| now - started_at);
+        self.due = self.due.max(now + 9 * took_us);
     }
 }

@@ -10,7 +10,7 @@ use crate::state::{Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::messages::{Credit, Data, FeedEnd, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap};
-use crosstap_timing::{LEADER_FIRST_US, RETRY_US};
+use crosstap_timing::{LEADER_FIRST_US, RETRY_US, SteadyTime};
 
 const CREDIT_SLACK_BYTES: u64 = 64 << 20;
 const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
@@ -45,8 +45,8 @@ pub(super) struct RegisteredFeed {
 /// A link's wait for a change to the cluster state.
 #[derive(Clone, Copy)]
 struct Waiting {
-    since_us: u64,
-    next_proposal_us: u64,
+    since: SteadyTime,
+    next_proposal: SteadyTime,
 }
 
 /// What links are held against in one review, and what they ask of the cluster state.
@@ -152,8 +152,8 @@ impl TapSession {
     fn review(&mut self, cx: &mut Context, id: LinkId, review: &mut Review) -> bool {
         let Some(hello) = self.hello else { return true };
         let cluster = cx.cluster.clone();
-        let waiting = self.waiting.unwrap_or(Waiting { since_us: cx.now_us, next_proposal_us: 0 });
-        let has_waited = cx.now_us - waiting.since_us > LEADER_FIRST_US;
+        let waiting = self.waiting.unwrap_or(Waiting { since: cx.now, next_proposal: SteadyTime::ZERO });
+        let has_waited = cx.now - waiting.since > LEADER_FIRST_US;
         let tap_id =
             self.registered.map(|registered| registered.tap).or_else(|| cluster.tap_named(&self.name));
         let tap = tap_id.map(|tap| &cluster.taps[usize::from(tap)]);
@@ -176,10 +176,10 @@ impl TapSession {
         };
         self.waiting = change.and(Some(waiting));
         if let Some(change) = change
-            && cx.now_us >= waiting.next_proposal_us
+            && cx.now >= waiting.next_proposal
             && (review.leads || has_waited)
         {
-            self.waiting = Some(Waiting { next_proposal_us: cx.now_us + RETRY_US, ..waiting });
+            self.waiting = Some(Waiting { next_proposal: cx.now + RETRY_US, ..waiting });
             review.changes.push((tap_id, change));
         }
         true

@@ -12,14 +12,14 @@ use crate::settings::Tuning;
 use crate::worker::{AckState, Job, ShardCut, ShardState};
 use crosstap_protocol::ids::{Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Data, ShardAck};
-use crosstap_timing::HEARTBEAT_US;
+use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 
 pub(super) struct Shards {
     tuning: Tuning,
     owned: BTreeMap<ShardId, Owned>,
     /// The budget that the workers have been given for each shard.
     shard_bytes: Option<usize>,
-    next_budget_us: u64,
+    next_budget: SteadyTime,
 }
 
 struct Owned {
@@ -59,7 +59,7 @@ impl State {
 
 impl Shards {
     pub fn new(tuning: Tuning) -> Shards {
-        Shards { tuning, owned: BTreeMap::new(), shard_bytes: None, next_budget_us: 0 }
+        Shards { tuning, owned: BTreeMap::new(), shard_bytes: None, next_budget: SteadyTime::ZERO }
     }
 
     pub fn len(&self) -> usize {
@@ -83,14 +83,14 @@ impl Shards {
         for (id, shard) in cx.cluster.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
             self.owned.entry(id).or_insert(Owned { epoch: shard.epoch, state: State::Queued });
         }
-        if self.owned.len() != before || cx.now_us >= self.next_budget_us {
+        if self.owned.len() != before || cx.now >= self.next_budget {
             self.share_memory(cx);
         }
         intact
     }
 
     fn share_memory(&mut self, cx: &mut Context) {
-        self.next_budget_us = cx.now_us + HEARTBEAT_US;
+        self.next_budget = cx.now + HEARTBEAT_US;
         let count = self.owned.len();
         let shard_bytes = (self.tuning.table_bytes(&cx.cluster, count) / count.max(1) as u64) as usize;
         if self.shard_bytes.replace(shard_bytes) != Some(shard_bytes) {

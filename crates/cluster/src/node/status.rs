@@ -9,13 +9,13 @@ use crosstap_timing::SECOND;
 
 impl Node {
     pub fn status(&self) -> Status {
-        let (cluster, now_us) = (&*self.cx.cluster, self.cx.now_us);
+        let (cluster, now) = (&*self.cx.cluster, self.cx.now);
         let (committed_us, counts) = (cluster.lowest_position_us(), cluster.shard_counts());
-        let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now_us));
+        let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
         // Without a majority nobody can be fenced, so the cluster state goes on calling dead nodes up.
         let is_up = |node| {
             cluster.member(node).up
-                && (self.leader.is_some() || self.controller.fresh_report(node, now_us).is_some())
+                && (self.leader.is_some() || self.controller.fresh_report(node, now).is_some())
         };
         let nodes = cluster.nodes().map(|(node, member)| NodeStatus {
             name: member.spec.name.clone(),
@@ -25,9 +25,9 @@ impl Node {
             up: is_up(node),
             standing: member.membership,
             drained: cluster.is_drained(node),
-            shards: counts[usize::from(node)],
-            load: self.controller.fresh_report(node, now_us).map(|report| report.load),
-            clock_error_us: self.clocks.error_us(cluster, node, now_us),
+            shards: counts[node.index()],
+            load: self.controller.fresh_report(node, now).map(|report| report.load),
+            clock_error_us: self.clocks.error_us(cluster, node, now),
         });
         let (typical_us, highest_us) =
             (self.lags.typical_watermark_us(cluster), cluster.highest_position_us());
@@ -36,7 +36,7 @@ impl Node {
             TapStatus {
                 name: tap.spec.name.clone(),
                 site: tap.spec.site.clone(),
-                state: tap_state(tap, self.lags.silence_us(id, now_us), lag.watermark_us(), highest_us),
+                state: tap_state(tap, self.lags.silence_us(id, now), lag.watermark_us(), highest_us),
                 feed: tap.feed.map(|feed| feed.id),
                 watermark_us: lag.watermark_us(),
                 lag_us: typical_us
@@ -50,7 +50,7 @@ impl Node {
                     .map_or(0, |sum_us| sum_us / u64::from(cluster.layout.shards)),
                 books: lag.last.as_ref().map(|beat| beat.counters.clone()),
                 spool: lag.last.as_ref().map(|beat| beat.spool),
-                all_refused: self.refusals.are_total(id as u16, now_us),
+                all_refused: self.refusals.are_total(id as u16, now),
             }
         });
         let rule = CopyRule::of(cluster);
@@ -68,10 +68,10 @@ impl Node {
             reason: stop.reason.clone(),
             frozen: cluster.mode(shard) == ShardMode::Frozen,
         });
-        let time_ahead_us = self.clocks.ahead_us(cluster, highest_us, now_us);
+        let time_ahead_us = self.clocks.ahead_us(cluster, highest_us, now);
         let is_refused = |(id, tap): (usize, &Tap)| {
             tap.is_live()
-                && self.lags.silence_us(id, now_us) <= SECOND
+                && self.lags.silence_us(id, now) <= SECOND
                 && self.lags.of(id).watermark_us().is_some_and(|watermark_us| watermark_us < committed_us)
         };
         let totals = self.totals_with_overdue();
@@ -105,7 +105,7 @@ impl Node {
 
     fn totals_with_overdue(&self) -> Totals {
         let (cluster, mut totals) = (&self.cx.cluster, self.cx.cluster.totals);
-        let Some(wall_us) = self.clocks.time_us(self.cx.now_us) else { return totals };
+        let Some(wall_us) = self.clocks.time_us(self.cx.now) else { return totals };
         let waiting = cluster.outbox().map(|file| Lateness::of(file, &cluster.layout, wall_us));
         for Lateness { late_records, worst_delay_us } in waiting.filter(|file| file.late_records > 0) {
             totals.add(&Totals { late_records, worst_delay_us, ..Totals::default() });

@@ -28,7 +28,7 @@ impl ClusterState {
                 if !spec.voter && !self.nodes().filter(other).any(|(_, m)| m.spec.voter) {
                     return Some(format!("node {} is the only voter", spec.name));
                 }
-                (self.members.len() >= usize::from(NodeId::MAX)).then(|| "the list of nodes is full".into())
+                (self.members.len() >= usize::from(u16::MAX)).then(|| "the list of nodes is full".into())
             }
             Admin::DrainNode(name) | Admin::RetireNode(name) => {
                 let Some(node) = self.node_named(name) else {
@@ -66,8 +66,8 @@ impl ClusterState {
             }
             Admin::ResetTime(specs) => self.refusal_reason(&Admin::AddTaps(specs.clone())),
             Admin::Abandon { shards, files } => {
-                (shards.iter().any(|&(shard, _)| shard >= self.layout.shards)
-                    || files.iter().any(|file| usize::from(file.commit.node) >= self.members.len()))
+                (shards.iter().any(|&(shard, _)| shard.0 >= self.layout.shards)
+                    || files.iter().any(|file| file.commit.node.index() >= self.members.len()))
                 .then(|| "there is no such shard or file".into())
             }
         }
@@ -178,7 +178,7 @@ impl ClusterState {
 
     /// No connection is open, so the shards hold nothing but answers to feeds that are over.
     fn reset_time(&mut self, specs: &[TapSpec]) {
-        for id in 0..self.layout.shards {
+        for id in (0..self.layout.shards).map(ShardId) {
             let shard = self.shard_mut(id);
             (shard.position_us, shard.chain) = (0, Vec::new());
         }

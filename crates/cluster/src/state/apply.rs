@@ -44,11 +44,11 @@ impl ClusterState {
     }
 
     pub(super) fn member_mut(&mut self, node: NodeId) -> &mut Member {
-        Arc::make_mut(&mut self.members[usize::from(node)])
+        Arc::make_mut(&mut self.members[node.index()])
     }
 
     pub(super) fn shard_mut(&mut self, shard: ShardId) -> &mut Shard {
-        Arc::make_mut(&mut self.shards[usize::from(shard)])
+        Arc::make_mut(&mut self.shards[shard.index()])
     }
 
     pub(super) fn tap_mut(&mut self, tap: TapId) -> &mut Tap {
@@ -71,7 +71,7 @@ impl ClusterState {
         self.fence(node);
         let member = self.member_mut(node);
         (member.up, member.boot_nonce) = (true, nonce);
-        for shard in 0..self.layout.shards {
+        for shard in (0..self.layout.shards).map(ShardId) {
             if self.shard(shard).owner == Some(node) {
                 self.hand_over(shard, Some(node));
             }

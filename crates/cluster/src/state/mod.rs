@@ -173,11 +173,11 @@ impl ClusterState {
     }
 
     pub fn member(&self, node: NodeId) -> &Member {
-        &self.members[usize::from(node)]
+        &self.members[node.index()]
     }
 
     pub fn shard(&self, shard: ShardId) -> &Shard {
-        &self.shards[usize::from(shard)]
+        &self.shards[shard.index()]
     }
 
     pub fn node_named(&self, name: &str) -> Option<NodeId> {
@@ -190,19 +190,19 @@ impl ClusterState {
 
     /// The members that are not retired.
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        (0..=NodeId::MAX)
+        NodeId::all()
             .zip(self.members.iter().map(|m| &**m))
             .filter(|(_, m)| m.membership != Membership::Retired)
     }
 
     pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> + Clone {
-        (0..=ShardId::MAX).zip(self.shards.iter().map(|shard| &**shard))
+        ShardId::all().zip(self.shards.iter().map(|shard| &**shard))
     }
 
     /// How many shards each member owns.
     pub fn shard_counts(&self) -> Vec<usize> {
         let mut counts = vec![0; self.members.len()];
-        self.shards.iter().filter_map(|shard| shard.owner).for_each(|owner| counts[usize::from(owner)] += 1);
+        self.shards.iter().filter_map(|shard| shard.owner).for_each(|owner| counts[owner.index()] += 1);
         counts
     }
 
@@ -239,20 +239,16 @@ impl ClusterState {
 
     pub fn object(&self, id: ObjectId) -> Option<&ObjectRef> {
         match id.content {
-            Content::Delta(shard) => self
-                .shards
-                .get(usize::from(shard))?
-                .chain
-                .iter()
-                .map(|d| &d.object)
-                .find(|object| object.id == id),
-            Content::File(_) => Some(&self.members.get(usize::from(id.commit.node))?.outbox.get(&id)?.object),
+            Content::Delta(shard) => {
+                self.shards.get(shard.index())?.chain.iter().map(|d| &d.object).find(|object| object.id == id)
+            }
+            Content::File(_) => Some(&self.members.get(id.commit.node.index())?.outbox.get(&id)?.object),
         }
     }
 
     /// Whether an object is not needed and never will be. An old cluster state errs towards keeping it.
     pub fn is_garbage(&self, id: ObjectId) -> bool {
-        let decided = self.members.get(usize::from(id.commit.node)).is_some_and(|member| {
+        let decided = self.members.get(id.commit.node.index()).is_some_and(|member| {
             (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)
         });
         decided && self.object(id).is_none()

@@ -98,23 +98,26 @@ mod tests {
         let mut cluster = ClusterState::sample(&[0, 0]);
         let failure = |cluster: &ClusterState| {
             Command::Stop(vec![ShardFailure {
-                shard: 1,
-                epoch: cluster.shard(1).epoch,
+                shard: ShardId(1),
+                epoch: cluster.shard(ShardId(1)).epoch,
                 reason: "bug".into(),
             }])
         };
         let first = failure(&cluster);
         cluster.apply(&first);
         cluster.apply(&first);
-        assert_eq!([cluster.mode(0), cluster.mode(1)], [ShardMode::Running, ShardMode::Stopped]);
+        assert_eq!(
+            [cluster.mode(ShardId(0)), cluster.mode(ShardId(1))],
+            [ShardMode::Running, ShardMode::Stopped]
+        );
 
         let second = failure(&cluster);
         cluster.apply(&second);
-        assert_eq!(cluster.mode(1), ShardMode::Frozen);
+        assert_eq!(cluster.mode(ShardId(1)), ShardMode::Frozen);
 
         cluster.administer_now(Admin::ResumeShards);
         cluster.apply(&first);
         cluster.apply(&second);
-        assert_eq!(cluster.mode(1), ShardMode::Running);
+        assert_eq!(cluster.mode(ShardId(1)), ShardMode::Running);
     }
 }

@@ -47,6 +47,7 @@ impl StoredState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crosstap_protocol::ids::NodeId;
     use crosstap_protocol::messages::{decode, encode};
 
     /// Simulated runs of commit ea96e91: the first cluster state, every command, and the last cluster state.
@@ -72,9 +73,9 @@ mod tests {
     fn replicas_agree_wherever_their_snapshots_were_taken() {
         let (first, commands, last): Run = decode(RUNS[0]).unwrap();
         let mut expected = last.upgrade();
-        let boot = Command::Boot { node: 0, epoch: expected.member(0).epoch, nonce: 7 };
+        let boot = Command::Boot { node: NodeId(0), epoch: expected.member(NodeId(0)).epoch, nonce: 7 };
         expected.apply(&boot);
-        assert_eq!(expected.member(0).boot_nonce, 7);
+        assert_eq!(expected.member(NodeId(0)).boot_nonce, 7);
 
         let log: Vec<_> =
             commands.into_iter().map(StoredCommand::V1).chain([StoredCommand::V2(boot)]).collect();

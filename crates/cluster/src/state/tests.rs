@@ -16,8 +16,8 @@ impl ClusterState {
         let mut cluster = ClusterState::genesis(layout, vec![node("a"), node("b")], vec![tap()]);
         cluster.change_tap_now(0, TapChange::Register { feed: 1, live: true });
         for (id, &position_us) in (0..).zip(positions_us) {
-            let shard = cluster.shard_mut(id);
-            (shard.owner, shard.position_us) = (Some(id * 2 / shards), position_us);
+            let shard = cluster.shard_mut(ShardId(id));
+            (shard.owner, shard.position_us) = (Some(NodeId(id * 2 / shards)), position_us);
         }
         cluster
     }
@@ -54,7 +54,7 @@ fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
     let add = Admin::AddTaps(vec![tap()]);
     assert!(cluster.refusal_reason(&add).is_some(), "a shard has yet to reach the tap's end");
 
-    cluster.shard_mut(0).position_us = 12 * SECOND;
+    cluster.shard_mut(ShardId(0)).position_us = 12 * SECOND;
     cluster.administer_now(add);
     let tap = &cluster.taps[0];
     assert_eq!((tap.retired, tap.from_us, tap.until_us), (false, 12 * SECOND, None));
@@ -63,7 +63,7 @@ fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
 #[test]
 fn a_copy_of_an_admin_command_does_not_undo_a_later_one() {
     let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
-    let node = cluster.member(1).spec.clone();
+    let node = cluster.member(NodeId(1)).spec.clone();
     let moved = NodeSpec { address: "elsewhere".into(), ..node.clone() };
     let pairs = [
         (Admin::RetireTap("t".into()), Admin::AddTaps(vec![tap()])),
@@ -108,10 +108,10 @@ fn the_sender_of_an_overtaken_admin_command_can_tell_until_the_log_forgets() {
 #[test]
 fn a_copy_of_an_earlier_boot_does_not_fence_the_running_node() {
     let mut cluster = ClusterState::sample(&[0, 0]);
-    let first = Command::Boot { node: 0, epoch: 0, nonce: 11 };
+    let first = Command::Boot { node: NodeId(0), epoch: 0, nonce: 11 };
     cluster.apply(&first);
-    cluster.apply(&Command::Boot { node: 0, epoch: 1, nonce: 22 });
-    assert_eq!(cluster.member(0).boot_nonce, 22);
+    cluster.apply(&Command::Boot { node: NodeId(0), epoch: 1, nonce: 22 });
+    assert_eq!(cluster.member(NodeId(0)).boot_nonce, 22);
     cluster.assert_ignores(first);
 }
 
@@ -139,7 +139,7 @@ fn a_copy_of_a_give_up_does_not_outlive_the_taps_retirement() {
 #[test]
 fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
     let mut cluster = ClusterState::sample(&[9000 * SECOND; 2]);
-    cluster.apply(&Command::Boot { node: 0, epoch: 0, nonce: 1 });
+    cluster.apply(&Command::Boot { node: NodeId(0), epoch: 0, nonce: 1 });
     cluster.change_tap_now(0, TapChange::GiveUp { before_us: 9001 * SECOND });
     let early = cluster.administer_now(Admin::ResetTime(vec![tap()]));
     assert!(matches!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused(_))));
@@ -148,5 +148,8 @@ fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
     cluster.administer_now(Admin::ResetTime(vec![tap()]));
     let tap = &cluster.taps[0];
     assert_eq!((tap.retired, tap.from_us, tap.until_us, tap.given_up_us), (false, 0, None, 0));
-    assert_eq!((cluster.highest_position_us(), cluster.member(0).up, &tap.fenced[..]), (0, false, &[1][..]));
+    assert_eq!(
+        (cluster.highest_position_us(), cluster.member(NodeId(0)).up, &tap.fenced[..]),
+        (0, false, &[1][..])
+    );
 }

@@ -97,7 +97,7 @@ impl Shard {
             self.queued_bytes += part.slice.len() as u64;
             let step = self.queue.entry(step_us).or_default();
             step.packets += u64::from(part.packets);
-            step.slices.push((tap, Slice { shard: part.shard, packets: part.packets, bytes: part.slice }));
+            step.slices.push((tap, Slice { shard: part.shard.0, packets: part.packets, bytes: part.slice }));
         }
     }
 

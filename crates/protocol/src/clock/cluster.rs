@@ -7,7 +7,7 @@ use super::remote::RemoteClock;
 use super::vote::{ClockSource, Role, TieBreakers, vote};
 use super::{ClockId, ClockSample, HostClock, Now, position_ahead_us};
 use crate::messages::{Clocks, ToNode};
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
 
 const VOTE_INTERVAL_US: u64 = 100 * MILLISECOND;
 
@@ -29,7 +29,7 @@ pub struct Estimate {
 /// The host's clocks and the cluster's at one instant.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
-    pub steady_us: u64,
+    pub steady: SteadyTime,
     pub wall_us: u64,
     /// Whether the wall clock has stepped since the agent started.
     pub has_stepped: bool,
@@ -39,7 +39,7 @@ pub struct Reading {
 impl Reading {
     /// The earliest that the cluster's clock can be.
     pub fn cluster_us(&self) -> u64 {
-        self.steady_us.saturating_add_signed(self.cluster.offset_us)
+        self.steady.as_micros().saturating_add_signed(self.cluster.offset_us)
     }
 
     /// The latest that a trustworthy clock can read.
@@ -56,8 +56,8 @@ pub struct ClusterClock {
     nodes: BTreeMap<usize, HeardNode>,
     /// By the latest message.
     position_us: u64,
-    first_heard_us: Option<u64>,
-    voted_us: u64,
+    first_heard_at: Option<SteadyTime>,
+    voted_at: SteadyTime,
     estimate: Option<Estimate>,
 }
 
@@ -74,14 +74,14 @@ impl ClusterClock {
             max_skew_us,
             nodes: BTreeMap::new(),
             position_us: 0,
-            first_heard_us: None,
-            voted_us: 0,
+            first_heard_at: None,
+            voted_at: SteadyTime::ZERO,
             estimate: None,
         }
     }
 
     pub fn has_heard_a_node(&self) -> bool {
-        self.first_heard_us.is_some()
+        self.first_heard_at.is_some()
     }
 
     /// Whether [`read`](Self::read) gives a result. Once it does, it always will.
@@ -91,24 +91,24 @@ impl ClusterClock {
 
     /// `transit_us` bounds the time that a message from that node spends on the way.
     pub fn handle_clocks(&mut self, node: usize, clocks: &Clocks, transit_us: u64, now: Now) {
-        let remote = |sample| RemoteClock::new(sample, now.steady_us);
+        let remote = |sample| RemoteClock::new(sample, now.steady);
         let fresh = || HeardNode { clock: remote(clocks.node), taps: Vec::new(), transit_us };
         let heard = self.nodes.entry(node).or_insert_with(fresh);
-        heard.clock.handle_sample(clocks.node, now.steady_us);
+        heard.clock.handle_sample(clocks.node, now.steady);
         heard.transit_us = transit_us;
         // A host keeps its vote when its taps are gone, for the same reason as a node.
         heard.taps.retain(|earlier| {
-            clocks.taps.iter().all(|tap| tap.id.host != earlier.sample_at(now.steady_us).id.host)
+            clocks.taps.iter().all(|tap| tap.id.host != earlier.sample_at(now.steady).id.host)
         });
         heard.taps.splice(..0, clocks.taps.iter().copied().map(remote));
         heard.taps.truncate(TAPS_PASSED_ON);
         self.position_us = clocks.position_us;
-        self.first_heard_us.get_or_insert(now.steady_us);
+        self.first_heard_at.get_or_insert(now.steady);
 
         let own = self.own.sample(now);
-        if self.estimate.is_none() || now.steady_us >= self.voted_us + VOTE_INTERVAL_US {
-            self.forget_lost_nodes(now.steady_us);
-            self.vote(own, clocks, now.steady_us);
+        if self.estimate.is_none() || now.steady >= self.voted_at + VOTE_INTERVAL_US {
+            self.forget_lost_nodes(now.steady);
+            self.vote(own, clocks, now.steady);
         }
     }
 
@@ -123,7 +123,7 @@ impl ClusterClock {
     pub fn read(&mut self, now: Now) -> Option<Reading> {
         self.own.sample(now);
         Some(Reading {
-            steady_us: now.steady_us,
+            steady: now.steady,
             wall_us: now.wall_us,
             has_stepped: self.own.has_stepped(),
             cluster: self.estimate?,
@@ -135,16 +135,17 @@ impl ClusterClock {
         position_ahead_us(self.position_us, reading.cluster_us(), self.max_skew_us)
     }
 
-    fn forget_lost_nodes(&mut self, steady_us: u64) {
-        let is_recent = |node: &HeardNode| steady_us < node.clock.heard_us + REMEMBER_US;
+    fn forget_lost_nodes(&mut self, steady: SteadyTime) {
+        let is_recent = |node: &HeardNode| steady < node.clock.heard_at + REMEMBER_US;
         if self.nodes.values().filter(|node| is_recent(node)).count() >= 2 {
             self.nodes.retain(|_, node| is_recent(node));
         }
     }
 
-    fn vote(&mut self, own: ClockSample, latest: &Clocks, steady_us: u64) {
-        let sources = self.sources(own, steady_us);
-        let previous_us = self.estimate.map(|estimate| steady_us.saturating_add_signed(estimate.offset_us));
+    fn vote(&mut self, own: ClockSample, latest: &Clocks, steady: SteadyTime) {
+        let sources = self.sources(own, steady);
+        let previous_us =
+            self.estimate.map(|estimate| steady.as_micros().saturating_add_signed(estimate.offset_us));
         let tie_breakers =
             TieBreakers { max_skew_us: self.max_skew_us, position_us: self.position_us, previous_us };
         let Some(winner) = vote(&sources, &tie_breakers) else { return };
@@ -153,23 +154,23 @@ impl ClusterClock {
         // several nodes needs two to commit.
         let has_heard_enough = (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps)
             || sources.iter().any(|source| source.sample.id.host != own.id.host);
-        let has_waited = self.first_heard_us.is_some_and(|first_us| steady_us >= first_us + FIRST_VOTE_US);
+        let has_waited = self.first_heard_at.is_some_and(|first| steady >= first + FIRST_VOTE_US);
         if self.estimate.is_some() || (has_heard_enough && (winner.is_clear || has_waited)) {
-            let offset_us = winner.time_us.wrapping_sub(steady_us) as i64;
+            let offset_us = steady.offset_to(winner.time_us);
             self.estimate = Some(Estimate { offset_us, transit_us: winner.transit_us });
-            self.voted_us = steady_us;
+            self.voted_at = steady;
         }
     }
 
-    fn sources(&self, own: ClockSample, steady_us: u64) -> Vec<ClockSource> {
+    fn sources(&self, own: ClockSample, steady: SteadyTime) -> Vec<ClockSource> {
         let mut sources = vec![ClockSource { sample: own, transit_us: 0, role: Role::Tap }];
         let mut processes = BTreeSet::from([own.id.process]);
         let mut nodes: Vec<_> = self.nodes.values().collect();
         // Of several reports of one tap's clock, the latest counts.
-        nodes.sort_by_key(|node| std::cmp::Reverse(node.clock.heard_us));
+        nodes.sort_by_key(|node| std::cmp::Reverse(node.clock.heard_at));
         for &HeardNode { ref clock, ref taps, transit_us } in nodes {
-            sources.push(ClockSource { sample: clock.sample_at(steady_us), transit_us, role: Role::Node });
-            let samples = taps.iter().map(|tap| tap.sample_at(steady_us));
+            sources.push(ClockSource { sample: clock.sample_at(steady), transit_us, role: Role::Node });
+            let samples = taps.iter().map(|tap| tap.sample_at(steady));
             let new = samples.filter(|sample| processes.insert(sample.id.process));
             sources.extend(new.map(|sample| ClockSource { sample, transit_us, role: Role::RelayedTap }));
         }

@@ -66,7 +66,7 @@ impl ClockGuard {
     }
 
     pub fn handle_clocks(&mut self, clocks: Reading) {
-        let expected_us = self.clocks.wall_us + (clocks.steady_us - self.clocks.steady_us);
+        let expected_us = self.clocks.wall_us + (clocks.steady - self.clocks.steady);
         let (stepped, was_skewed) = (clocks.wall_us.abs_diff(expected_us) > STEP_US, self.skew_us.is_some());
         self.clocks = clocks;
         // If the cluster's clock has been set back, frames would pile up in one step until it reached the watermark.
@@ -166,7 +166,7 @@ mod tests {
 
     use super::*;
     use crate::clock::Estimate;
-    use crosstap_timing::{MILLISECOND, SECOND};
+    use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
 
     const EPOCH_US: u64 = 1_800_000_000 * SECOND;
     const ROUND_US: u64 = 50 * MILLISECOND;
@@ -194,7 +194,7 @@ mod tests {
             |steady_us: u64, error_ms: i64| (EPOCH_US + steady_us).saturating_add_signed(error_ms * 1000);
         let cluster = Estimate { offset_us: EPOCH_US as i64, transit_us: 1000 };
         let clocks = |steady_us| Reading {
-            steady_us,
+            steady: SteadyTime::from_micros(steady_us),
             wall_us: off(steady_us, host_ms(steady_us / SECOND)),
             has_stepped: false,
             cluster,
@@ -267,7 +267,7 @@ mod tests {
     #[test]
     fn frames_do_not_pile_up_behind_the_watermark_when_every_clock_is_set_back() {
         let at = |wall_us: u64| Reading {
-            steady_us: 0,
+            steady: SteadyTime::ZERO,
             wall_us,
             has_stepped: false,
             cluster: Estimate { offset_us: wall_us as i64, transit_us: 0 },

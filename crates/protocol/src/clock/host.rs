@@ -3,12 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::STEP_US;
+use crosstap_timing::SteadyTime;
 
 /// A host's clocks at one instant.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     /// Never steps, and stands still while the host is suspended.
-    pub steady_us: u64,
+    pub steady: SteadyTime,
     /// Never steps, and runs on while the host is suspended.
     pub uptime_us: u64,
     /// Since the Unix epoch.

@@ -1,5 +1,6 @@
 use super::*;
 use crate::messages::Clocks;
+use crosstap_timing::SteadyTime;
 
 const EPOCH_US: u64 = 1_800_000_000 * SECOND;
 const HOUR_S: i64 = 3600;
@@ -24,7 +25,7 @@ impl Host {
     fn now(self, steady_us: u64) -> Now {
         let error_us = self.1(steady_us / SECOND) * SECOND as i64;
         Now {
-            steady_us,
+            steady: SteadyTime::from_micros(steady_us),
             uptime_us: steady_us,
             wall_us: (EPOCH_US + steady_us).saturating_add_signed(error_us),
         }
@@ -175,17 +176,20 @@ fn a_step_that_an_independent_clock_confirms_is_believed_at_once() {
 #[test]
 fn a_suspended_host_has_not_stepped() {
     let mut clock = right(0).clock(0);
-    let resumed = Now { steady_us: SECOND, ..right(0).now(8 * 3600 * SECOND) };
+    let resumed = Now { steady: SteadyTime::from_micros(SECOND), ..right(0).now(8 * 3600 * SECOND) };
     assert_eq!(clock.sample(resumed).step_us, 0);
 }
 
 #[test]
 fn delayed_messages_do_not_move_a_remote_clock() {
     let mut host = right(0).clock(0);
-    let mut remote = remote::RemoteClock::new(host.sample(right(0).now(0)), 500);
+    let mut remote = remote::RemoteClock::new(host.sample(right(0).now(0)), SteadyTime::from_micros(500));
     for tick in 1..80 {
         let (now_us, delay_us) = (tick * SECOND / 4, if tick % 8 == 0 { 500 } else { 900_000 });
-        remote.handle_sample(host.sample(right(0).now(now_us)), now_us + delay_us);
-        assert_eq!(remote.sample_at(now_us + SECOND).wall_us, EPOCH_US + now_us + SECOND - 500);
+        remote.handle_sample(host.sample(right(0).now(now_us)), SteadyTime::from_micros(now_us + delay_us));
+        assert_eq!(
+            remote.sample_at(SteadyTime::from_micros(now_us + SECOND)).wall_us,
+            EPOCH_US + now_us + SECOND - 500
+        );
     }
 }

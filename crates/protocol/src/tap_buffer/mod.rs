@@ -15,7 +15,7 @@ use crate::messages::{
     Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, SpoolState,
     TapCounters, ToNode, ToTap,
 };
-use crosstap_timing::HEARTBEAT_US;
+use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 
 /// A data message takes no further slices past this size, so that heartbeats get their turn.
 const MESSAGE_BYTES: usize = 2 << 20;
@@ -61,7 +61,7 @@ struct NodeSession {
     shards: Vec<ShardId>,
     credit: Option<Credit>,
     waiting: Outstanding,
-    next_heartbeat_us: u64,
+    next_heartbeat: SteadyTime,
     /// The part of the backlog that is the cluster's doing. `None` excuses all of it.
     excused_us: Option<u64>,
 }
@@ -69,7 +69,7 @@ struct NodeSession {
 impl NodeSession {
     /// The start of the oldest step that one of the node's shards lacks.
     fn sent_us(&self, queues: &[ShardQueue], captured_us: u64) -> u64 {
-        self.shards.iter().map(|&shard| queues[usize::from(shard)].sent_us).fold(captured_us, u64::min)
+        self.shards.iter().map(|&shard| queues[shard.index()].sent_us).fold(captured_us, u64::min)
     }
 }
 
@@ -140,10 +140,10 @@ impl TapBuffer {
             self.queues.iter_mut().for_each(|queue| queue.gaps.insert(batch.from_us..batch.to_us));
         }
         for slice in batch.slices {
-            let shard = slice.shard;
+            let shard = ShardId(slice.shard);
             self.counters.pending += u64::from(slice.packets);
             self.held_bytes += cost_bytes(&slice);
-            self.queues[usize::from(shard)].hold(step_us, slice);
+            self.queues[shard.index()].hold(step_us, slice);
             self.settle(shard);
         }
         while self.hello.live && self.held_bytes > self.capacity_bytes {
@@ -220,7 +220,7 @@ impl TapBuffer {
 
     pub fn handle_disconnected(&mut self, node: usize) {
         for shard in self.sessions[node].take().into_iter().flat_map(|session| session.shards) {
-            self.queues[usize::from(shard)].route = None;
+            self.queues[shard.index()].route = None;
         }
     }
 
@@ -249,7 +249,7 @@ impl TapBuffer {
     fn handle_acks(&mut self, node: usize, acks: Vec<ShardAck>) {
         for ack in acks {
             let shard = ack.shard;
-            let Some(queue) = self.queues.get_mut(usize::from(shard)) else { continue };
+            let Some(queue) = self.queues.get_mut(shard.index()) else { continue };
             let former = queue.route;
             if queue.handle_ack(node, ack) {
                 self.reroute(shard, former, node);
@@ -263,13 +263,13 @@ impl TapBuffer {
         }
     }
 
-    pub fn poll_transmit(&mut self, node: usize, now_us: u64) -> Option<ToNode> {
+    pub fn poll_transmit(&mut self, node: usize, now: SteadyTime) -> Option<ToNode> {
         let session = self.sessions[node].as_mut()?;
         if !std::mem::replace(&mut session.greeted, true) {
             return Some(ToNode::Hello(self.hello));
         }
-        if now_us >= session.next_heartbeat_us {
-            session.next_heartbeat_us = now_us + HEARTBEAT_US;
+        if now >= session.next_heartbeat {
+            session.next_heartbeat = now + HEARTBEAT_US;
             return self.heartbeat(node).map(ToNode::Heartbeat);
         }
         if session.welcomed { self.next_data(node).map(ToNode::Data) } else { None }
@@ -310,7 +310,7 @@ impl TapBuffer {
         }
         let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
         for &shard in &session.shards {
-            let queue = &mut self.queues[usize::from(shard)];
+            let queue = &mut self.queues[shard.index()];
             if queue.sent_us == step_us && bytes < MESSAGE_BYTES {
                 let part = queue.next_part(shard, self.captured_us);
                 (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
@@ -327,7 +327,7 @@ impl TapBuffer {
     }
 
     fn send_heartbeats(&mut self) {
-        self.sessions.iter_mut().flatten().for_each(|session| session.next_heartbeat_us = 0);
+        self.sessions.iter_mut().flatten().for_each(|session| session.next_heartbeat = SteadyTime::ZERO);
     }
 
     /// Nobody knows what passed the tap between the end of a broken feed and the start of this one.
@@ -358,7 +358,7 @@ impl TapBuffer {
     }
 
     fn settle(&mut self, shard: ShardId) {
-        while let Some(ack) = self.queues[usize::from(shard)].pop_acked() {
+        while let Some(ack) = self.queues[shard.index()].pop_acked() {
             self.record_ack(ack);
         }
     }

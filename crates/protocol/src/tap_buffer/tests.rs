@@ -2,9 +2,10 @@ use bytes::Bytes;
 use crosstap_slice::{Batch, Slice};
 
 use super::TapBuffer;
+use crate::ids::ShardId;
 use crate::messages::{Credit, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, ToNode, ToTap};
 use crate::spans::Spans;
-use crosstap_timing::SECOND;
+use crosstap_timing::{SECOND, SteadyTime};
 
 #[test]
 fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
@@ -18,13 +19,13 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
     }
     buffer.handle_connected(0);
     buffer.handle_message(0, ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new() });
-    let ack = ShardAck { shard: 0, epoch: 1, committed_us: 0, refused: Spans::default() };
+    let ack = ShardAck { shard: ShardId(0), epoch: 1, committed_us: 0, refused: Spans::default() };
     buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
 
     let mut sent_us = Vec::new();
     for analysed_us in (0..STEPS).step_by(7).map(|step| step * SECOND) {
         buffer.handle_message(0, ToTap::Credit(Credit { analysed_us, share_bytes: 1 << 30 }));
-        while let Some(message) = buffer.poll_transmit(0, 0) {
+        while let Some(message) = buffer.poll_transmit(0, SteadyTime::ZERO) {
             if let ToNode::Data(data) = message {
                 sent_us.push(data.step_us);
             }

@@ -14,7 +14,7 @@ use crosstap_packet::TapId;
 use crate::median;
 use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
-use crosstap_timing::{PROMPT_CLOSE_US, RECONNECT_US, SILENT_US};
+use crosstap_timing::{PROMPT_CLOSE_US, RECONNECT_US, SILENT_US, SteadyTime};
 
 /// Over an hour of them, at one for each review.
 const PASSES_KEPT: usize = 1 << 14;
@@ -23,9 +23,9 @@ pub(super) struct LagTracker {
     max_lag_us: u64,
     taps: Vec<TapLag>,
     /// Since when the process has run without a pause.
-    awake_us: u64,
+    awake_since: SteadyTime,
     /// When this node last lacked a leader or an epoch. Its own links were in doubt until then.
-    out_of_touch_us: u64,
+    out_of_touch_at: SteadyTime,
     /// The present in capture time. It runs on by itself while no tap is heard.
     present: Option<Observation>,
     /// The progress of the slowest live tap, in ascending order.
@@ -36,13 +36,13 @@ pub(super) struct LagTracker {
 #[derive(Clone, Copy)]
 struct Observation {
     capture_us: u64,
-    at_us: u64,
+    at: SteadyTime,
 }
 
 impl Observation {
     /// Where capture time is now if it has run on like the wall clock.
-    fn advanced_to(self, now_us: u64) -> u64 {
-        self.capture_us + (now_us - self.at_us)
+    fn advanced_to(self, now: SteadyTime) -> u64 {
+        self.capture_us + (now - self.at)
     }
 }
 
@@ -59,12 +59,12 @@ struct Pass {
 pub(super) struct TapLag {
     declared_version: u64,
     pub last: Option<Heartbeat>,
-    heard_us: u64,
+    heard_at: SteadyTime,
     /// A live feed's watermark, and when it last moved.
     watermark: Option<Observation>,
     /// When a tap that has shown no watermark was first missed. It is not in capture time, because the present
     /// leaps when a node that started from an old position first hears another tap.
-    missed_us: Option<u64>,
+    missed_since: Option<SteadyTime>,
     /// The last give-up since which it has been back. That is over, even if its watermark has yet to pass it.
     recovered_from_us: u64,
     /// Whether the agent's end closed the link while it was still speaking, as happens when a process dies.
@@ -81,18 +81,18 @@ impl TapLag {
         self.last.as_ref().is_some_and(|beat| beat.end.is_some_and(|end| end.until_us == beat.watermark_us))
     }
 
-    fn is_back(&self, present_us: u64, now_us: u64, max_lag_us: u64) -> bool {
-        now_us - self.heard_us <= SILENT_US
+    fn is_back(&self, present_us: u64, now: SteadyTime, max_lag_us: u64) -> bool {
+        now - self.heard_at <= SILENT_US
             && self.watermark_us().is_some()
-            && self.behind_us(present_us, now_us) <= max_lag_us
+            && self.behind_us(present_us, now) <= max_lag_us
     }
 
-    fn behind_us(&self, present_us: u64, now_us: u64) -> u64 {
+    fn behind_us(&self, present_us: u64, now: SteadyTime) -> u64 {
         match self.watermark {
             // It has no more to capture, and only has to stay until the cluster has what it holds.
-            _ if self.has_ended() => now_us - self.heard_us,
-            Some(own) => present_us.max(own.advanced_to(now_us)) - own.capture_us,
-            None => self.missed_us.map_or(0, |missed_us| now_us - missed_us),
+            _ if self.has_ended() => now - self.heard_at,
+            Some(own) => present_us.max(own.advanced_to(now)) - own.capture_us,
+            None => self.missed_since.map_or(0, |missed_since| now - missed_since),
         }
     }
 }
@@ -100,58 +100,64 @@ impl TapLag {
 impl LagTracker {
     pub fn new(max_lag_us: u64) -> LagTracker {
         let (taps, passes) = Default::default();
-        LagTracker { max_lag_us, taps, awake_us: 0, out_of_touch_us: 0, present: None, passes }
+        LagTracker {
+            max_lag_us,
+            taps,
+            awake_since: SteadyTime::ZERO,
+            out_of_touch_at: SteadyTime::ZERO,
+            present: None,
+            passes,
+        }
     }
 
     /// While this node could not listen, it learnt nothing against any tap.
-    pub fn wake(&mut self, now_us: u64) {
-        (self.awake_us, self.out_of_touch_us, self.present) = (now_us, now_us, None);
-        self.taps.iter_mut().for_each(|lag| lag.missed_us = None);
+    pub fn wake(&mut self, now: SteadyTime) {
+        (self.awake_since, self.out_of_touch_at, self.present) = (now, now, None);
+        self.taps.iter_mut().for_each(|lag| lag.missed_since = None);
     }
 
     /// Makes room for new taps, and forgets the past of those that were declared anew.
-    pub fn sync(&mut self, cluster: &ClusterState, now_us: u64) {
+    pub fn sync(&mut self, cluster: &ClusterState, now: SteadyTime) {
         self.taps.resize_with(cluster.taps.len(), TapLag::default);
         for (lag, tap) in self.taps.iter_mut().zip(cluster.taps.iter()) {
             if lag.declared_version != tap.declared_version {
-                *lag =
-                    TapLag { declared_version: tap.declared_version, heard_us: now_us, ..TapLag::default() };
+                *lag = TapLag { declared_version: tap.declared_version, heard_at: now, ..TapLag::default() };
             }
         }
     }
 
-    pub fn handle_heartbeat(&mut self, cluster: &ClusterState, now_us: u64, tap: TapId, beat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, cluster: &ClusterState, now: SteadyTime, tap: TapId, beat: Heartbeat) {
         let is_live = cluster.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
         let lag = &mut self.taps[usize::from(tap)];
         let capture_us = beat.watermark_us;
         if capture_us > 0 && lag.watermark.is_none_or(|known| known.capture_us != capture_us) {
-            lag.watermark = is_live.then_some(Observation { capture_us, at_us: now_us });
+            lag.watermark = is_live.then_some(Observation { capture_us, at: now });
         }
-        (lag.last, lag.heard_us, lag.hung_up) = (Some(beat), now_us, false);
+        (lag.last, lag.heard_at, lag.hung_up) = (Some(beat), now, false);
     }
 
-    pub fn handle_closed(&mut self, now_us: u64, tap: TapId) {
+    pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId) {
         let lag = &mut self.taps[usize::from(tap)];
         // What a node reads just after a pause has waited in its sockets for any length of time.
-        lag.hung_up |= now_us - lag.heard_us < PROMPT_CLOSE_US && now_us >= self.awake_us + SILENT_US;
+        lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE_US && now >= self.awake_since + SILENT_US;
     }
 
     pub fn of(&self, tap: usize) -> &TapLag {
         &self.taps[tap]
     }
 
-    pub fn silence_us(&self, tap: usize, now_us: u64) -> u64 {
-        now_us - self.taps[tap].heard_us.max(self.awake_us)
+    pub fn silence_us(&self, tap: usize, now: SteadyTime) -> u64 {
+        now - self.taps[tap].heard_at.max(self.awake_since)
     }
 
     /// Whether the running taps have had time to show their watermarks since the node woke.
-    pub fn has_heard(&self, now_us: u64) -> bool {
-        now_us >= self.awake_us + RECONNECT_US
+    pub fn has_heard(&self, now: SteadyTime) -> bool {
+        now >= self.awake_since + RECONNECT_US
     }
 
     /// Whether this node has had a leader for long enough that waiting agents have been able to register.
-    pub fn is_settled(&self, now_us: u64) -> bool {
-        now_us >= self.out_of_touch_us + RECONNECT_US
+    pub fn is_settled(&self, now: SteadyTime) -> bool {
+        now >= self.out_of_touch_at + RECONNECT_US
     }
 
     /// The watermark of the rest: a median, so that a few wrong clocks cannot drag it along.
@@ -160,21 +166,21 @@ impl LagTracker {
         median(running.filter_map(|(lag, _)| lag.watermark_us()))
     }
 
-    /// How much of a record's deadline had gone by at `at_us`. It runs from when the slowest live tap's
+    /// How much of a record's deadline had gone by at `at`. It runs from when the slowest live tap's
     /// watermark passed `last_seen_us`, or that tap was given up on. Recorded traffic has none.
-    pub fn delay_us(&self, last_seen_us: u64, at_us: u64) -> u64 {
+    pub fn delay_us(&self, last_seen_us: u64, at: SteadyTime) -> u64 {
         let index = self.pass_after(last_seen_us);
         self.passes.get(index).map_or(0, |Pass { observation, witnessed, .. }| {
             let earlier_us = if *witnessed && index > 0 { 0 } else { observation.capture_us - last_seen_us };
-            (at_us + earlier_us).saturating_sub(observation.at_us)
+            (at + earlier_us).saturating_since(observation.at)
         })
     }
 
     /// Whether [`delay_us`](Self::delay_us) has anything to go by. It has not in a node that has only just begun to
     /// listen, or that first heard the taps after their end.
-    pub fn knows_delay(&self, last_seen_us: u64, now_us: u64) -> bool {
+    pub fn knows_delay(&self, last_seen_us: u64, now: SteadyTime) -> bool {
         let pass = self.passes.get(self.pass_after(last_seen_us));
-        pass.map_or(self.has_heard(now_us), |pass| pass.witnessed || pass.is_running)
+        pass.map_or(self.has_heard(now), |pass| pass.witnessed || pass.is_running)
     }
 
     fn pass_after(&self, capture_us: u64) -> usize {
@@ -182,24 +188,24 @@ impl LagTracker {
     }
 
     /// The taps that have a give-up, and that this node hears within `max-lag` again.
-    pub fn returned(&self, cluster: &ClusterState, now_us: u64) -> Vec<TapId> {
-        let present_us = self.present.map_or(0, |present| present.advanced_to(now_us));
+    pub fn returned(&self, cluster: &ClusterState, now: SteadyTime) -> Vec<TapId> {
+        let present_us = self.present.map_or(0, |present| present.advanced_to(now));
         let is_back = |&(_, (lag, tap)): &(TapId, (&TapLag, &Tap))| {
-            tap.given_up_us > 0 && !tap.retired && lag.is_back(present_us, now_us, self.max_lag_us)
+            tap.given_up_us > 0 && !tap.retired && lag.is_back(present_us, now, self.max_lag_us)
         };
         (0..).zip(self.taps.iter().zip(cluster.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
     }
 
     /// Names the taps that are silent or too far behind. `in_touch` says that this node has a leader and an epoch.
-    pub fn review(&mut self, cluster: &ClusterState, now_us: u64, in_touch: bool) -> Vec<LagReport> {
+    pub fn review(&mut self, cluster: &ClusterState, now: SteadyTime, in_touch: bool) -> Vec<LagReport> {
         if !in_touch {
-            self.out_of_touch_us = now_us;
+            self.out_of_touch_at = now;
         }
         let (lowest_us, highest_us) = (cluster.lowest_position_us(), cluster.highest_position_us());
         let open: Vec<_> = (0..self.taps.len()).filter(|&id| !cluster.taps[id].is_over(lowest_us)).collect();
-        self.present = self.find_present(cluster, &open, highest_us, now_us);
-        self.note_pass(cluster, now_us);
-        open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now_us)).collect()
+        self.present = self.find_present(cluster, &open, highest_us, now);
+        self.note_pass(cluster, now);
+        open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now)).collect()
     }
 
     /// `None` while no open tap is known to be live, since one that was never heard may turn out to be a file.
@@ -208,20 +214,20 @@ impl LagTracker {
         cluster: &ClusterState,
         open: &[usize],
         position_us: u64,
-        now_us: u64,
+        now: SteadyTime,
     ) -> Option<Observation> {
         let was_live = |tap: &Tap| tap.feed.map_or(tap.given_up_us > 0, |feed| feed.live);
         if !open.iter().any(|&id| was_live(&cluster.taps[id])) {
             return None;
         }
         let watermarks = open.iter().filter_map(|&id| self.taps[id].watermark);
-        let recent = watermarks.filter(|watermark| now_us - watermark.at_us <= self.max_lag_us);
-        let observation = |capture_us| Observation { capture_us, at_us: now_us };
-        let heard = median(recent.map(|watermark| watermark.advanced_to(now_us))).map(observation);
+        let recent = watermarks.filter(|watermark| now - watermark.at <= self.max_lag_us);
+        let observation = |capture_us| Observation { capture_us, at: now };
+        let heard = median(recent.map(|watermark| watermark.advanced_to(now))).map(observation);
         heard.or(self.present).or((position_us > 0).then(|| observation(position_us)))
     }
 
-    fn note_pass(&mut self, cluster: &ClusterState, now_us: u64) {
+    fn note_pass(&mut self, cluster: &ClusterState, now: SteadyTime) {
         let Some(present) = self.present else { return };
         let awaited = self.taps.iter().zip(cluster.taps.iter()).filter(|(lag, tap)| {
             tap.until_us.is_none() && !lag.has_ended() && tap.feed.is_none_or(|feed| feed.live)
@@ -230,36 +236,36 @@ impl LagTracker {
             lag.watermark.map_or(0, |watermark| watermark.capture_us).max(tap.given_up_us).max(tap.from_us)
         };
         let slowest_us = awaited.map(reach_us).min();
-        let capture_us = slowest_us.unwrap_or(present.advanced_to(now_us));
+        let capture_us = slowest_us.unwrap_or(present.advanced_to(now));
         if capture_us > self.passes.back().map_or(0, |pass| pass.observation.capture_us) {
-            let observation = Observation { capture_us, at_us: now_us };
+            let observation = Observation { capture_us, at: now };
             self.passes.push_back(Pass {
                 observation,
-                witnessed: self.has_heard(now_us),
+                witnessed: self.has_heard(now),
                 is_running: slowest_us.is_some(),
             });
             self.passes.drain(..self.passes.len().saturating_sub(PASSES_KEPT));
         }
     }
 
-    fn report(&mut self, tap: &Tap, id: usize, position_us: u64, now_us: u64) -> Option<LagReport> {
-        let silence_us = self.silence_us(id, now_us);
+    fn report(&mut self, tap: &Tap, id: usize, position_us: u64, now: SteadyTime) -> Option<LagReport> {
+        let silence_us = self.silence_us(id, now);
         let silent_us = if tap.feed.is_some() && silence_us > SILENT_US { silence_us } else { 0 };
-        let is_settled = self.is_settled(now_us);
+        let is_settled = self.is_settled(now);
         let mut report = LagReport { tap: id as TapId, silent_us, hung_up: false, give_up_us: 0 };
         // Recorded traffic can wait, so it is never given up on.
         if let Some(present) = self.present.filter(|_| tap.feed.is_none_or(|feed| feed.live)) {
-            let (lag, present_us) = (&mut self.taps[id], present.advanced_to(now_us));
-            lag.missed_us.get_or_insert(now_us);
-            let is_far_behind = lag.behind_us(present_us, now_us) > self.max_lag_us;
+            let (lag, present_us) = (&mut self.taps[id], present.advanced_to(now));
+            lag.missed_since.get_or_insert(now);
+            let is_far_behind = lag.behind_us(present_us, now) > self.max_lag_us;
             let is_away = silence_us > RECONNECT_US;
-            if lag.is_back(present_us, now_us, self.max_lag_us) {
+            if lag.is_back(present_us, now, self.max_lag_us) {
                 lag.recovered_from_us = tap.given_up_us;
             }
             let is_given_up =
                 tap.given_up_us > lag.recovered_from_us && tap.is_given_up(lag.watermark_us(), position_us);
             let is_overdue = if is_given_up {
-                is_away || (is_far_behind && now_us >= self.awake_us + RECONNECT_US)
+                is_away || (is_far_behind && now >= self.awake_since + RECONNECT_US)
             } else {
                 // When a partition heals, a leader may be found before the taps have their links again.
                 is_far_behind && is_settled

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::state::TapChange;
-use crosstap_timing::{HEARTBEAT_US, SECOND};
+use crosstap_timing::{HEARTBEAT_US, SECOND, SteadyTime};
 
 const MAX_LAG_US: u64 = 30 * SECOND;
 /// Capture time less this node's own clock.
@@ -12,7 +12,7 @@ const OFFSET_US: u64 = 1_000 * SECOND;
 struct Listener {
     cluster: ClusterState,
     lags: LagTracker,
-    now_us: u64,
+    now: SteadyTime,
     in_touch: bool,
 }
 
@@ -21,8 +21,8 @@ impl Listener {
         let mut cluster = ClusterState::sample(&[OFFSET_US; 2]);
         cluster.taps = Arc::new(vec![cluster.taps[0].clone(); 3]);
         let mut lags = LagTracker::new(MAX_LAG_US);
-        lags.sync(&cluster, 0);
-        let mut listener = Listener { cluster, lags, now_us: 0, in_touch: true };
+        lags.sync(&cluster, SteadyTime::ZERO);
+        let mut listener = Listener { cluster, lags, now: SteadyTime::ZERO, in_touch: true };
         assert_eq!(listener.listen(10, Some(0)), None);
         listener
     }
@@ -31,14 +31,14 @@ impl Listener {
     fn listen(&mut self, seconds: u64, late: Option<u64>) -> Option<LagReport> {
         let mut reports = Vec::new();
         for _ in 0..seconds * SECOND / HEARTBEAT_US {
-            self.now_us += HEARTBEAT_US;
+            self.now += HEARTBEAT_US;
             for (tap, late) in [(0, Some(0)), (1, Some(0)), (2, late)] {
                 let Some(late) = late else { continue };
                 let beat =
                     Heartbeat { watermark_us: self.present_us() - late * SECOND, ..Default::default() };
-                self.lags.handle_heartbeat(&self.cluster, self.now_us, tap, beat);
+                self.lags.handle_heartbeat(&self.cluster, self.now, tap, beat);
             }
-            reports = self.lags.review(&self.cluster, self.now_us, self.in_touch);
+            reports = self.lags.review(&self.cluster, self.now, self.in_touch);
             assert!(reports.iter().all(|report| report.tap == 2), "a healthy tap is reported: {reports:?}");
         }
         reports.pop()
@@ -53,7 +53,7 @@ impl Listener {
     }
 
     fn present_us(&self) -> u64 {
-        OFFSET_US + self.now_us
+        OFFSET_US + self.now.as_micros()
     }
 }
 
@@ -69,15 +69,15 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
     let mut node = Listener::new();
     assert_eq!(node.give_up_us(5, Some(31)), node.present_us());
     node.give_up();
-    assert!(node.lags.returned(&node.cluster, node.now_us).is_empty());
+    assert!(node.lags.returned(&node.cluster, node.now).is_empty());
     assert_eq!(node.listen(1, Some(29)), None);
-    assert_eq!(node.lags.returned(&node.cluster, node.now_us), [2]);
+    assert_eq!(node.lags.returned(&node.cluster, node.now), [2]);
 }
 
 #[test]
 fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
     let mut node = Listener::new();
-    node.lags.handle_closed(node.now_us, 2);
+    node.lags.handle_closed(node.now, 2);
     assert_eq!(node.give_up_us(2, None), 0);
     let report = node.listen(2, None).unwrap();
     assert_eq!((report.hung_up, report.give_up_us), (true, node.present_us()));
@@ -90,7 +90,7 @@ fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
 fn a_link_that_times_out_is_no_sign_that_the_agent_is_gone() {
     let mut node = Listener::new();
     node.listen(5, None);
-    node.lags.handle_closed(node.now_us, 2);
+    node.lags.handle_closed(node.now, 2);
     assert_eq!(node.give_up_us(20, None), 0);
 }
 
@@ -109,20 +109,20 @@ fn a_restarted_node_does_not_wait_again_for_a_tap_that_was_given_up_on() {
     let mut node = Listener::new();
     node.give_up();
     node.lags = LagTracker::new(MAX_LAG_US);
-    node.lags.wake(node.now_us);
-    node.lags.sync(&node.cluster, node.now_us);
+    node.lags.wake(node.now);
+    node.lags.sync(&node.cluster, node.now);
     assert_eq!(node.give_up_us(4, None), node.present_us());
 }
 
 #[test]
 fn a_node_that_restarts_after_a_long_outage_waits_all_of_max_lag() {
     let mut node = Listener::new();
-    node.now_us += 100 * SECOND;
+    node.now += 100 * SECOND;
     node.lags = LagTracker::new(MAX_LAG_US);
-    node.lags.wake(node.now_us);
-    node.lags.sync(&node.cluster, node.now_us);
+    node.lags.wake(node.now);
+    node.lags.sync(&node.cluster, node.now);
     // All that it knows of the present is the committed position.
-    node.lags.review(&node.cluster, node.now_us, true);
+    node.lags.review(&node.cluster, node.now, true);
     assert_eq!(node.give_up_us(30, None), 0);
     assert_eq!(node.give_up_us(1, None), node.present_us());
 }
@@ -140,7 +140,7 @@ fn a_tap_that_came_back_is_waited_for_although_it_has_not_passed_its_give_up() {
 #[test]
 fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given_up_on() {
     let mut node = Listener::new();
-    let delay_us = |node: &Listener, second| node.lags.delay_us(OFFSET_US + second * SECOND - 1, node.now_us);
+    let delay_us = |node: &Listener, second| node.lags.delay_us(OFFSET_US + second * SECOND - 1, node.now);
     node.listen(20, None);
     node.listen(5, Some(0));
     assert_eq!(delay_us(&node, 8), 27 * SECOND);
@@ -156,8 +156,8 @@ fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given
 #[test]
 fn a_pause_of_the_node_extends_no_deadline() {
     let mut node = Listener::new();
-    node.now_us += 40 * SECOND;
-    node.lags.wake(node.now_us);
+    node.now += 40 * SECOND;
+    node.lags.wake(node.now);
     node.listen(5, Some(0));
-    assert_eq!(node.lags.delay_us(OFFSET_US + 15 * SECOND, node.now_us), 40 * SECOND);
+    assert_eq!(node.lags.delay_us(OFFSET_US + 15 * SECOND, node.now), 40 * SECOND);
 }

@@ -14,7 +14,7 @@ use super::io::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::{Command, OutboxFile};
 use crosstap_protocol::ids::ObjectId;
-use crosstap_timing::RETRY_US;
+use crosstap_timing::{RETRY_US, SteadyTime};
 
 pub(super) struct Outbox {
     /// No further file is read while half of this is on its way.
@@ -25,17 +25,17 @@ pub(super) struct Outbox {
 }
 
 enum State {
-    Waiting { since_us: u64 },
+    Waiting { since: SteadyTime },
     Fetching,
-    Uploading { request: RequestId, began_us: u64 },
-    Published { at_us: u64, due_us: u64 },
+    Uploading { request: RequestId, began_at: SteadyTime },
+    Published { at: SteadyTime, due: SteadyTime },
 }
 
 /// The order in which waiting files are uploaded, by the time since which they wait.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    Own(u64),
-    Helping(Reverse<u64>),
+    Own(SteadyTime),
+    Helping(Reverse<SteadyTime>),
 }
 
 impl Outbox {
@@ -46,7 +46,7 @@ impl Outbox {
     pub fn sync(&mut self, cx: &Context) {
         self.files.retain(|&id, _| cx.cluster.object(id).is_some());
         for file in cx.cluster.outbox().filter(|file| file.object.holders.contains(&cx.me)) {
-            self.files.entry(file.object.id).or_insert(State::Waiting { since_us: cx.now_us });
+            self.files.entry(file.object.id).or_insert(State::Waiting { since: cx.now });
         }
     }
 
@@ -54,12 +54,12 @@ impl Outbox {
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
         for (&id, state) in &mut self.files {
-            if let State::Published { at_us, due_us } = state
-                && cx.now_us >= *due_us
+            if let State::Published { at, due } = state
+                && cx.now >= *due
                 && let Some(wall_us) = wall_us()
             {
-                *due_us = cx.now_us + RETRY_US;
-                let arrived_us = wall_us.saturating_sub(cx.now_us - *at_us);
+                *due = cx.now + RETRY_US;
+                let arrived_us = wall_us.saturating_sub(cx.now - *at);
                 let Lateness { late_records, worst_delay_us } =
                     Lateness::of(outbox_file(cx, id), &cx.cluster.layout, arrived_us);
                 cx.emit(Output::Propose(Command::Published {
@@ -80,7 +80,7 @@ impl Outbox {
             self.files.iter().filter(is_busy).map(|(&id, _)| outbox_file(cx, id).object.len).collect();
         while busy.iter().sum::<u64>() <= self.budget_bytes / 2
             && let Some(id) = self.next_file(cx)
-            && self.uploads.admits(cx.now_us, &busy, outbox_file(cx, id).object.len)
+            && self.uploads.admits(cx.now, &busy, outbox_file(cx, id).object.len)
         {
             self.files.insert(id, State::Fetching);
             busy.push(outbox_file(cx, id).object.len);
@@ -91,14 +91,14 @@ impl Outbox {
     /// The oldest file of which this node is the first running holder. With none, it helps other nodes, which
     /// may be unable to reach the sink. They may also be working through a backlog, so it starts at the far end.
     fn next_file(&self, cx: &Context) -> Option<ObjectId> {
-        let head_start_us = self.uploads.head_start_us(cx.now_us);
+        let head_start_us = self.uploads.head_start_us(cx.now);
         let turn = |(&id, state): (&ObjectId, &State)| {
-            let &State::Waiting { since_us } = state else { return None };
+            let &State::Waiting { since } = state else { return None };
             let first = outbox_file(cx, id).object.holders.iter().find(|&&node| cx.cluster.member(node).up);
             if first == Some(&cx.me) {
-                Some((Turn::Own(since_us), id))
+                Some((Turn::Own(since), id))
             } else {
-                (cx.now_us >= since_us + head_start_us).then_some((Turn::Helping(Reverse(since_us)), id))
+                (cx.now >= since + head_start_us).then_some((Turn::Helping(Reverse(since)), id))
             }
         };
         self.files.iter().filter_map(turn).min().map(|(_, id)| id)
@@ -107,23 +107,23 @@ impl Outbox {
     pub fn handle_fetched(&mut self, cx: &mut Context, object: Object) {
         if let Some(state @ State::Fetching) = self.files.get_mut(&object.id) {
             let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
-            let allowance_us = self.uploads.allowance_us(cx.now_us, bytes.len() as u64);
+            let allowance_us = self.uploads.allowance_us(cx.now, bytes.len() as u64);
             let request = cx.request(|request| Output::Publish { request, path, bytes, allowance_us });
-            *state = State::Uploading { request, began_us: cx.now_us };
+            *state = State::Uploading { request, began_at: cx.now };
         }
     }
 
     pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool) {
         for (&id, state) in &mut self.files {
-            if let State::Uploading { request, began_us } = *state
+            if let State::Uploading { request, began_at } = *state
                 && request == answered
             {
-                self.uploads.handle_end(cx.now_us, began_us, outbox_file(cx, id).object.len, durable);
+                self.uploads.handle_end(cx.now, began_at, outbox_file(cx, id).object.len, durable);
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {
-                    State::Published { at_us: cx.now_us, due_us: 0 }
+                    State::Published { at: cx.now, due: SteadyTime::ZERO }
                 } else {
-                    State::Waiting { since_us: cx.now_us }
+                    State::Waiting { since: cx.now }
                 };
             }
         }

@@ -4,7 +4,7 @@
 //! with bytes that never count. So the bytes on their way grow from one file's, as in TCP's slow start, and the
 //! time limit stays well ahead of the time that they have lately taken.
 
-use crosstap_timing::{RETRY_US, SECOND};
+use crosstap_timing::{RETRY_US, SECOND, SteadyTime};
 
 const MAX_AT_ONCE: usize = 8;
 
@@ -26,36 +26,36 @@ pub(super) struct Uploads {
     /// Counts bytes, since a small file's success says little about the link.
     window_bytes: u64,
     /// None starts before this, after one has failed.
-    resume_us: u64,
+    resume_at: SteadyTime,
     succeeded: RecentMax,
     failed: RecentMax,
 }
 
 impl Uploads {
     /// Whether an upload of `bytes` may join those under way, whose sizes are `busy`.
-    pub fn admits(&self, now_us: u64, busy: &[u64], bytes: u64) -> bool {
+    pub fn admits(&self, now: SteadyTime, busy: &[u64], bytes: u64) -> bool {
         let fits = busy.len() < MAX_AT_ONCE && busy.iter().sum::<u64>() + bytes <= self.window_bytes;
-        now_us >= self.resume_us && (busy.is_empty() || fits)
+        now >= self.resume_at && (busy.is_empty() || fits)
     }
 
     /// How long an upload may take, unless the sink's own time limit is longer.
-    pub fn allowance_us(&self, now_us: u64, bytes: u64) -> u64 {
-        let wanted_us = (MARGIN * self.succeeded.get(now_us)).max(2 * self.failed.get(now_us));
+    pub fn allowance_us(&self, now: SteadyTime, bytes: u64) -> u64 {
+        let wanted_us = (MARGIN * self.succeeded.get(now)).max(2 * self.failed.get(now));
         wanted_us.min(MAX_ALLOWANCE_US + bytes * SLOWEST_US_PER_BYTE)
     }
 
     /// How long to leave a file to its first holder. If this node's uploads are slow, that one's may be too.
-    pub fn head_start_us(&self, now_us: u64) -> u64 {
-        HEAD_START_US.max(MARGIN * self.succeeded.get(now_us))
+    pub fn head_start_us(&self, now: SteadyTime) -> u64 {
+        HEAD_START_US.max(MARGIN * self.succeeded.get(now))
     }
 
-    pub fn handle_end(&mut self, now_us: u64, began_us: u64, bytes: u64, durable: bool) {
+    pub fn handle_end(&mut self, now: SteadyTime, began_at: SteadyTime, bytes: u64, durable: bool) {
         if durable {
             self.window_bytes += bytes.min((MAX_AT_ONCE as u64 * bytes).saturating_sub(self.window_bytes));
-            self.succeeded.add(now_us, now_us - began_us);
+            self.succeeded.add(now, now - began_at);
         } else {
-            (self.window_bytes, self.resume_us) = (self.window_bytes / 2, now_us + RETRY_US);
-            self.failed.add(now_us, now_us - began_us);
+            (self.window_bytes, self.resume_at) = (self.window_bytes / 2, now + RETRY_US);
+            self.failed.add(now, now - began_at);
         }
     }
 }
@@ -68,14 +68,14 @@ struct RecentMax {
 }
 
 impl RecentMax {
-    fn add(&mut self, now_us: u64, duration_us: u64) {
-        let period = now_us / MEMORY_US;
+    fn add(&mut self, now: SteadyTime, duration_us: u64) {
+        let period = now.as_micros() / MEMORY_US;
         let slot = &mut self.periods[(period % 2) as usize];
         *slot = (period, duration_us).max(*slot);
     }
 
-    fn get(&self, now_us: u64) -> u64 {
-        let recent = self.periods.iter().filter(|(period, _)| period + 1 >= now_us / MEMORY_US);
+    fn get(&self, now: SteadyTime) -> u64 {
+        let recent = self.periods.iter().filter(|(period, _)| period + 1 >= now.as_micros() / MEMORY_US);
         recent.map(|&(_, duration_us)| duration_us).max().unwrap_or(0)
     }
 }
@@ -84,40 +84,45 @@ impl RecentMax {
 mod tests {
     use super::*;
 
+    const START: SteadyTime = SteadyTime::ZERO;
+
     #[test]
     fn an_outage_leaves_one_upload_at_a_time_and_only_large_files_open_the_window_again() {
         let mut uploads = Uploads::default();
-        let at_once = |uploads: &Uploads, now_us| {
-            (0..20).take_while(|&busy| uploads.admits(now_us, &vec![1000; busy], 1000)).count()
+        let at_once = |uploads: &Uploads, now| {
+            (0..20).take_while(|&busy| uploads.admits(now, &vec![1000; busy], 1000)).count()
         };
-        (0..20).for_each(|_| uploads.handle_end(0, 0, 1000, true));
-        assert_eq!(at_once(&uploads, 0), MAX_AT_ONCE);
-        (0..5).for_each(|_| uploads.handle_end(0, 0, 1000, false));
-        (0..100).for_each(|_| uploads.handle_end(0, 0, 50, true));
-        assert_eq!([0, RETRY_US].map(|now_us| at_once(&uploads, now_us)), [0, 1]);
+        (0..20).for_each(|_| uploads.handle_end(START, START, 1000, true));
+        assert_eq!(at_once(&uploads, START), MAX_AT_ONCE);
+        (0..5).for_each(|_| uploads.handle_end(START, START, 1000, false));
+        (0..100).for_each(|_| uploads.handle_end(START, START, 50, true));
+        assert_eq!([START, START + RETRY_US].map(|now| at_once(&uploads, now)), [0, 1]);
         for expected in [1, 2, 3, 4, 5, 6, 7, 8, 8] {
-            uploads.handle_end(SECOND, 0, 1000, true);
-            assert_eq!(at_once(&uploads, SECOND), expected);
+            uploads.handle_end(START + SECOND, START, 1000, true);
+            assert_eq!(at_once(&uploads, START + SECOND), expected);
         }
     }
 
     #[test]
     fn a_slow_upload_raises_the_allowance_and_the_head_start_for_a_while() {
         let mut uploads = Uploads::default();
-        uploads.handle_end(59 * SECOND, 54 * SECOND, 1, true);
-        uploads.handle_end(61 * SECOND, 61 * SECOND, 1, true);
-        let limits = |now: u64| (uploads.allowance_us(now * SECOND, 0), uploads.head_start_us(now * SECOND));
+        uploads.handle_end(START + 59 * SECOND, START + 54 * SECOND, 1, true);
+        uploads.handle_end(START + 61 * SECOND, START + 61 * SECOND, 1, true);
+        let limits = |second: u64| {
+            (uploads.allowance_us(START + second * SECOND, 0), uploads.head_start_us(START + second * SECOND))
+        };
         assert_eq!([limits(119), limits(120)], [(20 * SECOND, 20 * SECOND), (0, HEAD_START_US)]);
     }
 
     #[test]
     fn each_timeout_doubles_the_allowance_up_to_what_the_files_size_excuses() {
-        let (mut uploads, mut now_us, mut limit_us) = (Uploads::default(), 0, 10 * SECOND);
+        let (mut uploads, mut now, mut limit_us) = (Uploads::default(), START, 10 * SECOND);
         for expected in [20, 40, 80, 160, 160] {
-            now_us += limit_us;
-            uploads.handle_end(now_us, now_us - limit_us, 1, false);
-            limit_us = uploads.allowance_us(now_us, 100_000);
-            assert_eq!((limit_us, uploads.head_start_us(now_us)), (expected * SECOND, HEAD_START_US));
+            let began_at = now;
+            now += limit_us;
+            uploads.handle_end(now, began_at, 1, false);
+            limit_us = uploads.allowance_us(now, 100_000);
+            assert_eq!((limit_us, uploads.head_start_us(now)), (expected * SECOND, HEAD_START_US));
         }
     }
 }

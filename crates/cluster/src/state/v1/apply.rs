@@ -12,7 +12,7 @@ impl ClusterState {
             Kind::Boot { node, nonce } => self.boot(*node, *nonce),
             Kind::Commit(commit) => self.commit(commit),
             &Kind::Published { file, delay_us, late_records } => {
-                if self.members[usize::from(file.commit.node)].outbox.remove(&file).is_some() {
+                if self.members[file.commit.node.index()].outbox.remove(&file).is_some() {
                     self.totals.add(&Totals { worst_delay_us: delay_us, late_records, ..Totals::default() });
                 }
             }
@@ -31,15 +31,15 @@ impl ClusterState {
     }
 
     fn member(&self, node: NodeId) -> &Member {
-        &self.members[usize::from(node)]
+        &self.members[node.index()]
     }
 
     fn shard(&self, shard: ShardId) -> &Shard {
-        &self.shards[usize::from(shard)]
+        &self.shards[shard.index()]
     }
 
     fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> + Clone {
-        (0..=NodeId::MAX).zip(&self.members).filter(|(_, member)| member.membership != Membership::Retired)
+        NodeId::all().zip(&self.members).filter(|(_, member)| member.membership != Membership::Retired)
     }
 
     fn node_named(&self, name: &str) -> Option<NodeId> {
@@ -57,9 +57,9 @@ impl ClusterState {
             return;
         }
         self.fence(node);
-        let member = &mut self.members[usize::from(node)];
+        let member = &mut self.members[node.index()];
         (member.up, member.boot_nonce) = (true, nonce);
-        for shard in 0..self.layout.shards {
+        for shard in (0..self.layout.shards).map(ShardId) {
             if self.shard(shard).owner == Some(node) {
                 self.hand_over(shard, Some(node));
             }
@@ -67,13 +67,13 @@ impl ClusterState {
     }
 
     fn fence(&mut self, node: NodeId) {
-        let member = &mut self.members[usize::from(node)];
+        let member = &mut self.members[node.index()];
         (member.up, member.epoch, member.last_commit) = (false, member.epoch + 1, 0);
         self.placed_version = self.version;
     }
 
     fn hand_over(&mut self, shard: ShardId, owner: Option<NodeId>) {
-        let shard = &mut self.shards[usize::from(shard)];
+        let shard = &mut self.shards[shard.index()];
         (shard.owner, shard.epoch, shard.moving_to) = (owner, self.version, None);
         self.placed_version = self.version;
     }
@@ -83,7 +83,7 @@ impl ClusterState {
         if owner != placement.owner && owner.is_none_or(|node| !self.member(node).up) {
             self.hand_over(placement.shard, placement.owner);
         }
-        let shard = &mut self.shards[usize::from(placement.shard)];
+        let shard = &mut self.shards[placement.shard.index()];
         (shard.standby, shard.moving_to) = (placement.standby, placement.moving_to);
     }
 
@@ -98,7 +98,7 @@ impl ClusterState {
         }
         let idle_timeout_us = self.layout.idle_timeout_us;
         for ShardCommit { shard, delta, .. } in &commit.shards {
-            let shard = &mut self.shards[usize::from(*shard)];
+            let shard = &mut self.shards[shard.index()];
             shard.position_us = delta.position_us;
             shard.chain.retain(|old| old.position_us.saturating_add(idle_timeout_us) > delta.position_us);
             shard.chain.push(delta.clone());
@@ -107,7 +107,7 @@ impl ClusterState {
             let target = self.shard(shard).moving_to.filter(|&target| self.member(target).up);
             self.hand_over(shard, target.or(Some(node)));
         }
-        let member = &mut self.members[usize::from(node)];
+        let member = &mut self.members[node.index()];
         member.last_commit = sequence;
         member.outbox.extend(commit.files.iter().map(|file| (file.object.id, file.clone())));
         self.totals.add(&commit.totals);
@@ -132,11 +132,11 @@ impl ClusterState {
     fn add_holder(&mut self, id: ObjectId, holder: NodeId) {
         let object = match id.content {
             Content::Delta(shard) => {
-                let chain = &mut self.shards[usize::from(shard)].chain;
+                let chain = &mut self.shards[shard.index()].chain;
                 chain.iter_mut().map(|delta| &mut delta.object).find(|object| object.id == id)
             }
             Content::File(_) => {
-                self.members[usize::from(id.commit.node)].outbox.get_mut(&id).map(|file| &mut file.object)
+                self.members[id.commit.node.index()].outbox.get_mut(&id).map(|file| &mut file.object)
             }
         };
         if let Some(object) = object.filter(|object| !object.holders.contains(&holder)) {
@@ -199,7 +199,7 @@ impl ClusterState {
                         .iter()
                         .any(|m| m.spec.name == spec.name && m.membership == Membership::Retired)
                     && (spec.voter || has_voter(&spec.name))
-                    && self.members.len() < usize::from(NodeId::MAX)
+                    && self.members.len() < usize::from(u16::MAX)
             }
             Admin::DrainNode(name) => self.node_named(name).is_some() && has_active(name),
             Admin::RetireNode(name) => self.node_named(name).is_some_and(|node| {
@@ -213,8 +213,8 @@ impl ClusterState {
             }
             Admin::RetireTap(_) => true,
             Admin::Abandon { shards, files } => {
-                shards.iter().all(|&(shard, _)| shard < self.layout.shards)
-                    && files.iter().all(|file| usize::from(file.commit.node) < self.members.len())
+                shards.iter().all(|&(shard, _)| shard.0 < self.layout.shards)
+                    && files.iter().all(|file| file.commit.node.index() < self.members.len())
             }
         }
     }
@@ -249,12 +249,12 @@ impl ClusterState {
             Admin::Abandon { shards, files } => {
                 for &(shard, epoch) in shards {
                     if self.shard(shard).epoch == epoch {
-                        self.shards[usize::from(shard)].chain.clear();
+                        self.shards[shard.index()].chain.clear();
                         self.hand_over(shard, self.shard(shard).owner);
                     }
                 }
                 for file in files {
-                    self.members[usize::from(file.commit.node)].outbox.remove(file);
+                    self.members[file.commit.node.index()].outbox.remove(file);
                 }
             }
         }
@@ -264,7 +264,7 @@ impl ClusterState {
         self.placed_version = self.version;
         let membership = Membership::Active;
         if let Some(node) = self.node_named(&spec.name) {
-            let member = &mut self.members[usize::from(node)];
+            let member = &mut self.members[node.index()];
             (member.spec, member.membership) = (spec, membership);
         } else {
             let outbox = BTreeMap::new();
@@ -282,7 +282,7 @@ impl ClusterState {
 
     fn set_membership(&mut self, name: &str, membership: Membership) {
         let Some(node) = self.node_named(name) else { return };
-        self.members[usize::from(node)].membership = membership;
+        self.members[node.index()].membership = membership;
         self.placed_version = self.version;
         if membership == Membership::Retired {
             self.fence(node);
