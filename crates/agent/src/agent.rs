@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use crosstap_clock::wall_us;
 use crosstap_config::{Config, Identity};
-use crosstap_net::Tls;
+use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
 use crosstap_protocol::tap_buffer::TapBuffer;
 use crosstap_slice::Sharding;
@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::desk::{Desk, Paperwork, State};
 use crate::history::{Event, History};
-use crate::link;
+use crate::link::NodeSession;
 use crate::source::{Grid, Source};
 use crate::spool::{self, Spool};
 
@@ -57,7 +57,7 @@ pub(crate) struct Agent {
     pub desk: Arc<Desk>,
     source: Source,
     grid: Grid,
-    tls: Tls,
+    client: Client,
     options: Options,
 }
 
@@ -86,13 +86,19 @@ impl Agent {
         let buffer = TapBuffer::new(hello, nodes.collect(), options.buffer_bytes);
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
         let desk = Arc::new(Desk::new(name, hello, buffer, history, grid.max_skew_us));
-        Ok(Agent { desk, source, grid, tls: Tls::new(&credentials)?, options: options.clone() })
+        Ok(Agent {
+            desk,
+            source,
+            grid,
+            client: Client::new(Tls::new(&credentials)?, Service::Feed),
+            options: options.clone(),
+        })
     }
 
     /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
     /// since the cluster would keep its fellows waiting for it. A `vocal` tap warns of lost nodes.
     pub fn run(self, runtime: &Handle, stop: &AtomicBool, vocal: bool) -> Outcome {
-        let Agent { desk, source, grid, tls, options } = self;
+        let Agent { desk, source, grid, client, options } = self;
         let mut supervisor = Supervisor::new(&desk, &options, source.is_repeatable());
         let source_desk = Arc::clone(&desk);
         // This thread is never joined: it may be blocked on a pipe.
@@ -105,7 +111,8 @@ impl Agent {
         let mut links = JoinSet::new();
         let verdict = supervisor.supervise(stop, vocal, |nodes| {
             for node in links.len()..nodes {
-                links.spawn_on(link::maintain(Arc::clone(&desk), tls.clone(), node, vocal), runtime);
+                let session = NodeSession::new(Arc::clone(&desk), node, vocal);
+                links.spawn_on(client.clone().run(session), runtime);
             }
         });
         if verdict.is_err() && !desk.hello.live {

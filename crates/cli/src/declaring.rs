@@ -2,7 +2,7 @@
 
 use crosstap_agent::Source;
 use crosstap_config::{Config, Identity, TapEntry};
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use crosstap_protocol::admin::{Admin, TapSpec};
 use crosstap_protocol::status::{TapState, TapStatus};
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use crosstap_config::{Config, FILE_NAME, NodeEntry};
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::status::Status;
 pub use node::{Node, Usage};

@@ -2,13 +2,22 @@
 //!
 //! Every party holds a certificate from the cluster's authority. [`Tls`] turns a TCP connection into a
 //! [`Link`] whose far end is known, and allowed to use the [`Service`] that it asked for.
+//!
+//! A [`Client`] connects and reconnects: for a long-lived [`Session`], or for the requests of a [`Pool`].
+//! [`AdminClient`] speaks the `Admin` service.
 
+mod admin;
+mod client;
 mod link;
 mod outdated;
+mod pool;
 mod service;
 mod tls;
 
+pub use admin::{AdminClient, MAX_ADMIN_FRAME_BYTES};
+pub use client::{Client, Retry, Session, Target};
 pub use crosstap_config::Identity;
 pub use link::{Link, Reader, Writer};
+pub use pool::Pool;
 pub use service::Service;
 pub use tls::Tls;

@@ -1,4 +1,4 @@
-//! The handshake: TLS 1.3 with a certificate on both sides, then the server's one-byte verdict.
+//! The handshake: TLS 1.3 with a certificate on both sides, then the server's one-byte yes or no.
 
 use std::io::{self, ErrorKind};
 use std::pin::pin;

@@ -4,13 +4,14 @@
 //! pipelined and answered in order, each by one frame: a pack file for yes, and an empty frame for no.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
 use crosstap_cluster::object::Object;
-use crosstap_net::{Link, Service, Tls};
+use crosstap_net::{Client, Link, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectId;
 use crosstap_protocol::messages;
@@ -30,8 +31,6 @@ const SERVED_AT_ONCE: usize = 8;
 
 /// One commit's deltas and its files. While the disk has not taken them, the peer's next pack file stays unread.
 const STORED_AT_ONCE: usize = 2;
-
-const CONNECT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -88,12 +87,12 @@ async fn keep(pack: Bytes, disk: &Disk, peer: &str) -> bool {
 
 /// The asking side. Stores have their own link to each peer, so that a repair cannot hold up a commit.
 pub struct Peers {
-    tls: Tls,
-    lines: HashMap<Line, mpsc::UnboundedSender<Call>>,
+    client: Client,
+    queues: HashMap<QueueKey, mpsc::UnboundedSender<Call>>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
-struct Line {
+struct QueueKey {
     name: String,
     address: String,
     for_stores: bool,
@@ -102,18 +101,18 @@ struct Line {
 struct Call {
     frames: Vec<Vec<Bytes>>,
     /// How long the peer may take once the earlier calls are answered.
-    patience: Duration,
+    limit: Duration,
     reply: oneshot::Sender<Bytes>,
 }
 
 impl Peers {
     pub fn new(tls: Tls) -> Peers {
-        Peers { tls, lines: HashMap::new() }
+        Peers { client: Client::new(tls, Service::Copies), queues: HashMap::new() }
     }
 
     pub fn store(&mut self, node: &NodeSpec, objects: &[Object]) -> impl Future<Output = bool> + use<> {
         let len = objects.iter().map(|object| object.bytes.len() as u64).sum();
-        let reply = self.call(node, Request::Store, Some(pack::encode(objects)), allowance(10, len));
+        let reply = self.call(node, Request::Store, Some(pack::encode(objects)), time_limit(10, len));
         async { reply.await.is_ok_and(|frame| !frame.is_empty()) }
     }
 
@@ -123,7 +122,7 @@ impl Peers {
         object_id: ObjectId,
         len: u64,
     ) -> impl Future<Output = Option<Object>> + use<> {
-        let reply = self.call(node, Request::Fetch(object_id), None, allowance(2, len));
+        let reply = self.call(node, Request::Fetch(object_id), None, time_limit(2, len));
         async { pack::decode(reply.await.ok()?).ok()?.pop() }
     }
 
@@ -134,7 +133,7 @@ impl Peers {
         mark: u64,
         present: bool,
     ) -> impl Future<Output = bool> + use<> {
-        let reply = self.call(node, Request::CheckMark { mark, present }, None, allowance(2, 0));
+        let reply = self.call(node, Request::CheckMark { mark, present }, None, time_limit(2, 0));
         async { reply.await.is_ok_and(|frame| !frame.is_empty()) }
     }
 
@@ -143,24 +142,25 @@ impl Peers {
         node: &NodeSpec,
         request: Request,
         body: Option<Vec<Bytes>>,
-        patience: Duration,
+        limit: Duration,
     ) -> oneshot::Receiver<Bytes> {
-        let line = self
-            .lines
-            .entry(Line {
+        let queue = self
+            .queues
+            .entry(QueueKey {
                 name: node.name.clone(),
                 address: node.address.clone(),
                 for_stores: body.is_some(),
             })
             .or_insert_with(|| {
-                let (line, calls) = mpsc::unbounded_channel();
-                tokio::spawn(keep_line(self.tls.clone(), node.clone(), calls));
-                line
+                let (queue, calls) = mpsc::unbounded_channel();
+                let session = CallSession { node: node.clone(), calls, first: None };
+                tokio::spawn(self.client.clone().run(session));
+                queue
             });
         let (reply, answer) = oneshot::channel();
-        let _ = line.send(Call {
+        let _ = queue.send(Call {
             frames: [vec![messages::encode(&request)]].into_iter().chain(body).collect(),
-            patience,
+            limit,
             reply,
         });
         answer
@@ -168,33 +168,61 @@ impl Peers {
 }
 
 /// Some seconds, and time to move `len` bytes at 10 MB/s.
-fn allowance(seconds: u64, len: u64) -> Duration {
+fn time_limit(seconds: u64, len: u64) -> Duration {
     Duration::from_secs(seconds) + Duration::from_micros(len / 10)
 }
 
 /// Connects when there is a call. When the link fails, so does every call that waits for it.
-async fn keep_line(tls: Tls, node: NodeSpec, mut calls: mpsc::UnboundedReceiver<Call>) {
-    while let Some(first) = calls.recv().await {
-        if let Err(error) = converse(&tls, &node, first, &mut calls).await {
-            tracing::debug!("copies link to {}: {error}", node.name);
-            while calls.try_recv().is_ok() {}
+struct CallSession {
+    node: NodeSpec,
+    calls: mpsc::UnboundedReceiver<Call>,
+    /// The call for which the link is being made.
+    first: Option<Call>,
+}
+
+impl Session for CallSession {
+    const RETRY: Retry = Retry::OnDemand;
+
+    fn target(&self) -> Target {
+        Target::new(&self.node.name, &self.node.address)
+    }
+
+    async fn wait_for_demand(&mut self) -> bool {
+        self.first = self.calls.recv().await;
+        self.first.is_some()
+    }
+
+    async fn use_link(&mut self, link: Link, _: Duration) {
+        if let Err(error) = send_calls(link, self.first.take(), &mut self.calls).await {
+            self.fail_calls(error);
         }
+    }
+
+    fn handle_connect_error(&mut self, error: io::Error) {
+        self.fail_calls(error.into());
     }
 }
 
-async fn converse(
-    tls: &Tls,
-    node: &NodeSpec,
-    first: Call,
+impl CallSession {
+    /// A caller learns of the failure when its reply's sender is dropped.
+    fn fail_calls(&mut self, error: anyhow::Error) {
+        tracing::debug!("copies link to {}: {error}", self.node.name);
+        self.first = None;
+        while self.calls.try_recv().is_ok() {}
+    }
+}
+
+async fn send_calls(
+    link: Link,
+    first: Option<Call>,
     calls: &mut mpsc::UnboundedReceiver<Call>,
 ) -> anyhow::Result<()> {
-    let link = timeout(CONNECT_TIMEOUT, tls.connect(&node.address, &node.name, Service::Copies)).await??;
     let (mut reader, mut writer) = link.split();
     let (sent, mut awaited) = mpsc::unbounded_channel();
     let write = async {
-        let mut next = Some(first);
-        while let Some(Call { frames, patience, reply }) = next {
-            sent.send((patience, reply))?;
+        let mut next = first;
+        while let Some(Call { frames, limit, reply }) = next {
+            sent.send((limit, reply))?;
             for frame in frames {
                 writer.send(&frame).await?;
             }
@@ -205,12 +233,12 @@ async fn converse(
     let read = async {
         loop {
             // Listening while idle notices a peer that has gone, before a call is lost to it.
-            let (patience, reply) = tokio::select! {
+            let (limit, reply) = tokio::select! {
                 biased;
                 Some(call) = awaited.recv() => call,
                 _ = reader.recv(0) => anyhow::bail!("the peer closed the link"),
             };
-            let frame = timeout(patience, reader.recv(MAX_PACK_BYTES)).await??;
+            let frame = timeout(limit, reader.recv(MAX_PACK_BYTES)).await??;
             let _ = reply.send(frame.context("the peer closed the link")?);
         }
     };

@@ -22,7 +22,6 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-pub use admin::AdminClient;
 use anyhow::Context;
 use copies::Peers;
 use crosstap_cluster::node::Node;

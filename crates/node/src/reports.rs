@@ -1,22 +1,21 @@
 //! The `Control` service: every node's reports, sent one way to each voter.
 
 use std::collections::HashMap;
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use crosstap_cluster::state::ClusterState;
-use crosstap_net::{Link, Service, Tls};
+use crosstap_net::{Client, Link, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages;
 use crosstap_protocol::messages::Report;
 use tokio::sync::watch;
-use tokio::time::timeout;
 
 use crate::handle::{Event, Handle};
 
 const MAX_REPORT_BYTES: usize = 16 << 20;
-const CONNECT_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
 
 pub async fn serve(from: &str, link: Link, node: &Handle) -> anyhow::Result<()> {
     let (mut reader, _writer) = link.split();
@@ -27,14 +26,14 @@ pub async fn serve(from: &str, link: Link, node: &Handle) -> anyhow::Result<()> 
 }
 
 pub struct Reporter {
-    tls: Tls,
+    client: Client,
     /// Only the latest report matters, so none queue up behind a voter that is slow.
     voters: HashMap<NodeId, (NodeSpec, watch::Sender<Bytes>)>,
 }
 
 impl Reporter {
     pub fn new(tls: Tls) -> Reporter {
-        Reporter { tls, voters: HashMap::new() }
+        Reporter { client: Client::new(tls, Service::Control), voters: HashMap::new() }
     }
 
     pub fn send(&mut self, cluster: &ClusterState, me: NodeId, report: &Report) {
@@ -43,7 +42,8 @@ impl Reporter {
         for (node, member) in cluster.nodes().filter(|&(node, member)| member.spec.voter && node != me) {
             let voter = former.remove(&node).filter(|(spec, _)| *spec == member.spec).unwrap_or_else(|| {
                 let (sender, latest) = watch::channel(Bytes::new());
-                tokio::spawn(forward(self.tls.clone(), member.spec.clone(), latest));
+                let voter = Target::new(&member.spec.name, &member.spec.address);
+                tokio::spawn(self.client.clone().run(ReportSession { voter, latest }));
                 (member.spec.clone(), sender)
             });
             voter.1.send_replace(frame.clone());
@@ -52,20 +52,38 @@ impl Reporter {
     }
 }
 
-async fn forward(tls: Tls, voter: NodeSpec, mut latest: watch::Receiver<Bytes>) {
-    while latest.changed().await.is_ok() {
-        let connect = tls.connect(&voter.address, &voter.name, Service::Control);
-        let Ok(Ok(link)) = timeout(CONNECT_TIMEOUT, connect).await else { continue };
+/// Sends each new report to one voter. It ends when the [`Reporter`] drops the sender.
+struct ReportSession {
+    voter: Target,
+    latest: watch::Receiver<Bytes>,
+}
+
+impl Session for ReportSession {
+    const RETRY: Retry = Retry::OnDemand;
+
+    fn target(&self) -> Target {
+        self.voter.clone()
+    }
+
+    async fn wait_for_demand(&mut self) -> bool {
+        self.latest.changed().await.is_ok()
+    }
+
+    async fn use_link(&mut self, link: Link, _: Duration) {
         let (mut reader, mut writer) = link.split();
         loop {
-            let frame = latest.borrow_and_update().clone();
+            let frame = self.latest.borrow_and_update().clone();
             if writer.send(&[frame]).await.is_err() {
-                break;
+                return;
             }
+            // The voter sends nothing, so a read returns only when the link has ended.
             tokio::select! {
-                changed = latest.changed() => if changed.is_err() { return },
-                _ = reader.recv(0) => break,
+                changed = self.latest.changed() => if changed.is_err() { return },
+                _ = reader.recv(0) => return,
             }
         }
     }
+
+    /// The next report brings the next attempt.
+    fn handle_connect_error(&mut self, _: io::Error) {}
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crosstap_agent::wall_us;
 use crosstap_config::Config;
 use crosstap_export::layout;
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use crosstap_sink::Sink;
 use tokio::time::sleep;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::{Context, ensure};
 use crosstap_config::Config;
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use crosstap_protocol::admin::{Admin, TapSpec};
 use crosstap_protocol::status::TapState;
 

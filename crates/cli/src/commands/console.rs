@@ -8,7 +8,7 @@ use anstream::println;
 use anyhow::Context;
 use crosstap_config::Config;
 use crosstap_console::{Console, Options, StatusSource};
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use crosstap_sink::Sink;
 
 #[derive(clap::Args)]

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use crosstap_protocol::clock::describe_time_ahead;
 use crosstap_protocol::status::{Membership, NodeStatus, Status, StoppedShard, TapState, TapStatus};
 use crosstap_report::text::{Format, RowPrinter, Value};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crosstap_config::Config;
 use crosstap_export::Labels;
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 
 use crate::harness::*;
 

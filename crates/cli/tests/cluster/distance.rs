@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crosstap_config::{Config, NodeEntry, TapEntry};
 use crosstap_export::Labels;
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};

@@ -1,5 +1,7 @@
 //! Links over loopback, with credentials made the way `crosstap init` makes them.
 
+mod client;
+
 use std::io::{self, ErrorKind};
 
 use bytes::Bytes;

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use crosstap_agent::wall_us;
 use crosstap_config::{Config, FILE_NAME, NodeEntry, TapEntry};
-use crosstap_node::AdminClient;
+use crosstap_net::AdminClient;
 use crosstap_protocol::status::Status;
 use crosstap_testkit::S3Server;
 use crosstap_timing::SECOND;

@@ -1,0 +1,150 @@
+//! The client of the `Admin` service: status, and changes to nodes and taps.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use crosstap_config::{Config, NodeEntry};
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
+use crosstap_protocol::messages;
+use crosstap_protocol::status::Status;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::{Identity, Service, Tls};
+
+pub const MAX_ADMIN_FRAME_BYTES: usize = 64 << 20;
+const STATUS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::STATUS_TIMEOUT_US);
+
+/// Long enough to outlast an election.
+const CHANGE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::CHANGE_TIMEOUT_US);
+
+#[derive(Clone)]
+pub struct AdminClient {
+    tls: Tls,
+    nodes: Vec<NodeEntry>,
+}
+
+impl AdminClient {
+    pub fn new(config: &Config) -> anyhow::Result<AdminClient> {
+        Ok(AdminClient {
+            tls: Tls::new(&config.credentials(&Identity::Admin)?)?,
+            nodes: config.nodes.clone(),
+        })
+    }
+
+    /// The leader's view, or else that of whichever node answers.
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        let attempts = self.nodes.iter().map(|node| async move {
+            // Voters are asked first: they know more, and a large cluster then gets few connections.
+            if !node.voter {
+                sleep(STATUS_TIMEOUT / 6).await;
+            }
+            self.status_of(&node.name, &node.address).await
+        });
+        let mut attempts: FuturesUnordered<_> = attempts.collect();
+        let mut failures = Vec::new();
+        let mut status = loop {
+            match attempts.next().await {
+                Some(Ok(status)) => break status,
+                Some(Err(error)) => failures.push(format!("{error:#}")),
+                None => bail!(
+                    "no node can give the cluster's status:\n  {}",
+                    failures[..failures.len().min(7)].join("\n  ")
+                ),
+            }
+        };
+        // The quickest node may be one that is cut off. If none has a leader, each knows who else is running.
+        let deadline = Instant::now() + STATUS_TIMEOUT / 3;
+        while status.leader.is_none()
+            && let Ok(Some(attempt)) = timeout_at(deadline, attempts.next()).await
+        {
+            match attempt {
+                Ok(other) if other.leader.is_some() => status = other,
+                Ok(other) => {
+                    let is_up = |name: &str| other.nodes.iter().any(|node| node.name == name && node.up);
+                    status.nodes.iter_mut().for_each(|node| node.up |= is_up(&node.name));
+                }
+                Err(_) => {}
+            }
+        }
+        let leader = status.leading_node().filter(|_| !status.is_leaders_view());
+        let leaders_view = match leader {
+            Some(leader) => {
+                timeout(STATUS_TIMEOUT / 3, self.status_of(&leader.name, &leader.address)).await.ok()
+            }
+            None => None,
+        };
+        Ok(leaders_view.and_then(Result::ok).unwrap_or(status))
+    }
+
+    /// One node's own view.
+    pub async fn status_of(&self, name: &str, address: &str) -> anyhow::Result<Status> {
+        match self.ask(name, address, &AdminRequest::Status, STATUS_TIMEOUT).await? {
+            AdminReply::Status(status) => Ok(*status),
+            AdminReply::Unavailable(reason) => bail!("node {name} has not joined: {reason}"),
+            other => bail!("node {name} answered {other:?}"),
+        }
+    }
+
+    /// Returns once the change is committed. However often it has to be sent, it takes effect at most once.
+    pub async fn change(&self, change: Admin) -> anyhow::Result<()> {
+        let (id, mut deadline, mut sequence) = (rand::random(), Instant::now() + CHANGE_TIMEOUT, None);
+        loop {
+            let request = sequence.map_or(AdminRequest::NextSequence, |sequence| {
+                AdminRequest::Change(AdminCommand { sequence, id, change: change.clone() })
+            });
+            let reply = match self.status().await {
+                Ok(status) => match status.leading_node() {
+                    Some(leader) => self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await,
+                    None => Ok(AdminReply::Unavailable("there is no leader".into())),
+                },
+                Err(error) if sequence.is_none() => return Err(error),
+                Err(error) => Err(error),
+            };
+            let reason = match reply {
+                Ok(AdminReply::NextSequence(next_sequence))
+                | Ok(AdminReply::Decided(AdminOutcome::Overtaken { next_sequence })) => {
+                    (sequence, deadline) = (Some(next_sequence), Instant::now() + CHANGE_TIMEOUT);
+                    continue;
+                }
+                Ok(AdminReply::Decided(AdminOutcome::Done)) => return Ok(()),
+                Ok(AdminReply::Decided(AdminOutcome::Refused(refusal))) => bail!(refusal),
+                Ok(AdminReply::Decided(AdminOutcome::Forgotten)) => {
+                    bail!(
+                        "so many other changes have followed that this one's outcome is lost; see `crosstap status`"
+                    )
+                }
+                Ok(AdminReply::Unavailable(reason)) => reason,
+                Ok(AdminReply::Status(_)) => bail!("the leader answered with its status"),
+                Err(error) => format!("{error:#}"),
+            };
+            if Instant::now() > deadline {
+                ensure!(sequence.is_some(), "the change was not made: {reason}");
+                bail!(
+                    "the change was not confirmed, and may yet take effect unless another comes first: {reason}"
+                );
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    async fn ask(
+        &self,
+        name: &str,
+        address: &str,
+        request: &AdminRequest,
+        limit: Duration,
+    ) -> anyhow::Result<AdminReply> {
+        let (node, deadline) = (format!("node {name} at {address}"), Instant::now() + limit);
+        let silence = || format!("{node}: no answer");
+        let link = timeout_at(deadline, self.tls.connect(address, name, Service::Admin));
+        let (mut reader, mut writer) = link.await.ok().with_context(silence)??.split();
+        let exchange = async {
+            writer.send(&[messages::encode(request)]).await?;
+            anyhow::Ok(messages::decode(
+                &reader.recv(MAX_ADMIN_FRAME_BYTES).await?.context("it closed the link")?,
+            )?)
+        };
+        timeout_at(deadline, exchange).await.ok().with_context(silence)?.context(node)
+    }
+}

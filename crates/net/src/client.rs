@@ -1,0 +1,131 @@
+//! The calling side of every link: connecting to a node, and connecting again when the link fails.
+
+use std::io;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{Link, Service, Tls};
+
+const ON_DEMAND_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
+const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
+const RETRY_BESIDE_HUNG: Duration = Duration::from_millis(500);
+
+/// A node to connect to.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub(crate) name: String,
+    addresses: Vec<String>,
+}
+
+impl Target {
+    pub fn new(name: &str, address: &str) -> Target {
+        Target { name: name.into(), addresses: vec![address.into()] }
+    }
+
+    /// Adds an address at which the node may be instead. All addresses are tried at once.
+    pub fn or_at(mut self, address: &str) -> Target {
+        if !self.addresses.iter().any(|known| known == address) {
+            self.addresses.push(address.into());
+        }
+        self
+    }
+}
+
+/// When [`Client::run`] tries to connect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// One attempt, of bounded length, each time that the session needs a link.
+    OnDemand,
+    /// Attempts until one succeeds, with a short pause after each failure. An attempt that hangs goes on,
+    /// and another starts beside it.
+    Persistent,
+}
+
+/// What is said over a link. It outlives each link that [`Client::run`] makes for it.
+pub trait Session: Send {
+    const RETRY: Retry;
+
+    /// Asked before each attempt, because a node can move.
+    fn target(&self) -> Target;
+
+    /// Waits until there is a use for a link. False ends the session.
+    fn wait_for_demand(&mut self) -> impl Future<Output = bool> + Send;
+
+    /// Uses a link until it fails or is no longer needed. `handshake` is how long it took to connect.
+    fn use_link(&mut self, link: Link, handshake: Duration) -> impl Future<Output = ()> + Send;
+
+    fn handle_connect_error(&mut self, error: io::Error);
+}
+
+/// Makes links to one service, on any node.
+#[derive(Clone)]
+pub struct Client {
+    tls: Tls,
+    service: Service,
+}
+
+impl Client {
+    pub fn new(tls: Tls, service: Service) -> Client {
+        Client { tls, service }
+    }
+
+    /// One attempt.
+    pub async fn connect(&self, target: &Target) -> io::Result<Link> {
+        let attempts: Vec<_> = target
+            .addresses
+            .iter()
+            .map(|address| Box::pin(self.tls.connect(address, &target.name, self.service)))
+            .collect();
+        Ok(select_ok(attempts).await?.0)
+    }
+
+    /// Supplies `session` with one link after another, until it ends or this future is dropped.
+    pub async fn run<S: Session>(self, mut session: S) {
+        while session.wait_for_demand().await {
+            match S::RETRY {
+                Retry::OnDemand => {
+                    let attempt = timeout(ON_DEMAND_TIMEOUT, self.timed_connect(session.target())).await;
+                    match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                        Ok((link, handshake)) => session.use_link(link, handshake).await,
+                        Err(error) => session.handle_connect_error(error),
+                    }
+                }
+                Retry::Persistent => {
+                    let (link, handshake) = self.connect_persistently(&mut session).await;
+                    session.use_link(link, handshake).await;
+                    sleep(RETRY_AFTER_FAILURE).await;
+                }
+            }
+        }
+    }
+
+    async fn connect_persistently(&self, session: &mut impl Session) -> (Link, Duration) {
+        let (mut attempts, mut next_attempt) = (JoinSet::new(), Instant::now());
+        loop {
+            tokio::select! {
+                Some(Ok(attempt)) = attempts.join_next() => match attempt {
+                    Ok(connected) => return connected,
+                    Err(error) => {
+                        session.handle_connect_error(error);
+                        next_attempt = next_attempt.min(Instant::now() + RETRY_AFTER_FAILURE);
+                    }
+                },
+                () = sleep_until(next_attempt) => {
+                    attempts.spawn(self.timed_connect(session.target()));
+                    next_attempt = Instant::now() + RETRY_BESIDE_HUNG;
+                }
+            }
+        }
+    }
+
+    fn timed_connect(&self, target: Target) -> impl Future<Output = io::Result<(Link, Duration)>> + use<> {
+        let client = self.clone();
+        async move {
+            let began = Instant::now();
+            Ok((client.connect(&target).await?, began.elapsed()))
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Links that carry one request at a time, and are kept between requests.
+
+use std::collections::HashMap;
+use std::io;
+use std::pin::pin;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use tokio::time::timeout;
+
+use crate::{Client, Reader, Target, Writer};
+
+const IDLE_LINKS_PER_NODE: usize = 4;
+
+type Halves = (Reader, Writer);
+
+pub struct Pool {
+    client: Client,
+    /// By node name.
+    idle: Mutex<HashMap<String, Vec<Halves>>>,
+}
+
+impl Pool {
+    pub fn new(client: Client) -> Pool {
+        Pool { client, idle: Mutex::default() }
+    }
+
+    /// Runs `exchange` on an idle link. If there is none, or it fails, or it is silent for `old_link_wait`,
+    /// runs it on a new link too, and returns the first success. So a request may arrive twice.
+    ///
+    /// TCP backs off during a partition, so an old link can stay silent for seconds after it has healed.
+    /// Cancelling the call closes the links in use.
+    pub async fn call<T, F: Future<Output = io::Result<(T, Halves)>>>(
+        &self,
+        target: &Target,
+        old_link_wait: Duration,
+        exchange: impl Fn(Halves) -> F,
+    ) -> io::Result<T> {
+        let on_new_link = || Box::pin(async { exchange(self.client.connect(target).await?.split()).await });
+        let attempts = async {
+            let Some(link) = self.idle().get_mut(&target.name).and_then(Vec::pop) else {
+                return on_new_link().await;
+            };
+            let mut on_old_link = pin!(exchange(link));
+            let outcome = timeout(old_link_wait, &mut on_old_link).await;
+            if let Ok(Ok(answered)) = outcome {
+                return Ok(answered);
+            }
+            // The node's other idle links are likely to be in the same state.
+            self.idle().remove(&target.name);
+            if outcome.is_ok() {
+                return on_new_link().await;
+            }
+            match select(on_old_link, on_new_link()).await {
+                Either::Left((Ok(answered), _)) | Either::Right((Ok(answered), _)) => Ok(answered),
+                Either::Left((Err(_), on_new_link)) => on_new_link.await,
+                Either::Right((Err(error), _)) => Err(error),
+            }
+        };
+        let (answer, link) = attempts.await?;
+        let mut idle = self.idle();
+        let links = idle.entry(target.name.clone()).or_default();
+        if links.len() < IDLE_LINKS_PER_NODE {
+            links.push(link);
+        }
+        Ok(answer)
+    }
+
+    fn idle(&self) -> MutexGuard<'_, HashMap<String, Vec<Halves>>> {
+        self.idle.lock().expect("no panic happens under this lock")
+    }
+}

@@ -1,0 +1,112 @@
+//! When a client connects again.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use crosstap_net::{Client, Link, Pool, Retry, Service, Session, Target};
+use tokio::net::TcpListener;
+
+use crate::{Cluster, node, tap};
+
+/// What the server does with a connection.
+#[derive(Clone, Copy)]
+enum Treatment {
+    Close,
+    /// Keeps it open, and never starts the handshake.
+    Hang,
+    /// Answers this many frames with the connection's number, and then falls silent.
+    Answer(usize),
+}
+
+/// A node n1 that treats its connections as listed, and the number of connections that it has had.
+async fn serve(treatments: &'static [Treatment]) -> (Client, Target, Arc<AtomicUsize>) {
+    let (cluster, listener) = (Cluster::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let target = Target::new("n1", &listener.local_addr().unwrap().to_string());
+    let (tls, accepted) = (cluster.tls(&node("n1")), Arc::new(AtomicUsize::new(0)));
+    let count = accepted.clone();
+    tokio::spawn(async move {
+        loop {
+            let (socket, tls) = (listener.accept().await.unwrap().0, tls.clone());
+            let number = count.fetch_add(1, Ordering::Relaxed);
+            tokio::spawn(async move {
+                match treatments[number.min(treatments.len() - 1)] {
+                    Treatment::Close => {}
+                    Treatment::Hang => std::future::pending().await,
+                    Treatment::Answer(frames) => {
+                        let (mut reader, mut writer) = tls.accept(socket).await.unwrap().2.split();
+                        for _ in 0..frames {
+                            reader.recv(0).await.unwrap();
+                            writer.send(&[vec![number as u8].into()]).await.unwrap();
+                        }
+                        std::future::pending().await
+                    }
+                }
+            });
+        }
+    });
+    (Client::new(cluster.tls(&tap("tap-A")), Service::Feed), target, accepted)
+}
+
+/// Asks for a link `demands` times, and notes what it gets.
+struct Recorder<'a, const PERSISTENT: bool> {
+    target: Target,
+    demands: usize,
+    events: &'a mut Vec<&'static str>,
+}
+
+impl<const PERSISTENT: bool> Session for Recorder<'_, PERSISTENT> {
+    const RETRY: Retry = if PERSISTENT { Retry::Persistent } else { Retry::OnDemand };
+
+    fn target(&self) -> Target {
+        self.target.clone()
+    }
+
+    async fn wait_for_demand(&mut self) -> bool {
+        self.demands.checked_sub(1).map(|left| self.demands = left).is_some()
+    }
+
+    async fn use_link(&mut self, _: Link, _: Duration) {
+        self.events.push("link");
+    }
+
+    fn handle_connect_error(&mut self, error: io::Error) {
+        self.events.push(if error.kind() == io::ErrorKind::TimedOut { "timeout" } else { "error" });
+    }
+}
+
+const FLAKY: &[Treatment] = &[Treatment::Close, Treatment::Hang, Treatment::Answer(0)];
+
+#[tokio::test]
+async fn on_demand_each_demand_gets_one_attempt() {
+    let ((client, target, _), mut events) = (serve(FLAKY).await, Vec::new());
+    client.run(Recorder::<false> { target, demands: 3, events: &mut events }).await;
+    assert_eq!(events, ["error", "timeout", "link"]);
+}
+
+#[tokio::test]
+async fn a_persistent_client_does_not_wait_for_an_attempt_that_hangs() {
+    let ((client, target, _), mut events) = (serve(FLAKY).await, Vec::new());
+    client.run(Recorder::<true> { target, demands: 2, events: &mut events }).await;
+    assert_eq!(events, ["error", "link", "link"]);
+}
+
+#[tokio::test]
+async fn a_pool_uses_a_link_again_and_replaces_one_that_falls_silent() {
+    let (client, target, accepted) = serve(&[Treatment::Answer(2)]).await;
+    let pool = Pool::new(client);
+    let call = |old_link_wait| {
+        pool.call(&target, old_link_wait, |(mut reader, mut writer)| async move {
+            writer.send(&[Bytes::new()]).await?;
+            Ok((reader.recv(1).await?.unwrap()[0], (reader, writer)))
+        })
+    };
+    let (long, short) = (Duration::from_secs(60), Duration::from_millis(10));
+    let mut answered_on = Vec::new();
+    for old_link_wait in [long, long, short, long] {
+        answered_on.push(call(old_link_wait).await.unwrap());
+    }
+    assert_eq!((answered_on, accepted.load(Ordering::Relaxed)), (vec![0, 0, 1, 1], 2));
+}
