@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crosstap_packet::{Marks, Packet};
 
 use crate::codec::{GROUP_PACKETS, StepEncoder};
-use crate::{MAX_STEP_US, Sharding};
+use crate::{Grid, MAX_STEP_US, Sharding};
 
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,9 +38,7 @@ pub struct Batch {
 impl Batch {
     /// The grid step that holds the packets, as [`runs`](crate::runs) wants it.
     pub fn step(&self, step_us: u64) -> std::ops::Range<u64> {
-        let last_us = self.to_us.saturating_sub(1);
-        let start_us = last_us - last_us % step_us;
-        start_us..start_us.saturating_add(step_us)
+        Grid::new(step_us).step_at(self.to_us.saturating_sub(1))
     }
 
     pub fn packets(&self) -> u64 {
@@ -51,7 +49,7 @@ impl Batch {
 /// Feed it with [`push`](Self::push) and [`advance`](Self::advance), end with [`finish`](Self::finish),
 /// and collect with [`poll_batch`](Self::poll_batch). The same calls always give the same bytes.
 pub struct Batcher {
-    step_us: u64,
+    grid: Grid,
     /// The open step starts here, where the last sealed batch ended.
     from_us: u64,
     /// Batches that start before this time are lossy.
@@ -73,7 +71,7 @@ impl Batcher {
         Batcher {
             group: Box::new([Packet::default(); GROUP_PACKETS]),
             pending: 0,
-            step_us,
+            grid: Grid::new(step_us),
             from_us: 0,
             gap_until_us: 0,
             end_us: 0,
@@ -100,7 +98,9 @@ impl Batcher {
     #[inline(always)]
     pub(crate) fn accept(&mut self, time_us: u64) {
         let end_us = time_us.saturating_add(1);
-        if end_us >= self.end_us && time_us.checked_sub(self.from_us).is_some_and(|us| us < self.step_us) {
+        if end_us >= self.end_us
+            && time_us.checked_sub(self.from_us).is_some_and(|us| us < self.grid.step_us())
+        {
             self.end_us = end_us;
         } else {
             self.accept_late_or_in_later_step();
@@ -126,15 +126,15 @@ impl Batcher {
 
     /// Promises that no packet before `time_us` will come, and seals up to the grid line at or below it.
     pub fn advance(&mut self, time_us: u64) {
-        let line_us = time_us - time_us % self.step_us;
+        let line_us = self.grid.floor(time_us);
         if line_us <= self.from_us {
             return;
         }
         if self.end_us > self.from_us {
-            self.seal(self.from_us + self.step_us);
+            self.seal(self.from_us + self.grid.step_us());
         }
         // The quiet stretch is lossy only as far as the gap reaches.
-        let gap_line_us = self.gap_until_us.div_ceil(self.step_us).saturating_mul(self.step_us);
+        let gap_line_us = self.grid.ceil(self.gap_until_us);
         for to_us in [gap_line_us.min(line_us), line_us] {
             if to_us > self.from_us {
                 self.seal(to_us);
@@ -152,7 +152,7 @@ impl Batcher {
     pub fn finish(&mut self) -> u64 {
         if self.gap_until_us > self.end_us.max(self.from_us) {
             // A loss after the last packet has to be reported too.
-            self.advance(self.gap_until_us.saturating_add(self.step_us - 1));
+            self.advance(self.grid.ceil(self.gap_until_us));
         } else if self.end_us > self.from_us {
             self.seal(self.end_us);
         }

@@ -7,6 +7,7 @@
 mod batcher;
 mod codec;
 mod feed;
+mod grid;
 mod index;
 mod sharding;
 mod spool;
@@ -14,6 +15,7 @@ mod spool;
 pub use batcher::{Batch, Batcher, Slice};
 pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
 pub use feed::{Feed, Intake, ParseCounters};
+pub use grid::Grid;
 pub use index::RunIndex;
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};

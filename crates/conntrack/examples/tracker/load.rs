@@ -42,7 +42,7 @@ type StepSlices = Vec<(TapId, Slice)>;
 
 pub fn run(args: &Args) {
     let step_us = args.step.as_micros() as u64;
-    let first_us = args.profile.start_us() / step_us * step_us;
+    let first_us = crosstap_slice::Grid::new(step_us).floor(args.profile.start_us());
     let starts_us: Vec<u64> = (first_us..args.profile.end_us()).step_by(step_us as usize).collect();
     let feeds: Vec<_> = (0..args.threads).map(|thread| generate(args, thread, starts_us.clone())).collect();
     let mut nodes: Vec<_> = args.commit.iter().map(|&interval| Node::new(args, interval)).collect();

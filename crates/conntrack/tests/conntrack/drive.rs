@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::Record;
-use crosstap_slice::{Encoder, Sharding};
+use crosstap_slice::{Encoder, Grid, Sharding};
 use rand::prelude::*;
 
 use crate::traffic::Sighting;
@@ -160,7 +160,7 @@ impl Plan {
 
 /// The steps that have packets.
 pub fn steps(sightings: &[Sighting], step_us: u64) -> impl Iterator<Item = (Range<u64>, &[Sighting])> {
-    let start_us = move |(_, packet): &Sighting| packet.segment.time_us / step_us * step_us;
+    let start_us = move |(_, packet): &Sighting| Grid::new(step_us).floor(packet.segment.time_us);
     sightings
         .chunk_by(move |a, b| start_us(a) == start_us(b))
         .map(move |step| (start_us(&step[0])..start_us(&step[0]) + step_us, step))
