@@ -5,10 +5,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use crosstap_packet::{FlowKey, Packet};
 
-/// Fixed, so that neither evictions nor the order of records depend on the number of threads.
+/// The number of shards is fixed, so that neither evictions nor the order of records depend on the number of
+/// threads.
 pub const SHARDS: usize = 64;
 
-/// Not keyed, for the same reason. It guards no table: those have random keys of their own.
+/// The shard hash has no secret key, so that runs are repeatable. That is safe, because it only spreads work:
+/// the connection tables hash with random keys of their own.
 #[inline]
 fn shard_of(key: &FlowKey) -> usize {
     let [first, second, third, _, last] = key.words().numbers();
@@ -20,7 +22,8 @@ fn shard_of(key: &FlowKey) -> usize {
 pub struct Block {
     /// The packets' times, in reading order.
     times_us: Vec<u64>,
-    /// Until it is sorted. That is left to the workers, because one file has only one reader.
+    /// The packets in reading order, until they are sorted by shard. The workers sort them, because a file's
+    /// single reader is the bottleneck.
     unsorted: Mutex<Vec<Packet>>,
     sorted: OnceLock<Sorted>,
 }
@@ -63,7 +66,7 @@ impl Block {
         Block { times_us, unsorted: Mutex::new(packets), sorted: OnceLock::new() }
     }
 
-    /// Does ahead of time what the first call of [`Piece::of_shard`] would.
+    /// Does ahead of time what the first call of [`BlockRange::of_shard`] would.
     pub fn prepare(&self) {
         self.sorted();
     }
@@ -74,14 +77,14 @@ impl Block {
 }
 
 /// Consecutive packets of a block.
-pub struct Piece {
+pub struct BlockRange {
     pub block: Arc<Block>,
     range: Range<usize>,
 }
 
-impl Piece {
-    pub fn whole(block: Arc<Block>) -> Piece {
-        Piece { range: 0..block.times_us.len(), block }
+impl BlockRange {
+    pub fn whole(block: Arc<Block>) -> BlockRange {
+        BlockRange { range: 0..block.times_us.len(), block }
     }
 
     pub fn len(&self) -> usize {
@@ -93,11 +96,11 @@ impl Piece {
     }
 
     /// Splits off the packets stamped before `end_us`, if there are any.
-    pub fn split_before(&mut self, end_us: u64) -> Option<Piece> {
+    pub fn split_before(&mut self, end_us: u64) -> Option<BlockRange> {
         let count = self.block.times_us[self.range.clone()].partition_point(|&time_us| time_us < end_us);
         let range = self.range.start..self.range.start + count;
         self.range.start = range.end;
-        (count > 0).then(|| Piece { block: self.block.clone(), range })
+        (count > 0).then(|| BlockRange { block: self.block.clone(), range })
     }
 
     pub fn of_shard(&self, shard: usize) -> &[Packet] {

@@ -10,7 +10,8 @@ use crate::{Settings, Tap};
 const MIB: usize = 1 << 20;
 /// The program's own pages, and the allocator's partly filled ones.
 const PROGRAM_BYTES: usize = 22 * MIB;
-/// A packet of one round is analysed while one of the next is read. Working on it takes as much again.
+/// Two rounds are in memory at once, one being read and one being analysed, and the analysis needs working
+/// memory for each packet too.
 const BYTES_PER_ROUND_PACKET: usize = 3 * size_of::<Packet>();
 const MAX_ROUND_PACKETS: usize = 1 << 18;
 const MAX_OUTPUT_BYTES: usize = 1024 * MIB;

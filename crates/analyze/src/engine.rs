@@ -14,28 +14,33 @@ use crate::round::Round;
 use crate::shard::Shard;
 use crate::{Analysis, Outcome, Progress, Tap};
 
-/// Takes the records of some consecutive shards. Within a round, lanes are started in order, so a
-/// lane may wait for an earlier one.
-pub trait Lane: Send {
+/// Takes the records of some consecutive shards. Within a round, writers are started in order, so one may
+/// wait for an earlier one without deadlock.
+pub trait RecordWriter: Send {
     fn push(&mut self, record: &Record);
     /// Also reports an error that `push` met.
     fn end_round(&mut self) -> anyhow::Result<()>;
 }
 
-enum Task<'a, L> {
+enum Task<'a, W> {
     Read { tap: &'a mut Tap, packets: usize, prepares: bool },
     Prepare(&'a Block),
-    Analyse(&'a mut [Shard], &'a mut L),
+    Analyse(&'a mut [Shard], &'a mut W),
 }
 
+/// How many records the writers have taken, and the first error that one met.
 #[derive(Default)]
-struct Tally {
+struct Written {
     records: u64,
     error: Option<anyhow::Error>,
 }
 
-/// The number of `lanes` must divide [`SHARDS`].
-pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> anyhow::Result<Outcome> {
+/// The number of `writers` must divide [`SHARDS`].
+pub fn run<W: RecordWriter>(
+    analysis: Analysis,
+    budget: &Budget,
+    writers: &mut [W],
+) -> anyhow::Result<Outcome> {
     let Analysis { mut taps, settings, mut progress, stop } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", budget.threads))?;
@@ -43,32 +48,32 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
         (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
     let mut shards: Vec<_> =
         (0..SHARDS).map(|index| Shard::new(index, settings.rules, budget.table_bytes / SHARDS)).collect();
-    let shards_per_lane = SHARDS / lanes.len();
+    let shards_per_writer = SHARDS / writers.len();
     // With few taps for the threads, reading is what everything waits for.
     let prepares = budget.threads <= 2 * taps.len();
-    let tally = Mutex::new(Tally::default());
+    let written = Mutex::new(Written::default());
     let mut round = Round::default();
     let mut stopped = false;
     loop {
         let reads = round.next_reads(&taps, budget.round_packets);
         let mut reads: Vec<_> = taps.iter_mut().zip(reads).filter(|(_, packets)| *packets > 0).collect();
         reads.sort_by_key(|(_, packets)| std::cmp::Reverse(*packets));
-        let blocks = round.packets.iter().flat_map(|(_, pieces)| pieces);
-        let analyses = shards.chunks_mut(shards_per_lane).zip(&mut *lanes);
+        let blocks = round.packets.iter().flat_map(|(_, ranges)| ranges);
+        let analyses = shards.chunks_mut(shards_per_writer).zip(&mut *writers);
         let tasks = Mutex::new(
             (reads.into_iter().map(|(tap, packets)| Task::Read { tap, packets, prepares }))
-                .chain(blocks.filter(|_| !prepares).map(|piece| Task::Prepare(&piece.block)))
-                .chain(analyses.map(|(shards, lane)| Task::Analyse(shards, lane))),
+                .chain(blocks.filter(|_| !prepares).map(|range| Task::Prepare(&range.block)))
+                .chain(analyses.map(|(shards, writer)| Task::Analyse(shards, writer))),
         );
         pool.broadcast(|thread| {
             let scratch = &mut *scratches[thread.index()].lock().unwrap();
             std::iter::from_fn(|| tasks.lock().unwrap().next())
-                .for_each(|task| task.run(&round, scratch, &tally));
+                .for_each(|task| task.run(&round, scratch, &written));
         });
         drop(tasks);
 
-        let mut tally = tally.lock().unwrap();
-        if let Some(error) = tally.error.take() {
+        let mut written = written.lock().unwrap();
+        if let Some(error) = written.error.take() {
             return Err(error);
         }
         let mut books = ParseCounters::default();
@@ -79,12 +84,12 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
                 faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
                 taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.books().clone())).collect(),
                 books,
-                records: tally.records,
+                records: written.records,
                 evicted: shards.iter().map(Shard::evicted).sum(),
                 stopped,
             });
         }
-        progress(Progress { frames: books.read(), records: tally.records, horizon_us: round.horizon_us });
+        progress(Progress { frames: books.read(), records: written.records, horizon_us: round.horizon_us });
         if stop.load(Ordering::Relaxed) {
             stopped = true;
             taps.iter_mut().for_each(Tap::abandon);
@@ -93,23 +98,23 @@ pub fn run<L: Lane>(analysis: Analysis, budget: &Budget, lanes: &mut [L]) -> any
     }
 }
 
-impl<L: Lane> Task<'_, L> {
-    fn run(self, round: &Round, scratch: &mut PacketScratch, tally: &Mutex<Tally>) {
+impl<W: RecordWriter> Task<'_, W> {
+    fn run(self, round: &Round, scratch: &mut PacketScratch, written: &Mutex<Written>) {
         match self {
             Task::Read { tap, packets, prepares } => tap.read(packets, prepares),
             Task::Prepare(block) => block.prepare(),
-            Task::Analyse(shards, lane) => {
+            Task::Analyse(shards, writer) => {
                 let mut records = 0;
                 for shard in shards {
                     shard.run(round, scratch, &mut |record| {
                         records += 1;
-                        lane.push(record);
+                        writer.push(record);
                     });
                 }
-                let error = lane.end_round().err();
-                let mut tally = tally.lock().unwrap();
-                tally.records += records;
-                tally.error = tally.error.take().or(error);
+                let error = writer.end_round().err();
+                let mut written = written.lock().unwrap();
+                written.records += records;
+                written.error = written.error.take().or(error);
             }
         }
     }

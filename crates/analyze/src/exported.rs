@@ -11,42 +11,42 @@ use tokio::runtime::Runtime;
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
-use crate::engine::{self, Lane};
+use crate::engine::{self, RecordWriter};
 use crate::{Analysis, Outcome};
 
-/// A lane with less room than this would write very small files.
-const MIN_LANE_BYTES: usize = 4 << 20;
-const MAX_LANE_BYTES: usize = 32 << 20;
-/// A lane's first records wait unencoded, so that a small run gives a few row groups and not a few per lane.
+/// A writer with less room than this would write very small files.
+const MIN_WRITER_BYTES: usize = 4 << 20;
+const MAX_WRITER_BYTES: usize = 32 << 20;
+/// A writer's first records wait unencoded, so that a small run gives a few row groups and not a few per writer.
 const HELD_RECORDS: u64 = 512;
-/// Records between two looks at a lane's memory.
+/// Records between two looks at a writer's memory.
 const CHECK_RECORDS: u64 = 256;
 const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
 
 pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
     let destination = Destination::claim(address)?;
     let labels = Arc::new(labels);
-    // More lanes than threads let a thread that was busy reading still take its share.
+    // More writers than threads let a thread that was busy reading still take its share.
     let wanted = if budget.threads == 1 { 1 } else { (4 * budget.threads).min(SHARDS) };
-    // Sealing copies a lane's bytes, so it may fill only half its room.
+    // Sealing copies a writer's bytes, so it may fill only half its room.
     let room_bytes = budget.output_bytes / 2;
-    let count = 1 << wanted.min(room_bytes / MIN_LANE_BYTES).max(1).ilog2();
-    let mut lanes: Vec<_> = (0..count)
-        .map(|index| ExportLane {
+    let count = 1 << wanted.min(room_bytes / MIN_WRITER_BYTES).max(1).ilog2();
+    let mut writers: Vec<_> = (0..count)
+        .map(|index| SinkWriter {
             index,
             held: Vec::new(),
             exporter: Exporter::new(labels.clone()),
             records: 0,
             files: 0,
-            limit_bytes: (room_bytes / count).clamp(MIN_LANE_BYTES / 2, MAX_LANE_BYTES),
+            limit_bytes: (room_bytes / count).clamp(MIN_WRITER_BYTES / 2, MAX_WRITER_BYTES),
             destination: &destination,
             outcome: Ok(()),
         })
         .collect();
-    let outcome = engine::run(analysis, budget, &mut lanes)?;
+    let outcome = engine::run(analysis, budget, &mut writers)?;
     let mut exporter = Exporter::new(labels);
-    lanes.iter().flat_map(|lane| &lane.held).for_each(|record| exporter.push(record));
-    let chunks = lanes.iter_mut().map(|lane| lane.exporter.cut()).chain([exporter.cut()]);
+    writers.iter().flat_map(|writer| &writer.held).for_each(|record| exporter.push(record));
+    let chunks = writers.iter_mut().map(|writer| writer.exporter.cut()).chain([exporter.cut()]);
     destination.write("analyze", chunks.collect())?;
     destination.runtime.block_on(roll_up(&destination.sink))?;
     destination.runtime.block_on(destination.sink.delete(layout::UNFINISHED))?;
@@ -100,7 +100,7 @@ impl Destination {
     }
 }
 
-struct ExportLane<'a> {
+struct SinkWriter<'a> {
     index: usize,
     held: Vec<Record>,
     exporter: Exporter,
@@ -111,7 +111,7 @@ struct ExportLane<'a> {
     outcome: anyhow::Result<()>,
 }
 
-impl Lane for ExportLane<'_> {
+impl RecordWriter for SinkWriter<'_> {
     #[inline]
     fn push(&mut self, record: &Record) {
         self.records += 1;

@@ -6,7 +6,7 @@ use crosstap_record::Record;
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
-use crate::engine::{self, Lane};
+use crate::engine::{self, RecordWriter};
 use crate::{Analysis, Outcome};
 
 /// The most records that are sorted together.
@@ -19,20 +19,20 @@ pub fn run(
 ) -> anyhow::Result<Outcome> {
     let room = budget.output_bytes / size_of::<Record>();
     let page_records = (room / 2).clamp(1, MAX_PAGE_RECORDS);
-    let desk = Desk { turn: 0, page: Vec::new(), page_records, consume, error: None, failed: false };
-    let (desk, turned) = (Mutex::new(desk), Condvar::new());
+    let pager = Pager { turn: 0, page: Vec::new(), page_records, consume, error: None, failed: false };
+    let (pager, turned) = (Mutex::new(pager), Condvar::new());
     let limit = page_records.div_ceil(SHARDS);
-    let mut lanes: Vec<_> = (0..SHARDS)
-        .map(|index| Queue { index, records: Vec::new(), limit, desk: &desk, turned: &turned })
+    let mut writers: Vec<_> = (0..SHARDS)
+        .map(|index| OrderedWriter { index, records: Vec::new(), limit, pager: &pager, turned: &turned })
         .collect();
-    let outcome = engine::run(analysis, budget, &mut lanes)?;
-    let mut desk = desk.lock().unwrap();
-    desk.flush();
-    desk.error.take().map_or(Ok(outcome), Err)
+    let outcome = engine::run(analysis, budget, &mut writers)?;
+    let mut pager = pager.lock().unwrap();
+    pager.flush();
+    pager.error.take().map_or(Ok(outcome), Err)
 }
 
-/// The consumer's side, which the lanes use in turn.
-struct Desk<'a> {
+/// Collects records into sorted pages for the consumer. The writers use it in shard order.
+struct Pager<'a> {
     turn: usize,
     page: Vec<Record>,
     page_records: usize,
@@ -41,7 +41,7 @@ struct Desk<'a> {
     failed: bool,
 }
 
-impl Desk<'_> {
+impl Pager<'_> {
     fn flush(&mut self) {
         self.page.sort_by_cached_key(|r| (r.first_seen_us, r.client, r.server));
         if !self.failed {
@@ -53,29 +53,29 @@ impl Desk<'_> {
 }
 
 /// One shard's records, waiting for its turn.
-struct Queue<'a, 'b> {
+struct OrderedWriter<'a, 'b> {
     index: usize,
     records: Vec<Record>,
     limit: usize,
-    desk: &'a Mutex<Desk<'b>>,
+    pager: &'a Mutex<Pager<'b>>,
     turned: &'a Condvar,
 }
 
-impl<'a, 'b> Queue<'a, 'b> {
-    fn hand_over(&mut self) -> MutexGuard<'a, Desk<'b>> {
-        let mut desk =
-            self.turned.wait_while(self.desk.lock().unwrap(), |desk| desk.turn != self.index).unwrap();
+impl<'a, 'b> OrderedWriter<'a, 'b> {
+    fn hand_over(&mut self) -> MutexGuard<'a, Pager<'b>> {
+        let mut pager =
+            self.turned.wait_while(self.pager.lock().unwrap(), |pager| pager.turn != self.index).unwrap();
         for record in self.records.drain(..) {
-            desk.page.push(record);
-            if desk.page.len() == desk.page_records {
-                desk.flush();
+            pager.page.push(record);
+            if pager.page.len() == pager.page_records {
+                pager.flush();
             }
         }
-        desk
+        pager
     }
 }
 
-impl Lane for Queue<'_, '_> {
+impl RecordWriter for OrderedWriter<'_, '_> {
     fn push(&mut self, record: &Record) {
         self.records.push(record.clone());
         if self.records.len() == self.limit {
@@ -84,9 +84,9 @@ impl Lane for Queue<'_, '_> {
     }
 
     fn end_round(&mut self) -> anyhow::Result<()> {
-        let mut desk = self.hand_over();
-        desk.turn = (self.index + 1) % SHARDS;
+        let mut pager = self.hand_over();
+        pager.turn = (self.index + 1) % SHARDS;
         self.turned.notify_all();
-        desk.error.take().map_or(Ok(()), Err)
+        pager.error.take().map_or(Ok(()), Err)
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crosstap_packet::TapId;
 
 use crate::Tap;
-use crate::block::Piece;
+use crate::block::BlockRange;
 
 /// Every tap may read this many packets ahead, however slow it has been.
 pub const MIN_READ_PACKETS: usize = 128;
@@ -14,7 +14,7 @@ pub const MIN_READ_PACKETS: usize = 128;
 #[derive(Default)]
 pub struct Round {
     /// The taps that have packets in it, in order.
-    pub packets: Vec<(TapId, Vec<Piece>)>,
+    pub packets: Vec<(TapId, Vec<BlockRange>)>,
     /// From the first packet's time to just after the last one's.
     pub span_us: Range<u64>,
     pub gaps: Vec<(TapId, Range<u64>)>,
@@ -32,13 +32,13 @@ impl Round {
         let mut round = Round { horizon_us, is_last: slowest.is_none(), ..Round::default() };
         for (id, tap) in (0..).zip(taps) {
             // The horizon's own microsecond is split between rounds, since it may hold any number of packets.
-            let pieces = tap.inlet.take_before(horizon_us.saturating_add((id <= last_id).into()));
-            if !pieces.is_empty() {
-                round.packets.push((id, pieces));
+            let ranges = tap.inlet.take_before(horizon_us.saturating_add((id <= last_id).into()));
+            if !ranges.is_empty() {
+                round.packets.push((id, ranges));
             }
             round.gaps.extend(tap.inlet.gaps.drain(..).map(|gap| (id, gap)));
         }
-        let spans = round.packets.iter().flat_map(|(_, pieces)| pieces).map(Piece::span_us);
+        let spans = round.packets.iter().flat_map(|(_, ranges)| ranges).map(BlockRange::span_us);
         round.span_us = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
         round
     }
@@ -47,8 +47,8 @@ impl Round {
     /// proportion to their part of this one, so that they all reach about the same time.
     pub fn next_reads(&self, taps: &[Tap], room_packets: usize) -> Vec<usize> {
         let mut used = vec![0; taps.len()];
-        for (id, pieces) in &self.packets {
-            used[usize::from(*id)] = pieces.iter().map(Piece::len).sum();
+        for (id, ranges) in &self.packets {
+            used[usize::from(*id)] = ranges.iter().map(BlockRange::len).sum();
         }
         let queued: Vec<usize> = taps.iter().map(|tap| tap.inlet.queued()).collect();
         let aim = shrink_to_sum(used.iter().map(|used| 4 * used).collect(), room_packets);

@@ -3,13 +3,14 @@
 use crosstap_conntrack::{PacketScratch, Rules, Tracker};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::Record;
+use crosstap_slice::Grid;
 
 use crate::round::Round;
 
 pub struct Shard {
     index: usize,
-    /// Much shorter than the idle timeout, so that connections close while a slow capture is read.
-    step_us: u64,
+    /// Its step is half the idle timeout, so that connections close while a slow capture is read.
+    grid: Grid,
     tracker: Tracker,
 }
 
@@ -17,7 +18,7 @@ impl Shard {
     pub fn new(index: usize, rules: Rules, budget_bytes: usize) -> Shard {
         let mut tracker = Tracker::new(rules, rand::random());
         tracker.set_budget(budget_bytes);
-        Shard { index, step_us: rules.idle_timeout_us.div_ceil(2).max(1), tracker }
+        Shard { index, grid: Grid::new(rules.idle_timeout_us.div_ceil(2).max(1)), tracker }
     }
 
     pub fn evicted(&self) -> u64 {
@@ -29,19 +30,18 @@ impl Shard {
             self.tracker.declare_gap(*tap, gap.clone());
         }
         let mut packets = Vec::new();
-        for (tap, pieces) in &round.packets {
-            for piece in pieces {
-                packets.extend(piece.of_shard(self.index).iter().map(|packet| (*tap, packet)));
+        for (tap, ranges) in &round.packets {
+            for range in ranges {
+                packets.extend(range.of_shard(self.index).iter().map(|packet| (*tap, packet)));
             }
         }
         let span_us = round.span_us.clone();
-        if span_us.end - span_us.start > self.step_us {
-            let step_of = |(_, packet): &(TapId, &Packet)| packet.segment.time_us / self.step_us;
+        if span_us.end - span_us.start > self.grid.step_us() {
+            let step_of = |(_, packet): &(TapId, &Packet)| self.grid.floor(packet.segment.time_us);
             packets.sort_by_cached_key(step_of);
             for packets in packets.chunk_by(|a, b| step_of(a) == step_of(b)) {
-                let start_us = step_of(&packets[0]) * self.step_us;
-                let step =
-                    start_us.max(span_us.start)..start_us.saturating_add(self.step_us).min(span_us.end);
+                let step = self.grid.step_at(packets[0].1.segment.time_us);
+                let step = step.start.max(span_us.start)..step.end.min(span_us.end);
                 self.tracker.analyse_packets(scratch, step, packets, out);
             }
         } else if !packets.is_empty() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crosstap_packet::{Frame, Marks, Packet, prefetch};
 use crosstap_slice::{Intake, ParseCounters};
 
-use crate::block::{Block, Piece};
+use crate::block::{Block, BlockRange};
 
 /// The most packets in one block.
 const BLOCK_PACKETS: usize = 4096;
@@ -43,8 +43,8 @@ impl Tap {
         self.source.as_ref().map(|_| self.inlet.time_us)
     }
 
-    /// Reads about `packets` more packets. If it `prepares` them, that is cheapest, as they are in
-    /// the cache; if not, other threads can share the work.
+    /// Reads about `packets` more packets. With `prepares`, it also sorts them by shard, which is cheapest
+    /// now that they are in the cache. Without, other threads can share that work.
     pub(crate) fn read(&mut self, packets: usize, prepares: bool) {
         self.inlet.wanted = packets;
         self.inlet.prepares = prepares;
@@ -93,12 +93,12 @@ pub struct Inlet {
     wanted: usize,
     prepares: bool,
     filling: Vec<Packet>,
-    queue: VecDeque<Piece>,
+    queue: VecDeque<BlockRange>,
     time_us: u64,
     lost_since_us: Option<u64>,
     /// One past the newest packet's time; zero if there was none.
     pub(crate) until_us: u64,
-    /// The tap is missing from here on, if the others go on so long.
+    /// If other taps go on past this time, this one has a gap from here on.
     pub(crate) missing_from_us: Option<u64>,
     pub(crate) gaps: Vec<Range<u64>>,
     pub(crate) faults: Vec<anyhow::Error>,
@@ -156,15 +156,15 @@ impl Inlet {
     }
 
     pub(crate) fn queued(&self) -> usize {
-        self.queue.iter().map(Piece::len).sum()
+        self.queue.iter().map(BlockRange::len).sum()
     }
 
     /// Removes the packets that are stamped before `end_us`.
-    pub(crate) fn take_before(&mut self, end_us: u64) -> Vec<Piece> {
+    pub(crate) fn take_before(&mut self, end_us: u64) -> Vec<BlockRange> {
         let mut taken = Vec::new();
-        while let Some(piece) = self.queue.front_mut() {
-            taken.extend(piece.split_before(end_us));
-            if piece.len() > 0 {
+        while let Some(range) = self.queue.front_mut() {
+            taken.extend(range.split_before(end_us));
+            if range.len() > 0 {
                 break;
             }
             self.queue.pop_front();
@@ -210,7 +210,7 @@ impl Inlet {
             if self.prepares {
                 block.prepare();
             }
-            self.queue.push_back(Piece::whole(Arc::new(block)));
+            self.queue.push_back(BlockRange::whole(Arc::new(block)));
         }
     }
 }

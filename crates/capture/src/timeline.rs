@@ -18,10 +18,10 @@ const JUMP_US: u64 = 1_000_000;
 const SMALL_STEP_US: u64 = 10_000;
 /// How many frames from before a small step back are compared with those after it.
 const COMPARED_FRAMES: usize = 256;
-/// A silence between joined files is a hole if it is this many times as long as any before it, among
+/// A silence between joined files is a gap if it is this many times as long as any before it, among
 /// at least so many frames.
-const HOLE_FACTOR: u64 = 4;
-const FRAMES_BEFORE_HOLE: u64 = 16;
+const SEAM_GAP_FACTOR: u64 = 4;
+const FRAMES_BEFORE_SEAM_GAP: u64 = 16;
 /// A clock that starts at zero, as in a simulator, has its second frame within this time.
 const NEAR_ZERO_US: u64 = 3600 * JUMP_US;
 /// The most that the sorter holds. Frames that are later than this allows get a stand-in time.
@@ -36,14 +36,16 @@ pub(crate) const MAX_TIME_US: u64 = (1 << 32) * 1_000_000;
 #[derive(Clone, Copy)]
 pub(crate) struct Patience {
     sort_window_us: u64,
-    /// A frame this far ahead of the one before is doubted until `witnesses` later frames have voted.
+    /// A frame this far ahead of the one before is held until `witnesses` later frames show whether the clock
+    /// really moved or its timestamp is wrong.
     doubted_jump_us: u64,
     witnesses: usize,
 }
 
 impl Patience {
     pub const FILE: Patience = Patience { sort_window_us: JUMP_US, doubted_jump_us: JUMP_US, witnesses: 64 };
-    /// The next frame may be long in coming, so only a wild timestamp makes a frame wait for it.
+    /// On a pipe the next frame may be long in coming, so only a frame with a wildly wrong timestamp waits
+    /// for it.
     pub const PIPE: Patience = Patience { sort_window_us: 0, doubted_jump_us: 3600 * JUMP_US, witnesses: 1 };
 
     fn sorts(&self) -> bool {
@@ -211,11 +213,11 @@ impl Timeline {
         let is_unsortable = frame.time_us + SMALL_STEP_US < self.given_us;
         self.unsortable = if is_unsortable { self.unsortable.saturating_add(1) } else { 0 };
         let silence_us = if self.given_us == 0 { 0 } else { frame.time_us.saturating_sub(self.given_us) };
-        let is_hole = frame.seam == Seam::Header
-            && frame.position > FRAMES_BEFORE_HOLE
-            && silence_us > SMALL_STEP_US.max(HOLE_FACTOR * self.longest_silence_us);
+        let is_seam_gap = frame.seam == Seam::Header
+            && frame.position > FRAMES_BEFORE_SEAM_GAP
+            && silence_us > SMALL_STEP_US.max(SEAM_GAP_FACTOR * self.longest_silence_us);
         // One late frame is a stray. Several mean that the clock stepped, or that their order is lost.
-        let is_gap = frame.after_gap || is_hole || self.unsortable == 2;
+        let is_gap = frame.after_gap || is_seam_gap || self.unsortable == 2;
         if !is_gap {
             self.longest_silence_us = self.longest_silence_us.max(silence_us);
         }

@@ -37,7 +37,7 @@ pub enum ConsoleError {
     Listen(SocketAddr, io::Error),
 }
 
-/// Nothing slows down guesses, so length has to.
+/// Guesses are not rate-limited, so a password must be long.
 const MIN_PASSWORD_CHARS: usize = 12;
 
 pub struct Console {

@@ -97,7 +97,7 @@ pub fn is_nodes_commit(name: &str) -> bool {
     parts.len() == 4 && parts[..3].iter().all(|number| u64::from_str_radix(number, 16).is_ok())
 }
 
-/// Whether the name is `analyze` or has the form `analyze-LANE-SEQUENCE`.
+/// Whether the name is `analyze` or has the form `analyze-WRITER-SEQUENCE`.
 pub fn is_analyzes_commit(name: &str) -> bool {
     let numbers = name.strip_prefix("analyze-").and_then(|rest| rest.split_once('-'));
     name == "analyze" || numbers.is_some_and(|(a, b)| a.parse::<u64>().and(b.parse::<u64>()).is_ok())

@@ -5,10 +5,11 @@ use foldhash::HashMap;
 
 /// Further directions are not followed.
 const MAX_DIRECTIONS: usize = 2048;
-/// Traffic is steady if it shows this many connections. A silence in which it would have shown as many
-/// is no chance.
+/// Traffic is steady if it shows this many connections. A silence long enough for as many more is taken for a
+/// stopped capture.
 const STEADY_CONNECTIONS: u64 = 20;
-/// Traffic that has this many directions in full flow does not end by itself.
+/// Traffic with this many active directions does not stop all at once, so if it seems to, the capture
+/// stopped.
 pub const BUSY_DIRECTIONS: usize = 5;
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use crate::input::Input;
 use crate::tail::Tail;
 use crate::tap::{CapturedTap, End};
 use crate::tap_clock::TapClock;
-use crate::{holes, names, seconds, unreadable};
+use crate::{missing_file, names, seconds, unreadable};
 
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
 /// rotated. Any more, and the two are not one tap's consecutive files.
@@ -73,7 +73,7 @@ impl Reader {
             tracing::warn!("{}: {RESTARTS}; all records are partial", file.name());
             gaps.push(0..u64::MAX);
         }
-        // An open start would count as decades of gap in a cluster's status.
+        // A gap that began at time zero would show as decades in a cluster's status.
         gaps.iter_mut().filter(|gap| gap.start == 0).for_each(|gap| gap.start = first_us);
         let timed = || tap.files.iter().filter(|file| file.head.first_us.is_some());
         let paths: Vec<_> = tap.paths().collect();
@@ -179,13 +179,13 @@ impl Reader {
             );
             return self.fail(fault, each);
         }
-        let is_hole = !self.has_fault && self.is_hole(&previous, &file, reached_us);
+        let is_file_missing = !self.has_fault && self.is_missing_between(&previous, &file, reached_us);
         let next = match file.open(&self.tap.interfaces, &self.tail) {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
         self.warn_of_surprises();
-        if is_hole {
+        if is_file_missing {
             let silence = seconds(file.head.first_us.unwrap_or(0).saturating_sub(reached_us));
             let (name, previous) = (file.name(), previous.name());
             self.warn(format!(
@@ -193,7 +193,7 @@ impl Reader {
             ));
         }
         // A file without a frame does not end the gap that a fault began.
-        let after_gap = is_hole || self.has_fault;
+        let after_gap = is_file_missing || self.has_fault;
         self.has_fault &= file.head.first_us.is_none();
         match &mut self.capture {
             Some(capture) => capture.go_on_with(next, after_gap),
@@ -204,7 +204,7 @@ impl Reader {
         self.capture.iter_mut().for_each(|capture| capture.expect_file(next_us));
     }
 
-    fn is_hole(&self, previous: &Input, file: &Input, reached_us: u64) -> bool {
+    fn is_missing_between(&self, previous: &Input, file: &Input, reached_us: u64) -> bool {
         let (Some(capture), Some(first_us)) = (&self.capture, file.head.first_us) else { return false };
         let (silence_us, longest_us) = (first_us.saturating_sub(reached_us), capture.longest_silence_us());
         if self.skips[self.next - 1] {
@@ -212,11 +212,12 @@ impl Reader {
         } else if previous.is_pipe() && !previous.contents.is_whole {
             silence_us > UNUSUAL * longest_us
         } else {
-            silence_us > longest_us / 2 && holes::is_hole(previous, file, &self.tap.interfaces)
+            silence_us > longest_us / 2
+                && missing_file::is_missing_between(previous, file, &self.tap.interfaces)
         }
     }
 
-    /// Of what the file that has just ended did not show beforehand.
+    /// Reports what the file that has just ended turned out to hold, and its preview did not show.
     fn warn_of_surprises(&mut self) {
         let (Some(capture), file) = (&self.capture, &self.tap.files[self.current]) else { return };
         let name = file.name();

@@ -13,10 +13,12 @@ use crate::input::Input;
 
 /// The smallest sample. It has enough connections to show whether traffic is steady.
 pub const SAMPLE_FRAMES: u64 = 16_384;
-/// Sightings of a thing that are further apart than this are no mirror's copies: it was sent again.
+/// Two sightings with one hash that are further apart than this are a retransmission, and not a mirror port's
+/// duplicates.
 const REPEAT_US: u64 = 50_000;
 
-/// What a packet is to the thing that a hash stands for.
+/// A hash stands for a sequence number, a TCP timestamp or a whole packet. This is how a packet relates to
+/// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
     /// It sends a sequence number or a TCP timestamp.
@@ -39,7 +41,7 @@ pub struct Sighting {
 }
 
 pub struct Sample {
-    /// Only hashes up to `highest_hash` are kept, so every tap keeps the same things.
+    /// Only hashes up to `highest_hash` are kept, so that all taps sample the same packets.
     pub sightings: HashMap<(u64, Role), Sighting>,
     highest_hash: u64,
     max_sightings: usize,

@@ -16,7 +16,8 @@ pub struct Tail {
     read_bytes: Arc<AtomicU64>,
     /// The watch begins once this much has been read.
     from_bytes: u64,
-    /// A long pipe's end comes unannounced, so its start has to stand for it.
+    /// A pipe's length is not known beforehand, so the traffic at its start is used in place of that at its
+    /// end.
     until_bytes: u64,
     is_watching: bool,
     margin_us: u64,

@@ -20,7 +20,7 @@ pub struct CapturedTap {
     /// In time order.
     pub(crate) files: Vec<Arc<Input>>,
     pub(crate) interfaces: Interfaces,
-    /// It is no surprise if more interfaces turn up in its files.
+    /// Its files are expected to describe further interfaces later on.
     pub(crate) expects_interfaces: bool,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
     pub clock_offset_us: i64,
@@ -124,7 +124,8 @@ impl CapturedTap {
             file.preview()?.take(IDENTITY_BYTES).read_to_end(&mut bytes)?;
             hasher.write(&bytes);
         }
-        // What changes no frame stays out, so that a tap is the same feed with and without its fellows.
+        // Settings that change no frame are left out, so that the hash does not depend on which other taps
+        // are read with this one.
         if self.interfaces != Interfaces::All || self.clock_offset_us != 0 {
             (&self.interfaces, self.clock_offset_us).hash(hasher);
         }

@@ -78,7 +78,7 @@ impl TapClock {
         let is_suspect = self.has_begun && silence_us > self.plain_silence_us && repair.shift_us == 0;
         let Some(finder) = self.step_finder.as_mut().filter(|_| is_suspect) else { return false };
         let Some(offset_us) = finder.find(self.last_us, stamp_us, self.offset_us) else {
-            // Such silences are in the nature of this link.
+            // The clock did not step, so silences this long are normal on this link.
             self.plain_silence_us = silence_us.saturating_mul(2);
             return false;
         };

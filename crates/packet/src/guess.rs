@@ -27,7 +27,8 @@ const UNDER_LABELS: [Reading; 6] = [
 const MAX_TRAILER_LEN: u32 = 32;
 const ETHER_TYPE_BITS: i32 = 12;
 const PPP_BITS: i32 = 6;
-/// ARP and its like beat an IP header that has only its version and a likely TCP header to show.
+/// The score of a known non-IP EtherType, such as ARP. It is above that of an IP header whose only evidence
+/// is its version and a plausible TCP header.
 const WITHOUT_IP_BITS: i32 = 15;
 /// With less than this, no reading is believed.
 const MIN_BITS: i32 = 8;

@@ -48,8 +48,8 @@ pub(crate) fn typed<const N: usize>(rest: Rest<'_>, type_at: usize) -> Next<'_> 
 
 pub(crate) type Next<'a> = Result<(Layer, Rest<'a>), Skip>;
 
-/// For the result of a call that is not inlined. Read field by field, it does not drag the results of
-/// the inlined paths beside it through memory, which costs a stalled load for every header.
+/// Copies the result of a call that is not inlined, field by field. Otherwise the compiler passes the results
+/// of the inlined paths beside it through memory too, which stalls a load for every header.
 #[inline(always)]
 pub(crate) fn out_of_line(next: Next<'_>) -> Next<'_> {
     let (layer, rest) = next?;

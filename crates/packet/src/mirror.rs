@@ -3,8 +3,8 @@
 use crate::layer::{Layer, Next, Rest};
 use crate::{Skip, guess};
 
-/// ERSPAN I, II or III, by what GRE announces. Some switches send II or III under another's GRE
-/// type or without the sequence number that should set them apart from I, so the header has the last word.
+/// ERSPAN I, II or III. Some switches send II or III under the wrong GRE type, or without the sequence number
+/// that should set them apart from I, so the ERSPAN header's own version overrules GRE.
 pub(crate) fn erspan(announced: u8, rest: Rest<'_>) -> Next<'_> {
     const PLATFORM_HEADER: u8 = 0x01;
     let kind = match rest.peek::<1>()?[0] >> 4 {

@@ -34,7 +34,7 @@ pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
     let offset = |(middles, errors)| Offset { ahead_us: median(middles), error_us: Some(median(errors)) };
     let mut offsets: HashMap<_, _> =
         estimates.into_iter().map(|(tap, estimates)| (tap, offset(estimates))).collect();
-    let taps = || summary.tables.tallies(Scope::Tap).rows().iter().map(|&((tap, _), _)| tap);
+    let taps = || summary.tables.aggregates(Scope::Tap).rows().iter().map(|&((tap, _), _)| tap);
     for tap in taps().filter(|_| !corrections_us.is_empty()) {
         let ahead_us: Vec<_> =
             taps().filter(|&peer| peer != tap).map(|peer| corrected_us(tap, peer)).collect();

@@ -7,7 +7,9 @@ use std::io::{self, Write};
 use crate::text::{Format, RowPrinter, Value};
 use crosstap_export::Problem;
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{HealthSample, Key, Link, NO_NAME, NameId, Scope, Summary, Tally, Wanted};
+use crosstap_export::summary::{
+    Aggregate, HealthSample, Key, LinkStats, NO_NAME, NameId, Scope, Summary, Wanted,
+};
 use crosstap_sink::{Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 
@@ -71,15 +73,15 @@ async fn tabulate(
     let nothing = Summary::default();
     let blank = View { summary: &nothing, kind, by, scope, query };
     let (header, rows) = if by == By::Minute {
-        let row = |minute: u64, tally: &Tally| {
-            [vec![("minute", Value::Time((minute * MINUTE_US) as i64))], measures(kind, tally)].concat()
+        let row = |minute: u64, aggregate: &Aggregate| {
+            [vec![("minute", Value::Time((minute * MINUTE_US) as i64))], measures(kind, aggregate)].concat()
         };
         let rows = load::each_minute(sink, minutes, wanted).try_filter_map(|(minute, summary)| {
             problems.extend_from_slice(&summary.problems);
-            let tally = View { summary: &summary, ..blank }.tallies().next();
-            std::future::ready(Ok(tally.map(|(_, tally)| row(minute, tally))))
+            let aggregate = View { summary: &summary, ..blank }.aggregates().next();
+            std::future::ready(Ok(aggregate.map(|(_, aggregate)| row(minute, aggregate))))
         });
-        (row(0, &Tally::default()), rows.try_collect().await?)
+        (row(0, &Aggregate::default()), rows.try_collect().await?)
     } else {
         let summary = load::merged(sink, minutes.clone(), wanted).await?;
         problems.extend_from_slice(&summary.problems);
@@ -91,8 +93,8 @@ async fn tabulate(
                 problems.extend(before.iter().flat_map(|before| before.problems.clone()));
                 (blank.tap_row(NO_NAME, None, None), view.tap_rows(before.as_ref()))
             }
-            (_, By::Link) => (blank.link_row(NO_KEY, &Link::default()), view.link_rows()),
-            _ => (blank.tally_row(NO_KEY, &Tally::default(), &[]), view.tally_rows()),
+            (_, By::Link) => (blank.link_row(NO_KEY, &LinkStats::default()), view.link_rows()),
+            _ => (blank.aggregate_row(NO_KEY, &Aggregate::default(), &[]), view.aggregate_rows()),
         }
     };
     let rows = rows.into_iter().take(query.limit.unwrap_or(usize::MAX));
@@ -141,21 +143,21 @@ impl<'a> View<'a> {
     }
 
     /// The rows that pass the filters.
-    fn tallies(self) -> impl Iterator<Item = &'a (Key, Tally)> {
-        self.summary.tables.tallies(self.scope).rows().iter().filter(move |&&((first, second), _)| match self
-            .scope
-        {
-            Scope::Total => true,
-            Scope::Tap => self.is_wanted_tap(first),
-            Scope::Pair => self.is_wanted_tap(first) || self.is_wanted_tap(second),
-            Scope::Site => self.passes(&self.query.site, first),
-            Scope::Group => self.passes(&self.query.group, first),
+    fn aggregates(self) -> impl Iterator<Item = &'a (Key, Aggregate)> {
+        self.summary.tables.aggregates(self.scope).rows().iter().filter(move |&&((first, second), _)| {
+            match self.scope {
+                Scope::Total => true,
+                Scope::Tap => self.is_wanted_tap(first),
+                Scope::Pair => self.is_wanted_tap(first) || self.is_wanted_tap(second),
+                Scope::Site => self.passes(&self.query.site, first),
+                Scope::Group => self.passes(&self.query.group, first),
+            }
         })
     }
 
     /// The links that lost segments and pass the filters, worst first.
-    fn lossy_links(self) -> Vec<&'a (Key, Link)> {
-        let wanted = |&&((up, down), ref link): &&(Key, Link)| {
+    fn lossy_links(self) -> Vec<&'a (Key, LinkStats)> {
+        let wanted = |&&((up, down), ref link): &&(Key, LinkStats)| {
             link.lost > 0 && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
         };
         let mut links: Vec<_> = self.summary.tables.links.rows().iter().filter(wanted).collect();
@@ -163,14 +165,20 @@ impl<'a> View<'a> {
         links
     }
 
-    fn tally_rows(self) -> Vec<Cells> {
-        let mut tallies: Vec<_> = self.tallies().collect();
-        tallies.sort_by_cached_key(|(key, tally)| (Reverse(weight(self.kind, tally)), self.names(*key)));
+    fn aggregate_rows(self) -> Vec<Cells> {
+        let mut aggregates: Vec<_> = self.aggregates().collect();
+        aggregates
+            .sort_by_cached_key(|(key, aggregate)| (Reverse(weight(self.kind, aggregate)), self.names(*key)));
         let links = self.lossy_links();
-        tallies.into_iter().map(|(key, tally)| self.tally_row(*key, tally, &links)).collect()
+        aggregates.into_iter().map(|(key, aggregate)| self.aggregate_row(*key, aggregate, &links)).collect()
     }
 
-    fn tally_row(self, (first, second): Key, tally: &Tally, links: &[&(Key, Link)]) -> Cells {
+    fn aggregate_row(
+        self,
+        (first, second): Key,
+        aggregate: &Aggregate,
+        links: &[&(Key, LinkStats)],
+    ) -> Cells {
         let mut cells = match self.by {
             By::Tap => vec![("tap", self.text(first))],
             By::Pair => vec![("c2s_tap", self.text(first)), ("s2c_tap", self.text(second))],
@@ -178,7 +186,7 @@ impl<'a> View<'a> {
             By::Group => vec![("group", self.text(first))],
             By::Total | By::Minute | By::Link => Vec::new(),
         };
-        cells.extend(measures(self.kind, tally));
+        cells.extend(measures(self.kind, aggregate));
         if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && self.scope != Scope::Group {
             let keys = links.iter().map(|(key, _)| *key);
             let own = keys.filter(|&(up, down)| self.by == By::Total || up == first || down == first);
@@ -193,7 +201,7 @@ impl<'a> View<'a> {
         self.lossy_links().into_iter().map(|(key, link)| self.link_row(*key, link)).collect()
     }
 
-    fn link_row(self, (up, down): Key, link: &Link) -> Cells {
+    fn link_row(self, (up, down): Key, link: &LinkStats) -> Cells {
         vec![
             ("upstream_tap", self.text(up)),
             ("downstream_tap", self.text(down)),
@@ -205,17 +213,19 @@ impl<'a> View<'a> {
     /// Includes the taps that saw nothing, if the cluster reported their health.
     fn tap_rows(self, before: Option<&Summary>) -> Vec<Cells> {
         let sampled = self.summary.tables.health.rows().iter().map(|(key, _)| key.0);
-        let taps = self.tallies().map(|(key, _)| key.0).chain(sampled.filter(|&tap| self.is_wanted_tap(tap)));
+        let taps =
+            self.aggregates().map(|(key, _)| key.0).chain(sampled.filter(|&tap| self.is_wanted_tap(tap)));
         let taps: BTreeSet<_> = taps.map(|tap| (self.name(tap), tap)).collect();
         let offsets = clocks::offsets(self.summary);
         taps.into_iter().map(|(_, tap)| self.tap_row(tap, before, offsets.get(&tap))).collect()
     }
 
     fn tap_row(self, tap: NameId, before: Option<&Summary>, offset: Option<&clocks::Offset>) -> Cells {
-        let tally = self.summary.tables.tallies(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
+        let aggregate =
+            self.summary.tables.aggregates(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
         let name = self.name(tap).unwrap_or_default();
         let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
-        cells.extend(measures(Kind::Taps, &tally));
+        cells.extend(measures(Kind::Taps, &aggregate));
         // A tap that was not sampled when others were is new, so its totals began in the range.
         let before = before.map(|before| (samples(before, name), before.tables.health.rows()));
         let before = before.filter(|(own, all)| !own.is_empty() || all.is_empty()).map(|(own, _)| own);

@@ -157,7 +157,8 @@ impl Audit<'_> {
     }
 
     async fn judge_summary(&self, name: &str, minute: u64) -> Result<Option<Problem>, SinkError> {
-        // A report needs no record file. It only has to doubt an older summary that may be a copy.
+        // A report does not read record files, so a missing one matters only as a sign that an older summary
+        // may be a copy.
         if self.source == Source::Summaries
             && (layout::is_nodes_commit(name) || layout::is_analyzes_commit(name))
         {

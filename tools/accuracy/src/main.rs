@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 use crosstap_accuracy::lab::{self, Measure, Scenario, Score};
-use crosstap_accuracy::public::{self, Flow};
+use crosstap_accuracy::public::{self, FlowTotals};
 use crosstap_accuracy::variants::{Change, Variant};
 use crosstap_accuracy::{Records, peers};
 
@@ -178,7 +178,8 @@ fn public(folder: &Path) -> Result<()> {
     print_header("file", &["packets and bytes", "records", "retransmissions", "reordered", "gaps"]);
     for (name, expected) in public::expected(folder)? {
         let records = Records::from_files(&[folder.join(&name)], lab::IDLE_TIMEOUT * 20)?;
-        let (ours, theirs) = (Flow::total(&public::flows(&records)), Flow::total(&expected.flows));
+        let (ours, theirs) =
+            (FlowTotals::total(&public::flows(&records)), FlowTotals::total(&expected.flows));
         let pairs = [
             (records.all.len() as u64, expected.streams as u64),
             (ours.retransmissions, theirs.retransmissions),

@@ -9,11 +9,11 @@ use anyhow::Result;
 use crate::{Records, table};
 
 /// By sender and receiver.
-pub type Flows = BTreeMap<(SocketAddr, SocketAddr), Flow>;
+pub type Flows = BTreeMap<(SocketAddr, SocketAddr), FlowTotals>;
 
 /// What one endpoint sent another, over all their connections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Flow {
+pub struct FlowTotals {
     pub sightings: u64,
     pub sighted_bytes: u64,
     pub retransmissions: u64,
@@ -31,9 +31,9 @@ pub struct Expected {
 /// By file name.
 pub fn expected(folder: &Path) -> Result<BTreeMap<String, Expected>> {
     let streams = table::read(&folder.join("expected.csv"), |row| {
-        let flow = |side: &str| -> Result<Flow> {
+        let flow = |side: &str| -> Result<FlowTotals> {
             let count = |column: &str| row.get(&format!("{side}_{column}"));
-            Ok(Flow {
+            Ok(FlowTotals {
                 sightings: count("packets")?,
                 sighted_bytes: count("payload_bytes")?,
                 retransmissions: count("retransmissions")?,
@@ -58,7 +58,7 @@ pub fn flows(records: &Records) -> Flows {
     for record in &records.all {
         let (client, server) = (record.client, record.server);
         for (ends, direction) in [((client, server), &record.c2s), ((server, client), &record.s2c)] {
-            flows.entry(ends).or_default().add(Flow {
+            flows.entry(ends).or_default().add(FlowTotals {
                 sightings: direction.sightings,
                 sighted_bytes: direction.sighted_bytes,
                 retransmissions: direction.retransmissions.unwrap_or(0).into(),
@@ -70,8 +70,8 @@ pub fn flows(records: &Records) -> Flows {
     flows
 }
 
-impl Flow {
-    fn add(&mut self, other: Flow) {
+impl FlowTotals {
+    fn add(&mut self, other: FlowTotals) {
         self.sightings += other.sightings;
         self.sighted_bytes += other.sighted_bytes;
         self.retransmissions += other.retransmissions;
@@ -79,8 +79,8 @@ impl Flow {
         self.gaps += other.gaps;
     }
 
-    pub fn total(flows: &Flows) -> Flow {
-        let mut total = Flow::default();
+    pub fn total(flows: &Flows) -> FlowTotals {
+        let mut total = FlowTotals::default();
         flows.values().for_each(|&flow| total.add(flow));
         total
     }

@@ -2,7 +2,7 @@
 //!
 //! A connection is a pure function of the seed and its serial number. Each tap simulates the connections
 //! whose routes cross it and keeps the packets that pass it; the truth simulates the same connections and
-//! tallies them. Nothing here knows the tracker, reads a clock or does I/O.
+//! counts them. Nothing here knows the tracker, reads a clock or does I/O.
 //!
 //! Inside the crate, times are nanoseconds from the profile's start.
 

@@ -150,7 +150,7 @@ impl TapTraffic {
         let [client, server] = forward.addresses;
         let backward =
             Ends { addresses: [server, client], ports: [forward.ports[1], forward.ports[0]], ..forward };
-        let mut mirror = Mirror {
+        let mut observer = TapObserver {
             route,
             places: route.legs.each_ref().map(|leg| leg.taps().iter().position(|&tap| tap == self.tap)),
             ends: [forward, backward],
@@ -159,7 +159,7 @@ impl TapTraffic {
             pending: &mut self.pending,
         };
         while connection.wake_ns < until_ns {
-            connection.step(mix, &mut self.scratch, &mut mirror);
+            connection.step(mix, &mut self.scratch, &mut observer);
             if connection.is_over() {
                 let Some(successor) = connection.successor(mix) else { return };
                 connection = successor;
@@ -172,7 +172,7 @@ impl TapTraffic {
 }
 
 /// Copies the packets of one connection that pass the tap.
-struct Mirror<'a> {
+struct TapObserver<'a> {
     route: &'a Route,
     /// The tap's place in each direction.
     places: [Option<usize>; 2],
@@ -182,7 +182,7 @@ struct Mirror<'a> {
     pending: &'a mut Calendar<Sighting>,
 }
 
-impl Observer for Mirror<'_> {
+impl Observer for TapObserver<'_> {
     #[inline(always)]
     fn packet(&mut self, sent: &Sent) {
         let leg = &self.route.legs[sent.sender];

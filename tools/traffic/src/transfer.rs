@@ -39,7 +39,7 @@ pub struct Outcome {
     pub lost_any: bool,
 }
 
-struct Piece {
+struct DataSegment {
     seq: u32,
     len: u16,
     sends: u8,
@@ -49,7 +49,7 @@ struct Piece {
 /// Buffers that every window of a thread reuses.
 #[derive(Default)]
 pub struct Scratch {
-    pieces: Vec<Piece>,
+    segments: Vec<DataSegment>,
     arrivals: Vec<(Delivery, usize)>,
 }
 
@@ -61,9 +61,9 @@ pub struct Flight<'a, O> {
     observer: &'a mut O,
     scratch: &'a mut Scratch,
     window: Window,
-    /// The receiver has every piece below this.
+    /// The receiver has every segment below this.
     in_order: usize,
-    /// The highest run of pieces that the receiver holds.
+    /// The highest run of segments that the receiver holds.
     highest: std::ops::Range<usize>,
     /// The first and the latest ACK that reached the sender.
     first_ack: Option<Delivery>,
@@ -130,7 +130,7 @@ impl<'a, O: Observer> Flight<'a, O> {
         ack.at_ns
     }
 
-    /// Sends every piece once. Returns whether any was overtaken.
+    /// Sends every segment once. Returns whether any was overtaken.
     fn burst(&mut self) -> bool {
         let Window { sender, segments, last, .. } = self.window;
         let full = self.wire.mss - if self.wire.timestamps { 12 } else { 0 };
@@ -138,7 +138,7 @@ impl<'a, O: Observer> Flight<'a, O> {
             i64::from(self.habits.spacing_ns).min(self.wire.longest_burst_ns() / i64::from(segments));
         let mut at_ns = self.window.at_ns.max(self.wire.hosts[sender].sent_ns);
         let mut reordered = false;
-        self.scratch.pieces.clear();
+        self.scratch.segments.clear();
         self.scratch.arrivals.clear();
         for index in 0..segments {
             let bits = self.wire.random.bits();
@@ -156,7 +156,7 @@ impl<'a, O: Observer> Flight<'a, O> {
             if let Some(delivery) = self.wire.send(sender, at_ns, draft, self.route, self.observer) {
                 self.scratch.arrivals.push((delivery, index as usize));
             }
-            self.scratch.pieces.push(Piece { seq: draft.seq, len, sends: 1, received: false });
+            self.scratch.segments.push(DataSegment { seq: draft.seq, len, sends: 1, received: false });
             self.wire.hosts[sender].next_seq = draft.seq.wrapping_add(len.into());
             at_ns += spacing_ns / 2 + ((spacing_ns * (bits >> 48) as i64) >> 16);
         }
@@ -166,12 +166,13 @@ impl<'a, O: Observer> Flight<'a, O> {
         reordered
     }
 
-    /// Sends the missing pieces below `end` again.
+    /// Sends the missing segments below `end` again.
     fn resend(&mut self, end: usize, mut at_ns: i64) {
         self.scratch.arrivals.clear();
         for index in self.in_order..end {
-            if !self.scratch.pieces[index].received {
-                let delivery = self.send_again(index, at_ns, self.scratch.pieces[index].sends < MOST_LOSSES);
+            if !self.scratch.segments[index].received {
+                let delivery =
+                    self.send_again(index, at_ns, self.scratch.segments[index].sends < MOST_LOSSES);
                 self.scratch.arrivals.extend(delivery.map(|delivery| (delivery, index)));
                 at_ns += i64::from(self.habits.spacing_ns);
             }
@@ -179,12 +180,12 @@ impl<'a, O: Observer> Flight<'a, O> {
     }
 
     fn send_again(&mut self, index: usize, at_ns: i64, losable: bool) -> Option<Delivery> {
-        let piece = &mut self.scratch.pieces[index];
-        piece.sends += 1;
+        let segment = &mut self.scratch.segments[index];
+        segment.sends += 1;
         let draft = Draft {
             flags: Flags::ACK,
-            seq: piece.seq,
-            len: piece.len,
+            seq: segment.seq,
+            len: segment.len,
             resent: true,
             losable,
             ..Draft::default()
@@ -211,7 +212,7 @@ impl<'a, O: Observer> Flight<'a, O> {
             unacked += 1;
             let prompt = had_holes || !advanced || unacked >= self.habits.ack_every;
             let mut ack = Draft { sack, ..self.wire.bare(receiver, Flags::ACK) };
-            if self.in_order == self.scratch.pieces.len() {
+            if self.in_order == self.scratch.segments.len() {
                 self.acknowledge_all(at_ns, prompt);
             } else if prompt || position + 1 == count {
                 ack.losable = position + 1 < count;
@@ -222,13 +223,14 @@ impl<'a, O: Observer> Flight<'a, O> {
         at_ns
     }
 
-    /// Files a piece with the receiver. Returns the SACK block that its ACK would carry.
+    /// Files a segment with the receiver. Returns the SACK block that its ACK would carry.
     #[inline]
     fn accept(&mut self, index: usize) -> Option<[u32; 2]> {
-        let pieces = &mut self.scratch.pieces;
-        pieces[index].received = true;
-        let run_end = |from: usize| from + pieces[from..].iter().take_while(|piece| piece.received).count();
-        let end_seq = |end: usize| pieces[end - 1].seq.wrapping_add(pieces[end - 1].len.into());
+        let segments = &mut self.scratch.segments;
+        segments[index].received = true;
+        let run_end =
+            |from: usize| from + segments[from..].iter().take_while(|segment| segment.received).count();
+        let end_seq = |end: usize| segments[end - 1].seq.wrapping_add(segments[end - 1].len.into());
         let block = if index == self.in_order {
             self.in_order = run_end(index);
             self.wire.hosts[1 - self.window.sender].ack = end_seq(self.in_order);
@@ -237,14 +239,14 @@ impl<'a, O: Observer> Flight<'a, O> {
             self.highest.end += 1;
             self.highest.clone()
         } else {
-            let start = index - pieces[..index].iter().rev().take_while(|piece| piece.received).count();
+            let start = index - segments[..index].iter().rev().take_while(|segment| segment.received).count();
             let run = start..run_end(index);
             if run.end >= self.highest.end {
                 self.highest = run.clone();
             }
             run
         };
-        Some([pieces[block.start].seq, end_seq(block.end)])
+        Some([segments[block.start].seq, end_seq(block.end)])
     }
 
     #[inline]
@@ -282,11 +284,11 @@ impl<'a, O: Observer> Flight<'a, O> {
             self.acknowledge(at_ns + stall_ns, plain, true);
         } else if !self.acknowledge(at_ns, Draft { losable: last, ..plain }, true) {
             // The sender times out, and repeats a segment that had arrived. The answer is a D-SACK.
-            let index = self.scratch.pieces.len() - 1;
+            let index = self.scratch.segments.len() - 1;
             let acked_ns = self.last_ack.map_or(i64::MIN, |ack| self.take_ack(ack));
             let timeout_ns = acked_ns.max(self.wire.hosts[sender].sent_ns) + self.wire.rto_ns();
             let delivery = self.send_again(index, timeout_ns, false).expect("it is not losable");
-            let Piece { seq, len, .. } = self.scratch.pieces[index];
+            let DataSegment { seq, len, .. } = self.scratch.segments[index];
             self.wire.hosts[1 - sender].ts_recent = delivery.ts_val;
             let sack = Some([seq, seq.wrapping_add(len.into())]);
             self.acknowledge(delivery.at_ns + 30 * US, Draft { sack, ..plain }, false);

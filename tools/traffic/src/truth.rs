@@ -122,11 +122,12 @@ impl<'a> TruthPart<'a> {
             let mut next = Connection::begin(arrival, ends, mix);
             let mut truths = Vec::new();
             while let Some(mut connection) = next.take() {
-                let mut tally = Tally::new(&mix.network.routes[connection.route as usize], mix.end_ns);
+                let mut counter =
+                    TruthCounter::new(&mix.network.routes[connection.route as usize], mix.end_ns);
                 while !connection.is_over() && connection.wake_ns < mix.end_ns {
-                    connection.step(mix, &mut scratch, &mut tally);
+                    connection.step(mix, &mut scratch, &mut counter);
                 }
-                truths.extend(tally.finish(key, &connection, mix));
+                truths.extend(counter.finish(key, &connection, mix));
                 if connection.is_over() {
                     next = connection.successor(mix);
                 }
@@ -136,7 +137,7 @@ impl<'a> TruthPart<'a> {
     }
 }
 
-struct Tally<'a> {
+struct TruthCounter<'a> {
     route: &'a Route,
     end_ns: i64,
     ways: [DirectionTruth; 2],
@@ -150,10 +151,19 @@ struct Tally<'a> {
     edges: [Option<u32>; 2],
 }
 
-impl<'a> Tally<'a> {
-    fn new(route: &'a Route, end_ns: i64) -> Tally<'a> {
+impl<'a> TruthCounter<'a> {
+    fn new(route: &'a Route, end_ns: i64) -> TruthCounter<'a> {
         let (ways, no) = (Default::default(), [false; 2]);
-        Tally { route, end_ns, ways, seen_ns: None, syn: no, later: no, refusal: false, edges: [None; 2] }
+        TruthCounter {
+            route,
+            end_ns,
+            ways,
+            seen_ns: None,
+            syn: no,
+            later: no,
+            refusal: false,
+            edges: [None; 2],
+        }
     }
 
     fn finish(self, key: FlowKey, connection: &Connection, mix: &Mix) -> Option<Truth> {
@@ -183,7 +193,7 @@ impl<'a> Tally<'a> {
     }
 }
 
-impl Observer for Tally<'_> {
+impl Observer for TruthCounter<'_> {
     #[inline]
     fn packet(&mut self, sent: &Sent) {
         let (leg, way) = (&self.route.legs[sent.sender], &mut self.ways[sent.sender]);

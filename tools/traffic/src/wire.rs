@@ -57,7 +57,7 @@ pub struct Sent {
     pub overtaken: bool,
 }
 
-/// Sees every packet of a connection. One kind renders a tap's share, the other tallies the truth.
+/// Sees every packet of a connection. One kind renders a tap's share, the other counts the truth.
 pub trait Observer {
     fn packet(&mut self, sent: &Sent);
 }

@@ -40,7 +40,7 @@ impl Difference {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Print {
+struct RecordDigest {
     key: u64,
     columns: u64,
     partial: bool,
@@ -49,8 +49,8 @@ struct Print {
 /// Compares by a 64-bit hash of each record, so it keeps only 24 bytes for each.
 pub async fn compare_sinks(first: &Sink, second: &Sink) -> Result<Difference, SinkError> {
     let scanner = Scanner::new(Labels::default());
-    let (left, left_all) = scanner.collect(first, |record| Some(print(&record))).await?;
-    let (right, right_all) = scanner.collect(second, |record| Some(print(&record))).await?;
+    let (left, left_all) = scanner.collect(first, |record| Some(digest(&record))).await?;
+    let (right, right_all) = scanner.collect(second, |record| Some(digest(&record))).await?;
     let (mut difference, keys) = off_thread(move || subtract(left, right)).await;
     (difference.first.all, difference.second.all) = (left_all, right_all);
     if !keys.is_empty() {
@@ -64,12 +64,12 @@ pub async fn compare_sinks(first: &Sink, second: &Sink) -> Result<Difference, Si
 }
 
 /// Counts what is unmatched, and picks a few of its keys.
-fn subtract(mut left: Vec<Print>, mut right: Vec<Print>) -> (Difference, Vec<u64>) {
+fn subtract(mut left: Vec<RecordDigest>, mut right: Vec<RecordDigest>) -> (Difference, Vec<u64>) {
     left.par_sort_unstable();
     right.par_sort_unstable();
     let (mut difference, mut keys) = (Difference::default(), Vec::new());
     while !(left.is_empty() && right.is_empty()) {
-        let (side, print) = match left.last().cmp(&right.last()) {
+        let (side, digest) = match left.last().cmp(&right.last()) {
             Ordering::Equal => {
                 left.pop();
                 right.pop();
@@ -78,10 +78,10 @@ fn subtract(mut left: Vec<Print>, mut right: Vec<Print>) -> (Difference, Vec<u64
             Ordering::Greater => (&mut difference.first, left.pop()),
             Ordering::Less => (&mut difference.second, right.pop()),
         };
-        let print = print.expect("the greater is not `None`");
-        *if print.partial { &mut side.partial } else { &mut side.whole } += 1;
-        if keys.len() < EXAMPLES && !keys.contains(&print.key) {
-            keys.push(print.key);
+        let digest = digest.expect("the greater is not `None`");
+        *if digest.partial { &mut side.partial } else { &mut side.whole } += 1;
+        if keys.len() < EXAMPLES && !keys.contains(&digest.key) {
+            keys.push(digest.key);
         }
     }
     (difference, keys)
@@ -93,8 +93,12 @@ pub(crate) fn hash(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
-fn print(record: &Record) -> Print {
-    Print { key: hash(key_of(record)), columns: hash(record), partial: !record.partial_reasons.is_empty() }
+fn digest(record: &Record) -> RecordDigest {
+    RecordDigest {
+        key: hash(key_of(record)),
+        columns: hash(record),
+        partial: !record.partial_reasons.is_empty(),
+    }
 }
 
 impl fmt::Display for Difference {

@@ -79,7 +79,7 @@ pub struct Agreement {
 /// Everything except `all` covers only the sampled keys. `{:#}` adds an example of each inferred difference.
 #[derive(Clone, Debug, Default)]
 pub struct Report {
-    /// Every record read, sampled or not. Its sightings should equal what the taps' books call counted.
+    /// Every record read, sampled or not. Its sightings should equal the sum of the taps' `counted`.
     pub all: Totals,
     pub sampled: Totals,
     pub connections: u64,

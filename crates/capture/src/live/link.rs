@@ -13,7 +13,7 @@ const REPLY_BYTES: usize = 32 << 10;
 const HEADERS_LEN: usize = size_of::<nlmsghdr>() + size_of::<ifinfomsg>();
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Link {
+pub(super) struct InterfaceState {
     pub is_enabled: bool,
     pub has_carrier: bool,
     /// An `ARPHRD_` number.
@@ -47,7 +47,7 @@ impl Links {
     }
 
     /// `None` if there is no interface with this index.
-    pub fn get(&mut self, index: c_int) -> io::Result<Option<Link>> {
+    pub fn get(&mut self, index: c_int) -> io::Result<Option<InterfaceState>> {
         let mut request = [0; HEADERS_LEN];
         request[..4].copy_from_slice(&(HEADERS_LEN as u32).to_ne_bytes());
         request[4..6].copy_from_slice(&libc::RTM_GETLINK.to_ne_bytes());
@@ -62,7 +62,7 @@ impl Links {
             return if error == libc::ENODEV { Ok(None) } else { Err(io::Error::from_raw_os_error(error)) };
         }
         let flags = c_int::from_ne_bytes(field(reply, 24)?);
-        Ok(Some(Link {
+        Ok(Some(InterfaceState {
             is_enabled: flags & libc::IFF_UP != 0,
             has_carrier: flags & libc::IFF_LOWER_UP != 0,
             hardware: u16::from_ne_bytes(field(reply, 18)?),

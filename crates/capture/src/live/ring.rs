@@ -38,7 +38,8 @@ pub(super) struct Found<'a> {
     pub data: &'a [u8],
     pub wire_len: u32,
     pub merged: Merged,
-    /// It came with a VLAN tag and is not IP or ARP, so the kernel will have no taker for it.
+    /// It came with a VLAN tag and is not IP or ARP, so the kernel has no handler for it and counts it as
+    /// dropped.
     pub is_unhandled: bool,
 }
 

@@ -147,7 +147,7 @@ impl Records {
             Format::PcapNg(section) => {
                 section.record(unread).ok().filter(|record| record.link_type != erf::LINK_TYPE)?
             }
-            // Taken apart, or the copy of it would keep the records above out of registers too.
+            // Rebuilt field by field: a copy of the whole would force the records above out of registers too.
             _ => {
                 let record = self.front().ok()?;
                 Record { time_us: Some(record.time_us?), ..record }

@@ -1,5 +1,5 @@
-//! The pcapng format. Only what a frame's bytes, time and interface depend on is read, with the drop counts, so that an odd block or
-//! option cannot cost a frame.
+//! The pcapng format. Only the drop counts and what a frame's bytes, time and interface depend on are read,
+//! so that an odd block or option cannot cost a frame.
 
 use std::collections::HashMap;
 

@@ -55,7 +55,7 @@ fn append_v4(out: &mut Vec<u8>, address: Ipv4Addr) {
     out.pop();
 }
 
-/// It takes a number because that is passed in registers.
+/// It takes the address as a number, which is passed in registers.
 fn append_v6(out: &mut Vec<u8>, bits: u128) {
     let address = Ipv6Addr::from_bits(bits);
     if let Some(mapped) = address.to_ipv4_mapped() {

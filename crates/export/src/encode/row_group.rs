@@ -144,8 +144,8 @@ impl Scratch {
     }
 }
 
-/// Addresses have few distinct characters and only short repeats, so Huffman coding gains much for little
-/// time, and searching for matches little for much.
+/// Addresses have few distinct characters and only short repeats. So Huffman coding saves much space cheaply,
+/// while searching for matches is slow and saves little.
 fn address_compressor() -> Compressor<'static> {
     const HARDLY_SEARCH: i32 = -50;
     let mut compressor = Compressor::new(HARDLY_SEARCH).expect(IN_MEMORY);

@@ -93,7 +93,8 @@ pub(super) fn name<'a>(name: &'a str, content: &str) -> Result<&'a str, String> 
 pub(super) fn parse(content: &str) -> Result<(Block, String), String> {
     let (block, rest) = addresses(content)?;
     let name = name(rest, content)?;
-    // Whatever these were meant to say about the addresses, a name that holds them would match too little.
+    // Such words were probably meant to describe the addresses. Taken as part of the name, they would leave the
+    // group with fewer addresses than intended.
     let words: Vec<&str> = name.trim_start_matches(is_dash).split_whitespace().collect();
     let is_bare = block.first == block.last && !next_field(content).0.contains('/');
     let is_doubtful = match words[..] {

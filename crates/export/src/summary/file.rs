@@ -20,7 +20,7 @@ struct Contents<'a> {
     covers: Vec<&'a str>,
     names: Vec<&'a str>,
     sites: Vec<Key>,
-    tallies: [&'a [u8]; SCOPES],
+    aggregates: [&'a [u8]; SCOPES],
     links: &'a [u8],
     health: &'a [u8],
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
@@ -117,7 +117,7 @@ impl Summary {
         for (place, correction_us) in contents.clock_corrections_us {
             self.clock_corrections_us.insert(own_key((place, 0), &ids)?.0, correction_us);
         }
-        for (scope, (table, rows)) in self.tables.tallies.iter_mut().zip(contents.tallies).enumerate() {
+        for (scope, (table, rows)) in self.tables.aggregates.iter_mut().zip(contents.aggregates).enumerate() {
             if wanted.scope.is_none_or(|wanted| wanted as usize == scope) {
                 add_rows(table, rows, &ids)?;
             }
@@ -139,7 +139,7 @@ pub(super) fn encode(
     covers: &[&str],
 ) -> Vec<u8> {
     let mut used = UsedNames { places: vec![0; names.list.len()], ids: Vec::new() };
-    let tallies = tables.tallies.each_ref().map(|table| encode_rows(table, &mut used));
+    let aggregates = tables.aggregates.each_ref().map(|table| encode_rows(table, &mut used));
     let (links, health) = (encode_rows(&tables.links, &mut used), encode_rows(&tables.health, &mut used));
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = Contents {
@@ -150,7 +150,7 @@ pub(super) fn encode(
             .collect(),
         sites: taps.into_iter().map(|key| used.key(key)).collect(),
         names: used.ids.iter().filter_map(|&id| names.get(id)).collect(),
-        tallies: tallies.each_ref().map(Vec::as_slice),
+        aggregates: aggregates.each_ref().map(Vec::as_slice),
         links: &links,
         health: &health,
     };
@@ -203,9 +203,9 @@ fn decode(file: &[u8]) -> Result<Contents<'_>, FormatError> {
         }
         Some([VERSION, contents @ ..]) => postcard::from_bytes(contents).map_err(FormatError::damaged),
         Some([1, contents @ ..]) => {
-            let (covers, names, sites, tallies, links, health) =
+            let (covers, names, sites, aggregates, links, health) =
                 postcard::from_bytes(contents).map_err(FormatError::damaged)?;
-            Ok(Contents { covers, names, sites, tallies, links, health, clock_corrections_us: Vec::new() })
+            Ok(Contents { covers, names, sites, aggregates, links, health, clock_corrections_us: Vec::new() })
         }
         Some([version, ..]) => Err(FormatError::Version(version.to_string())),
         _ => Err(FormatError::damaged("it is not a summary")),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
-pub use rows::{Flow, HealthSample, Link, Merge, Tally};
+pub use rows::{Aggregate, HealthSample, LinkStats, Merge, TrafficSums};
 pub(crate) use summariser::Summariser;
 
 use crate::Problem;
@@ -22,7 +22,7 @@ pub type NameId = u32;
 pub const NO_NAME: NameId = NameId::MAX;
 pub type Key = (NameId, NameId);
 
-/// What the rows of a table of [`Tally`]s stand for.
+/// What the rows of a table of [`Aggregate`]s stand for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     Total,
@@ -65,25 +65,25 @@ pub struct Summary {
 
 #[derive(Default)]
 pub struct Tables {
-    tallies: [Table<Tally>; SCOPES],
+    aggregates: [Table<Aggregate>; SCOPES],
     /// From one tap to another.
-    pub links: Table<Link>,
+    pub links: Table<LinkStats>,
     /// By tap.
     pub health: Table<Vec<HealthSample>>,
 }
 
 impl Tables {
-    pub fn tallies(&self, scope: Scope) -> &Table<Tally> {
-        &self.tallies[scope as usize]
+    pub fn aggregates(&self, scope: Scope) -> &Table<Aggregate> {
+        &self.aggregates[scope as usize]
     }
 
     #[inline]
-    fn row(&mut self, scope: Scope, key: Key) -> &mut Tally {
-        self.tallies[scope as usize].row(key)
+    fn row(&mut self, scope: Scope, key: Key) -> &mut Aggregate {
+        self.aggregates[scope as usize].row(key)
     }
 
     fn memory_bytes(&self) -> usize {
-        self.tallies.iter().map(Table::memory_bytes).sum::<usize>() + self.links.memory_bytes()
+        self.aggregates.iter().map(Table::memory_bytes).sum::<usize>() + self.links.memory_bytes()
     }
 }
 
@@ -93,7 +93,7 @@ impl Summary {
         let own = |id| ids.get(id as usize).copied().unwrap_or(NO_NAME);
         self.sites.extend(other.sites.iter().map(|(&tap, &site)| (own(tap), own(site))));
         self.clock_corrections_us.extend(other.clock_corrections_us.iter().map(|(&tap, &us)| (own(tap), us)));
-        for (table, other) in self.tables.tallies.iter_mut().zip(&other.tables.tallies) {
+        for (table, other) in self.tables.aggregates.iter_mut().zip(&other.tables.aggregates) {
             table.merge(other, own);
         }
         self.problems.extend_from_slice(&other.problems);

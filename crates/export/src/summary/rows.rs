@@ -10,12 +10,12 @@ pub trait Merge: Default {
 
 /// Sums over a set of records. Partial records count in `partial` and `made_partial` and nowhere else.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Aggregate {
     /// By [`Handshake`].
     pub handshakes: [u64; Handshake::ALL.len()],
     /// By [`Path`].
     pub paths: [u64; Path::ALL.len()],
-    pub flow: Flow,
+    pub traffic: TrafficSums,
     pub partial: u64,
     /// For a tap or site: the records that list it in `missing_taps`.
     pub made_partial: u64,
@@ -29,7 +29,7 @@ pub struct Tally {
     pub rtt_max_us: Option<u32>,
 }
 
-impl Tally {
+impl Aggregate {
     /// The records that are not partial.
     pub fn connections(&self) -> u64 {
         self.paths.iter().sum()
@@ -58,11 +58,11 @@ impl Tally {
     }
 }
 
-impl Merge for Tally {
-    fn merge(&mut self, other: &Tally) {
+impl Merge for Aggregate {
+    fn merge(&mut self, other: &Aggregate) {
         add(&mut self.handshakes, &other.handshakes);
         add(&mut self.paths, &other.paths);
-        self.flow.merge(&other.flow);
+        self.traffic.merge(&other.traffic);
         self.partial += other.partial;
         self.made_partial += other.made_partial;
         self.handshake_rtts += other.handshake_rtts;
@@ -77,13 +77,13 @@ impl Merge for Tally {
 
 /// Sums over directions of connections.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Flow {
-    sums: [u64; Flow::COLUMNS.len()],
+pub struct TrafficSums {
+    sums: [u64; TrafficSums::COLUMNS.len()],
     /// A bit for each sum that had a term. As in SQL, a sum of nothing but nulls is null.
     known: u16,
 }
 
-impl Flow {
+impl TrafficSums {
     /// The record's columns that are summed, without their prefix.
     pub const COLUMNS: [&str; 10] = [
         "packets",
@@ -104,18 +104,18 @@ impl Flow {
         add(&mut self.sums, &terms.sums);
     }
 
-    /// The sum of one of [`Flow::COLUMNS`].
+    /// The sum of one of [`TrafficSums::COLUMNS`].
     pub fn sum(&self, column: &str) -> Option<u64> {
-        let index = Flow::COLUMNS.iter().position(|&name| name == column).expect("one of the columns");
+        let index = TrafficSums::COLUMNS.iter().position(|&name| name == column).expect("one of the columns");
         (self.known >> index & 1 == 1).then_some(self.sums[index])
     }
 }
 
-/// What one direction adds to a [`Flow`], worked out once for all the rows that it is in.
+/// What one direction adds to a [`TrafficSums`], worked out once for all the rows that it is in.
 #[derive(Default)]
 pub(super) struct Terms {
     known: u16,
-    sums: [u64; Flow::COLUMNS.len()],
+    sums: [u64; TrafficSums::COLUMNS.len()],
 }
 
 impl Terms {
@@ -126,7 +126,7 @@ impl Terms {
         Terms { known, sums: std::array::from_fn(|index| columns[index].unwrap_or(0)) }
     }
 
-    /// Whether it adds nothing to a flow that has had any other direction added.
+    /// Whether it adds nothing to sums that have had any other direction added.
     pub(super) fn is_nothing(&self) -> bool {
         const ALWAYS_KNOWN: u16 = 0b11;
         self.known <= ALWAYS_KNOWN && self.sums[0] | self.sums[1] == 0
@@ -134,7 +134,7 @@ impl Terms {
 }
 
 #[inline(always)]
-fn columns_of(direction: &Direction) -> [Option<u64>; Flow::COLUMNS.len()] {
+fn columns_of(direction: &Direction) -> [Option<u64>; TrafficSums::COLUMNS.len()] {
     let wide = |count: Option<u32>| count.map(u64::from);
     [
         Some(direction.packets),
@@ -150,8 +150,8 @@ fn columns_of(direction: &Direction) -> [Option<u64>; Flow::COLUMNS.len()] {
     ]
 }
 
-impl Merge for Flow {
-    fn merge(&mut self, other: &Flow) {
+impl Merge for TrafficSums {
+    fn merge(&mut self, other: &TrafficSums) {
         add(&mut self.sums, &other.sums);
         self.known |= other.known;
     }
@@ -159,7 +159,7 @@ impl Merge for Flow {
 
 /// What whole records show about the way from one tap to another.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Link {
+pub struct LinkStats {
     /// Segments lost on the way.
     pub lost: u64,
     /// The directions of connections that lost them.
@@ -169,8 +169,8 @@ pub struct Link {
     pub least_delay_us: Option<i32>,
 }
 
-impl Merge for Link {
-    fn merge(&mut self, other: &Link) {
+impl Merge for LinkStats {
+    fn merge(&mut self, other: &LinkStats) {
         self.lost += other.lost;
         self.lossy_directions += other.lossy_directions;
         self.least_delay_us = least(self.least_delay_us, other.least_delay_us);

@@ -7,7 +7,7 @@ use crosstap_record::{Direction, Record};
 use smallvec::SmallVec;
 
 use super::rows::Terms;
-use super::{Link, Merge, NO_NAME, NameId, Scope, Table, Tables, Tally, file};
+use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, file};
 use crate::labels::{Labels, NameIds};
 
 /// Tables larger than this are encoded, which makes them ten times smaller, and started afresh.
@@ -71,7 +71,7 @@ struct Minute {
     tables: Tables,
     /// By tap: the records of which that tap alone saw the client's packets, and none the server's.
     /// They are most records, and add the same to four tables, so that is done once for all of them.
-    unanswered: Vec<Tally>,
+    unanswered: Vec<Aggregate>,
 }
 
 impl Minute {
@@ -79,10 +79,10 @@ impl Minute {
         let tables = &mut self.tables;
         let whole = record.partial_reasons.is_empty();
         let terms = if whole { [Terms::of(&record.c2s), Terms::of(&record.s2c)] } else { Default::default() };
-        let add_to = |tally: &mut Tally| {
-            tally.add_connection(record);
-            tally.flow.add(&terms[0]);
-            tally.flow.add(&terms[1]);
+        let add_to = |aggregate: &mut Aggregate| {
+            aggregate.add_connection(record);
+            aggregate.traffic.add(&terms[0]);
+            aggregate.traffic.add(&terms[1]);
         };
         if !labels.groups().names().is_empty() {
             let [client, server] =
@@ -100,7 +100,7 @@ impl Minute {
         {
             let tap = usize::from(*tap);
             if tap >= self.unanswered.len() {
-                self.unanswered.resize(tap + 1, Tally::default());
+                self.unanswered.resize(tap + 1, Aggregate::default());
             }
             return add_to(&mut self.unanswered[tap]);
         }
@@ -112,23 +112,25 @@ impl Minute {
                 add_to(tables.row(Scope::Pair, (name_at(&record.c2s, out), name_at(&record.s2c, back))));
             }
         }
-        add_places(&mut tables.tallies[Scope::Tap as usize], record, &terms, tap_name);
-        add_places(&mut tables.tallies[Scope::Site as usize], record, &terms, |tap| {
+        add_places(&mut tables.aggregates[Scope::Tap as usize], record, &terms, tap_name);
+        add_places(&mut tables.aggregates[Scope::Site as usize], record, &terms, |tap| {
             labels.name_ids(tap).site
         });
     }
 
     fn memory_bytes(&self) -> usize {
-        self.tables.memory_bytes() + self.unanswered.capacity() * size_of::<Tally>()
+        self.tables.memory_bytes() + self.unanswered.capacity() * size_of::<Aggregate>()
     }
 
     fn finish(mut self, labels: &Labels) -> Tables {
-        for (tally, tap) in self.unanswered.iter().zip(0..).filter(|(tally, _)| **tally != Tally::default()) {
+        for (aggregate, tap) in
+            self.unanswered.iter().zip(0..).filter(|(aggregate, _)| **aggregate != Aggregate::default())
+        {
             let NameIds { tap: name, site } = labels.name_ids(tap);
             for (scope, name) in
                 [(Scope::Total, NO_NAME), (Scope::Pair, name), (Scope::Tap, name), (Scope::Site, site)]
             {
-                self.tables.row(scope, (name, NO_NAME)).merge(tally);
+                self.tables.row(scope, (name, NO_NAME)).merge(aggregate);
             }
         }
         self.tables
@@ -138,7 +140,7 @@ impl Minute {
 /// Adds the record once to each place, a tap or a site, that saw it, with the directions seen there.
 #[inline(always)]
 fn add_places(
-    table: &mut Table<Tally>,
+    table: &mut Table<Aggregate>,
     record: &Record,
     terms: &[Terms; 2],
     place_of: impl Fn(TapId) -> NameId,
@@ -150,10 +152,10 @@ fn add_places(
         for (index, &tap) in taps.iter().enumerate() {
             let place = place_of(tap);
             if !is_among(&taps[..index], place) {
-                let tally = table.row((place, NO_NAME));
-                tally.flow.add(terms);
+                let aggregate = table.row((place, NO_NAME));
+                aggregate.traffic.add(terms);
                 if !is_among(earlier, place) {
-                    tally.add_connection(record);
+                    aggregate.add_connection(record);
                 }
             }
         }
@@ -167,10 +169,10 @@ fn add_places(
     }
 }
 
-fn add_links(links: &mut Table<Link>, record: &Record, name: impl Fn(TapId) -> NameId) {
+fn add_links(links: &mut Table<LinkStats>, record: &Record, name: impl Fn(TapId) -> NameId) {
     for direction in [&record.c2s, &record.s2c] {
         if let (Some((up, down)), Some(lost @ 1..)) = (direction.lost_between, direction.lost_between_taps) {
-            let link = Link { lost: lost.into(), lossy_directions: 1, least_delay_us: None };
+            let link = LinkStats { lost: lost.into(), lossy_directions: 1, least_delay_us: None };
             links.row((name(up), name(down))).merge(&link);
         }
     }
@@ -179,7 +181,7 @@ fn add_links(links: &mut Table<Link>, record: &Record, name: impl Fn(TapId) -> N
             if delay_us.is_some() {
                 links
                     .row((name(from), name(to)))
-                    .merge(&Link { least_delay_us: delay_us, ..Link::default() });
+                    .merge(&LinkStats { least_delay_us: delay_us, ..LinkStats::default() });
             }
         }
     }

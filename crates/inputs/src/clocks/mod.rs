@@ -1,7 +1,7 @@
 //! Finds taps whose clocks are off, from the traffic that they share with others.
 //!
-//! An answer cannot precede its question, and a packet cannot reach a tap before it has passed the one
-//! upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's.
+//! A reply cannot precede the packet that it answers, and a packet cannot reach a tap before it has passed
+//! the one upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's.
 
 mod network;
 mod pair;
@@ -88,7 +88,7 @@ fn compare_until_tied(taps: &[CapturedTap], tolerance_us: i64) -> (Vec<Sample>, 
     loop {
         let network = Network::new(taps.len(), compare(&samples, tolerance_us), tolerance_us);
         let can_grow = |sample: &Sample, tap: &CapturedTap| !sample.is_exhausted && frames < limit(tap);
-        // A correction is worth a larger sample than a glance that finds nothing wrong.
+        // Before a clock is corrected, take a larger sample than is needed to find that nothing is wrong.
         let is_settled = network.is_connected() && (network.agrees() || frames >= ALWAYS_FRAMES);
         if is_settled || !samples.iter().zip(taps).any(|(sample, tap)| can_grow(sample, tap)) {
             return (samples, network);

@@ -21,17 +21,17 @@ pub enum Comparison {
 #[derive(Default)]
 pub struct Delays {
     pub all_us: Vec<i64>,
-    /// How many of them no silence can have lengthened.
+    /// How many of them are prompt replies, whose delay cannot include an idle period.
     pub prompt: usize,
 }
 
-/// The delays one way. The lowest tenth is ignored: a question may be a retransmission whose original no
-/// tap showed.
+/// The delays in one direction. The lowest tenth is ignored: the packet answered may be a retransmission
+/// whose original no tap saw, which makes the delay too short.
 struct Way {
     bound_us: i64,
     samples: usize,
     prompt: usize,
-    /// How many are too far below zero, if those are more than the odd one.
+    /// How many are too far below zero, unless they are few enough to be outliers.
     impossible: usize,
 }
 

@@ -16,9 +16,9 @@ use crate::{RunIndex, Sharding, Slice};
 
 /// Packets go through each stage so many at a time, while memory is fetched for the next stage.
 pub const GROUP_PACKETS: usize = 64;
-/// How many runs or pieces ahead memory is fetched while sealing.
+/// How many runs or parts ahead memory is fetched while sealing.
 const LOOK_AHEAD: usize = 12;
-const PIECE_BYTES: usize = 55;
+const PART_BYTES: usize = 55;
 
 /// Encodes single slices, for callers that do their own batching.
 pub struct Encoder {
@@ -49,7 +49,7 @@ pub struct StepEncoder {
     runs: Vec<OpenRun>,
     /// Each run's shard.
     shards: Vec<u16>,
-    log: Vec<Piece>,
+    log: Vec<RunPart>,
     /// While sealing: the runs in shard order, each run's place, and one slice's directory.
     order: Vec<u32>,
     places: Vec<Place>,
@@ -70,7 +70,7 @@ struct OpenRun {
     model: Model,
     packets: u32,
     key: KeyWords,
-    tail: Piece,
+    tail: RunPart,
 }
 
 impl OpenRun {
@@ -78,30 +78,30 @@ impl OpenRun {
         model: Model::BLANK,
         packets: 0,
         key: KeyWords::BLANK,
-        tail: Piece { bytes: [0; PIECE_BYTES], len: 0, run: 0, offset: 0 },
+        tail: RunPart { bytes: [0; PART_BYTES], len: 0, run: 0, offset: 0 },
     };
 
     #[inline(always)]
-    fn write(&mut self, segment: &Segment, step_start_us: u64, log: &mut Vec<Piece>) {
+    fn write(&mut self, segment: &Segment, step_start_us: u64, log: &mut Vec<RunPart>) {
         self.packets += 1;
-        self.model.write(segment, step_start_us, Tail { piece: &mut self.tail, log });
+        self.model.write(segment, step_start_us, Tail { part: &mut self.tail, log });
     }
 }
 
 /// Some of a run's coded bytes.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
-struct Piece {
-    bytes: [u8; PIECE_BYTES],
+struct RunPart {
+    bytes: [u8; PART_BYTES],
     len: u8,
     run: u32,
     /// How many of the run's bytes precede these.
     offset: u32,
 }
 
-const _: () = assert!(size_of::<OpenRun>() == 192 && size_of::<Piece>() == 64);
+const _: () = assert!(size_of::<OpenRun>() == 192 && size_of::<RunPart>() == 64);
 
-/// A slice with holes for the pieces in the log.
+/// A slice with holes for the parts in the log.
 struct Draft {
     shard: u16,
     packets: u32,
@@ -156,7 +156,7 @@ impl StepEncoder {
         self.runs.push(OpenRun::BLANK);
         let run = &mut self.runs[number];
         (run.key, run.packets, run.tail.run) = (lookup.key, 1, number as u32);
-        let tail = Tail { piece: &mut run.tail, log: &mut self.log };
+        let tail = Tail { part: &mut run.tail, log: &mut self.log };
         run.model.write_first(&packet.segment, step_start_us, tail);
         self.shards.push(self.sharding.shard_of(&packet.key));
     }
@@ -172,19 +172,19 @@ impl StepEncoder {
             }
             start = end;
         }
-        for (at, piece) in self.log.iter().enumerate() {
+        for (at, part) in self.log.iter().enumerate() {
             if let Some(ahead) = self.log.get(at + LOOK_AHEAD) {
                 let place = self.places[ahead.run as usize];
                 let start = slices[place.slice as usize].bytes.as_ptr();
                 let start = start.wrapping_add(place.offset as usize + ahead.offset as usize);
                 prefetch(start);
-                prefetch(start.wrapping_add(PIECE_BYTES));
+                prefetch(start.wrapping_add(PART_BYTES));
             }
-            let place = self.places[piece.run as usize];
-            let bytes = &mut slices[place.slice as usize].bytes[(place.offset + piece.offset) as usize..];
-            // A piece in the log is nearly full, so two copies of a fixed size cover it.
-            for start in [0, usize::from(piece.len) - 32] {
-                bytes[start..][..32].copy_from_slice(&piece.bytes[start..][..32]);
+            let place = self.places[part.run as usize];
+            let bytes = &mut slices[place.slice as usize].bytes[(place.offset + part.offset) as usize..];
+            // A part in the log is nearly full, so two copies of a fixed size cover it.
+            for start in [0, usize::from(part.len) - 32] {
+                bytes[start..][..32].copy_from_slice(&part.bytes[start..][..32]);
             }
         }
         self.index.reset(self.runs.len());
@@ -229,15 +229,15 @@ impl StepEncoder {
             offset = offset.checked_add(bytes).expect(TOO_LARGE);
             packets += run.packets;
         }
-        // Each tail is copied whole, and what is too much of it is overwritten later.
-        let mut bytes = vec![0; offset as usize + self.directory.len.max(PIECE_BYTES)];
+        // Each tail is copied at its full fixed size, which is faster. Later writes overwrite the excess.
+        let mut bytes = vec![0; offset as usize + self.directory.len.max(PART_BYTES)];
         bytes[0] = VERSION;
         bytes[1..HEADER_BYTES].copy_from_slice(&offset.to_le_bytes());
         let mut end = HEADER_BYTES;
         for &number in numbers {
             let tail = &self.runs[number as usize].tail;
             let start = end + tail.offset as usize;
-            bytes[start..][..PIECE_BYTES].copy_from_slice(&tail.bytes);
+            bytes[start..][..PART_BYTES].copy_from_slice(&tail.bytes);
             end = start + usize::from(tail.len);
         }
         bytes.truncate(end);
@@ -277,29 +277,29 @@ fn recycle<T>(list: &mut Vec<T>) {
 
 /// The end of a run.
 struct Tail<'a> {
-    piece: &'a mut Piece,
-    log: &'a mut Vec<Piece>,
+    part: &'a mut RunPart,
+    log: &'a mut Vec<RunPart>,
 }
 
 impl Output for Tail<'_> {
     #[inline(always)]
     fn write<const N: usize>(&mut self, write: impl FnOnce(&mut [u8; N]) -> usize) {
-        let mut len = usize::from(self.piece.len);
-        if len > PIECE_BYTES - N {
-            spill(self.piece, self.log);
+        let mut len = usize::from(self.part.len);
+        if len > PART_BYTES - N {
+            spill(self.part, self.log);
             len = 0;
         }
-        let room = self.piece.bytes[len..].first_chunk_mut().expect("room was made");
-        self.piece.len = (len + write(room)) as u8;
+        let room = self.part.bytes[len..].first_chunk_mut().expect("room was made");
+        self.part.len = (len + write(room)) as u8;
     }
 }
 
 #[cold]
 #[inline(never)]
-fn spill(piece: &mut Piece, log: &mut Vec<Piece>) {
-    log.push(*piece);
+fn spill(part: &mut RunPart, log: &mut Vec<RunPart>) {
+    log.push(*part);
     prefetch(log.as_ptr().wrapping_add(log.len() + LOOK_AHEAD));
-    piece.offset = piece.offset.checked_add(std::mem::take(&mut piece.len).into()).expect(TOO_LARGE);
+    part.offset = part.offset.checked_add(std::mem::take(&mut part.len).into()).expect(TOO_LARGE);
 }
 
 /// The first `len` of its bytes count.

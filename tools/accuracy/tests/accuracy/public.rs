@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use crosstap_accuracy::Records;
-use crosstap_accuracy::public::{self, Flow};
+use crosstap_accuracy::public::{self, FlowTotals};
 use crosstap_testkit::captures;
 
 /// The files where tshark's classification is not the right one, with the retransmissions, reordered segments
@@ -31,7 +31,7 @@ fn every_file_has_its_streams_packets_bytes_and_classification() {
         assert!(expected.is_met_by(&records), "{name}");
         assert_eq!(records.all.len(), expected.streams, "{name}");
         let classes = |flows| {
-            let total = Flow::total(flows);
+            let total = FlowTotals::total(flows);
             [total.retransmissions, total.reordered, total.gaps]
         };
         let right = DISAGREEMENTS.iter().find(|(file, _)| *file == name).map(|(_, right)| *right);

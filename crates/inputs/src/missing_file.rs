@@ -11,7 +11,7 @@ use crate::input::{HEAD_FRAMES, Input};
 const UNUSUAL: u64 = 4;
 
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.
-pub fn is_hole(earlier: &Input, later: &Input, interfaces: &Interfaces) -> bool {
+pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces) -> bool {
     let (mut after, mut before) = (Flows::default(), Flows::default());
     let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, 0);
     let later_capture = later.look_at_frames(interfaces, |frame| {
