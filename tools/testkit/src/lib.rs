@@ -15,7 +15,7 @@ pub use cpu::{cpu_seconds, thread_cpu_time};
 #[cfg(target_os = "linux")]
 pub use namespace::{enter_namespace, ip};
 pub use programs::{DuckDb, find_program};
-pub use records::RecordMaker;
+pub use records::{RecordMaker, awkward_records};
 pub use s3::S3Server;
 pub use s3_mock::{S3Fault, S3Mock};
 

@@ -188,3 +188,19 @@ impl Iterator for RecordMaker {
         Some(record)
     }
 }
+
+/// Ordinary records, long runs of one record, and the extremes of every type. They name 300 taps.
+pub fn awkward_records(count: usize) -> Vec<Record> {
+    let mut maker = RecordMaker::new(count as u64, 300);
+    let mut records: Vec<Record> = maker.by_ref().take(count).collect();
+    maker.partial = 0.3;
+    for run in [1, 255, 256, 2049, 5000].into_iter().filter(|&run| run < count) {
+        records.extend(std::iter::repeat_n(maker.next().unwrap(), run));
+        records.extend(maker.by_ref().take(100));
+    }
+    let mut extreme = records[0].clone();
+    (extreme.first_seen_us, extreme.client_rtt_us, extreme.rtt_samples) = (0, Some(i32::MIN), u32::MAX);
+    (extreme.c2s.sightings, extreme.c2s.taps) = (i64::MAX as u64, (0..300).collect());
+    records.insert(count / 2, extreme);
+    records
+}

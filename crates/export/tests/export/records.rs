@@ -2,40 +2,23 @@ use std::sync::Arc;
 
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, decode_records, seal};
 use crosstap_record::Record;
-use crosstap_report::text::{Format, RecordPrinter};
-use crosstap_testkit::{DuckDb, RecordMaker};
+use crosstap_testkit::{RecordMaker, awkward_records};
 
 /// Names whose order is not that of their ids.
-pub fn labels(taps: u16) -> Labels {
+fn labels(taps: u16) -> Labels {
     Labels::new(
         (0..taps).map(|tap| (format!("t{}", 1000 - tap), "site".into())).collect(),
         PrefixGroups::default(),
     )
 }
 
-pub fn export(records: &[Record], labels: &Labels, workers: usize) -> Vec<ExportFile> {
+fn export(records: &[Record], labels: &Labels, workers: usize) -> Vec<ExportFile> {
     let chunks = records.chunks(records.len().div_ceil(workers)).map(|share| {
         let mut exporter = Exporter::new(Arc::new(labels.clone()));
         share.iter().for_each(|record| exporter.push(record));
         exporter.cut()
     });
     seal("n1-0-1", chunks.collect())
-}
-
-/// Ordinary records, long runs of one record, and the extremes of every type.
-fn awkward_records(count: usize) -> Vec<Record> {
-    let mut maker = RecordMaker::new(count as u64, 300);
-    let mut records: Vec<Record> = maker.by_ref().take(count).collect();
-    maker.partial = 0.3;
-    for run in [1, 255, 256, 2049, 5000].into_iter().filter(|&run| run < count) {
-        records.extend(std::iter::repeat_n(maker.next().unwrap(), run));
-        records.extend(maker.by_ref().take(100));
-    }
-    let mut extreme = records[0].clone();
-    (extreme.first_seen_us, extreme.client_rtt_us, extreme.rtt_samples) = (0, Some(i32::MIN), u32::MAX);
-    (extreme.c2s.sightings, extreme.c2s.taps) = (i64::MAX as u64, (0..300).collect());
-    records.insert(count / 2, extreme);
-    records
 }
 
 #[test]
@@ -51,32 +34,6 @@ fn records_come_back_as_they_went_in() {
         assert_eq!(read.len(), records.len());
         records.iter().zip(&read).for_each(|(record, read)| assert_eq!(record, read));
     }
-}
-
-#[test]
-fn duckdb_reads_the_same_values_as_the_text_output_shows() {
-    let Some(duckdb) = DuckDb::find() else { return };
-    let (records, labels, dir) = (awkward_records(9000), labels(300), tempfile::tempdir().unwrap());
-    std::fs::write(dir.path().join("r.parquet"), &export(&records, &labels, 2)[0].bytes).unwrap();
-    let mut text = Vec::new();
-    let mut printer = RecordPrinter::new(&mut text, Format::Jsonl).unwrap();
-    records.iter().for_each(|record| printer.print(record, &labels).unwrap());
-    printer.finish().unwrap();
-    std::fs::write(dir.path().join("r.jsonl"), text).unwrap();
-    let dir = dir.path().display();
-    let rows = duckdb.query(&format!(
-        "CREATE TABLE stored AS FROM '{dir}/r.parquet'; CREATE TABLE printed AS FROM stored LIMIT 0;
-         COPY printed FROM '{dir}/r.jsonl';
-         SELECT (SELECT count(*) FROM stored) AS stored,
-                (SELECT count(*) FROM (FROM printed EXCEPT ALL FROM stored)) AS different,
-                (SELECT count(*) FROM stored WHERE c2s_taps != list_sort(c2s_taps)) AS unsorted,
-                (SELECT typeof(last_seen) FROM stored LIMIT 1) AS time"
-    ));
-    let time = "TIMESTAMP WITH TIME ZONE";
-    assert_eq!(
-        rows,
-        [serde_json::json!({"stored": records.len(), "different": 0, "unsorted": 0, "time": time})]
-    );
 }
 
 #[test]

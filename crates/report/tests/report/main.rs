@@ -5,4 +5,5 @@ mod reports;
 mod roll_ups;
 mod table;
 mod taps;
+mod text;
 mod wholeness;

@@ -1,6 +1,6 @@
 //! Measures the exporter: CPU time and bytes a record, and its peak memory.
 //!
-//!     cargo run --release -p crosstap-export --example encode [SINK]
+//!     cargo run --release -p crosstap-sink --example encode [SINK]
 //!
 //! With a sink, it exports that sink's first records again. Without, it makes up four mixes.
 
