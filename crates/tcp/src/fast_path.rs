@@ -6,7 +6,7 @@ use crosstap_packet::{Marks, Segment, Side, TapId};
 
 use crate::connection::{FullState, HalfConnection, PairMut, SeenFlags, is_ordinary};
 use crate::dedup::same_tap::Fingerprint;
-use crate::seq::{self, MAX_JUMP, after};
+use crate::seq::{MAX_JUMP, SegmentExt, SeqNumber};
 use crate::sequence::{Ack, Data, Observation, Stream};
 use crate::{Rules, Sighting};
 
@@ -70,7 +70,7 @@ impl PairMut<'_> {
         if !sender.allows_fast_path(segment) {
             return false;
         }
-        let silence_us = seq::clock(segment).wrapping_sub(sender.last_us);
+        let silence_us = segment.short_time() - sender.last_us;
         if sender.vantages.is_some() {
             let Some(acked) = sender.try_observe_in_series(tap, segment, lag_us) else { return false };
             sender.count_sighting(segment);
@@ -87,7 +87,7 @@ impl PairMut<'_> {
         let Some(acked) = newly_acked(segment, &sender.stream, sender.ack, repeats_fingerprint) else {
             return false;
         };
-        (sender.stream.next, sender.ack) = (segment.seq.wrapping_add(segment.len), segment.ack);
+        (sender.stream.next, sender.ack) = (segment.seq() + segment.len, segment.ack());
         (*unhashed, sender.fingerprint.ip_id) = (Some(segment), segment.ip_id);
         sender.note_times(segment);
         sender.count_sighting(segment);
@@ -114,7 +114,7 @@ impl HalfConnection {
         let unsettled = SeenFlags::RIVAL_ISNS | SeenFlags::RESET | SeenFlags::TIMING_PARALLEL;
         let is_settled =
             |rare: SeenFlags| self.seen & (SeenFlags::PLAIN_ACK | unsettled | rare) == SeenFlags::PLAIN_ACK;
-        let passes_fin = || self.has(SeenFlags::FIN) && after(seq::end(segment), self.stream.next);
+        let passes_fin = || self.has(SeenFlags::FIN) && segment.end().is_after(self.stream.next);
         is_ordinary(segment)
             && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
             && segment.window != 0
@@ -135,11 +135,11 @@ impl HalfConnection {
 pub fn newly_acked(
     segment: &Segment,
     stream: &Stream,
-    ack: u32,
+    ack: SeqNumber,
     repeats_fingerprint: impl FnOnce() -> bool,
 ) -> Option<u32> {
-    let acked = segment.ack.wrapping_sub(ack);
-    let is_next = stream.simply_continues(segment.seq, segment.len)
+    let acked = segment.ack() - ack;
+    let is_next = stream.simply_continues(segment.seq(), segment.len)
         && acked <= MAX_JUMP
         && (acked | segment.len != 0 || !repeats_fingerprint());
     is_next.then_some(acked)

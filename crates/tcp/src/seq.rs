@@ -1,4 +1,9 @@
-//! Arithmetic on numbers that wrap at 2^32: sequence numbers, TCP timestamps and the low half of a time.
+//! Numbers that wrap at 2^32: sequence numbers, TCP timestamps and short capture times.
+//!
+//! They are added and subtracted modulo 2^32 (RFC 9293, section 3.4), and compared as serial numbers (RFC 1982,
+//! section 3.2). That comparison is not transitive, so the types have no `<`, `min` or `max`.
+
+use std::ops::{Add, Sub};
 
 use crosstap_packet::{Flags, Segment};
 
@@ -11,54 +16,199 @@ pub const LARGEST_FLIGHT: u32 = 1 << 26;
 /// TCP's largest window (RFC 7323, section 2.3). Nothing farther back can be sent again.
 pub const MAX_WINDOW: u32 = 1 << 30;
 
-/// How far `a` is past `b`; negative if it comes first.
-#[inline]
-pub fn past(a: u32, b: u32) -> i32 {
-    a.wrapping_sub(b) as i32
+macro_rules! serial_number {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct $name(pub u32);
+
+        #[allow(dead_code, reason = "not every type needs every method")]
+        impl $name {
+            /// How far it is past `other`; negative if it comes first.
+            #[inline(always)]
+            pub fn offset_from(self, other: $name) -> i32 {
+                (self - other).cast_signed()
+            }
+
+            /// The inverse of [`Self::offset_from`].
+            #[inline(always)]
+            pub fn offset_by(self, offset: i32) -> $name {
+                self + offset.cast_unsigned()
+            }
+
+            /// Of two numbers that are exactly 2^31 apart, neither is after the other.
+            #[inline(always)]
+            pub fn is_after(self, other: $name) -> bool {
+                self.offset_from(other) > 0
+            }
+
+            #[inline(always)]
+            pub fn later(self, other: $name) -> $name {
+                if self.is_after(other) { self } else { other }
+            }
+
+            #[inline(always)]
+            pub fn earlier(self, other: $name) -> $name {
+                if self.is_after(other) { other } else { self }
+            }
+
+            /// The distance the shorter way round.
+            #[inline(always)]
+            pub fn distance_to(self, other: $name) -> u32 {
+                self.offset_from(other).unsigned_abs()
+            }
+        }
+
+        impl Add<u32> for $name {
+            type Output = $name;
+
+            #[inline(always)]
+            fn add(self, amount: u32) -> $name {
+                $name(self.0.wrapping_add(amount))
+            }
+        }
+
+        impl Sub<u32> for $name {
+            type Output = $name;
+
+            #[inline(always)]
+            fn sub(self, amount: u32) -> $name {
+                $name(self.0.wrapping_sub(amount))
+            }
+        }
+
+        /// The distance forwards from `earlier`. It is huge if `earlier` is in fact later, so `a - b <= limit`
+        /// says both that `a` is not before `b` and that it is near.
+        impl Sub for $name {
+            type Output = u32;
+
+            #[inline(always)]
+            fn sub(self, earlier: $name) -> u32 {
+                self.0.wrapping_sub(earlier.0)
+            }
+        }
+    };
 }
 
-#[inline]
-pub fn after(a: u32, b: u32) -> bool {
-    past(a, b) > 0
+serial_number! {
+    /// A sequence or acknowledgement number.
+    SeqNumber
 }
 
-#[inline]
-pub fn later(a: u32, b: u32) -> u32 {
-    if after(a, b) { a } else { b }
+serial_number! {
+    /// TSval or TSecr of the TCP timestamps option (RFC 7323, section 3.2), in ticks of an endpoint's own clock.
+    Timestamp
 }
 
-#[inline]
-pub fn earlier(a: u32, b: u32) -> u32 {
-    if after(a, b) { b } else { a }
+serial_number! {
+    /// The low half of a capture time in microseconds, which is enough for differences of up to 71 minutes.
+    ShortTime
 }
 
-#[inline]
-pub fn distance(a: u32, b: u32) -> u32 {
-    past(a, b).unsigned_abs()
+impl SeqNumber {
+    /// Whether `low < self <= high`, as in the test of an acceptable ACK (RFC 9293, section 3.4).
+    #[inline]
+    pub fn is_within(self, low: SeqNumber, high: SeqNumber) -> bool {
+        (self - low).wrapping_sub(1) < high - low
+    }
 }
 
-/// Whether `value` is in `(low, high]`.
-#[inline]
-pub fn within(value: u32, low: u32, high: u32) -> bool {
-    value.wrapping_sub(low).wrapping_sub(1) < high.wrapping_sub(low)
+impl ShortTime {
+    #[inline(always)]
+    pub fn of(time_us: u64) -> ShortTime {
+        ShortTime(time_us as u32)
+    }
 }
 
-/// The sequence space that a segment takes up: its payload, and one each for SYN and FIN.
-#[inline]
-pub fn span(segment: &Segment) -> u32 {
-    segment.len.min(MAX_JUMP)
-        + u32::from(segment.flags.any(Flags::SYN))
-        + u32::from(segment.flags.any(Flags::FIN))
+/// A segment's numbers, in the types of this module.
+pub trait SegmentExt {
+    /// SEG.SEQ.
+    fn seq(&self) -> SeqNumber;
+    /// SEG.ACK.
+    fn ack(&self) -> SeqNumber;
+    /// SEG.LEN: the payload, and one each for SYN and FIN.
+    fn span(&self) -> u32;
+    /// The sequence number that follows the segment.
+    fn end(&self) -> SeqNumber;
+    fn sack_start(&self) -> SeqNumber;
+    fn sack_end(&self) -> SeqNumber;
+    fn ts_val(&self) -> Timestamp;
+    fn ts_ecr(&self) -> Timestamp;
+    fn short_time(&self) -> ShortTime;
 }
 
-/// The sequence number that follows a segment.
-#[inline]
-pub fn end(segment: &Segment) -> u32 {
-    segment.seq.wrapping_add(span(segment))
+impl SegmentExt for Segment {
+    #[inline(always)]
+    fn seq(&self) -> SeqNumber {
+        SeqNumber(self.seq)
+    }
+
+    #[inline(always)]
+    fn ack(&self) -> SeqNumber {
+        SeqNumber(self.ack)
+    }
+
+    #[inline]
+    fn span(&self) -> u32 {
+        self.len.min(MAX_JUMP) + u32::from(self.flags.any(Flags::SYN)) + u32::from(self.flags.any(Flags::FIN))
+    }
+
+    #[inline]
+    fn end(&self) -> SeqNumber {
+        self.seq() + self.span()
+    }
+
+    #[inline(always)]
+    fn sack_start(&self) -> SeqNumber {
+        SeqNumber(self.sack_start)
+    }
+
+    #[inline(always)]
+    fn sack_end(&self) -> SeqNumber {
+        SeqNumber(self.sack_end)
+    }
+
+    #[inline(always)]
+    fn ts_val(&self) -> Timestamp {
+        Timestamp(self.ts_val)
+    }
+
+    #[inline(always)]
+    fn ts_ecr(&self) -> Timestamp {
+        Timestamp(self.ts_ecr)
+    }
+
+    #[inline(always)]
+    fn short_time(&self) -> ShortTime {
+        ShortTime::of(self.time_us)
+    }
 }
 
-/// The low half of a segment's time, which is enough for differences of up to 71 minutes.
-#[inline]
-pub fn clock(segment: &Segment) -> u32 {
-    segment.time_us as u32
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn order_and_distance_hold_across_the_wrap() {
+        let (before, after) = (SeqNumber(u32::MAX - 1), SeqNumber(3));
+        assert_eq!((before + 5, after - 5, after - before), (after, before, 5));
+        assert!(after.is_after(before) && !before.is_after(after) && !after.is_after(after));
+        assert_eq!((before.later(after), before.earlier(after)), (after, before));
+        assert_eq!((before.offset_from(after), before.distance_to(after)), (-5, 5));
+        assert_eq!(after.offset_by(-5), before);
+    }
+
+    #[test]
+    fn numbers_half_way_round_have_no_order() {
+        let (one, other) = (SeqNumber(7), SeqNumber(7) + (1 << 31));
+        assert!(!one.is_after(other) && !other.is_after(one));
+    }
+
+    #[test]
+    fn a_range_excludes_its_low_end_and_includes_its_high_end() {
+        let (low, high) = (SeqNumber(u32::MAX), SeqNumber(1));
+        let inside = [0, 1, 2, 3].map(|step| (low + step).is_within(low, high));
+        assert_eq!(inside, [false, true, true, false]);
+        assert!(!low.is_within(low, low));
+    }
 }

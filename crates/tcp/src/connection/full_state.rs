@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crate::Rules;
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
-use crate::seq::{self, MAX_JUMP};
+use crate::seq::{MAX_JUMP, SegmentExt, ShortTime};
 use crate::sequence::{Context, Data, HoleOpener, Mss, StreamFront};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
@@ -59,7 +59,7 @@ impl FullState {
             && !opens
             && self.mismatch(tap, segment, rules).is_none();
         self.last_us = self.last_us.max(segment.time_us);
-        let first_us = self.first_us as u32;
+        let first_us = ShortTime::of(self.first_us);
         let mut pair = self.pair_mut(segment.sender);
         let context = pair.context(segment, first_us, rules);
         if misfits {
@@ -74,7 +74,7 @@ impl FullState {
         pair.sender.check_sack(&mut segment, pair.peer);
         let segment = &segment;
         let ack_jumps = segment.flags.any(Flags::ACK)
-            && pair.sender.highest_ack().is_some_and(|ack| seq::distance(segment.ack, ack) > MAX_JUMP);
+            && pair.sender.highest_ack().is_some_and(|ack| segment.ack().distance_to(ack) > MAX_JUMP);
         let handshake_us = pair.handshake_rtt_us(segment).or_else(|| pair.request_rtt_us(segment, first_us));
         let peer_next = pair.peer.has(SeenFlags::POSITION).then_some(pair.peer.stream.next);
         let retransmissions_before =
@@ -118,7 +118,7 @@ impl FullState {
 
 impl PairMut<'_> {
     #[inline]
-    fn context(&self, segment: &Segment, first_us: u32, rules: &Rules) -> Context {
+    fn context(&self, segment: &Segment, first_us: ShortTime, rules: &Rules) -> Context {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
         Context {
@@ -137,7 +137,7 @@ impl PairMut<'_> {
             }),
             peer_is_established: peer.seen.contains(SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK),
             start_is_comparable: sender.start_is_comparable(),
-            silence_us: seq::clock(segment).wrapping_sub(sender.last_us),
+            silence_us: segment.short_time() - sender.last_us,
             origin: HoleOpener { time_us: first_us, ts_val, ..HoleOpener::default() },
             newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),
         }
@@ -162,10 +162,10 @@ impl PairMut<'_> {
             return;
         }
         if self.sender.has(SeenFlags::RIVAL_ISNS) {
-            self.sender.adopt_isn(segment.seq);
+            self.sender.adopt_isn(segment.seq());
         }
         if self.peer.has(SeenFlags::RIVAL_ISNS) && segment.flags.any(Flags::ACK) {
-            self.peer.adopt_isn(segment.ack);
+            self.peer.adopt_isn(segment.ack());
         }
     }
 
@@ -175,23 +175,23 @@ impl PairMut<'_> {
     fn handshake_rtt_us(&self, segment: &Segment) -> Option<u32> {
         let sender = &*self.sender;
         let answered = match sender.seen & (SeenFlags::ANY_SYN | SeenFlags::PLAIN_ACK | SeenFlags::RESET) {
-            SeenFlags::SYN => segment.len == 0 && segment.seq == sender.stream.next,
+            SeenFlags::SYN => segment.len == 0 && segment.seq() == sender.stream.next,
             SeenFlags::SYN_ACK => true,
             _ => false,
         };
-        (answered && is_ordinary(segment)).then_some(seq::clock(segment).wrapping_sub(sender.last_us))
+        (answered && is_ordinary(segment)).then_some(segment.short_time() - sender.last_us)
     }
 
     /// The time since the client's SYN, if this is a request that was sent together with the bare
     /// acknowledgement, and that one crossed another tap than the SYN.
     #[inline]
-    fn request_rtt_us(&self, segment: &Segment, first_us: u32) -> Option<u32> {
-        let (sender, now_us) = (&*self.sender, seq::clock(segment));
+    fn request_rtt_us(&self, segment: &Segment, first_us: ShortTime) -> Option<u32> {
+        let (sender, now_us) = (&*self.sender, segment.short_time());
         let follows_at_once = sender.sightings == 2
             && sender.vantages.is_some()
             && sender.seen.contains(SeenFlags::SYN | SeenFlags::SPOKE_FIRST | SeenFlags::FOLLOWS_SYN)
-            && (segment.seq, segment.ack) == (sender.stream.start.wrapping_add(1), sender.first_ack)
-            && now_us.wrapping_sub(sender.last_us) <= BACK_TO_BACK_US;
-        (follows_at_once && is_ordinary(segment)).then_some(now_us.wrapping_sub(first_us))
+            && (segment.seq(), segment.ack()) == (sender.stream.start + 1, sender.first_ack)
+            && now_us - sender.last_us <= BACK_TO_BACK_US;
+        (follows_at_once && is_ordinary(segment)).then_some(now_us - first_us)
     }
 }

@@ -7,7 +7,7 @@ use super::SeenFlags;
 use crate::dedup::same_tap::{Fingerprint, LatestPacket};
 use crate::dedup::vantages::Vantages;
 use crate::rtt::{RttSample, TIMEOUT_US};
-use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after};
+use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{Ack, Context, Coverage, Data, Mss, Observation, Stream, is_linux_syn, is_zero_window};
 
 /// A direction that has shown this many packets and no copy is unlikely to cross a mirror.
@@ -23,12 +23,12 @@ pub struct HalfConnection {
     /// Present once the direction has shown a second tap, a second TTL or a mirror copy.
     pub vantages: Option<Box<Vantages>>,
     pub seen: SeenFlags,
-    pub ack: u32,
-    pub first_ack: u32,
-    pub ts_val: u32,
+    pub ack: SeqNumber,
+    pub first_ack: SeqNumber,
+    pub ts_val: Timestamp,
     /// The fingerprint and time of the latest packet that was not a copy.
     pub fingerprint: Fingerprint,
-    pub last_us: u32,
+    pub last_us: ShortTime,
     pub sample: RttSample,
     /// The vantage whose clock times this direction. A TTL of zero is not known yet.
     pub tap: TapId,
@@ -47,7 +47,7 @@ pub fn is_ordinary(segment: &Segment) -> bool {
 /// (RFC 9293, section 3.10.7.1).
 #[inline]
 pub fn is_refusal(segment: &Segment) -> bool {
-    segment.flags.any(Flags::RST) && segment.flags.any(Flags::ACK) && segment.seq == 0
+    segment.flags.any(Flags::RST) && segment.flags.any(Flags::ACK) && segment.seq() == SeqNumber(0)
 }
 
 impl HalfConnection {
@@ -57,7 +57,7 @@ impl HalfConnection {
     }
 
     #[inline]
-    pub fn highest_ack(&self) -> Option<u32> {
+    pub fn highest_ack(&self) -> Option<SeqNumber> {
         self.has(SeenFlags::ACK).then_some(self.ack)
     }
 
@@ -71,7 +71,7 @@ impl HalfConnection {
     #[inline]
     pub fn start_is_comparable(&self) -> bool {
         self.sighted_bytes.saturating_add(self.stream.capture_loss().bytes) < u64::from(MAX_WINDOW)
-            && self.stream.next.wrapping_sub(self.stream.start) < MAX_WINDOW
+            && self.stream.next - self.stream.start < MAX_WINDOW
     }
 
     /// Whether its SYN may have been copied late, and no packet has come since that a mirror would have shown.
@@ -103,7 +103,7 @@ impl HalfConnection {
         &mut self,
         tap: TapId,
         segment: &Segment,
-        peer_next: Option<u32>,
+        peer_next: Option<SeqNumber>,
         context: &Context,
     ) -> Observation {
         let first = self.sightings == 0;
@@ -173,12 +173,12 @@ impl HalfConnection {
     pub fn mark_seen(&mut self, segment: &Segment, lagging: bool, context: &Context) -> Coverage {
         if !self.has(SeenFlags::POSITION) {
             self.seen.set(SeenFlags::POSITION, !segment.flags.any(Flags::RST));
-            (self.stream.start, self.stream.next) = (segment.seq, segment.seq);
+            (self.stream.start, self.stream.next) = (segment.seq(), segment.seq());
         }
         let coverage = self.stream.mark_seen(segment, self.fingerprint.ip_id, lagging, context);
         if coverage.jumped
             && !self.has(SeenFlags::ANY_SYN)
-            && seq::clock(segment).wrapping_sub(context.origin.time_us) <= TIMEOUT_US
+            && segment.short_time() - context.origin.time_us <= TIMEOUT_US
         {
             self.seen.insert(SeenFlags::EARLY_JUMP);
         }
@@ -198,25 +198,25 @@ impl HalfConnection {
     pub fn has_older_timestamp_than(&self, segment: &Segment) -> bool {
         segment.marks.any(Marks::TIMESTAMPS)
             && self.has(SeenFlags::TIMESTAMPS)
-            && after(segment.ts_val, self.ts_val)
+            && segment.ts_val().is_after(self.ts_val)
     }
 
     /// Whether a segment brings the stream's next bytes, or newer numbers than all that was seen.
     #[inline(always)]
     pub fn is_extended_by(&self, segment: &Segment) -> bool {
-        (segment.seq == self.stream.next && segment.len > 0) || self.has_older_numbers_than(segment)
+        (segment.seq() == self.stream.next && segment.len > 0) || self.has_older_numbers_than(segment)
     }
 
     #[inline(always)]
     pub fn is_first_to_follow_syn(&self, segment: &Segment) -> bool {
         self.seen & (SeenFlags::SYN | SeenFlags::FOLLOWS_SYN) == SeenFlags::SYN
-            && segment.seq == self.stream.start.wrapping_add(1)
+            && segment.seq() == self.stream.start + 1
     }
 
     /// Settles rival SYN-ACKs in favour of the one that `next` follows.
-    pub fn adopt_isn(&mut self, next: u32) {
+    pub fn adopt_isn(&mut self, next: SeqNumber) {
         self.seen.remove(SeenFlags::RIVAL_ISNS);
-        (self.stream.start, self.stream.next) = (next.wrapping_sub(1), next);
+        (self.stream.start, self.stream.next) = (next - 1, next);
         if let Some(vantages) = &mut self.vantages {
             vantages.restart_at(&self.stream);
         }
@@ -236,10 +236,10 @@ impl HalfConnection {
 
     #[inline(always)]
     pub fn note_times(&mut self, segment: &Segment) {
-        self.last_us = seq::clock(segment);
+        self.last_us = segment.short_time();
         if segment.marks.any(Marks::TIMESTAMPS) {
             let known = self.has(SeenFlags::TIMESTAMPS);
-            self.ts_val = if known { seq::later(self.ts_val, segment.ts_val) } else { segment.ts_val };
+            self.ts_val = if known { self.ts_val.later(segment.ts_val()) } else { segment.ts_val() };
             self.seen.insert(SeenFlags::TIMESTAMPS);
         }
     }
@@ -256,7 +256,7 @@ impl HalfConnection {
                 self.seen.remove(SeenFlags::REFUSAL | SeenFlags::RESET);
             }
             if acks && !self.has(SeenFlags::SYN_ACK) {
-                self.first_ack = segment.ack;
+                self.first_ack = segment.ack();
             }
             if !self.has(SeenFlags::ANY_SYN) {
                 self.mss = Mss::of(segment.mss);
@@ -266,7 +266,7 @@ impl HalfConnection {
             if segment.len > 0 {
                 self.seen.insert(SeenFlags::SYN_DATA);
             }
-        } else if acks && (after(segment.seq, self.stream.start) || !self.has(SeenFlags::ANY_SYN)) {
+        } else if acks && (segment.seq().is_after(self.stream.start) || !self.has(SeenFlags::ANY_SYN)) {
             self.seen.insert(SeenFlags::PLAIN_ACK);
             if self.is_first_to_follow_syn(segment) {
                 self.seen.insert(SeenFlags::FOLLOWS_SYN);
@@ -275,26 +275,26 @@ impl HalfConnection {
         if is_zero_window(segment) {
             self.seen.insert(SeenFlags::ZERO_WINDOW);
         }
-        if segment.flags.any(Flags::FIN) && seq::end(segment) == self.stream.next {
+        if segment.flags.any(Flags::FIN) && segment.end() == self.stream.next {
             self.seen.insert(SeenFlags::FIN);
         }
     }
 
-    fn note_ack(&mut self, segment: &Segment, peer_next: Option<u32>) {
-        let ack = segment.ack;
+    fn note_ack(&mut self, segment: &Segment, peer_next: Option<SeqNumber>) {
+        let ack = segment.ack();
         if !segment.flags.any(Flags::ACK) {
             return;
         }
         if !self.has(SeenFlags::ACK) {
             self.seen.insert(SeenFlags::ACK);
             (self.first_ack, self.ack) = (ack, ack);
-        } else if seq::distance(ack, self.ack) <= MAX_JUMP {
-            self.ack = seq::later(self.ack, ack);
+        } else if ack.distance_to(self.ack) <= MAX_JUMP {
+            self.ack = self.ack.later(ack);
             let overtaken = self.seen & SeenFlags::ANY_SYN == SeenFlags::SYN && self.sightings < 1 << 10;
-            if overtaken && self.first_ack.wrapping_sub(ack) <= MAX_JUMP {
+            if overtaken && self.first_ack - ack <= MAX_JUMP {
                 self.first_ack = ack;
             }
-        } else if peer_next.map_or(after(ack, self.ack), |next| seq::distance(ack, next) <= MAX_JUMP) {
+        } else if peer_next.map_or(ack.is_after(self.ack), |next| ack.distance_to(next) <= MAX_JUMP) {
             self.ack = ack;
         }
     }

@@ -4,7 +4,7 @@ use crosstap_packet::{Flags, Segment, Side};
 use crosstap_record::Handshake;
 
 use crate::connection::{FullState, HalfConnection, SeenFlags};
-use crate::seq::{after, past};
+use crate::seq::SegmentExt;
 
 impl FullState {
     /// Of two sides that sent a SYN, the client is the one that answered with a SYN-ACK, or else the first.
@@ -28,7 +28,7 @@ impl HalfConnection {
         if kind == (Flags::SYN | Flags::ACK).0 && self.has(SeenFlags::SYN) {
             self.seen.insert(SeenFlags::SYN_ACK | SeenFlags::SYN_UNTIMED);
             segment.flags.0 &= !Flags::SYN.0;
-            segment.seq = segment.seq.wrapping_add(1);
+            segment.seq = (segment.seq() + 1).0;
         }
     }
 }
@@ -36,10 +36,10 @@ impl HalfConnection {
 pub fn handshake(client: &HalfConnection, server: &HalfConnection) -> Handshake {
     // The client's segments carry on from its SYN, or the server has acknowledged what lies between.
     let carries_on = if client.has(SeenFlags::SYN) {
-        let after_syn = client.stream.start.wrapping_add(1);
+        let after_syn = client.stream.start + 1;
         client.has(SeenFlags::FOLLOWS_SYN)
             || client.stream.holes().next().is_none_or(|hole| hole.start != after_syn)
-            || server.highest_ack().is_none_or(|ack| after(ack, after_syn))
+            || server.highest_ack().is_none_or(|ack| ack.is_after(after_syn))
     } else {
         client.stream.start == server.first_ack || server.ack != server.first_ack
     };
@@ -47,7 +47,7 @@ pub fn handshake(client: &HalfConnection, server: &HalfConnection) -> Handshake 
     // In a split handshake the server sends its SYN and its acknowledgement apart.
     let server_answered = server.has(SeenFlags::SYN_ACK)
         || (server.has(SeenFlags::SYN)
-            && server.highest_ack().is_some_and(|_| server.first_ack == client.stream.start.wrapping_add(1)));
+            && server.highest_ack().is_some_and(|_| server.first_ack == client.stream.start + 1));
     if !server_answered {
         let server_went_on = server.has(SeenFlags::PLAIN_ACK);
         return match (client_went_on || server_went_on) && !server.has(SeenFlags::WRONG_SYN_ACK) {
@@ -56,11 +56,11 @@ pub fn handshake(client: &HalfConnection, server: &HalfConnection) -> Handshake 
             false => Handshake::Unanswered,
         };
     }
-    let first_acked = past(client.first_ack, server.stream.start);
+    let first_acked = client.first_ack.offset_from(server.stream.start);
     if client_went_on && first_acked == 1 && !client.has(SeenFlags::ASSUMED_SHIFT) {
         return if client.has(SeenFlags::SYN) { Handshake::Complete } else { Handshake::Inferred };
     }
     let server_went_on = server.has(SeenFlags::PLAIN_ACK)
-        && (server.stream.next != server.stream.start.wrapping_add(1) || server.ack != server.first_ack);
+        && (server.stream.next != server.stream.start + 1 || server.ack != server.first_ack);
     if server_went_on { Handshake::Inferred } else { Handshake::HalfOpen }
 }

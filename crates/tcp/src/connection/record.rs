@@ -6,7 +6,7 @@ use crosstap_record::{Direction, Ending, Handshake, PartialReason, PartialReason
 use crate::connection::handshake::handshake;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::rtt::RttStats;
-use crate::seq::{MAX_JUMP, after};
+use crate::seq::MAX_JUMP;
 use crate::sequence::{CaptureLoss, Hole};
 
 impl FullState {
@@ -20,8 +20,7 @@ impl FullState {
         let c2s = direction(client, server, established, self.may_have_passed_uncaptured(side));
         let s2c = direction(server, client, established, self.may_have_passed_uncaptured(side.other()));
 
-        let answered_once =
-            !server.has(SeenFlags::SYN_ACK) || client.first_ack == server.stream.start.wrapping_add(1);
+        let answered_once = !server.has(SeenFlags::SYN_ACK) || client.first_ack == server.stream.start + 1;
         let handshake_rtt_us = self.rtt.handshake_us().filter(|_| {
             established && answered_once && !(client.seen | server.seen).contains(SeenFlags::SYN_UNTIMED)
         });
@@ -46,8 +45,8 @@ impl FullState {
             server: key.endpoint(side.other()),
             roles_guessed: known_client.is_none(),
             client_isn: known_client.map(|_| match client.has(SeenFlags::SYN) {
-                true => client.stream.start,
-                false => server.first_ack.wrapping_sub(1),
+                true => client.stream.start.0,
+                false => (server.first_ack - 1).0,
             }),
             first_seen_us: self.first_us,
             last_seen_us: self.last_us,
@@ -101,7 +100,7 @@ impl FullState {
             && peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE);
         // Acknowledgements that are stamped before their data outrun it when all taps stop at one time.
         let is_outrun = self.rtt.side_us(side).is_some_and(|side_us| side_us < 0)
-            && after(peer.ack, sender.stream.next)
+            && peer.ack.is_after(sender.stream.next)
             && self.ending() == Ending::Idle;
         starts_in_recovery || is_outrun
     }
@@ -130,32 +129,29 @@ fn hides_fin(sender: &HalfConnection, peer: &HalfConnection) -> bool {
     peer.has(SeenFlags::FIN)
         && sender.has(SeenFlags::POSITION)
         && !sender.has(SeenFlags::FIN)
-        && (after(peer.ack, sender.stream.next) || (peer.ack == sender.stream.next && ends_in_hole))
+        && (peer.ack.is_after(sender.stream.next) || (peer.ack == sender.stream.next && ends_in_hole))
 }
 
 /// The ranges that the peer acknowledged and no tap showed.
 fn capture_loss(sender: &HalfConnection, peer: &HalfConnection) -> CaptureLoss {
     let mut capture_loss = sender.stream.capture_loss();
     if !sender.has(SeenFlags::ANY_SYN) && peer.has(SeenFlags::ANY_SYN) {
-        capture_loss.add(
-            Some(sender.stream.start.wrapping_sub(peer.first_ack))
-                .filter(|&head| head <= MAX_JUMP)
-                .unwrap_or(0),
-        );
+        capture_loss
+            .add(Some(sender.stream.start - peer.first_ack).filter(|&head| head <= MAX_JUMP).unwrap_or(0));
     }
     let mut open = 0;
     let mut previous_end = None;
     // A hole of gigabytes can start too far back to be compared.
-    let is_acked = |hole: &Hole| after(peer.ack, hole.start) || !after(hole.end, peer.ack);
+    let is_acked = |hole: &Hole| peer.ack.is_after(hole.start) || !hole.end.is_after(peer.ack);
     let acked_holes = sender.stream.holes().filter(|hole| !hole.predates_capture && is_acked(hole));
-    let ranges = acked_holes.map(|hole| (hole.start, crate::seq::earlier(hole.end, peer.ack)));
+    let ranges = acked_holes.map(|hole| (hole.start, hole.end.earlier(peer.ack)));
     // An acknowledgement of one more than was seen answers an unseen FIN or a keep-alive.
     let tail = (sender.stream.next, peer.ack);
-    for (start, end) in ranges.chain(after(tail.1, tail.0).then_some(tail)) {
+    for (start, end) in ranges.chain(tail.1.is_after(tail.0).then_some(tail)) {
         if previous_end.replace(end) != Some(start) {
             capture_loss.add(std::mem::take(&mut open));
         }
-        open = end.wrapping_sub(start).wrapping_add(open);
+        open = (end - start).wrapping_add(open);
     }
     let ends_unsure = hides_fin(sender, peer) || (open == 1 && previous_end == Some(peer.ack));
     capture_loss.add(open.saturating_sub(ends_unsure.into()));
@@ -173,8 +169,9 @@ fn direction(
         (Some(sender.stream.start), Some(sender.stream.next))
     } else {
         let before_syn = u32::from(peer.has(SeenFlags::ANY_SYN | SeenFlags::REFUSAL));
-        (peer.highest_ack().map(|_| peer.first_ack.wrapping_sub(before_syn)), peer.highest_ack())
+        (peer.highest_ack().map(|_| peer.first_ack - before_syn), peer.highest_ack())
     };
+    let (first_seq, last_seq) = (first_seq.map(|seq| seq.0), last_seq.map(|seq| seq.0));
     if sender.sightings == 0 {
         return Direction { first_seq, last_seq, ..Direction::default() };
     }

@@ -10,7 +10,7 @@ use super::{CLOSE, IN_SEQUENCE};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::fit::timestamps::Timestamps;
-use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after};
+use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
 
 /// A TTL that differs by more at one tap is another host's.
 const MOST_DETOUR_HOPS: u8 = 8;
@@ -35,7 +35,7 @@ impl FullState {
     #[inline]
     pub(super) fn discontinuity(&self, tap: TapId, segment: &Segment) -> Discontinuity {
         let (sender, _) = self.pair(segment.sender);
-        let continues = sender.has(SeenFlags::POSITION) && segment.seq == sender.stream.next;
+        let continues = sender.has(SeenFlags::POSITION) && segment.seq() == sender.stream.next;
         if continues { Discontinuity::None } else { self.classify_discontinuity(tap, segment) }
     }
 
@@ -81,7 +81,7 @@ impl FullState {
         if is_syn
             && sender.has(SeenFlags::PLAIN_ACK)
             && !sender.has(SeenFlags::ANY_SYN)
-            && seq::distance(sender.stream.start, segment.seq) > MAX_JUMP
+            && sender.stream.start.distance_to(segment.seq()) > MAX_JUMP
         {
             return self.mark_ambiguous();
         }
@@ -140,8 +140,8 @@ impl FullState {
         let (sender, peer) = self.pair(segment.sender);
         let acked = Extent::of(peer, sender).filter(|_| segment.flags.any(Flags::ACK));
         [
-            Extent::of(sender, peer).map(|own| own.distance_to(segment.seq, seq::end(segment))),
-            acked.map(|acked| acked.distance_to(segment.ack, segment.ack)),
+            Extent::of(sender, peer).map(|own| own.distance_to(segment.seq(), segment.end())),
+            acked.map(|acked| acked.distance_to(segment.ack(), segment.ack())),
         ]
     }
 }
@@ -157,8 +157,8 @@ pub enum Resemblance {
 /// The numbers that one side is known to have reached, from its segments or from their acknowledgements.
 #[derive(Clone, Copy)]
 struct Extent {
-    low: u32,
-    high: u32,
+    low: SeqNumber,
+    high: SeqNumber,
 }
 
 impl Extent {
@@ -168,25 +168,23 @@ impl Extent {
             .then_some(Extent { low: sender.stream.start, high: sender.stream.next });
         let acked = receiver.highest_ack().map(|high| Extent { low: receiver.first_ack, high });
         let Extent { low, high } = match (sent, acked) {
-            (Some(sent), Some(acked)) if seq::distance(sent.high, acked.high) <= MAX_WINDOW => {
-                Extent { low: seq::earlier(sent.low, acked.low), high: seq::later(sent.high, acked.high) }
+            (Some(sent), Some(acked)) if sent.high.distance_to(acked.high) <= MAX_WINDOW => {
+                Extent { low: sent.low.earlier(acked.low), high: sent.high.later(acked.high) }
             }
             (None, None) if sender.has(SeenFlags::RESET) && !sender.has(SeenFlags::REFUSAL) => {
                 Extent { low: sender.stream.next, high: sender.stream.next }
             }
             _ => sent.or(acked)?,
         };
-        let is_long = high.wrapping_sub(low) > MAX_WINDOW || !sender.start_is_comparable();
-        Some(Extent { low: if is_long { high.wrapping_sub(MAX_WINDOW) } else { low }, high })
+        let is_long = high - low > MAX_WINDOW || !sender.start_is_comparable();
+        Some(Extent { low: if is_long { high - MAX_WINDOW } else { low }, high })
     }
 
     /// Zero if `start..=end` touches it, or is only a FIN or a keep-alive away.
-    fn distance_to(self, start: u32, end: u32) -> u32 {
-        if start.wrapping_sub(self.low) <= self.high.wrapping_sub(self.low)
-            || (after(self.low, start) && !after(self.low, end))
-        {
+    fn distance_to(self, start: SeqNumber, end: SeqNumber) -> u32 {
+        if start - self.low <= self.high - self.low || (self.low.is_after(start) && !self.low.is_after(end)) {
             return 0;
         }
-        seq::distance(start, self.high).min(seq::distance(end, self.low)).saturating_sub(1)
+        start.distance_to(self.high).min(end.distance_to(self.low)).saturating_sub(1)
     }
 }

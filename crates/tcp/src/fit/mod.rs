@@ -12,7 +12,7 @@ pub use self::siblings::Siblings;
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary, is_refusal};
 use crate::fit::timestamps::Timestamps;
-use crate::seq::{self, MAX_JUMP, MAX_WINDOW, after, past, within};
+use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
 
 /// A number this close to where it is expected vouches for a segment whose other number is far off.
 pub const CLOSE: u32 = 1 << 20;
@@ -88,10 +88,10 @@ impl FullState {
     #[inline]
     pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
         let (sender, peer) = self.pair(segment.sender);
-        let acked = segment.ack.wrapping_sub(sender.ack);
+        let acked = segment.ack() - sender.ack;
         if is_ordinary(segment)
             && sender.has(SeenFlags::PLAIN_ACK)
-            && segment.seq == sender.stream.next
+            && segment.seq() == sender.stream.next
             && acked <= IN_SEQUENCE
             && !(sender.seen | peer.seen).contains(SeenFlags::FIN)
         {
@@ -119,41 +119,43 @@ impl FullState {
         if resets && acks && (is_refusal(segment) || only_syn) {
             // It answers one segment, so its acknowledgement is not ahead of what was sent.
             let answers = match (peer.has(SeenFlags::POSITION), sender.highest_ack()) {
-                (true, _) => within(segment.ack, peer.stream.start, peer.stream.next),
-                (false, ack) => ack == Some(segment.ack),
+                (true, _) => segment.ack().is_within(peer.stream.start, peer.stream.next),
+                (false, ack) => ack == Some(segment.ack()),
             };
             return answers.then(|| {
-                if peer.has(SeenFlags::POSITION) { peer.stream.next.wrapping_sub(segment.ack) / 8 } else { 0 }
+                if peer.has(SeenFlags::POSITION) { (peer.stream.next - segment.ack()) / 8 } else { 0 }
             });
         }
         // The first answer to a SYN-ACK belongs with it, even if it proves that SYN-ACK wrong.
         if sender.sightings == 0
             && peer.has(SeenFlags::SYN_ACK)
             && acks
-            && segment.ack == peer.stream.start.wrapping_add(1)
-            && seq::distance(segment.seq, peer.first_ack) <= CLOSE
+            && segment.ack() == peer.stream.start + 1
+            && segment.seq().distance_to(peer.first_ack) <= CLOSE
         {
             return Some(0);
         }
-        let end = if resets { segment.seq } else { seq::end(segment) };
-        let seq = match place(segment.seq, end, sender, peer) {
-            Place::Outside if sender.has(SeenFlags::FIN) && after(end, sender.stream.next) => Place::Outside,
-            _ if sender.vantage_positions().any(|(next, _)| next == segment.seq) => Place::Near(0),
+        let end = if resets { segment.seq() } else { segment.end() };
+        let seq = match place(segment.seq(), end, sender, peer) {
+            Place::Outside if sender.has(SeenFlags::FIN) && end.is_after(sender.stream.next) => {
+                Place::Outside
+            }
+            _ if sender.vantage_positions().any(|(next, _)| next == segment.seq()) => Place::Near(0),
             // Only a forged reset is followed by new data from the same side.
             Place::Near(_)
-                if sender.has(SeenFlags::RESET) && !resets && after(segment.seq, sender.stream.next) =>
+                if sender.has(SeenFlags::RESET) && !resets && segment.seq().is_after(sender.stream.next) =>
             {
                 Place::Far
             }
             // The receiver is waiting for just this, however far the sender has gone on.
-            Place::Near(_) if segment.len > 0 && peer.highest_ack() == Some(segment.seq) => Place::Near(0),
+            Place::Near(_) if segment.len > 0 && peer.highest_ack() == Some(segment.seq()) => Place::Near(0),
             Place::Near(cost) => {
-                let at_vantages = sender.vantage_positions().map(|(next, _)| cost_from(next, segment.seq));
+                let at_vantages = sender.vantage_positions().map(|(next, _)| cost_from(next, segment.seq()));
                 Place::Near(at_vantages.fold(cost, u32::min))
             }
             place => place,
         };
-        let ack = if acks { place_ack(segment.ack, peer, sender) } else { Place::Unknown };
+        let ack = if acks { place_ack(segment.ack(), peer, sender) } else { Place::Unknown };
         // Beside a number that is far off, the other must be among the connection's own.
         let bears_far_number = || {
             matches!(self.discontinuity(tap, segment), Discontinuity::None | Discontinuity::Proved)
@@ -193,7 +195,7 @@ impl FullState {
     fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
         let (sender, _) = self.pair(segment.sender);
         let has_paused =
-            sender.has(SeenFlags::ACK) && seq::distance(seq::clock(segment), sender.last_us) > rules.lag_us();
+            sender.has(SeenFlags::ACK) && segment.short_time().distance_to(sender.last_us) > rules.lag_us();
         has_paused || sender.has_vantage(tap, segment.ttl) || self.shows_shift(tap, segment, rules)
     }
 
@@ -203,22 +205,22 @@ impl FullState {
         let age_us = segment.time_us.saturating_sub(self.first_us);
         let acks = segment.flags.any(Flags::ACK);
         let answered_by = |answer: &HalfConnection| answer.has(SeenFlags::SYN_ACK | SeenFlags::REFUSAL);
-        let same = if acks && answered_by(sender) && segment.ack == sender.first_ack {
+        let same = if acks && answered_by(sender) && segment.ack() == sender.first_ack {
             true
         } else if acks && peer.has(SeenFlags::SYN) {
             // Fast Open: the SYN-ACK may or may not acknowledge the SYN's data.
             let most = if peer.has(SeenFlags::SYN_DATA) { IN_SEQUENCE } else { 1 };
-            within(segment.ack, peer.stream.start, peer.stream.start.wrapping_add(most))
-                && !after(segment.ack, peer.stream.next)
+            segment.ack().is_within(peer.stream.start, peer.stream.start + most)
+                && !segment.ack().is_after(peer.stream.next)
         } else if sender.has(SeenFlags::ANY_SYN) {
-            segment.seq == sender.stream.start && (!acks || sender.has(SeenFlags::SYN))
+            segment.seq() == sender.stream.start && (!acks || sender.has(SeenFlags::SYN))
         } else if !acks && is_split_handshake(segment, sender, peer) {
             true
         } else if answered_by(peer) {
-            !acks && within(peer.first_ack, segment.seq, seq::end(segment))
+            !acks && peer.first_ack.is_within(segment.seq(), segment.end())
         } else if !(sender.seen | peer.seen).intersects(SeenFlags::POSITION | SeenFlags::ACK) {
             // Only a client's reset has been seen, which follows its SYN.
-            let (client, after_syn) = if acks { (peer, segment.ack) } else { (sender, seq::end(segment)) };
+            let (client, after_syn) = if acks { (peer, segment.ack()) } else { (sender, segment.end()) };
             client.has(SeenFlags::RESET) && client.stream.next == after_syn
         } else if peer.has(SeenFlags::SYN) && sender.sightings == 0 && !peer.has(SeenFlags::PLAIN_ACK) {
             // A simultaneous open.
@@ -232,10 +234,9 @@ impl FullState {
                     .then_some(sender.stream.next);
                 peer.highest_ack().map(|_| peer.first_ack).or(reset_at)
             };
-            let skipped = first?.wrapping_sub(segment.seq).wrapping_sub(1);
-            let client_follows = acks
-                && peer.has(SeenFlags::POSITION)
-                && peer.stream.start.wrapping_sub(segment.ack) <= IN_SEQUENCE;
+            let skipped = (first? - segment.seq()).wrapping_sub(1);
+            let client_follows =
+                acks && peer.has(SeenFlags::POSITION) && peer.stream.start - segment.ack() <= IN_SEQUENCE;
             // Only a tap that has shown nothing of the connection can be on a lagging clock, and far behind.
             let (reach, max_wait_us) = if sender.taps().contains(&tap) || peer.taps().contains(&tap) {
                 (IN_SEQUENCE, OVERTAKEN_US)
@@ -264,7 +265,7 @@ impl FullState {
     fn tolerates(&self, segment: &Segment) -> bool {
         let (_, peer) = self.pair(segment.sender);
         // A client ignores a refusal that does not acknowledge its SYN (RFC 9293, section 3.10.7.3).
-        let is_false_refusal = peer.has(SeenFlags::SYN) && segment.ack == peer.stream.start;
+        let is_false_refusal = peer.has(SeenFlags::SYN) && segment.ack() == peer.stream.start;
         segment.flags.any(Flags::RST) && (!segment.flags.any(Flags::ACK) || is_false_refusal)
     }
 }
@@ -274,20 +275,19 @@ fn is_split_handshake(segment: &Segment, sender: &HalfConnection, peer: &HalfCon
     // The acknowledgement carries the number of the SYN that is to come, or the one after it.
     let is_servers = sender.has(SeenFlags::PLAIN_ACK)
         && sender.stream.start == sender.stream.next
-        && sender.stream.start.wrapping_sub(segment.seq) <= peer.has(SeenFlags::SYN).into();
-    is_servers
-        || (peer.has(SeenFlags::SYN) && peer.has(SeenFlags::ACK) && peer.first_ack == seq::end(segment))
+        && sender.stream.start - segment.seq() <= peer.has(SeenFlags::SYN).into();
+    is_servers || (peer.has(SeenFlags::SYN) && peer.has(SeenFlags::ACK) && peer.first_ack == segment.end())
 }
 
 /// Places `start..end` in `sender`'s stream, which failing all else `receiver`'s acknowledgements outline.
-fn place(start: u32, end: u32, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
+fn place(start: SeqNumber, end: SeqNumber, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
     if sender.has(SeenFlags::RIVAL_ISNS) {
         return Place::Unknown;
     }
     if !sender.has(SeenFlags::POSITION) {
         return place_among_acks(start, receiver);
     }
-    if sender.has(SeenFlags::FIN) && after(end, sender.stream.next) {
+    if sender.has(SeenFlags::FIN) && end.is_after(sender.stream.next) {
         return Place::Outside;
     }
     let first = sender.start_is_comparable().then_some(sender.stream.start);
@@ -295,7 +295,7 @@ fn place(start: u32, end: u32, sender: &HalfConnection, receiver: &HalfConnectio
 }
 
 /// Under a clock offset an acknowledgement can be far from the stream, but not from the one before it.
-fn place_ack(ack: u32, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
+fn place_ack(ack: SeqNumber, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
     let in_stream = match place(ack, ack, sender, receiver) {
         Place::Near(_) if sender.has(SeenFlags::ANY_SYN) && ack == sender.stream.start => {
             return Place::Outside;
@@ -304,11 +304,11 @@ fn place_ack(ack: u32, sender: &HalfConnection, receiver: &HalfConnection) -> Pl
         in_stream => in_stream,
     };
     let previous = receiver.vantage_positions().map(|(_, previous)| previous);
-    let first = (sender.has(SeenFlags::ANY_SYN) && !receiver.has(SeenFlags::ACK))
-        .then_some(sender.stream.start.wrapping_add(1));
-    if let Some(rise) = previous.chain(first).map(|previous| ack.wrapping_sub(previous)).min()
+    let first =
+        (sender.has(SeenFlags::ANY_SYN) && !receiver.has(SeenFlags::ACK)).then_some(sender.stream.start + 1);
+    if let Some(rise) = previous.chain(first).map(|previous| ack - previous).min()
         && rise <= IN_SEQUENCE
-        && !after(ack, sender.stream.next)
+        && !ack.is_after(sender.stream.next)
     {
         return Place::Near(rise / 8);
     }
@@ -319,31 +319,36 @@ fn place_ack(ack: u32, sender: &HalfConnection, receiver: &HalfConnection) -> Pl
     }
 }
 
-fn place_among_acks(number: u32, receiver: &HalfConnection) -> Place {
+fn place_among_acks(number: SeqNumber, receiver: &HalfConnection) -> Place {
     if !receiver.has(SeenFlags::ACK) {
         return Place::Unknown;
     }
-    let range = receiver.ack.wrapping_sub(receiver.first_ack);
-    let first =
-        (range < MAX_WINDOW && receiver.sightings < 1 << 16).then_some(receiver.first_ack.wrapping_sub(1));
+    let range = receiver.ack - receiver.first_ack;
+    let first = (range < MAX_WINDOW && receiver.sightings < 1 << 16).then_some(receiver.first_ack - 1);
     place_in(number, first, receiver.has(SeenFlags::SYN_ACK | SeenFlags::REFUSAL), receiver.ack, range.into())
 }
 
 /// Places a number in a stream that runs from `first`, if that is known, to `next` and has carried `bytes`.
-fn place_in(number: u32, first: Option<u32>, first_is_syn: bool, next: u32, bytes: u64) -> Place {
+fn place_in(
+    number: SeqNumber,
+    first: Option<SeqNumber>,
+    first_is_syn: bool,
+    next: SeqNumber,
+    bytes: u64,
+) -> Place {
     let reach = bytes.clamp(MAX_JUMP.into(), (MAX_WINDOW + MAX_WINDOW / 2).into()) as u32;
-    let distance = seq::distance(number, next);
+    let distance = number.distance_to(next);
     match first {
         _ if distance > reach => Place::Far,
-        _ if past(number, next) >= 0 => Place::Near(distance),
-        Some(first) if after(first, number) && first_is_syn => Place::Outside,
-        Some(first) if after(first, number) => Place::Near(distance),
+        _ if number.offset_from(next) >= 0 => Place::Near(distance),
+        Some(first) if first.is_after(number) && first_is_syn => Place::Outside,
+        Some(first) if first.is_after(number) => Place::Near(distance),
         _ => Place::Near(cost_from(next, number)),
     }
 }
 
 /// Old numbers are cheaper than skipped ones: retransmissions are full of them.
-fn cost_from(next: u32, number: u32) -> u32 {
-    let distance = seq::distance(number, next);
-    if past(number, next) >= 0 { distance } else { distance.div_ceil(8) }
+fn cost_from(next: SeqNumber, number: SeqNumber) -> u32 {
+    let distance = number.distance_to(next);
+    if number.offset_from(next) >= 0 { distance } else { distance.div_ceil(8) }
 }

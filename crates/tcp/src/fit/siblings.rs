@@ -5,6 +5,7 @@ use crosstap_packet::{Flags, Segment, Side, TapId};
 use super::discontinuity::{Discontinuity, Resemblance};
 use super::{ANSWER_US, Fit};
 use crate::connection::{FullState, SeenFlags};
+use crate::seq::{SegmentExt, Timestamp};
 use crate::{Connection, Rules};
 
 /// A certain fit ends the search, but not before this many of the newest connections have been asked:
@@ -164,7 +165,7 @@ fn rejecting_client(
     };
     let is_rejected = |full: &FullState| {
         let (_, server) = full.pair(reset.sender);
-        shows_only(full, reset.sender.other(), SeenFlags::SYN_ACK) && server.first_ack == reset.seq
+        shows_only(full, reset.sender.other(), SeenFlags::SYN_ACK) && server.first_ack == reset.seq()
     };
     let awaits_answer = |full: &FullState| {
         shows_only(full, reset.sender, SeenFlags::SYN)
@@ -218,7 +219,8 @@ impl Connection {
         self.take_other_direction(answer, rules);
         self.edit(rules, |full| {
             let server = &mut full.halves[side as usize];
-            (server.seen, server.ts_val, server.stream) = (SeenFlags::WRONG_SYN_ACK, 0, Default::default());
+            (server.seen, server.ts_val, server.stream) =
+                (SeenFlags::WRONG_SYN_ACK, Timestamp(0), Default::default());
         });
     }
 }

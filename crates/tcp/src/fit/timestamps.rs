@@ -3,7 +3,7 @@
 use crosstap_packet::{Flags, Marks, Segment};
 
 use crate::connection::{FullState, HalfConnection, SeenFlags};
-use crate::seq::{self, after};
+use crate::seq::{SegmentExt, Timestamp};
 
 /// Timestamps further apart than this are from different clocks...
 const SAME_CLOCK: u32 = 1 << 26;
@@ -34,15 +34,17 @@ impl FullState {
     pub fn timestamps(&self, segment: &Segment) -> Timestamps {
         let (sender, peer) = self.pair(segment.sender);
         let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
-        let is_near = |value: u32, side: &HalfConnection| {
+        let is_near = |value: Timestamp, side: &HalfConnection| {
             let age_us = match side.has(SeenFlags::TIMESTAMPS) {
-                true => seq::distance(seq::clock(segment), side.last_us).into(),
+                true => segment.short_time().distance_to(side.last_us).into(),
                 false => segment.time_us.saturating_sub(self.first_us),
             };
-            let distance = seq::distance(value, side.ts_val);
+            let distance = value.distance_to(side.ts_val);
             let is_same = u64::from(distance) <= age_us.saturating_add(SLACK);
-            let is_comparable =
-                is_stamped && value != 0 && side.ts_val != 0 && age_us <= COMPARABLE_US.into();
+            let is_comparable = is_stamped
+                && value != Timestamp(0)
+                && side.ts_val != Timestamp(0)
+                && age_us <= COMPARABLE_US.into();
             (is_comparable && (is_same || distance > SAME_CLOCK)).then_some(is_same)
         };
         let uses =
@@ -51,8 +53,8 @@ impl FullState {
         let may_differ = segment.marks.any(Marks::OPTIONS_CUT)
             || segment.flags.any(Flags::RST)
             || (is_stamped && !segment.flags.any(Flags::ACK));
-        let echo = is_near(segment.ts_ecr, peer).filter(|_| segment.flags.any(Flags::ACK));
-        match (is_near(segment.ts_val, sender), echo) {
+        let echo = is_near(segment.ts_ecr(), peer).filter(|_| segment.flags.any(Flags::ACK));
+        match (is_near(segment.ts_val(), sender), echo) {
             (Some(false), _) => Timestamps::OtherClock,
             (_, Some(false)) => Timestamps::OtherEcho,
             (Some(true), Some(true)) => Timestamps::Agree,
@@ -69,7 +71,7 @@ impl FullState {
             !sender.has(SeenFlags::PLAIN_ACK | SeenFlags::TIMESTAMPS) && !peer.has(SeenFlags::TIMESTAMPS);
         let is_believed = segment.flags.any(Flags::ACK) && !segment.flags.any(Flags::RST);
         if is_first && is_believed && segment.marks.any(Marks::TIMESTAMPS) {
-            self.halves[segment.sender.other() as usize].ts_val = segment.ts_ecr;
+            self.halves[segment.sender.other() as usize].ts_val = segment.ts_ecr();
         }
     }
 }
@@ -78,6 +80,6 @@ impl FullState {
 pub fn echoes_unseen(segment: &Segment, peer: &HalfConnection) -> bool {
     segment.marks.any(Marks::TIMESTAMPS)
         && peer.has(SeenFlags::TIMESTAMPS)
-        && after(segment.ts_ecr, peer.ts_val)
-        && seq::distance(segment.ts_ecr, peer.ts_val) <= SAME_CLOCK
+        && segment.ts_ecr().is_after(peer.ts_val)
+        && segment.ts_ecr().distance_to(peer.ts_val) <= SAME_CLOCK
 }

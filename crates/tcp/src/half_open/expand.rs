@@ -6,6 +6,7 @@ use super::packing::HeaderHash;
 use super::{CLIENT, HalfOpen, UNTIMED};
 use crate::Rules;
 use crate::connection::{FullState, SeenFlags};
+use crate::seq::SeqNumber;
 use crate::sequence::Mss;
 
 impl HalfOpen {
@@ -40,19 +41,19 @@ impl HalfOpen {
 
     fn play_round(&self, full: &mut FullState, at: usize, round: u64, time_us: u64, rules: &Rules) {
         let (head, halves, [client_isn, server_isn]) = (self.head, self.halves, self.isns);
-        let (half, after_syn) = (halves[at], client_isn.wrapping_add(1));
+        let (half, after_syn) = (halves[at], client_isn + 1);
         let is_latest = round + 1 == half.packets();
         let (flags, seq, ack) = match at {
-            CLIENT if is_latest && head.client_reset() == 1 => (Flags::RST, after_syn, 0),
-            CLIENT => (Flags::SYN, client_isn, 0),
+            CLIENT if is_latest && head.client_reset() == 1 => (Flags::RST, after_syn, SeqNumber(0)),
+            CLIENT => (Flags::SYN, client_isn, SeqNumber(0)),
             _ if head.refused() == 1 => (Flags::RST | Flags::ACK, server_isn, after_syn),
             _ => (Flags::SYN | Flags::ACK, server_isn, after_syn),
         };
         let untimed = round == 0 && at != head.server_first() as usize && self.reply_us() == UNTIMED;
         let segment = Segment {
             time_us,
-            seq,
-            ack,
+            seq: seq.0,
+            ack: ack.0,
             flags,
             sender: if at == CLIENT { self.client() } else { self.client().other() },
             mss: Mss(half.mss() as u8).bytes(),

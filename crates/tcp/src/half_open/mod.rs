@@ -15,6 +15,7 @@ use self::packing::{
 };
 use crate::connection::{is_ordinary, is_refusal};
 use crate::dedup::same_tap::{COPY_US, LATE_COPY_US, lacks_id_and_timestamp};
+use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::{Mss, is_linux_syn};
 use crate::stored::{Reader, get_array};
 use crate::{Connection, Fit, Rules};
@@ -30,7 +31,7 @@ pub struct HalfOpen {
     head: Head,
     halves: [PackedHalf; 2],
     /// The server's is the sequence number of its reset if it refused.
-    isns: [u32; 2],
+    isns: [SeqNumber; 2],
     /// From the first packet to the last, below a part of the reply's delay.
     span: u32,
 }
@@ -78,11 +79,11 @@ impl Step {
 
     /// The client's initial sequence number, as a segment of this step gives it.
     #[inline]
-    fn client_isn(self, segment: &Segment) -> u32 {
+    fn client_isn(self, segment: &Segment) -> SeqNumber {
         match self {
-            Step::Syn => segment.seq,
-            Step::ClientReset => segment.seq.wrapping_sub(1),
-            Step::SynAck | Step::Refusal => segment.ack.wrapping_sub(1),
+            Step::Syn => segment.seq(),
+            Step::ClientReset => segment.seq() - 1,
+            Step::SynAck | Step::Refusal => segment.ack() - 1,
         }
     }
 }
@@ -108,7 +109,7 @@ impl HalfOpen {
         head.set_refused((step == Step::Refusal).into());
         let mut halves = [PackedHalf::default(); 2];
         halves[step.half()] = first_round(tap, segment);
-        let isns = [step.client_isn(segment), if from_server { segment.seq } else { 0 }];
+        let isns = [step.client_isn(segment), if from_server { segment.seq() } else { SeqNumber(0) }];
         Some(HalfOpen { head, halves, isns, span: 0 })
     }
 
@@ -128,7 +129,7 @@ impl HalfOpen {
         let completes = is_ordinary(segment)
             && from_client
             && server.packets() > 0
-            && (segment.seq, segment.ack) == (client_isn.wrapping_add(1), server_isn.wrapping_add(1))
+            && (segment.seq(), segment.ack()) == (client_isn + 1, server_isn + 1)
             && head.refused() == 0;
         match Step::of(segment) {
             _ if completes => Some(Fit::EXACT),
@@ -160,12 +161,12 @@ impl HalfOpen {
         let mut bytes = [0; 37];
         bytes[1..9].copy_from_slice(&head.0.to_le_bytes());
         bytes[9..17].copy_from_slice(&client.0.to_le_bytes());
-        bytes[17..21].copy_from_slice(&client_isn.to_le_bytes());
+        bytes[17..21].copy_from_slice(&client_isn.0.to_le_bytes());
         bytes[21..25].copy_from_slice(&span.to_le_bytes());
         bytes[25..33].copy_from_slice(&server.0.to_le_bytes());
-        bytes[33..].copy_from_slice(&server_isn.to_le_bytes());
+        bytes[33..].copy_from_slice(&server_isn.0.to_le_bytes());
         // The parts that a lone SYN leaves at zero come last, and are left off.
-        let len = if server.0 != 0 || server_isn != 0 {
+        let len = if server.0 != 0 || server_isn.0 != 0 {
             37
         } else if span != 0 {
             25
@@ -196,7 +197,7 @@ impl HalfOpen {
             // This was the TTL's highest bit.
             halves.iter_mut().for_each(|half| half.set_is_linux(0));
         }
-        Some(HalfOpen { head: Head(head), halves, isns: [client_isn, server_isn], span })
+        Some(HalfOpen { head: Head(head), halves, isns: [client_isn, server_isn].map(SeqNumber), span })
     }
 
     #[inline]
@@ -271,7 +272,7 @@ impl HalfOpen {
                 return None;
             }
             if at == SERVER {
-                isns[SERVER] = segment.seq;
+                isns[SERVER] = segment.seq();
                 head.set_refused((step == Step::Refusal).into());
             }
             halves[at] = first_round(tap, segment);
@@ -284,7 +285,7 @@ impl HalfOpen {
                 _ => Step::Syn,
             };
             let abandons = (latest, step) == (Step::Syn, Step::ClientReset);
-            if (step != latest && !abandons) || (at == SERVER && segment.seq != isns[SERVER]) {
+            if (step != latest && !abandons) || (at == SERVER && segment.seq() != isns[SERVER]) {
                 return None;
             }
             let half_age_us =

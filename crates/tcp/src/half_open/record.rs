@@ -7,6 +7,7 @@ use super::packing::PackedHalf;
 use super::{HalfOpen, UNTIMED};
 use crate::Rules;
 use crate::connection::record;
+use crate::seq::SeqNumber;
 
 impl HalfOpen {
     /// The same as [`crate::Connection::record`] of the promoted connection.
@@ -23,7 +24,7 @@ impl HalfOpen {
             client: key.endpoint(self.client()),
             server: key.endpoint(self.client().other()),
             roles_guessed: false,
-            client_isn: Some(client_isn),
+            client_isn: Some(client_isn.0),
             first_seen_us: self.first_seen_us(),
             last_seen_us: self.last_seen_us(),
             handshake: match (answered, refused) {
@@ -74,7 +75,7 @@ fn taps(half: PackedHalf) -> Taps {
 }
 
 #[inline(always)]
-fn direction(half: PackedHalf, retransmissions: u64, isn: Option<u32>) -> Direction {
+fn direction(half: PackedHalf, retransmissions: u64, isn: Option<SeqNumber>) -> Direction {
     let zero = (half.packets() > 0).then_some(0);
     Direction {
         sightings: half.sightings(),
@@ -85,8 +86,8 @@ fn direction(half: PackedHalf, retransmissions: u64, isn: Option<u32>) -> Direct
         reordered: zero,
         unclassified: zero,
         zero_windows: zero,
-        first_seq: isn,
-        last_seq: isn.map(|isn| isn.wrapping_add(1)),
+        first_seq: isn.map(|isn| isn.0),
+        last_seq: isn.map(|isn| (isn + 1).0),
         ..Direction::default()
     }
 }

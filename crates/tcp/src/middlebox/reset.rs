@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Segment, Side};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::rtt::Estimate;
-use crate::seq::{self, after};
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::Ack;
 use crate::stored::{Stored, stored_struct};
 
@@ -14,8 +14,8 @@ use crate::stored::{Stored, stored_struct};
 pub struct DisputedReset {
     side: Side,
     /// When that side carried on, and where its stream stood.
-    since_us: u32,
-    next: u32,
+    since_us: ShortTime,
+    next: SeqNumber,
 }
 
 stored_struct!(DisputedReset { side, since_us, next });
@@ -29,7 +29,7 @@ pub fn is_disputed_by(full: &FullState, segment: &Segment) -> bool {
 fn makes_progress(sender: &HalfConnection, segment: &Segment) -> bool {
     !segment.flags.any(Flags::SYN | Flags::RST)
         && (!sender.has(SeenFlags::POSITION)
-            || after(seq::end(segment), sender.stream.next)
+            || segment.end().is_after(sender.stream.next)
             || Ack::of(segment, sender.highest_ack()) == Ack::Advances)
 }
 
@@ -44,8 +44,8 @@ impl DisputedReset {
             }
             None if is_disputed_by(full, segment) => {
                 let (sender, _) = full.pair(segment.sender);
-                let next = if sender.has(SeenFlags::POSITION) { sender.stream.next } else { segment.seq };
-                *dispute = Some(DisputedReset { side: segment.sender, since_us: seq::clock(segment), next });
+                let next = if sender.has(SeenFlags::POSITION) { sender.stream.next } else { segment.seq() };
+                *dispute = Some(DisputedReset { side: segment.sender, since_us: segment.short_time(), next });
             }
             _ => {}
         }
@@ -67,7 +67,7 @@ impl DisputedReset {
             }
             Estimate::Unknown => rules.lag_us(),
         };
-        (is_in_order && segment.flags.any(Flags::ACK) && after(segment.ack, self.next))
-            || seq::clock(segment).wrapping_sub(self.since_us) > max_wait_us
+        (is_in_order && segment.flags.any(Flags::ACK) && segment.ack().is_after(self.next))
+            || segment.short_time() - self.since_us > max_wait_us
     }
 }

@@ -3,20 +3,20 @@
 use crosstap_packet::{Marks, Segment};
 
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::seq::{LARGEST_FLIGHT, after};
+use crate::seq::{LARGEST_FLIGHT, SegmentExt};
 
 impl HalfConnection {
     /// Takes the D-SACK mark off a block that cannot report a duplicate (RFC 2883). Such a block lies below the
     /// acknowledgement only because it was not shifted, and after one of them no such block is believed.
     #[inline]
     pub fn check_sack(&mut self, segment: &mut Segment, peer: &HalfConnection) {
-        if !segment.marks.any(Marks::DSACK) || !after(segment.ack, segment.sack_start) {
+        if !segment.marks.any(Marks::DSACK) || !segment.ack().is_after(segment.sack_start()) {
             return;
         }
         let precedes_syn = peer.has(SeenFlags::ANY_SYN)
             && peer.start_is_comparable()
-            && after(peer.stream.start, segment.sack_start);
-        if precedes_syn || segment.ack.wrapping_sub(segment.sack_start) > LARGEST_FLIGHT {
+            && peer.stream.start.is_after(segment.sack_start());
+        if precedes_syn || segment.ack() - segment.sack_start() > LARGEST_FLIGHT {
             self.seen.insert(SeenFlags::UNSHIFTED_SACK);
         }
         if self.has(SeenFlags::UNSHIFTED_SACK) {

@@ -13,7 +13,7 @@ use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary};
 use crate::fit::timestamps::Timestamps;
 use crate::fit::{ANSWER_US, CLOSE};
-use crate::seq::{self, MAX_JUMP, after};
+use crate::seq::{MAX_JUMP, SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
 
 const MAX_NUMBERINGS: usize = 8;
@@ -70,12 +70,12 @@ pub fn shifted_side(full: &FullState, tap: TapId, segment: &Segment, rules: &Rul
         return is_proxys_syn(full, tap, segment, rules).then_some(segment.sender.other());
     }
     let is_new = if sender.has(SeenFlags::SYN_ACK) {
-        segment.seq != sender.stream.start && !sender.has(SeenFlags::SYN)
+        segment.seq() != sender.stream.start && !sender.has(SeenFlags::SYN)
     } else {
         !sender.has(SeenFlags::POSITION)
             && peer.has(SeenFlags::PLAIN_ACK)
-            && peer.stream.start.wrapping_add(peer.has(SeenFlags::SYN).into()) == segment.ack
-            && peer.first_ack.wrapping_sub(seq::end(segment)) > CLOSE
+            && peer.stream.start + peer.has(SeenFlags::SYN).into() == segment.ack()
+            && peer.first_ack - segment.end() > CLOSE
     };
     is_new.then_some(segment.sender)
 }
@@ -85,13 +85,13 @@ pub fn shifted_side(full: &FullState, tap: TapId, segment: &Segment, rules: &Rul
 fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
     let (client, server) = full.pair(segment.sender);
     let follows_syn = match client.has(SeenFlags::SYN) {
-        true => segment.seq == client.stream.start.wrapping_add(1),
-        false => server.has(SeenFlags::SYN_ACK) && segment.seq == server.first_ack,
+        true => segment.seq() == client.stream.start + 1,
+        false => server.has(SeenFlags::SYN_ACK) && segment.seq() == server.first_ack,
     };
     if !follows_syn || !is_ordinary(segment) || server.has(SeenFlags::RIVAL_ISNS) {
         return false;
     }
-    let is_far_from = |number, reach| seq::distance(segment.ack, number) > reach;
+    let is_far_from = |number: SeqNumber, reach| segment.ack().distance_to(number) > reach;
     let silence_us = segment.time_us.saturating_sub(full.last_us);
     // After a longer silence, the taps may just have missed a large transfer.
     if client.has(SeenFlags::PLAIN_ACK) {
@@ -103,9 +103,9 @@ fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, r
     } else {
         server.has(SeenFlags::SYN_ACK)
             && silence_us <= ANSWER_US + u64::from(rules.lag_us())
-            && (after(server.stream.start, segment.ack) && server.start_is_comparable()
+            && (server.stream.start.is_after(segment.ack()) && server.start_is_comparable()
                 || is_far_from(server.stream.next, CLOSE))
-            && segment.ack.wrapping_sub(server.stream.start) > CLOSE
+            && segment.ack() - server.stream.start > CLOSE
     }
 }
 
@@ -130,7 +130,7 @@ pub fn is_shifted_copy(full: &FullState, tap: TapId, segment: &Segment, rules: &
         && server.has(SeenFlags::SYN_ACK)
         && (server.tap, server.ttl) == (tap, 0)
         && client.stream.counters().retransmissions <= server.stream.counters().retransmissions
-        && seq::distance(seq::clock(segment), server.last_us) <= rules.lag_us()
+        && segment.short_time().distance_to(server.last_us) <= rules.lag_us()
         && shifted_side(full, tap, segment, rules).is_some()
 }
 
@@ -139,8 +139,8 @@ fn is_other_view(sender: &HalfConnection, tap: TapId, segment: &Segment) -> bool
 }
 
 /// The number that follows the server's SYN, in the first numbering.
-fn first_number(server: &HalfConnection, client: &HalfConnection) -> u32 {
-    if server.has(SeenFlags::SYN_ACK) { server.stream.start.wrapping_add(1) } else { client.first_ack }
+fn first_number(server: &HalfConnection, client: &HalfConnection) -> SeqNumber {
+    if server.has(SeenFlags::SYN_ACK) { server.stream.start + 1 } else { client.first_ack }
 }
 
 impl Shifts {
@@ -193,7 +193,7 @@ impl Shifts {
             self.proxied |= at != 0 && is_closed;
         } else if !from_server && acknowledges_other_syn_ack(full, tap, &translated, rules) {
             let (server, client) = full.pair(self.server);
-            at = self.add(segment.ack.wrapping_sub(first_number(server, client)));
+            at = self.add(segment.ack() - first_number(server, client));
             self.in_handshake = true;
         }
         if let Some(numbering) = self.numberings.get_mut(usize::from(at)).filter(|_| !is_syn) {
@@ -244,12 +244,12 @@ impl Shifts {
 
     fn numbering_of(&self, full: &FullState, tap: TapId, segment: &Segment) -> u8 {
         let (server, client) = full.pair(self.server);
-        let number = if segment.sender == self.server { segment.seq } else { segment.ack };
+        let number = if segment.sender == self.server { segment.seq() } else { segment.ack() };
         let first = first_number(server, client);
         let distance_in = |at: u8| {
-            let number = number.wrapping_sub(self.offset(at));
+            let number = number - self.offset(at);
             let next = if server.has(SeenFlags::POSITION) { server.stream.next } else { client.ack };
-            seq::distance(number, first).min(seq::distance(number, next))
+            number.distance_to(first).min(number.distance_to(next))
         };
         let nearest = (0..self.numberings.len() as u8).min_by_key(|&at| distance_in(at)).unwrap_or(0);
         match self.views.iter().find(|view| view.shows(segment.sender, tap, segment.ttl)) {
@@ -275,12 +275,12 @@ impl Shifts {
             _ => *segment,
         };
         if segment.sender == self.server {
-            translated.seq = segment.seq.wrapping_sub(offset);
+            translated.seq = (segment.seq() - offset).0;
         } else if segment.flags.any(Flags::ACK) {
-            translated.ack = segment.ack.wrapping_sub(offset);
+            translated.ack = (segment.ack() - offset).0;
             if segment.marks.any(Marks::SACK) {
-                translated.sack_start = segment.sack_start.wrapping_sub(offset);
-                translated.sack_end = segment.sack_end.wrapping_sub(offset);
+                translated.sack_start = (segment.sack_start() - offset).0;
+                translated.sack_end = (segment.sack_end() - offset).0;
             }
         }
         translated
@@ -290,13 +290,13 @@ impl Shifts {
     /// SYN-ACK to be taken for that one's. So the first numbering is this one's.
     fn follow_early_ack(&mut self, full: &mut FullState, segment: &Segment) {
         let (server, client) = full.pair(self.server);
-        let (earlier, next) = (first_number(server, client), segment.seq.wrapping_add(1));
+        let (earlier, next) = (first_number(server, client), segment.seq() + 1);
         let is_early =
             client.has(SeenFlags::PLAIN_ACK) && client.first_ack == next && !server.has(SeenFlags::PLAIN_ACK);
         if is_early && earlier != next && self.numberings.len() == 1 {
             full.halves[self.server as usize].adopt_isn(next);
             self.numberings.push_back(Numbering {
-                offset: earlier.wrapping_sub(next),
+                offset: earlier - next,
                 has_syn_ack: true,
                 is_acknowledged: false,
             });
@@ -307,7 +307,7 @@ impl Shifts {
     fn add_syn_ack(&mut self, full: &FullState, segment: &Segment) -> u8 {
         let (server, client) = full.pair(self.server);
         let is_first = !server.has(SeenFlags::SYN_ACK) && !client.has(SeenFlags::ACK);
-        let offset = segment.seq.wrapping_add(1).wrapping_sub(first_number(server, client));
+        let offset = (segment.seq() + 1) - first_number(server, client);
         let known = self.numberings.iter().position(|known| match known.has_syn_ack {
             true => known.offset == offset,
             false => is_first || known.offset.wrapping_sub(offset) <= CLOSE,
@@ -341,7 +341,9 @@ impl Shifts {
         }
         let is_announced =
             |view: View| self.numberings.get(usize::from(view.numbering)).is_some_and(|n| n.has_syn_ack);
-        let are_apart = seq::distance(self.offset(old.numbering), self.offset(new.numbering)) > MAX_JUMP;
+        let are_apart = SeqNumber(self.offset(old.numbering))
+            .distance_to(SeqNumber(self.offset(new.numbering)))
+            > MAX_JUMP;
         old.numbering == new.numbering
             || (is_announced(new) && (!old.is_settled || !new.is_settled || (is_announced(old) && are_apart)))
     }

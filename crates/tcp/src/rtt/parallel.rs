@@ -12,7 +12,7 @@ use super::sample::{Awaits, RttSample};
 use super::sampling::{TIMEOUT_US, fits_closely};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
-use crate::seq::{self, after};
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Data, Observation};
 use crate::stored::{Stored, stored_struct};
 
@@ -58,9 +58,9 @@ stored_struct!(Pair { from_high, data_tap, ack_tap, least_us });
 /// Where a sender stood before a packet.
 #[derive(Clone, Copy)]
 pub struct PriorState {
-    next: u32,
-    ack: Option<u32>,
-    last_us: u32,
+    next: SeqNumber,
+    ack: Option<SeqNumber>,
+    last_us: ShortTime,
     /// The timing tap and its sample: the sender's, then its peer's.
     timing: [(TapId, RttSample); 2],
 }
@@ -156,19 +156,20 @@ impl ParallelRtt {
     ) {
         let from_high = segment.sender == Side::High;
         let usable = !segment.flags.any(Flags::RST) && !segment.marks.any(Marks::RESTAMPED);
-        let is_next = usable && segment.seq == before.next && before.ack == Some(segment.ack);
+        let is_next = usable && segment.seq() == before.next && before.ack == Some(segment.ack());
         let changes_tap = std::mem::replace(pick(&mut self.latest_taps, from_high), tap) != tap;
         *pick(&mut self.clocks_agree, from_high) |= is_next
             && changes_tap
             && observed.data == Data::InOrder
-            && seq::clock(segment).wrapping_sub(before.last_us) <= BACK_TO_BACK_US;
+            && segment.short_time() - before.last_us <= BACK_TO_BACK_US;
 
         if segment.flags.any(Flags::ACK) {
-            let is_covered =
-                |own: &TapSample| own.from_high != from_high && !after(own.sample.seq, segment.ack);
+            let is_covered = |own: &TapSample| {
+                own.from_high != from_high && !own.sample.awaited_ack().is_after(segment.ack())
+            };
             // The acknowledgement answers the last of the segments that it covers.
             let answered = self.samples.iter().filter(|own| is_covered(own));
-            let answered = answered.min_by_key(|own| segment.ack.wrapping_sub(own.sample.seq)).copied();
+            let answered = answered.min_by_key(|own| segment.ack() - own.sample.awaited_ack()).copied();
             self.samples.retain(|own| !is_covered(own));
             if let Some(TapSample { tap: data_tap, sample, .. }) = answered
                 && usable
@@ -181,7 +182,7 @@ impl ParallelRtt {
             }
         }
         let is_taken = self.samples.iter().any(|own| (own.from_high, own.tap) == (from_high, tap));
-        let is_unanswered = peer.highest_ack().is_none_or(|ack| after(seq::end(segment), ack));
+        let is_unanswered = peer.highest_ack().is_none_or(|ack| segment.end().is_after(ack));
         match observed.data {
             Data::OutOfOrder => self.samples.retain(|own| own.from_high != from_high),
             Data::InOrder if usable && is_unanswered && !is_taken && self.samples.len() < MAX_ENTRIES => {

@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Marks, Segment};
 
-use crate::seq::{self, past};
+use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::stored::{Reader, Stored, get_array};
 
 /// The bits of a TCP timestamp that a sample keeps. They tell 4 s apart even where the tick is a microsecond.
@@ -13,9 +13,9 @@ const STAMPED: u32 = 1 << STAMP_BITS;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RttSample {
     pub awaits: Awaits,
-    /// The end of the segment, which is the number that acknowledges it. See also [`RttSample::queue_us`].
-    pub seq: u32,
-    time_us: u32,
+    /// [`RttSample::awaited_ack`] or [`RttSample::queue_us`], as `awaits` says. They share four bytes.
+    ack_or_queue_us: u32,
+    time_us: ShortTime,
     /// The segment's TCP timestamp or its echo, below [`STAMPED`].
     stamp: [u8; 3],
 }
@@ -37,26 +37,26 @@ pub enum Awaits {
 impl RttSample {
     #[inline]
     pub fn of_data(segment: &Segment) -> RttSample {
-        RttSample::new(Awaits::Ack, seq::end(segment), segment.ts_val, segment)
+        RttSample::new(Awaits::Ack, segment.end().0, segment.ts_val(), segment)
     }
 
     pub fn of_early_ack(segment: &Segment) -> RttSample {
-        RttSample::new(Awaits::Data, segment.ack, segment.ts_ecr, segment)
+        RttSample::new(Awaits::Data, segment.ack().0, segment.ts_ecr(), segment)
     }
 
     #[inline]
     pub fn of_pure_ack(segment: &Segment, queue_us: u32) -> RttSample {
-        RttSample::new(Awaits::Echo, queue_us, segment.ts_val, segment)
+        RttSample::new(Awaits::Echo, queue_us, segment.ts_val(), segment)
     }
 
     pub fn after_echo(queue_us: u32) -> RttSample {
-        RttSample { awaits: Awaits::NextAck, seq: queue_us, ..RttSample::default() }
+        RttSample { awaits: Awaits::NextAck, ack_or_queue_us: queue_us, ..RttSample::default() }
     }
 
     #[inline]
-    fn new(awaits: Awaits, seq: u32, stamp: u32, segment: &Segment) -> RttSample {
-        let stamp = if segment.marks.any(Marks::TIMESTAMPS) { stamp & STAMP_MASK | STAMPED } else { 0 };
-        RttSample { awaits, seq, time_us: seq::clock(segment), stamp: pack(stamp) }
+    fn new(awaits: Awaits, ack_or_queue_us: u32, stamp: Timestamp, segment: &Segment) -> RttSample {
+        let stamp = if segment.marks.any(Marks::TIMESTAMPS) { stamp.0 & STAMP_MASK | STAMPED } else { 0 };
+        RttSample { awaits, ack_or_queue_us, time_us: segment.short_time(), stamp: pack(stamp) }
     }
 
     /// Whether it times neither a segment nor an early acknowledgement.
@@ -65,10 +65,16 @@ impl RttSample {
         !matches!(self.awaits, Awaits::Ack | Awaits::Data)
     }
 
+    /// The end of the timed segment, which is the number that acknowledges it. Meaningless if it `is_free`.
+    #[inline(always)]
+    pub fn awaited_ack(&self) -> SeqNumber {
+        SeqNumber(self.ack_or_queue_us)
+    }
+
     /// How much longer than at best the other direction's packets last took to reach the taps.
     #[inline]
     pub fn queue_us(&self) -> u32 {
-        if self.is_free() { self.seq } else { 0 }
+        if self.is_free() { self.ack_or_queue_us } else { 0 }
     }
 
     #[inline]
@@ -79,23 +85,23 @@ impl RttSample {
 
     /// How many ticks `stamp`, from `segment`, is past the sample's. `None` unless both have timestamps.
     #[inline]
-    pub fn ticks_to(&self, stamp: u32, segment: &Segment) -> Option<i32> {
+    pub fn ticks_to(&self, stamp: Timestamp, segment: &Segment) -> Option<i32> {
         const SPARE_BITS: u32 = u32::BITS - STAMP_BITS;
         (self.stamp() & STAMPED != 0 && segment.marks.any(Marks::TIMESTAMPS))
-            .then(|| past(stamp, self.stamp()) << SPARE_BITS >> SPARE_BITS)
+            .then(|| stamp.offset_from(Timestamp(self.stamp())) << SPARE_BITS >> SPARE_BITS)
     }
 
     #[inline]
     pub fn age_us(&self, segment: &Segment) -> u32 {
-        seq::clock(segment).wrapping_sub(self.time_us)
+        segment.short_time() - self.time_us
     }
 
     /// How long ago the timed segment came, if `segment` has its end and its timestamp.
     #[inline]
     pub fn age_of(&self, segment: &Segment) -> Option<u32> {
         let is_same = self.awaits == Awaits::Ack
-            && self.seq == seq::end(segment)
-            && self.ticks_to(segment.ts_val, segment).unwrap_or(0) == 0;
+            && self.awaited_ack() == segment.end()
+            && self.ticks_to(segment.ts_val(), segment).unwrap_or(0) == 0;
         is_same.then(|| self.age_us(segment))
     }
 
@@ -105,17 +111,19 @@ impl RttSample {
     pub fn side_us(&self, segment: &Segment) -> Option<i32> {
         let age_us = i32::try_from(self.age_us(segment)).ok()?;
         let (echoes_later, side_us) = match self.awaits {
-            Awaits::Data => (self.ticks_to(segment.ts_val, segment).is_some_and(|ticks| ticks < 0), -age_us),
-            _ => (self.ticks_to(segment.ts_ecr, segment).is_some_and(|ticks| ticks > 0), age_us),
+            Awaits::Data => {
+                (self.ticks_to(segment.ts_val(), segment).is_some_and(|ticks| ticks < 0), -age_us)
+            }
+            _ => (self.ticks_to(segment.ts_ecr(), segment).is_some_and(|ticks| ticks > 0), age_us),
         };
         (!echoes_later).then_some(side_us)
     }
 
     /// Version 1 stored 16 bits of the timestamp. The sender's newest one supplies the rest.
-    pub fn widen_stamp(&mut self, newest: u32) {
+    pub fn widen_stamp(&mut self, newest: Timestamp) {
         if self.stamp() & STAMPED != 0 {
-            let ticks = (self.stamp() as u16).wrapping_sub(newest as u16).cast_signed();
-            self.stamp = pack(newest.wrapping_add_signed(ticks.into()) & STAMP_MASK | STAMPED);
+            let ticks = (self.stamp() as u16).wrapping_sub(newest.0 as u16).cast_signed();
+            self.stamp = pack(newest.offset_by(ticks.into()).0 & STAMP_MASK | STAMPED);
         }
     }
 }
@@ -129,18 +137,18 @@ fn pack(stamp: u32) -> [u8; 3] {
 impl RttSample {
     /// Stores its time as the distance from `now_us`.
     #[inline]
-    pub fn put_near(&self, now_us: u32, out: &mut Vec<u8>) {
+    pub fn put_near(&self, now_us: ShortTime, out: &mut Vec<u8>) {
         (self.awaits as u8).put(out);
         if self.awaits != Awaits::Nothing {
-            self.seq.put(out);
+            self.ack_or_queue_us.put(out);
         }
         if !matches!(self.awaits, Awaits::Nothing | Awaits::NextAck) {
-            past(now_us, self.time_us).put(out);
+            now_us.offset_from(self.time_us).put(out);
             out.extend_from_slice(&self.stamp);
         }
     }
 
-    pub fn get_near(now_us: u32, input: &mut Reader) -> Option<RttSample> {
+    pub fn get_near(now_us: ShortTime, input: &mut Reader) -> Option<RttSample> {
         let state = u8::get(input)?;
         let awaits = match if input.version == 1 { state & 3 } else { state } {
             0 => return Some(RttSample::default()),
@@ -150,23 +158,23 @@ impl RttSample {
             4 => return u32::get(input).map(RttSample::after_echo),
             _ => return None,
         };
-        let seq = u32::get(input)?;
+        let ack_or_queue_us = u32::get(input)?;
         let (time_us, stamp) = if input.version == 1 {
-            let (time_us, stamp): (u32, u16) = Stored::get(input)?;
+            let (time_us, stamp): (ShortTime, u16) = Stored::get(input)?;
             (time_us, pack(u32::from(stamp) | if state & 4 != 0 { STAMPED } else { 0 }))
         } else {
-            (now_us.wrapping_sub(i32::get(input)?.cast_unsigned()), get_array(input)?)
+            (now_us - i32::get(input)?.cast_unsigned(), get_array(input)?)
         };
-        Some(RttSample { awaits, seq, time_us, stamp })
+        Some(RttSample { awaits, ack_or_queue_us, time_us, stamp })
     }
 }
 
 impl Stored for RttSample {
     fn put(&self, out: &mut Vec<u8>) {
-        self.put_near(0, out);
+        self.put_near(ShortTime(0), out);
     }
 
     fn get(input: &mut Reader) -> Option<RttSample> {
-        RttSample::get_near(0, input)
+        RttSample::get_near(ShortTime(0), input)
     }
 }

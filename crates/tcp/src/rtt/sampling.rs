@@ -8,7 +8,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 use super::sample::{Awaits, RttSample};
 use crate::Rules;
 use crate::connection::{HalfConnection, PairMut, SeenFlags, is_refusal};
-use crate::seq::{self, after};
+use crate::seq::SegmentExt;
 use crate::sequence::{Ack, Data, Observation};
 
 /// A reply that carries data may have waited for its application. Past the longest usual delay of an
@@ -48,11 +48,11 @@ impl PairMut<'_> {
         if self.sender.sample.awaits == Awaits::Ack {
             return;
         }
-        let end = seq::end(segment);
-        if self.sender.sample.awaits == Awaits::Data && !after(self.sender.sample.seq, end) {
+        let end = segment.end();
+        if self.sender.sample.awaits == Awaits::Data && !self.sender.sample.awaited_ack().is_after(end) {
             self.complete_early_ack(segment, timed, rules);
         }
-        if timed && self.peer.highest_ack().is_none_or(|ack| after(end, ack)) {
+        if timed && self.peer.highest_ack().is_none_or(|ack| end.is_after(ack)) {
             self.sender.sample = RttSample::of_data(segment);
         } else if self.sender.sample.is_free() {
             self.sender.sample = RttSample::default();
@@ -63,7 +63,7 @@ impl PairMut<'_> {
     fn time_ack(&mut self, segment: &Segment, timed: bool, silence_us: u32, rules: &Rules) {
         let usable = timed && !segment.marks.any(Marks::SACK);
         match self.peer.sample.awaits {
-            Awaits::Ack if after(self.peer.sample.seq, segment.ack) => {}
+            Awaits::Ack if self.peer.sample.awaited_ack().is_after(segment.ack()) => {}
             Awaits::Ack => self.complete(segment, usable, silence_us, rules),
             Awaits::Data => {}
             _ if usable && self.acks_unseen(segment) => self.peer.sample = RttSample::of_early_ack(segment),
@@ -83,8 +83,8 @@ impl PairMut<'_> {
     fn will_be_echoed(&self, segment: &Segment) -> bool {
         segment.marks.any(Marks::TIMESTAMPS)
             && self.peer.sighted_bytes > BULK_BYTES
-            && seq::span(segment) == 0
-            && segment.seq == self.peer.ack
+            && segment.span() == 0
+            && segment.seq() == self.peer.ack
     }
 
     /// Times the sender's side of the taps, which only the echo of a pure ACK shows while the
@@ -95,7 +95,7 @@ impl PairMut<'_> {
     #[inline(always)]
     fn time_echo(&mut self, segment: &Segment, silence_us: u32) {
         let sample = &self.peer.sample;
-        let Some(ticks @ 0..) = sample.ticks_to(segment.ts_ecr, segment) else { return };
+        let Some(ticks @ 0..) = sample.ticks_to(segment.ts_ecr(), segment) else { return };
         let bound_us = i64::from(sample.age_us(segment)) - i64::from(silence_us);
         let least_us = self.rtt.side_us(self.side.other()).unwrap_or(i32::MAX);
         let queue_us = match u32::try_from(bound_us - i64::from(least_us)) {
@@ -125,7 +125,7 @@ impl PairMut<'_> {
     #[inline(always)]
     fn acks_unseen(&self, segment: &Segment) -> bool {
         if self.peer.has(SeenFlags::POSITION) {
-            after(segment.ack, self.peer.stream.next)
+            segment.ack().is_after(self.peer.stream.next)
                 && !self.sender.has(SeenFlags::DUPLICATE_ACK)
                 && !segment.flags.any(Flags::RST)
         } else {
@@ -159,11 +159,12 @@ impl PairMut<'_> {
         if excess_us <= JITTER_US {
             return true;
         }
-        if seq::span(segment) > 0 && excess_us > MAX_ACK_DELAY_US {
+        if segment.span() > 0 && excess_us > MAX_ACK_DELAY_US {
             return false;
         }
         // A missed answer would lie in the silence. If that is short, the delay is a queue's.
-        let is_for_sample = segment.ack == sample.seq || sample.ticks_to(segment.ts_ecr, segment).is_some();
+        let is_for_sample =
+            segment.ack() == sample.awaited_ack() || sample.ticks_to(segment.ts_ecr(), segment).is_some();
         silence_us <= excess_us / 4
             || (is_for_sample && excess_us <= TIMEOUT_US.saturating_add(self.rtt.stats.max_us))
     }
@@ -172,8 +173,8 @@ impl PairMut<'_> {
     #[inline(never)]
     fn can_be_first_answer(&self, segment: &Segment, sample: &RttSample, rules: &Rules) -> bool {
         let offset_us = if self.sender.tap == self.peer.tap { 0 } else { rules.lag_us() };
-        seq::span(segment) == 0
-            && !after(segment.ack, self.peer.stream.next)
+        segment.span() == 0
+            && !segment.ack().is_after(self.peer.stream.next)
             && fits_closely(segment, sample, self.peer)
             && sample.age_us(segment) <= TIMEOUT_US + offset_us
     }
@@ -182,7 +183,8 @@ impl PairMut<'_> {
     #[inline(always)]
     fn complete_early_ack(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
         let sample = std::mem::take(&mut self.sender.sample);
-        let Some(side_us) = sample.side_us(segment).filter(|_| timed && after(sample.seq, segment.seq))
+        let Some(side_us) =
+            sample.side_us(segment).filter(|_| timed && sample.awaited_ack().is_after(segment.seq()))
         else {
             return;
         };
@@ -201,12 +203,12 @@ impl PairMut<'_> {
 
 /// Whether an acknowledgement covers no more beyond `sender`'s sample than one answer to it would.
 pub fn fits_closely(segment: &Segment, sample: &RttSample, sender: &HalfConnection) -> bool {
-    let stretch = segment.ack.wrapping_sub(sample.seq);
-    let is_echoed = sample.ticks_to(segment.ts_ecr, segment).is_some();
+    let stretch = segment.ack() - sample.awaited_ack();
+    let is_echoed = sample.ticks_to(segment.ts_ecr(), segment).is_some();
     stretch == 0 || (!times_syn(sender, sample) && (is_echoed || stretch <= USUAL_STRETCH))
 }
 
 #[inline]
 fn times_syn(sender: &HalfConnection, sample: &RttSample) -> bool {
-    sender.has(SeenFlags::ANY_SYN) && sample.seq == sender.stream.start.wrapping_add(1)
+    sender.has(SeenFlags::ANY_SYN) && sample.awaited_ack() == sender.stream.start + 1
 }

@@ -4,7 +4,7 @@ use crosstap_packet::{Marks, Segment};
 
 use super::holes::HoleOpener;
 use crate::rtt::Estimate;
-use crate::seq::{self, past};
+use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 
 /// With no round-trip time to go by, a hole filled sooner than this was reordering...
 const SURELY_REORDERED_US: u32 = 3_000;
@@ -29,8 +29,8 @@ pub enum Cause {
 /// The furthest that a direction had got when a segment arrived.
 #[derive(Clone, Copy, Debug)]
 pub struct StreamFront {
-    pub next: u32,
-    pub ts_val: Option<u32>,
+    pub next: SeqNumber,
+    pub ts_val: Option<Timestamp>,
     pub ip_id: u16,
 }
 
@@ -47,9 +47,9 @@ impl Cause {
     pub fn by_headers(segment: &Segment, opener: &HoleOpener) -> Option<Cause> {
         if let Some(ts_val) = opener.ts_val
             && segment.marks.any(Marks::TIMESTAMPS)
-            && segment.ts_val != ts_val
+            && segment.ts_val() != ts_val
         {
-            return Some(if past(segment.ts_val, ts_val) > 0 {
+            return Some(if segment.ts_val().offset_from(ts_val) > 0 {
                 Cause::Retransmitted
             } else {
                 Cause::Reordered
@@ -68,7 +68,7 @@ impl Cause {
     /// A sender needs about one round trip to learn of a hole. But a short path that `reorders` can hold a
     /// segment up for as long.
     pub fn by_age(segment: &Segment, opener: &HoleOpener, rtt: Estimate, reorders: bool) -> Cause {
-        let age_us = seq::clock(segment).wrapping_sub(opener.time_us);
+        let age_us = segment.short_time() - opener.time_us;
         let (reordered_us, retransmitted_us) = match rtt {
             Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
             Estimate::AtMost(bound_us) => (
@@ -77,7 +77,7 @@ impl Cause {
             ),
             Estimate::Unknown => (SURELY_REORDERED_US, SURELY_RETRANSMITTED_US),
         };
-        let same_tick = segment.marks.any(Marks::TIMESTAMPS) && opener.ts_val == Some(segment.ts_val);
+        let same_tick = segment.marks.any(Marks::TIMESTAMPS) && opener.ts_val == Some(segment.ts_val());
         if age_us < reordered_us || (same_tick && (TICK_US..LONG_HOLD_US).contains(&age_us)) {
             Cause::Reordered
         } else if age_us >= retransmitted_us && (age_us >= LONG_HOLD_US || !reorders) {
@@ -97,9 +97,9 @@ impl Overtaken {
         };
         if let Some(ts_val) = newest.ts_val
             && segment.marks.any(Marks::TIMESTAMPS)
-            && segment.ts_val != ts_val
+            && segment.ts_val() != ts_val
         {
-            let ticks = u32::try_from(past(ts_val, segment.ts_val)).ok()?;
+            let ticks = u32::try_from(ts_val.offset_from(segment.ts_val())).ok()?;
             return Some(if ticks >= rtt_us / TICK_US {
                 Overtaken::ByARoundTrip
             } else {
@@ -112,7 +112,7 @@ impl Overtaken {
         }
         // A first transmission is older than all that follows it in sequence. So is a retransmission that
         // repeats its ID, which is the likelier of the two unless the round trip is short.
-        let segments_behind = newest.next.wrapping_sub(seq::end(segment)).checked_div(segment.len)?;
+        let segments_behind = (newest.next - segment.end()).checked_div(segment.len)?;
         match ids_behind.checked_sub(segments_behind) {
             None => (ids_behind <= NEAR_IDS).then_some(Overtaken::Briefly),
             Some(more) => (more <= NEAR_IDS && rtt_us < LONG_HOLD_US).then_some(Overtaken::ByARoundTrip),

@@ -4,7 +4,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 
 use super::cause::{Cause, Overtaken};
 use super::stream::{Context, Coverage};
-use crate::seq::{self, after};
+use crate::seq::{SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
 
 /// Counts of everything but ordinary segments.
@@ -76,13 +76,13 @@ impl SequenceCounters {
         &mut self,
         segment: &Segment,
         coverage: &Coverage,
-        next: u32,
+        next: SeqNumber,
         in_order_here: bool,
         context: &Context,
     ) {
         add(&mut self.zero_windows, is_zero_window(segment).into());
         // A one-byte keep-alive draws a D-SACK too.
-        let reports_segment = segment.sack_end.wrapping_sub(segment.sack_start) > 1 || context.peer_finished;
+        let reports_segment = segment.sack_end() - segment.sack_start() > 1 || context.peer_finished;
         add(&mut self.dsacks, (segment.marks.any(Marks::DSACK) && reports_segment).into());
 
         let old_bytes = coverage.repeated.saturating_add(coverage.filled).min(segment.len);
@@ -97,7 +97,7 @@ impl SequenceCounters {
                     && self.retransmissions_into_holes() >= segments;
                 add(&mut self.repeats, segments);
                 let is_spurious =
-                    context.ack_is_timely && context.ack.is_some_and(|ack| !after(seq::end(segment), ack));
+                    context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack));
                 if is_spurious {
                     add(&mut self.spurious, segments);
                 }
@@ -119,7 +119,7 @@ impl SequenceCounters {
         match cause {
             Cause::Retransmitted => {
                 self.count_retransmissions(segments, old_bytes.into());
-                let end = seq::end(segment);
+                let end = segment.end();
                 self.run = (context.peer_lacks_sack && !context.clocks_agree && end != next)
                     .then(|| run_mark(end, next));
                 add(&mut self.reordered, if overtaken.is_some() { segments } else { 0 });
@@ -132,9 +132,9 @@ impl SequenceCounters {
     /// Without SACK a receiver can only ask for the segment at its acknowledgement. After a timeout the sender
     /// goes on from there through all that it had sent, whether that arrived or not. If the clocks disagree, the
     /// acknowledgement is from another moment, and only the start of such a run is believed.
-    fn is_unrequested(&self, segment: &Segment, next: u32, context: &Context) -> bool {
-        let is_awaited = context.ack.is_some_and(|ack| ack.wrapping_sub(segment.seq) < seq::span(segment));
-        let goes_on = self.run == Some(run_mark(segment.seq, next));
+    fn is_unrequested(&self, segment: &Segment, next: SeqNumber, context: &Context) -> bool {
+        let is_awaited = context.ack.is_some_and(|ack| ack - segment.seq() < segment.span());
+        let goes_on = self.run == Some(run_mark(segment.seq(), next));
         !is_awaited && (context.clocks_agree || goes_on)
     }
 
@@ -167,8 +167,8 @@ impl SequenceCounters {
 }
 
 /// Changes with the stream's edge, so that new data ends a run.
-fn run_mark(seq: u32, next: u32) -> u32 {
-    seq.wrapping_add(next)
+fn run_mark(seq: SeqNumber, next: SeqNumber) -> u32 {
+    seq.0.wrapping_add(next.0)
 }
 
 fn add(count: &mut u32, more: u32) {

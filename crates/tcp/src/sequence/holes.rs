@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crosstap_packet::{Marks, Segment};
 
-use crate::seq::{self, MAX_WINDOW, after};
+use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::stored::{Stored, stored_struct};
 
 /// Enough for 1% loss at 40 Gb/s over a 100 ms round trip.
@@ -18,20 +18,20 @@ const MAX_AGE_US: u32 = 120_000_000;
 pub struct Holes {
     list: VecDeque<Hole>,
     /// The end of the last hole that was given up because the list was full.
-    forgotten: Option<u32>,
+    forgotten: Option<SeqNumber>,
     /// A segment far from the stream, as start and end, waiting for a second one to confirm the jump.
-    pub outlier: Option<(u32, u32)>,
+    pub outlier: Option<(SeqNumber, SeqNumber)>,
     /// This side's latest acknowledgement far from the other's stream, waiting for a segment near it.
-    pub outlier_ack: Option<u32>,
+    pub outlier_ack: Option<SeqNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hole {
-    pub start: u32,
-    pub end: u32,
+    pub start: SeqNumber,
+    pub end: SeqNumber,
     pub opener: HoleOpener,
     /// When the hole was first found acknowledged.
-    acked_us: Option<u32>,
+    acked_us: Option<ShortTime>,
     /// It lies below the first segment seen, so it may have been sent before the capture began.
     pub predates_capture: bool,
 }
@@ -39,8 +39,8 @@ pub struct Hole {
 /// The segment that revealed a hole. What the hole first held was sent before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HoleOpener {
-    pub time_us: u32,
-    pub ts_val: Option<u32>,
+    pub time_us: ShortTime,
+    pub ts_val: Option<Timestamp>,
     pub ip_id: u16,
     /// How far the IP ID rose across the hole; zero if the sender's IDs do not count up.
     pub ip_id_step: u8,
@@ -62,8 +62,8 @@ impl HoleOpener {
     pub fn of(segment: &Segment, previous_ip_id: u16) -> HoleOpener {
         let step = u8::try_from(segment.ip_id.wrapping_sub(previous_ip_id)).unwrap_or(0);
         HoleOpener {
-            time_us: seq::clock(segment),
-            ts_val: segment.marks.any(Marks::TIMESTAMPS).then_some(segment.ts_val),
+            time_us: segment.short_time(),
+            ts_val: segment.marks.any(Marks::TIMESTAMPS).then_some(segment.ts_val()),
             ip_id: segment.ip_id,
             ip_id_step: if previous_ip_id == 0 { 0 } else { step },
         }
@@ -71,7 +71,7 @@ impl HoleOpener {
 }
 
 impl Hole {
-    pub fn new(start: u32, end: u32, opener: HoleOpener) -> Hole {
+    pub fn new(start: SeqNumber, end: SeqNumber, opener: HoleOpener) -> Hole {
         Hole { start, end, opener, acked_us: None, predates_capture: false }
     }
 }
@@ -84,7 +84,7 @@ impl CaptureLoss {
 
     fn add_hole(&mut self, hole: &Hole) {
         if !hole.predates_capture {
-            self.add(hole.end.wrapping_sub(hole.start));
+            self.add(hole.end - hole.start);
         }
     }
 }
@@ -94,8 +94,8 @@ impl Holes {
         self.list.iter()
     }
 
-    pub fn overlap(&self, start: u32, end: u32) -> bool {
-        self.list.get(self.first_ending_after(start)).is_some_and(|hole| after(end, hole.start))
+    pub fn overlap(&self, start: SeqNumber, end: SeqNumber) -> bool {
+        self.list.get(self.first_ending_after(start)).is_some_and(|hole| end.is_after(hole.start))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -110,8 +110,8 @@ impl Holes {
     }
 
     /// Whether `seq` may lie in a hole that the list had no room for.
-    pub fn may_have_forgotten(&self, seq: u32) -> bool {
-        self.forgotten.is_some_and(|end| after(end, seq))
+    pub fn may_have_forgotten(&self, seq: SeqNumber) -> bool {
+        self.forgotten.is_some_and(|end| end.is_after(seq))
     }
 
     pub fn insert(&mut self, hole: Hole, capture_loss: &mut CaptureLoss) {
@@ -127,17 +127,16 @@ impl Holes {
     /// Takes `start..end` out of the holes. Returns how much of it they held, and the first one's opener.
     pub fn fill(
         &mut self,
-        start: u32,
-        end: u32,
+        start: SeqNumber,
+        end: SeqNumber,
         capture_loss: &mut CaptureLoss,
     ) -> (u32, Option<HoleOpener>) {
         let (mut filled, mut opener) = (0u32, None);
         let mut at = self.first_ending_after(start);
-        while let Some(hole) = self.list.get_mut(at).filter(|hole| after(end, hole.start)) {
+        while let Some(hole) = self.list.get_mut(at).filter(|hole| end.is_after(hole.start)) {
             opener = opener.or(Some(hole.opener));
-            filled =
-                filled.wrapping_add(seq::earlier(end, hole.end).wrapping_sub(seq::later(start, hole.start)));
-            match (after(start, hole.start), after(hole.end, end)) {
+            filled = filled.wrapping_add(end.earlier(hole.end) - start.later(hole.start));
+            match (start.is_after(hole.start), hole.end.is_after(end)) {
                 (false, false) => drop(self.list.remove(at)),
                 (true, false) => {
                     hole.end = start;
@@ -162,13 +161,13 @@ impl Holes {
     /// since the acknowledgement may have been stamped before its data.
     pub fn sweep(
         &mut self,
-        next: u32,
-        ack: Option<u32>,
-        now_us: u32,
+        next: SeqNumber,
+        ack: Option<SeqNumber>,
+        now_us: ShortTime,
         lag_us: u32,
         capture_loss: &mut CaptureLoss,
     ) {
-        let is_stale = |seq: u32| next.wrapping_sub(seq) > MAX_WINDOW + MAX_WINDOW / 2;
+        let is_stale = |seq: SeqNumber| next - seq > MAX_WINDOW + MAX_WINDOW / 2;
         if let Some(ack) = ack {
             let acked = self.first_ending_after(ack);
             for hole in self.list.range_mut(..acked).rev().take_while(|hole| hole.acked_us.is_none()) {
@@ -177,8 +176,8 @@ impl Holes {
         }
         while let Some(hole) = self.list.front() {
             let settled = match hole.acked_us {
-                Some(acked_us) => now_us.wrapping_sub(acked_us) > lag_us,
-                None => now_us.wrapping_sub(hole.opener.time_us) > MAX_AGE_US,
+                Some(acked_us) => now_us - acked_us > lag_us,
+                None => now_us - hole.opener.time_us > MAX_AGE_US,
             };
             if !settled && !is_stale(hole.end) {
                 break;
@@ -197,11 +196,11 @@ impl Holes {
 
     /// Wild sequence numbers can leave the list out of order. `partition_point` would then answer by how the
     /// deque lies in memory, which differs after a restore.
-    fn first_ending_after(&self, seq: u32) -> usize {
+    fn first_ending_after(&self, seq: SeqNumber) -> usize {
         let (mut low, mut high) = (0, self.list.len());
         while low < high {
             let middle = low.midpoint(high);
-            if after(self.list[middle].end, seq) {
+            if self.list[middle].end.is_after(seq) {
                 high = middle;
             } else {
                 low = middle + 1;
@@ -220,21 +219,17 @@ mod tests {
     #[test]
     fn filling_agrees_with_a_bitmap_across_the_wrap() {
         let mut rng = StdRng::seed_from_u64(1);
-        let base = u32::MAX - 300;
+        let base = SeqNumber(u32::MAX - 300);
         for _ in 0..200 {
             let (mut holes, mut capture_loss) = (Holes::default(), CaptureLoss::default());
-            holes.insert(Hole::new(base, base.wrapping_add(600), HoleOpener::default()), &mut capture_loss);
+            holes.insert(Hole::new(base, base + 600, HoleOpener::default()), &mut capture_loss);
             let mut missing = [true; 600];
             for _ in 0..60 {
                 let start = rng.random_range(0..570);
                 let end = start + rng.random_range(1..30);
                 let expected = missing[start..end].iter().filter(|&&missing| missing).count();
                 missing[start..end].fill(false);
-                let (filled, opener) = holes.fill(
-                    base.wrapping_add(start as u32),
-                    base.wrapping_add(end as u32),
-                    &mut capture_loss,
-                );
+                let (filled, opener) = holes.fill(base + start as u32, base + end as u32, &mut capture_loss);
                 assert_eq!((filled as usize, opener.is_some()), (expected, expected > 0));
             }
             holes.give_up(&mut capture_loss);

@@ -9,69 +9,69 @@ use super::holes::{Hole, HoleOpener};
 use super::stream::{Coverage, Stream};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::fit::timestamps::echoes_unseen;
-use crate::seq::{self, LARGEST_FLIGHT, MAX_JUMP, after};
+use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, SegmentExt, SeqNumber};
 
 impl Stream {
     /// The start and end of the segment that waits to be confirmed.
     #[inline]
-    pub fn outlier(&self) -> Option<(u32, u32)> {
+    pub fn outlier(&self) -> Option<(SeqNumber, SeqNumber)> {
         self.loss.boxed()?.holes.outlier
     }
 
     #[cold]
     pub fn mark_outlier(&mut self, segment: &Segment) -> Coverage {
-        let (end, opener) = (seq::end(segment), HoleOpener::of(segment, 0));
+        let (end, opener) = (segment.end(), HoleOpener::of(segment, 0));
         match self.outlier() {
-            Some(outlier) if outlier == (segment.seq, end) => {
-                return Coverage { repeated: seq::span(segment), ..Coverage::default() };
+            Some(outlier) if outlier == (segment.seq(), end) => {
+                return Coverage { repeated: segment.span(), ..Coverage::default() };
             }
-            Some((start, outlier_end)) if segment.seq.wrapping_sub(outlier_end) <= MAX_JUMP => {
+            Some((start, outlier_end)) if segment.seq() - outlier_end <= MAX_JUMP => {
                 self.jump_to((start, outlier_end), opener);
-                if outlier_end != segment.seq {
+                if outlier_end != segment.seq() {
                     self.loss.edit_holes(|holes, capture_loss| {
-                        holes.insert(Hole::new(outlier_end, segment.seq, opener), capture_loss)
+                        holes.insert(Hole::new(outlier_end, segment.seq(), opener), capture_loss)
                     });
                 }
                 self.next = end;
             }
-            _ => self.loss.edit_holes(|holes, _| holes.outlier = Some((segment.seq, end))),
+            _ => self.loss.edit_holes(|holes, _| holes.outlier = Some((segment.seq(), end))),
         }
-        Coverage { ahead: seq::span(segment), jumped: true, ..Coverage::default() }
+        Coverage { ahead: segment.span(), jumped: true, ..Coverage::default() }
     }
 
     /// Lets one tap's stream make the jump that its `direction` has made since.
     #[inline]
     pub fn follow_jump_of(&mut self, direction: &Stream, segment: &Segment) {
-        let is_made = |&outlier: &(u32, u32)| {
+        let is_made = |&outlier: &(SeqNumber, SeqNumber)| {
             direction.outlier() != Some(outlier) && self.outlier_reached_by(direction.next).is_some()
         };
-        if let Some(outlier) = self.outlier().filter(is_made).filter(|_| segment.seq != self.next) {
+        if let Some(outlier) = self.outlier().filter(is_made).filter(|_| segment.seq() != self.next) {
             self.jump_to(outlier, HoleOpener::of(segment, 0));
         }
     }
 
-    fn jump_to(&mut self, (start, end): (u32, u32), opener: HoleOpener) {
+    fn jump_to(&mut self, (start, end): (SeqNumber, SeqNumber), opener: HoleOpener) {
         let next = std::mem::replace(&mut self.next, end);
         self.loss.edit_holes(|holes, capture_loss| {
             holes.outlier = None;
             // Nothing so far back will be sent again, and its numbers may soon come round a second time.
-            if start.wrapping_sub(next) > LARGEST_FLIGHT {
+            if start - next > LARGEST_FLIGHT {
                 holes.give_up(capture_loss);
             }
-            if after(start, next) {
+            if start.is_after(next) {
                 holes.insert(Hole::new(next, start, opener), capture_loss);
             } else {
-                capture_loss.add(start.wrapping_sub(next));
+                capture_loss.add(start - next);
             }
         });
     }
 
     /// The outlier, if an acknowledgement has come close to it or passed it.
-    fn outlier_reached_by(&self, ack: u32) -> Option<(u32, u32)> {
+    fn outlier_reached_by(&self, ack: SeqNumber) -> Option<(SeqNumber, SeqNumber)> {
         self.outlier().filter(|&(start, _)| {
-            let is_passed = seq::within(start, self.next, ack) && after(ack, self.next);
-            seq::distance(start, self.next) > MAX_JUMP
-                && (is_passed || seq::distance(ack, start) < seq::distance(ack, self.next).min(MAX_JUMP))
+            let is_passed = start.is_within(self.next, ack) && ack.is_after(self.next);
+            start.distance_to(self.next) > MAX_JUMP
+                && (is_passed || ack.distance_to(start) < ack.distance_to(self.next).min(MAX_JUMP))
         })
     }
 }
@@ -85,15 +85,15 @@ impl HalfConnection {
             return;
         }
         if ack_jumps {
-            let is_ahead = after(segment.ack, self.ack) && echoes_unseen(segment, peer);
-            if is_ahead || peer.stream.outlier_reached_by(segment.ack).is_some() {
-                self.ack = segment.ack;
+            let is_ahead = segment.ack().is_after(self.ack) && echoes_unseen(segment, peer);
+            if is_ahead || peer.stream.outlier_reached_by(segment.ack()).is_some() {
+                self.ack = segment.ack();
                 peer.follow_ack(self.ack, segment);
-            } else if seq::distance(segment.ack, peer.stream.next) > MAX_JUMP && self.is_new_ack(segment) {
-                self.stream.loss.edit_holes(|holes, _| holes.outlier_ack = Some(segment.ack));
+            } else if segment.ack().distance_to(peer.stream.next) > MAX_JUMP && self.is_new_ack(segment) {
+                self.stream.loss.edit_holes(|holes, _| holes.outlier_ack = Some(segment.ack()));
             }
         }
-        if self.stream.outlier() == Some((segment.seq, seq::end(segment))) {
+        if self.stream.outlier() == Some((segment.seq(), segment.end())) {
             self.seen.set(SeenFlags::OUTLIER_FIN, segment.flags.any(Flags::FIN));
             let outlier_ack = peer.stream.loss.boxed().and_then(|boxed| boxed.holes.outlier_ack);
             if let Some(ack) = outlier_ack.filter(|&ack| self.stream.outlier_reached_by(ack).is_some()) {
@@ -107,15 +107,15 @@ impl HalfConnection {
 
     /// Whether an acknowledgement was not believed, and is no lagging tap's copy of one that was.
     fn is_new_ack(&self, segment: &Segment) -> bool {
-        segment.ack != self.ack && (after(segment.ack, self.ack) || self.vantages.is_none())
+        segment.ack() != self.ack && (segment.ack().is_after(self.ack) || self.vantages.is_none())
     }
 
-    fn follow_ack(&mut self, ack: u32, segment: &Segment) {
+    fn follow_ack(&mut self, ack: SeqNumber, segment: &Segment) {
         if let Some(outlier) = self.stream.outlier_reached_by(ack) {
             let ts_val = self.has(SeenFlags::TIMESTAMPS).then_some(self.ts_val);
             self.stream.jump_to(
                 outlier,
-                HoleOpener { time_us: seq::clock(segment), ts_val, ..HoleOpener::default() },
+                HoleOpener { time_us: segment.short_time(), ts_val, ..HoleOpener::default() },
             );
             self.settle_fin();
         }

@@ -3,7 +3,7 @@
 use crosstap_packet::{Flags, Segment};
 
 use super::stream::Coverage;
-use crate::seq::{self, after};
+use crate::seq::{SegmentExt, SeqNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Observation {
@@ -44,11 +44,11 @@ impl Data {
 
 impl Ack {
     #[inline]
-    pub fn of(segment: &Segment, highest: Option<u32>) -> Ack {
+    pub fn of(segment: &Segment, highest: Option<SeqNumber>) -> Ack {
         match highest {
             _ if !segment.flags.any(Flags::ACK) => Ack::None,
-            Some(highest) if segment.ack == highest && seq::span(segment) == 0 => Ack::Duplicate,
-            Some(highest) if !after(segment.ack, highest) => Ack::None,
+            Some(highest) if segment.ack() == highest && segment.span() == 0 => Ack::Duplicate,
+            Some(highest) if !segment.ack().is_after(highest) => Ack::None,
             _ => Ack::Advances,
         }
     }

@@ -7,7 +7,7 @@ use super::counters::{Mss, SequenceCounters};
 use super::holes::{CaptureLoss, Hole, HoleOpener};
 use super::loss_state::LossState;
 use crate::rtt::Estimate;
-use crate::seq::{self, LARGEST_FLIGHT, MAX_JUMP, MAX_WINDOW, after, past};
+use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
 use crate::stored::{Reader, Stored, stored_struct};
 
 /// Holes are swept whenever the stream crosses a multiple of 2 to this power.
@@ -19,8 +19,8 @@ const KEEP_ALIVE_SILENCE_US: u32 = 1_000_000;
 /// Everything in `start..next` has been seen, except for the holes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stream {
-    pub start: u32,
-    pub next: u32,
+    pub start: SeqNumber,
+    pub next: SeqNumber,
     pub loss: LossState,
 }
 
@@ -33,7 +33,7 @@ pub struct Context {
     pub rtt: Estimate,
     pub mss: Mss,
     /// The receiver's highest acknowledgement.
-    pub ack: Option<u32>,
+    pub ack: Option<SeqNumber>,
     /// Whether `ack` is free of answers to segments that are yet to be shown.
     pub ack_is_timely: bool,
     /// Neither direction's acknowledgements are stamped before their data.
@@ -91,29 +91,25 @@ impl Coverage {
 }
 
 impl Stream {
-    pub fn at(seq: u32) -> Stream {
+    pub fn at(seq: SeqNumber) -> Stream {
         Stream { start: seq, next: seq, loss: LossState::default() }
     }
 
     /// Stores it as its distances from another stream's ends.
-    pub fn put_near(&self, start: u32, next: u32, out: &mut Vec<u8>) {
-        (past(self.start, start), past(self.next, next)).put(out);
+    pub fn put_near(&self, start: SeqNumber, next: SeqNumber, out: &mut Vec<u8>) {
+        (self.start.offset_from(start), self.next.offset_from(next)).put(out);
         self.loss.put(out);
     }
 
-    pub fn get_near(start: u32, next: u32, input: &mut Reader) -> Option<Stream> {
+    pub fn get_near(start: SeqNumber, next: SeqNumber, input: &mut Reader) -> Option<Stream> {
         let ((to_start, to_next), loss) = Stored::get(input)?;
-        Some(Stream {
-            start: start.wrapping_add_signed(to_start),
-            next: next.wrapping_add_signed(to_next),
-            loss,
-        })
+        Some(Stream { start: start.offset_by(to_start), next: next.offset_by(to_next), loss })
     }
 
     /// Whether a segment of `len` bytes at `seq` needs nothing but moving `next`.
     #[inline]
-    pub fn simply_continues(&self, seq: u32, len: u32) -> bool {
-        seq == self.next && (u64::from(seq) ^ (u64::from(seq) + u64::from(len))) >> SWEEP_BITS == 0
+    pub fn simply_continues(&self, seq: SeqNumber, len: u32) -> bool {
+        seq == self.next && (u64::from(seq.0) ^ (u64::from(seq.0) + u64::from(len))) >> SWEEP_BITS == 0
     }
 
     #[inline]
@@ -138,11 +134,11 @@ impl Stream {
     /// Whether a segment lies below the edge and clear of the holes.
     #[inline]
     pub fn holds(&self, segment: &Segment) -> bool {
-        !after(seq::end(segment), self.next) && !self.has_hole_in(segment.seq, seq::end(segment))
+        !segment.end().is_after(self.next) && !self.has_hole_in(segment.seq(), segment.end())
     }
 
     #[inline]
-    pub fn has_hole_in(&self, start: u32, end: u32) -> bool {
+    pub fn has_hole_in(&self, start: SeqNumber, end: SeqNumber) -> bool {
         self.loss.boxed().is_some_and(|boxed| boxed.holes.overlap(start, end))
     }
 
@@ -180,13 +176,13 @@ impl Stream {
         lagging: bool,
         context: &Context,
     ) -> Coverage {
-        let (span, offset) = (seq::span(segment), past(segment.seq, self.next));
+        let (span, offset) = (segment.span(), segment.seq().offset_from(self.next));
         if segment.flags.any(Flags::RST) || (span == 0 && offset <= 0) {
             return Coverage::default();
         }
         let before = self.next;
         let coverage = if offset == 0 {
-            self.next = seq::end(segment);
+            self.next = segment.end();
             Coverage { ahead: span, ..Coverage::default() }
         } else if offset > 0 {
             self.mark_ahead(segment, HoleOpener::of(segment, previous_ip_id))
@@ -195,52 +191,53 @@ impl Stream {
         };
         // Bytes that come again settle nothing, or else the number of taps would decide when a hole is given up.
         let moves_holes = coverage.jumped || coverage.filled > 0;
-        if (moves_holes || (before ^ self.next) >> SWEEP_BITS != 0) && self.has_holes() {
+        if (moves_holes || (before.0 ^ self.next.0) >> SWEEP_BITS != 0) && self.has_holes() {
             let next = self.next;
             self.loss.edit_holes(|holes, capture_loss| {
-                holes.sweep(next, context.ack, seq::clock(segment), context.lag_us, capture_loss)
+                holes.sweep(next, context.ack, segment.short_time(), context.lag_us, capture_loss)
             });
         }
         coverage
     }
 
     fn mark_ahead(&mut self, segment: &Segment, opener: HoleOpener) -> Coverage {
-        let skipped = segment.seq.wrapping_sub(self.next);
+        let skipped = segment.seq() - self.next;
         if skipped > MAX_JUMP {
             return self.mark_outlier(segment);
         }
         if skipped == 1 && self.start == self.next {
             // The stream was picked up at a keep-alive, which stands one below the next byte.
-            self.start = segment.seq;
+            self.start = segment.seq();
         } else {
-            let hole = Hole::new(self.next, segment.seq, opener);
+            let hole = Hole::new(self.next, segment.seq(), opener);
             self.loss.edit_holes(|holes, capture_loss| holes.insert(hole, capture_loss));
         }
-        self.next = seq::end(segment);
-        Coverage { ahead: seq::span(segment), jumped: true, ..Coverage::default() }
+        self.next = segment.end();
+        Coverage { ahead: segment.span(), jumped: true, ..Coverage::default() }
     }
 
     fn mark_behind(&mut self, segment: &Segment, lagging: bool, context: &Context) -> Coverage {
         if self.is_probe(segment, context) {
             return Coverage { repeated: 1, is_probe: true, ..Coverage::default() };
         }
-        let (start, end) = (segment.seq, seq::end(segment));
-        let below_start = context.start_is_comparable && after(self.start, start);
+        let (start, end) = (segment.seq(), segment.end());
+        let below_start = context.start_is_comparable && self.start.is_after(start);
         let too_far = match below_start {
-            true => self.start.wrapping_sub(start) > MAX_JUMP,
-            false => self.next.wrapping_sub(start) > MAX_WINDOW,
+            true => self.start - start > MAX_JUMP,
+            false => self.next - start > MAX_WINDOW,
         };
         // No sender goes back so far behind what is acknowledged, so the numbers have jumped most of the way round.
         let is_newer =
-            |newest: StreamFront| newest.ts_val.is_some_and(|ts_val| after(segment.ts_val, ts_val));
+            |newest: StreamFront| newest.ts_val.is_some_and(|ts_val| segment.ts_val().is_after(ts_val));
         let has_wrapped = segment.marks.any(Marks::TIMESTAMPS)
             && context.newest.is_some_and(is_newer)
             && context.ack_is_timely
-            && context.ack.is_some_and(|ack| past(ack, end) > LARGEST_FLIGHT as i32);
+            && context.ack.is_some_and(|ack| ack.offset_from(end) > LARGEST_FLIGHT as i32);
         if (too_far && !lagging) || has_wrapped || self.outlier() == Some((start, end)) {
             return self.mark_outlier(segment);
         }
-        let mut coverage = Coverage { ahead: past(end, self.next).max(0) as u32, ..Coverage::default() };
+        let mut coverage =
+            Coverage { ahead: end.offset_from(self.next).max(0) as u32, ..Coverage::default() };
         if self.has_holes() {
             (coverage.filled, coverage.opener, coverage.unsure) =
                 self.loss.edit_holes(|holes, capture_loss| {
@@ -249,30 +246,30 @@ impl Stream {
                 });
         }
         if below_start {
-            if after(self.start, end) {
+            if self.start.is_after(end) {
                 let mut hole = Hole::new(end, self.start, context.origin);
                 hole.predates_capture = !segment.flags.any(Flags::SYN);
                 self.loss.edit_holes(|holes, capture_loss| holes.insert(hole, capture_loss));
             }
-            coverage.filled = coverage.filled.wrapping_add(seq::earlier(end, self.start).wrapping_sub(start));
+            coverage.filled = coverage.filled.wrapping_add(end.earlier(self.start) - start);
             coverage.opener = Some(context.origin);
             self.start = start;
         }
-        coverage.repeated = seq::span(segment).saturating_sub(coverage.ahead).saturating_sub(coverage.filled);
+        coverage.repeated = segment.span().saturating_sub(coverage.ahead).saturating_sub(coverage.filled);
         // When a shut window opens, the sender starts again at the byte that it probed with.
         coverage.is_probe = coverage.repeated == 1 && coverage.ahead > 0 && context.peer_had_zero_window;
-        self.next = seq::later(self.next, end);
+        self.next = self.next.later(end);
         coverage
     }
 
     /// Whether a segment is a keep-alive or window probe that carries the stream's last byte.
     fn is_probe(&self, segment: &Segment, context: &Context) -> bool {
         segment.len == 1
-            && seq::end(segment) == self.next
+            && segment.end() == self.next
             && !segment.flags.any(Flags::SYN | Flags::FIN)
             && self.holes().next_back().is_none_or(|hole| hole.end != self.next)
             && match context.ack {
-                Some(ack) => context.peer_had_zero_window || !after(self.next, ack),
+                Some(ack) => context.peer_had_zero_window || !self.next.is_after(ack),
                 None => context.silence_us >= KEEP_ALIVE_SILENCE_US,
             }
     }

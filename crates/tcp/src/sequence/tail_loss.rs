@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Segment};
 use super::cause::fits_timer;
 use super::stream::Context;
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::seq::{self, after};
+use crate::seq::SegmentExt;
 
 /// IP IDs that have counted up by one for this many packets are taken to be the connection's own.
 const PACKETS_WITH_OWN_IDS: u64 = 3;
@@ -46,18 +46,18 @@ impl HalfConnection {
         if segment.len > MAX_UNMERGED_BYTES {
             self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
         }
-        let at_edge = segment.seq == self.stream.next;
+        let at_edge = segment.seq() == self.stream.next;
         let step = segment.ip_id.wrapping_sub(self.fingerprint.ip_id);
         // A step back is reordering, after which the latest ID is no longer the highest.
         let hole_explains = step.cast_signed() > 0
-            && (after(segment.seq, self.stream.next) || (!at_edge && self.stream.has_holes()));
+            && (segment.seq().is_after(self.stream.next) || (!at_edge && self.stream.has_holes()));
         if !self.skips_ip_ids(segment) || self.fingerprint.ip_id == 0 || hole_explains {
             return;
         }
         let is_retransmitted = at_edge
-            && seq::span(segment) > 0
+            && segment.span() > 0
             && step <= MAX_TAIL + 1
-            && self.highest_ack() == Some(segment.ack)
+            && self.highest_ack() == Some(segment.ack())
             && self.sightings >= PACKETS_WITH_OWN_IDS
             && segment.ttl <= LINUX_TTL
             && fits_timer(context.silence_us, context.rtt);

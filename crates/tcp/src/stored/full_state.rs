@@ -4,7 +4,7 @@ use super::{Reader, Stored, get_array};
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::dedup::vantages::Vantages;
 use crate::rtt::{Rtt, RttSample};
-use crate::seq::past;
+use crate::seq::{SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{Mss, Stream};
 
 impl Stored for FullState {
@@ -15,8 +15,8 @@ impl Stored for FullState {
         self.rtt.put(out);
         low.stream.put(out);
         high.stream.put(out);
-        low.put(self.last_us as u32, &high.stream, out);
-        high.put(self.last_us as u32, &low.stream, out);
+        low.put(ShortTime::of(self.last_us), &high.stream, out);
+        high.put(ShortTime::of(self.last_us), &low.stream, out);
     }
 
     fn get(input: &mut Reader) -> Option<FullState> {
@@ -25,8 +25,8 @@ impl Stored for FullState {
         let rtt = Rtt::get(input)?;
         let (low, high): (Stream, Stream) = Stored::get(input)?;
         let (low_ends, high_ends) = ((low.start, low.next), (high.start, high.next));
-        let low = HalfConnection::get(last_us as u32, low, high_ends, input)?;
-        let high = HalfConnection::get(last_us as u32, high, low_ends, input)?;
+        let low = HalfConnection::get(ShortTime::of(last_us), low, high_ends, input)?;
+        let high = HalfConnection::get(ShortTime::of(last_us), high, low_ends, input)?;
         Some(FullState { first_us, last_us, rtt, halves: [low, high] })
     }
 }
@@ -35,11 +35,11 @@ impl HalfConnection {
     /// Times are stored as distances from the connection's last one, and acknowledgements as distances from
     /// the other direction's stream, which the caller stores.
     #[inline]
-    fn put(&self, now_us: u32, peer: &Stream, out: &mut Vec<u8>) {
+    fn put(&self, now_us: ShortTime, peer: &Stream, out: &mut Vec<u8>) {
         (self.sightings, self.sighted_bytes).put(out);
-        (self.seen.bits(), past(now_us, self.last_us)).put(out);
-        (past(self.first_ack, peer.start), past(self.ack, peer.next)).put(out);
-        out.extend_from_slice(&self.ts_val.to_le_bytes());
+        (self.seen.bits(), now_us.offset_from(self.last_us)).put(out);
+        (self.first_ack.offset_from(peer.start), self.ack.offset_from(peer.next)).put(out);
+        out.extend_from_slice(&self.ts_val.0.to_le_bytes());
         self.fingerprint.put(out);
         (self.tap, (self.ttl, self.mss.0)).put(out);
         self.sample.put_near(self.last_us, out);
@@ -47,11 +47,16 @@ impl HalfConnection {
         self.vantages.iter().for_each(|vantages| vantages.put(self, out));
     }
 
-    fn get(now_us: u32, stream: Stream, peer: (u32, u32), input: &mut Reader) -> Option<HalfConnection> {
+    fn get(
+        now_us: ShortTime,
+        stream: Stream,
+        peer: (SeqNumber, SeqNumber),
+        input: &mut Reader,
+    ) -> Option<HalfConnection> {
         let (sightings, sighted_bytes) = Stored::get(input)?;
         let (seen, silence_us): (u32, i32) = Stored::get(input)?;
         let (first_ack, ack) = Stored::get(input)?;
-        let ts_val = u32::from_le_bytes(get_array(input)?);
+        let ts_val = Timestamp(u32::from_le_bytes(get_array(input)?));
         let fingerprint = Stored::get(input)?;
         let (tap, (ttl, mss)) = Stored::get(input)?;
         let mut sender = HalfConnection {
@@ -59,15 +64,15 @@ impl HalfConnection {
             sighted_bytes,
             stream,
             seen: SeenFlags::from_bits(seen)?,
-            last_us: now_us.wrapping_sub(silence_us as u32),
-            first_ack: peer.0.wrapping_add_signed(first_ack),
-            ack: peer.1.wrapping_add_signed(ack),
+            last_us: now_us - silence_us as u32,
+            first_ack: peer.0.offset_by(first_ack),
+            ack: peer.1.offset_by(ack),
             ts_val,
             fingerprint,
             tap,
             ttl,
             mss: Mss(mss),
-            sample: RttSample::get_near(now_us.wrapping_sub(silence_us as u32), input)?,
+            sample: RttSample::get_near(now_us - silence_us as u32, input)?,
             vantages: None,
         };
         if input.version == 1 {

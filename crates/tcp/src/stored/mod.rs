@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 
 use crosstap_packet::Side;
 
+use crate::seq::{SeqNumber, ShortTime, Timestamp};
+
 /// Stored bytes, and the [`crate::STATE_VERSION`] of the release that wrote them.
 pub struct Reader<'a> {
     pub bytes: &'a [u8],
@@ -28,7 +30,7 @@ pub trait Stored: Sized {
     fn get(input: &mut Reader) -> Option<Self>;
 }
 
-/// Implements [`Stored`] for a struct. `a - b` stores field `a` as its distance from the earlier field `b`.
+/// Implements [`Stored`] for a struct. `a - b` stores the sequence number `a` as its distance from the earlier field `b`.
 /// `a @ 2` says that `a` has been stored since version 2.
 macro_rules! stored_struct {
     ($name:ident { $($field:ident $(- $base:ident)? $(@ $since:literal)?),* }) => {
@@ -46,11 +48,11 @@ macro_rules! stored_struct {
     };
     (@put $name:ident $this:ident $out:ident $field:ident) => { $this.$field.put($out) };
     (@put $name:ident $this:ident $out:ident $field:ident $base:ident) => {
-        $crate::seq::past($this.$field, $this.$base).put($out)
+        $this.$field.offset_from($this.$base).put($out)
     };
     (@get $input:ident) => { Stored::get($input)? };
     (@get $input:ident @ $since:literal) => { $input.since($since)? };
-    (@get $input:ident $base:ident) => { u32::wrapping_add_signed($base, Stored::get($input)?) };
+    (@get $input:ident $base:ident) => { $crate::seq::SeqNumber::offset_by($base, Stored::get($input)?) };
 }
 pub(crate) use stored_struct;
 
@@ -124,6 +126,22 @@ macro_rules! stored_fixed {
     )*};
 }
 stored_fixed!(u8, i8, u16);
+
+macro_rules! stored_as_u32 {
+    ($($name:ident),*) => {$(
+        impl Stored for $name {
+            #[inline]
+            fn put(&self, out: &mut Vec<u8>) {
+                self.0.put(out);
+            }
+
+            fn get(input: &mut Reader) -> Option<$name> {
+                u32::get(input).map($name)
+            }
+        }
+    )*};
+}
+stored_as_u32!(SeqNumber, ShortTime, Timestamp);
 
 impl Stored for bool {
     #[inline]

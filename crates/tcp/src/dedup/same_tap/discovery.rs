@@ -4,7 +4,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 
 use super::{BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, is_distinctive, lacks_id_and_timestamp};
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::seq::{self, after};
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Context, Stream};
 
 /// An IP ID that is further behind than this may as well be random.
@@ -13,9 +13,9 @@ const MAX_IDS_BEHIND: u16 = 2_048;
 /// One vantage's latest packet, and what else tells a copy from a retransmission.
 pub struct LatestPacket<'a> {
     pub fingerprint: Fingerprint,
-    pub time_us: u32,
+    pub time_us: ShortTime,
     pub stream: &'a Stream,
-    pub ack: Option<u32>,
+    pub ack: Option<SeqNumber>,
     /// The direction's sample is of this vantage.
     pub is_timed: bool,
     pub sender: &'a HalfConnection,
@@ -35,7 +35,7 @@ impl LatestPacket<'_> {
     /// Whether a segment shows that its tap delivers copies.
     #[inline]
     pub fn is_copied_by(&self, segment: &Segment, fingerprint: Fingerprint) -> Option<CopyPattern> {
-        if seq::span(segment) > 0 && self.seen_span(segment) == 0 {
+        if segment.span() > 0 && self.seen_span(segment) == 0 {
             return None;
         }
         let silence_us = self.silence_us(segment);
@@ -50,22 +50,22 @@ impl LatestPacket<'_> {
         }
         let interleaves = silence_us <= LATE_COPY_US
             && ((segment.len > 0 && self.repeats_timed_segment(segment))
-                || (segment.seq == self.stream.start && self.repeats_first_packet(segment))
+                || (segment.seq() == self.stream.start && self.repeats_first_packet(segment))
                 || self.confirms_late_syn(segment))
             && !self.is_older_than(segment);
         interleaves.then_some(CopyPattern::Interleaved)
     }
 
     pub fn silence_us(&self, segment: &Segment) -> u32 {
-        seq::clock(segment).wrapping_sub(self.time_us)
+        segment.short_time() - self.time_us
     }
 
     /// How much of a segment the vantage has shown: all, none, or its head up to the stream's edge.
     #[inline]
     pub fn seen_span(&self, segment: &Segment) -> u32 {
-        let end = seq::earlier(seq::end(segment), self.stream.next);
-        let is_seen = after(end, segment.seq) && !self.stream.has_hole_in(segment.seq, end);
-        if is_seen { end.wrapping_sub(segment.seq) } else { 0 }
+        let end = segment.end().earlier(self.stream.next);
+        let is_seen = end.is_after(segment.seq()) && !self.stream.has_hole_in(segment.seq(), end);
+        if is_seen { end - segment.seq() } else { 0 }
     }
 
     /// Whether a segment's IP ID, acknowledgement or timestamp shows that it was sent after the latest packet.
@@ -96,18 +96,20 @@ impl LatestPacket<'_> {
         if segment.flags.any(Flags::SYN) {
             return self.repeats_syn(segment);
         }
-        if sender.has(SeenFlags::ANY_SYN) || segment.flags.any(Flags::RST) || segment.ack != sender.first_ack
+        if sender.has(SeenFlags::ANY_SYN)
+            || segment.flags.any(Flags::RST)
+            || segment.ack() != sender.first_ack
         {
             return false;
         }
         let has_old_id =
             segment.ip_id != 0 && self.fingerprint.ip_id.wrapping_sub(segment.ip_id) <= MAX_IDS_BEHIND;
         let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
-        let has_old_headers = has_old_id || (is_stamped && after(sender.ts_val, segment.ts_val));
-        if seq::span(segment) == 0 {
-            return (has_old_id || is_stamped) && self.ack != Some(segment.ack);
+        let has_old_headers = has_old_id || (is_stamped && sender.ts_val.is_after(segment.ts_val()));
+        if segment.span() == 0 {
+            return (has_old_id || is_stamped) && self.ack != Some(segment.ack());
         }
-        let is_at_once = seq::clock(segment).wrapping_sub(self.context.origin.time_us) <= BURST_COPY_US
+        let is_at_once = segment.short_time() - self.context.origin.time_us <= BURST_COPY_US
             || (self.is_first() && silence_us <= BURST_COPY_US);
         (has_old_headers || is_at_once || (is_stamped && silence_us >= COPY_US)) && !self.has_disorder()
     }
@@ -119,7 +121,7 @@ impl LatestPacket<'_> {
         // A TTL of zero marks a round that the compact state plays back.
         let is_plain = !self.context.handshake_retried && segment.ttl != 0;
         // However often it was retried, that was before its sender had data out.
-        if segment.ttl != 0 && after(self.stream.next, seq::end(segment)) && self.ack.is_some() {
+        if segment.ttl != 0 && self.stream.next.is_after(segment.end()) && self.ack.is_some() {
             return true;
         }
         match segment.flags.any(Flags::ACK) {
@@ -139,13 +141,13 @@ impl LatestPacket<'_> {
         self.sender.awaits_late_copy()
             && self.sender.has(SeenFlags::PLAIN_ACK)
             && !segment.flags.any(Flags::RST)
-            && (segment.seq, segment.ack) == (self.stream.start.wrapping_add(1), self.sender.first_ack)
-            && (seq::span(segment) > 0 || !segment.marks.any(Marks::SACK))
+            && (segment.seq(), segment.ack()) == (self.stream.start + 1, self.sender.first_ack)
+            && (segment.span() > 0 || !segment.marks.any(Marks::SACK))
     }
 
     /// Without an IP ID, an overtaken segment and its retransmission look like a packet and its copy.
     fn may_meet_late_original(&self, segment: &Segment) -> bool {
-        segment.ip_id == 0 && seq::end(segment) != self.stream.next && self.has_disorder()
+        segment.ip_id == 0 && segment.end() != self.stream.next && self.has_disorder()
     }
 
     fn has_disorder(&self) -> bool {

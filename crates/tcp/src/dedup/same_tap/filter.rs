@@ -9,7 +9,7 @@ use super::{
     lacks_id_and_timestamp,
 };
 use crate::connection::SeenFlags;
-use crate::seq;
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::stored::{Stored, stored_struct};
 
 /// After this many segments, it is known how often a mirror shows each.
@@ -36,7 +36,7 @@ pub struct DuplicateFilter {
     /// Segments that have come since `multiplicity` last rose.
     steady: u8,
     /// When the first copy came. The packets just before it are not among the recent ones.
-    found_us: Option<u32>,
+    found_us: Option<ShortTime>,
     /// The copies of those packets may be late.
     found_late: bool,
     /// Above zero, copies are expected late. It falls with each that comes at once or never.
@@ -47,7 +47,7 @@ pub struct DuplicateFilter {
 struct RecentPacket {
     hash: u32,
     /// When a copy of it can no longer come.
-    until_us: u32,
+    until_us: ShortTime,
     vantage: u8,
     sightings: u8,
     /// Whether `until_us` allows for a late copy.
@@ -58,7 +58,7 @@ struct RecentPacket {
 /// What finds a packet's bytes in frames that offload has merged or split differently.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Frame {
-    seq: u32,
+    seq: SeqNumber,
     span: u32,
     /// How much of it repeated earlier frames.
     head: u32,
@@ -85,28 +85,28 @@ pub enum Copied {
 impl Frame {
     fn of(segment: &Segment) -> Frame {
         let shared = (segment.ack ^ segment.ts_val.rotate_left(16)).wrapping_mul(0x9e37_79b1) >> 16;
-        let span = if segment.flags.any(Flags::SYN | Flags::RST) { 0 } else { seq::span(segment) };
-        Frame { seq: segment.seq, span, head: 0, repeated: 0, ip_id: segment.ip_id, shared: shared as u16 }
+        let span = if segment.flags.any(Flags::SYN | Flags::RST) { 0 } else { segment.span() };
+        Frame { seq: segment.seq(), span, head: 0, repeated: 0, ip_id: segment.ip_id, shared: shared as u16 }
     }
 
     /// Whether `other`, which starts in this frame, has the IP ID of the segment there and not a later one.
     fn has_id_of(&self, other: &Frame) -> bool {
-        let segments_before = other.seq.wrapping_sub(self.seq).div_ceil((other.span / 2).clamp(1, LEAST_MSS));
+        let segments_before = (other.seq - self.seq).div_ceil((other.span / 2).clamp(1, LEAST_MSS));
         u32::from(other.ip_id.wrapping_sub(self.ip_id)) <= segments_before
     }
 }
 
 impl RecentPacket {
-    fn is_fresh(&self, now_us: u32) -> bool {
-        self.until_us.wrapping_sub(now_us) <= LATE_COPY_US
+    fn is_fresh(&self, now_us: ShortTime) -> bool {
+        self.until_us - now_us <= LATE_COPY_US
     }
 
     fn is_copied(&self) -> bool {
         self.sightings > 1 || self.frame.repeated >= self.frame.span.max(1)
     }
 
-    fn age_us(&self, now_us: u32) -> u32 {
-        max_wait_us(self.allows_late_copy).wrapping_sub(self.until_us.wrapping_sub(now_us))
+    fn age_us(&self, now_us: ShortTime) -> u32 {
+        max_wait_us(self.allows_late_copy).wrapping_sub(self.until_us - now_us)
     }
 
     /// How many sequence numbers a mirror that shows each `multiplicity` times has yet to repeat.
@@ -131,7 +131,7 @@ impl DuplicateFilter {
         let is_sure = pattern == CopyPattern::Interleaved && (follows_syn || !lacks_id_and_timestamp(copy));
         let is_late = is_sure || (!lacks_id_and_timestamp(copy) && latest.silence_us(copy) > BURST_COPY_US);
         DuplicateFilter {
-            found_us: Some(seq::clock(copy)),
+            found_us: Some(copy.short_time()),
             found_late: is_sure,
             lateness: if is_late { LATE } else { 0 },
             ..DuplicateFilter::with_multiplicity(2)
@@ -144,7 +144,7 @@ impl DuplicateFilter {
 
     /// Says how much of a segment is a copy, and remembers it. It is `obvious` if `latest` says that it is one.
     pub fn filter(&mut self, segment: &Segment, vantage: u8, latest: &LatestPacket, obvious: bool) -> Copied {
-        let (now_us, hash) = (seq::clock(segment), hash(segment));
+        let (now_us, hash) = (segment.short_time(), hash(segment));
         self.forget_old(now_us);
         // A long list is not searched for what is plainly new.
         let is_new = self.recent.len() > USUAL_RECENT && latest.sender.is_extended_by(segment);
@@ -156,20 +156,20 @@ impl DuplicateFilter {
         let seen = latest.seen_span(segment);
         let mut copied = if seen > 0 { self.match_bytes(&frame, vantage, now_us) } else { Copied::Nothing };
         if copied == Copied::Nothing && self.copies_unlisted(segment, latest, obvious) {
-            copied = if seen == seq::span(segment) { Copied::Packet } else { Copied::Head(seen) };
+            copied = if seen == segment.span() { Copied::Packet } else { Copied::Head(seen) };
         }
         if let Copied::Head(head) = copied {
             frame.head = head;
             frame.repeated = head.saturating_mul(self.multiplicity.saturating_sub(1).into());
         }
         let allows_late_copy = self.lateness > 0 || !lacks_id_and_timestamp(segment);
-        let until_us = now_us.wrapping_add(max_wait_us(allows_late_copy));
+        let until_us = now_us + max_wait_us(allows_late_copy);
         let sightings = 1 + u8::from(copied == Copied::Packet);
         self.recent.push_back(RecentPacket { hash, until_us, vantage, sightings, allows_late_copy, frame });
         copied
     }
 
-    fn forget_old(&mut self, now_us: u32) {
+    fn forget_old(&mut self, now_us: ShortTime) {
         while let Some(oldest) = self.recent.front() {
             let is_awaited = self.lateness > 0 && !oldest.is_copied();
             let is_surplus = self.recent.len() >= if is_awaited { MAX_RECENT } else { USUAL_RECENT };
@@ -180,12 +180,12 @@ impl DuplicateFilter {
             self.recent.pop_front();
         }
         let grace_us = if self.found_late { LATE_COPY_US } else { BURST_COPY_US };
-        self.found_us = self.found_us.filter(|&found_us| now_us.wrapping_sub(found_us) <= grace_us);
+        self.found_us = self.found_us.filter(|&found_us| now_us - found_us <= grace_us);
     }
 
     /// Looks for a recent packet with the same headers.
     fn match_packet(&mut self, segment: &Segment, hash: u32, vantage: u8) -> bool {
-        let (now_us, multiplicity) = (seq::clock(segment), self.multiplicity);
+        let (now_us, multiplicity) = (segment.short_time(), self.multiplicity);
         let is_learning = is_distinctive(segment) && self.steady < STEADY;
         let has_room = |recent: &RecentPacket| {
             let is_beyond_doubt = segment.marks.any(Marks::TIMESTAMPS) || recent.age_us(now_us) <= COPY_US;
@@ -205,16 +205,16 @@ impl DuplicateFilter {
         if original.sightings > multiplicity {
             (self.multiplicity, self.steady) = (original.sightings, 0);
         } else if original.sightings == multiplicity && self.lateness == 0 && !is_learning {
-            (original.until_us, original.allows_late_copy) = (now_us.wrapping_add(COPY_US), false);
+            (original.until_us, original.allows_late_copy) = (now_us + COPY_US, false);
         }
         true
     }
 
     /// Looks for a frame's head in recent frames with other bounds, each byte as often as the mirror shows it.
-    fn match_bytes(&mut self, frame: &Frame, vantage: u8, now_us: u32) -> Copied {
+    fn match_bytes(&mut self, frame: &Frame, vantage: u8, now_us: ShortTime) -> Copied {
         let (mut head, mut splits) = (0, false);
         for recent in &mut self.recent {
-            let offset = frame.seq.wrapping_add(head).wrapping_sub(recent.frame.seq);
+            let offset = (frame.seq + head) - recent.frame.seq;
             if head < frame.span
                 && offset < recent.frame.span
                 && (recent.vantage, recent.frame.shared) == (vantage, frame.shared)
@@ -243,8 +243,8 @@ impl DuplicateFilter {
             return true;
         }
         let Some(found_us) = self.found_us else { return false };
-        let (has_span, is_seen) = (seq::span(segment) > 0, latest.seen_span(segment) > 0);
-        (is_seen && seq::clock(segment).wrapping_sub(found_us) <= BURST_COPY_US)
+        let (has_span, is_seen) = (segment.span() > 0, latest.seen_span(segment) > 0);
+        (is_seen && segment.short_time() - found_us <= BURST_COPY_US)
             || (self.found_late && is_seen == has_span && !latest.is_older_than(segment))
     }
 }

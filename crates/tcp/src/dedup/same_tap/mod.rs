@@ -7,7 +7,7 @@ use crosstap_packet::{Marks, Segment};
 
 pub use self::discovery::{CopyPattern, LatestPacket};
 pub use self::filter::{Copied, DuplicateFilter};
-use crate::seq;
+use crate::seq::SegmentExt;
 use crate::stored::{Stored, stored_struct};
 
 /// Identical headers this close together are one packet.
@@ -70,5 +70,5 @@ pub fn lacks_id_and_timestamp(segment: &Segment) -> bool {
 
 /// Whether two packets with these headers cannot have been sent in a row. Duplicate ACKs without an IP ID can.
 pub fn is_distinctive(segment: &Segment) -> bool {
-    segment.ip_id != 0 || seq::span(segment) > 0
+    segment.ip_id != 0 || segment.span() > 0
 }

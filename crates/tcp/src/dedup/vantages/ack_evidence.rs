@@ -7,14 +7,14 @@ use super::Vantage;
 use super::observe::Sighting;
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
-use crate::seq::{self, after};
+use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Ack;
 use crate::stored::{Stored, stored_struct};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AckEvidence {
     /// The packet that another vantage is expected to show, and its acknowledgement number.
-    awaited: Option<(Fingerprint, u32)>,
+    awaited: Option<(Fingerprint, SeqNumber)>,
     /// Pure ACKs that one vantage has shown behind the others, since it last passed the awaited one by.
     /// They were counted as packets.
     pub trailing: u32,
@@ -33,20 +33,22 @@ impl AckEvidence {
     ) -> Option<bool> {
         let segment = sighting.segment;
         let (is_pure_ack, advances) =
-            (seq::span(segment) == 0, Ack::of(segment, vantage.highest_ack()) == Ack::Advances);
+            (segment.span() == 0, Ack::of(segment, vantage.highest_ack()) == Ack::Advances);
         let reached = self.awaited.take_if(|&mut (_, ack)| {
-            advances && !after(ack, segment.ack) && vantage.highest_ack().is_none_or(|own| after(ack, own))
+            advances
+                && !ack.is_after(segment.ack())
+                && vantage.highest_ack().is_none_or(|own| ack.is_after(own))
         });
         let was_seen = reached.map(|(fingerprint, _)| fingerprint == sighting.fingerprint);
-        let trails = is_pure_ack && !sighting.is_new() && (advances || after(sender.ack, segment.ack));
+        let trails = is_pure_ack && !sighting.is_new() && (advances || sender.ack.is_after(segment.ack()));
         if was_seen == Some(false) || (trails && usize::from(self.trailing_vantage) != sighting.at) {
             (self.trailing, self.trailing_vantage) = (0, sighting.at as u8);
         }
         self.trailing = self.trailing.saturating_add(trails.into());
         if self.awaited.is_none() && is_pure_ack && Ack::of(segment, sender.highest_ack()) == Ack::Advances {
-            self.awaited = Some((sighting.fingerprint, segment.ack));
+            self.awaited = Some((sighting.fingerprint, segment.ack()));
         }
         // Until the direction has moved on, it may as well be a duplicate ACK.
-        was_seen.filter(|&was_seen| !was_seen || after(sender.ack, segment.ack))
+        was_seen.filter(|&was_seen| !was_seen || sender.ack.is_after(segment.ack()))
     }
 }

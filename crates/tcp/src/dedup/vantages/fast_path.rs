@@ -6,7 +6,7 @@ use super::Vantage;
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::fast_path::newly_acked;
-use crate::seq::{self, MAX_JUMP, after};
+use crate::seq::{MAX_JUMP, SegmentExt};
 
 impl HalfConnection {
     /// Takes in an ordinary segment, apart from counting and timing it, and returns how far it moves its
@@ -33,7 +33,7 @@ impl HalfConnection {
             .as_deref()
             .filter(|vantages| vantages.series_score.is_proof() && vantages.duplicates.is_none())?;
         let list: &[Vantage; VANTAGES] = vantages.list.as_slice().try_into().ok()?;
-        let now_us = seq::clock(segment);
+        let now_us = segment.short_time();
         let at = list.iter().position(|vantage| (vantage.tap, vantage.ttl) == (tap, segment.ttl))?;
         let vantage = &list[at];
         if !(vantage.has_position && vantage.has_ack && list.iter().all(|vantage| vantage.active)) {
@@ -42,14 +42,14 @@ impl HalfConnection {
         let fingerprint = Fingerprint::of(segment);
         let acked =
             newly_acked(segment, &vantage.stream, vantage.ack, || fingerprint == vantage.fingerprint)?;
-        let end = segment.seq.wrapping_add(segment.len);
-        let at_edge = segment.seq == self.stream.next;
+        let end = segment.seq() + segment.len;
+        let at_edge = segment.seq() == self.stream.next;
         let is_copy = vantage.expects_copy(self.is_extended_by(segment), self.is_timely(segment, lag_us));
         let is_plain = if is_copy {
-            !after(end, self.stream.next) && (segment.len == 0 || self.holds(segment))
+            !end.is_after(self.stream.next) && (segment.len == 0 || self.holds(segment))
         } else {
             let is_overdue = |vantage: &Vantage| vantage.is_overdue(now_us, lag_us);
-            at_edge && segment.ack.wrapping_sub(self.ack) <= MAX_JUMP && !list.iter().any(is_overdue)
+            at_edge && segment.ack() - self.ack <= MAX_JUMP && !list.iter().any(is_overdue)
         };
         if !is_plain {
             return None;
@@ -66,7 +66,7 @@ impl HalfConnection {
         vantage.stream.next = end;
         vantage.note_latest(segment, fingerprint);
         if !is_copy {
-            (self.stream.next, self.ack) = (end, segment.ack);
+            (self.stream.next, self.ack) = (end, segment.ack());
             self.note_latest(segment, fingerprint);
         }
         Some(acked)
@@ -75,6 +75,7 @@ impl HalfConnection {
     /// Whether all of a segment has been seen. Below a young stream's start, nothing has.
     #[inline(always)]
     pub fn holds(&self, segment: &Segment) -> bool {
-        self.stream.holds(segment) && !(after(self.stream.start, segment.seq) && self.start_is_comparable())
+        self.stream.holds(segment)
+            && !(self.stream.start.is_after(segment.seq()) && self.start_is_comparable())
     }
 }

@@ -28,12 +28,12 @@ impl Vantages {
     /// Whether the vantages are in series and yet each lacks much of `union`: sprayed taps behind sprayed taps.
     pub fn all_see_part_of(&self, union: &Stream) -> bool {
         let missing = |stream: &Stream| {
-            let open: u64 = stream.holes().map(|hole| u64::from(hole.end.wrapping_sub(hole.start))).sum();
+            let open: u64 = stream.holes().map(|hole| u64::from(hole.end - hole.start)).sum();
             stream.capture_loss().bytes.saturating_add(open)
         };
         let sees_part = |vantage: &Vantage| {
             let lacks = missing(&vantage.stream).saturating_sub(missing(union));
-            let span = u64::from(union.next.wrapping_sub(union.start)).max(self.copied_bytes);
+            let span = u64::from(union.next - union.start).max(self.copied_bytes);
             lacks > PARTIAL_BYTES.max(span / PARTIAL_SHARE)
         };
         self.in_series() && self.active().count() > 2 && self.active().all(sees_part)

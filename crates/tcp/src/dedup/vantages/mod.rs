@@ -25,7 +25,7 @@ use self::series_score::SeriesScore;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket};
 use crate::rtt::ParallelRtt;
-use crate::seq;
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Context, SequenceCounters, Stream};
 
 const MAX_VANTAGES: usize = 250;
@@ -60,10 +60,10 @@ struct Extras {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Vantage {
     stream: Stream,
-    ack: u32,
+    ack: SeqNumber,
     fingerprint: Fingerprint,
     /// The time of its latest packet or, once it has missed one, of that one.
-    since_us: u32,
+    since_us: ShortTime,
     /// Packets that were counted at other vantages and may yet show up here.
     pending_copies: u32,
     tap: TapId,
@@ -80,7 +80,7 @@ struct Vantage {
 const _: () = assert!(size_of::<Vantages>() <= 144);
 
 impl Vantage {
-    fn highest_ack(&self) -> Option<u32> {
+    fn highest_ack(&self) -> Option<SeqNumber> {
         self.has_ack.then_some(self.ack)
     }
 
@@ -93,9 +93,9 @@ impl Vantage {
 
     #[inline]
     fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
-        (self.fingerprint, self.since_us, self.missed) = (fingerprint, seq::clock(segment), 0);
+        (self.fingerprint, self.since_us, self.missed) = (fingerprint, segment.short_time(), 0);
         if Ack::of(segment, self.highest_ack()) == Ack::Advances {
-            (self.ack, self.has_ack) = (segment.ack, true);
+            (self.ack, self.has_ack) = (segment.ack(), true);
         }
     }
 
@@ -114,19 +114,19 @@ impl Vantage {
     }
 
     #[inline]
-    fn is_gone(&self, series_score: SeriesScore, now_us: u32, lag_us: u32) -> bool {
+    fn is_gone(&self, series_score: SeriesScore, now_us: ShortTime, lag_us: u32) -> bool {
         let max_missed = if series_score.says_series() { MISSES_TO_RETIRE } else { 1 };
         self.active && self.missed >= max_missed && self.is_overdue(now_us, lag_us)
     }
 
     /// Whether it should by now have shown a packet that another vantage did.
     #[inline(always)]
-    fn is_overdue(&self, now_us: u32, lag_us: u32) -> bool {
-        self.missed > 0 && now_us.wrapping_sub(self.since_us) > lag_us
+    fn is_overdue(&self, now_us: ShortTime, lag_us: u32) -> bool {
+        self.missed > 0 && now_us - self.since_us > lag_us
     }
 
     #[inline]
-    fn miss(&mut self, now_us: u32) {
+    fn miss(&mut self, now_us: ShortTime) {
         if self.missed == 0 {
             self.since_us = now_us;
         }
@@ -267,7 +267,7 @@ impl Vantages {
     }
 
     /// Owes a counted packet to the other vantages, and retires those that have fallen silent.
-    fn note_missed_by_others(&mut self, at: usize, now_us: u32, lag_us: u32, sender: &HalfConnection) {
+    fn note_missed_by_others(&mut self, at: usize, now_us: ShortTime, lag_us: u32, sender: &HalfConnection) {
         let series_score = self.series_score;
         let is_gone = |vantage: &Vantage| vantage.is_gone(series_score, now_us, lag_us);
         for (_, vantage) in
@@ -299,11 +299,11 @@ impl HalfConnection {
     /// Whether a segment comes soon enough after the latest packet to be a copy at another tap.
     #[inline(always)]
     fn is_timely(&self, segment: &Segment, lag_us: u32) -> bool {
-        seq::clock(segment).wrapping_sub(self.last_us) <= lag_us
+        segment.short_time() - self.last_us <= lag_us
     }
 
     /// The next sequence number and the highest acknowledgement at each vantage, which may lag the direction's.
-    pub fn vantage_positions(&self) -> impl Iterator<Item = (u32, u32)> {
+    pub fn vantage_positions(&self) -> impl Iterator<Item = (SeqNumber, SeqNumber)> {
         let vantages = self.vantages.iter().flat_map(|vantages| vantages.active());
         vantages.filter(|vantage| vantage.has_position).map(|vantage| (vantage.stream.next, vantage.ack))
     }

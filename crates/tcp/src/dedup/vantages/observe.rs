@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Segment, TapId};
 use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint};
-use crate::seq::{self, MAX_WINDOW, after};
+use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream};
 
 /// The unit of a vantage's `lag`.
@@ -51,7 +51,7 @@ impl Sighting<'_> {
             && self.timely
             && !self.is_newest()
             && sender.stream.counters().retransmissions_into_holes() > 0
-            && seq::end(self.segment) != sender.stream.next
+            && self.segment.end() != sender.stream.next
     }
 }
 
@@ -78,9 +78,9 @@ impl HalfConnection {
         let outcome = match vantages.find(tap, segment.ttl) {
             Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
-                Copied::Head(head) if head < seq::span(segment) => {
+                Copied::Head(head) if head < segment.span() => {
                     vantages.count_copy(false, head.min(segment.len));
-                    let (seq, len) = (segment.seq.wrapping_add(head), segment.len.saturating_sub(head));
+                    let (seq, len) = ((segment.seq() + head).0, segment.len.saturating_sub(head));
                     self.observe_in_vantage(
                         &mut vantages,
                         at,
@@ -138,7 +138,7 @@ impl HalfConnection {
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
         if counted {
-            vantages.note_missed_by_others(at, seq::clock(segment), context.lag_us, self);
+            vantages.note_missed_by_others(at, segment.short_time(), context.lag_us, self);
             if !vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (self.tap, self.ttl)) {
                 observed.moved = tap != self.tap;
                 (self.tap, self.ttl) = (tap, ttl);
@@ -161,9 +161,9 @@ impl HalfConnection {
         let was_behind = (own.stream.next, own.ack) != (self.stream.next, self.ack);
         let shares_order =
             |vantage: &&Vantage| vantage.tap == own.tap && (vantage.ttl == own.ttl || !vantages.in_series());
-        let is_past = |vantage: &Vantage| vantage.has_position && after(vantage.stream.next, segment.seq);
+        let is_past = |vantage: &Vantage| vantage.has_position && vantage.stream.next.is_after(segment.seq());
         let in_order_here = joins || !vantages.active().filter(shares_order).any(is_past);
-        let lagging = own.has_position && seq::distance(segment.seq, own.stream.next) <= MAX_WINDOW;
+        let lagging = own.has_position && segment.seq().distance_to(own.stream.next) <= MAX_WINDOW;
         Sighting {
             segment,
             fingerprint,
@@ -188,12 +188,12 @@ impl HalfConnection {
         // A hole is as much younger than it looks as this vantage's clock trails the one that opened it.
         match &mut coverage.opener {
             Some(opener) if in_order_here => {
-                let lag_us = seq::clock(segment).wrapping_sub(opener.time_us).min(context.lag_us);
+                let lag_us = (segment.short_time() - opener.time_us).min(context.lag_us);
                 vantage.lag = u8::try_from(lag_us / LAG_UNIT_US).unwrap_or(u8::MAX);
             }
             Some(opener) => {
-                let without_lag = opener.time_us.wrapping_add(u32::from(vantage.lag) * LAG_UNIT_US);
-                opener.time_us = seq::earlier(without_lag, seq::clock(segment));
+                let without_lag = opener.time_us + u32::from(vantage.lag) * LAG_UNIT_US;
+                opener.time_us = without_lag.earlier(segment.short_time());
             }
             None if sighting.is_newest() => vantage.lag = 0,
             None => {}
@@ -214,9 +214,9 @@ impl HalfConnection {
             vantage.inherit(self);
         } else if !segment.flags.any(Flags::RST) {
             if !vantage.has_position {
-                (vantage.stream, vantage.has_position) = (Stream::at(segment.seq), true);
+                (vantage.stream, vantage.has_position) = (Stream::at(segment.seq()), true);
             }
-            vantage.stream.next = seq::later(vantage.stream.next, seq::end(segment));
+            vantage.stream.next = vantage.stream.next.later(segment.end());
         }
         if sighting.is_newest() {
             vantage.pending_copies = 0;
@@ -245,7 +245,7 @@ impl HalfConnection {
         if sighting.joins {
             // A follower that is there from the start will show all that was counted; a later one, an unknown part.
             let from_start = segment.flags.any(Flags::SYN)
-                || seq::clock(segment).wrapping_sub(context.origin.time_us) <= context.lag_us;
+                || segment.short_time() - context.origin.time_us <= context.lag_us;
             vantage.stream.edit_counters(|counters| {
                 *counters = if from_start { SequenceCounters::default() } else { self.stream.counters() }
             });
@@ -254,7 +254,7 @@ impl HalfConnection {
         }
         if !vantage.has_position && !segment.flags.any(Flags::RST) {
             (vantage.stream.start, vantage.stream.next, vantage.has_position) =
-                (segment.seq, segment.seq, true);
+                (segment.seq(), segment.seq(), true);
         }
         let timed = (vantage.tap, vantage.ttl) == (self.tap, self.ttl);
         // The direction's silence was broken by the leader, which has judged any keep-alive by it.

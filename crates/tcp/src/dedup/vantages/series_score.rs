@@ -7,7 +7,7 @@ use super::ack_evidence::AckEvidence;
 use super::observe::Sighting;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
-use crate::seq;
+use crate::seq::SegmentExt;
 use crate::sequence::Ack;
 use crate::stored::{Reader, Stored};
 
@@ -66,7 +66,7 @@ impl Vantages {
         let match_score = match acks.check(sighting, &self.list[sighting.at], sender) {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
             Some(true) => MATCH,
-            Some(false) if !joins && seq::span(segment) == 0 => -MATCH,
+            Some(false) if !joins && segment.span() == 0 => -MATCH,
             _ => self.match_score(sighting, sender),
         };
         self.series_score = SeriesScore(match match_score {
@@ -126,11 +126,10 @@ impl Vantages {
         let others =
             || self.list.iter().enumerate().filter(|(other, vantage)| *other != at && vantage.active);
         let repeats_fingerprint = others().any(|(_, vantage)| vantage.fingerprint == fingerprint);
-        if seq::span(segment) > 0 {
+        if segment.span() > 0 {
             let retransmitted_later = segment.len > 0
                 && others().all(|(_, vantage)| {
-                    vantage.stream.next == seq::end(segment)
-                        && fingerprint.counts_up_from(vantage.fingerprint)
+                    vantage.stream.next == segment.end() && fingerprint.counts_up_from(vantage.fingerprint)
                 });
             let maybe_original = self.series_score.0 < -MISSED_SYN && sighting.may_be_late_original(sender);
             let follows = in_order_on_vantage
@@ -144,7 +143,7 @@ impl Vantages {
         }
         let advances = Ack::of(segment, own.highest_ack()) == Ack::Advances;
         // Picked up midway, a stream of pure ACKs has no SYN to echo, but it has its first packet.
-        let repeats_first = advances && !sender.has(SeenFlags::ANY_SYN) && segment.ack == sender.first_ack;
+        let repeats_first = advances && !sender.has(SeenFlags::ANY_SYN) && segment.ack() == sender.first_ack;
         match () {
             _ if sighting.is_new() => 0,
             _ if repeats_fingerprint && (joins || same_tap::is_distinctive(segment)) => MATCH,

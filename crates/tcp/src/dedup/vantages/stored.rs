@@ -2,7 +2,6 @@
 
 use super::{Extras, Vantage, Vantages};
 use crate::connection::HalfConnection;
-use crate::seq::past;
 use crate::sequence::Stream;
 use crate::stored::{Reader, Stored};
 
@@ -28,7 +27,7 @@ impl Vantages {
         (self.list.len() as u8).put(out);
         for vantage in &self.list {
             vantage.stream.put_near(sender.stream.start, sender.stream.next, out);
-            (past(vantage.ack, sender.ack), past(vantage.since_us, sender.last_us)).put(out);
+            (vantage.ack.offset_from(sender.ack), vantage.since_us.offset_from(sender.last_us)).put(out);
             (vantage.fingerprint, vantage.pending_copies).put(out);
             let states = u8::from(vantage.active)
                 | u8::from(vantage.has_position) << 1
@@ -53,9 +52,9 @@ fn get_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantage> {
     let (tap, ((ttl, missed), (lag, states))): (_, (_, (_, u8))) = Stored::get(input)?;
     Some(Vantage {
         stream,
-        ack: sender.ack.wrapping_add_signed(ack),
+        ack: sender.ack.offset_by(ack),
         fingerprint,
-        since_us: sender.last_us.wrapping_add_signed(since_us),
+        since_us: sender.last_us.offset_by(since_us),
         pending_copies,
         tap,
         ttl,
