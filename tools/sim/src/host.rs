@@ -2,17 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
-use crosstap_cluster::node::{Input, Node, Output, PackId, RequestId};
+use crosstap_cluster::node::{Input, Node, Output, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::state::Command;
 use crosstap_cluster::worker::{Job, Worker};
 use crosstap_protocol::clock::HostClock;
-use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
+use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::MILLISECOND;
 use rand::Rng;
 
+use crate::disk::{Call, Disk, is_intact};
 use crate::network::Party;
 use crate::sink::Upload;
 use crate::workload::HASH_KEY;
@@ -32,16 +32,6 @@ pub struct Host {
     pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
 }
 
-/// Holds only what is synced. A write that is under way dies with its process.
-#[derive(Default)]
-pub struct Disk {
-    pub packs: BTreeMap<PackId, Vec<Object>>,
-    /// The slices that were being analysed when a shard panicked.
-    pub kept: BTreeMap<String, Bytes>,
-    pub delay_us: u64,
-    pub full: bool,
-}
-
 pub struct Process {
     pub node: Node,
     clock: HostClock,
@@ -49,7 +39,7 @@ pub struct Process {
     inbox: BTreeMap<(u64, u64), Input>,
     posted: u64,
     next_tick_us: u64,
-    next_pack: PackId,
+    pub next_pack: PackId,
     pub state_version: u64,
     pub state_due_us: u64,
     pub leader: Option<usize>,
@@ -83,14 +73,6 @@ impl Bug {
             assert!(analysed != shard || step_us < from_us, "a planted bug");
         }
     }
-}
-
-/// A `Store` or `Fetch` on its way.
-#[derive(Clone, Copy)]
-pub struct Call {
-    request: RequestId,
-    from: ProcessId,
-    to: ProcessId,
 }
 
 /// A node's process in one of its host's lives.
@@ -266,67 +248,4 @@ impl World<'_> {
             process.post(self.now_us + delay_us, input);
         }
     }
-
-    /// How long the caller waits for its failure, if the call cannot be served.
-    fn obstacle_us(&self, call: Call, timeout_us: u64) -> Option<u64> {
-        let host = &self.hosts[call.to.node];
-        if !self.network.reaches(Party::Node(call.from.node), Party::Node(call.to.node))
-            || self.now_us < host.paused_until_us
-        {
-            return Some(timeout_us);
-        }
-        (!host.powered || self.has_died(call.to)).then_some(0)
-    }
-
-    fn reply(&mut self, call: Call, success: Input, failure: Input, timeout_us: u64) {
-        let (from, to) = (Party::Node(call.to.node), Party::Node(call.from.node));
-        if self.network.reaches(from, to) {
-            self.post(call.from, self.network.delay_us(from, to), success);
-        } else {
-            self.post(call.from, timeout_us, failure);
-        }
-    }
-
-    pub fn sync(&mut self, call: Call, objects: Vec<Object>) {
-        let (request, timeout_us) = (call.request, 5 * SECOND);
-        let failure = Input::Stored { request, synced: false };
-        let full = self.hosts[call.to.node].disk.full;
-        if let Some(wait_us) = self.obstacle_us(call, timeout_us).or(full.then_some(0)) {
-            return self.post(call.from, wait_us, failure);
-        }
-        let host = &mut self.hosts[call.to.node];
-        let pack = match &mut host.process {
-            Some(process) => {
-                process.next_pack += 1;
-                let object_ids = objects.iter().map(|object| object.id).collect();
-                process.post(self.now_us, Input::Holding { pack: process.next_pack - 1, object_ids });
-                process.next_pack - 1
-            }
-            None => host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
-        };
-        host.disk.packs.insert(pack, objects);
-        self.reply(call, Input::Stored { request, synced: true }, failure, timeout_us);
-    }
-
-    pub fn read(&mut self, call: Call, object_id: ObjectId) {
-        let (request, timeout_us) = (call.request, 2 * SECOND);
-        let failure = Input::Fetched { request, object: None };
-        if let Some(wait_us) = self.obstacle_us(call, timeout_us) {
-            return self.post(call.from, wait_us, failure);
-        }
-        let (mut object, mut damaged) = (None, Vec::new());
-        for (&pack, objects) in &self.hosts[call.to.node].disk.packs {
-            match objects.iter().find(|object| object.id == object_id) {
-                Some(found) if is_intact(found) => object = Some(found.clone()),
-                Some(_) => damaged.push(pack),
-                None => {}
-            }
-        }
-        damaged.into_iter().for_each(|pack| self.post(call.to, 0, Input::Damaged { pack, object_id }));
-        self.reply(call, Input::Fetched { request, object }, failure, timeout_us);
-    }
-}
-
-fn is_intact(object: &Object) -> bool {
-    Object::new(object.id, object.bytes.clone()).checksum == object.checksum
 }

@@ -9,6 +9,7 @@ mod backlog;
 mod check;
 mod clocks;
 mod copies;
+mod disk;
 mod faults;
 mod host;
 mod lateness;

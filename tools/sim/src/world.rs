@@ -15,7 +15,8 @@ use rand::{Rng, SeedableRng};
 
 use crate::Violation;
 use crate::agent::Agent;
-use crate::host::{Bug, Call, Host};
+use crate::disk::Call;
+use crate::host::{Bug, Host};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;

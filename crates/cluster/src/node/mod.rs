@@ -2,11 +2,13 @@
 
 mod clocks;
 mod commit;
+mod commit_cycle;
 mod copies;
 mod credit;
 mod deadlines;
 mod failures;
 mod fetch;
+mod follow;
 mod io;
 mod lag;
 mod outbox;
@@ -17,8 +19,8 @@ mod scrub;
 mod sessions;
 mod shards;
 mod status;
+mod taps;
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 
 use commit::InFlight;
@@ -40,18 +42,14 @@ use shards::Shards;
 use self::clocks::NodeClocks;
 use crate::controller::Controller;
 use crate::settings::Tuning;
-use crate::state::{ClusterState, Command, Member, Tap};
-use crate::worker::{Done, Job, Outcome, Progress};
-use crosstap_protocol::ids::{CommitId, NodeId, ShardId};
-use crosstap_protocol::messages::{ToNode, ToTap};
+use crate::state::{ClusterState, Command};
+use crate::worker::Progress;
+use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::messages::ToTap;
 use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND, SteadyTime};
 
-/// After a takeover or a give-up, records are short of time: for a while, commits come this often.
-const HURRY_INTERVAL_US: u64 = SECOND / 2;
+/// A takeover or a give-up has used up part of the records' deadline, so commits come more often for this long.
 const HURRY_US: u64 = 3 * SECOND;
-
-/// Keeps the cluster state small through a sink outage. At two files a commit it lasts over an hour.
-const OUTBOX_FILES: usize = 4096;
 
 /// The driver passes everything that happens to `handle`, and then carries out all that `poll` yields.
 pub struct Node {
@@ -101,7 +99,7 @@ impl Node {
         now: SteadyTime,
     ) -> Node {
         let mut node = Node {
-            labels: labels(&cluster.taps, &groups),
+            labels: follow::labels(&cluster.taps, &groups),
             cx: Context { me, now, cluster, outputs: Default::default(), last_request: 0 },
             tuning,
             groups,
@@ -201,18 +199,6 @@ impl Node {
         self.controller.wake(self.cx.now);
     }
 
-    /// Drops everything that is not committed, and asks for a new epoch.
-    fn start_over(&mut self) {
-        self.nonce = self.nonce.wrapping_add(1).max(1);
-        (self.epoch, self.commit, self.failures) = (None, None, Failures::default());
-        self.shards = Shards::new(self.tuning);
-        self.progress = vec![Progress::default(); self.tuning.workers];
-        self.unannounced.clear();
-        for worker in 0..self.tuning.workers {
-            self.cx.emit(Output::ToWorker { worker, job: Job::Reset { generation: self.nonce } });
-        }
-    }
-
     fn tick(&mut self) {
         let (now, cx) = (self.cx.now, &mut self.cx);
         if self.epoch.is_none() && now >= self.next_boot && self.leader.is_some() {
@@ -246,182 +232,10 @@ impl Node {
         }
     }
 
-    fn handle_state(&mut self, cluster: Arc<ClusterState>) {
-        let before = std::mem::replace(&mut self.cx.cluster, cluster.clone());
-        if cluster.highest_position_us() < before.highest_position_us() {
-            // The operator has reset the cluster's time.
-            self.lags = LagTracker::new(self.tuning.max_lag_us);
-            self.wake();
-        }
-        if !Arc::ptr_eq(&before.taps, &cluster.taps) {
-            self.follow_taps(&before.taps);
-        }
-        self.outbox.sync(&self.cx);
-        let me = cluster.member(self.cx.me);
-        self.follow_epoch(me);
-        if self.epoch.is_none() {
-            return;
-        }
-        if let Some(commit) = self.commit.take_if(|commit| commit.id.sequence <= me.last_commit) {
-            let ids: Vec<_> = commit.shards.iter().map(|cut| cut.shard).collect();
-            self.shards.handle_committed(commit.shards);
-            self.sessions.send_acks(&mut self.cx, &self.shards, &ids);
-        }
-        if self.failures.are_decided(&cluster) || !self.shards.sync(&mut self.cx) {
-            return self.start_over();
-        }
-        self.shards.start_loading(&mut self.cx, &mut self.fetcher);
-        self.poll_outbox();
-        self.drive_commit();
-    }
-
-    fn follow_taps(&mut self, before: &[Tap]) {
-        let taps = &self.cx.cluster.taps;
-        let mut pairs = before.iter().zip(taps.iter());
-        if before.len() != taps.len() || pairs.clone().any(|(old, new)| old.spec != new.spec) {
-            self.labels = labels(taps, &self.groups);
-        }
-        if pairs.any(|(old, new)| new.was_given_up_since(old)) {
-            self.hurry_until = self.cx.now + HURRY_US;
-        }
-        self.share_taps();
-        self.review_sessions();
-    }
-
-    /// Takes up the epoch that this node has asked for, or starts over if that has ended.
-    fn follow_epoch(&mut self, me: &Member) {
-        if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
-            self.epoch = Some(me.epoch);
-            if !std::mem::replace(&mut self.has_booted, true) {
-                self.lags.wake(self.cx.now);
-            }
-        } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
-            tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
-            self.start_over();
-        }
-    }
-
-    fn share_taps(&mut self) {
-        let running = self.cx.cluster.taps.iter().filter(|tap| !tap.retired).count();
-        self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
-        self.lags.sync(&self.cx.cluster, self.cx.now);
-        let mut taps = self.cx.cluster.taps.clone();
-        self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = 0);
-        for worker in 0..self.tuning.workers {
-            let job = Job::Taps { taps: taps.clone(), labels: self.labels.clone() };
-            self.cx.emit(Output::ToWorker { worker, job });
-        }
-    }
-
-    fn review_sessions(&mut self) {
-        let leads =
-            self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now);
-        let credit = self.credit();
-        self.sessions.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
-    }
-
-    fn handle_tap(&mut self, link: LinkId, message: ToNode) {
-        let (credit, cx) = (self.credit(), &mut self.cx);
-        if let ToNode::Heartbeat(beat) = &message {
-            self.clocks.handle_tap(link, beat.clock, cx.now);
-        }
-        match (message, self.sessions.registered(link)) {
-            (ToNode::Hello(hello), _) => self.sessions.handle_hello(cx, link, hello),
-            (ToNode::Heartbeat(mut beat), Some(RegisteredFeed { tap, .. })) => {
-                // A tap that has believed a wrong clock must not make the others look late.
-                beat.watermark_us -=
-                    self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now).unwrap_or(0);
-                self.sessions.handle_end(link, beat.end);
-                self.refusals.handle_counters(tap, &beat.counters, cx.now);
-                self.lags.handle_heartbeat(&cx.cluster, cx.now, tap, beat);
-            }
-            (ToNode::Data(data), Some(RegisteredFeed { tap, incarnation })) => {
-                if self.sessions.admits(cx, link, &data, credit) {
-                    self.shards.route(cx, tap, incarnation, data);
-                }
-            }
-            (_, None) => {}
-        }
-    }
-
-    fn handle_worker(&mut self, worker: usize, Done { generation, outcome }: Done) {
-        if generation != self.nonce {
-            return;
-        }
-        let cx = &mut self.cx;
-        match outcome {
-            Outcome::Loaded { shard, ack_states } => {
-                self.shards.handle_loaded(cx, shard, worker, ack_states);
-                self.unannounced.push(shard);
-                self.hurry_until = cx.now + HURRY_US;
-                return;
-            }
-            Outcome::Progress(progress) => {
-                self.progress[worker] = progress;
-                self.renew_credit();
-            }
-            Outcome::Overtaken => return self.start_over(),
-            Outcome::Failed(failure) => {
-                let epoch = self.shards.epoch_of(failure.shard);
-                self.failures.add(cx, failure, epoch);
-                self.commit = None;
-            }
-            Outcome::Cut(_) | Outcome::Sealed(_) if !self.failures.is_empty() => {}
-            Outcome::Cut(cut) => {
-                self.commit.as_mut().expect("cuts are asked for").handle_cut(cx, worker, *cut)
-            }
-            Outcome::Sealed(files) => {
-                self.commit.as_mut().expect("seals are asked for").handle_sealed(cx, files)
-            }
-        }
-        self.drive_commit();
-    }
-
     fn poll_outbox(&mut self) {
         let now = self.cx.now;
         // A node that has only just started knows no clock but its own.
         let wall_us = || self.clocks.time_us(now).filter(|_| self.lags.has_heard(now));
         self.outbox.poll(&mut self.cx, &mut self.fetcher, wall_us);
     }
-
-    fn drive_commit(&mut self) {
-        if let Some(commit) = &mut self.commit {
-            let now = self.cx.now;
-            let wall_us = LazyCell::new(|| self.clocks.time_us(now));
-            let start_us = |cluster: &ClusterState, last_seen_us| {
-                deadlines::start_us(
-                    cluster,
-                    &self.lags,
-                    deadlines::BothClocks { steady: now, wall_us: (*wall_us)? },
-                    last_seen_us,
-                )
-            };
-            return commit.poll(
-                &mut self.cx,
-                &mut self.slow_disks,
-                |shard| self.shards.epoch_of(shard),
-                start_us,
-            );
-        }
-        let Some(epoch) = self.epoch.filter(|_| self.failures.is_empty()) else { return };
-        let (now, cx) = (self.cx.now, &mut self.cx);
-        let interval_us = self.tuning.commit_interval_us;
-        let early_us = if now < self.hurry_until { interval_us.saturating_sub(HURRY_INTERVAL_US) } else { 0 };
-        let due = now + early_us >= self.next_commit;
-        let leaving = self.shards.leaving(cx);
-        let wanted = !leaving.is_empty() || self.progress.iter().any(|p| p.urgent || (p.changed && due));
-        let me = cx.cluster.member(cx.me);
-        let backlog_bytes = || me.outbox.values().map(|file| file.object.len).sum::<u64>();
-        if wanted && me.outbox.len() < OUTBOX_FILES && backlog_bytes() < self.tuning.outbox_bytes {
-            let id = CommitId { node: cx.me, epoch, sequence: me.last_commit + 1 };
-            self.shards.release(&leaving);
-            self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving));
-            self.next_commit = now + interval_us;
-        }
-    }
-}
-
-fn labels(taps: &[Tap], groups: &PrefixGroups) -> Arc<Labels> {
-    let names = taps.iter().map(|tap| (tap.spec.name.clone(), tap.spec.site.clone())).collect();
-    Arc::new(Labels::new(names, groups.clone()))
 }

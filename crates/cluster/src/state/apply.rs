@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
-use crosstap_protocol::ids::CommitId;
+use crosstap_protocol::ids::{CommitId, Content};
 
 use super::*;
 use crosstap_timing::SECOND;

@@ -9,8 +9,10 @@ mod admin;
 mod admin_log;
 mod apply;
 mod command;
+mod objects;
 mod stop;
 mod stored;
+mod tap;
 #[cfg(test)]
 mod tests;
 mod v1;
@@ -22,16 +24,15 @@ pub use admin_log::AdminLog;
 pub use command::{Command, Commit, Placement, ShardCommit, TapChange};
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
-use crosstap_protocol::ids::{Content, NodeId, ObjectId, ShardId};
+use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
+pub use objects::{Delta, ObjectRef, OutboxFile};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 pub use stop::{ShardFailure, ShardMode, Stop};
 pub use stored::{StoredCommand, StoredState};
+pub use tap::{Feed, Tap};
 
 use crate::settings::Layout;
-
-const FENCED_FEEDS_KEPT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
@@ -68,42 +69,6 @@ pub struct Member {
     pub outbox: BTreeMap<ObjectId, Arc<OutboxFile>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tap {
-    pub spec: TapSpec,
-    /// Shards wait for this tap in `from_us..until_us`.
-    pub from_us: u64,
-    pub until_us: Option<u64>,
-    /// The cluster state version that set `from_us`.
-    pub declared_version: u64,
-    /// The cluster state version at which it was last declared or retired, or a feed began or ended.
-    pub changed_version: u64,
-    /// Shards may pass the time before this without the tap's slices, and so make a gap.
-    pub given_up_us: u64,
-    /// Whether its input broke off, so that it counts as missing after `until_us`.
-    pub broken: bool,
-    /// Its capture was stopped while its link was busy. From this time on it counts as missing, for as long
-    /// as a recorded tap goes on that ran beside it.
-    pub missing_from_us: Option<u64>,
-    pub retired: bool,
-    /// The agent that speaks for the tap now.
-    pub feed: Option<Feed>,
-    /// How many feeds the tap has had, the current one included.
-    pub incarnation: u32,
-    /// The ids of its latest predecessors, which may not come back.
-    pub fenced: Vec<u64>,
-}
-
-/// One stream of batches. Agents that send the very same batches, as from one file, share a feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Feed {
-    pub id: u64,
-    /// A live feed follows the wall clock and can be given up on. Any other is waited for.
-    pub live: bool,
-    /// Whether its predecessor broke off, so that the time before this feed's start is a gap.
-    pub took_over: bool,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Shard {
     pub owner: Option<NodeId>,
@@ -118,31 +83,6 @@ pub struct Shard {
     /// The deltas that make up the shard's state, oldest first. Empty at a position above zero if an
     /// operator has given the state up.
     pub chain: Vec<Delta>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Delta {
-    pub object: ObjectRef,
-    pub position_us: u64,
-    pub open_connections: u64,
-}
-
-/// Bytes that are synced to the disks of `holders`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ObjectRef {
-    pub id: ObjectId,
-    pub len: u64,
-    pub checksum: u32,
-    pub holders: SmallVec<[NodeId; 2]>,
-}
-
-/// A file on its way to the sink.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct OutboxFile {
-    pub object: ObjectRef,
-    pub path: String,
-    /// Its records of live taps, counted by the wall-clock time at which their deadlines began.
-    pub deadline_starts: Vec<(u64, u64)>,
 }
 
 pub(crate) fn add_gaps(sums_us: &mut BTreeMap<TapId, u64>, gaps_us: impl IntoIterator<Item = (TapId, u64)>) {
@@ -226,63 +166,10 @@ impl ClusterState {
                 .all(|shard| shard.chain.last().is_none_or(|delta| delta.open_connections == 0))
             && self.outbox().next().is_none()
     }
-
-    pub fn outbox(&self) -> impl Iterator<Item = &OutboxFile> {
-        self.members.iter().flat_map(|member| member.outbox.values().map(|file| &**file))
-    }
-
-    /// Every object that is still needed.
-    pub fn objects(&self) -> impl Iterator<Item = &ObjectRef> {
-        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.object);
-        deltas.chain(self.outbox().map(|file| &file.object))
-    }
-
-    pub fn object(&self, id: ObjectId) -> Option<&ObjectRef> {
-        match id.content {
-            Content::Delta(shard) => {
-                self.shards.get(shard.index())?.chain.iter().map(|d| &d.object).find(|object| object.id == id)
-            }
-            Content::File(_) => Some(&self.members.get(id.commit.node.index())?.outbox.get(&id)?.object),
-        }
-    }
-
-    /// Whether an object is not needed and never will be. An old cluster state errs towards keeping it.
-    pub fn is_garbage(&self, id: ObjectId) -> bool {
-        let decided = self.members.get(id.commit.node.index()).is_some_and(|member| {
-            (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)
-        });
-        decided && self.object(id).is_none()
-    }
 }
 
 impl Shard {
     pub fn state_bytes(&self) -> u64 {
         self.chain.iter().map(|delta| delta.object.len).sum()
-    }
-}
-
-impl Tap {
-    /// Declares a tap that is over anew, with no feed yet.
-    fn reopen(&mut self, from_us: u64, version: u64) {
-        (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        (self.given_up_us, self.broken, self.missing_from_us) = (0, false, None);
-        self.fence_feed();
-    }
-
-    fn fence_feed(&mut self) {
-        self.fenced.extend(self.feed.take().map(|old| old.id));
-        if self.fenced.len() > FENCED_FEEDS_KEPT {
-            self.fenced.remove(0);
-        }
-    }
-
-    /// Whether it has a live feed that has not ended.
-    pub fn is_live(&self) -> bool {
-        self.until_us.is_none() && self.feed.is_some_and(|feed| feed.live)
-    }
-
-    /// Whether every shard is past the tap's end, given the lowest committed position.
-    pub fn is_over(&self, lowest_position_us: u64) -> bool {
-        self.until_us.is_some_and(|until_us| until_us <= lowest_position_us.max(self.from_us))
     }
 }

@@ -1,0 +1,98 @@
+//! How a node follows the cluster state: its own epoch, its commits, its shards and the list of taps.
+
+use std::sync::Arc;
+
+use crosstap_export::{Labels, PrefixGroups};
+
+use super::failures::Failures;
+use super::lag::LagTracker;
+use super::shards::Shards;
+use super::{HURRY_US, Node, Output};
+use crate::state::{ClusterState, Member, Tap};
+use crate::worker::{Job, Progress};
+
+impl Node {
+    pub(super) fn handle_state(&mut self, cluster: Arc<ClusterState>) {
+        let before = std::mem::replace(&mut self.cx.cluster, cluster.clone());
+        if cluster.highest_position_us() < before.highest_position_us() {
+            // The operator has reset the cluster's time.
+            self.lags = LagTracker::new(self.tuning.max_lag_us);
+            self.wake();
+        }
+        if !Arc::ptr_eq(&before.taps, &cluster.taps) {
+            self.follow_taps(&before.taps);
+        }
+        self.outbox.sync(&self.cx);
+        let me = cluster.member(self.cx.me);
+        self.follow_epoch(me);
+        if self.epoch.is_none() {
+            return;
+        }
+        if let Some(commit) = self.commit.take_if(|commit| commit.id.sequence <= me.last_commit) {
+            let ids: Vec<_> = commit.shards.iter().map(|cut| cut.shard).collect();
+            self.shards.handle_committed(commit.shards);
+            self.sessions.send_acks(&mut self.cx, &self.shards, &ids);
+        }
+        if self.failures.are_decided(&cluster) || !self.shards.sync(&mut self.cx) {
+            return self.start_over();
+        }
+        self.shards.start_loading(&mut self.cx, &mut self.fetcher);
+        self.poll_outbox();
+        self.drive_commit();
+    }
+
+    fn follow_taps(&mut self, before: &[Tap]) {
+        let taps = &self.cx.cluster.taps;
+        let mut pairs = before.iter().zip(taps.iter());
+        if before.len() != taps.len() || pairs.clone().any(|(old, new)| old.spec != new.spec) {
+            self.labels = labels(taps, &self.groups);
+        }
+        if pairs.any(|(old, new)| new.was_given_up_since(old)) {
+            self.hurry_until = self.cx.now + HURRY_US;
+        }
+        self.share_taps();
+        self.review_sessions();
+    }
+
+    /// Takes up the epoch that this node has asked for, or starts over if that has ended.
+    fn follow_epoch(&mut self, me: &Member) {
+        if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
+            self.epoch = Some(me.epoch);
+            if !std::mem::replace(&mut self.has_booted, true) {
+                self.lags.wake(self.cx.now);
+            }
+        } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
+            tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
+            self.start_over();
+        }
+    }
+
+    /// Drops everything that is not committed, and asks for a new epoch.
+    pub(super) fn start_over(&mut self) {
+        self.nonce = self.nonce.wrapping_add(1).max(1);
+        (self.epoch, self.commit, self.failures) = (None, None, Failures::default());
+        self.shards = Shards::new(self.tuning);
+        self.progress = vec![Progress::default(); self.tuning.workers];
+        self.unannounced.clear();
+        for worker in 0..self.tuning.workers {
+            self.cx.emit(Output::ToWorker { worker, job: Job::Reset { generation: self.nonce } });
+        }
+    }
+
+    pub(super) fn share_taps(&mut self) {
+        let running = self.cx.cluster.taps.iter().filter(|tap| !tap.retired).count();
+        self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
+        self.lags.sync(&self.cx.cluster, self.cx.now);
+        let mut taps = self.cx.cluster.taps.clone();
+        self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = 0);
+        for worker in 0..self.tuning.workers {
+            let job = Job::Taps { taps: taps.clone(), labels: self.labels.clone() };
+            self.cx.emit(Output::ToWorker { worker, job });
+        }
+    }
+}
+
+pub(super) fn labels(taps: &[Tap], groups: &PrefixGroups) -> Arc<Labels> {
+    let names = taps.iter().map(|tap| (tap.spec.name.clone(), tap.spec.site.clone())).collect();
+    Arc::new(Labels::new(names, groups.clone()))
+}

@@ -1,0 +1,39 @@
+//! Passes each message from a tap to the parts of the node that need it.
+
+use crosstap_protocol::messages::ToNode;
+
+use super::sessions::RegisteredFeed;
+use super::{LinkId, Node};
+
+impl Node {
+    pub(super) fn handle_tap(&mut self, link: LinkId, message: ToNode) {
+        let (credit, cx) = (self.credit(), &mut self.cx);
+        if let ToNode::Heartbeat(beat) = &message {
+            self.clocks.handle_tap(link, beat.clock, cx.now);
+        }
+        match (message, self.sessions.registered(link)) {
+            (ToNode::Hello(hello), _) => self.sessions.handle_hello(cx, link, hello),
+            (ToNode::Heartbeat(mut beat), Some(RegisteredFeed { tap, .. })) => {
+                // A tap that has believed a wrong clock must not make the others look late.
+                beat.watermark_us -=
+                    self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now).unwrap_or(0);
+                self.sessions.handle_end(link, beat.end);
+                self.refusals.handle_counters(tap, &beat.counters, cx.now);
+                self.lags.handle_heartbeat(&cx.cluster, cx.now, tap, beat);
+            }
+            (ToNode::Data(data), Some(RegisteredFeed { tap, incarnation })) => {
+                if self.sessions.admits(cx, link, &data, credit) {
+                    self.shards.route(cx, tap, incarnation, data);
+                }
+            }
+            (_, None) => {}
+        }
+    }
+
+    pub(super) fn review_sessions(&mut self) {
+        let leads =
+            self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now);
+        let credit = self.credit();
+        self.sessions.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
+    }
+}

@@ -1,0 +1,61 @@
+//! The stored objects that the cluster state refers to: the deltas of shards, and the files in the outbox.
+
+use crosstap_protocol::ids::{Content, NodeId, ObjectId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::ClusterState;
+
+/// Bytes that are synced to the disks of `holders`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObjectRef {
+    pub id: ObjectId,
+    pub len: u64,
+    pub checksum: u32,
+    pub holders: SmallVec<[NodeId; 2]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta {
+    pub object: ObjectRef,
+    pub position_us: u64,
+    pub open_connections: u64,
+}
+
+/// A file on its way to the sink.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutboxFile {
+    pub object: ObjectRef,
+    pub path: String,
+    /// Its records of live taps, counted by the wall-clock time at which their deadlines began.
+    pub deadline_starts: Vec<(u64, u64)>,
+}
+
+impl ClusterState {
+    pub fn outbox(&self) -> impl Iterator<Item = &OutboxFile> {
+        self.members.iter().flat_map(|member| member.outbox.values().map(|file| &**file))
+    }
+
+    /// Every object that is still needed.
+    pub fn objects(&self) -> impl Iterator<Item = &ObjectRef> {
+        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.object);
+        deltas.chain(self.outbox().map(|file| &file.object))
+    }
+
+    pub fn object(&self, id: ObjectId) -> Option<&ObjectRef> {
+        match id.content {
+            Content::Delta(shard) => {
+                self.shards.get(shard.index())?.chain.iter().map(|d| &d.object).find(|object| object.id == id)
+            }
+            Content::File(_) => Some(&self.members.get(id.commit.node.index())?.outbox.get(&id)?.object),
+        }
+    }
+
+    /// Whether an object is not needed and never will be. An old cluster state errs towards keeping it.
+    pub fn is_garbage(&self, id: ObjectId) -> bool {
+        let decided = self.members.get(id.commit.node.index()).is_some_and(|member| {
+            (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)
+        });
+        decided && self.object(id).is_none()
+    }
+}

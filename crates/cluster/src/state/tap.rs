@@ -1,0 +1,68 @@
+//! A tap in the cluster state: the capture time in which shards wait for it, and the feed that sends its batches.
+
+use crosstap_protocol::admin::TapSpec;
+use serde::{Deserialize, Serialize};
+
+const FENCED_FEEDS_KEPT: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tap {
+    pub spec: TapSpec,
+    /// Shards wait for this tap in `from_us..until_us`.
+    pub from_us: u64,
+    pub until_us: Option<u64>,
+    /// The cluster state version that set `from_us`.
+    pub declared_version: u64,
+    /// The cluster state version at which it was last declared or retired, or a feed began or ended.
+    pub changed_version: u64,
+    /// Shards may pass the time before this without the tap's slices, and so make a gap.
+    pub given_up_us: u64,
+    /// Whether its input broke off, so that it counts as missing after `until_us`.
+    pub broken: bool,
+    /// Its capture was stopped while its link was busy. From this time on it counts as missing, for as long
+    /// as a recorded tap goes on that ran beside it.
+    pub missing_from_us: Option<u64>,
+    pub retired: bool,
+    /// The agent that speaks for the tap now.
+    pub feed: Option<Feed>,
+    /// How many feeds the tap has had, the current one included.
+    pub incarnation: u32,
+    /// The ids of its latest predecessors, which may not come back.
+    pub fenced: Vec<u64>,
+}
+
+/// One stream of batches. Agents that send the very same batches, as from one file, share a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    pub id: u64,
+    /// A live feed follows the wall clock and can be given up on. Any other is waited for.
+    pub live: bool,
+    /// Whether its predecessor broke off, so that the time before this feed's start is a gap.
+    pub took_over: bool,
+}
+
+impl Tap {
+    /// Declares a tap that is over anew, with no feed yet.
+    pub(super) fn reopen(&mut self, from_us: u64, version: u64) {
+        (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
+        (self.given_up_us, self.broken, self.missing_from_us) = (0, false, None);
+        self.fence_feed();
+    }
+
+    pub(super) fn fence_feed(&mut self) {
+        self.fenced.extend(self.feed.take().map(|old| old.id));
+        if self.fenced.len() > FENCED_FEEDS_KEPT {
+            self.fenced.remove(0);
+        }
+    }
+
+    /// Whether it has a live feed that has not ended.
+    pub fn is_live(&self) -> bool {
+        self.until_us.is_none() && self.feed.is_some_and(|feed| feed.live)
+    }
+
+    /// Whether every shard is past the tap's end, given the lowest committed position.
+    pub fn is_over(&self, lowest_position_us: u64) -> bool {
+        self.until_us.is_some_and(|until_us| until_us <= lowest_position_us.max(self.from_us))
+    }
+}

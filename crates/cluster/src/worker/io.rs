@@ -1,0 +1,107 @@
+//! What passes between a [`Node`](crate::node::Node) and its [`Worker`](super::Worker)s.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crosstap_export::{Chunk, Labels};
+use crosstap_packet::TapId;
+use crosstap_protocol::ids::{CommitId, ShardId};
+use crosstap_protocol::messages::{Data, Load};
+use crosstap_slice::Slice;
+
+use super::{AckState, WorkCounters};
+use crate::object::Object;
+use crate::state::{ShardMode, Tap};
+
+pub enum Job {
+    /// Forget every shard and every record that is not committed. Later results carry `generation`.
+    Reset {
+        generation: u64,
+    },
+    Taps {
+        taps: Arc<Vec<Tap>>,
+        labels: Arc<Labels>,
+    },
+    Budget {
+        shard_bytes: usize,
+    },
+    Load(ShardState),
+    Data {
+        tap: TapId,
+        incarnation: u32,
+        data: Data,
+    },
+    /// Hand in all changes and records for a commit, then let go of `release`.
+    Cut {
+        commit: CommitId,
+        release: Vec<ShardId>,
+    },
+    /// Join all workers' records into the commit's files.
+    Seal {
+        commit: CommitId,
+        name: String,
+        chunks: Vec<Chunk>,
+    },
+}
+
+/// What the cluster state has of a shard.
+pub struct ShardState {
+    pub shard: ShardId,
+    pub position_us: u64,
+    /// Oldest first.
+    pub deltas: Vec<Bytes>,
+    pub mode: ShardMode,
+}
+
+pub struct Done {
+    pub generation: u64,
+    pub outcome: Outcome,
+}
+
+pub enum Outcome {
+    Loaded {
+        shard: ShardId,
+        ack_states: Result<Vec<AckState>, String>,
+    },
+    Progress(Progress),
+    /// A new tap starts in time that a shard has passed or received, so what is not committed must be done again.
+    Overtaken,
+    /// The worker makes no further cut until it is reset.
+    Failed(Failure),
+    Cut(Box<Cut>),
+    /// Each file with its path in the sink. The record file comes first.
+    Sealed(Vec<(String, Object)>),
+}
+
+/// A panic in one shard's work.
+pub struct Failure {
+    pub shard: ShardId,
+    pub reason: String,
+    pub step_us: u64,
+    /// Those of that step, if it was being analysed.
+    pub slices: Vec<(TapId, Slice)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// The position of the shard that is furthest behind.
+    pub analysed_us: Option<u64>,
+    pub changed: bool,
+    /// Whether nothing is gained by putting off the next commit.
+    pub urgent: bool,
+    pub load: Load,
+}
+
+pub struct Cut {
+    pub shards: Vec<ShardCut>,
+    pub chunk: Chunk,
+    pub counters: WorkCounters,
+}
+
+pub struct ShardCut {
+    pub shard: ShardId,
+    pub position_us: u64,
+    pub open_connections: u64,
+    pub delta: Object,
+    pub ack_states: Vec<AckState>,
+}
