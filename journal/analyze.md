@@ -110,3 +110,14 @@ Long connections still stop at 2.4 times, because a file has one reader, which t
 kernel's copy could save at most a third of that. Readers that start in the middle of a file would have to guess where a
 record begins, and the repair of timestamps and fragments both carry state. Neither was built. Several files do not have this
 limit: with 8 threads, 140 files were read about 4 times as fast as with one.
+
+## What the memory goes to, at 2a82eec
+
+Files of any size and packet rate are streamed. The budget covers the whole process, and about half to two thirds of it
+holds connections. When they do not fit, some are evicted: their records are still written, marked partial, and the books
+say how many. Each tap needs about 250 KiB. gzip adds 80 KiB, zstd and bzip2 4 MiB, xz and lz4 9 MiB, and high compression
+levels take more than is budgeted. A pipe adds up to 8 MiB. A budget too small for the taps is refused.
+
+Three things can pass the budget. The program alone takes about 25 MiB. A capture that is out of order holds up to 8 MiB
+while it is being sorted, and every capture holds its first 1,024 frames. A spool is decoded a whole step at a time, at
+88 bytes a packet.

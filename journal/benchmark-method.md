@@ -46,3 +46,13 @@ Commit f8d0d2a, on the same machine at a load of about 50: 3.93 M packets per CP
 
 It is harsher in one way: connections that are open at either end of the run are cut short, so there are 229 packets per
 record where the profile has 300.
+
+## How each figure is measured, at 2a82eec
+
+| figure | how it is measured |
+|---|---|
+| packets per CPU-second | acknowledged packets over the user and system time of all nodes and agents, from the first packet until the last record is in the sink. The generator's thread time and the check are left out |
+| wire bytes per packet | slice bytes that agents sent, resends included, without framing and TLS |
+| commit bytes per packet | state and record files committed, counting one of the two copies |
+| memory per connection | the nodes' resident memory above idle, and their tables' own count, over half-open and established connections, at the moment with the most. Sampled every second |
+| worst record's delay | from the slowest tap's watermark passing a record's last packet (sampled every 20 ms, erring long) to the change time of the record's file in the sink |

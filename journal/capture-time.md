@@ -28,3 +28,15 @@ not wait.
 ## Left open
 A stray last frame cannot be told from a silence, and is believed. Two interfaces whose clocks are more than a second
 apart share one timeline, and the minority is restamped.
+
+## The repairs, at 2a82eec
+
+| timestamps | in a file or a recorded pipe | in a live pipe |
+|---|---|---|
+| up to 1 s out of order | sorted, within 8 MiB of frames. The first late frames after a long ordered stretch are restamped, with a gap if two in a row are over 10 ms late | restamped |
+| a few frames more than 1 s ahead or behind | restamped, if most of the next 64 frames return to the earlier time | one frame more than an hour ahead is restamped, unless it is the first; anything else is a step |
+| a step forward | kept, as a silence, unless other taps show it to be a step | kept. After more than an hour, the frame waits for the next |
+| a step back of 10 ms to 1 s | told from disorder by sequence numbers that go on. Frames keep their order and are restamped until the clock is back, with a gap | restamped |
+| a step back of more than 1 s | a gap. Later frames are shifted to go on from where time stood, until a step forward makes up for it | shifted likewise |
+| none, zero, or after 2106 | restamped | restamped |
+| all the same, or whole seconds that mostly repeat | kept, but marked as restamped | kept |

@@ -59,3 +59,17 @@ search for late starts and early ends. With one index of all directions it takes
 ## Left open
 Drift is not followed. If questions go one way only, a clock that makes answers up to 3.5 s late passes for a slow path.
 The tracker is not quite indifferent to the remaining error, as `taps-in-series` shows.
+
+## The rules, at 2a82eec
+
+| finding | result |
+|---|---|
+| no two differ by more than twice `max-skew` | Nothing is changed. |
+| some do | The clock that most taps are close to is taken for right, and then the first by name, unless it shows a time before 2000. Taps more than `max-skew` from it are corrected, so records have that clock's times. `report taps` shows the offset. |
+| no one offset fits, as when a clock moves within the sample | All records are partial. |
+| a clock steps forward later on | It is corrected from there on, with a gap. This needs files, or pipes of under 8 MiB. |
+| a clock steps back | See [capture time](capture-time.md). |
+
+The sample is each tap's first 16,384 frames, or all of a tap of under about 6 MiB. While some tap shares no traffic with
+the rest, it grows to 131,072 frames or a few percent of the files, and to about half of them if the taps begin at different
+times. Of a pipe, up to 8 MiB is sampled. Drift and offsets that the sample does not show go unnoticed.

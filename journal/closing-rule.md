@@ -27,6 +27,7 @@ up to 11 s and lets connections rest for 35 s, and one public capture resumes af
 | waiting for a tap that has stopped | 5 s |
 | one failover | under 4 s |
 
+The wait for a tap has since [changed](giving-up-on-a-tap.md), and the [manual](../docs/promises.md#2-one-record-per-connection-within-30-seconds) has today's sum.
 `bench` measures 20.2 s with no fault. The simulator's worst, with faults one at a time, is about 27 s.
 
 We accept that a longer silence gives a second record. It is `midstream`, never counts as a handshake, and carries

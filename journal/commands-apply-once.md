@@ -28,3 +28,18 @@ The last 256 outcomes are kept only so that a client can tell "mine was applied"
 ## Why the simulator had missed it
 It repeated 3% of the nodes' proposals, but within 5 s, and the operator's never. And a needless fence breaks no promise. It now
 sends copies up to 80 s late, three of every rare command, and fails if a command that has had its chance changes the ledger.
+
+## What voids each command, at 2a82eec
+
+| Command | Is void once |
+|---|---|
+| A node's boot | the node's epoch has changed |
+| A commit | the epoch has changed, or its sequence number is used |
+| A file is published | the file has left the outbox |
+| A piece is copied | the holder is listed, or the piece is gone |
+| A placement | a node has come or gone, or a shard has changed hands |
+| A feed begins or ends, or a tap is given up on | the tap was declared or retired, or a feed of it began or ended |
+| An `admin` change | its sequence number is used, even by a change that was refused |
+
+The ledger keeps the outcomes of the last 256 `admin` changes. From them the command learns whether its own was made,
+refused or overtaken, and only in the last case does it take a new number.

@@ -79,3 +79,12 @@ was damaged, nothing read the pieces, and over 12 s later the other holder faile
 Nodes read their pieces back only at the start. They now also do so in turn, at 8 MB/s. That covers a lightly loaded
 node every 4 s. At full load it covers a small part of the deltas before they expire, and reading all would double the
 disk traffic, so there the exposure stays: up to 20 s between damage and a second failure.
+
+## The limits, at 2a82eec
+
+A disk that fails, or takes over 1 s plus 20 ms per MB, is replaced by another and avoided for 20 s. Meanwhile the node gives taps
+no new credit. A tap may send at most 48 offers beyond the step that a node waits for, and only 256 KiB of them over four steps
+ahead. A frame over 256 MiB, a malformed one, or sending far past the credit closes that link.
+
+Stalled commits and a missed tap fence one node at a time, and only if another can take over. Shards move between running nodes at
+50 MB/s of state.

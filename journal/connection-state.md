@@ -50,3 +50,19 @@ for long connections, with integers whose first byte gives their length, so that
   everywhere, a route change onto an early clock split connections.
 - **Not built:** inferring tail losses from pauses. It could find at most 31 of the lab's 2,772 retransmissions, and an
   application's pause looks the same. IP IDs find some of them: see [fresh-captures.md](fresh-captures.md).
+
+## How retransmission and reordering are told apart, at 2a82eec
+
+A segment whose bytes were seen before is a retransmission, unless its timestamp or IP ID shows that it is the original,
+which its retransmission overtook. One that fills a hole is judged by the first of these that applies:
+
+1. Its TCP timestamp: newer than that of the segment that opened the hole means resent, older means reordered.
+2. Its IP ID, if the sender counts them up.
+3. The hole's age: under 3/4 of the shortest round trip means reordered, and so does 1 to 9 ms with the opener's own
+   timestamp. More means resent, but under 9 ms on a path that has reordered it is `unclassified`.
+4. With no round trip known: under 3 ms means reordered, over 200 ms resent, and anything between `unclassified`.
+
+A segment that comes in sequence is a retransmission if a lost tail went before it. That takes all of: IP IDs that have
+counted up by one and now skip at most four, a TTL of at most 64, nothing new acknowledged, and a silence of between 1.5
+round trips and 2 s. It also takes a SYN like Linux's, since other stacks share one counter between connections.
+Without that the segment is `unclassified`.

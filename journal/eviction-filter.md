@@ -31,3 +31,11 @@ ones', none of 20,575 established connections was evicted and 2 were marked.
 
 The filter holds keys, not initial sequence numbers, because packets after the handshake do not carry one. So a new
 connection that reuses an evicted one's ports is marked too. It could have taken the other's packets.
+
+## In service, at 2a82eec
+
+Each shard remembers evicted addresses and ports in Bloom filters that are committed with its other state. So
+`after_eviction` is never left out, also after a failover. It is sometimes given without cause: to about one record in
+1,000 during a burst with a quarter of the memory (`load syn-burst,scale=0.016,pps=8M,burst-at=2s,duration=62s --shards 16
+--budget 1500000`), and to more with less. The filters take at most half of the memory that established connections
+leave, and are gone one `idle-timeout` after the last eviction.

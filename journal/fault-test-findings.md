@@ -1,6 +1,6 @@
 # What the fault test found
 
-The test (`tools/faults`, `docs/faults.md`) was written from the promises, apart from the cluster's code.
+The test (`tools/faults`) was written from the promises, apart from the cluster's code.
 Its first full run had 45 scenarios. Forty passed, two found bugs, one found a fault in the test, and two were
 disturbed from outside.
 
@@ -52,7 +52,7 @@ shares and 100 ms of clock skew, and NAT traffic in which every port is reused, 
 ## The last check
 
 The promises were listed again from the brief and the manual, and the finished code was tested against them. No limit,
-timing, load or seed was changed. `docs/faults.md` has the figures, and the promises that are checked loosely or not at all.
+timing, load or seed was changed. [The results](fault-test-results.md) have the figures, and `tools/faults/README.md` the promises that are checked loosely or not at all.
 
 | Code | Run | Result |
 |---|---|---|

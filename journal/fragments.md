@@ -19,3 +19,10 @@ tap reads as a loss after it.
 Carriers' fragments are mostly GTP-U packets just over the MTU. Their first fragment holds the inner length, so it is
 parsed at once and they need no state. The table is two generations of a hash map, swapped by time or size. Unlike a
 fixed array indexed by a keyed hash, what it forgets does not depend on a seed, so files batch deterministically.
+
+## The rules, at 2a82eec
+
+A fragmented datagram counts once, with its full length, when its TCP header and its last fragment have
+been seen, in any order. A fragmented tunnel packet needs only the fragments that hold the inner headers. A mirror copy
+of the fragments is one more sighting. A missing middle fragment goes unnoticed. Fragments wait one to two seconds for
+each other, and only at one tap. A tap remembers at least the latest 14,000 incomplete datagrams.

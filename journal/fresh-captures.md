@@ -7,7 +7,7 @@ is exact connections and bytes, and errors of at most 6% or 12 segments in each 
 ## Method
 `tools/accuracy/fresh-captures` runs Linux TCP between network namespaces through a logging relay: 19 scenarios in 30 s, in the
 lab's format. Four sets were used to find and fix faults. Three more were made afterwards and scored once; their figures are
-in [docs/accuracy.md](../docs/accuracy.md). In those, the relay's count of resent bytes equals the client kernel's for 10,754
+in [the results](accuracy-results.md). In those, the relay's count of resent bytes equals the client kernel's for 10,754
 of 10,755 sockets. One truth was corrected after scoring: NAT had moved a live connection to another port, crosstap rightly
 made a `midstream` record, and the maker now gives it a row.
 

@@ -103,3 +103,23 @@ What remains is that most nodes' links being too narrow looks, from the slowest 
   A late tap that came back, and stalled before its watermark had passed its waiver, counted as still given up on (1001834), so nodes do keep a little state about that.
   And a waiver was renewed while the tap's new agent waited for a leader to register it (2469).
   A fourth seed, 1001699, was the checker's mistake: the tap came back during a power cut and stalled before any node could hear it.
+
+## The rules, at 2a82eec
+
+A shard waits for every declared tap. Only a **waiver** in the ledger lets it go on without a live one. The leader proposes
+it when most nodes ask for it, counting those that are in their current epoch.
+
+| A node asks for a waiver if | Unless |
+|---|---|
+| the tap's watermark is more than `max-lag` behind the median of the live taps, or has stood still for that long | the node has been without a leader or an epoch, or paused, in the last 3 s |
+| the agent closed its link within 3 s of a heartbeat, as a dying process does, and has been away for 3 s | any node still hears the tap |
+| the tap has a waiver, and is still away | it has been back since, or its new agent is waiting to register with a leader that is under 3 s old |
+
+- A waiver reaches to the present and is renewed four times a second, so the tap holds up nothing more.
+- The tap is back as soon as it is heard within `max-lag`. A shard that has not used the waiver yet takes its slices after all.
+- A heartbeat needs no credit. Its watermark is what the tap has captured, less any backlog that has grown while the node
+  was ready for more. So backlog from push-back, a failover or a reconnection is not held against the tap.
+- A node that misses a tap that most nodes hear is fenced instead. If that would be most nodes, they keep their shards,
+  and the word of one is enough for a waiver.
+- A machine that loses power closes no link, and is waited for. A firewall that resets all of an agent's links, and
+  refuses new ones, looks like the agent's death.

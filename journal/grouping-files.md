@@ -42,3 +42,27 @@ Found by cutting the lab's captures into rotations:
 ## Left open
 Files of one tap that repeat each other's packets are not merged. An overlap of 30 frames gave one false
 retransmission. With more than a second of overlap they are two taps, or the command fails if they have one name.
+
+## The rules for rotations and missing time, at 2a82eec
+
+Files that are grouped without `NAME=` are read twice, first to find where each ends, unless they have the counters of
+`tcpdump -C` or `dumpcap -b`. Names that differ in letters, such as a month's, need a folder or `NAME=`.
+
+| what | how it is known | the gap |
+|---|---|---|
+| a missing file in a rotation | A `tcpdump -C` or `dumpcap -b` counter skips, connections skip bytes, or steady traffic falls unusually silent | between its neighbours |
+| a late start | The tap begins over a second after another, and it joins steady traffic, or another tap has shown answers to packets that none showed | until its first frame |
+| an early end | Five directions or more are in full flow at its last frame, or another tap goes on to show such answers | from then on. With the first sign alone, after a second or four times its longest silence |
+| a packet's drop count | `epb_dropcount`, or ERF's loss counter | since the frame before |
+| drops in interface statistics | `isb_ifdrop`, `isb_osdrop` | since the statistics before, which for `dumpcap` is the whole capture |
+| a truncated or damaged file, or a tail of zeros | The command fails and names it | until the tap's next file |
+| captures of the same time that were joined end to end | Time goes back at a file header, or to the capture's start | all of it. If that happens after the first 2,048 frames: from there on, and the command fails |
+
+| limit | effect |
+|---|---|
+| All of a tap's traffic moves to another tap for good, and the tap is over 6 MiB or has an agent of its own | It counts as an early end. |
+| A pipe of over 8 MiB that is busy at its start ends before the others | It counts as an early end. |
+| A tap of over 6 MiB with fewer than five directions in flow ends early | It goes unnoticed. |
+| A capture that is played with `--live` ends early | It goes unnoticed. |
+| A separate `tap --read` starts late | It goes unnoticed, unless the cluster is already past its first packets. |
+| Compressed pcapng of over 8 MiB, or a long pipe, reports drops in its statistics | A warning, too late to mark records. The missing bytes show in `gaps`. |

@@ -78,3 +78,18 @@ Rewriting the search among siblings as one inlined loop looked like an easy gain
   after it stayed two whole records. They are now marked until their numbers meet, and merged when they do.
 - Left as it is: a refusal of the wrong number that an early clock shows before the SYN. It is just what the refusal of an
   attempt with the ISN before would be, so it keeps a record of its own and both are `ambiguous`.
+
+## Many connections on the same ports, at 2a82eec
+
+Up to 64 connections stand side by side on one pair of endpoints. A 65th closes the longest silent one early.
+
+| that one had been silent for | result |
+|---|---|
+| more than `max-skew` | Its record gets the reason `overflow`, unless it had ended. So does the 65th, if it may be a later piece of a connection that was closed early. |
+| `max-skew` or less | Copies of its packets may still come from other taps. All 65 records get the reason `overflow`. |
+
+The second case takes more than 250 connections a second on the same ports, as in a SYN flood from one source port.
+
+A gap or an eviction that touches one connection can also make another on the same ports partial, when a packet could
+have belonged to either. A connection that starts with its own SYN after the other has fallen silent is whole, provided
+that the other's own start was seen and that their sequence numbers lie apart.

@@ -67,3 +67,12 @@ We assumed that a full ring always spills into the others. A reading of the kern
 it marks a nearly full ring and passes it over until the socket is polled, and we never polled. With one sending CPU and
 four rings, a first stall kept 22,047 frames and a second only 6,889. The losses were declared as gaps, so no record was
 wrong. Each ring is now polled, without waiting, when it gives blocks back.
+
+## The rings, at 2a82eec
+
+| | |
+|---|---|
+| buffer | 256 MiB of kernel memory in four `AF_PACKET` v3 rings. Each receiving CPU writes to one, and a full ring spills into the others |
+| bytes copied | 134 of plain TCP, 512 of anything else |
+| order | the rings are merged by timestamp. A frame that reaches its ring more than 20 ms after its timestamp may be restamped |
+| delay | about 20 ms on a quiet interface, and up to about 50 ms on a lightly loaded one |

@@ -24,7 +24,7 @@ I/O, no commits and a cut-down analysis.
 
 ## The baseline
 
-Commit `f8d0d2a`, tagged `baseline`, is the first that ran the job end to end. `crosstap bench`, on a 32-core AMD EPYC
+Commit `f8d0d2a` is the first that ran the job end to end. `crosstap bench`, on a 32-core AMD EPYC
 virtual machine that ran nothing else, three runs:
 
 | | |

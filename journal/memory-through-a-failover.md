@@ -36,3 +36,21 @@ taps did not reach their rates. One node is killed at 25 s. Each cell has the tw
 Less of a small budget goes to tables: the second run evicted 7,178 records and the first none, though their loads were not equal.
 And a budget that cannot be kept is now refused. The first release took 32 MiB, less than the program alone needs, and did not keep to it. Starting with a
 warning would have left a node that its cgroup kills at the next failover.
+
+## How the budget is divided, at 2a82eec
+
+A node first sets aside what does not depend on traffic: 52 MiB for the program, 2 MiB for each worker, 22 KiB for each of the
+cluster's shards, and a 32nd of the budget for the allocator. `init`, `check` and `node` refuse a budget that leaves too little, and name the least one:
+
+| shards | taps | workers | least budget |
+|---|---|---|---|
+| 96 | 4 | 1 | 71 MiB |
+| 1,024 | 4 | 1 | 91 MiB |
+| 1,024 | 140 | 8 | 253 MiB |
+
+The tables shrink as a node runs if it has over 16 taps, long chains of deltas, or a very large shard to load. A node that
+takes over shards evicts first and loads afterwards. `cargo test -p crosstap --test memory` kills one of three nodes in a
+SYN burst, and holds the others' peak resident size to their budget of 112 MiB.
+
+The tables get nine sixteenths of what is left, and more on a node above 8 GiB. A commit gets a sixteenth, up to 512 MiB, and one
+that fills it early pauses the analysis.

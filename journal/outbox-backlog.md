@@ -38,3 +38,10 @@ A healthy sink is no slower to catch up: the worst delay in the two `sink-outage
 ## The price
 A sink that hangs looks like a slow link, so each timeout doubles the limit. If it never answers old requests, a node may notice its
 return late by up to the outage's length. A dead link is still found by TCP's own 30 s limit.
+
+## The rules, at 2a82eec
+
+Commands repeat a request that fails or hangs, for at least 30 s. Nodes repeat an upload for ever. After an outage a node
+starts with one upload and works up to eight, each of which may take four times as long as the slowest recent one. So the
+outbox drains over any link that is faster than the records arrive. A file's second holder uploads it if the first has not
+within 3 s, or longer on a slow link, and only when none of its own files is waiting.

@@ -114,3 +114,19 @@ corpus, ten more at 658a40c. None failed. The two runs together took 16.7 M, 0.3
 were the first 4 KiB of public and made-up captures, and one compressed with each tool at hand. The machine had several times more work
 than cores, so no target had a whole one. `capture_file`, `connection` and `delta` were still finding new paths, and deserve
 longer runs.
+
+## Limits and special cases, at 2a82eec
+
+| | supported |
+|---|---|
+| formats | pcap in microseconds or nanoseconds; pcapng with any number of sections and interfaces, and any timestamp resolution and offset; both byte orders. Also pcap before version 2.4, Kuznetzov's and Ixia's pcap, snoop, and ERF by itself or in pcap or pcapng |
+| compression | gzip, zstd, xz, lz4 and bzip2, each with any number of members. zstd and xz up to 128 MiB of memory |
+| joined files | files joined with `cat` read as one, also pcap with pcapng |
+| limits | 1 MiB for a pcap record, 16 MiB for a pcapng block, 65,536 interfaces in a section |
+
+They nest in any order, up to 64 headers. With an IPv6 routing header, the destination is the final one, not the next
+waypoint, and a Mobile IPv6 source is its home address. A wrong checksum does not make a frame skipped.
+
+**Lengths.** Payload is what the IP length implies, so padding and the snap length do not change it. If the IP length
+is zero, as segmentation offload leaves it, the frame's wire length holds. A shorter PPPoE length overrules the IP
+length.

@@ -47,3 +47,15 @@ Over an hour at full load (76,000 files, warm cache, a busy machine, three runs)
 
 ## Answer or error
 Stopping at the first bad file hid a whole day behind one minute. Readers now give the rest, name each file with its minutes, and fail.
+
+## What each problem does to an answer, at 2a82eec
+
+| Problem | Told by | The answer |
+|---|---|---|
+| a damaged record file | checksums of the footer and of each column chunk that is read | lacks the file, or the row group |
+| a damaged summary | its checksum | lacks that commit's share of the minute |
+| a damaged roll-up | its checksum | comes from the minute's summaries; delete the roll-up if they are all there |
+| a copied, renamed or moved file | its name, and the path that it holds | leaves it out |
+| a missing summary | the record file of the same name | `report` counts too few |
+| a missing record file | the summary of the same name | `records` finds too few; `report` does not mind |
+| an `analyze --out` that is running, failed or was killed | `analyze-unfinished` | has what was written so far |

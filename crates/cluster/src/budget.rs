@@ -1,4 +1,4 @@
-//! How a node divides its memory. `docs/memory.md` has the measurements behind these numbers.
+//! How a node divides its memory. `journal/memory-through-a-failover.md` has the measurements.
 
 use crate::settings::Tuning;
 use crate::state::ClusterState;

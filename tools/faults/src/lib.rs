@@ -1,5 +1,5 @@
 //! The fault test. A [`rig`] runs one of the [`scenarios`] on real processes, they and [`watch`] leave
-//! [`evidence`] in a directory, and [`check`] judges that directory alone. `docs/faults.md` has the method.
+//! [`evidence`] in a directory, and [`check`] judges that directory alone. `README.md` has the method.
 
 pub mod check;
 pub mod evidence;

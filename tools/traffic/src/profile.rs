@@ -30,7 +30,7 @@ const PRESETS: &[(&str, &str)] = &[
 ];
 
 /// Everything that defines the traffic: equal profiles give equal frames on every machine.
-/// `docs/generator.md` describes the presets and settings.
+/// `docs/testing.md` describes the presets and settings.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Profile {
     text: String,
