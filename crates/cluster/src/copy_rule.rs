@@ -29,8 +29,9 @@ impl<'a> CopyRule<'a> {
 
     /// The rule for a commit that cannot wait for slow or failing disks.
     ///
-    /// From three sites on, the loss of a site is within the promises, so nothing is relaxed: a single bad disk always
-    /// leaves two sites. With two, waiting for the other site's only disk would let that disk stop the cluster.
+    /// With three sites or more the cluster must survive the loss of a site, and one bad disk always leaves
+    /// two sites, so the rule stays as it is. With two sites, slow disks do not count towards the second
+    /// site, or that site's only disk could stop all commits.
     pub fn despite(cluster: &'a ClusterState, is_slow: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
         let outlasts_a_site = count_sites(cluster, |_| true) > 2;
         CopyRule::among(cluster, |node| outlasts_a_site || !is_slow(node))

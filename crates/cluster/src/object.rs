@@ -18,7 +18,7 @@ impl Object {
         Object { id, checksum: crc32fast::hash(&bytes), bytes }
     }
 
-    /// How the cluster state names these bytes once `holders` have them.
+    /// The reference that the cluster state keeps once `holders` have these bytes.
     pub fn to_ref(&self, holders: SmallVec<[NodeId; 2]>) -> ObjectRef {
         ObjectRef { id: self.id, len: self.bytes.len() as u64, checksum: self.checksum, holders }
     }

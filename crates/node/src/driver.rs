@@ -42,8 +42,8 @@ pub struct Driver {
     pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
 }
 
-/// Waits until the cluster state is no older than this process, and returns what the store said meanwhile.
-/// Taps that connect are turned away, and try again.
+/// Waits until the cluster state is no older than this process, and returns the store's inputs from that
+/// time. Taps that connect are turned away, and try again.
 pub async fn await_log(
     consensus: &Consensus<Replica>,
     events: &mut mpsc::UnboundedReceiver<Event>,

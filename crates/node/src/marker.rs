@@ -1,4 +1,4 @@
-//! The marker by which nodes tell their sink's directory from a bare mount point or a stranger.
+//! The marker by which nodes tell their sink's directory from an empty mount point or another cluster's sink.
 //!
 //! A marker is made only where the sink cannot have been lost: for a cluster that has never run, and in the
 //! sink of a release that made none.

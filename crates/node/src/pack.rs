@@ -1,4 +1,5 @@
-//! Objects packed together, the same on disk and between nodes.
+//! Pack files: several objects in one, in the same format on disk and between nodes. On disk their names end
+//! in `.bundle`.
 //!
 //! A pack file is a fixed header (magic, format, and the index's length and CRC-32, little-endian), the index
 //! in postcard encoding, and then the objects' bytes in the index's order. On disk, padding follows.

@@ -1,4 +1,5 @@
-//! A node's use of the sink: publishing, and knowing whether the sink is there and is everyone's.
+//! A node's use of the sink: publishing, and checking that the sink can be reached and is the same for all
+//! nodes.
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};

@@ -168,8 +168,8 @@ fn read_index(path: &Path) -> io::Result<(Header, Vec<u8>)> {
     if header.matches(&index) { Ok((header, index)) } else { Err(ErrorKind::InvalidData.into()) }
 }
 
-/// `None` if the file is at fault. An error is the process's own, such as too many open files, and
-/// must not cost an intact copy.
+/// `None` if the file is damaged. Other errors, such as too many open files, are passed on, because they must
+/// not make the node discard an intact copy.
 fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     use ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     match read {

@@ -39,7 +39,8 @@ pub struct Hello {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// How far the tap could have delivered, had the cluster not held it back.
+    /// The capture time that the tap has sent, plus any backlog that the cluster has caused by withholding
+    /// credit. A node measures the tap's lag by it.
     pub watermark_us: u64,
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
@@ -57,12 +58,12 @@ pub struct FeedEnd {
     pub missing_from_us: Option<u64>,
 }
 
-/// How a tap fares with keeping its refused and dropped packets on disk.
+/// The state of the spool, where a tap keeps its refused and dropped packets on disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpoolState {
     /// Whether the last write failed, for `--spool-size` or for the disk, and no file has been removed since.
     pub full: bool,
-    /// Packets that should be in the spool, and are nowhere.
+    /// Refused or dropped packets that could not be written to the spool.
     pub unspooled: u64,
 }
 
@@ -79,7 +80,7 @@ pub struct TapCounters {
     pub capture_drops: u64,
     /// Slice bytes sent, resends included.
     pub sent_bytes: u64,
-    /// What the agent takes off the timestamps of its captures.
+    /// The clock offset that the agent subtracts from its captures' timestamps.
     #[serde(default)]
     pub clock_correction_us: i64,
 }
@@ -88,7 +89,7 @@ pub struct TapCounters {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Data {
     pub step_us: u64,
-    /// The tap will never ask about time before this.
+    /// The tap has had an ack for all time before this, so nodes may forget what they refused there.
     pub settled_us: u64,
     pub parts: Vec<Part>,
 }
@@ -129,7 +130,8 @@ pub struct NodeAddress {
     pub address: String,
 }
 
-/// A node asks for a shard's slices, and answers those before `committed_us`.
+/// A node announces that it owns a shard, and acknowledges the shard's slices before `committed_us`. The tap
+/// sends later slices to the node with the highest `epoch`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardAck {
     pub shard: ShardId,
@@ -167,10 +169,10 @@ pub struct Report {
     pub epoch: Option<u64>,
     /// How many shards it knows to be its own.
     pub shards: usize,
-    /// How long its commit in flight has taken so far, beyond what its size excuses.
+    /// How long its commit in flight has taken so far, less an allowance for its size.
     pub commit_age_us: u64,
     pub lags: Vec<LagReport>,
-    /// Shards and outbox files for which every holder has been asked in vain.
+    /// Shards and outbox files that could not be read from any holder.
     pub unreadable_shards: Vec<ShardId>,
     pub unreadable_files: Vec<ObjectId>,
     pub load: Load,
@@ -183,7 +185,7 @@ pub struct LagReport {
     pub tap: TapId,
     /// Zero while the node hears it.
     pub silent_us: u64,
-    /// Whether `give_up_us` rests only on the agent's having closed its link.
+    /// Whether the only reason for `give_up_us` is that the agent has closed its link.
     pub hung_up: bool,
     /// The time up to which this node would go on without the tap; zero while it would wait.
     pub give_up_us: u64,

@@ -105,7 +105,7 @@ pub struct TapStatus {
     pub name: String,
     pub site: String,
     pub state: TapState,
-    /// The id of the feed that speaks for it, or last did.
+    /// The id of its current or latest feed.
     pub feed: Option<u64>,
     pub watermark_us: Option<u64>,
     /// How far its watermark is behind that of the other running taps.
@@ -130,7 +130,7 @@ impl TapStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TapState {
-    /// Declared, but no agent has spoken for it.
+    /// Declared, but no agent has registered for it.
     Awaited,
     Live,
     /// Reading recorded traffic.

@@ -13,7 +13,7 @@ pub const ROUND_TRIP_US: u64 = 300 * MILLISECOND;
 
 // Links
 
-/// Connecting takes a round trip each for TCP, TLS and the node's verdict.
+/// Connecting takes a round trip each for TCP, TLS and the node's acceptance.
 pub const HANDSHAKE_ROUND_TRIPS: u64 = 3;
 /// How long a caller waits for a new link and a first answer on it, before it tries afresh.
 pub const NEW_LINK_US: u64 = 1500 * MILLISECOND;
@@ -99,7 +99,7 @@ const _: () = {
     );
 };
 
-// The leader's judgement of nodes
+// The leader's checks on nodes
 
 /// How long a new cluster's leader waits for all nodes, to save moving shards afterwards.
 pub const STARTUP_WAIT_US: u64 = 3 * SECOND;
@@ -107,7 +107,7 @@ pub const STARTUP_WAIT_US: u64 = 3 * SECOND;
 pub const CUT_OFF_US: u64 = 750 * MILLISECOND;
 /// How long a commit may take, or a node may be unaware of its shards, while others are doing fine.
 pub const STALL_US: u64 = 5 * SECOND;
-/// How long a node must be fit before shards are moved to it, and how long if it has stalled.
+/// How long a node must be healthy before shards are moved to it, and how long if it has stalled.
 pub const PROBATION_US: u64 = 3 * SECOND;
 pub const STALLED_PROBATION_US: u64 = 30 * SECOND;
 /// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
@@ -149,7 +149,7 @@ const _: () = {
 pub const SILENT_US: u64 = 3 * HEARTBEAT_US;
 /// A running agent has a link to a node again within this time of the way being clear.
 pub const RECONNECT_US: u64 = 3 * SECOND;
-/// A link that closes within this time of a heartbeat was closed by the agent's end, and did not time out.
+/// A link that closes this soon after a heartbeat cannot have timed out, so the agent's host has closed it.
 pub const PROMPT_CLOSE_US: u64 = 3 * SECOND;
 /// By how much `max-lag` must exceed `batch`. A healthy tap's watermark is a batch old when it moves, and
 /// nodes learn of that with a heartbeat and judge it with their next report.
@@ -159,7 +159,7 @@ pub const DEFAULT_MAX_LAG_US: u64 = 30 * SECOND;
 pub const BUFFER_MARGIN_US: u64 = 20 * SECOND;
 /// How often an agent's idle link looks for a heartbeat to send.
 pub const TRANSMIT_POLL_US: u64 = 100 * MILLISECOND;
-/// How long an agent that has stopped waits for its answers, and then stays to send its final counts.
+/// How long an agent that has stopped waits for its acks, and then stays to send its final counts.
 pub const LAST_ANSWERS_US: u64 = 15 * SECOND;
 pub const LAST_HEARTBEAT_US: u64 = 400 * MILLISECOND;
 

@@ -14,7 +14,7 @@ use crate::world::{TRAFFIC_STARTS_US, World};
 /// A tap is declared from up to 5 s ahead, and the cluster's time may go there.
 const AHEAD_US: u64 = 6 * SECOND;
 
-/// By now every tap has started, and has heard of the others' clocks.
+/// By now every tap has started, and has received the others' clocks.
 const ALL_HEARD_US: u64 = TRAFFIC_STARTS_US + 2 * SECOND;
 
 /// An agent's clocks. Its frames pass the guard only in scenarios with a wrong clock.

@@ -17,7 +17,7 @@ const LONGEST_DELAY_US: u64 = 80 * SECOND;
 pub struct Repeats {
     /// Its own, so that a seed's other draws stay as they are.
     rng: StdRng,
-    /// The commands that have had their chance.
+    /// The commands that must have no effect if they arrive again.
     spent: BTreeSet<Bytes>,
 }
 

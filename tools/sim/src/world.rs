@@ -51,7 +51,7 @@ pub struct World<'a> {
     pub hosts: Vec<Host>,
     /// Every agent that has run.
     pub agents: Vec<Agent>,
-    /// The faults so far, each with the node that it befell.
+    /// The faults so far, each with the node that it hit.
     pub begun: Vec<Fault>,
     pub tap_lag_us: Vec<u64>,
     /// By tap, the id of the file that its next agent would read.

@@ -14,7 +14,7 @@ pub struct LoadShedding {
     trails: Vec<Trail>,
 }
 
-/// How a node stood when it was last judged.
+/// How far behind the others a node was at its last check.
 #[derive(Clone, Copy)]
 struct Trail {
     trailed: bool,
@@ -47,7 +47,8 @@ impl LoadShedding {
             } else if last.trailed && now >= last.checked_at + SHED_US {
                 // One that is catching up, as after a takeover, is left alone.
                 if current.trailed && behind_us >= last.behind_us {
-                    // Only what it has really shed adds up, since one that cannot commit cannot shed.
+                    // Builds on the number of shards that it has really handed over. A node that cannot
+                    // commit cannot hand any over, and its count would grow without limit.
                     let own = positions_us[node].len();
                     self.shards[node] = self.shards[node].min(most - own) + own.div_ceil(SHED_ONE_IN);
                 }

@@ -1,7 +1,7 @@
-//! Whose fault it is when nodes miss a tap.
+//! Decides whether a tap or a node is at fault when nodes do not hear a tap.
 //!
-//! Where most nodes miss it, it is the tap's, and it is given up on once most say so. Where few do, those
-//! nodes are cut off and lose their shards, long before `max-lag` is over.
+//! If most nodes do not hear it, the tap is at fault, and it is given up on once most of them vote for that.
+//! If only a few do not, those nodes are cut off and lose their shards, long before `max-lag` is over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,7 +31,8 @@ impl TapMonitor {
         failure_timeout_us: u64,
         now: SteadyTime,
     ) -> TapFindings {
-        // A node that comes back from a partition has missed every tap on the other side, and has no say.
+        // A node that comes back from a partition has missed every tap on the other side, so only reports of
+        // a node's current epoch count.
         let mut reports: BTreeMap<_, _> = reports.iter().copied().collect();
         reports.retain(|&node, report| report.epoch == Some(cluster.member(node).epoch));
         let is_most = |count: usize| count * 2 > reports.len();
@@ -50,7 +51,8 @@ impl TapMonitor {
                 );
             }
         }
-        // Too few nodes would be left to take over, so the owners stay, and a tap that one of them lacks gives way.
+        // If most nodes are cut off from some tap, too few would be left to take over. So owners keep their
+        // shards, and one owner's vote is enough to give a tap up.
         let owners_stay = is_most(cut_off.len());
         let owns_shards = |node: &NodeId| reports[node].shards > 0;
         cut_off.retain(|node| !(owners_stay && owns_shards(node)));

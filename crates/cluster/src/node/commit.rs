@@ -53,7 +53,7 @@ impl InFlight {
         }
     }
 
-    /// How long it has taken, beyond what its size excuses.
+    /// How long it has taken, less an allowance for its size.
     pub fn age_us(&self, now: SteadyTime) -> u64 {
         (now - self.started_at).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
     }
@@ -102,7 +102,8 @@ impl InFlight {
         }
     }
 
-    /// `epoch_of` gives the epoch in which a shard was loaded, and `start_us` the start of the deadline for a last packet.
+    /// `epoch_of` gives the epoch in which a shard was loaded, and `start_us` gives the start of a record's
+    /// deadline from its last packet's time.
     pub fn poll(
         &mut self,
         cx: &mut Context,

@@ -1,4 +1,4 @@
-//! Keeps this node's disk in step with the cluster state: deletes what is done with, and makes up lost copies.
+//! Deletes the objects on this node's disk that are no longer needed, and replaces lost copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,7 +49,7 @@ impl Copies {
         self.storing.take_if(|storing| *storing == request);
     }
 
-    /// Needs a current cluster state only to be useful; an old one does no harm.
+    /// It is safe to call with an outdated cluster state, which can only cause a needless copy.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
         self.scrubber.tick(cx, &self.packs);
         if self.storing.is_some() {

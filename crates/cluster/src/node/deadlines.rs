@@ -1,7 +1,8 @@
 //! When records are due, and how many have missed that.
 //!
-//! Only a node that hears the taps knows when a deadline began, and a file can wait in the outbox for longer than
-//! any tap or node runs. So a commit gives the starts by the wall clock, against which any node can hold them.
+//! Only a node that hears the taps knows when a deadline began, but a file can wait in the outbox until after
+//! that node has stopped. So a commit records the start of each deadline in wall-clock time, and any node can
+//! work out later how late the file is.
 
 use super::lag::LagTracker;
 use crate::settings::Layout;
@@ -32,7 +33,7 @@ pub(super) fn start_us(
     })
 }
 
-/// How a file's records stand if it reaches the sink at some time.
+/// How late a file's records are if it reaches the sink at a given time.
 pub(super) struct Lateness {
     pub late_records: u64,
     pub worst_delay_us: u64,

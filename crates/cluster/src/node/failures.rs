@@ -1,5 +1,6 @@
-//! What a node does when a shard's analysis has panicked: it commits nothing more, has the cluster state stop the
-//! shard, and then loads all its shards afresh. The records since the last commit mix all of a worker's shards.
+//! What a node does when a shard's analysis has panicked: it commits nothing more, proposes to stop the
+//! shard, and then loads all its shards afresh. All must be reloaded because the uncommitted records of a
+//! worker's shards cannot be separated.
 
 use crosstap_slice::{Batch, SpoolWriter};
 
@@ -41,7 +42,7 @@ impl Failures {
             });
         }
         if self.is_empty() {
-            // A bug that strikes many shards then costs one reload for all that reach it together.
+            // Waits a moment, so that shards which hit the same bug together cost only one reload.
             self.due = cx.now + HEARTBEAT_US;
         }
         self.shards.push(ShardFailure { shard, epoch, reason: reason.chars().take(REASON_CHARS).collect() });

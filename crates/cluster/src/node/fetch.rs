@@ -31,7 +31,7 @@ impl Fetcher {
         }
     }
 
-    /// Returns the object if it is what the cluster state names.
+    /// Returns the object if its length and checksum match those in the cluster state.
     pub fn handle_fetched(
         &mut self,
         cx: &mut Context,
@@ -55,7 +55,7 @@ impl Fetcher {
         }
     }
 
-    /// The objects for which every holder has been asked in vain, more than once.
+    /// The objects that no holder could supply in two or more rounds.
     pub fn unreadable(&self) -> impl Iterator<Item = ObjectId> {
         self.wanted.iter().filter(|(_, want)| want.failed_rounds > 1).map(|(&id, _)| id)
     }

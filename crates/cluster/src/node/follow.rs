@@ -54,7 +54,7 @@ impl Node {
         self.review_sessions();
     }
 
-    /// Takes up the epoch that this node has asked for, or starts over if that has ended.
+    /// Enters the epoch that this node has asked for, or starts over if the node has been fenced.
     fn follow_epoch(&mut self, me: &Member) {
         if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
             self.epoch = Some(me.epoch);

@@ -50,8 +50,8 @@ pub enum Input {
         worker: usize,
         done: Done,
     },
-    /// This node's disk has a pack file: found at the start, or stored since for this node or another.
-    /// It comes before the sender learns of it.
+    /// This node's disk has a pack file: found at the start, or stored since for this node or another. It is
+    /// delivered before the node that sent the objects is told that they are stored.
     Holding {
         pack: PackId,
         object_ids: Vec<ObjectId>,

@@ -58,9 +58,10 @@ pub struct Node {
     groups: PrefixGroups,
     labels: Arc<Labels>,
     leader: Option<NodeId>,
-    /// Asked for in `Boot`. It also tells workers' results from those of an abandoned epoch.
+    /// Sent in `Boot`, to recognise the epoch that results. Workers' results carry it too, so that those of
+    /// an abandoned epoch can be dropped.
     nonce: u64,
-    /// Known once the cluster state shows the nonce, which proves that the cluster state is no older than this process.
+    /// Set once the cluster state shows the nonce, which proves that the state is newer than this process.
     epoch: Option<u64>,
     has_booted: bool,
     next_boot: SteadyTime,
@@ -69,10 +70,10 @@ pub struct Node {
     hurry_until: SteadyTime,
     progress: Vec<Progress>,
     credits: Credits,
-    /// Shards that are loaded, but not yet claimed from the taps.
+    /// Shards that are loaded, but of which the taps have not been sent an ack yet.
     unannounced: Vec<ShardId>,
-    /// Taps whose give-ups this node does not use. They are back, and a shard that the cluster has held up
-    /// would otherwise pass over all that they have kept for it.
+    /// Taps that were given up on and are back. The workers are told to wait for them again. Otherwise a
+    /// shard that is behind would skip the slices which those taps have buffered for it.
     returned: Vec<TapId>,
     commit: Option<InFlight>,
     failures: Failures,

@@ -1,4 +1,4 @@
-//! Which taps are running to no purpose, because none of their packets is counted.
+//! Finds the taps whose packets are all being refused or dropped.
 
 use std::collections::BTreeMap;
 

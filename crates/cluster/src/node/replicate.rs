@@ -18,7 +18,7 @@ const STORE_BYTES_PER_US: u64 = 50;
 /// How long a disk that was slow or failed is the last choice.
 const SLOW_DISK_US: u64 = 20 * SECOND;
 
-/// By node, until when its disk is the last choice.
+/// The nodes whose disks were lately slow or failed, each with the time until which it is the last choice.
 pub(super) type SlowDisks = BTreeMap<NodeId, SteadyTime>;
 
 pub(super) struct Replication {
@@ -127,7 +127,7 @@ impl Replication {
 }
 
 impl Group {
-    /// Another site comes before a quick disk, since the loss of a site must not take both copies.
+    /// Prefers a disk in another site to a quick one, since the loss of a site must not take both copies.
     fn next_holder(
         &self,
         cx: &Context,

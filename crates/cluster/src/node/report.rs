@@ -13,7 +13,8 @@ impl Node {
         self.clocks.handle_node(cx.me, clock, now);
         self.clocks.vote(&cx.cluster, now);
         let mut lags = self.lags.review(&cx.cluster, now, self.epoch.is_some() && self.leader.is_some());
-        // A give-up runs on with the steady clock, and would keep a cluster's time in the future once it had got there.
+        // The time to give up to advances with the steady clock from the taps' watermarks. It is capped by
+        // the wall clock, or a cluster whose time had once got into the future would stay there.
         let latest_us = self.clocks.latest_us(&cx.cluster, now).unwrap_or(u64::MAX);
         lags.iter_mut().for_each(|lag| lag.give_up_us = lag.give_up_us.min(latest_us));
         // A new agent cannot be heard until it is registered, which takes a leader.

@@ -6,7 +6,7 @@ use super::io::{Context, Output, PackId};
 use crosstap_protocol::ids::ObjectId;
 use crosstap_timing::{SECOND, SteadyTime};
 
-/// Each second reads this share of the pack files, unless that would pass the pace.
+/// Each second, one pack file in this many is read, but no more than `BYTES_PER_US` allows.
 const ONE_IN: usize = 4;
 const BYTES_PER_US: u64 = 8;
 

@@ -1,4 +1,5 @@
-//! The taps that are connected to this node: who may speak for which tap, and what each is told.
+//! The agents that are connected to this node: registering their feeds, holding them to their credit, and
+//! sending them acks.
 
 use std::collections::BTreeMap;
 
@@ -35,21 +36,21 @@ struct TapSession {
     ahead: Outstanding,
 }
 
-/// Whom a link speaks for.
+/// The tap that a link feeds, and which of that tap's successive feeds it is.
 #[derive(Clone, Copy)]
 pub(super) struct RegisteredFeed {
     pub tap: TapId,
     pub incarnation: u32,
 }
 
-/// A link's wait for a change to the cluster state.
+/// A session's wait for its feed's start or end to be committed.
 #[derive(Clone, Copy)]
 struct Waiting {
     since: SteadyTime,
     next_proposal: SteadyTime,
 }
 
-/// What links are held against in one review, and what they ask of the cluster state.
+/// The inputs to one review of all sessions, and the changes that it proposes.
 struct Review<'a> {
     shards: &'a Shards,
     credit: Credit,
@@ -98,7 +99,8 @@ impl TapSessions {
         }
     }
 
-    /// Holds a tap to its credit, with room for what was under way when that last changed.
+    /// Closes the link of a tap that is far past its credit. The slack covers what was in flight when the
+    /// credit last changed.
     pub fn admits(&mut self, cx: &mut Context, id: LinkId, data: &Data, credit: Credit) -> bool {
         let Some(session) = self.sessions.get_mut(&id) else { return false };
         session.ahead.forget_before(credit.analysed_us + 1);
@@ -118,8 +120,9 @@ impl TapSessions {
         self.sessions.entry(link).and_modify(|session| session.end = end);
     }
 
-    /// Holds every link against the cluster state. `leads` says that the cluster state is known to be current, without
-    /// which a tap is not turned away for something that may have changed.
+    /// Compares every session with the cluster state, and proposes the changes that they wait for. `leads`
+    /// says that the state is known to be current. Without that, a tap is rejected only for a reason that
+    /// cannot have changed.
     pub fn review(&mut self, cx: &mut Context, shards: &Shards, credit: Credit, leads: bool) {
         let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
         let nodes_changed = !nodes().eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
@@ -185,7 +188,7 @@ impl TapSession {
         true
     }
 
-    /// Tells the tap's registered feed whatever is news to it.
+    /// Sends the registered feed what it has not been told yet.
     fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &Review) {
         let is_new =
             self.registered.replace(RegisteredFeed { tap: tap_id, incarnation: tap.incarnation }).is_none();
@@ -210,7 +213,8 @@ impl TapSession {
     }
 }
 
-/// Why `feed` may not speak for `tap`. Unless the cluster state is `surely_current`, only what cannot change counts.
+/// Why `feed` is rejected for `tap`. Unless the cluster state is `surely_current`, only what cannot change
+/// counts.
 fn rejection(tap: Option<&Tap>, feed: u64, surely_current: bool) -> Option<&'static str> {
     match tap {
         None if surely_current => Some("is not declared; add it with `crosstap admin add-tap`"),

@@ -1,4 +1,5 @@
-//! The shards that the cluster state gives this node: loading them, and what may be said of them to taps.
+//! The shards that the cluster state gives this node: loading them, routing slices to their workers, and
+//! making their acks.
 
 use std::collections::BTreeMap;
 
@@ -44,7 +45,7 @@ enum State {
     },
     /// Handed over in the commit in flight.
     Released,
-    /// Its deltas are intact but make no sense to this release.
+    /// Its deltas are intact but this release cannot decode them.
     Unreadable,
 }
 
@@ -206,7 +207,7 @@ impl Shards {
         })
     }
 
-    /// What a feed is told of a shard that is being served.
+    /// The ack for one feed, or `None` if the shard is not being served or the feed has been replaced.
     pub fn shard_ack(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
         let Owned { epoch, state: State::Serving { committed_us, ack_states, .. } } =
             self.owned.get(&shard)?
@@ -223,7 +224,8 @@ impl Shards {
         self.owned.keys().copied().collect()
     }
 
-    /// Deals a data message's parts out to the workers. The tap will send the rest again to whoever claims them.
+    /// Passes each part to its shard's worker. Parts for other shards are dropped: the tap sends them again
+    /// when their owner sends it an ack.
     pub fn route(&self, cx: &mut Context, tap: TapId, incarnation: u32, data: Data) {
         let mut parts = vec![Vec::new(); self.tuning.workers];
         for part in data.parts {

@@ -12,7 +12,7 @@ impl Node {
         let (cluster, now) = (&*self.cx.cluster, self.cx.now);
         let (committed_us, counts) = (cluster.lowest_position_us(), cluster.shard_counts());
         let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
-        // Without a majority nobody can be fenced, so the cluster state goes on calling dead nodes up.
+        // Without a majority nobody can be fenced, so dead nodes are still marked as up.
         let is_up = |node| {
             cluster.member(node).up
                 && (self.leader.is_some() || self.controller.fresh_report(node, now).is_some())

@@ -14,7 +14,8 @@ impl Node {
         match (message, self.sessions.registered(link)) {
             (ToNode::Hello(hello), _) => self.sessions.handle_hello(cx, link, hello),
             (ToNode::Heartbeat(mut beat), Some(RegisteredFeed { tap, .. })) => {
-                // A tap that has believed a wrong clock must not make the others look late.
+                // A watermark in the future is cut back to the present, so that it cannot make the other taps
+                // look late.
                 beat.watermark_us -=
                     self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now).unwrap_or(0);
                 self.sessions.handle_end(link, beat.end);

@@ -176,7 +176,7 @@ impl ClusterState {
         }
     }
 
-    /// No connection is open, so the shards hold nothing but answers to feeds that are over.
+    /// No connection is open, so the shards hold nothing but the acks of feeds that are over.
     fn reset_time(&mut self, specs: &[TapSpec]) {
         for id in (0..self.layout.shards).map(ShardId) {
             let shard = self.shard_mut(id);

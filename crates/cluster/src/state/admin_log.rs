@@ -1,7 +1,8 @@
 //! Makes each of the operator's changes apply once, and remembers how the latest ones ended.
 //!
-//! Changes are numbered. A request names the number that its sender found to be next, and only the first request to
-//! arrive with that number counts. So a copy of it is void for ever, and one counter is all that this takes.
+//! Changes are numbered. A request names the number that its sender found to be next, and only the first
+//! request to arrive with that number counts. So one counter is enough to make every later copy of a request
+//! void.
 
 use std::collections::VecDeque;
 

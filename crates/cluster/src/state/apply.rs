@@ -1,5 +1,5 @@
 //! What each command does to the cluster state. Every replica must come to the same result, in every release,
-//! so policy stays with the proposers and this only checks conditions and records.
+//! so all policy is left to the proposers. This only checks each command's conditions and records its effect.
 
 use std::sync::Arc;
 
@@ -108,7 +108,8 @@ impl ClusterState {
             return;
         }
         if sequence != member.last_commit + 1 || !self.is_valid(commit) {
-            // The node's memory has run ahead on a false premise, so it must start over.
+            // The node's tables already hold the work of this rejected commit, so it must load its shards
+            // again.
             return self.fence(node);
         }
         for ShardCommit { shard, delta, .. } in &commit.shards {

@@ -37,7 +37,7 @@ pub enum Command {
         fence: Vec<NodeId>,
         shards: Vec<Placement>,
     },
-    /// Each change is void if its tap has changed since the cluster state's `seen_version`.
+    /// Each change is void if its tap has changed since `seen_version`.
     Taps {
         seen_version: u64,
         changes: Vec<(TapId, TapChange)>,
@@ -52,7 +52,7 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub id: CommitId,
-    /// The version of the cluster state whose list of taps the analysis went by.
+    /// The state version whose list of taps the analysis used.
     pub state_version: u64,
     pub shards: Vec<ShardCommit>,
     /// Shards that the node has stopped analysing, as `moving_to` asked.

@@ -1,9 +1,9 @@
 //! The state that Raft replicates: members, taps, the shard map, commits and the outbox.
 //!
-//! It names every stored object with its checksum and holders, but contains no packet or record.
-//! Commands have no replies. A proposer watches the cluster state and repeats its command until the effect
-//! shows, and a copy may arrive at any later time. So each command names the state that it was made for,
-//! and is void once that has changed.
+//! It lists every stored object with its checksum and holders, but contains no packet or record. Commands
+//! have no replies. A proposer watches the state and repeats its command until the effect shows, and a copy
+//! may arrive at any later time. So each command names the state that it was made for, and is void once that
+//! has changed.
 
 mod admin;
 mod admin_log;
@@ -72,7 +72,7 @@ pub struct Member {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Shard {
     pub owner: Option<NodeId>,
-    /// The cluster state version from which the owner has to load it. Taps follow the highest.
+    /// The state version from which the owner has to load it. Taps follow the highest.
     pub epoch: u64,
     /// Where second copies go, and so the next owner after a failure.
     pub standby: Option<NodeId>,
@@ -93,7 +93,7 @@ pub(crate) fn add_gaps(sums_us: &mut BTreeMap<TapId, u64>, gaps_us: impl IntoIte
 }
 
 impl ClusterState {
-    /// The cluster state of a cluster that has done nothing yet.
+    /// The state of a new cluster.
     pub fn genesis(layout: Layout, nodes: Vec<NodeSpec>, taps: Vec<TapSpec>) -> ClusterState {
         let mut cluster = ClusterState {
             layout,

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::ClusterState;
 
-/// Bytes that are synced to the disks of `holders`.
+/// A reference to an [`Object`](crate::object::Object) that is synced to the disks of `holders`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ObjectRef {
     pub id: ObjectId,
@@ -51,7 +51,8 @@ impl ClusterState {
         }
     }
 
-    /// Whether an object is not needed and never will be. An old cluster state errs towards keeping it.
+    /// Whether an object is not needed and never will be. An outdated state can only keep an object for too
+    /// long.
     pub fn is_garbage(&self, id: ObjectId) -> bool {
         let decided = self.members.get(id.commit.node.index()).is_some_and(|member| {
             (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)

@@ -1,7 +1,7 @@
 //! Shards that are stopped because their analysis panicked.
 //!
-//! The taps would resend the same slices to every later owner, so the stop is part of the cluster state. A stopped shard
-//! keeps pace with the others and refuses all that it is sent, which the taps then spool.
+//! The taps would resend the same slices to every later owner, so the stop is part of the cluster state. A
+//! stopped shard keeps pace with the others and refuses all that it is sent, which the taps then spool.
 
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,8 @@ impl ClusterState {
         let idle_timeout_us = self.layout.idle_timeout_us;
         let shard = self.shard_mut(id);
         if let Some(count) = frozen_deltas {
-            // The new delta has only the answers to the taps, so it replaces only its like.
+            // A frozen shard's delta holds only ack states. It replaces the last such delta, and those with
+            // the connections stay.
             shard.chain.truncate(count);
             delta.open_connections = shard.chain.last().map_or(0, |last| last.open_connections);
         } else {

@@ -1,7 +1,7 @@
 //! The cluster state and its commands as the Raft log stores them: each begins with the version that wrote it.
 //!
-//! An old cluster state stays in its own form, under its own rules, until the first new command in the log. All replicas
-//! therefore upgrade it at the same entry, wherever their snapshots were taken.
+//! An old state stays in its own form, under its own rules, until the first new command in the log. All
+//! replicas therefore upgrade it at the same entry, wherever their snapshots were taken.
 
 use std::sync::Arc;
 
@@ -50,7 +50,7 @@ mod tests {
     use crosstap_protocol::ids::NodeId;
     use crosstap_protocol::messages::{decode, encode};
 
-    /// Simulated runs of commit ea96e91: the first cluster state, every command, and the last cluster state.
+    /// Simulated runs of commit ea96e91: the first state, every command, and the last state.
     const RUNS: [&[u8]; 2] = [include_bytes!("v1/taps.run"), include_bytes!("v1/nodes.run")];
 
     type Run = (v1::ClusterState, Vec<v1::Command>, v1::ClusterState);

@@ -11,9 +11,9 @@ pub struct Tap {
     /// Shards wait for this tap in `from_us..until_us`.
     pub from_us: u64,
     pub until_us: Option<u64>,
-    /// The cluster state version that set `from_us`.
+    /// The state version that set `from_us`.
     pub declared_version: u64,
-    /// The cluster state version at which it was last declared or retired, or a feed began or ended.
+    /// The state version at which it was last declared or retired, or a feed began or ended.
     pub changed_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap.
     pub given_up_us: u64,
@@ -23,7 +23,7 @@ pub struct Tap {
     /// as a recorded tap goes on that ran beside it.
     pub missing_from_us: Option<u64>,
     pub retired: bool,
-    /// The agent that speaks for the tap now.
+    /// The feed that is registered now.
     pub feed: Option<Feed>,
     /// How many feeds the tap has had, the current one included.
     pub incarnation: u32,

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::state::Tap;
 use crosstap_protocol::spans::Spans;
 
-/// What a shard has done with a tap's slices. It is committed with the shard, and answers come from it.
+/// Which of a tap's slices a shard has counted and which it has refused. It is committed with the shard, and
+/// acks are made from it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AckState {
     /// The feed that the ack state is about.
@@ -18,8 +19,8 @@ pub struct AckState {
 }
 
 impl AckState {
-    /// Which time before `position_us` is refused to a feed. `None` if the feed has been replaced, since
-    /// then nobody knows any more.
+    /// Which time before `position_us` is refused to a feed. `None` if the feed has been replaced, since only
+    /// the latest feed's state is kept.
     pub fn refused(&self, incarnation: u32, position_us: u64) -> Option<Spans> {
         match incarnation.cmp(&self.incarnation) {
             std::cmp::Ordering::Less => None,
@@ -86,8 +87,9 @@ impl Coverage {
         Some(new)
     }
 
-    /// Refuses what a tap has sent of `span` outside the time for which it is declared, and returns the rest.
-    /// No shard waits for such slices, so which of them came in time would be chance, and leave no gap.
+    /// Refuses the part of `span` that lies outside the time for which the tap is declared, and returns the
+    /// rest. Shards do not wait for such slices, so it would be chance which of them were counted, and no gap
+    /// would mark the others.
     pub fn confine(&mut self, id: TapId, tap: &Tap, span: Range<u64>) -> Range<u64> {
         let declared = span.start.max(tap.from_us)..span.end.min(tap.until_us.unwrap_or(u64::MAX));
         let uncounted = &mut self.ack_states[usize::from(id)].uncounted;
@@ -101,7 +103,7 @@ impl Coverage {
         self.ack_states[usize::from(tap)].uncounted.insert(span);
     }
 
-    /// Forgets refusals that the tap has taken note of.
+    /// Forgets refusals for which the tap has had its ack.
     pub fn settle(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
         let ack_state = &mut self.ack_states[usize::from(tap)];
         if ack_state.incarnation == incarnation {
@@ -152,7 +154,8 @@ impl Coverage {
             let missed = std::mem::replace(received_us, to_us)..to_us;
             self.ack_states[tap].uncounted.insert(missed.clone());
             early_ends.extend(after_early_end(taps, &taps[tap], &missed).map(|gap| (tap as TapId, gap)));
-            // A feed breaks off at its last frame, which is all that records overlap if no other goes on.
+            // A broken feed's gap starts a microsecond early, so that it overlaps the open connections even
+            // if no other feed goes on.
             let breaks_off = taps[tap].broken && taps[tap].until_us == Some(missed.start);
             report(tap as TapId, missed.start.saturating_sub(breaks_off.into())..missed.end);
         }

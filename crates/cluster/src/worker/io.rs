@@ -31,7 +31,8 @@ pub enum Job {
         incarnation: u32,
         data: Data,
     },
-    /// Hand in all changes and records for a commit, then let go of `release`.
+    /// Return all changes and records since the last cut, for a commit, and then drop the shards in
+    /// `release`.
     Cut {
         commit: CommitId,
         release: Vec<ShardId>,
@@ -44,7 +45,7 @@ pub enum Job {
     },
 }
 
-/// What the cluster state has of a shard.
+/// A shard's committed state, from which a worker loads it.
 pub struct ShardState {
     pub shard: ShardId,
     pub position_us: u64,
@@ -87,7 +88,7 @@ pub struct Progress {
     /// The position of the shard that is furthest behind.
     pub analysed_us: Option<u64>,
     pub changed: bool,
-    /// Whether nothing is gained by putting off the next commit.
+    /// Whether to commit at once: the output budget is full, or all feeds have ended.
     pub urgent: bool,
     pub load: Load,
 }

@@ -22,8 +22,8 @@ use crate::state::Tap;
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_protocol::messages::Load;
 
-/// What an exporter takes for its first few records. It counts among the program's own needs: charged to a
-/// small output budget, it would allow only one step's records in each commit.
+/// The memory that an exporter allocates for its first few records. It is left out of the output budget,
+/// because a small budget would otherwise be full after every step.
 const EXPORTER_FIXED_BYTES: usize = 64 << 10;
 
 /// The driver passes jobs in order to `handle`, calls `work` whenever no job waits, and passes

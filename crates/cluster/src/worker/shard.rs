@@ -26,7 +26,7 @@ pub struct Shard {
     pub coverage: Coverage,
     /// By the start of their step.
     queue: BTreeMap<u64, Step>,
-    /// The step that `work` has in hand, and so the suspect after a panic.
+    /// The step that `work` is analysing. After a panic its slices are kept for the operator.
     current: Option<(u64, Step)>,
     pub queued_bytes: u64,
     /// All time before this has been analysed. It is on the grid.

@@ -54,7 +54,7 @@ pub struct ClusterClock {
     own: HostClock,
     max_skew_us: u64,
     nodes: BTreeMap<usize, HeardNode>,
-    /// By the latest message.
+    /// The cluster's committed position, from the latest message.
     position_us: u64,
     first_heard_at: Option<SteadyTime>,
     voted_at: SteadyTime,
@@ -150,8 +150,9 @@ impl ClusterClock {
             TieBreakers { max_skew_us: self.max_skew_us, position_us: self.position_us, previous_us };
         let Some(winner) = vote(&sources, &tie_breakers) else { return };
 
-        // The tap's own host is no check on its clock, so it waits if others are about to be heard. A cluster of
-        // several nodes needs two to commit.
+        // Processes on the tap's own host share its clock and cannot confirm it, so the first vote waits
+        // while other hosts may still be heard. A cluster of several nodes cannot commit before two are up,
+        // so waiting for two costs nothing.
         let has_heard_enough = (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps)
             || sources.iter().any(|source| source.sample.id.host != own.id.host);
         let has_waited = self.first_heard_at.is_some_and(|first| steady >= first + FIRST_VOTE_US);

@@ -1,4 +1,4 @@
-//! Keeps a live feed's watermark honest when the clock that stamps its frames is wrong.
+//! Keeps a live feed's watermark on the cluster's time when the clock that stamps its frames is wrong.
 
 use std::num::NonZeroU16;
 
@@ -55,7 +55,7 @@ impl ClockGuard {
             watermark_us: 0,
             newest_us: 0,
         };
-        // Frames that have waited for the guard may bear the time before a step.
+        // Frames that were captured before the guard started may have been stamped before the clock stepped.
         guard.declare_gap(if clocks.has_stepped { u64::MAX } else { began_us });
         guard.handle_clocks(clocks);
         guard
@@ -107,7 +107,8 @@ impl ClockGuard {
             return &mut self.strays;
         }
         if time_us + self.max_skew_us < self.watermark_us {
-            // It is counted, but the cluster was told that its time had been covered without it.
+            // The frame is counted, but the watermark has already passed its time, so the open step is marked
+            // as a gap.
             self.feed.batcher.declare_gap(0);
         }
         self.newest_us = self.newest_us.max(time_us);

@@ -16,7 +16,7 @@ pub struct Now {
     pub wall_us: u64,
 }
 
-/// Whose clock it is. Processes on one host share a clock, so they are no check on each other.
+/// Whose clock it is. Processes on one host share a clock, so their agreement proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockId {
     pub host: u64,
@@ -42,8 +42,9 @@ impl ClockSample {
 
 /// Notices steps of the wall clock, and believes each once it has lasted for as long as it is large.
 ///
-/// Believing a wrong step costs its size in refused packets, and doubting a right one costs the time of doubt. With no
-/// second clock to ask, this rule never costs more than twice what the right answer would have.
+/// Accepting a wrong step loses as much capture time as the step is large. Ignoring a right step loses the
+/// time for which it is ignored. So where no second clock can confirm a step, this rule loses at most twice
+/// as much as the right decision would.
 pub struct HostClock {
     id: ClockId,
     /// The wall clock less the uptime: as last read, and as believed.

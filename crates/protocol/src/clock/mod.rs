@@ -21,7 +21,8 @@ pub use vote::{ClockSource, Role, TieBreakers, vote};
 
 use crosstap_timing::{MILLISECOND, SECOND};
 
-/// How many taps' clocks a node passes on. A tap finds itself among these, and needs two others to outvote a node and break the tie.
+/// How many taps' clocks a node passes on. The receiving tap's own may be one of them, and it needs two
+/// others to outvote a node.
 pub const TAPS_PASSED_ON: usize = 4;
 
 /// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.

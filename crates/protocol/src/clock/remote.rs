@@ -6,7 +6,7 @@ use crosstap_timing::{SECOND, SteadyTime};
 /// The best sample is believed for between one and two of these.
 const WINDOW_US: u64 = 3 * SECOND;
 
-/// Delay only ever lowers a sample, so the highest recent one is the truest.
+/// Network delay can only make a sample read too early, so this follows the highest recent sample.
 pub struct RemoteClock {
     latest: ClockSample,
     pub heard_at: SteadyTime,

@@ -24,7 +24,7 @@ pub struct ClockSource {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Node,
-    /// A tap's that is known first hand.
+    /// A tap's clock that is read directly: this process's own, or that of a tap connected to this node.
     Tap,
     /// Heard through a node, and so perhaps seconds late. It sets the time only if all others are far off.
     RelayedTap,
@@ -47,7 +47,7 @@ impl TieBreakers {
 pub struct Winner {
     pub time_us: u64,
     pub transit_us: u64,
-    /// Whether two nodes are behind it, or no clock is against it.
+    /// Whether two nodes agree with it, or every clock does.
     pub is_clear: bool,
 }
 

@@ -1,4 +1,4 @@
-//! The tap's side of the protocol: it keeps every slice until the cluster has answered it.
+//! The tap's side of the protocol: it keeps every slice until the cluster has acknowledged it.
 
 mod shard_queue;
 #[cfg(test)]
@@ -20,8 +20,9 @@ use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 /// A data message takes no further slices past this size, so that heartbeats get their turn.
 const MESSAGE_BYTES: usize = 2 << 20;
 
-/// A few steps keep a node busy. More would only crowd commits off its link when it is behind, so past
-/// them a tap sends ahead only as much as sparse traffic needs.
+/// How many steps a tap may send ahead of a node's analysis. More would compete with commits for the node's
+/// network when it is behind. Beyond them a tap may have only `FAR_AHEAD_BYTES` waiting, which is enough for
+/// sparse traffic.
 const STEPS_AHEAD: u64 = 4;
 const FAR_AHEAD_BYTES: u64 = 256 << 10;
 
@@ -49,7 +50,7 @@ pub struct TapBuffer {
     end_is_committed: bool,
     rejection: Option<String>,
     counters: TapCounters,
-    /// The driver keeps it, for the heartbeats.
+    /// The driver updates it, and heartbeats report it.
     pub spool: SpoolState,
     acks: VecDeque<Ack>,
 }
@@ -62,7 +63,8 @@ struct NodeSession {
     credit: Option<Credit>,
     waiting: Outstanding,
     next_heartbeat: SteadyTime,
-    /// The part of the backlog that is the cluster's doing. `None` excuses all of it.
+    /// How much of the unsent time the cluster has caused, by withholding credit or moving a shard. `None` is
+    /// all of it.
     excused_us: Option<u64>,
 }
 
@@ -204,7 +206,7 @@ impl TapBuffer {
         self.rejection.as_deref()
     }
 
-    /// The slices that still wait for an answer, each with the start of its step.
+    /// The slices that have no ack yet, each with the start of its step.
     pub fn unacked(&self) -> impl Iterator<Item = &(u64, Slice)> {
         self.queues.iter().flat_map(|queue| &queue.held)
     }
@@ -256,7 +258,8 @@ impl TapBuffer {
             }
             self.settle(shard);
         }
-        // A restarted file tap asks about all its slices again.
+        // A file tap that restarts sends all its slices again and needs the same acks, so it never lets nodes
+        // forget them.
         if self.hello.live {
             self.settled_us =
                 self.queues.iter().filter_map(ShardQueue::oldest_us).fold(self.captured_us, u64::min);
@@ -275,8 +278,8 @@ impl TapBuffer {
         if session.welcomed { self.next_data(node).map(ToNode::Data) } else { None }
     }
 
-    /// The watermark leaves out backlog that has built up although the node was ready for it: a tap on
-    /// too narrow a link is a lagging tap, but one that the cluster held back is not.
+    /// Unsent time counts towards the watermark only if the cluster caused the backlog. So a tap on too
+    /// narrow a link shows as lagging, and one that the cluster held back does not.
     fn heartbeat(&mut self, node: usize) -> Option<Heartbeat> {
         let session = self.sessions[node].as_mut()?;
         let sent_us = session.sent_us(&self.queues, self.captured_us);
@@ -330,7 +333,8 @@ impl TapBuffer {
         self.sessions.iter_mut().flatten().for_each(|session| session.next_heartbeat = SteadyTime::ZERO);
     }
 
-    /// Nobody knows what passed the tap between the end of a broken feed and the start of this one.
+    /// Declares a gap before this feed's start if it replaces one that broke off, since packets in between
+    /// were not captured.
     fn mark_takeover(&mut self) {
         if let Some(lead_in_us) = self.lead_in_us.filter(|_| self.took_over) {
             self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..lead_in_us));

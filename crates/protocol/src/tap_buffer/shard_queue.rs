@@ -14,11 +14,11 @@ pub(super) const SLICE_OVERHEAD_BYTES: u64 = 96;
 
 #[derive(Default)]
 pub(super) struct ShardQueue {
-    /// Slices that wait for an answer, each with the start of its step, oldest first.
+    /// Slices that wait for an ack, each with the start of its step, oldest first.
     pub held: VecDeque<(u64, Slice)>,
     pub held_bytes: u64,
     pub gaps: Spans,
-    /// The node that claims the shard, while it is connected.
+    /// The node that owns the shard, while it is connected.
     pub route: Option<usize>,
     epoch: u64,
     /// The routed node has been sent all time before this.
@@ -43,9 +43,9 @@ impl ShardQueue {
         self.held.front().map(|&(step_us, _)| step_us)
     }
 
-    /// Takes in a node's claim. Returns whether the queue starts over at that node.
+    /// Returns whether the shard now goes to `node`, which must be sent every slice that has no ack.
     pub fn handle_ack(&mut self, node: usize, ack: ShardAck) -> bool {
-        // Even a deposed owner's answers are committed ones, and so true.
+        // An ack reports only what is committed, so it holds even if it comes from a former owner.
         if ack.committed_us >= self.committed_us {
             (self.committed_us, self.refused) = (ack.committed_us, ack.refused);
             self.gaps.forget_before(self.committed_us);

@@ -1,4 +1,4 @@
-//! What a seed stands for: a cluster, its traffic, and what goes wrong when.
+//! What a seed decides: a cluster, its traffic, and what goes wrong when.
 
 mod clocks;
 mod operations;

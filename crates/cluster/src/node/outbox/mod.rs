@@ -17,7 +17,7 @@ use crosstap_protocol::ids::ObjectId;
 use crosstap_timing::{RETRY_US, SteadyTime};
 
 pub(super) struct Outbox {
-    /// No further file is read while half of this is on its way.
+    /// No further file is read while more than half of this many bytes are being read or uploaded.
     budget_bytes: u64,
     /// The unpublished files that this node holds.
     files: BTreeMap<ObjectId, State>,
@@ -50,7 +50,8 @@ impl Outbox {
         }
     }
 
-    /// A file stays on the cluster state's outbox until the wall clock is known, by which its delay is counted.
+    /// A file is reported as published only once the wall clock is known, since its delay is measured by
+    /// that.
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
         for (&id, state) in &mut self.files {
@@ -88,8 +89,9 @@ impl Outbox {
         }
     }
 
-    /// The oldest file of which this node is the first running holder. With none, it helps other nodes, which
-    /// may be unable to reach the sink. They may also be working through a backlog, so it starts at the far end.
+    /// The oldest file of which this node is the first running holder. If there is none, it takes a file from
+    /// another node, which may be unable to reach the sink. It takes the newest, because that node may be
+    /// working through a backlog from the oldest.
     fn next_file(&self, cx: &Context) -> Option<ObjectId> {
         let head_start_us = self.uploads.head_start_us(cx.now);
         let turn = |(&id, state): (&ObjectId, &State)| {

@@ -8,16 +8,18 @@ use crosstap_timing::{RETRY_US, SECOND, SteadyTime};
 
 const MAX_AT_ONCE: usize = 8;
 
-/// The least time for which a file's first holder has it to itself.
+/// The least time that other holders wait before they upload a file in its first holder's place.
 const HEAD_START_US: u64 = 3 * SECOND;
 
-/// The window at most doubles from one round to the next, and so does the time that an upload takes.
+/// An upload may take this many times as long as recent ones. The window at most doubles from one round to
+/// the next, and so does an upload's duration.
 const MARGIN: u64 = 4;
 
-/// An upload's duration counts for at least this long.
+/// An upload's duration is remembered for at least this long.
 const MEMORY_US: u64 = 60 * SECOND;
 
-/// A sink that hangs looks like a slow link. This and a millisecond a byte cap the wait for it.
+/// A hung sink cannot be told from a slow link, so the time limit is capped at this plus
+/// `SLOWEST_US_PER_BYTE` for each byte.
 const MAX_ALLOWANCE_US: u64 = 60 * SECOND;
 const SLOWEST_US_PER_BYTE: u64 = 1000;
 

@@ -1,8 +1,9 @@
 //! The cluster state and its commands as version 1 of the Raft log stores them.
 //!
-//! Replicas take snapshots at different entries, so each replays a different part of an old log. They agree only if
-//! every entry is applied by the rules under which it was written. So these types and `apply` never change. Before
-//! one of the imported types changes, its old definition is copied here. Only `upgrade` follows the current cluster state.
+//! Replicas take snapshots at different entries, so each replays a different part of an old log. They agree
+//! only if every entry is applied by the rules under which it was written. So these types and `apply` never
+//! change. Before one of the imported types changes, its old definition is copied here. Only `upgrade`
+//! changes with the current types.
 
 mod apply;
 mod upgrade;
