@@ -17,7 +17,8 @@ use crate::{Analysis, Outcome};
 /// A writer with less room than this would write very small files.
 const MIN_WRITER_BYTES: usize = 4 << 20;
 const MAX_WRITER_BYTES: usize = 32 << 20;
-/// A writer's first records wait unencoded, so that a small run gives a few row groups and not a few per writer.
+/// A writer's first records wait unencoded, so that a small run gives a few row groups in all, and not a few
+/// per writer.
 const HELD_RECORDS: u64 = 512;
 /// Records between two looks at a writer's memory.
 const CHECK_RECORDS: u64 = 256;

@@ -1,7 +1,7 @@
 //! Gives each segment on one key to the connection that it belongs to.
 //!
 //! Several connections can be open on one key, as when a NAT reuses a port: they are siblings. `crosstap_tcp`
-//! decides which takes a segment. This module keeps tsuccessor entries, and spreads taint: if one sibling's state
+//! decides which takes a segment. This module keeps their entries, and spreads taint: if one sibling's state
 //! is incomplete, that decision may be wrong, so the others' records must be partial too.
 
 use crosstap_packet::{Flags, Segment, TapId};

@@ -75,7 +75,7 @@ impl RecordFile {
             |columns, _, _| {
                 found |= columns
                     .iter()
-                    .any(|batch| matches!(batch, Batch::Addresses(all) if all.iter().any(&wanted)));
+                    .any(|batch| matches!(batch, DecodedColumn::Addresses(all) if all.iter().any(&wanted)));
             },
         )?;
         Ok(found)
@@ -86,7 +86,7 @@ impl RecordFile {
         row_group: usize,
         wanted: impl Fn(Kind) -> bool,
         labels: &mut Labels,
-        mut each: impl FnMut(&[Batch], usize, &Labels),
+        mut each: impl FnMut(&[DecodedColumn], usize, &Labels),
     ) -> Result<(), FormatError> {
         let decode = || {
             let mut readers = Vec::new();
@@ -120,7 +120,7 @@ impl RecordFile {
 const BATCH_ROWS: usize = 1024;
 
 /// A batch of one column, with one entry a row.
-enum Batch {
+enum DecodedColumn {
     Addresses(Vec<IpAddr>),
     Scalars(Vec<Option<i64>>),
     Lists(Vec<Taps>),
@@ -141,25 +141,25 @@ impl TypedReader {
         }
     }
 
-    fn read(&mut self, rows: usize, kind: Kind, labels: &mut Labels) -> Result<Batch, FormatError> {
+    fn read(&mut self, rows: usize, kind: Kind, labels: &mut Labels) -> Result<DecodedColumn, FormatError> {
         let mut number =
             |vocabulary: Vocabulary, word: &ByteArray| vocabulary.number(word.as_utf8().ok()?, labels);
         Ok(match (self, kind) {
             (TypedReader::Flags(values), _) => {
-                Batch::Scalars(values.scalars(rows, |&flag| Some(flag.into()))?)
+                DecodedColumn::Scalars(values.scalars(rows, |&flag| Some(flag.into()))?)
             }
             (TypedReader::Numbers(values), _) => {
-                Batch::Scalars(values.scalars(rows, |&number| Some(number))?)
+                DecodedColumn::Scalars(values.scalars(rows, |&number| Some(number))?)
             }
             (TypedReader::Texts(values), Kind::Word(vocabulary)) => {
-                Batch::Scalars(values.scalars(rows, |word| number(vocabulary, word).map(i64::from))?)
+                DecodedColumn::Scalars(values.scalars(rows, |word| number(vocabulary, word).map(i64::from))?)
             }
             (TypedReader::Texts(values), Kind::List(vocabulary)) => {
-                Batch::Lists(values.lists(rows, |word| number(vocabulary, word))?)
+                DecodedColumn::Lists(values.lists(rows, |word| number(vocabulary, word))?)
             }
             (TypedReader::Texts(values), _) => {
                 let addresses = values.scalars(rows, |text| text.as_utf8().ok()?.parse().ok())?;
-                Batch::Addresses(addresses.into_iter().collect::<Option<_>>().ok_or_else(bad_value)?)
+                DecodedColumn::Addresses(addresses.into_iter().collect::<Option<_>>().ok_or_else(bad_value)?)
             }
         })
     }
@@ -228,23 +228,25 @@ fn bad_value() -> FormatError {
 }
 
 struct BatchRow<'a> {
-    columns: std::slice::Iter<'a, Batch>,
+    columns: std::slice::Iter<'a, DecodedColumn>,
     row: usize,
 }
 
 impl columns::Row for BatchRow<'_> {
     fn address(&mut self) -> IpAddr {
-        let Some(Batch::Addresses(addresses)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
+        let Some(DecodedColumn::Addresses(addresses)) = self.columns.next() else {
+            unreachable!("{IN_ORDER}")
+        };
         addresses[self.row]
     }
 
     fn scalar(&mut self) -> Option<i64> {
-        let Some(Batch::Scalars(scalars)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
+        let Some(DecodedColumn::Scalars(scalars)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
         scalars[self.row]
     }
 
     fn list(&mut self) -> Taps {
-        let Some(Batch::Lists(lists)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
+        let Some(DecodedColumn::Lists(lists)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
         Taps::from_slice(&lists[self.row])
     }
 }

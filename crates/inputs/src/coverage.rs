@@ -26,7 +26,8 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
             sightings.entry(*id).or_default().push((tap, direction));
         }
     }
-    let view = View { samples, sightings, offsets_us: &offsets_us, margin_us: margin_us(tolerance_us) };
+    let view =
+        AlignedSamples { samples, sightings, offsets_us: &offsets_us, margin_us: margin_us(tolerance_us) };
     let first_packets_us =
         (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
     let Some(earliest_us) = first_packets_us.min() else { return };
@@ -46,7 +47,7 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
 type Id = (FlowKey, Side);
 
 /// All taps' samples on the corrected clock.
-struct View<'a> {
+struct AlignedSamples<'a> {
     samples: &'a [Sample],
     /// The taps that show each direction.
     sightings: HashMap<Id, Vec<(usize, &'a Direction)>>,
@@ -54,7 +55,7 @@ struct View<'a> {
     margin_us: u64,
 }
 
-impl View<'_> {
+impl AlignedSamples<'_> {
     fn starts_late(&self, tap: usize, first_us: u64, earliest_us: u64) -> bool {
         let (flows, lead_us) = (&self.samples[tap].flows, first_us.saturating_sub(earliest_us));
         if lead_us <= self.margin_us {

@@ -4,7 +4,7 @@ use crosstap_packet::Flags;
 
 use crate::random::Chance;
 use crate::routes::Route;
-use crate::wire::{Delivery, Draft, Observer, Wire};
+use crate::wire::{Delivery, Observer, Outgoing, Wire};
 use crate::{MS, US};
 
 const DELAYED_ACK_NS: i64 = 40 * MS;
@@ -146,18 +146,19 @@ impl<'a, O: Observer> Flight<'a, O> {
             let short = (last && to_come == 0) || ((bits >> 24) as u8) < self.habits.short_in_256;
             let len =
                 if short { 24 + (((bits >> 32 & 0xffff) * u64::from(full - 24)) >> 16) as u16 } else { full };
-            let mut draft = self.wire.bare(sender, if short { Flags::ACK | Flags::PSH } else { Flags::ACK });
-            (draft.len, draft.losable) = (len, true);
+            let mut outgoing =
+                self.wire.bare(sender, if short { Flags::ACK | Flags::PSH } else { Flags::ACK });
+            (outgoing.len, outgoing.losable) = (len, true);
             if to_come > 0 && self.habits.reorder.hits(bits) {
                 let passing = self.wire.random.between(1, 4);
-                draft.held_ns = spacing_ns * (2 * passing + 1) / 2 + 2 * US;
+                outgoing.held_ns = spacing_ns * (2 * passing + 1) / 2 + 2 * US;
                 reordered = true;
             }
-            if let Some(delivery) = self.wire.send(sender, at_ns, draft, self.route, self.observer) {
+            if let Some(delivery) = self.wire.send(sender, at_ns, outgoing, self.route, self.observer) {
                 self.scratch.arrivals.push((delivery, index as usize));
             }
-            self.scratch.segments.push(DataSegment { seq: draft.seq, len, sends: 1, received: false });
-            self.wire.hosts[sender].next_seq = draft.seq.wrapping_add(len.into());
+            self.scratch.segments.push(DataSegment { seq: outgoing.seq, len, sends: 1, received: false });
+            self.wire.hosts[sender].next_seq = outgoing.seq.wrapping_add(len.into());
             at_ns += spacing_ns / 2 + ((spacing_ns * (bits >> 48) as i64) >> 16);
         }
         if reordered {
@@ -182,15 +183,15 @@ impl<'a, O: Observer> Flight<'a, O> {
     fn send_again(&mut self, index: usize, at_ns: i64, losable: bool) -> Option<Delivery> {
         let segment = &mut self.scratch.segments[index];
         segment.sends += 1;
-        let draft = Draft {
+        let outgoing = Outgoing {
             flags: Flags::ACK,
             seq: segment.seq,
             len: segment.len,
             resent: true,
             losable,
-            ..Draft::default()
+            ..Outgoing::default()
         };
-        self.wire.send(self.window.sender, at_ns, draft, self.route, self.observer)
+        self.wire.send(self.window.sender, at_ns, outgoing, self.route, self.observer)
     }
 
     /// The receiver takes in the arrivals and acknowledges them. Returns when it had the last.
@@ -211,7 +212,7 @@ impl<'a, O: Observer> Flight<'a, O> {
             }
             unacked += 1;
             let prompt = had_holes || !advanced || unacked >= self.habits.ack_every;
-            let mut ack = Draft { sack, ..self.wire.bare(receiver, Flags::ACK) };
+            let mut ack = Outgoing { sack, ..self.wire.bare(receiver, Flags::ACK) };
             if self.in_order == self.scratch.segments.len() {
                 self.acknowledge_all(at_ns, prompt);
             } else if prompt || position + 1 == count {
@@ -223,7 +224,7 @@ impl<'a, O: Observer> Flight<'a, O> {
         at_ns
     }
 
-    /// Files a segment with the receiver. Returns the SACK block that its ACK would carry.
+    /// Gives a segment to the receiver. Returns the SACK block that its ACK would carry.
     #[inline]
     fn accept(&mut self, index: usize) -> Option<[u32; 2]> {
         let segments = &mut self.scratch.segments;
@@ -250,7 +251,7 @@ impl<'a, O: Observer> Flight<'a, O> {
     }
 
     #[inline]
-    fn acknowledge(&mut self, at_ns: i64, ack: Draft, advanced: bool) -> bool {
+    fn acknowledge(&mut self, at_ns: i64, ack: Outgoing, advanced: bool) -> bool {
         let receiver = 1 - self.window.sender;
         let bits = self.wire.random.bits();
         // The application reads in fits and starts. A duplicate ACK must repeat the window.
@@ -279,10 +280,10 @@ impl<'a, O: Observer> Flight<'a, O> {
             at_ns += DELAYED_ACK_NS;
         }
         if last && self.wire.random.between(0, 400) == 0 {
-            self.acknowledge(at_ns, Draft { zero_window: true, ..plain }, true);
+            self.acknowledge(at_ns, Outgoing { zero_window: true, ..plain }, true);
             let stall_ns = self.wire.random.octaves(20 * MS, 3);
             self.acknowledge(at_ns + stall_ns, plain, true);
-        } else if !self.acknowledge(at_ns, Draft { losable: last, ..plain }, true) {
+        } else if !self.acknowledge(at_ns, Outgoing { losable: last, ..plain }, true) {
             // The sender times out, and repeats a segment that had arrived. The answer is a D-SACK.
             let index = self.scratch.segments.len() - 1;
             let acked_ns = self.last_ack.map_or(i64::MIN, |ack| self.take_ack(ack));
@@ -291,7 +292,7 @@ impl<'a, O: Observer> Flight<'a, O> {
             let DataSegment { seq, len, .. } = self.scratch.segments[index];
             self.wire.hosts[1 - sender].ts_recent = delivery.ts_val;
             let sack = Some([seq, seq.wrapping_add(len.into())]);
-            self.acknowledge(delivery.at_ns + 30 * US, Draft { sack, ..plain }, false);
+            self.acknowledge(delivery.at_ns + 30 * US, Outgoing { sack, ..plain }, false);
         }
     }
 }

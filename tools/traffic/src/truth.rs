@@ -1,4 +1,4 @@
-//! What each connection did and what the taps saw of it, tallied from the endpoints and paths.
+//! What each connection did and what the taps saw of it, counted from the endpoints and paths.
 
 use std::net::SocketAddr;
 use std::num::NonZeroU64;

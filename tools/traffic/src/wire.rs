@@ -29,7 +29,7 @@ pub struct Header {
 
 /// What a host means to send.
 #[derive(Clone, Copy, Default)]
-pub struct Draft {
+pub struct Outgoing {
     pub flags: Flags,
     pub seq: u32,
     pub len: u16,
@@ -150,17 +150,17 @@ impl Wire {
 
     /// A packet without payload at `who`'s next sequence number.
     #[inline]
-    pub fn bare(&self, who: usize, flags: Flags) -> Draft {
-        Draft { flags, seq: self.hosts[who].next_seq, ..Draft::default() }
+    pub fn bare(&self, who: usize, flags: Flags) -> Outgoing {
+        Outgoing { flags, seq: self.hosts[who].next_seq, ..Outgoing::default() }
     }
 
-    /// Sends `draft` at `at_ns`, or as soon after as `who` is free. `None` if the path loses it.
+    /// Sends `outgoing` at `at_ns`, or as soon after as `who` is free. `None` if the path loses it.
     #[inline(always)]
     pub fn send(
         &mut self,
         who: usize,
         at_ns: i64,
-        draft: Draft,
+        outgoing: Outgoing,
         route: &Route,
         observer: &mut impl Observer,
     ) -> Option<Delivery> {
@@ -174,35 +174,35 @@ impl Wire {
             IpIds::Zero => 0,
             IpIds::Random => (bits >> 48) as u16,
         };
-        let syn = draft.flags.any(Flags::SYN);
-        let timestamps = self.timestamps && !draft.flags.any(Flags::RST);
+        let syn = outgoing.flags.any(Flags::SYN);
+        let timestamps = self.timestamps && !outgoing.flags.any(Flags::RST);
         let header = Header {
-            seq: draft.seq,
-            ack: if draft.flags.any(Flags::ACK) { host.ack } else { 0 },
+            seq: outgoing.seq,
+            ack: if outgoing.flags.any(Flags::ACK) { host.ack } else { 0 },
             ts_val: host.clock(host.sent_ns),
             ts_ecr: host.ts_recent,
-            sack: draft.sack.unwrap_or_default(),
-            len: draft.len,
+            sack: outgoing.sack.unwrap_or_default(),
+            len: outgoing.len,
             window: match () {
-                _ if draft.zero_window || draft.flags.any(Flags::RST) => 0,
+                _ if outgoing.zero_window || outgoing.flags.any(Flags::RST) => 0,
                 _ if syn => 64_240,
                 _ => host.window,
             },
             ip_id: host.ip_id,
             mss: self.mss,
             ttl: host.ttl,
-            flags: draft.flags,
+            flags: outgoing.flags,
             options: if timestamps { Marks::TIMESTAMPS } else { Marks::default() }
-                | if draft.sack.is_some() { Marks::SACK } else { Marks::default() },
+                | if outgoing.sack.is_some() { Marks::SACK } else { Marks::default() },
         };
-        let (lost, passed) = if draft.losable && self.loss.hits(bits) {
+        let (lost, passed) = if outgoing.losable && self.loss.hits(bits) {
             (true, self.random.between(0, i64::from(leg.hops()) + 1) as u8)
-        } else if draft.losable && leg.pair_loss.hits(bits >> 24) {
+        } else if outgoing.losable && leg.pair_loss.hits(bits >> 24) {
             (true, 1)
         } else {
             (false, leg.hops())
         };
-        let left_ns = host.sent_ns + draft.held_ns;
+        let left_ns = host.sent_ns + outgoing.held_ns;
         observer.packet(&Sent {
             header,
             sender: who,
@@ -210,8 +210,8 @@ impl Wire {
             passed,
             link: (bits >> 47) as u8 & 1,
             lost,
-            resent: draft.resent,
-            overtaken: draft.held_ns > 0,
+            resent: outgoing.resent,
+            overtaken: outgoing.held_ns > 0,
         });
         (!lost).then_some(Delivery { at_ns: left_ns + i64::from(self.one_way_ns), ts_val: header.ts_val })
     }
@@ -222,15 +222,15 @@ impl Wire {
         &mut self,
         who: usize,
         at_ns: i64,
-        draft: Draft,
+        outgoing: Outgoing,
         route: &Route,
         observer: &mut impl Observer,
     ) -> Option<i64> {
-        let delivery = self.send(who, at_ns, draft, route, observer)?;
+        let delivery = self.send(who, at_ns, outgoing, route, observer)?;
         let peer = &mut self.hosts[1 - who];
         peer.ts_recent = delivery.ts_val;
-        if draft.flags.any(Flags::SYN | Flags::FIN) {
-            peer.ack = draft.seq.wrapping_add(1);
+        if outgoing.flags.any(Flags::SYN | Flags::FIN) {
+            peer.ack = outgoing.seq.wrapping_add(1);
         }
         Some(delivery.at_ns + self.random.octaves(20 * US, 4))
     }
@@ -240,12 +240,12 @@ impl Wire {
         &mut self,
         who: usize,
         at_ns: i64,
-        draft: Draft,
+        outgoing: Outgoing,
         route: &Route,
         observer: &mut impl Observer,
     ) -> i64 {
-        self.signal(who, at_ns, draft, route, observer).unwrap_or_else(|| {
-            let again = Draft { resent: true, losable: false, ..draft };
+        self.signal(who, at_ns, outgoing, route, observer).unwrap_or_else(|| {
+            let again = Outgoing { resent: true, losable: false, ..outgoing };
             self.deliver(who, self.hosts[who].sent_ns + self.rto_ns(), again, route, observer)
         })
     }

@@ -25,20 +25,20 @@ pub(crate) enum When {
 
 /// Numbers interfaces from zero, in the order in which the stream describes them.
 #[derive(Default)]
-pub(crate) struct Interfaces {
-    all: Vec<Interface>,
+pub(crate) struct InterfaceTable {
+    all: Vec<KnownInterface>,
     numbers: HashMap<(Option<String>, u32), u32>,
     drops: Vec<Drops>,
 }
 
-struct Interface {
+struct KnownInterface {
     name: Option<String>,
     nth: u32,
     /// What records have reported that no statistics have included yet.
     dropped_before_records: u64,
 }
 
-impl Interfaces {
+impl InterfaceTable {
     pub fn count(&self) -> usize {
         self.all.len()
     }
@@ -67,7 +67,7 @@ impl Interfaces {
             return Err(Other::Damaged("it has more than 65536 interfaces"));
         }
         let number = self.all.len() as u32;
-        self.all.push(Interface { name: key.0.clone(), nth, dropped_before_records: 0 });
+        self.all.push(KnownInterface { name: key.0.clone(), nth, dropped_before_records: 0 });
         self.numbers.insert(key, number);
         Ok(number)
     }

@@ -10,7 +10,7 @@ mod tests;
 
 use std::io::{self, Read};
 
-pub(crate) use self::interfaces::{Drops, Interfaces, When};
+pub(crate) use self::interfaces::{Drops, InterfaceTable, When};
 use self::pcap::{Dialect, Pcap};
 use self::pcapng::Section;
 use self::snoop::Snoop;
@@ -67,7 +67,7 @@ pub(crate) struct Records {
     format: Format,
     frames: u64,
     headers: u64,
-    interfaces: Interfaces,
+    interfaces: InterfaceTable,
     erf_ports: [Option<u32>; erf::PORTS],
 }
 
@@ -96,7 +96,7 @@ impl Records {
             format: Format::Unknown,
             frames: 0,
             headers: 0,
-            interfaces: Interfaces::default(),
+            interfaces: InterfaceTable::default(),
             erf_ports: [None; erf::PORTS],
         };
         while records.input.unread().len() < 4 && records.fill()? {}
@@ -120,7 +120,7 @@ impl Records {
     }
 
     /// The interfaces that the stream has described so far.
-    pub fn interfaces(&self) -> &Interfaces {
+    pub fn interfaces(&self) -> &InterfaceTable {
         &self.interfaces
     }
 
@@ -267,32 +267,32 @@ impl Records {
 
 /// The byte order of the machine that wrote a file.
 #[derive(Clone, Copy)]
-enum Order {
+enum ByteOrder {
     Little,
     Big,
 }
 
-impl Order {
+impl ByteOrder {
     #[inline(always)]
     fn u32(self, bytes: &[u8], at: usize) -> u32 {
         let bytes = [bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]];
         match self {
-            Order::Little => u32::from_le_bytes(bytes),
-            Order::Big => u32::from_be_bytes(bytes),
+            ByteOrder::Little => u32::from_le_bytes(bytes),
+            ByteOrder::Big => u32::from_be_bytes(bytes),
         }
     }
 
     fn u64(self, bytes: [u8; 8]) -> u64 {
         match self {
-            Order::Little => u64::from_le_bytes(bytes),
-            Order::Big => u64::from_be_bytes(bytes),
+            ByteOrder::Little => u64::from_le_bytes(bytes),
+            ByteOrder::Big => u64::from_be_bytes(bytes),
         }
     }
 
     fn u16(self, bytes: &[u8], at: usize) -> u16 {
         match self {
-            Order::Little => u16::from_le_bytes([bytes[at], bytes[at + 1]]),
-            Order::Big => u16::from_be_bytes([bytes[at], bytes[at + 1]]),
+            ByteOrder::Little => u16::from_le_bytes([bytes[at], bytes[at + 1]]),
+            ByteOrder::Big => u16::from_be_bytes([bytes[at], bytes[at + 1]]),
         }
     }
 }

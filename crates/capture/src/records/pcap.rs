@@ -1,12 +1,12 @@
 //! The classic pcap format, and its dialects.
 
-use super::{Interfaces, MAX_FRAME_LEN, Order, Other, Record, erf};
+use super::{ByteOrder, InterfaceTable, MAX_FRAME_LEN, Other, Record, erf};
 
 const FILE_HEADER_LEN: usize = 24;
 const RECORD_HEADER_LEN: usize = 16;
 
 pub(super) struct Pcap {
-    order: Order,
+    order: ByteOrder,
     nanoseconds: bool,
     link_type: u16,
     interface: u32,
@@ -33,9 +33,9 @@ mod magic {
     pub const ALL: [u32; 5] = [MICROSECONDS, NANOSECONDS, MODIFIED, IXIA_MICROSECONDS, IXIA_NANOSECONDS];
 }
 
-fn magic(start: &[u8]) -> Option<(Order, u32)> {
+fn magic(start: &[u8]) -> Option<(ByteOrder, u32)> {
     let start = start.first_chunk::<4>()?;
-    let readings = [Order::Little, Order::Big].map(|order| (order, order.u32(start, 0)));
+    let readings = [ByteOrder::Little, ByteOrder::Big].map(|order| (order, order.u32(start, 0)));
     readings.into_iter().find(|(_, number)| magic::ALL.contains(number))
 }
 
@@ -45,7 +45,10 @@ pub(super) fn is_header(start: &[u8]) -> bool {
 
 impl Pcap {
     /// Reads a file header. Returns its length too, and a dialect unless [`Pcap::record`] gives the frames.
-    pub fn new(unread: &[u8], interfaces: &mut Interfaces) -> Result<(Pcap, usize, Option<Dialect>), Other> {
+    pub fn new(
+        unread: &[u8],
+        interfaces: &mut InterfaceTable,
+    ) -> Result<(Pcap, usize, Option<Dialect>), Other> {
         let (order, magic) = magic(unread).ok_or(Other::Incomplete)?;
         let is_ixia = matches!(magic, magic::IXIA_MICROSECONDS | magic::IXIA_NANOSECONDS);
         let header = unread.get(..FILE_HEADER_LEN + 4 * usize::from(is_ixia)).ok_or(Other::Incomplete)?;

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use super::{Interfaces, Order, Other, Record, When, pcap};
+use super::{ByteOrder, InterfaceTable, Other, Record, When, pcap};
 use crate::timeline::MAX_TIME_US;
 
 const INTERFACE_DESCRIPTION: u32 = 1;
@@ -20,14 +20,14 @@ const MAX_BLOCK_LEN: usize = 16 << 20;
 const TOO_SHORT: Other = Other::Damaged("a block is shorter than its content");
 
 pub(super) struct Section {
-    order: Order,
-    interfaces: Vec<Interface>,
+    order: ByteOrder,
+    interfaces: Vec<InterfaceDescription>,
     /// How many of the interfaces have each name.
     names: HashMap<Option<String>, u32>,
 }
 
 #[derive(Default)]
-struct Interface {
+struct InterfaceDescription {
     /// In the whole stream.
     number: u32,
     link_type: u16,
@@ -46,7 +46,7 @@ pub(super) fn is_header(start: &[u8]) -> bool {
 
 /// The whole block that `unread` starts with, less its trailing length.
 #[inline(always)]
-fn block(order: Order, unread: &[u8]) -> Result<(&[u8], usize), Other> {
+fn block(order: ByteOrder, unread: &[u8]) -> Result<(&[u8], usize), Other> {
     let len = order.u32(unread.first_chunk::<MIN_BLOCK_LEN>().ok_or(Other::Incomplete)?, 4) as usize;
     if !(MIN_BLOCK_LEN..=MAX_BLOCK_LEN).contains(&len) {
         return Err(Other::Damaged("a block claims to be shorter than 12 bytes or longer than 16 MiB"));
@@ -64,8 +64,8 @@ impl Section {
     pub fn new(unread: &[u8]) -> Result<(Section, usize), Other> {
         let header = unread.first_chunk::<16>().ok_or(Other::Incomplete)?;
         let order = match header[8..12] {
-            [0x4d, 0x3c, 0x2b, 0x1a] => Order::Little,
-            [0x1a, 0x2b, 0x3c, 0x4d] => Order::Big,
+            [0x4d, 0x3c, 0x2b, 0x1a] => ByteOrder::Little,
+            [0x1a, 0x2b, 0x3c, 0x4d] => ByteOrder::Big,
             _ => return Err(Other::Damaged("a section header has no byte-order mark")),
         };
         if order.u16(header, 12) != 1 {
@@ -130,14 +130,14 @@ impl Section {
     }
 
     #[inline(always)]
-    fn interface(&self, id: u32) -> Result<&Interface, Other> {
+    fn interface(&self, id: u32) -> Result<&InterfaceDescription, Other> {
         self.interfaces
             .get(id as usize)
             .ok_or(Other::Damaged("a packet names an interface that is not described"))
     }
 
     /// Takes note of a whole block that holds no packet.
-    pub fn learn(&mut self, block: &[u8], interfaces: &mut Interfaces) -> Result<(), Other> {
+    pub fn learn(&mut self, block: &[u8], interfaces: &mut InterfaceTable) -> Result<(), Other> {
         let block = &block[..block.len() - 4];
         match self.order.u32(block, 0) {
             INTERFACE_DESCRIPTION => self.describe_interface(block, interfaces)?,
@@ -147,7 +147,7 @@ impl Section {
         Ok(())
     }
 
-    fn describe_interface(&mut self, block: &[u8], interfaces: &mut Interfaces) -> Result<(), Other> {
+    fn describe_interface(&mut self, block: &[u8], interfaces: &mut InterfaceTable) -> Result<(), Other> {
         const NAME: u16 = 2;
         const RESOLUTION: u16 = 9;
         const OFFSET: u16 = 14;
@@ -156,8 +156,12 @@ impl Section {
         let order = self.order;
         let (header, bytes) = block.split_first_chunk::<16>().ok_or(TOO_SHORT)?;
         let snap_len = Some(order.u32(header, 12)).filter(|&len| len > 0).unwrap_or(u32::MAX);
-        let mut interface =
-            Interface { link_type: order.u16(header, 8), snap_len, resolution: 6, ..Interface::default() };
+        let mut interface = InterfaceDescription {
+            link_type: order.u16(header, 8),
+            snap_len,
+            resolution: 6,
+            ..InterfaceDescription::default()
+        };
         let mut name = None;
         for option in options(order, bytes) {
             match option? {
@@ -182,7 +186,7 @@ impl Section {
     }
 
     /// The counters run from the start of the capture, so what they add fell after the last statistics.
-    fn read_statistics(&mut self, block: &[u8], interfaces: &mut Interfaces) -> Option<()> {
+    fn read_statistics(&mut self, block: &[u8], interfaces: &mut InterfaceTable) -> Option<()> {
         const START_TIME: u16 = 2;
         const END_TIME: u16 = 3;
         const DROPPED_BY_INTERFACE: u16 = 5;
@@ -219,12 +223,12 @@ impl Section {
 }
 
 #[inline(always)]
-fn ticks(order: Order, bytes: &[u8], at: usize) -> u64 {
+fn ticks(order: ByteOrder, bytes: &[u8], at: usize) -> u64 {
     u64::from(order.u32(bytes, at)) << 32 | u64::from(order.u32(bytes, at + 4))
 }
 
 /// The code and value of each option.
-fn options(order: Order, mut bytes: &[u8]) -> impl Iterator<Item = Result<(u16, &[u8]), Other>> {
+fn options(order: ByteOrder, mut bytes: &[u8]) -> impl Iterator<Item = Result<(u16, &[u8]), Other>> {
     const END: u16 = 0;
     std::iter::from_fn(move || {
         let (header, after) = bytes.split_first_chunk::<4>()?;
@@ -236,7 +240,7 @@ fn options(order: Order, mut bytes: &[u8]) -> impl Iterator<Item = Result<(u16, 
 
 /// `epb_dropcount`, from an enhanced packet's options.
 #[inline(never)]
-fn drop_count(order: Order, bytes: &[u8]) -> u32 {
+fn drop_count(order: ByteOrder, bytes: &[u8]) -> u32 {
     const DROP_COUNT: u16 = 4;
     let count = options(order, bytes).map_while(Result::ok).find(|&(code, _)| code == DROP_COUNT);
     match count.and_then(|(_, value)| value.try_into().ok()).map(|value| order.u64(value)) {
@@ -245,7 +249,7 @@ fn drop_count(order: Order, bytes: &[u8]) -> u32 {
     }
 }
 
-impl Interface {
+impl InterfaceDescription {
     #[inline(always)]
     fn time_us(&self, ticks: u64) -> Option<u64> {
         let micros = match self.resolution {

@@ -2,7 +2,7 @@
 
 use crosstap_packet::link_type;
 
-use super::{Interfaces, MAX_FRAME_LEN, Order, Other, Record};
+use super::{ByteOrder, InterfaceTable, MAX_FRAME_LEN, Other, Record};
 
 pub(super) const FILE_HEADER_LEN: usize = 16;
 const RECORD_HEADER_LEN: usize = 24;
@@ -18,7 +18,7 @@ pub(super) fn is_header(start: &[u8]) -> bool {
 }
 
 impl Snoop {
-    pub fn new(unread: &[u8], interfaces: &mut Interfaces) -> Result<Snoop, Other> {
+    pub fn new(unread: &[u8], interfaces: &mut InterfaceTable) -> Result<Snoop, Other> {
         match unread.first_chunk::<FILE_HEADER_LEN>().ok_or(Other::Incomplete)? {
             // IEEE 802.3 and Ethernet.
             b"snoop\0\0\0\0\0\0\x02\0\0\0\0" | b"snoop\0\0\0\0\0\0\x02\0\0\0\x04" => {
@@ -34,7 +34,7 @@ impl Snoop {
         }
         let header = unread.first_chunk::<RECORD_HEADER_LEN>().ok_or(Other::Incomplete)?;
         let [wire_len, data_len, len, dropped, seconds, micros] =
-            std::array::from_fn(|index| Order::Big.u32(header, 4 * index));
+            std::array::from_fn(|index| ByteOrder::Big.u32(header, 4 * index));
         let (data_len, len) = (data_len as usize, len as usize);
         if !(RECORD_HEADER_LEN + data_len..=MAX_FRAME_LEN).contains(&len) {
             return Err(Other::Damaged("a record claims to be shorter than its frame or longer than 1 MiB"));

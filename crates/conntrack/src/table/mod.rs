@@ -14,7 +14,10 @@ use crate::table::entry::{Compact, Entry, Full, Tracked, only_reason};
 use crate::table::index::{Hashes, Index};
 use crate::table::paged::{Due, Table};
 
-/// `N` is the key's length.
+/// The open connections of one IP version. `N` is the key's length in bytes: 12 or 36.
+///
+/// Half-open connections are in the compact table, and move to the full one when they need more state. A
+/// slot is a position in either table, and the index finds a key's slots.
 #[derive(Default)]
 pub(crate) struct Store<const N: usize> {
     index: Index,

@@ -7,18 +7,18 @@ use ipnet::IpNet;
 
 /// Consecutive addresses of one family.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Block {
+pub(super) struct AddressRange {
     pub first: IpAddr,
     pub last: IpAddr,
 }
 
-impl From<IpNet> for Block {
-    fn from(prefix: IpNet) -> Block {
-        Block { first: prefix.network(), last: prefix.broadcast() }
+impl From<IpNet> for AddressRange {
+    fn from(prefix: IpNet) -> AddressRange {
+        AddressRange { first: prefix.network(), last: prefix.broadcast() }
     }
 }
 
-impl fmt::Display for Block {
+impl fmt::Display for AddressRange {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} - {}", self.first, self.last)
     }
@@ -90,7 +90,7 @@ pub(super) fn name<'a>(name: &'a str, content: &str) -> Result<&'a str, String> 
     Ok(name)
 }
 
-pub(super) fn parse(content: &str) -> Result<(Block, String), String> {
+pub(super) fn parse(content: &str) -> Result<(AddressRange, String), String> {
     let (block, rest) = addresses(content)?;
     let name = name(rest, content)?;
     // Such words were probably meant to describe the addresses. Taken as part of the name, they would leave the
@@ -123,7 +123,7 @@ pub(super) fn is_like_address(word: &str) -> bool {
 }
 
 /// The addresses that the line starts with, and the rest of it.
-pub(super) fn addresses(content: &str) -> Result<(Block, &str), String> {
+pub(super) fn addresses(content: &str) -> Result<(AddressRange, &str), String> {
     let end = content.find(|c| is_padding(c) || is_dash(c) || c == '/').unwrap_or(content.len());
     let (address, after) = content.split_at(end);
     let (whole_field, after_field) = next_field(content);
@@ -144,7 +144,7 @@ pub(super) fn addresses(content: &str) -> Result<(Block, &str), String> {
                 "{first} - {last} does not run from an address to a higher one of its family"
             ));
         }
-        return Ok((Block { first, last }, rest));
+        return Ok((AddressRange { first, last }, rest));
     }
     let (second, rest) = next_field(after);
     match second.parse() {

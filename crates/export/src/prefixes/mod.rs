@@ -9,7 +9,7 @@ use std::net::IpAddr;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 
-use self::line::Block;
+use self::line::AddressRange;
 pub use self::line::parse_prefix;
 use self::table::Columns;
 
@@ -32,7 +32,7 @@ pub struct PrefixError {
 }
 
 struct Entry {
-    block: Block,
+    block: AddressRange,
     group: u16,
     line: usize,
 }

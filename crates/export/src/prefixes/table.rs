@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use super::line::{self, Block};
+use super::line::{self, AddressRange};
 
 const ADDRESS_TITLES: [&str; 10] =
     ["prefix", "network", "subnet", "cidr", "address", "range", "ip", "first", "start", "from"];
@@ -52,7 +52,7 @@ impl Columns {
         })
     }
 
-    pub fn parse(&self, row: &str) -> Result<(Block, String), String> {
+    pub fn parse(&self, row: &str) -> Result<(AddressRange, String), String> {
         let cells = cells(row, self.delimiter);
         if cells.iter().skip(self.count).any(|cell| !cell.is_empty()) {
             return Err(format!("there are more cells than titles in {row:?}"));

@@ -1,4 +1,4 @@
-//! The summary file: a magic word, a version byte, a postcard [`Contents`], and a CRC-32 of all that.
+//! The summary file: a magic word, a version byte, a postcard [`FileBody`], and a CRC-32 of all that.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ const VERSION: u8 = 2;
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
 #[derive(Serialize, Deserialize)]
-struct Contents<'a> {
+struct FileBody<'a> {
     /// For a roll-up: the names of the files that it stands for. For any other file: its own path in the sink,
     /// which older files lack.
     covers: Vec<&'a str>,
@@ -73,7 +73,7 @@ pub fn commit_file(minute: u64, name: &str, files: Vec<Vec<u8>>) -> ExportFile {
     const JUST_ENCODED: &str = "a summary decodes as it was encoded";
     let path = summary_path(minute, name);
     let bytes = if let [file] = &files[..] {
-        Contents { covers: vec![&path], ..decode(file).expect(JUST_ENCODED) }.encode()
+        FileBody { covers: vec![&path], ..decode(file).expect(JUST_ENCODED) }.encode()
     } else {
         let mut summary = Summary::default();
         files.iter().for_each(|file| _ = summary.add_file(file, None, Wanted::ALL).expect(JUST_ENCODED));
@@ -142,7 +142,7 @@ pub(super) fn encode(
     let aggregates = tables.aggregates.each_ref().map(|table| encode_rows(table, &mut used));
     let (links, health) = (encode_rows(&tables.links, &mut used), encode_rows(&tables.health, &mut used));
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
-    let contents = Contents {
+    let contents = FileBody {
         covers: covers.to_vec(),
         clock_corrections_us: clock_corrections_us
             .iter()
@@ -157,7 +157,7 @@ pub(super) fn encode(
     contents.encode()
 }
 
-impl Contents<'_> {
+impl FileBody<'_> {
     fn encode(&self) -> Vec<u8> {
         let mut file = postcard::to_extend(self, [MAGIC, &[VERSION]].concat()).expect(PLAIN_DATA);
         file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
@@ -194,7 +194,7 @@ fn encode_rows<V: Serialize>(table: &Table<V>, used: &mut UsedNames) -> Vec<u8> 
     table.rows.iter().fold(Vec::new(), append)
 }
 
-fn decode(file: &[u8]) -> Result<Contents<'_>, FormatError> {
+fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
     let (checked, checksum) =
         file.split_last_chunk().ok_or_else(|| FormatError::damaged("it is too short"))?;
     match checked.strip_prefix(MAGIC) {
@@ -205,7 +205,7 @@ fn decode(file: &[u8]) -> Result<Contents<'_>, FormatError> {
         Some([1, contents @ ..]) => {
             let (covers, names, sites, aggregates, links, health) =
                 postcard::from_bytes(contents).map_err(FormatError::damaged)?;
-            Ok(Contents { covers, names, sites, aggregates, links, health, clock_corrections_us: Vec::new() })
+            Ok(FileBody { covers, names, sites, aggregates, links, health, clock_corrections_us: Vec::new() })
         }
         Some([version, ..]) => Err(FormatError::Version(version.to_string())),
         _ => Err(FormatError::damaged("it is not a summary")),

@@ -27,7 +27,7 @@ pub struct Delays {
 
 /// The delays in one direction. The lowest tenth is ignored: the packet answered may be a retransmission
 /// whose original no tap saw, which makes the delay too short.
-struct Way {
+struct OneWayDelays {
     bound_us: i64,
     samples: usize,
     prompt: usize,
@@ -35,20 +35,20 @@ struct Way {
     impossible: usize,
 }
 
-impl Way {
-    fn new(Delays { all_us: mut delays_us, prompt }: Delays, tolerance_us: i64) -> Option<Way> {
+impl OneWayDelays {
+    fn new(Delays { all_us: mut delays_us, prompt }: Delays, tolerance_us: i64) -> Option<OneWayDelays> {
         delays_us.sort_unstable();
         let (samples, ignored) = (delays_us.len(), delays_us.len() / 10);
         let impossible = delays_us.partition_point(|&delay_us| delay_us < -tolerance_us);
         let (lowest, impossible) =
             if impossible > ignored.max(1) { (ignored, impossible) } else { (ignored.max(impossible), 0) };
-        Some(Way { bound_us: *delays_us.get(lowest)?, samples, prompt, impossible })
+        Some(OneWayDelays { bound_us: *delays_us.get(lowest)?, samples, prompt, impossible })
     }
 }
 
 /// Takes the delays from the first tap to the second, and back. `None` if they are too few to tell.
 pub fn compare(delays: [Delays; 2], tolerance_us: i64) -> Option<Comparison> {
-    let (way, sign) = match delays.map(|delays| Way::new(delays, tolerance_us)) {
+    let (way, sign) = match delays.map(|delays| OneWayDelays::new(delays, tolerance_us)) {
         [Some(forth), Some(back)] => return both_ways(forth, back, tolerance_us),
         [Some(forth), None] => (forth, 1),
         [None, back] => (back?, -1),
@@ -62,7 +62,7 @@ pub fn compare(delays: [Delays; 2], tolerance_us: i64) -> Option<Comparison> {
 }
 
 /// As in NTP, the estimate is the middle of the two bounds (RFC 5905 section 8).
-fn both_ways(forth: Way, back: Way, tolerance_us: i64) -> Option<Comparison> {
+fn both_ways(forth: OneWayDelays, back: OneWayDelays, tolerance_us: i64) -> Option<Comparison> {
     let (round_trip_us, impossible) = (forth.bound_us + back.bound_us, forth.impossible + back.impossible);
     let error_us = (round_trip_us / 2).min(QUICK_US);
     if impossible == 0 {

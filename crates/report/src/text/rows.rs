@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use chrono::{DateTime, SecondsFormat};
 use serde::{Serialize, Serializer};
 
-use super::table::{Screen, Table};
+use super::table::{Screen, TablePrinter};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -80,7 +80,7 @@ pub struct RowPrinter<W: Write> {
 }
 
 enum Output<W: Write> {
-    Table(Table<W>),
+    Table(TablePrinter<W>),
     Jsonl(W),
     Csv(Box<csv::Writer<W>>),
 }
@@ -88,7 +88,7 @@ enum Output<W: Write> {
 impl<W: Write> RowPrinter<W> {
     pub fn new(out: W, format: Format, columns: Vec<String>) -> io::Result<RowPrinter<W>> {
         let output = match format {
-            Format::Table => Output::Table(Table::new(out)),
+            Format::Table => Output::Table(TablePrinter::new(out)),
             Format::Jsonl => Output::Jsonl(out),
             Format::Csv => {
                 let mut writer = csv::Writer::from_writer(out);

@@ -18,7 +18,7 @@ pub struct Screen {
     pub keys: usize,
 }
 
-pub struct Table<W> {
+pub struct TablePrinter<W> {
     pub screen: Option<Screen>,
     out: W,
     held: Vec<Vec<Value>>,
@@ -35,9 +35,9 @@ struct Column {
     numeric: bool,
 }
 
-impl<W: Write> Table<W> {
-    pub fn new(out: W) -> Table<W> {
-        Table { screen: None, out, held: Vec::new(), parts: Vec::new() }
+impl<W: Write> TablePrinter<W> {
+    pub fn new(out: W) -> TablePrinter<W> {
+        TablePrinter { screen: None, out, held: Vec::new(), parts: Vec::new() }
     }
 
     pub fn push(&mut self, names: &[String], row: &[Value]) -> io::Result<()> {

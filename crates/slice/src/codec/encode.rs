@@ -102,7 +102,7 @@ struct RunPart {
 const _: () = assert!(size_of::<OpenRun>() == 192 && size_of::<RunPart>() == 64);
 
 /// A slice with holes for the parts in the log.
-struct Draft {
+struct UnfinishedSlice {
     shard: u16,
     packets: u32,
     bytes: Vec<u8>,
@@ -195,7 +195,7 @@ impl StepEncoder {
         recycle(&mut self.places);
         slices
             .into_iter()
-            .map(|Draft { shard, packets, bytes }| Slice { shard, packets, bytes: bytes.into() })
+            .map(|UnfinishedSlice { shard, packets, bytes }| Slice { shard, packets, bytes: bytes.into() })
             .collect()
     }
 
@@ -212,7 +212,7 @@ impl StepEncoder {
         bounds
     }
 
-    fn lay_out(&mut self, shard: u16, part: Range<usize>, slice: u32) -> Draft {
+    fn lay_out(&mut self, shard: u16, part: Range<usize>, slice: u32) -> UnfinishedSlice {
         let numbers = &self.order[part.clone()];
         let (mut directory, mut offset, mut packets) = (Directory::default(), HEADER_BYTES as u32, 0);
         self.directory.len = 0;
@@ -242,7 +242,7 @@ impl StepEncoder {
         }
         bytes.truncate(end);
         bytes.extend_from_slice(&self.directory.bytes[..self.directory.len]);
-        Draft { shard, packets, bytes }
+        UnfinishedSlice { shard, packets, bytes }
     }
 }
 

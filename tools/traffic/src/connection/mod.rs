@@ -8,7 +8,7 @@ use crate::address::Ends;
 use crate::mix::Mix;
 use crate::routes::Route;
 use crate::transfer::{Flight, Habits, Scratch, Window};
-use crate::wire::{CLIENT, Draft, Observer, SERVER, Wire};
+use crate::wire::{CLIENT, Observer, Outgoing, SERVER, Wire};
 use crate::{MS, SECOND, US};
 
 const SYN_ACK: Flags = Flags(Flags::SYN.0 | Flags::ACK.0);
@@ -103,22 +103,29 @@ impl Connection {
             }
             Phase::Refused => {
                 let at_ns = wire.deliver(CLIENT, now_ns, wire.bare(CLIENT, Flags::SYN), route, observer);
-                wire.deliver(SERVER, at_ns, Draft { flags: RST_ACK, ..Draft::default() }, route, observer);
+                wire.deliver(
+                    SERVER,
+                    at_ns,
+                    Outgoing { flags: RST_ACK, ..Outgoing::default() },
+                    route,
+                    observer,
+                );
                 self.phase = Phase::Over;
             }
             Phase::HalfOpen { retries, reset } => {
                 let at_ns = wire.deliver(CLIENT, now_ns, wire.bare(CLIENT, Flags::SYN), route, observer);
                 let at_ns = wire.deliver(SERVER, at_ns, wire.bare(SERVER, SYN_ACK), route, observer);
                 if reset {
-                    let draft = Draft { flags: Flags::RST, seq: wire.hosts[SERVER].ack, ..Draft::default() };
-                    wire.deliver(CLIENT, at_ns, draft, route, observer);
+                    let outgoing =
+                        Outgoing { flags: Flags::RST, seq: wire.hosts[SERVER].ack, ..Outgoing::default() };
+                    wire.deliver(CLIENT, at_ns, outgoing, route, observer);
                 }
                 self.retry(SERVER, 0, retries);
             }
             Phase::Retry { who, done, retries } => {
                 let who = usize::from(who);
-                let draft = Draft { resent: true, ..wire.bare(who, [Flags::SYN, SYN_ACK][who]) };
-                wire.deliver(who, now_ns, draft, route, observer);
+                let outgoing = Outgoing { resent: true, ..wire.bare(who, [Flags::SYN, SYN_ACK][who]) };
+                wire.deliver(who, now_ns, outgoing, route, observer);
                 self.retry(who, done + 1, retries);
             }
             Phase::Handshake => self.shake_hands(route, observer),
@@ -155,10 +162,11 @@ impl Connection {
         let (mut tries, mut answers) = (0, 0);
         let answered_ns = loop {
             let at_ns = self.wake_ns + tries * SECOND;
-            let syn = Draft { losable: tries == 0, resent: tries > 0, ..wire.bare(CLIENT, Flags::SYN) };
+            let syn = Outgoing { losable: tries == 0, resent: tries > 0, ..wire.bare(CLIENT, Flags::SYN) };
             tries += 1;
             let Some(at_ns) = wire.signal(CLIENT, at_ns, syn, route, observer) else { continue };
-            let syn_ack = Draft { losable: syn.losable, resent: answers > 0, ..wire.bare(SERVER, SYN_ACK) };
+            let syn_ack =
+                Outgoing { losable: syn.losable, resent: answers > 0, ..wire.bare(SERVER, SYN_ACK) };
             answers += 1;
             if let Some(at_ns) = wire.signal(SERVER, at_ns, syn_ack, route, observer) {
                 break at_ns;
@@ -225,7 +233,7 @@ impl Connection {
         let Pace { exchange_ns, close_ns, .. } = self.pace;
         let keepalive_ns = mix.settings.keepalive.as_nanos() as i64;
         let due_ns = exchange_ns.min(close_ns);
-        // Data can be lost and so lengthen a silence: it is not trusted to end one that is nearly too long.
+        // Lost data would lengthen the silence, so data is not used to end one that is close to the limit.
         (self.phase, self.wake_ns) = if due_ns > since_ns + keepalive_ns * 7 / 8 {
             (Phase::KeepAlive, since_ns + keepalive_ns)
         } else {
@@ -244,7 +252,7 @@ impl Connection {
                         wire.deliver(who, self.wake_ns, wire.bare(who, Flags::ACK), route, observer);
                         self.wake_ns += wire.random.octaves(100 * US, 8);
                     }
-                    let fin = Draft { losable: true, ..wire.bare(who, FIN_ACK) };
+                    let fin = Outgoing { losable: true, ..wire.bare(who, FIN_ACK) };
                     self.wake_ns = wire.deliver(who, self.wake_ns, fin, route, observer);
                     wire.hosts[who].next_seq = fin.seq.wrapping_add(1);
                 }

@@ -46,7 +46,7 @@ impl Model {
         difference.write_short(segment.sender as u8 * short::HIGH_SIDE, &mut out);
     }
 
-    /// It works the difference out again, so that the short path need not keep it in registers.
+    /// It computes the difference again, so that the common path need not keep it in registers.
     #[inline(never)]
     fn write_long(&mut self, segment: &Segment, elapsed_us: u32, mut out: impl Output) {
         let expected = &self.sides[segment.sender as usize];
