@@ -1,5 +1,6 @@
 //! The numbers that the logic runs by.
 
+use crosstap_slice::Grid;
 use crosstap_tcp::Rules;
 use serde::{Deserialize, Serialize};
 
@@ -20,12 +21,12 @@ impl Layout {
 
     /// The grid line at or below `time_us`.
     pub fn floor(&self, time_us: u64) -> u64 {
-        time_us - time_us % self.step_us
+        Grid::new(self.step_us).floor(time_us)
     }
 
     /// The grid line at or above `time_us`.
     pub fn ceil(&self, time_us: u64) -> u64 {
-        self.floor(time_us.saturating_add(self.step_us - 1))
+        Grid::new(self.step_us).ceil(time_us)
     }
 }
 

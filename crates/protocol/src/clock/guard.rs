@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Feed, ParseCounters, Sharding};
+use crosstap_slice::{Batch, Feed, Grid, ParseCounters, Sharding};
 
 use super::{Reading, STEP_US};
 
@@ -151,7 +151,7 @@ impl ClockGuard {
     }
 
     fn move_watermark(&mut self, time_us: u64) {
-        self.watermark_us = self.watermark_us.max(time_us - time_us % self.step_us);
+        self.watermark_us = self.watermark_us.max(Grid::new(self.step_us).floor(time_us));
         self.feed.batcher.advance(time_us);
     }
 

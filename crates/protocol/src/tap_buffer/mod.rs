@@ -6,7 +6,7 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use crosstap_slice::{Batch, Slice};
+use crosstap_slice::{Batch, Grid, Slice};
 use shard_queue::{ShardQueue, cost_bytes};
 
 use crate::credit::Outstanding;
@@ -326,7 +326,7 @@ impl TapBuffer {
     }
 
     fn step_of(&self, time_us: u64) -> u64 {
-        time_us - time_us % self.hello.step_us
+        Grid::new(self.hello.step_us).floor(time_us)
     }
 
     fn send_heartbeats(&mut self) {

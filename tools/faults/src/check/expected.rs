@@ -7,7 +7,7 @@ use crosstap_analyze::{Analysis, Rules, Settings, Tap};
 use crosstap_packet::{FlowKey, Packet, TapId};
 use crosstap_protocol::tap_buffer::AckStatus as Answer;
 use crosstap_record::Record;
-use crosstap_slice::Intake;
+use crosstap_slice::{Grid, Intake};
 use crosstap_traffic::Block;
 
 use super::answers::{Sent, SliceId, name};
@@ -141,7 +141,7 @@ fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId,
         for frame in block.frames() {
             if frame.time_us >= step_us + evidence.step_us() {
                 flush(&mut shards, step_us);
-                step_us = frame.time_us / evidence.step_us() * evidence.step_us();
+                step_us = Grid::new(evidence.step_us()).floor(frame.time_us);
             }
             let mut packet = Packet::default();
             if intake.admit(&frame, false, &mut packet) {
