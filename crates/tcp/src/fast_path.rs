@@ -34,7 +34,8 @@ impl FullState {
     #[inline(never)]
     pub fn fast_path(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
         let (mut rest, lag_us) = (sightings, rules.lag_us());
-        // Each side's latest segment, if its fingerprint has yet to be taken. Most fingerprints are never needed.
+        // Each side's latest segment, if its fingerprint has yet to be taken. Most fingerprints are never
+        // needed.
         let (mut low, mut high) = (None, None);
         while let [(tap, segment), later @ ..] = rest
             // With a copy of the code for each side, every field is at a fixed place.

@@ -12,8 +12,8 @@
 //! | `sequence` | Is it new, retransmitted or reordered? |
 //! | `rtt` | Does it time a round trip? |
 //!
-//! `connection` holds the state that they share, calls them, and makes the record. `stored` encodes that state,
-//! and `seq` has the numbers that wrap.
+//! `connection` holds the state that they share, calls them, and makes the record. `stored` encodes that
+//! state, and `seq` has the numbers that wrap.
 //!
 //! # Words
 //!

@@ -1,7 +1,7 @@
 //! Numbers that wrap at 2^32: sequence numbers, TCP timestamps and short capture times.
 //!
-//! They are added and subtracted modulo 2^32 (RFC 9293, section 3.4), and compared as serial numbers (RFC 1982,
-//! section 3.2). That comparison is not transitive, so the types have no `<`, `min` or `max`.
+//! They are added and subtracted modulo 2^32 (RFC 9293, section 3.4), and compared as serial numbers (RFC
+//! 1982, section 3.2). That comparison is not transitive, so the types have no `<`, `min` or `max`.
 
 use std::ops::{Add, Sub};
 
@@ -77,8 +77,8 @@ macro_rules! serial_number {
             }
         }
 
-        /// The distance forwards from `earlier`. It is huge if `earlier` is in fact later, so `a - b <= limit`
-        /// says both that `a` is not before `b` and that it is near.
+        /// The distance forwards from `earlier`. It is huge if `earlier` is in fact later, so `a - b <=
+        /// limit` says both that `a` is not before `b` and that it is near.
         impl Sub for $name {
             type Output = u32;
 
@@ -96,7 +96,8 @@ serial_number! {
 }
 
 serial_number! {
-    /// TSval or TSecr of the TCP timestamps option (RFC 7323, section 3.2), in ticks of an endpoint's own clock.
+    /// TSval or TSecr of the TCP timestamps option (RFC 7323, section 3.2), in ticks of an endpoint's own
+    /// clock.
     Timestamp
 }
 

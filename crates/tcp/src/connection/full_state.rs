@@ -11,15 +11,17 @@ use crate::sequence::{Context, Data, HoleOpener, Mss, StreamFront};
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
 
+/// A connection that needs more than a [`crate::HalfOpen`] can hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FullState {
     pub last_us: u64,
+    /// Indexed by [`Side`].
     pub halves: [HalfConnection; 2],
     pub rtt: Rtt,
     pub first_us: u64,
 }
 
-/// A connection as one segment's sender sees it.
+/// A connection's two halves, as the sender of the segment in hand and its peer.
 pub struct PairMut<'a> {
     pub side: Side,
     pub sender: &'a mut HalfConnection,
@@ -52,8 +54,10 @@ impl FullState {
         }
     }
 
+    /// The general path, which takes any segment: corrects it, has the sender's half analyse it, and times
+    /// it.
     #[inline(never)]
-    pub fn observe_general(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+    pub(super) fn observe_general(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         let opens = self.halves.iter().all(|sender| sender.sightings == 0);
         let misfits = segment.flags.any(Flags::SYN | Flags::RST)
             && !opens
@@ -66,7 +70,7 @@ impl FullState {
             return pair.count_only(tap, segment, &context);
         }
         if opens {
-            pair.sender.seen.insert(SeenFlags::SPOKE_FIRST);
+            pair.sender.seen.insert(SeenFlags::SENT_FIRST);
         }
         let mut segment = *segment;
         pair.follow_isn(&segment);
@@ -84,6 +88,7 @@ impl FullState {
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         pair.sender.follow_jumps(segment, ack_jumps, pair.peer);
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
+        // Times on the old tap's clock cannot be combined with times on the new one's.
         if observed.moved {
             pair.rtt.forget(Side::Low);
             pair.rtt.forget(Side::High);
@@ -95,6 +100,7 @@ impl FullState {
             // The server has answered after all, so the reset was someone else's.
             pair.rtt.forget(pair.side.other());
         }
+        // Karn's algorithm (RFC 6298, section 3), applied to the SYN.
         if retransmissions_before.is_some_and(|before| {
             pair.sender.stream.counters().retransmissions > before || segment.marks.any(Marks::RESTAMPED)
         }) {
@@ -143,7 +149,7 @@ impl PairMut<'_> {
         }
     }
 
-    /// Counts a SYN or reset whose numbers do not match, and believes nothing that it says.
+    /// Counts a SYN or reset whose numbers do not match, and ignores its flags and numbers.
     #[cold]
     fn count_only(&mut self, tap: TapId, segment: &Segment, context: &Context) {
         let kept = self.sender.seen;
@@ -189,7 +195,7 @@ impl PairMut<'_> {
         let (sender, now_us) = (&*self.sender, segment.short_time());
         let follows_at_once = sender.sightings == 2
             && sender.vantages.is_some()
-            && sender.seen.contains(SeenFlags::SYN | SeenFlags::SPOKE_FIRST | SeenFlags::FOLLOWS_SYN)
+            && sender.seen.contains(SeenFlags::SYN | SeenFlags::SENT_FIRST | SeenFlags::FOLLOWS_SYN)
             && (segment.seq(), segment.ack()) == (sender.stream.start + 1, sender.first_ack)
             && now_us - sender.last_us <= BACK_TO_BACK_US;
         (follows_at_once && is_ordinary(segment)).then_some(now_us - first_us)

@@ -15,16 +15,20 @@ const PACKETS_WITHOUT_COPIES: u64 = 8;
 /// A SYN and its copy, an ACK, and an initial window (RFC 6928) with room to spare.
 const PACKETS_BEFORE_LATE_COPY: u64 = 32;
 
+/// What one endpoint has sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HalfConnection {
+    /// Copies are included here and in `sighted_bytes`. [`Vantages`] counts them.
     pub sightings: u64,
     pub sighted_bytes: u64,
     pub stream: Stream,
     /// Present once the direction has shown a second tap, a second TTL or a mirror copy.
     pub vantages: Option<Box<Vantages>>,
     pub seen: SeenFlags,
+    /// The highest acknowledgement that it has sent: its RCV.NXT, as far as the taps know.
     pub ack: SeqNumber,
     pub first_ack: SeqNumber,
+    /// Its newest TSval. Until it has sent one, the peer's echo stands in.
     pub ts_val: Timestamp,
     /// The fingerprint and time of the latest packet that was not a copy.
     pub fingerprint: Fingerprint,
@@ -63,25 +67,26 @@ impl HalfConnection {
 
     /// Whether its duplicate acknowledgements never said what had arrived.
     #[inline]
-    pub fn lacks_sack(&self) -> bool {
+    pub(super) fn lacks_sack(&self) -> bool {
         self.has(SeenFlags::PLAIN_DUPLICATE) && !self.has(SeenFlags::SACK)
     }
 
-    /// Whether the stream is short enough for its start to be compared with new sequence numbers.
+    /// Whether the stream is so short that its numbers cannot have wrapped round to its start.
     #[inline]
     pub fn start_is_comparable(&self) -> bool {
         self.sighted_bytes.saturating_add(self.stream.capture_loss().bytes) < u64::from(MAX_WINDOW)
             && self.stream.next - self.stream.start < MAX_WINDOW
     }
 
-    /// Whether its SYN may have been copied late, and no packet has come since that a mirror would have shown.
+    /// Whether its second SYN may have been a mirror's late copy, and it is early enough for another copy to
+    /// confirm that.
     #[inline(always)]
     pub fn awaits_late_copy(&self) -> bool {
         self.has(SeenFlags::QUICK_RETRY) && self.sightings <= PACKETS_BEFORE_LATE_COPY
     }
 
     #[inline]
-    pub fn needs_parallel_timing(&self) -> bool {
+    pub(super) fn needs_parallel_timing(&self) -> bool {
         !self.has(SeenFlags::PARALLEL_TIMED)
             && self.vantages.as_ref().is_some_and(|vantages| vantages.in_parallel())
     }
@@ -94,12 +99,12 @@ impl HalfConnection {
         }
     }
 
-    pub fn heap_bytes(&self) -> usize {
+    pub(super) fn heap_bytes(&self) -> usize {
         self.stream.heap_bytes() + self.vantages.as_ref().map_or(0, |vantages| vantages.heap_bytes())
     }
 
     /// Takes in any segment. `peer_next` is the other direction's position.
-    pub fn observe(
+    pub(super) fn observe(
         &mut self,
         tap: TapId,
         segment: &Segment,
@@ -142,8 +147,8 @@ impl HalfConnection {
         observed
     }
 
-    /// Without an IP ID, a retransmission that queued behind its original looks like a copy. A mirror will
-    /// show more of them, so the first is let through.
+    /// Without an IP ID, a retransmission that queued behind its original looks like a copy. A mirror would
+    /// copy other packets too, so the first such packet is not taken for a copy.
     #[cold]
     fn excuses_first_duplicate(&mut self, segment: &Segment) -> bool {
         let excused = segment.ip_id == 0
@@ -203,7 +208,7 @@ impl HalfConnection {
 
     /// Whether a segment brings the stream's next bytes, or newer numbers than all that was seen.
     #[inline(always)]
-    pub fn is_extended_by(&self, segment: &Segment) -> bool {
+    pub fn is_advanced_by(&self, segment: &Segment) -> bool {
         (segment.seq() == self.stream.next && segment.len > 0) || self.has_older_numbers_than(segment)
     }
 
@@ -213,7 +218,7 @@ impl HalfConnection {
             && segment.seq() == self.stream.start + 1
     }
 
-    /// Settles rival SYN-ACKs in favour of the one that `next` follows.
+    /// Of several SYN-ACKs with different sequence numbers, chooses the one that `next` follows.
     pub fn adopt_isn(&mut self, next: SeqNumber) {
         self.seen.remove(SeenFlags::RIVAL_ISNS);
         (self.stream.start, self.stream.next) = (next - 1, next);
@@ -280,6 +285,8 @@ impl HalfConnection {
         }
     }
 
+    /// Moves `ack` on. An acknowledgement far from the last one is believed only if it is near the peer's
+    /// stream or, where that is unseen, if it is ahead.
     fn note_ack(&mut self, segment: &Segment, peer_next: Option<SeqNumber>) {
         let ack = segment.ack();
         if !segment.flags.any(Flags::ACK) {

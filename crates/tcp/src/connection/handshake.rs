@@ -8,12 +8,12 @@ use crate::seq::SegmentExt;
 
 impl FullState {
     /// Of two sides that sent a SYN, the client is the one that answered with a SYN-ACK, or else the first.
-    pub fn client(&self) -> Option<Side> {
+    pub(super) fn client(&self) -> Option<Side> {
         let showing =
             |what| [Side::Low, Side::High].into_iter().filter(move |&side| self.pair(side).0.has(what));
         showing(SeenFlags::SYN)
             .max_by_key(|&side| {
-                [SeenFlags::SYN_ACK, SeenFlags::SPOKE_FIRST].map(|what| self.pair(side).0.has(what))
+                [SeenFlags::SYN_ACK, SeenFlags::SENT_FIRST].map(|what| self.pair(side).0.has(what))
             })
             .or_else(|| showing(SeenFlags::SYN_ACK | SeenFlags::REFUSAL).next().map(Side::other))
     }
@@ -21,9 +21,10 @@ impl FullState {
 
 impl HalfConnection {
     /// In a simultaneous open (RFC 9293, section 3.5) or a split handshake, a side that has sent a SYN
-    /// acknowledges the other's with a SYN-ACK. That repeats its SYN without any loss, so it is taken for a pure ACK.
+    /// acknowledges the other's with a SYN-ACK. That repeats its SYN without any loss, so it is taken for a
+    /// pure ACK.
     #[inline]
-    pub fn check_crossing_syns(&mut self, segment: &mut Segment) {
+    pub(super) fn check_crossing_syns(&mut self, segment: &mut Segment) {
         let kind = segment.flags.0 & (Flags::SYN | Flags::ACK | Flags::RST).0;
         if kind == (Flags::SYN | Flags::ACK).0 && self.has(SeenFlags::SYN) {
             self.seen.insert(SeenFlags::SYN_ACK | SeenFlags::SYN_UNTIMED);
@@ -33,6 +34,8 @@ impl HalfConnection {
     }
 }
 
+/// How far the three-way handshake (RFC 9293, section 3.5) got. It is `Inferred` if a step was not seen and
+/// later segments prove it.
 pub fn handshake(client: &HalfConnection, server: &HalfConnection) -> Handshake {
     // The client's segments carry on from its SYN, or the server has acknowledged what lies between.
     let carries_on = if client.has(SeenFlags::SYN) {

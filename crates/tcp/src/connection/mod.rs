@@ -1,4 +1,5 @@
-//! One connection, as the tracker holds it.
+//! One connection, as the tracker holds it: a compact [`HalfOpen`] at first, then a [`FullState`] of two
+//! [`HalfConnection`]s.
 
 mod full_state;
 mod half_connection;
@@ -69,8 +70,8 @@ impl Connection {
         self.observe_by_general_path(tap, segment, rules);
     }
 
-    /// Observes `sightings`, which are in time order, up to the first that has no [`Connection::fit`]. Returns
-    /// how many it took. It is much faster than the two calls for each.
+    /// Observes `sightings`, which are in time order, up to the first that has no [`Connection::fit`].
+    /// Returns how many it took. It is much faster than the two calls for each.
     #[inline]
     pub fn observe_fitting(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
         let mut taken = 0;

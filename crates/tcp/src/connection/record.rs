@@ -72,9 +72,10 @@ impl FullState {
     pub fn ending(&self) -> Ending {
         let [low, high] = &self.halves;
         let reset = low.has(SeenFlags::RESET) || high.has(SeenFlags::RESET);
-        // A FIN that no tap showed is proved by its acknowledgement, and assumed of a direction that none sees.
+        // A FIN that no tap showed is proved by its acknowledgement, and assumed of a direction that none
+        // sees.
         let closes = |sender: &HalfConnection, peer: &HalfConnection| {
-            sender.has(SeenFlags::FIN) || (!reset && (sender.sightings == 0 || hides_fin(sender, peer)))
+            sender.has(SeenFlags::FIN) || (!reset && (sender.sightings == 0 || has_unseen_fin(sender, peer)))
         };
         if (low.has(SeenFlags::FIN) || high.has(SeenFlags::FIN)) && closes(low, high) && closes(high, low) {
             Ending::Fin
@@ -91,10 +92,12 @@ impl FullState {
         seen.intersects(SeenFlags::ANY_SYN | SeenFlags::REFUSAL) && !seen.contains(SeenFlags::PLAIN_ACK)
     }
 
-    /// Whether acknowledged bytes that no tap showed may have passed before the capture began or after it ended.
+    /// Whether acknowledged bytes that no tap showed may have passed before the capture began or after it
+    /// ended.
     fn may_have_passed_uncaptured(&self, side: Side) -> bool {
         let (sender, peer) = self.pair(side);
-        // In loss recovery the first segment seen can be a retransmission, far behind the sender's next new one.
+        // In loss recovery the first segment seen can be a retransmission, far behind the sender's next new
+        // one.
         let starts_in_recovery = sender.has(SeenFlags::EARLY_JUMP)
             && !peer.has(SeenFlags::ANY_SYN)
             && peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE);
@@ -107,7 +110,7 @@ impl FullState {
 
     /// Services have the lower port. Between equal ports, whoever spoke first is taken for the client.
     fn guess_client(&self, key: &FlowKey) -> Side {
-        let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(SeenFlags::SPOKE_FIRST));
+        let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(SeenFlags::SENT_FIRST));
         if rank(Side::Low) > rank(Side::High) { Side::Low } else { Side::High }
     }
 }
@@ -124,7 +127,7 @@ pub fn path(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
 
 /// Whether the stream's last sequence number was never shown although the peer, which has sent its own
 /// FIN, acknowledged it.
-fn hides_fin(sender: &HalfConnection, peer: &HalfConnection) -> bool {
+fn has_unseen_fin(sender: &HalfConnection, peer: &HalfConnection) -> bool {
     let ends_in_hole = sender.stream.holes().next_back().is_some_and(|hole| hole.end == sender.stream.next);
     peer.has(SeenFlags::FIN)
         && sender.has(SeenFlags::POSITION)
@@ -153,12 +156,13 @@ fn capture_loss(sender: &HalfConnection, peer: &HalfConnection) -> CaptureLoss {
         }
         open = (end - start).wrapping_add(open);
     }
-    let ends_unsure = hides_fin(sender, peer) || (open == 1 && previous_end == Some(peer.ack));
+    let ends_unsure = has_unseen_fin(sender, peer) || (open == 1 && previous_end == Some(peer.ack));
     capture_loss.add(open.saturating_sub(ends_unsure.into()));
     capture_loss
 }
 
-/// Loss is only claimed of an established connection: a SYN that goes unanswered may well have arrived.
+/// One direction's columns. Loss is only claimed of an established connection: a SYN that goes unanswered may
+/// well have arrived.
 fn direction(
     sender: &HalfConnection,
     peer: &HalfConnection,
@@ -192,6 +196,8 @@ fn direction(
     // An assumed shift is confirmed if the acknowledgements end where the stream does.
     let acks_match = !peer.has(SeenFlags::ASSUMED_SHIFT) || peer.ack == sender.stream.next;
     let acks_seen = established && acks_match && peer.has(SeenFlags::ACK) && sender.has(SeenFlags::POSITION);
+    // A retransmission was spurious if its bytes had been acknowledged, or if the receiver reported them with
+    // a D-SACK (RFC 2883, section 4). Both may be true of one segment, so the counts are not added.
     let spurious =
         acks_seen.then(|| counters.spurious.max(peer.stream.counters().dsacks).min(counters.retransmissions));
     let capture_loss = acks_seen
@@ -204,7 +210,8 @@ fn direction(
     let unrequested = if peer.lacks_sack() { counters.unrequested } else { 0 };
     let explained =
         spurious.unwrap_or(0).max(unrequested).saturating_add(between.map_or(0, |between| between.lost));
-    // Without the acknowledgements, nothing tells a segment that was lost from one that was retransmitted spuriously.
+    // Without the acknowledgements, nothing tells a segment that was lost from one that was retransmitted
+    // spuriously.
     let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
     let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
     let mut direction = Direction {
@@ -229,14 +236,14 @@ fn direction(
         last_seq,
     };
     if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
-        forget_causes(&mut direction);
+        clear_loss_counts(&mut direction);
     }
     direction
 }
 
 /// For a direction in which a copy at another tap cannot be told from a retransmission.
 #[cold]
-fn forget_causes(direction: &mut Direction) {
+fn clear_loss_counts(direction: &mut Direction) {
     (direction.retransmissions, direction.retransmitted_bytes) = (None, None);
     (direction.spurious_retransmissions, direction.reordered, direction.unclassified) = (None, None, None);
     (direction.lost_before_tap, direction.lost_after_tap) = (None, None);

@@ -6,7 +6,8 @@ bitflags! {
     /// What an endpoint has shown so far.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct SeenFlags: u32 {
-        /// A segment other than a reset, so the stream has a position. Until then it stands at the last reset.
+        /// A segment other than a reset, so the stream has a position. Until then it stands at the last
+        /// reset.
         const POSITION = 1;
         /// An acknowledgement, so `ack` and `first_ack` are set.
         const ACK = 1 << 1;
@@ -20,12 +21,14 @@ bitflags! {
         const ZERO_WINDOW = 1 << 8;
         /// The latest acknowledgement was a duplicate.
         const DUPLICATE_ACK = 1 << 9;
-        /// The SYN was retransmitted or badly stamped, so it times nothing.
+        /// The SYN was retransmitted or its capture time is unreliable, so it gives no RTT sample.
         const SYN_UNTIMED = 1 << 10;
         const SYN_DATA = 1 << 11;
-        /// This side sent the first of two SYNs that crossed, or the first segment of a connection picked up midway.
-        const SPOKE_FIRST = 1 << 12;
-        /// SYN-ACKs with different sequence numbers, none of them taken up yet. Only state of version 1 has it.
+        /// This side sent the first of two SYNs that crossed, or the first segment of a connection picked up
+        /// midway.
+        const SENT_FIRST = 1 << 12;
+        /// SYN-ACKs with different sequence numbers, none of them taken up yet. Only state of version 1 has
+        /// it.
         const RIVAL_ISNS = 1 << 13;
         /// A SYN-ACK that does not answer the SYN.
         const WRONG_SYN_ACK = 1 << 14;
@@ -43,17 +46,19 @@ bitflags! {
         const PLAIN_DUPLICATE = 1 << 20;
         /// A duplicate acknowledgement with SACK, or with options cut off that may have held one.
         const SACK = 1 << 21;
-        /// The connection is being timed at every tap, which only the general path does.
+        /// The connection is being timed at every one of its parallel taps, which only the general path does.
         const TIMING_PARALLEL = 1 << 22;
-        /// That has gone on for long enough.
+        /// The timing at parallel taps has enough samples, and has ended.
         const PARALLEL_TIMED = 1 << 23;
         /// Its SYN was that of Linux, which counts IP IDs for each connection apart.
         const PER_CONNECTION_IP_IDS = 1 << 24;
-        /// Its SYN came again so soon that it may have been a mirror's copy. It was counted as a retransmission.
+        /// Its SYN came again so soon that it may have been a mirror's copy. It was counted as a
+        /// retransmission.
         const QUICK_RETRY = 1 << 25;
         /// Picked up midway, it skipped sequence numbers at once.
         const EARLY_JUMP = 1 << 26;
-        /// Its acknowledgements are in another numbering than the peer's segments, by an offset that was assumed.
+        /// Its acknowledgements are in another numbering than the peer's segments, by an offset that was
+        /// assumed.
         const ASSUMED_SHIFT = 1 << 28;
         /// A SACK block in another numbering than its acknowledgement.
         const UNSHIFTED_SACK = 1 << 29;

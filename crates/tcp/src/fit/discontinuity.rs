@@ -1,7 +1,8 @@
-//! Segments whose numbers are near a connection's, but touch none that it has shown.
+//! Segments whose numbers are near a connection's, but touch none that were seen of it.
 //!
-//! Loss, a capture gap or a clock offset makes such a discontinuity. So does the next connection on the same ports, which
-//! hosts give sequence numbers just above the last one's. Nearness alone therefore proves nothing.
+//! Loss, a capture gap or a clock offset causes such a discontinuity. But so does the next connection on the
+//! same ports, because hosts often start it just above the last one's sequence numbers. Nearness alone
+//! therefore proves nothing.
 
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::Ending;
@@ -15,18 +16,20 @@ use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
 /// A TTL that differs by more at one tap is another host's.
 const MOST_DETOUR_HOPS: u8 = 8;
 
+/// How sure it is that a segment is the connection's, in spite of a discontinuity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Discontinuity {
     /// One of its numbers lies among those that were sent or acknowledged.
     None,
     /// Both of its timestamps are the connection's.
     Proved,
-    /// A successor would have shown its SYN first.
+    /// The connection's SYN was seen, so the SYN of a new connection would have been seen too.
     Likely,
     /// It is counted here, and the record is marked.
     Doubtful,
     /// It starts a record. If it is the first of its direction, later segments may join the two.
     Unproved,
+    /// Its timestamps or its TTL are another host's.
     Refuted,
 }
 
@@ -104,7 +107,8 @@ impl FullState {
             return Some(Resemblance::Overlap);
         }
         if segment.flags.any(Flags::SYN | Flags::RST) {
-            // A connection that starts among this one's numbers has lost packets to it, if they were stamped early.
+            // If a new connection starts among this one's numbers, packets of it that were stamped before its
+            // SYN may have been counted here.
             let is_recent = segment.time_us.saturating_sub(self.last_us) <= rules.lag_us().into();
             if !is_recent || segment.flags.any(Flags::RST) {
                 return None;
@@ -135,7 +139,8 @@ impl FullState {
         self.distances(segment).into_iter().flatten().any(|distance| distance > MAX_JUMP)
     }
 
-    /// How far a segment's sequence number and its acknowledgement are from those that were shown, if any were.
+    /// How far a segment's sequence number and its acknowledgement are from those that were shown, if any
+    /// were.
     fn distances(&self, segment: &Segment) -> [Option<u32>; 2] {
         let (sender, peer) = self.pair(segment.sender);
         let acked = Extent::of(peer, sender).filter(|_| segment.flags.any(Flags::ACK));

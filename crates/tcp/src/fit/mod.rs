@@ -1,4 +1,9 @@
 //! Whether a segment belongs to a connection, or to another one between the same ports.
+//!
+//! An endpoint asks whether a segment lies in its window (RFC 9293, section 3.4). A tap cannot: it may have
+//! missed the window scale or much of the data, and another tap's clock may be ahead. So each connection
+//! gives a *cost*, which is roughly how many bytes the segment's numbers are from the expected ones, plus a
+//! penalty for each reason to doubt. [`Siblings`] gives the segment to the connection with the lowest cost.
 
 mod discontinuity;
 mod siblings;
@@ -14,20 +19,20 @@ use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary, is_re
 use crate::fit::timestamps::Timestamps;
 use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
 
-/// A number this close to where it is expected vouches for a segment whose other number is far off.
+/// If one of a segment's two numbers is this close to the expected one, the other may be far off.
 pub const CLOSE: u32 = 1 << 20;
 /// The cost of a number that cannot be checked.
 const UNCHECKED: u32 = 1;
 /// A segment at most this far from the last one is in sequence: it acknowledges one merged frame or less.
 const IN_SEQUENCE: u32 = 1 << 16;
 /// Added when one of the two numbers is far off.
-const HALF_WRONG: u32 = 1 << 30;
+const ONE_NUMBER_FAR: u32 = 1 << 30;
 
-/// Added when a TCP timestamp is from another clock.
+/// Added when a TCP timestamp is from another host's clock.
 const OTHER_CLOCK: u32 = 1 << 29;
-/// Added when the numbers are only near the connection's, and no timestamps vouch for them.
+/// Added when the numbers are near the connection's without touching them, and no timestamps confirm them.
 const ONLY_NEAR: u32 = 1 << 26;
-/// Added instead when they may as well be a successor's.
+/// Added instead when they may as well be those of the next connection on these ports.
 const DOUBTFUL: u32 = 1 << 28;
 
 /// On one clock, a SYN is stamped at most this long after what followed it.
@@ -35,7 +40,7 @@ const OVERTAKEN_US: u64 = 5_000;
 /// How long a SYN waits for the other side's SYN, or for the reset of a SYN-ACK that does not match.
 pub const ANSWER_US: u64 = 1_000_000;
 
-/// How well a segment matches a connection. Greater is better.
+/// How well a segment matches a connection. Greater is better: it holds the cost with its bits inverted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fit(u32);
 
@@ -47,7 +52,8 @@ impl Fit {
         Fit(!cost)
     }
 
-    /// Whether the segment's numbers are so close to the expected ones that no other connection need be asked.
+    /// Whether the segment's numbers are so close to the expected ones that no other connection need be
+    /// asked.
     #[inline]
     pub fn is_certain(self) -> bool {
         self >= Fit::at_cost(IN_SEQUENCE / 8)
@@ -78,6 +84,7 @@ impl Fit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Place {
     Unknown,
+    /// With its cost.
     Near(u32),
     Far,
     /// Before the SYN or after the FIN.
@@ -85,6 +92,7 @@ enum Place {
 }
 
 impl FullState {
+    /// `None` if the segment is another connection's. The next segment in sequence is answered at once.
     #[inline]
     pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
         let (sender, peer) = self.pair(segment.sender);
@@ -117,7 +125,8 @@ impl FullState {
         let only_syn = peer.has(SeenFlags::SYN)
             && !(sender.seen | peer.seen).intersects(SeenFlags::PLAIN_ACK | SeenFlags::SYN_ACK);
         if resets && acks && (is_refusal(segment) || only_syn) {
-            // It answers one segment, so its acknowledgement is not ahead of what was sent.
+            // Such a reset acknowledges the segment that caused it (RFC 9293, section 3.10.7.1), which must
+            // have been sent.
             let answers = match (peer.has(SeenFlags::POSITION), sender.highest_ack()) {
                 (true, _) => segment.ack().is_within(peer.stream.start, peer.stream.next),
                 (false, ack) => ack == Some(segment.ack()),
@@ -156,8 +165,8 @@ impl FullState {
             place => place,
         };
         let ack = if acks { place_ack(segment.ack(), peer, sender) } else { Place::Unknown };
-        // Beside a number that is far off, the other must be among the connection's own.
-        let bears_far_number = || {
+        // One number may be far off only if the other one, or the timestamps, are surely this connection's.
+        let excuses_far_number = || {
             matches!(self.discontinuity(tap, segment), Discontinuity::None | Discontinuity::Proved)
                 && self.may_have_jumped(tap, segment, rules)
         };
@@ -167,16 +176,16 @@ impl FullState {
                 Some(cost + if sender.sightings > 0 && tap != sender.tap { 4 * UNCHECKED } else { UNCHECKED })
             }
             (Place::Near(cost), Place::Far) | (Place::Far, Place::Near(cost))
-                if cost <= CLOSE && bears_far_number() =>
+                if cost <= CLOSE && excuses_far_number() =>
             {
-                Some(HALF_WRONG + cost)
+                Some(ONE_NUMBER_FAR + cost)
             }
             (Place::Near(0), Place::Outside) | (Place::Outside, Place::Near(0))
-                if !self.has_far_number(segment) || bears_far_number() =>
+                if !self.has_far_number(segment) || excuses_far_number() =>
             {
-                Some(HALF_WRONG + CLOSE)
+                Some(ONE_NUMBER_FAR + CLOSE)
             }
-            (Place::Unknown, Place::Unknown) => Some(HALF_WRONG * 2),
+            (Place::Unknown, Place::Unknown) => Some(ONE_NUMBER_FAR * 2),
             _ => None,
         }?;
         let doubt = match (self.discontinuity(tap, segment), self.timestamps(segment)) {
@@ -190,8 +199,9 @@ impl FullState {
         Some(cost.saturating_add(doubt))
     }
 
-    /// Whether a number that is far off can be this connection's. At a further tap, it is rather from the other side
-    /// of a firewall that shifts sequence numbers, and only a handshake gives the offset.
+    /// Whether a number that is far off can be this connection's, as after a capture gap. At a new vantage it
+    /// more likely comes from the other side of a firewall that shifts sequence numbers, and only a handshake
+    /// gives that offset.
     fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
         let (sender, _) = self.pair(segment.sender);
         let has_paused =
@@ -224,9 +234,10 @@ impl FullState {
             client.has(SeenFlags::RESET) && client.stream.next == after_syn
         } else if peer.has(SeenFlags::SYN) && sender.sightings == 0 && !peer.has(SeenFlags::PLAIN_ACK) {
             // A simultaneous open.
-            return (age_us <= ANSWER_US).then_some(HALF_WRONG);
+            return (age_us <= ANSWER_US).then_some(ONE_NUMBER_FAR);
         } else {
-            // What followed the SYN was stamped before it.
+            // The connection was picked up without this SYN. It may be its own, stamped after the segments
+            // that followed it.
             let first = if sender.has(SeenFlags::POSITION) {
                 Some(sender.stream.start)
             } else {
@@ -279,7 +290,8 @@ fn is_split_handshake(segment: &Segment, sender: &HalfConnection, peer: &HalfCon
     is_servers || (peer.has(SeenFlags::SYN) && peer.has(SeenFlags::ACK) && peer.first_ack == segment.end())
 }
 
-/// Places `start..end` in `sender`'s stream, which failing all else `receiver`'s acknowledgements outline.
+/// Places `start..end` in `sender`'s stream. If none of that was seen, `receiver`'s acknowledgements stand in
+/// for it.
 fn place(start: SeqNumber, end: SeqNumber, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
     if sender.has(SeenFlags::RIVAL_ISNS) {
         return Place::Unknown;
@@ -347,7 +359,7 @@ fn place_in(
     }
 }
 
-/// Old numbers are cheaper than skipped ones: retransmissions are full of them.
+/// A number behind `next` costs an eighth of one as far ahead, since retransmissions are commoner than gaps.
 fn cost_from(next: SeqNumber, number: SeqNumber) -> u32 {
     let distance = number.distance_to(next);
     if number.offset_from(next) >= 0 { distance } else { distance.div_ceil(8) }

@@ -25,7 +25,9 @@ pub trait Siblings: Sized {
     /// `is_contested` says that the segment may fit another connection too.
     fn observe(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules);
 
-    /// Has a segment observed by the connection that it fits best, or by a new one.
+    /// Gives a segment to the connection that it fits best, or to a new one. Records that turn out to be the
+    /// two directions of one connection are joined, and records that fit about equally well are marked
+    /// ambiguous.
     fn place(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         let [best, second] = best_fits(self, tap, segment, rules);
         let Some((fit, mut taker)) = best else { return open_beside(self, tap, segment, rules) };
@@ -107,7 +109,8 @@ fn are_one_connection(
     rules: &Rules,
 ) -> bool {
     let holds_only = |member, side| siblings.read(member, |known| known.only_direction(rules)) == Some(side);
-    // Two hosts' timestamps are the same in an old connection, so they do not tie its challenge ACK to a SYN.
+    // An old connection between the same hosts uses the same timestamp clocks. So timestamps do not prove
+    // that its challenge ACK (RFC 5961, section 4.2) belongs with a new SYN.
     let is_challenge = |own, reverse| {
         let has_syn = |own: &FullState| own.pair(segment.sender).0.has(SeenFlags::SYN);
         let is_apart = |reverse: &FullState| {
@@ -124,7 +127,7 @@ fn are_one_connection(
             && holds_only(reverse, segment.sender.other())
             && !is_challenge(own, reverse)
     };
-    // A SYN and a SYN-ACK that are apart do not match.
+    // If both records have a part of a handshake, those parts did not match, or they would be in one record.
     let is_opened = |full: &FullState| {
         full.halves.iter().any(|sender| sender.has(SeenFlags::ANY_SYN | SeenFlags::REFUSAL))
     };
@@ -133,6 +136,7 @@ fn are_one_connection(
         && !pair.iter().all(|&(_, member)| siblings.read(member, |known| known.read(rules, is_opened)))
 }
 
+/// Starts a new connection, and marks it and those that it resembles as ambiguous.
 fn open_beside(siblings: &mut impl Siblings, tap: TapId, segment: &Segment, rules: &Rules) {
     let resemblance =
         |member| Some((member, siblings.read(member, |known| known.resemblance(tap, segment, rules))?));
@@ -146,8 +150,8 @@ fn open_beside(siblings: &mut impl Siblings, tap: TapId, segment: &Segment, rule
     }
 }
 
-/// A SYN-ACK for another ISN starts a record of its own. But scrubbers test clients with one, and a client that
-/// has sent a SYN answers it with a reset (RFC 9293, section 3.10.7.3). Finds that client's connection.
+/// A SYN-ACK for another ISN starts a record of its own. But scrubbers test clients with one, and a client
+/// that has sent a SYN answers it with a reset (RFC 9293, section 3.10.7.3). Finds that client's connection.
 fn rejecting_client(
     siblings: &impl Siblings,
     answer: usize,
@@ -206,14 +210,14 @@ impl Connection {
             self.edit(rules, |full| {
                 let sender = &mut full.halves[side as usize];
                 *sender = std::mem::take(&mut newer.halves[side as usize]);
-                sender.seen.remove(SeenFlags::SPOKE_FIRST);
+                sender.seen.remove(SeenFlags::SENT_FIRST);
                 full.last_us = full.last_us.max(newer.last_us);
                 full.halves.iter_mut().for_each(|sender| sender.sample = Default::default());
             })
         });
     }
 
-    /// The answer is counted, and nothing that it says is believed.
+    /// Counts the packets of a SYN-ACK that the client rejected, and ignores its numbers.
     fn take_rejected_answer(&mut self, answer: Connection, rules: &Rules) {
         let Some(side) = answer.only_direction(rules) else { return };
         self.take_other_direction(answer, rules);

@@ -5,9 +5,10 @@ use crosstap_packet::{Flags, Marks, Segment};
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, Timestamp};
 
-/// Timestamps further apart than this are from different clocks...
+/// Timestamps more than this many ticks apart are from different clocks.
 const SAME_CLOCK: u32 = 1 << 26;
-/// ...if no more time lies between them than the fastest clocks, which tick every microsecond, need for it.
+/// Timestamps are only compared within this time, in which the fastest clocks, with a tick of a microsecond,
+/// advance by less than [`SAME_CLOCK`].
 const COMPARABLE_US: u32 = 60_000_000;
 /// Timestamps agree if such a clock can have got from one to the other, give or take this many ticks.
 const SLACK: u64 = 1 << 20;
@@ -20,12 +21,14 @@ pub enum Timestamps {
     Unknown,
     /// It has timestamps and the connection has none, or the reverse (RFC 7323, section 3.2).
     OtherUse,
+    /// Its TSecr is not from the peer's clock.
     OtherEcho,
+    /// Its TSval is not from the sender's clock.
     OtherClock,
 }
 
 impl Timestamps {
-    pub fn disagree(self) -> bool {
+    pub(super) fn disagree(self) -> bool {
         !matches!(self, Timestamps::Agree | Timestamps::Unknown)
     }
 }

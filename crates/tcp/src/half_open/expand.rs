@@ -18,12 +18,12 @@ impl HalfOpen {
         let reply_at_us = self.first_seen_us() + self.reply_us();
         for (at, time_us) in [(first, self.first_seen_us()), (1 - first, reply_at_us)] {
             if halves[at].packets() > 0 {
-                self.play_round(&mut full, at, 0, time_us, rules);
+                self.replay_round(&mut full, at, 0, time_us, rules);
             }
         }
         for (at, half) in halves.iter().enumerate() {
             (1..half.packets())
-                .for_each(|round| self.play_round(&mut full, at, round, self.last_seen_us(), rules));
+                .for_each(|round| self.replay_round(&mut full, at, round, self.last_seen_us(), rules));
             let side = if at == CLIENT { self.client() } else { self.client().other() };
             let sender = &mut full.halves[side as usize];
             sender.seen.set(SeenFlags::PER_CONNECTION_IP_IDS, half.is_linux() == 1);
@@ -39,7 +39,7 @@ impl HalfOpen {
         full
     }
 
-    fn play_round(&self, full: &mut FullState, at: usize, round: u64, time_us: u64, rules: &Rules) {
+    fn replay_round(&self, full: &mut FullState, at: usize, round: u64, time_us: u64, rules: &Rules) {
         let (head, halves, [client_isn, server_isn]) = (self.head, self.halves, self.isns);
         let (half, after_syn) = (halves[at], client_isn + 1);
         let is_latest = round + 1 == half.packets();

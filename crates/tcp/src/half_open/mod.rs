@@ -1,7 +1,10 @@
-//! A handshake without data, in 36 bytes.
+//! A handshake without data, in 36 bytes, so that a SYN flood takes little memory.
 //!
 //! It holds the regular patterns only: a SYN, a SYN-ACK or refusal, retries of them and the client's reset,
 //! with each direction at up to three taps in series. Anything else needs the full state.
+//!
+//! A *round* is one transmission of a packet, with all its sightings. A *refusal* is the reset that answers a
+//! SYN to a closed port.
 
 mod expand;
 mod packing;
@@ -32,7 +35,8 @@ pub struct HalfOpen {
     halves: [PackedHalf; 2],
     /// The server's is the sequence number of its reset if it refused.
     isns: [SeqNumber; 2],
-    /// From the first packet to the last, below a part of the reply's delay.
+    /// The low [`SPAN_BITS`] are the time from the first packet to the last. The rest is a part of
+    /// `reply_us`.
     span: u32,
 }
 
@@ -194,7 +198,7 @@ impl HalfOpen {
             (u64::from_le_bytes(get_array(input)?), u32::from_le_bytes(get_array(input)?));
         let mut halves = [PackedHalf(client), PackedHalf(server)];
         if version == 1 {
-            // This was the TTL's highest bit.
+            // In version 1, this bit was the highest of the TTL.
             halves.iter_mut().for_each(|half| half.set_is_linux(0));
         }
         Some(HalfOpen { head: Head(head), halves, isns: [client_isn, server_isn].map(SeqNumber), span })
@@ -230,8 +234,8 @@ impl HalfOpen {
     #[inline]
     fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: u64) -> Repeat {
         let (half, client) = (self.halves[at], self.halves[CLIENT]);
-        // Only the latest TTL is kept. If that may be another tap's, a difference proves nothing. But a mirror
-        // that is wrongly assumed would take a bare sender's quick retransmissions for copies.
+        // Only the latest TTL is kept. If that may be another tap's, a difference proves nothing. But without
+        // IP IDs or timestamps, wrongly assuming a mirror would turn quick retransmissions into copies.
         let may_be_mirror = half.tap_count() > 1 && !lacks_id_and_timestamp(segment);
         let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == half.ttl() || may_be_mirror;
         if repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
@@ -240,8 +244,8 @@ impl HalfOpen {
         if repeat_us > LATE_COPY_US.into() || half.header_hash() != HeaderHash::of(segment) {
             return Repeat::Retry;
         }
-        // A bare packet is sent again this soon only by a client that got a challenge ACK, or by a server whose
-        // timer and a retransmitted SYN coincide.
+        // Without IP ID or timestamp, a retry looks like a copy. One comes this soon only from a client that
+        // got a challenge ACK, or from a server whose timer fires just as a retransmitted SYN arrives.
         let may_be_one_syn = client.packets() <= 1 || client.header_hash() == HeaderHash::QUICK_RETRY;
         let is_first_answer = at == SERVER && (may_be_one_syn || client.mirrored() > half.mirrored());
         let lacks_copy = half.mirrored() == 1 && half.sightings() < 2 * half.packets() * half.tap_count();
@@ -291,8 +295,9 @@ impl HalfOpen {
             let half_age_us =
                 if head.server_first() == at as u64 { span_us } else { span_us.saturating_sub(reply_us) };
             let waited_us = if halves[at].packets() == 1 { half_age_us } else { since_us };
-            // The time since this direction's last sighting is only known if the other direction has not come between.
-            // At a known mirror, the latest round's own stamp stands in for it.
+            // The time since this direction's last sighting is only known if the other direction has not come
+            // between. At a known mirror, a matching header hash shows that the round is the latest all the
+            // same.
             let is_latest_round = halves[at].mirrored() == 1
                 && !lacks_id_and_timestamp(segment)
                 && halves[at].header_hash() == HeaderHash::of(segment);

@@ -4,7 +4,8 @@ use crosstap_packet::Segment;
 
 use crate::dedup::same_tap::lacks_id_and_timestamp;
 
-/// Defines getters and setters for the fields of a `u64`, lowest bits first. Setters cut off what does not fit.
+/// Defines getters and setters for the fields of a `u64`, lowest bits first. Setters cut off what does not
+/// fit.
 macro_rules! bit_fields {
     ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident, $setter:ident: $bits:expr;)* }) => {
         $(#[$doc])*
@@ -86,9 +87,9 @@ pub struct HeaderHash(u16);
 
 impl HeaderHash {
     pub const UNKNOWN: HeaderHash = HeaderHash(0);
-    /// The round had neither.
+    /// The round had neither an IP ID nor a timestamp.
     pub const NEITHER: HeaderHash = HeaderHash(1);
-    /// A bare SYN came again so soon that it may have been a late copy. It was counted as a retry.
+    /// Such a SYN came again so soon that it may have been a late copy. It was counted as a retry.
     pub const QUICK_RETRY: HeaderHash = HeaderHash(2);
 
     #[inline]

@@ -15,6 +15,7 @@ use crate::connection::FullState;
 use crate::stored::{Stored, stored_struct};
 use crate::{Fit, Rules};
 
+/// The full state, and what is known of the middlebox.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Intercepted {
     pub full: FullState,
@@ -42,7 +43,7 @@ impl Intercepted {
         Intercepted { full, shifts: None, reset: None }
     }
 
-    /// Whether the ordinary state says everything again.
+    /// Whether nothing is left to remember of the middlebox, so that the full state alone will do.
     pub fn is_settled(&self) -> bool {
         self.shifts.is_none() && self.reset.is_none()
     }
@@ -68,7 +69,7 @@ impl Intercepted {
         full.note_echo(segment);
         full.observe(tap, segment, rules);
         if let Some(shifts) = shifts {
-            shifts.qualify(full);
+            shifts.limit_handshake_claims(full);
         }
     }
 

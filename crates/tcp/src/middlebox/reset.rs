@@ -34,11 +34,12 @@ fn makes_progress(sender: &HalfConnection, segment: &Segment) -> bool {
 }
 
 impl DisputedReset {
-    /// Takes in a segment before `full` does, and withdraws the reset once its receiver has outlived it.
-    pub fn update(dispute: &mut Option<Self>, full: &mut FullState, segment: &Segment, rules: &Rules) {
+    /// Takes in a segment before `full` does, and withdraws the reset once its receiver is seen to have
+    /// ignored it.
+    pub(super) fn update(dispute: &mut Option<Self>, full: &mut FullState, segment: &Segment, rules: &Rules) {
         match *dispute {
             _ if segment.flags.any(Flags::RST) => *dispute = None,
-            Some(reset) if reset.is_outlived_by(full, segment, rules) => {
+            Some(reset) if reset.is_disproved_by(full, segment, rules) => {
                 full.halves[reset.side as usize].seen.remove(SeenFlags::RESET);
                 *dispute = None;
             }
@@ -51,8 +52,9 @@ impl DisputedReset {
         }
     }
 
-    /// Whether the receiver acknowledges what followed the reset, or is active long after it must have arrived.
-    fn is_outlived_by(&self, full: &FullState, segment: &Segment, rules: &Rules) -> bool {
+    /// Whether the receiver acknowledges what followed the reset, or is active long after it must have
+    /// arrived.
+    fn is_disproved_by(&self, full: &FullState, segment: &Segment, rules: &Rules) -> bool {
         let (resetter, receiver) = full.pair(self.side);
         if segment.sender == self.side || !makes_progress(receiver, segment) {
             return false;

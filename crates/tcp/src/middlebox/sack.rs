@@ -6,8 +6,11 @@ use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{LARGEST_FLIGHT, SegmentExt};
 
 impl HalfConnection {
-    /// Takes the D-SACK mark off a block that cannot report a duplicate (RFC 2883). Such a block lies below the
-    /// acknowledgement only because it was not shifted, and after one of them no such block is believed.
+    /// Takes the D-SACK mark off a block that cannot report a duplicate.
+    ///
+    /// A first block below the acknowledgement is a D-SACK (RFC 2883, section 4). But a firewall that shifts
+    /// the acknowledgement and not the blocks can put any block there. After one block that is impossibly far
+    /// back, none below the acknowledgement is believed.
     #[inline]
     pub fn check_sack(&mut self, segment: &mut Segment, peer: &HalfConnection) {
         if !segment.marks.any(Marks::DSACK) || !segment.ack().is_after(segment.sack_start()) {

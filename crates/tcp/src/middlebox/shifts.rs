@@ -1,8 +1,8 @@
 //! A server whose sequence numbers come in more than one numbering.
 //!
-//! A SYN proxy, or a firewall that randomises initial sequence numbers, shifts the server's numbers between two
-//! taps. A repeated SYN can draw SYN-ACKs with different ones. Either way the client's ISN stays, so it is one
-//! connection, and each segment is translated into the numbering that was seen first.
+//! A SYN proxy, or a firewall that randomises initial sequence numbers, shifts the server's numbers between
+//! two taps. A repeated SYN can draw SYN-ACKs with different ones. Either way the client's ISN stays, so it
+//! is one connection, and each segment is translated into the numbering that was seen first.
 
 use std::collections::VecDeque;
 
@@ -33,6 +33,7 @@ pub struct Shifts {
     in_handshake: bool,
 }
 
+/// One set of the server's sequence numbers, as its offset from the first set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Numbering {
     offset: u32,
@@ -41,7 +42,8 @@ struct Numbering {
     is_acknowledged: bool,
 }
 
-/// The numbering of one direction at one tap and TTL. It decides where numberings are too close to tell apart.
+/// Which numbering one direction uses at one vantage. This decides between numberings that are too close to
+/// tell apart by their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct View {
     sender: Side,
@@ -67,7 +69,7 @@ pub fn shifted_side(full: &FullState, tap: TapId, segment: &Segment, rules: &Rul
         return None;
     }
     if !segment.flags.any(Flags::ACK) {
-        return is_proxys_syn(full, tap, segment, rules).then_some(segment.sender.other());
+        return is_proxy_syn(full, tap, segment, rules).then_some(segment.sender.other());
     }
     let is_new = if sender.has(SeenFlags::SYN_ACK) {
         segment.seq() != sender.stream.start && !sender.has(SeenFlags::SYN)
@@ -111,7 +113,7 @@ fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, r
 
 /// A proxy's own SYN has the client's ISN and a later timestamp. No client repeats its SYN so soon, or after
 /// the handshake.
-fn is_proxys_syn(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+fn is_proxy_syn(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
     let (client, server) = full.pair(segment.sender);
     let is_early = segment.time_us.saturating_sub(full.first_us) <= rules.lag_us().into();
     client.has(SeenFlags::SYN)
@@ -144,7 +146,7 @@ fn first_number(server: &HalfConnection, client: &HalfConnection) -> SeqNumber {
 }
 
 impl Shifts {
-    pub fn new(full: &FullState, side: Side) -> Shifts {
+    pub(super) fn new(full: &FullState, side: Side) -> Shifts {
         let (server, client) = full.pair(side);
         let (has_syn_ack, is_acknowledged) =
             (server.has(SeenFlags::SYN_ACK), client.has(SeenFlags::PLAIN_ACK));
@@ -158,17 +160,23 @@ impl Shifts {
         }
     }
 
-    pub fn heap_bytes(&self) -> usize {
+    pub(super) fn heap_bytes(&self) -> usize {
         self.numberings.capacity() * size_of::<Numbering>() + self.views.capacity() * size_of::<View>()
     }
 
     /// The segment as it would be in the first numbering.
-    pub fn translate(&self, full: &FullState, tap: TapId, segment: &Segment) -> Segment {
+    pub(super) fn translate(&self, full: &FullState, tap: TapId, segment: &Segment) -> Segment {
         self.translate_from(self.numbering_of(full, tap, segment), full, segment)
     }
 
     /// Notes what a segment says about the numberings, and translates it.
-    pub fn learn(&mut self, full: &mut FullState, tap: TapId, segment: &Segment, rules: &Rules) -> Segment {
+    pub(super) fn learn(
+        &mut self,
+        full: &mut FullState,
+        tap: TapId,
+        segment: &Segment,
+        rules: &Rules,
+    ) -> Segment {
         let (is_syn, from_server) = (segment.flags.any(Flags::SYN), segment.sender == self.server);
         let mut at = self.numbering_of(full, tap, segment);
         let translated = self.translate_from(at, full, segment);
@@ -177,7 +185,7 @@ impl Shifts {
             return translated;
         }
         if !segment.flags.any(Flags::ACK) {
-            if is_syn && !from_server && is_proxys_syn(full, tap, segment, rules) {
+            if is_syn && !from_server && is_proxy_syn(full, tap, segment, rules) {
                 self.proxied = true;
                 return without_timestamps(segment);
             }
@@ -215,7 +223,7 @@ impl Shifts {
     }
 
     /// After each segment, tells `full` how far its handshake is to be believed.
-    pub fn qualify(&self, full: &mut FullState) {
+    pub(super) fn limit_handshake_claims(&self, full: &mut FullState) {
         let any = |test: fn(&Numbering) -> bool| self.numberings.iter().any(test);
         let is_assumed = any(|numbering| numbering.has_syn_ack)
             && any(|numbering| numbering.is_acknowledged)
@@ -232,7 +240,7 @@ impl Shifts {
     }
 
     /// Gives the record sequence numbers that the server's segments really had.
-    pub fn restore_numbers(&self, key: &FlowKey, record: &mut Record) {
+    pub(super) fn restore_numbers(&self, key: &FlowKey, record: &mut Record) {
         let announced = || self.numberings.iter().find(|numbering| numbering.has_syn_ack);
         let numbering = self.reported.and_then(|at| self.numberings.get(usize::from(at))).or_else(announced);
         let direction =

@@ -15,6 +15,7 @@ pub use self::sample::RttSample;
 pub use self::sampling::TIMEOUT_US;
 use crate::stored::{Reader, Stored};
 
+/// Set in a handshake's time if that is only an upper bound of the round trip.
 const ONLY_A_BOUND: u32 = 1 << 31;
 
 /// What is known so far of the shortest round trip.
@@ -25,15 +26,18 @@ pub enum Estimate {
     About(u32),
 }
 
+/// What is known of a connection's round-trip time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rtt {
     pub stats: RttStats,
-    /// With [`ONLY_A_BOUND`] set, a time that may include a pause, such as the server's view of the handshake.
+    /// With [`ONLY_A_BOUND`] set, a time that may include a pause, such as the server's view of the
+    /// handshake.
     handshake_us: u32,
     /// By sender: the shortest time from one of its segments to the acknowledgement.
     side_us: [i32; 2],
 }
 
+/// The end-to-end samples so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C, packed(4))]
 pub struct RttStats {
@@ -74,7 +78,8 @@ impl Rtt {
     }
 
     pub fn note_handshake(&mut self, rtt_us: u32, at_client: bool) {
-        // A client that has waited any longer has retransmitted its SYN, or else the taps missed its first ACK.
+        // A client that has waited any longer has retransmitted its SYN, or else the taps missed its first
+        // ACK.
         let is_exact = at_client && rtt_us <= TIMEOUT_US;
         self.handshake_us = self.handshake_us.min(if is_exact { rtt_us } else { rtt_us | ONLY_A_BOUND });
     }
@@ -102,10 +107,11 @@ impl Rtt {
         self.side_us[sender as usize] = i32::MAX;
     }
 
-    /// Takes in one side's time. With the other side's minimum and the queue that stands there, it makes an
-    /// end-to-end sample, unless it is of the handshake, which is sampled on one clock.
+    /// Takes in one side's time. Adding the other side's minimum and its present queueing delay, `queue_us`,
+    /// gives an end-to-end sample. The handshake gives none here, because it is timed as a whole on one
+    /// clock.
     #[inline]
-    pub fn add_side(&mut self, sender: Side, side_us: i32, queue_us: u32, of_handshake: bool) {
+    fn add_side(&mut self, sender: Side, side_us: i32, queue_us: u32, of_handshake: bool) {
         let least_us = &mut self.side_us[sender as usize];
         *least_us = side_us.min(*least_us);
         if let Some(other_us) = self.side_us(sender.other())

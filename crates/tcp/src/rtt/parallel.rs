@@ -1,8 +1,8 @@
 //! The shortest round trip of a connection whose packets are spread over parallel taps.
 //!
-//! One tap for each direction sees too little of such a connection. So every pair of taps is timed: data at one,
-//! and its acknowledgement at the other. Each of these times holds the offset between two clocks, and the offsets
-//! cancel in any chain that ends at the tap where it began.
+//! One tap for each direction sees too little of such a connection. So every pair of taps is timed: data at
+//! one, and its acknowledgement at the other. Each of these times holds the offset between two clocks, and
+//! the offsets cancel in any chain that ends at the tap where it began.
 
 use std::collections::VecDeque;
 
@@ -18,11 +18,12 @@ use crate::stored::{Stored, stored_struct};
 
 /// Two packets that were sent together cross parallel taps at most this far apart.
 pub const BACK_TO_BACK_US: u32 = 3_000;
-/// After this many times the minimum has settled, and the connection goes back to the fast path.
+/// After this many measurements the minimum has settled, and the connection goes back to the fast path.
 const ENOUGH_TIMES: u8 = 48;
 /// Bounds the samples, and the pairs of taps.
 const MAX_ENTRIES: usize = 16;
 
+/// The samples in progress at each tap, and the least time for each pair of taps.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ParallelRtt {
     /// At most one for each direction and tap.
@@ -208,7 +209,8 @@ impl ParallelRtt {
         of(false).flat_map(move |low| of(true).map(move |high| (low, high)))
     }
 
-    /// The least mean of two round trips that lead back to the tap where they began. They may be the same one.
+    /// The least mean of two round trips whose taps form a cycle, so that all clock offsets cancel. The two
+    /// may be the same round trip.
     fn chained_us(&self) -> Option<u32> {
         let joined = || self.round_trips().filter(|(low, high)| low.ack_tap == high.data_tap);
         let chains = joined().flat_map(|first| joined().map(move |second| (first, second)));
@@ -218,7 +220,7 @@ impl ParallelRtt {
             .min()
     }
 
-    /// Short of a chain, taps whose clocks were seen to agree stand in for each other.
+    /// The shortest round trip. Without a cycle, taps whose clocks were seen to agree are treated as one.
     fn least_us(&self) -> Option<u32> {
         let (low_agree, high_agree) = self.clocks_agree;
         let closes = |(low, high): &(&Pair, &Pair)| {

@@ -10,13 +10,14 @@ const STAMP_BITS: u32 = 23;
 const STAMP_MASK: u32 = (1 << STAMP_BITS) - 1;
 const STAMPED: u32 = 1 << STAMP_BITS;
 
+/// An RTT sample in progress: a packet whose answer is awaited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RttSample {
-    pub awaits: Awaits,
+    pub(super) awaits: Awaits,
     /// [`RttSample::awaited_ack`] or [`RttSample::queue_us`], as `awaits` says. They share four bytes.
     ack_or_queue_us: u32,
     time_us: ShortTime,
-    /// The segment's TCP timestamp or its echo, below [`STAMPED`].
+    /// The low bits of the segment's TSval or TSecr, with [`STAMPED`] set if it had one.
     stamp: [u8; 3],
 }
 
@@ -36,20 +37,20 @@ pub enum Awaits {
 
 impl RttSample {
     #[inline]
-    pub fn of_data(segment: &Segment) -> RttSample {
+    pub(super) fn of_data(segment: &Segment) -> RttSample {
         RttSample::new(Awaits::Ack, segment.end().0, segment.ts_val(), segment)
     }
 
-    pub fn of_early_ack(segment: &Segment) -> RttSample {
+    pub(super) fn of_early_ack(segment: &Segment) -> RttSample {
         RttSample::new(Awaits::Data, segment.ack().0, segment.ts_ecr(), segment)
     }
 
     #[inline]
-    pub fn of_pure_ack(segment: &Segment, queue_us: u32) -> RttSample {
+    pub(super) fn of_pure_ack(segment: &Segment, queue_us: u32) -> RttSample {
         RttSample::new(Awaits::Echo, queue_us, segment.ts_val(), segment)
     }
 
-    pub fn after_echo(queue_us: u32) -> RttSample {
+    pub(super) fn after_echo(queue_us: u32) -> RttSample {
         RttSample { awaits: Awaits::NextAck, ack_or_queue_us: queue_us, ..RttSample::default() }
     }
 
@@ -61,19 +62,20 @@ impl RttSample {
 
     /// Whether it times neither a segment nor an early acknowledgement.
     #[inline]
-    pub fn is_free(&self) -> bool {
+    pub(super) fn is_free(&self) -> bool {
         !matches!(self.awaits, Awaits::Ack | Awaits::Data)
     }
 
     /// The end of the timed segment, which is the number that acknowledges it. Meaningless if it `is_free`.
     #[inline(always)]
-    pub fn awaited_ack(&self) -> SeqNumber {
+    pub(super) fn awaited_ack(&self) -> SeqNumber {
         SeqNumber(self.ack_or_queue_us)
     }
 
-    /// How much longer than at best the other direction's packets last took to reach the taps.
+    /// The other direction's queueing delay: how much longer than their minimum its packets last took to
+    /// reach the taps.
     #[inline]
-    pub fn queue_us(&self) -> u32 {
+    pub(super) fn queue_us(&self) -> u32 {
         if self.is_free() { self.ack_or_queue_us } else { 0 }
     }
 
@@ -85,14 +87,14 @@ impl RttSample {
 
     /// How many ticks `stamp`, from `segment`, is past the sample's. `None` unless both have timestamps.
     #[inline]
-    pub fn ticks_to(&self, stamp: Timestamp, segment: &Segment) -> Option<i32> {
+    pub(super) fn ticks_to(&self, stamp: Timestamp, segment: &Segment) -> Option<i32> {
         const SPARE_BITS: u32 = u32::BITS - STAMP_BITS;
         (self.stamp() & STAMPED != 0 && segment.marks.any(Marks::TIMESTAMPS))
             .then(|| stamp.offset_from(Timestamp(self.stamp())) << SPARE_BITS >> SPARE_BITS)
     }
 
     #[inline]
-    pub fn age_us(&self, segment: &Segment) -> u32 {
+    pub(super) fn age_us(&self, segment: &Segment) -> u32 {
         segment.short_time() - self.time_us
     }
 
@@ -108,7 +110,7 @@ impl RttSample {
     /// The time from the data to its acknowledgement, `segment` being whichever of them was awaited.
     /// `None` if the acknowledgement echoes a later transmission, or the time is too long to hold.
     #[inline]
-    pub fn side_us(&self, segment: &Segment) -> Option<i32> {
+    pub(super) fn side_us(&self, segment: &Segment) -> Option<i32> {
         let age_us = i32::try_from(self.age_us(segment)).ok()?;
         let (echoes_later, side_us) = match self.awaits {
             Awaits::Data => {

@@ -14,12 +14,13 @@ use crate::sequence::{Ack, Data, Observation};
 /// A reply that carries data may have waited for its application. Past the longest usual delay of an
 /// acknowledgement, a bare one must have been missed.
 const MAX_ACK_DELAY_US: u32 = 200_000;
-/// A sender that waits this much longer than it ever has sends again (RFC 6298). If it did not, it had an answer.
+/// The initial retransmission timeout (RFC 6298, section 2.1). A sender that waits this much longer than
+/// usual retransmits. If none was seen, it had an answer that the taps missed.
 pub const TIMEOUT_US: u32 = 1_000_000;
-/// A time this close to the shortest can hide little.
+/// A time this close to the minimum is accepted without checks, since it cannot be far wrong.
 const JITTER_US: u32 = 10_000;
 /// A delayed acknowledgement covers a full segment or two beyond the timed one (RFC 9293, section 3.8.6.3).
-const USUAL_STRETCH: u32 = 3_000;
+const MAX_DELAYED_ACK_BYTES: u32 = 3_000;
 /// A sender has built no queue before it has sent more than its initial window (RFC 6928).
 const BULK_BYTES: u64 = 16_000;
 
@@ -31,7 +32,8 @@ impl PairMut<'_> {
             self.time_echo(segment, silence_us);
         }
         match observed.data {
-            // Karn's rule: after a retransmission, nobody knows which transmission an ACK answers.
+            // Karn's algorithm (RFC 6298, section 3): after a retransmission, it is not known which
+            // transmission an ACK answers.
             Data::OutOfOrder => self.sender.sample = RttSample::default(),
             Data::InOrder => self.time_data(segment, observed.timed, rules),
             Data::None => {}
@@ -78,7 +80,8 @@ impl PairMut<'_> {
         }
     }
 
-    /// Whether a bulk sender takes up this packet's timestamp on arrival (RFC 7323, section 4.3).
+    /// Whether the peer is sending in bulk, and will echo this pure ACK's timestamp from when it arrives (RFC
+    /// 7323, section 4.3).
     #[inline(always)]
     fn will_be_echoed(&self, segment: &Segment) -> bool {
         segment.marks.any(Marks::TIMESTAMPS)
@@ -90,8 +93,8 @@ impl PairMut<'_> {
     /// Times the sender's side of the taps, which only the echo of a pure ACK shows while the
     /// receiver sends no data.
     ///
-    /// The first packet with the echo may have waited for its application. But the one before it left before the
-    /// acknowledgement arrived, so that one's time is a lower bound that holds no idle time.
+    /// The first packet with the echo may have waited for its application. But the one before it left before
+    /// the acknowledgement arrived, so that one's time is a lower bound that holds no idle time.
     #[inline(always)]
     fn time_echo(&mut self, segment: &Segment, silence_us: u32) {
         let sample = &self.peer.sample;
@@ -109,7 +112,7 @@ impl PairMut<'_> {
         self.peer.sample = RttSample::after_echo(queue_us);
     }
 
-    /// The receiver is missing something, and the ACK that follows will have waited for it.
+    /// Cancels the peer's sample: the receiver is missing something, so the ACK that follows will be late.
     #[inline(always)]
     fn note_duplicate_ack(&mut self, segment: &Segment) {
         let may_sack = segment.marks.any(Marks::SACK | Marks::OPTIONS_CUT);
@@ -152,7 +155,8 @@ impl PairMut<'_> {
         }
     }
 
-    /// Whether an acknowledgement that took `excess_us` longer than the fastest is the first to cover the sample.
+    /// Whether an acknowledgement that took `excess_us` longer than the fastest is the first to cover the
+    /// sample.
     #[inline(always)]
     fn is_prompt(&self, segment: &Segment, sample: &RttSample, excess_us: i32, silence_us: u32) -> bool {
         let excess_us = excess_us.max(0).cast_unsigned();
@@ -162,7 +166,8 @@ impl PairMut<'_> {
         if segment.span() > 0 && excess_us > MAX_ACK_DELAY_US {
             return false;
         }
-        // A missed answer would lie in the silence. If that is short, the delay is a queue's.
+        // If the taps missed the real answer, it was sent during the silence before this one. A short silence
+        // cannot explain the delay, so a queue does.
         let is_for_sample =
             segment.ack() == sample.awaited_ack() || sample.ticks_to(segment.ts_ecr(), segment).is_some();
         silence_us <= excess_us / 4
@@ -194,7 +199,7 @@ impl PairMut<'_> {
                 self.rtt.add_side(self.side, side_us, self.peer.sample.queue_us(), of_handshake);
             }
         } else if of_handshake {
-            // One clock cannot see an answer before its question: the capture's stamps are not to be trusted.
+            // On one clock an ACK cannot come before its SYN, so the capture times are unreliable.
             self.sender.seen.insert(SeenFlags::SYN_UNTIMED);
             self.peer.sample = RttSample::default();
         }
@@ -205,7 +210,7 @@ impl PairMut<'_> {
 pub fn fits_closely(segment: &Segment, sample: &RttSample, sender: &HalfConnection) -> bool {
     let stretch = segment.ack() - sample.awaited_ack();
     let is_echoed = sample.ticks_to(segment.ts_ecr(), segment).is_some();
-    stretch == 0 || (!times_syn(sender, sample) && (is_echoed || stretch <= USUAL_STRETCH))
+    stretch == 0 || (!times_syn(sender, sample) && (is_echoed || stretch <= MAX_DELAYED_ACK_BYTES))
 }
 
 #[inline]

@@ -1,4 +1,8 @@
-//! Why a segment is out of sequence.
+//! Why a segment is out of sequence: was it retransmitted, or reordered on the way?
+//!
+//! A segment that fills a hole was retransmitted if it left its sender after the segment that opened the
+//! hole, and reordered if it left before. Timestamps and IP IDs show that order. Without them, the hole's age
+//! is compared with the round-trip time.
 
 use crosstap_packet::{Marks, Segment};
 
@@ -12,6 +16,7 @@ const SURELY_REORDERED_US: u32 = 3_000;
 const SURELY_RETRANSMITTED_US: u32 = 200_000;
 /// It takes firm evidence to believe that a segment was held up for longer than this.
 const LONG_HOLD_US: u32 = 9_000;
+/// A longer silence is not put down to a retransmission timer.
 const LONGEST_TIMER_US: u32 = 2_000_000;
 
 /// The tick of TCP timestamps in today's stacks.
@@ -44,7 +49,7 @@ pub enum Overtaken {
 
 impl Cause {
     /// Whether a segment that fills a hole left its sender before or after the one that opened it.
-    pub fn by_headers(segment: &Segment, opener: &HoleOpener) -> Option<Cause> {
+    pub(super) fn by_headers(segment: &Segment, opener: &HoleOpener) -> Option<Cause> {
         if let Some(ts_val) = opener.ts_val
             && segment.marks.any(Marks::TIMESTAMPS)
             && segment.ts_val() != ts_val
@@ -55,7 +60,8 @@ impl Cause {
                 Cause::Reordered
             });
         }
-        // An ID below the hole's own range proves nothing: some stacks repeat the first one when they retransmit.
+        // An ID below the hole's own range proves nothing: some stacks repeat the first one when they
+        // retransmit.
         let rise = segment.ip_id.wrapping_sub(opener.ip_id) as i16;
         match opener.ip_id_step {
             0 => None,
@@ -65,9 +71,10 @@ impl Cause {
         }
     }
 
-    /// A sender needs about one round trip to learn of a hole. But a short path that `reorders` can hold a
-    /// segment up for as long.
-    pub fn by_age(segment: &Segment, opener: &HoleOpener, rtt: Estimate, reorders: bool) -> Cause {
+    /// Judges by the hole's age, since a sender needs about one round trip to learn of a hole. But if the
+    /// path is short and is known to reorder (`reorders`), a segment can be held up for as long, and the
+    /// cause is unknown.
+    pub(super) fn by_age(segment: &Segment, opener: &HoleOpener, rtt: Estimate, reorders: bool) -> Cause {
         let age_us = segment.short_time() - opener.time_us;
         let (reordered_us, retransmitted_us) = match rtt {
             Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
@@ -90,7 +97,7 @@ impl Cause {
 
 impl Overtaken {
     /// `None` unless a segment's timestamp or IP ID is older than the newest.
-    pub fn of(segment: &Segment, newest: &StreamFront, rtt: Estimate) -> Option<Overtaken> {
+    pub(super) fn of(segment: &Segment, newest: &StreamFront, rtt: Estimate) -> Option<Overtaken> {
         let rtt_us = match rtt {
             Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us,
             Estimate::Unknown => u32::MAX,
@@ -110,8 +117,9 @@ impl Overtaken {
         if segment.ip_id == 0 || newest.ip_id == 0 || ids_behind == 0 {
             return None;
         }
-        // A first transmission is older than all that follows it in sequence. So is a retransmission that
-        // repeats its ID, which is the likelier of the two unless the round trip is short.
+        // A delayed first transmission is behind by at least one IP ID for each segment that followed it. So
+        // is a retransmission that reuses its ID, which is the likelier of the two unless the round trip is
+        // short.
         let segments_behind = (newest.next - segment.end()).checked_div(segment.len)?;
         match ids_behind.checked_sub(segments_behind) {
             None => (ids_behind <= NEAR_IDS).then_some(Overtaken::Briefly),
@@ -120,8 +128,8 @@ impl Overtaken {
     }
 }
 
-/// Whether a retransmission timer may have ended a silence. It is too long for a wait for acknowledgements,
-/// and too short to hide a lost keep-alive.
+/// Whether a retransmission timer may have ended a silence: it is longer than a wait for acknowledgements,
+/// and shorter than the interval between keep-alives.
 pub fn fits_timer(silence_us: u32, rtt: Estimate) -> bool {
     let least_us = match rtt {
         Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us.saturating_add(rtt_us / 2),

@@ -15,14 +15,15 @@ pub struct SequenceCounters {
     pub repeats: u32,
     /// The repeats whose bytes had been acknowledged.
     pub spurious: u32,
-    /// The repeats that no acknowledgement asked for, spurious ones included. Counted while the receiver seems to
-    /// lack SACK.
+    /// The repeats that no acknowledgement asked for, spurious ones included. Counted while the receiver
+    /// seems to lack SACK.
     pub unrequested: u32,
-    /// Where a run of retransmissions would go on, as a `run_mark`. Kept only where `unrequested` depends on it.
-    pub run: Option<u32>,
+    /// Where the current run of retransmissions would continue, as a `run_mark`. Kept only where
+    /// `unrequested` depends on it.
+    pub(super) run: Option<u32>,
     pub reordered: u32,
     pub unclassified: u32,
-    /// D-SACKs sent, each about a segment of the other direction.
+    /// D-SACKs sent (RFC 2883, section 4). Each reports a segment of the other direction that arrived twice.
     pub dsacks: u32,
     pub zero_windows: u32,
     pub retransmitted_bytes: u64,
@@ -71,8 +72,8 @@ impl SequenceCounters {
     }
 
     /// `in_order_here` says that the segment's own tap saw it in sequence, whatever other taps saw.
-    /// `next` is the stream's edge.
-    pub fn count(
+    /// `next` is the stream's `next`.
+    pub(super) fn count(
         &mut self,
         segment: &Segment,
         coverage: &Coverage,
@@ -92,7 +93,8 @@ impl SequenceCounters {
             _ if coverage.is_probe => return,
             _ if coverage.repeated > 0 => {
                 let segments = context.mss.segments_in(coverage.repeated_bytes(segment));
-                // The retransmission that filled its place has been counted.
+                // A delayed original repeats the bytes of its own retransmission, which has been counted
+                // already.
                 let is_original = overtaken == Some(Overtaken::ByARoundTrip)
                     && self.retransmissions_into_holes() >= segments;
                 add(&mut self.repeats, segments);
@@ -129,9 +131,9 @@ impl SequenceCounters {
         }
     }
 
-    /// Without SACK a receiver can only ask for the segment at its acknowledgement. After a timeout the sender
-    /// goes on from there through all that it had sent, whether that arrived or not. If the clocks disagree, the
-    /// acknowledgement is from another moment, and only the start of such a run is believed.
+    /// Without SACK a receiver can only ask for the segment at its acknowledgement. After a timeout the
+    /// sender goes on from there through all that it had sent, whether that arrived or not. If the clocks
+    /// disagree, the acknowledgement is from another moment, and only the start of such a run is believed.
     fn is_unrequested(&self, segment: &Segment, next: SeqNumber, context: &Context) -> bool {
         let is_awaited = context.ack.is_some_and(|ack| ack - segment.seq() < segment.span());
         let goes_on = self.run == Some(run_mark(segment.seq(), next));
@@ -166,7 +168,7 @@ impl SequenceCounters {
     }
 }
 
-/// Changes with the stream's edge, so that new data ends a run.
+/// A run's position and the stream's `next` in one number, so that new data ends the run.
 fn run_mark(seq: SeqNumber, next: SeqNumber) -> u32 {
     seq.0.wrapping_add(next.0)
 }

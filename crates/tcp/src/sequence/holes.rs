@@ -20,23 +20,23 @@ pub struct Holes {
     /// The end of the last hole that was given up because the list was full.
     forgotten: Option<SeqNumber>,
     /// A segment far from the stream, as start and end, waiting for a second one to confirm the jump.
-    pub outlier: Option<(SeqNumber, SeqNumber)>,
+    pub(super) outlier: Option<(SeqNumber, SeqNumber)>,
     /// This side's latest acknowledgement far from the other's stream, waiting for a segment near it.
-    pub outlier_ack: Option<SeqNumber>,
+    pub(super) outlier_ack: Option<SeqNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hole {
     pub start: SeqNumber,
     pub end: SeqNumber,
-    pub opener: HoleOpener,
+    opener: HoleOpener,
     /// When the hole was first found acknowledged.
     acked_us: Option<ShortTime>,
     /// It lies below the first segment seen, so it may have been sent before the capture began.
     pub predates_capture: bool,
 }
 
-/// The segment that revealed a hole. What the hole first held was sent before it.
+/// The segment that revealed a hole by skipping it. The hole's bytes were first sent before this segment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HoleOpener {
     pub time_us: ShortTime,
@@ -46,7 +46,7 @@ pub struct HoleOpener {
     pub ip_id_step: u8,
 }
 
-/// Sequence ranges that no tap showed.
+/// Sequence ranges that no tap saw, and that nothing will fill any more. The record calls them gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CaptureLoss {
     pub count: u32,
@@ -59,7 +59,7 @@ stored_struct!(HoleOpener { time_us, ts_val, ip_id, ip_id_step });
 stored_struct!(CaptureLoss { count, bytes });
 
 impl HoleOpener {
-    pub fn of(segment: &Segment, previous_ip_id: u16) -> HoleOpener {
+    pub(super) fn of(segment: &Segment, previous_ip_id: u16) -> HoleOpener {
         let step = u8::try_from(segment.ip_id.wrapping_sub(previous_ip_id)).unwrap_or(0);
         HoleOpener {
             time_us: segment.short_time(),
@@ -71,7 +71,7 @@ impl HoleOpener {
 }
 
 impl Hole {
-    pub fn new(start: SeqNumber, end: SeqNumber, opener: HoleOpener) -> Hole {
+    pub(super) fn new(start: SeqNumber, end: SeqNumber, opener: HoleOpener) -> Hole {
         Hole { start, end, opener, acked_us: None, predates_capture: false }
     }
 }
@@ -90,31 +90,31 @@ impl CaptureLoss {
 }
 
 impl Holes {
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Hole> {
+    pub(super) fn iter(&self) -> impl DoubleEndedIterator<Item = &Hole> {
         self.list.iter()
     }
 
-    pub fn overlap(&self, start: SeqNumber, end: SeqNumber) -> bool {
+    pub(super) fn overlap(&self, start: SeqNumber, end: SeqNumber) -> bool {
         self.list.get(self.first_ending_after(start)).is_some_and(|hole| end.is_after(hole.start))
     }
 
-    pub fn is_idle(&self) -> bool {
+    pub(super) fn is_idle(&self) -> bool {
         self.list.is_empty()
             && self.forgotten.is_none()
             && self.outlier.is_none()
             && self.outlier_ack.is_none()
     }
 
-    pub fn heap_bytes(&self) -> usize {
+    pub(super) fn heap_bytes(&self) -> usize {
         self.list.capacity() * size_of::<Hole>()
     }
 
     /// Whether `seq` may lie in a hole that the list had no room for.
-    pub fn may_have_forgotten(&self, seq: SeqNumber) -> bool {
+    pub(super) fn may_have_forgotten(&self, seq: SeqNumber) -> bool {
         self.forgotten.is_some_and(|end| end.is_after(seq))
     }
 
-    pub fn insert(&mut self, hole: Hole, capture_loss: &mut CaptureLoss) {
+    pub(super) fn insert(&mut self, hole: Hole, capture_loss: &mut CaptureLoss) {
         self.list.insert(self.first_ending_after(hole.start), hole);
         if self.list.len() > MAX_HOLES
             && let Some(oldest) = self.list.pop_front()
@@ -125,7 +125,7 @@ impl Holes {
     }
 
     /// Takes `start..end` out of the holes. Returns how much of it they held, and the first one's opener.
-    pub fn fill(
+    pub(super) fn fill(
         &mut self,
         start: SeqNumber,
         end: SeqNumber,
@@ -157,9 +157,9 @@ impl Holes {
         (filled, opener)
     }
 
-    /// Turns the holes that nothing can fill any more into gaps. An acknowledged hole waits `lag_us`,
+    /// Turns the holes that nothing can fill any more into capture loss. An acknowledged hole waits `lag_us`,
     /// since the acknowledgement may have been stamped before its data.
-    pub fn sweep(
+    pub(super) fn sweep(
         &mut self,
         next: SeqNumber,
         ack: Option<SeqNumber>,
@@ -188,8 +188,8 @@ impl Holes {
         self.forgotten = self.forgotten.filter(|&end| !is_stale(end));
     }
 
-    /// Turns every hole into a gap.
-    pub fn give_up(&mut self, capture_loss: &mut CaptureLoss) {
+    /// Turns every hole into capture loss.
+    pub(super) fn give_up(&mut self, capture_loss: &mut CaptureLoss) {
         self.list.iter().for_each(|hole| capture_loss.add_hole(hole));
         *self = Holes::default();
     }

@@ -14,12 +14,12 @@ use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, SegmentExt, SeqNumber};
 impl Stream {
     /// The start and end of the segment that waits to be confirmed.
     #[inline]
-    pub fn outlier(&self) -> Option<(SeqNumber, SeqNumber)> {
+    pub(super) fn outlier(&self) -> Option<(SeqNumber, SeqNumber)> {
         self.loss.boxed()?.holes.outlier
     }
 
     #[cold]
-    pub fn mark_outlier(&mut self, segment: &Segment) -> Coverage {
+    pub(super) fn mark_outlier(&mut self, segment: &Segment) -> Coverage {
         let (end, opener) = (segment.end(), HoleOpener::of(segment, 0));
         match self.outlier() {
             Some(outlier) if outlier == (segment.seq(), end) => {

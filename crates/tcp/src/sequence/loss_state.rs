@@ -7,6 +7,7 @@ use super::counters::SequenceCounters;
 use super::holes::{CaptureLoss, Holes};
 use crate::stored::{Reader, Stored, stored_struct};
 
+/// A stream's counters and holes, in 16 bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LossState {
     Inline { counts: [u8; 7], retransmitted_bytes: u32, repeated_bytes: u32 },
@@ -15,8 +16,8 @@ pub enum LossState {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Boxed {
-    pub holes: Holes,
-    pub capture_loss: CaptureLoss,
+    pub(super) holes: Holes,
+    pub(super) capture_loss: CaptureLoss,
     counters: SequenceCounters,
 }
 
@@ -34,7 +35,7 @@ impl Default for LossState {
 
 impl LossState {
     #[inline]
-    pub fn boxed(&self) -> Option<&Boxed> {
+    pub(super) fn boxed(&self) -> Option<&Boxed> {
         match self {
             LossState::Inline { .. } => None,
             LossState::Boxed(boxed) => Some(boxed),
@@ -42,7 +43,7 @@ impl LossState {
     }
 
     #[inline]
-    pub fn counters(&self) -> SequenceCounters {
+    pub(super) fn counters(&self) -> SequenceCounters {
         match *self {
             LossState::Boxed(ref boxed) => boxed.counters,
             LossState::Inline { counts, retransmitted_bytes, repeated_bytes } => {
@@ -67,7 +68,7 @@ impl LossState {
     }
 
     #[inline]
-    pub fn edit_counters(&mut self, edit: impl FnOnce(&mut SequenceCounters)) {
+    pub(super) fn edit_counters(&mut self, edit: impl FnOnce(&mut SequenceCounters)) {
         if let LossState::Boxed(boxed) = self {
             return edit(&mut boxed.counters);
         }
@@ -76,7 +77,7 @@ impl LossState {
         *self = inline(&counters).unwrap_or_else(|| boxed(counters));
     }
 
-    pub fn edit_holes<T>(&mut self, edit: impl FnOnce(&mut Holes, &mut CaptureLoss) -> T) -> T {
+    pub(super) fn edit_holes<T>(&mut self, edit: impl FnOnce(&mut Holes, &mut CaptureLoss) -> T) -> T {
         let mut boxed = match std::mem::take(self) {
             LossState::Boxed(boxed) => boxed,
             inline => Box::new(Boxed { counters: inline.counters(), ..Boxed::default() }),

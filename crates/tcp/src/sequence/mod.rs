@@ -1,9 +1,9 @@
 //! Sequence analysis of one direction: is a segment new, retransmitted or reordered?
 //!
-//! A [`Stream`] holds the range of sequence numbers seen so far, and the *holes* in it: ranges that the sender has
-//! passed and no tap has seen. [`Stream::mark_seen`] says how a segment overlaps that range, and
-//! [`Stream::count`] classifies it. A hole that is acknowledged and never filled is [`CaptureLoss`]: the receiver
-//! got the data, and the taps missed it.
+//! A [`Stream`] holds the range of sequence numbers seen so far, and the *holes* in it: ranges that the
+//! sender has passed and no tap has seen. [`Stream::mark_seen`] says how a segment overlaps that range, and
+//! [`Stream::count`] classifies it. A hole that is acknowledged and never filled is [`CaptureLoss`]: the
+//! receiver got the data, and the taps missed it.
 
 mod cause;
 mod counters;

@@ -5,16 +5,18 @@ use crosstap_packet::{Flags, Segment};
 use super::stream::Coverage;
 use crate::seq::{SegmentExt, SeqNumber};
 
+/// The result of analysing one sighting.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Observation {
-    /// It is on the direction's clock.
+    /// It was stamped by the tap that times this direction, so it may start or end an RTT sample.
     pub timed: bool,
     pub data: Data,
     pub ack: Ack,
-    /// The direction's clock is now another tap's.
+    /// Another tap times the direction from now on.
     pub moved: bool,
 }
 
+/// Where a segment's data lies. `OutOfOrder` covers retransmissions too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Data {
     #[default]
@@ -28,6 +30,8 @@ pub enum Ack {
     #[default]
     None,
     Advances,
+    /// A pure ACK that repeats the highest acknowledgement. This is wider than the duplicate ACK of RFC 5681,
+    /// section 2: neither the window nor outstanding data is checked.
     Duplicate,
 }
 

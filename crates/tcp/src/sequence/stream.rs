@@ -20,8 +20,9 @@ const KEEP_ALIVE_SILENCE_US: u32 = 1_000_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stream {
     pub start: SeqNumber,
+    /// One past the highest sequence number seen: the sender's SND.NXT, as far as the taps know.
     pub next: SeqNumber,
-    pub loss: LossState,
+    pub(super) loss: LossState,
 }
 
 stored_struct!(Stream { start, next - start, loss });
@@ -38,7 +39,8 @@ pub struct Context {
     pub ack_is_timely: bool,
     /// Neither direction's acknowledgements are stamped before their data.
     pub clocks_agree: bool,
-    /// The receiver seems to lack SACK. Of taps in series, only the one that times the direction goes by this.
+    /// The receiver seems to lack SACK. Of taps in series, only the one that times the direction goes by
+    /// this.
     pub peer_lacks_sack: bool,
     pub peer_finished: bool,
     pub peer_had_zero_window: bool,
@@ -49,7 +51,7 @@ pub struct Context {
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub start_is_comparable: bool,
     pub silence_us: u32,
-    /// Stands in for the opener of everything below the stream's start.
+    /// Stands in for the [`HoleOpener`] of everything before the stream's start, which no segment opened.
     pub origin: HoleOpener,
     /// `None` if another tap may have shown the newest packets, so that their order proves nothing.
     pub newest: Option<StreamFront>,
@@ -61,21 +63,21 @@ pub struct Coverage {
     /// Sequence numbers above everything seen.
     pub ahead: u32,
     /// Sequence numbers in holes or below the start.
-    pub filled: u32,
+    pub(super) filled: u32,
     pub repeated: u32,
     /// Set if anything was filled.
     pub opener: Option<HoleOpener>,
     /// The segment skipped sequence numbers.
     pub jumped: bool,
     /// What is repeated is the byte of a keep-alive or window probe.
-    pub is_probe: bool,
-    /// The answer may be wrong, because the list of holes was full.
+    pub(super) is_probe: bool,
+    /// The other fields may be wrong, because the list of holes was full.
     pub unsure: bool,
 }
 
 impl Coverage {
     #[inline]
-    pub fn is_old(&self) -> bool {
+    pub(super) fn is_old(&self) -> bool {
         self.repeated > 0 || self.filled > 0
     }
 
@@ -131,7 +133,7 @@ impl Stream {
         self.loss.boxed().into_iter().flat_map(|boxed| boxed.holes.iter())
     }
 
-    /// Whether a segment lies below the edge and clear of the holes.
+    /// Whether a segment ends at or before `next`, and touches no hole.
     #[inline]
     pub fn holds(&self, segment: &Segment) -> bool {
         !segment.end().is_after(self.next) && !self.has_hole_in(segment.seq(), segment.end())
@@ -143,7 +145,7 @@ impl Stream {
     }
 
     #[inline]
-    pub fn has_holes(&self) -> bool {
+    pub(super) fn has_holes(&self) -> bool {
         self.loss.boxed().is_some_and(|boxed| !boxed.holes.is_idle())
     }
 
@@ -189,7 +191,8 @@ impl Stream {
         } else {
             self.mark_behind(segment, lagging, context)
         };
-        // Bytes that come again settle nothing, or else the number of taps would decide when a hole is given up.
+        // A mere repeat does not start a sweep. If it did, the number of taps would decide when a hole is
+        // given up.
         let moves_holes = coverage.jumped || coverage.filled > 0;
         if (moves_holes || (before.0 ^ self.next.0) >> SWEEP_BITS != 0) && self.has_holes() {
             let next = self.next;
@@ -226,7 +229,8 @@ impl Stream {
             true => self.start - start > MAX_JUMP,
             false => self.next - start > MAX_WINDOW,
         };
-        // No sender goes back so far behind what is acknowledged, so the numbers have jumped most of the way round.
+        // No sender goes back so far behind what is acknowledged, so the numbers have jumped most of the way
+        // round.
         let is_newer =
             |newest: StreamFront| newest.ts_val.is_some_and(|ts_val| segment.ts_val().is_after(ts_val));
         let has_wrapped = segment.marks.any(Marks::TIMESTAMPS)
@@ -256,13 +260,14 @@ impl Stream {
             self.start = start;
         }
         coverage.repeated = segment.span().saturating_sub(coverage.ahead).saturating_sub(coverage.filled);
-        // When a shut window opens, the sender starts again at the byte that it probed with.
+        // When a zero window opens, the sender starts again at the byte that it probed with.
         coverage.is_probe = coverage.repeated == 1 && coverage.ahead > 0 && context.peer_had_zero_window;
         self.next = self.next.later(end);
         coverage
     }
 
-    /// Whether a segment is a keep-alive or window probe that carries the stream's last byte.
+    /// Whether a segment repeats the stream's last byte as a keep-alive (RFC 9293, section 3.8.4) or a
+    /// zero-window probe (section 3.8.6.1). Neither counts as a retransmission.
     fn is_probe(&self, segment: &Segment, context: &Context) -> bool {
         segment.len == 1
             && segment.end() == self.next

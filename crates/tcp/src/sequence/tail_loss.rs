@@ -1,4 +1,7 @@
-//! Retransmissions that only the IP IDs betray.
+//! Retransmissions that can only be recognised by a gap in the IP IDs.
+//!
+//! Nothing obliges a sender to count its IDs up (RFC 6864, section 4.1), so this is only used while it is
+//! seen to.
 
 use crosstap_packet::{Flags, Segment};
 
@@ -8,7 +11,7 @@ use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::SegmentExt;
 
 /// IP IDs that have counted up by one for this many packets are taken to be the connection's own.
-const PACKETS_WITH_OWN_IDS: u64 = 3;
+const PACKETS_TO_TRUST_IP_IDS: u64 = 3;
 /// The most segments that a lost tail is taken to have.
 const MAX_TAIL: u16 = 4;
 /// A longer frame may have been merged from several segments, each with its own IP ID.
@@ -18,8 +21,8 @@ const LINUX_TTL: u8 = 64;
 /// Linux has offered a first window of at least this many segments since 2.6.38. Embedded stacks offer fewer.
 const LINUX_WINDOW_SEGMENTS: u32 = 10;
 
-/// Whether a SYN or SYN-ACK looks like Linux's. Its window is a whole number of segments. And it sends a SYN-ACK
-/// before there is a socket, whose counter the IP IDs then come from, so that one has an ID of zero.
+/// Whether a SYN or SYN-ACK looks like Linux's. Linux's SYN has a window of a whole number of segments. Its
+/// SYN-ACK has an IP ID of zero, because the socket that holds the counter does not exist yet.
 #[inline]
 pub fn is_linux_syn(segment: &Segment) -> bool {
     // Every SYN pays for this and stacks come in no order, so it has no branch to mispredict.
@@ -39,9 +42,12 @@ impl HalfConnection {
         skips & !self.has(SeenFlags::UNRELIABLE_IP_IDS)
     }
 
-    /// A burst's tail that is lost before the tap leaves no hole, but it uses up IP IDs. Unless there was
-    /// something to acknowledge, the missing packets held what a timer now sends again. Or else they
-    /// were another connection's, which only a sender that is known to count each apart rules out.
+    /// Counts a retransmission if the IP IDs skip and the sequence numbers do not.
+    ///
+    /// If the last segments of a burst are lost before the tap, they leave no hole, and their retransmission
+    /// looks like new data. But they used up IP IDs. The skipped IDs were not pure ACKs if the
+    /// acknowledgement has not moved, and were not another connection's if the sender counts IDs per
+    /// connection. Where that is not known, the segment is unclassified.
     pub fn check_ip_id(&mut self, segment: &Segment, context: &Context) {
         if segment.len > MAX_UNMERGED_BYTES {
             self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
@@ -58,7 +64,7 @@ impl HalfConnection {
             && segment.span() > 0
             && step <= MAX_TAIL + 1
             && self.highest_ack() == Some(segment.ack())
-            && self.sightings >= PACKETS_WITH_OWN_IDS
+            && self.sightings >= PACKETS_TO_TRUST_IP_IDS
             && segment.ttl <= LINUX_TTL
             && fits_timer(context.silence_us, context.rtt);
         if is_retransmitted && self.has(SeenFlags::PER_CONNECTION_IP_IDS) {

@@ -25,13 +25,14 @@ impl Reader<'_> {
     }
 }
 
+/// A value that is part of the stored state. `get` returns `None` if the bytes are cut short or invalid.
 pub trait Stored: Sized {
     fn put(&self, out: &mut Vec<u8>);
     fn get(input: &mut Reader) -> Option<Self>;
 }
 
-/// Implements [`Stored`] for a struct. `a - b` stores the sequence number `a` as its distance from the earlier field `b`.
-/// `a @ 2` says that `a` has been stored since version 2.
+/// Implements [`Stored`] for a struct. `a - b` stores the sequence number `a` as its distance from the
+/// earlier field `b`. `a @ 2` says that `a` has been stored since version 2.
 macro_rules! stored_struct {
     ($name:ident { $($field:ident $(- $base:ident)? $(@ $since:literal)?),* }) => {
         impl Stored for $name {

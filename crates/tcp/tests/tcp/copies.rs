@@ -114,7 +114,7 @@ fn late_copies_are_found_when_the_servers_tap_has_an_early_clock() {
 }
 
 #[test]
-fn late_copies_are_found_after_a_resent_syn() {
+fn late_copies_are_found_after_a_retransmitted_syn() {
     for headers in [Headers::Ids, Headers::Timestamps] {
         let reply = |index: u32| server(41.0 + f64::from(index) * 0.01, "A", 5_000 + index * 100, 1_100, 100);
         let rest = [handshake()[0].later(-1_000.0), data(40.1, 0)].into_iter().chain((0..10).map(reply));

@@ -127,18 +127,18 @@ fn midstream_roles_are_guessed_and_nothing_before_the_start_is_a_gap() {
 
 #[test]
 fn data_on_the_syn_is_counted_whether_or_not_the_server_takes_it() {
-    for (acked, resent) in [(1_086, 0), (1_000, 86)] {
+    for (acked, retransmitted) in [(1_086, 0), (1_000, 86)] {
         let sightings = [
             client(0.0, "S", 999, 0, 86),
             server(10.0, "SA", 4_999, acked, 0),
-            client(40.0, "A", acked, 5_000, resent),
+            client(40.0, "A", acked, 5_000, retransmitted),
         ];
         for offset_ms in [0.0, -25.0] {
             let record = record(&shifted(&sightings, B, offset_ms));
             assert_eq!((record.handshake, record.client_isn), (Handshake::Complete, Some(999)));
             assert_eq!(
                 (record.c2s.bytes, record.c2s.retransmitted_bytes),
-                (86 + u64::from(resent), Some(resent.into()))
+                (86 + u64::from(retransmitted), Some(retransmitted.into()))
             );
         }
     }

@@ -167,12 +167,12 @@ fn a_connection_that_starts_among_anothers_numbers_marks_both() {
 
 #[test]
 fn a_segment_that_fits_two_connections_equally_marks_both() {
-    let twin = [
+    let duplicate = [
         client(100.0, "S", 899, 0, 0),
         server(110.0, "SA", 4_999, 900, 0),
         client(140.0, "A", 900, 5_000, 100),
     ];
-    let found = outline(&after_handshake(twin.into_iter().chain([data(150.0, 0)])));
+    let found = outline(&after_handshake(duplicate.into_iter().chain([data(150.0, 0)])));
     assert_eq!(found, [(Handshake::Complete, 2, 1, true), (Handshake::Complete, 3, 1, true)]);
 }
 

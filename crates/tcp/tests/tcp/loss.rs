@@ -57,7 +57,7 @@ fn with_nothing_to_go_by_a_middling_age_is_unclassified() {
 }
 
 #[test]
-fn a_needless_retransmission_is_no_loss() {
+fn a_spurious_retransmission_is_no_loss() {
     let acked = c2s([data(50.0, 0), ack(60.0, 1), data(70.0, 0)]);
     let dsack = ack(66.0, 1).with(|segment| {
         (segment.sack_start, segment.sack_end, segment.marks) = (1_000, 1_100, Marks::SACK | Marks::DSACK)
@@ -167,7 +167,7 @@ fn window_probes_are_not_retransmissions() {
 }
 
 #[test]
-fn a_merged_frame_counts_as_its_segments_and_only_its_old_part_is_resent() {
+fn a_merged_frame_counts_as_its_segments_and_only_its_old_part_is_retransmitted() {
     let mut sightings = after_handshake([
         client(50.0, "A", 1_000, 5_000, 100_000),
         client(300.0, "A", 1_000 + 100_000 - 4_344, 5_000, 8_000),
@@ -211,10 +211,10 @@ fn a_40_gbit_connection_is_exact_across_wraps_and_clock_offsets() {
     for index in 0..FRAMES {
         let ms = 50.0 + f64::from(index) / 80.0;
         let frame = client(ms, "A", at(index), 5_000, FRAME).stamped(ms as u32, 0);
-        let resent = frame.later(40.0).stamped(ms as u32 + 40, 0);
+        let retransmitted = frame.later(40.0).stamped(ms as u32 + 40, 0);
         match index % 100 {
-            10 => sightings.extend([resent, resent.routed(C, 1.0)]),
-            60 => sightings.extend([frame, resent, resent.routed(C, 1.0)]),
+            10 => sightings.extend([retransmitted, retransmitted.routed(C, 1.0)]),
+            60 => sightings.extend([frame, retransmitted, retransmitted.routed(C, 1.0)]),
             _ => sightings.extend([frame, frame.routed(C, 1.0)]),
         }
         if index % 8 == 7 {
@@ -256,10 +256,10 @@ fn counted_start() -> [Sighting; 3] {
 
 #[test]
 fn ip_ids_betray_a_tail_that_was_lost_before_the_tap() {
-    for resent in [data(300.0, 2).id(13), client(300.0, "FA", 1_200, 5_000, 0).id(13)] {
-        let direction = c2s_of_linux(counted_start().into_iter().chain([resent]));
+    for retransmitted in [data(300.0, 2).id(13), client(300.0, "FA", 1_200, 5_000, 0).id(13)] {
+        let direction = c2s_of_linux(counted_start().into_iter().chain([retransmitted]));
         assert_eq!(causes(&direction), [1, 0, 0, 1, 0]);
-        assert_eq!(direction.retransmitted_bytes, Some(resent.segment.len.into()));
+        assert_eq!(direction.retransmitted_bytes, Some(retransmitted.segment.len.into()));
     }
 }
 

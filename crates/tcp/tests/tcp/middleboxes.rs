@@ -117,11 +117,11 @@ fn one_mirror_of_a_firewalls_both_sides_shows_one_connection() {
 #[test]
 fn real_loss_and_a_real_gap_are_still_found_across_a_shift() {
     let mut near = download(true);
-    let resent = near[22].later(35.0).with(|segment| segment.ts_val += 35);
+    let retransmitted = near[22].later(35.0).with(|segment| segment.ts_val += 35);
     near[23] = near[23].later(35.0);
     let mut far: Vec<_> =
-        near.iter().chain([&resent]).map(|&sighting| beyond(sighting, B, [0, SHIFTS[0]])).collect();
-    near[22] = resent;
+        near.iter().chain([&retransmitted]).map(|&sighting| beyond(sighting, B, [0, SHIFTS[0]])).collect();
+    near[22] = retransmitted;
     near.remove(8);
     far.remove(8);
     let s2c = record(&[near, far].concat()).s2c;

@@ -7,7 +7,7 @@ use crate::script::*;
 
 const OFFSETS_MS: [f64; 7] = [0.0, -1.0, -3.0, -60.0, 60.0, -500.0, 500.0];
 
-/// Twenty segments 10 ms apart, of which the sixth is resent. Every other one is followed by a window update.
+/// Twenty segments 10 ms apart, of which the sixth is retransmitted. Every other one is followed by a window update.
 fn upload() -> Vec<Sighting> {
     let segments = (0..20).map(|index| data(50.0 + f64::from(index) * 10.0, index));
     let updates = (0..10).map(|half| {
@@ -227,7 +227,7 @@ fn a_new_route_may_begin_with_a_retransmission_whose_headers_are_the_same() {
 }
 
 #[test]
-fn a_syn_ack_that_is_resent_over_another_route_is_no_copy() {
+fn a_syn_ack_that_is_retransmitted_over_another_route_is_no_copy() {
     let [syn, syn_ack] = [handshake()[0], handshake()[1]];
     let direction = record(&[syn, syn_ack, syn.later(1_000.0), syn_ack.later(1_000.0).at(C)]).s2c;
     assert_eq!((direction.packets, direction.retransmissions), (2, Some(1)));

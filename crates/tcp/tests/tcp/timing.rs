@@ -29,7 +29,7 @@ fn a_clock_offset_moves_the_sides_and_not_their_sum() {
 }
 
 #[test]
-fn resent_segments_and_stalled_acks_give_no_sample() {
+fn retransmitted_segments_and_stalled_acks_give_no_sample() {
     assert_eq!(
         rtts(&record(&after_handshake([data(50.0, 0), data(300.0, 0), ack(301.0, 1)]))),
         ONLY_HANDSHAKE

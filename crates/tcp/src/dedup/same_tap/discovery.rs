@@ -1,4 +1,4 @@
-//! The first sign of a mirror, found without a list of recent packets.
+//! Finds a direction's first copy at one tap, without a list of recent packets.
 
 use crosstap_packet::{Flags, Marks, Segment};
 
@@ -16,7 +16,7 @@ pub struct LatestPacket<'a> {
     pub time_us: ShortTime,
     pub stream: &'a Stream,
     pub ack: Option<SeqNumber>,
-    /// The direction's sample is of this vantage.
+    /// The direction's RTT sample was taken at this vantage.
     pub is_timed: bool,
     pub sender: &'a HalfConnection,
     pub context: &'a Context,
@@ -43,7 +43,7 @@ impl LatestPacket<'_> {
             let max_wait_us = if segment.ip_id == 0 { COPY_US } else { LATE_COPY_US };
             if silence_us <= max_wait_us
                 && (is_distinctive(segment) || self.is_first())
-                && !self.may_meet_late_original(segment)
+                && !self.may_be_late_original(segment)
             {
                 return Some(CopyPattern::Adjacent);
             }
@@ -56,20 +56,21 @@ impl LatestPacket<'_> {
         interleaves.then_some(CopyPattern::Interleaved)
     }
 
-    pub fn silence_us(&self, segment: &Segment) -> u32 {
+    pub(super) fn silence_us(&self, segment: &Segment) -> u32 {
         segment.short_time() - self.time_us
     }
 
-    /// How much of a segment the vantage has shown: all, none, or its head up to the stream's edge.
+    /// How much of a segment the vantage has shown: all, none, or its head up to the stream's `next`.
     #[inline]
-    pub fn seen_span(&self, segment: &Segment) -> u32 {
+    pub(super) fn seen_span(&self, segment: &Segment) -> u32 {
         let end = segment.end().earlier(self.stream.next);
         let is_seen = end.is_after(segment.seq()) && !self.stream.has_hole_in(segment.seq(), end);
         if is_seen { end - segment.seq() } else { 0 }
     }
 
-    /// Whether a segment's IP ID, acknowledgement or timestamp shows that it was sent after the latest packet.
-    pub fn is_older_than(&self, segment: &Segment) -> bool {
+    /// Whether a segment's IP ID, acknowledgement or timestamp shows that it was sent after the latest
+    /// packet.
+    pub(super) fn is_older_than(&self, segment: &Segment) -> bool {
         Fingerprint::of(segment).counts_up_from(self.fingerprint)
             || Ack::of(segment, self.ack) == Ack::Advances
             || self.sender.has_older_timestamp_than(segment)
@@ -80,12 +81,13 @@ impl LatestPacket<'_> {
         self.sender.sightings == 1
     }
 
-    /// The segment being timed, usually the first of its burst, comes again: at once, or with its old timestamp.
+    /// The segment being timed, usually the first of its burst, comes again: at once, or with its old
+    /// timestamp.
     fn repeats_timed_segment(&self, segment: &Segment) -> bool {
         self.sender.sample.age_of(segment).is_some_and(|age_us| {
             let outlasts_tick = self.is_timed && segment.marks.any(Marks::TIMESTAMPS) && age_us > COPY_US;
             age_us <= BURST_COPY_US
-                || (outlasts_tick && age_us <= LATE_COPY_US && !self.may_meet_late_original(segment))
+                || (outlasts_tick && age_us <= LATE_COPY_US && !self.may_be_late_original(segment))
         })
     }
 
@@ -114,13 +116,14 @@ impl LatestPacket<'_> {
         (has_old_headers || is_at_once || (is_stamped && silence_us >= COPY_US)) && !self.has_disorder()
     }
 
-    /// No timer retransmits a SYN within the time of a late copy (RFC 6298, section 2.1). But a challenge ACK makes a
-    /// client retry at once, and a retransmitted SYN draws a SYN-ACK just when the server's own timer does.
+    /// No timer retransmits a SYN within the time of a late copy (RFC 6298, section 2.1). But a challenge ACK
+    /// makes a client retry at once, and a retransmitted SYN draws a SYN-ACK just when the server's own timer
+    /// does.
     fn repeats_syn(&self, segment: &Segment) -> bool {
         let sender = self.sender;
         // A TTL of zero marks a round that the compact state plays back.
         let is_plain = !self.context.handshake_retried && segment.ttl != 0;
-        // However often it was retried, that was before its sender had data out.
+        // A sender that has sent data and an acknowledgement no longer retransmits its SYN.
         if segment.ttl != 0 && self.stream.next.is_after(segment.end()) && self.ack.is_some() {
             return true;
         }
@@ -145,8 +148,9 @@ impl LatestPacket<'_> {
             && (segment.span() > 0 || !segment.marks.any(Marks::SACK))
     }
 
-    /// Without an IP ID, an overtaken segment and its retransmission look like a packet and its copy.
-    fn may_meet_late_original(&self, segment: &Segment) -> bool {
+    /// Whether a repeat may be a delayed first transmission that its retransmission overtook. Without an IP
+    /// ID, the two look like a packet and its copy.
+    fn may_be_late_original(&self, segment: &Segment) -> bool {
         segment.ip_id == 0 && segment.end() != self.stream.next && self.has_disorder()
     }
 

@@ -55,7 +55,8 @@ struct RecentPacket {
     frame: Frame,
 }
 
-/// What finds a packet's bytes in frames that offload has merged or split differently.
+/// A packet's sequence range. Receive offload may merge a packet with its neighbours and leave its copy
+/// unmerged, or the reverse, and then only the bytes can be matched.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Frame {
     seq: SeqNumber,
@@ -77,8 +78,9 @@ stored_struct!(Frame { seq, span, head, repeated, ip_id, shared });
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Copied {
     Nothing,
-    /// So many sequence numbers at its head, up to all. It is a packet of its own.
+    /// This many sequence numbers at its start, possibly all of them. It still counts as a packet.
     Head(u32),
+    /// The whole packet is a copy.
     Packet,
 }
 
@@ -121,7 +123,8 @@ fn max_wait_us(allows_late_copy: bool) -> u32 {
 }
 
 impl DuplicateFilter {
-    /// Starts with the knowledge that each packet is shown `multiplicity` times, at a distance that is not known.
+    /// Starts with the knowledge that each packet is shown `multiplicity` times, at a distance that is not
+    /// known.
     pub fn with_multiplicity(multiplicity: u8) -> DuplicateFilter {
         DuplicateFilter { multiplicity, lateness: LATE, ..DuplicateFilter::default() }
     }
@@ -142,12 +145,13 @@ impl DuplicateFilter {
         self.recent.capacity() * size_of::<RecentPacket>()
     }
 
-    /// Says how much of a segment is a copy, and remembers it. It is `obvious` if `latest` says that it is one.
+    /// Says how much of a segment is a copy, and remembers it. It is `obvious` if `latest` says that it is
+    /// one.
     pub fn filter(&mut self, segment: &Segment, vantage: u8, latest: &LatestPacket, obvious: bool) -> Copied {
         let (now_us, hash) = (segment.short_time(), hash(segment));
         self.forget_old(now_us);
         // A long list is not searched for what is plainly new.
-        let is_new = self.recent.len() > USUAL_RECENT && latest.sender.is_extended_by(segment);
+        let is_new = self.recent.len() > USUAL_RECENT && latest.sender.is_advanced_by(segment);
         if !is_new && self.match_packet(segment, hash, vantage) {
             return Copied::Packet;
         }
@@ -210,7 +214,8 @@ impl DuplicateFilter {
         true
     }
 
-    /// Looks for a frame's head in recent frames with other bounds, each byte as often as the mirror shows it.
+    /// Looks for a frame's head in recent frames with other bounds, each byte as often as the mirror shows
+    /// it.
     fn match_bytes(&mut self, frame: &Frame, vantage: u8, now_us: ShortTime) -> Copied {
         let (mut head, mut splits) = (0, false);
         for recent in &mut self.recent {

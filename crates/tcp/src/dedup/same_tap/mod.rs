@@ -1,4 +1,11 @@
 //! Copies at one tap, as a mirror port that watches several ports or VLANs delivers them.
+//!
+//! Most directions have none, so they remember only their latest packet, from which `discovery` finds the
+//! first copy. From then on, a [`DuplicateFilter`] keeps a list of recent packets.
+//!
+//! A copy has its original's IP ID, and a retransmission usually has a new one. But IPv6 has no such field,
+//! and an IPv4 sender may give any ID to a packet that cannot be fragmented (RFC 6864, section 4.1). So the
+//! ID is only used as evidence where it is not zero.
 
 mod discovery;
 mod filter;
@@ -12,10 +19,11 @@ use crate::stored::{Stored, stored_struct};
 
 /// Identical headers this close together are one packet.
 pub const COPY_US: u32 = 1_000;
-/// With further evidence, such as an IP ID, a timestamp or earlier late copies, a copy may trail by this much.
+/// With further evidence, such as an IP ID, a timestamp or earlier late copies, a copy may trail by this
+/// much.
 pub const LATE_COPY_US: u32 = 50_000;
 
-/// Without the fingerprint to go by, a repeat must come sooner than any sender could react.
+/// A repeat that comes this soon is a copy even without matching headers: no sender reacts so fast.
 const BURST_COPY_US: u32 = 200;
 
 /// The IP ID, and a hash of the other header fields that routers leave alone.
@@ -38,7 +46,7 @@ impl Fingerprint {
 
     /// Whether the IP IDs show that this packet was sent shortly after `earlier`.
     #[inline]
-    pub fn counts_up_from(self, earlier: Fingerprint) -> bool {
+    pub(super) fn counts_up_from(self, earlier: Fingerprint) -> bool {
         earlier.ip_id != 0 && (1..=16).contains(&self.ip_id.wrapping_sub(earlier.ip_id))
     }
 }
@@ -62,13 +70,14 @@ fn hash(segment: &Segment) -> u32 {
     fields(segment).into_iter().fold(mix(0x9e37_79b9_7f4a_7c15, segment.ip_id.into()), mix) as u32
 }
 
-/// Whether a segment has the same headers when it is sent again.
+/// Whether a segment has neither IP ID nor timestamp, so that its retransmission looks just like its copy.
 #[inline]
 pub fn lacks_id_and_timestamp(segment: &Segment) -> bool {
     (segment.ip_id == 0) & !segment.marks.any(Marks::TIMESTAMPS)
 }
 
-/// Whether two packets with these headers cannot have been sent in a row. Duplicate ACKs without an IP ID can.
+/// Whether an identical packet right after this one must be a copy. Without an IP ID, two duplicate ACKs are
+/// identical too.
 pub fn is_distinctive(segment: &Segment) -> bool {
     segment.ip_id != 0 || segment.span() > 0
 }

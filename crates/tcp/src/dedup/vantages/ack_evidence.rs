@@ -1,10 +1,11 @@
-//! Evidence of taps in series, in a direction that carries only acknowledgements.
+//! Evidence of vantages in series, in a direction that carries only acknowledgements.
 //!
-//! It has no bytes to show twice. But an acknowledgement that moved the direction on reaches every tap in series,
-//! and only one of several in parallel.
+//! Such a direction has no payload that could be seen twice. Instead one ACK that advanced the
+//! acknowledgement number is remembered. When another vantage reaches that number, it sees that very packet
+//! if it is in series, and a different one if it is in parallel.
 
 use super::Vantage;
-use super::observe::Sighting;
+use super::observe::PlacedSighting;
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SegmentExt, SeqNumber};
@@ -15,19 +16,20 @@ use crate::stored::{Stored, stored_struct};
 pub struct AckEvidence {
     /// The packet that another vantage is expected to show, and its acknowledgement number.
     awaited: Option<(Fingerprint, SeqNumber)>,
-    /// Pure ACKs that one vantage has shown behind the others, since it last passed the awaited one by.
-    /// They were counted as packets.
-    pub trailing: u32,
+    /// Pure ACKs that one vantage has seen late, since it last skipped the awaited one. They were counted as
+    /// packets, and become copies if the vantages turn out to be in series.
+    pub(super) trailing: u32,
     trailing_vantage: u8,
 }
 
 stored_struct!(AckEvidence { awaited, trailing, trailing_vantage });
 
 impl AckEvidence {
-    /// Whether a vantage that has reached the awaited packet showed it. `None` if the sighting proves nothing.
+    /// Whether a vantage that has reached the awaited packet showed it. `None` if the sighting proves
+    /// nothing.
     pub(super) fn check(
         &mut self,
-        sighting: &Sighting,
+        sighting: &PlacedSighting,
         vantage: &Vantage,
         sender: &HalfConnection,
     ) -> Option<bool> {
@@ -48,7 +50,7 @@ impl AckEvidence {
         if self.awaited.is_none() && is_pure_ack && Ack::of(segment, sender.highest_ack()) == Ack::Advances {
             self.awaited = Some((sighting.fingerprint, segment.ack()));
         }
-        // Until the direction has moved on, it may as well be a duplicate ACK.
+        // Until a higher acknowledgement has been seen, a match may just be a duplicate ACK.
         was_seen.filter(|&was_seen| !was_seen || sender.ack.is_after(segment.ack()))
     }
 }

@@ -44,7 +44,7 @@ impl HalfConnection {
             newly_acked(segment, &vantage.stream, vantage.ack, || fingerprint == vantage.fingerprint)?;
         let end = segment.seq() + segment.len;
         let at_edge = segment.seq() == self.stream.next;
-        let is_copy = vantage.expects_copy(self.is_extended_by(segment), self.is_timely(segment, lag_us));
+        let is_copy = vantage.expects_copy(self.is_advanced_by(segment), self.is_timely(segment, lag_us));
         let is_plain = if is_copy {
             !end.is_after(self.stream.next) && (segment.len == 0 || self.holds(segment))
         } else {
@@ -72,9 +72,9 @@ impl HalfConnection {
         Some(acked)
     }
 
-    /// Whether all of a segment has been seen. Below a young stream's start, nothing has.
+    /// Whether all of a segment has been seen. Bytes before the stream's start have not.
     #[inline(always)]
-    pub fn holds(&self, segment: &Segment) -> bool {
+    fn holds(&self, segment: &Segment) -> bool {
         self.stream.holds(segment)
             && !(self.stream.start.is_after(segment.seq()) && self.start_is_comparable())
     }

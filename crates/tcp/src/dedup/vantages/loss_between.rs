@@ -9,6 +9,7 @@ use super::{Vantage, Vantages};
 use crate::sequence::{SequenceCounters, Stream};
 use crate::stored::{Stored, stored_struct};
 
+/// Segments that one tap saw and a tap downstream of it did not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LossBetweenTaps {
     pub lost: u32,
@@ -19,13 +20,15 @@ pub struct LossBetweenTaps {
 
 stored_struct!(LossBetweenTaps { lost, taps, lost_at_taps });
 
-/// A vantage that lacks more than one part in this many has a share of the packets, and not just a lossy mirror.
+/// A vantage that lacks more than one byte in this many is taken to see only a share of the packets, as
+/// behind a load balancer. A lossy mirror port lacks fewer.
 const PARTIAL_SHARE: u64 = 5;
 /// Fewer bytes than this may be missing by chance.
 const PARTIAL_BYTES: u64 = 6_000;
 
 impl Vantages {
-    /// Whether the vantages are in series and yet each lacks much of `union`: sprayed taps behind sprayed taps.
+    /// Whether the vantages are in series and yet each lacks much of `union`. That happens when packets cross
+    /// one set of parallel taps and then another. Copies then cannot be told from retransmissions.
     pub fn all_see_part_of(&self, union: &Stream) -> bool {
         let missing = |stream: &Stream| {
             let open: u64 = stream.holes().map(|hole| u64::from(hole.end - hole.start)).sum();
@@ -39,7 +42,8 @@ impl Vantages {
         self.in_series() && self.active().count() > 2 && self.active().all(sees_part)
     }
 
-    /// How many of the direction's `unclassified` segments another tap saw being retransmitted, `lost` between the two.
+    /// How many of the direction's `unclassified` segments are explained by the `lost` ones: a tap upstream
+    /// of the loss saw both transmissions, and so knew them for retransmissions.
     pub fn classified_upstream(&self, unclassified: u32, lost: u32) -> u32 {
         let everywhere =
             self.active().map(|vantage| vantage.stream.counters().unclassified).min().unwrap_or(0);
@@ -52,7 +56,8 @@ impl Vantages {
         if !self.in_series() {
             return total;
         }
-        // A higher TTL is upstream. Across a switch TTLs are equal, and the tap that saw more is.
+        // A higher TTL is upstream. Across a switch the TTLs are equal, and the tap with more repeats is
+        // upstream.
         let mut chain: SmallVec<[&Vantage; 4]> = self.active().collect();
         let ttls_known = chain.iter().all(|vantage| vantage.ttl != 0);
         chain.sort_by_key(|vantage| {
@@ -72,7 +77,8 @@ impl Vantages {
     }
 }
 
-/// A segment that is lost between two taps and retransmitted is a repeat upstream and no repeat downstream.
+/// If a segment is lost between two taps and retransmitted, the upstream tap sees its bytes twice and the
+/// downstream tap once. So the loss is the difference between their counts of repeats.
 fn lost_from(up: &Vantage, down: &Vantage) -> u32 {
     let (above, below) = (up.stream.counters(), down.stream.counters());
     let unrepeated = above.repeats.saturating_sub(below.repeats);

@@ -4,9 +4,10 @@
 //! both sides. Each vantage is in order on its own clock, however far the clocks are apart.
 //!
 //! Vantages *in series* see the same packets. Each keeps its own stream and counts, the direction takes the
-//! highest of each count, and the vantages' differences say what was lost between them. Vantages *in parallel*
-//! (a route change, per-packet spraying) share the packets out, so only their union is analysed. Nothing is
-//! kept per packet: whether vantages are in series is judged from whether they keep showing the same bytes.
+//! highest of each count, and the vantages' differences say what was lost between them. Vantages *in
+//! parallel* (a route change, per-packet spraying) share the packets out, so only their union is analysed.
+//! Nothing is kept per packet: whether vantages are in series is judged from whether they keep showing the
+//! same bytes.
 
 mod ack_evidence;
 mod fast_path;
@@ -35,15 +36,19 @@ const MAX_VANTAGES_PER_TAP: usize = 4;
 /// A vantage in series that has missed fewer packets than this may just be behind a lossy link.
 const MISSES_TO_RETIRE: u8 = 8;
 
+/// The vantages of one direction, and the copies that they have found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Vantages {
+    /// Sightings that were copies of a packet that had been counted.
     pub copies: u64,
     pub copied_bytes: u64,
     list: SmallVec<[Vantage; 2]>,
+    /// Present once a vantage has seen one packet twice.
     duplicates: Option<Box<DuplicateFilter>>,
     extras: Option<Box<Extras>>,
     series_score: SeriesScore,
-    /// The first packet of a vantage that joined ahead of the others, or with a SACK block. If they are in series, they will show it too.
+    /// The first packet of a vantage that joined ahead of the others, or with a SACK block. If they are in
+    /// series, they will see it too.
     joining_packet: Option<Fingerprint>,
 }
 
@@ -53,7 +58,7 @@ struct Extras {
     /// Loss between vantages of which one has retired since.
     settled: Option<LossBetweenTaps>,
     acks: AckEvidence,
-    /// The timing of both directions. One of them keeps it.
+    /// It times both directions, and is kept by the first of the two that has vantages.
     parallel_rtt: Option<ParallelRtt>,
 }
 
@@ -72,6 +77,7 @@ struct Vantage {
     missed: u8,
     /// In parallel, how far its stamps trail the leading vantage's, in units of 4 ms.
     lag: u8,
+    /// False before its first packet, and once it has been retired for falling silent.
     active: bool,
     has_position: bool,
     has_ack: bool,
@@ -99,20 +105,22 @@ impl Vantage {
         }
     }
 
-    /// Whether a sighting is the copy of a packet that was counted at another vantage in series. It is `timely` if
-    /// it comes soon enough after the direction's latest packet.
+    /// Whether a sighting is the copy of a packet that was counted at another vantage in series. It is
+    /// `timely` if it comes soon enough after the direction's latest packet.
     #[inline(always)]
     fn expects_copy(&self, is_new: bool, timely: bool) -> bool {
         !is_new && timely && self.pending_copies > 0
     }
 
-    /// What a vantage has `passed` without showing, it never will show.
+    /// Updates `pending_copies` after a sighting. A copy takes one off. If the vantage has `passed` the
+    /// pending packets without seeing them, they will never come.
     #[inline(always)]
     fn settle(&mut self, is_copy: bool, passed: bool) {
         self.pending_copies =
             if is_copy { self.pending_copies - 1 } else { self.pending_copies * u32::from(!passed) };
     }
 
+    /// Whether it has been silent for so long that the route no longer crosses it.
     #[inline]
     fn is_gone(&self, series_score: SeriesScore, now_us: ShortTime, lag_us: u32) -> bool {
         let max_missed = if series_score.says_series() { MISSES_TO_RETIRE } else { 1 };
@@ -125,6 +133,7 @@ impl Vantage {
         self.missed > 0 && now_us - self.since_us > lag_us
     }
 
+    /// Notes that another vantage has counted a packet.
     #[inline]
     fn miss(&mut self, now_us: ShortTime) {
         if self.missed == 0 {
@@ -266,7 +275,8 @@ impl Vantages {
             .for_each(|vantage| vantage.stream.edit_counters(|own| *own = counters));
     }
 
-    /// Owes a counted packet to the other vantages, and retires those that have fallen silent.
+    /// Makes the other vantages expect a copy of the packet counted at vantage `at`, and retires those that
+    /// have fallen silent.
     fn note_missed_by_others(&mut self, at: usize, now_us: ShortTime, lag_us: u32, sender: &HalfConnection) {
         let series_score = self.series_score;
         let is_gone = |vantage: &Vantage| vantage.is_gone(series_score, now_us, lag_us);
@@ -302,21 +312,22 @@ impl HalfConnection {
         segment.short_time() - self.last_us <= lag_us
     }
 
-    /// The next sequence number and the highest acknowledgement at each vantage, which may lag the direction's.
+    /// The next sequence number and the highest acknowledgement at each vantage, which may lag the
+    /// direction's.
     pub fn vantage_positions(&self) -> impl Iterator<Item = (SeqNumber, SeqNumber)> {
         let vantages = self.vantages.iter().flat_map(|vantages| vantages.active());
         vantages.filter(|vantage| vantage.has_position).map(|vantage| (vantage.stream.next, vantage.ack))
     }
 
-    /// Bytes that were taken for a copy at another tap, although nothing confirmed it. With neither IP IDs nor
-    /// timestamps, a retransmission on another route looks the same.
+    /// Bytes that were taken for a copy at another tap, although nothing confirmed it. With neither IP IDs
+    /// nor timestamps, a retransmission on another route looks the same.
     pub fn doubtful_copied_bytes(&self) -> u64 {
         let lacks_id_and_timestamp =
             self.has(SeenFlags::ANY_SYN) && !self.has(SeenFlags::TIMESTAMPS) && self.fingerprint.ip_id == 0;
         let vantages = self
             .vantages
             .as_ref()
-            .filter(|vantages| vantages.series_score.is_slight() && vantages.duplicates.is_none());
+            .filter(|vantages| vantages.series_score.is_weak() && vantages.duplicates.is_none());
         vantages
             .filter(|vantages| lacks_id_and_timestamp && vantages.copies > 0)
             .map_or(0, |vantages| vantages.copied_bytes)
@@ -336,6 +347,8 @@ impl HalfConnection {
         self.vantages = Some(vantages);
     }
 
+    /// Takes the vantages out, to be put back by the caller. The first call makes one from the direction's
+    /// own tap.
     fn take_vantages(&mut self) -> Box<Vantages> {
         self.vantages.take().unwrap_or_else(|| {
             let (tap, ttl, fingerprint, since_us) = (self.tap, self.ttl, self.fingerprint, self.last_us);

@@ -1,4 +1,5 @@
-//! A sighting's way through the vantages.
+//! The general path for a direction with several vantages: decides whether a sighting is a copy, and analyses
+//! it.
 
 use crosstap_packet::{Flags, Segment, TapId};
 
@@ -13,39 +14,39 @@ const LAG_UNIT_US: u32 = 4_000;
 
 /// A segment, and its place among all that the direction's vantages have shown.
 #[derive(Clone, Copy)]
-pub(super) struct Sighting<'a> {
-    pub segment: &'a Segment,
-    pub fingerprint: Fingerprint,
+pub(super) struct PlacedSighting<'a> {
+    pub(super) segment: &'a Segment,
+    pub(super) fingerprint: Fingerprint,
     /// The index of its vantage.
-    pub at: usize,
+    pub(super) at: usize,
     /// Its vantage has shown nothing before.
-    pub joins: bool,
+    pub(super) joins: bool,
     /// Its vantage had not shown the direction's latest packets.
-    pub was_behind: bool,
+    pub(super) was_behind: bool,
     /// Its own vantage has shown nothing that follows it in sequence.
-    pub in_order_on_vantage: bool,
+    pub(super) in_order_on_vantage: bool,
     /// Its own tap has shown nothing that follows it in sequence.
-    pub in_order_here: bool,
+    in_order_here: bool,
     /// It comes soon enough after the latest packet to be a copy.
-    pub timely: bool,
+    pub(super) timely: bool,
     /// Its acknowledgement or timestamp is beyond all that was seen.
-    pub has_newer_numbers: bool,
+    pub(super) has_newer_numbers: bool,
     /// Its place in the union of the vantages.
-    pub coverage: Coverage,
+    pub(super) coverage: Coverage,
 }
 
-impl Sighting<'_> {
+impl PlacedSighting<'_> {
     /// Whether it was sent after everything seen so far.
-    pub fn is_newest(&self) -> bool {
+    pub(super) fn is_newest(&self) -> bool {
         self.has_newer_numbers || self.coverage.ahead > 0 || self.coverage.jumped
     }
 
-    pub fn is_new(&self) -> bool {
+    pub(super) fn is_new(&self) -> bool {
         self.is_newest() || self.coverage.has_new_bytes()
     }
 
     /// Whether it may be the first transmission of bytes whose retransmission a faster clock showed first.
-    pub fn may_be_late_original(&self, sender: &HalfConnection) -> bool {
+    pub(super) fn may_be_late_original(&self, sender: &HalfConnection) -> bool {
         self.coverage.repeated > 0
             && self.in_order_here
             && self.timely
@@ -155,7 +156,7 @@ impl HalfConnection {
         segment: &'a Segment,
         fingerprint: Fingerprint,
         context: &Context,
-    ) -> Sighting<'a> {
+    ) -> PlacedSighting<'a> {
         let own = &vantages.list[at];
         let joins = !own.active;
         let was_behind = (own.stream.next, own.ack) != (self.stream.next, self.ack);
@@ -164,7 +165,7 @@ impl HalfConnection {
         let is_past = |vantage: &Vantage| vantage.has_position && vantage.stream.next.is_after(segment.seq());
         let in_order_here = joins || !vantages.active().filter(shares_order).any(is_past);
         let lagging = own.has_position && segment.seq().distance_to(own.stream.next) <= MAX_WINDOW;
-        Sighting {
+        PlacedSighting {
             segment,
             fingerprint,
             at,
@@ -178,14 +179,16 @@ impl HalfConnection {
         }
     }
 
+    /// Every sighting is a packet of its own, and is classified against the union of the vantages.
     fn observe_in_parallel(
         &mut self,
         vantage: &mut Vantage,
-        sighting: &Sighting,
+        sighting: &PlacedSighting,
         context: &Context,
     ) -> Observation {
-        let Sighting { segment, mut coverage, in_order_here, joins, .. } = *sighting;
-        // A hole is as much younger than it looks as this vantage's clock trails the one that opened it.
+        let PlacedSighting { segment, mut coverage, in_order_here, joins, .. } = *sighting;
+        // A hole's age is measured between two vantages' clocks. Learn how far this one trails from the holes
+        // that it fills in order, and take that off the age of the others.
         match &mut coverage.opener {
             Some(opener) if in_order_here => {
                 let lag_us = (segment.short_time() - opener.time_us).min(context.lag_us);
@@ -234,16 +237,19 @@ impl HalfConnection {
         }
     }
 
+    /// The sighting is classified against its own vantage's stream. Also returns whether it counts as a
+    /// packet.
     fn observe_in_series(
         &mut self,
         vantages: &mut Vantages,
-        sighting: &Sighting,
+        sighting: &PlacedSighting,
         context: &Context,
     ) -> (Observation, bool) {
         let segment = sighting.segment;
         let vantage = &mut vantages.list[sighting.at];
         if sighting.joins {
-            // A follower that is there from the start will show all that was counted; a later one, an unknown part.
+            // A vantage that joins at the start will see every event itself, so it counts from zero. A later
+            // one has missed an unknown part, so it starts from the direction's counts.
             let from_start = segment.flags.any(Flags::SYN)
                 || segment.short_time() - context.origin.time_us <= context.lag_us;
             vantage.stream.edit_counters(|counters| {
@@ -257,7 +263,8 @@ impl HalfConnection {
                 (segment.seq(), segment.seq(), true);
         }
         let timed = (vantage.tap, vantage.ttl) == (self.tap, self.ttl);
-        // The direction's silence was broken by the leader, which has judged any keep-alive by it.
+        // Keep-alives are recognised by the silence before them. The leading vantage's sighting has ended
+        // that silence, so for its copy assume a long one.
         let silence_us = if vantage.missed > 0 { u32::MAX } else { context.silence_us };
         let context = Context {
             ack_is_timely: context.ack_is_timely && timed,

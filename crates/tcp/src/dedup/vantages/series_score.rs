@@ -1,24 +1,31 @@
 //! Whether a direction's vantages are in series or in parallel.
+//!
+//! Vantages in series see the same packets, and vantages in parallel see different ones. So each direction
+//! keeps a score, which rises when one vantage repeats what another has seen, and falls when a vantage that
+//! is behind brings something that no other has seen. One match is not proof, since a retransmission that
+//! takes another route repeats bytes too.
 
 use crosstap_packet::{Flags, Marks};
 
 use super::Vantages;
 use super::ack_evidence::AckEvidence;
-use super::observe::Sighting;
+use super::observe::PlacedSighting;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
 use crate::sequence::Ack;
 use crate::stored::{Reader, Stored};
 
-/// A packet that echoes one at another vantage adds this much. One that a vantage brings from behind takes one off.
+/// What the score gains when a packet looks like the copy of one that another vantage has seen.
 const MATCH: i8 = 4;
-/// A vantage that joins after the SYN has this much against it.
+/// What the score loses when a vantage joins without having seen the SYN, which one in series would have.
 const MISSED_SYN: i8 = 2;
+/// From this score on, the vantages are in series for good, and the score is no longer updated.
 const PROOF: i8 = 24;
+/// The score's floor, so that a few matches can still overturn a long run in parallel.
 const LEAST: i8 = -16;
 
-/// Above zero the vantages count as in series for now, and from [`PROOF`] for good.
+/// Above zero, the vantages are treated as in series.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SeriesScore(i8);
 
@@ -26,17 +33,17 @@ impl SeriesScore {
     pub const PROOF: SeriesScore = SeriesScore(PROOF);
 
     #[inline]
-    pub fn says_series(self) -> bool {
+    pub(super) fn says_series(self) -> bool {
         self.0 > 0
     }
 
-    /// Whether it is no more than one echo at a vantage that joined late.
-    pub fn is_slight(self) -> bool {
+    /// Whether the score is no more than one match at a vantage that missed the SYN gives.
+    pub(super) fn is_weak(self) -> bool {
         self.0 <= MATCH - MISSED_SYN
     }
 
     #[inline]
-    pub fn is_proof(self) -> bool {
+    pub(super) fn is_proof(self) -> bool {
         self.0 >= PROOF
     }
 }
@@ -52,15 +59,16 @@ impl Stored for SeriesScore {
 }
 
 impl Vantages {
-    pub(super) fn update_series_score(&mut self, sighting: &Sighting, sender: &HalfConnection) {
+    /// Scores a sighting. If that turns the vantages from parallel to series, it prepares their streams.
+    pub(super) fn update_series_score(&mut self, sighting: &PlacedSighting, sender: &HalfConnection) {
         if self.series_score.is_proof() {
             return;
         }
-        let Sighting { segment, joins, .. } = *sighting;
+        let PlacedSighting { segment, joins, .. } = *sighting;
         let (is_syn, before) = (segment.flags.any(Flags::SYN), self.series_score.0);
-        let mut series_score = before;
+        let mut score = before;
         if joins && !is_syn && sender.has(SeenFlags::ANY_SYN) && before <= 0 {
-            series_score = series_score.saturating_sub(MISSED_SYN);
+            score = score.saturating_sub(MISSED_SYN);
         }
         let mut acks = self.extras.as_ref().map_or_else(AckEvidence::default, |extras| extras.acks);
         let match_score = match acks.check(sighting, &self.list[sighting.at], sender) {
@@ -70,19 +78,17 @@ impl Vantages {
             _ => self.match_score(sighting, sender),
         };
         self.series_score = SeriesScore(match match_score {
-            // A SYN is not retransmitted as soon as a copy of it would come.
+            // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn => PROOF,
-            _ if self.repeats_joining_packet(sighting) => series_score.max(0) + 2 * MATCH,
-            0 if sighting.is_new() && sighting.was_behind && !joins => {
-                series_score.saturating_sub(1).max(LEAST)
-            }
-            _ => series_score.saturating_add(match_score).max(LEAST),
+            _ if self.repeats_joining_packet(sighting) => score.max(0) + 2 * MATCH,
+            0 if sighting.is_new() && sighting.was_behind && !joins => score.saturating_sub(1).max(LEAST),
+            _ => score.saturating_add(match_score).max(LEAST),
         });
         if joins && (sighting.is_newest() || segment.marks.any(Marks::SACK)) {
             self.joining_packet = Some(sighting.fingerprint);
         }
         if self.in_series() {
-            // This sighting is about to be counted as a copy.
+            // The trailing ACKs were copies after all. This sighting is left out: the caller counts it.
             let earlier = std::mem::take(&mut acks.trailing).saturating_sub(1);
             self.copies = self.copies.wrapping_add(if before <= 0 { earlier.into() } else { 0 });
         }
@@ -91,7 +97,8 @@ impl Vantages {
             self.edit_extras(|extras| extras.acks = acks);
         }
         if self.in_series() && before <= 0 {
-            // In parallel the vantages kept neither holes nor counts. One that shows the SYN will replay everything.
+            // In parallel the vantages kept neither holes nor counts, so they start from the direction's. A
+            // vantage that is only now seeing the SYN will see every event itself, and starts from zero.
             for (at, vantage) in self.list.iter_mut().enumerate().filter(|(_, vantage)| vantage.active) {
                 let leads = at != sighting.at && vantage.missed == 0;
                 vantage.pending_copies *= u32::from(!leads);
@@ -105,7 +112,7 @@ impl Vantages {
     }
 
     /// Whether a vantage has reached the packet with which another one joined ahead of it.
-    fn repeats_joining_packet(&self, sighting: &Sighting) -> bool {
+    fn repeats_joining_packet(&self, sighting: &PlacedSighting) -> bool {
         let segment = sighting.segment;
         self.joining_packet == Some(sighting.fingerprint)
             && sighting.was_behind
@@ -116,9 +123,9 @@ impl Vantages {
                 || self.list[sighting.at].missed > 1)
     }
 
-    /// How strongly a sighting looks like the copy of one at another vantage.
-    fn match_score(&self, sighting: &Sighting, sender: &HalfConnection) -> i8 {
-        let Sighting { segment, at, fingerprint, coverage, in_order_on_vantage, joins, .. } = *sighting;
+    /// How much a sighting looks like the copy of one at another vantage, from 0 to [`MATCH`].
+    fn match_score(&self, sighting: &PlacedSighting, sender: &HalfConnection) -> i8 {
+        let PlacedSighting { segment, at, fingerprint, coverage, in_order_on_vantage, joins, .. } = *sighting;
         if sighting.has_newer_numbers || !sighting.timely {
             return 0;
         }
@@ -142,7 +149,7 @@ impl Vantages {
             };
         }
         let advances = Ack::of(segment, own.highest_ack()) == Ack::Advances;
-        // Picked up midway, a stream of pure ACKs has no SYN to echo, but it has its first packet.
+        // Picked up midway, a stream of pure ACKs has no SYN to match, so its first packet is used.
         let repeats_first = advances && !sender.has(SeenFlags::ANY_SYN) && segment.ack() == sender.first_ack;
         match () {
             _ if sighting.is_new() => 0,

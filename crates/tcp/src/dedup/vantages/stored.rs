@@ -1,4 +1,5 @@
-//! The stored form of vantages. A vantage's numbers are close to its direction's, so their differences are stored.
+//! The stored form of vantages. A vantage's numbers are close to its direction's, so their differences are
+//! stored.
 
 use super::{Extras, Vantage, Vantages};
 use crate::connection::HalfConnection;
