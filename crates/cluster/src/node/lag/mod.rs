@@ -138,8 +138,8 @@ impl LagTracker {
 
     pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId) {
         let lag = &mut self.taps[usize::from(tap)];
-        // What a node reads just after a pause has waited in its sockets for any length of time.
-        lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE_US && now >= self.awake_since + SILENT_US;
+        // A heartbeat that is read just after a pause may have waited in the socket for any length of time.
+        lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE_US && lag.heard_at >= self.awake_since + SILENT_US;
     }
 
     pub fn of(&self, tap: usize) -> &TapLag {

@@ -95,6 +95,18 @@ fn a_link_that_times_out_is_no_sign_that_the_agent_is_gone() {
 }
 
 #[test]
+fn a_link_that_times_out_soon_after_a_pause_of_the_node_is_no_sign_either() {
+    let mut node = Listener::new();
+    let queued = Heartbeat { watermark_us: node.present_us() + SECOND, ..Default::default() };
+    node.now += 4 * SECOND;
+    node.lags.wake(node.now);
+    node.lags.handle_heartbeat(&node.cluster, node.now, 2, queued);
+    node.listen(2, None);
+    node.lags.handle_closed(node.now, 2);
+    assert_eq!(node.give_up_us(20, None), 0);
+}
+
+#[test]
 fn taps_have_time_to_reconnect_after_a_long_partition() {
     let mut node = Listener::new();
     node.in_touch = false;
