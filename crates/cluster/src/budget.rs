@@ -9,6 +9,7 @@ const MIB: u64 = 1 << 20;
 /// The program's code, its other threads' heaps, the leader's roll-ups, and the links of [`RESERVED_TAPS`] taps.
 const PROGRAM_BYTES: u64 = 52 * MIB;
 const WORKER_BYTES: u64 = 2 * MIB;
+const BUDGET_BYTES_PER_WORKER: u64 = 64 * MIB;
 /// For each of the cluster's shards: its share of the Raft log, and [`RESERVED_DELTAS`] times [`OBJECT_REF_BYTES`].
 const SHARD_BYTES: u64 = 22 * KIB;
 /// The allocator's half-empty pages take one part in this many.
@@ -48,13 +49,19 @@ pub fn usable_bytes(
     workers: usize,
 ) -> Result<u64, TooLittleMemory> {
     let fixed_bytes = PROGRAM_BYTES + workers as u64 * WORKER_BYTES + u64::from(shards) * SHARD_BYTES;
-    // The taps take their memory from the tables, which are over half of what is usable, and may take half of that.
-    let needed_bytes = fixed_bytes + LEAST_USABLE_BYTES.max(4 * tap_bytes(taps, shards.into()));
+    // The taps take their memory from the tables, which are 9/16 of what is usable and give up 7/8 at most.
+    let needed_bytes = fixed_bytes + LEAST_USABLE_BYTES + tap_bytes(taps, shards.into()) * 9 / 4;
     let least_bytes = (needed_bytes * FRAGMENTATION_ONE_IN).div_ceil(FRAGMENTATION_ONE_IN - 1);
     if memory_bytes < least_bytes {
         return Err(TooLittleMemory { memory_bytes, least_bytes, shards, taps, workers });
     }
     Ok(memory_bytes - memory_bytes / FRAGMENTATION_ONE_IN - fixed_bytes)
+}
+
+/// The most workers, up to `wanted`, that a budget affords. Each has buffers of its own.
+pub fn affordable_workers(memory_bytes: u64, shards: u16, taps: usize, wanted: usize) -> usize {
+    let most = wanted.min((memory_bytes / BUDGET_BYTES_PER_WORKER) as usize);
+    (1..=most).rfind(|&workers| usable_bytes(memory_bytes, shards, taps, workers).is_ok()).unwrap_or(1)
 }
 
 fn tap_bytes(taps: usize, owned_shards: usize) -> u64 {
@@ -100,11 +107,20 @@ mod tests {
 
     #[test]
     fn the_least_budget_that_the_error_names_is_accepted() {
-        for (shards, taps, workers, least_mib) in [(96, 4, 1, 71), (1024, 4, 1, 91), (1024, 140, 8, 253)] {
+        for (shards, taps, workers, least_mib) in [(96, 4, 1, 71), (1024, 4, 1, 91), (1024, 140, 8, 196)] {
             let error = usable_bytes((least_mib - 1) * MIB, shards, taps, workers).unwrap_err();
             assert!(error.to_string().ends_with(&format!("at least {least_mib} MiB")), "{error}");
             assert!(usable_bytes(least_mib * MIB, shards, taps, workers).unwrap() >= LEAST_USABLE_BYTES);
         }
+    }
+
+    #[test]
+    fn a_budget_that_is_enough_for_one_worker_is_not_refused_for_the_default_number() {
+        assert_eq!(
+            [181, 184, 512, 4096].map(|mib| affordable_workers(mib * MIB, 1024, 140, 16)),
+            [1, 2, 8, 16]
+        );
+        assert!(usable_bytes(181 * MIB, 1024, 140, 1).is_ok());
     }
 
     #[test]

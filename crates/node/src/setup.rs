@@ -13,9 +13,6 @@ use crosstap_protocol::admin::{NodeSpec, TapSpec};
 
 use crate::NodeOptions;
 
-/// Each worker has buffers of its own, so a small budget affords few.
-const MEMORY_BYTES_PER_WORKER: u64 = 64 << 20;
-
 /// More workers than this would each have too few shards to even out.
 const DEFAULT_MAX_WORKERS: usize = 16;
 
@@ -70,10 +67,14 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
         None => crosstap_memory::default_budget_bytes()
             .context("cannot tell how much memory there is; set --memory")?,
     };
-    let affordable = (memory_bytes / MEMORY_BYTES_PER_WORKER).max(1) as usize;
     let cores = std::thread::available_parallelism()?.get();
-    let workers =
-        options.workers.map_or(cores.min(DEFAULT_MAX_WORKERS).min(affordable), |workers| workers.get());
+    let affordable = budget::affordable_workers(
+        memory_bytes,
+        config.shards,
+        config.taps.len(),
+        cores.min(DEFAULT_MAX_WORKERS),
+    );
+    let workers = options.workers.map_or(affordable, |workers| workers.get());
     let disk = rustix::fs::statvfs(&options.data_dir)?;
     Ok(Tuning {
         max_lag_us: micros(config.max_lag),
