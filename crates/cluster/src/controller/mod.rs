@@ -118,6 +118,13 @@ impl Controller {
         let failed =
             cluster.nodes().filter(|&(node, member)| member.up && health[node.index()] == Health::Gone);
         let fence: Vec<_> = failed.map(|(node, _)| node).collect();
+        for node in &fence {
+            tracing::warn!(
+                "fencing node {}: {}",
+                cluster.member(*node).spec.name,
+                self.nodes[node].complaint
+            );
+        }
         let may_move = now >= self.next_move.max(self.cool_down_until);
         let shards = placement::plan(cluster, health, self.load_shedding.update(cluster, now), may_move);
         let leaving =

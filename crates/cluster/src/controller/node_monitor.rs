@@ -8,6 +8,8 @@ use crosstap_timing::{CUT_OFF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US, 
 pub struct NodeMonitor {
     pub last_report: Option<LastReport>,
     pub was_up: bool,
+    /// What was wrong with it at the last diagnosis, for the log.
+    pub complaint: &'static str,
     cut_off_since: Option<SteadyTime>,
     out_of_date_since: Option<SteadyTime>,
     stable_from: SteadyTime,
@@ -57,6 +59,13 @@ impl NodeMonitor {
         };
         let stays_cut_off = lasted(&mut self.cut_off_since, symptoms.cut_off, CUT_OFF_US);
         let stalled = lasted(&mut self.out_of_date_since, symptoms.out_of_date, STALL_US) || symptoms.slow;
+        self.complaint = match symptoms {
+            Symptoms { gone: true, .. } => "no report has come from it for failure-timeout",
+            Symptoms { slow: true, .. } => "its commit has stalled while others go through",
+            _ if stalled => "it has not taken up its shards",
+            Symptoms { cut_off: true, .. } => "it misses a tap that most nodes hear",
+            _ => "",
+        };
         let health = if symptoms.gone {
             Health::Gone
         } else if !symptoms.booted || symptoms.cut_off || stalled {
