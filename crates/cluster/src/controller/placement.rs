@@ -142,3 +142,118 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::Health::{Gone, Healthy, Stable, Suspect};
+    use super::*;
+
+    /// 24 shards on one node for each letter, which is its site. They were placed while the nodes had `health`.
+    fn placed(sites: &str, health: &[Health]) -> ClusterState {
+        let mut cluster = crate::copy_rule::tests::cluster(sites);
+        (cluster.layout.shards, cluster.shards) = (24, vec![cluster.shards[0].clone(); 24]);
+        let changes = changes(&cluster, health);
+        apply(&mut cluster, &changes);
+        cluster
+    }
+
+    fn changes(cluster: &ClusterState, health: &[Health]) -> Vec<Placement> {
+        plan(cluster, health, &vec![0; health.len()], true)
+    }
+
+    /// Moves finish at once.
+    fn apply(cluster: &mut ClusterState, changes: &[Placement]) {
+        for change in changes {
+            let shard = Arc::make_mut(&mut cluster.shards[change.shard.index()]);
+            (shard.owner, shard.standby) = (change.moving_to.or(change.owner), change.standby);
+        }
+    }
+
+    /// Each node's shards once nothing more changes.
+    fn settle(cluster: &mut ClusterState, health: &[Health], shed: &[usize]) -> Vec<usize> {
+        for _ in 0..24 {
+            let changes = plan(cluster, health, shed, true);
+            if changes.is_empty() {
+                return cluster.shard_counts();
+            }
+            apply(cluster, &changes);
+        }
+        panic!("the shards keep moving");
+    }
+
+    #[test]
+    fn a_new_cluster_gets_even_shares_with_standbys_in_another_site_and_then_rests() {
+        let cluster = placed("aabb", &[Healthy; 4]);
+        assert_eq!(cluster.shard_counts(), [6; 4]);
+        assert!(cluster.shards().all(|(_, s)| s.owner.unwrap().0 / 2 != s.standby.unwrap().0 / 2));
+        assert_eq!(changes(&cluster, &[Stable; 4]), []);
+    }
+
+    #[test]
+    fn in_one_site_the_standby_is_a_neighbour_and_a_single_node_has_none() {
+        assert!(
+            placed("aaa", &[Healthy; 3]).shards().all(|(_, s)| s.standby.is_some() && s.standby != s.owner)
+        );
+        assert!(
+            placed("a", &[Healthy]).shards().all(|(_, s)| (s.owner, s.standby) == (Some(NodeId(0)), None))
+        );
+    }
+
+    #[test]
+    fn the_shards_of_a_failed_node_go_to_their_standbys_and_no_others_move() {
+        let before = placed("abc", &[Healthy; 3]);
+        let mut after = before.clone();
+        assert_eq!(settle(&mut after, &[Gone, Stable, Stable], &[0; 3]), [0, 12, 12]);
+        for ((_, old), (_, new)) in before.shards().zip(after.shards()) {
+            assert_eq!(new.owner, if old.owner == Some(NodeId(0)) { old.standby } else { old.owner });
+            assert_ne!(new.standby, Some(NodeId(0)));
+        }
+    }
+
+    #[test]
+    fn a_standby_takes_no_more_than_its_share_of_a_failed_node() {
+        let mut cluster = placed("aaab", &[Healthy; 4]);
+        assert_eq!(settle(&mut cluster, &[Gone, Healthy, Healthy, Healthy], &[0; 4]), [0, 8, 8, 8]);
+    }
+
+    #[test]
+    fn a_suspect_node_keeps_its_shards_and_gets_no_more() {
+        let mut cluster = placed("abc", &[Healthy; 3]);
+        assert_eq!(settle(&mut cluster, &[Gone, Suspect, Stable], &[0; 3]), [0, 8, 16]);
+    }
+
+    #[test]
+    fn a_node_that_joins_gets_an_eighth_of_the_shards_at_a_time_once_it_is_stable() {
+        let mut cluster = placed("abc", &[Healthy, Healthy, Gone]);
+        let moves = |changes: Vec<Placement>| changes.iter().filter(|p| p.moving_to.is_some()).count();
+        assert_eq!(moves(changes(&cluster, &[Stable, Stable, Healthy])), 0);
+        assert_eq!(moves(plan(&cluster, &[Stable; 3], &[0; 3], false)), 0);
+        assert_eq!(moves(changes(&cluster, &[Stable; 3])), 3);
+        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [8; 3]);
+    }
+
+    #[test]
+    fn a_move_to_a_node_that_fails_is_called_off() {
+        let mut cluster = placed("abc", &[Healthy, Healthy, Gone]);
+        Arc::make_mut(&mut cluster.shards[0]).moving_to = Some(NodeId(2));
+        let changes = changes(&cluster, &[Stable, Stable, Gone]);
+        let changes: Vec<_> = changes.iter().map(|p| (p.shard.index(), p.owner, p.moving_to)).collect();
+        assert_eq!(changes, [(0, cluster.shards[0].owner, None)]);
+    }
+
+    #[test]
+    fn a_draining_node_ends_up_as_neither_owner_nor_standby() {
+        let mut cluster = placed("abc", &[Healthy; 3]);
+        Arc::make_mut(&mut cluster.members[1]).membership = Membership::Draining;
+        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [12, 0, 12]);
+        assert!(cluster.shards().all(|(_, shard)| shard.standby != Some(NodeId(1))));
+    }
+
+    #[test]
+    fn a_node_that_sheds_load_has_that_many_shards_fewer() {
+        let mut cluster = placed("abc", &[Healthy; 3]);
+        assert_eq!(settle(&mut cluster, &[Stable; 3], &[3, 0, 0]), [6, 9, 9]);
+    }
+}
