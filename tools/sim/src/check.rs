@@ -163,12 +163,10 @@ fn possible_gaps(world: &World) -> Vec<(usize, Range<u64>)> {
     let scenario = world.scenario;
     let silences = world.silences();
     let around = |tap: usize, mut span_us: Range<u64>| {
-        // A tap that was given up on is back only when it is heard, which it cannot be while no node has power.
-        let power_cuts = world.begun.iter().filter(|fault| fault.kind == Kind::PowerCut);
+        // A tap that was given up on is back only when it is heard, which it cannot be while no node runs.
         let audible_us = |from_us: u64| {
-            power_cuts.clone().fold(from_us, |from_us, cut| {
-                if cut.at_us <= from_us { from_us.max(cut.at_us + cut.for_us) } else { from_us }
-            })
+            let blackout_us = world.blackouts_us.iter().find(|blackout_us| blackout_us.contains(&from_us));
+            blackout_us.map_or(from_us, |blackout_us| blackout_us.end)
         };
         for silence in silences.iter().filter(|silence| silence.tap == tap) {
             if silence.span_us.start < audible_us(span_us.end) + 2 * SECOND {

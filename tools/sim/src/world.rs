@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use crosstap_cluster::node::LinkId;
@@ -53,6 +54,8 @@ pub struct World<'a> {
     pub agents: Vec<Agent>,
     /// The faults so far, each with the node that it hit.
     pub begun: Vec<Fault>,
+    /// When no node was running, in order.
+    pub blackouts_us: Vec<Range<u64>>,
     pub tap_lag_us: Vec<u64>,
     /// By tap, the id of the file that its next agent would read.
     pub feeds: Vec<u64>,
@@ -116,6 +119,7 @@ impl<'a> World<'a> {
             violation: None,
             agents: Vec::new(),
             begun: Vec::new(),
+            blackouts_us: Vec::new(),
             tap_lag_us: vec![0; scenario.taps],
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),
@@ -196,6 +200,7 @@ impl<'a> World<'a> {
             self.step_operator();
             (0..self.agents.len()).for_each(|agent| self.step_agent(agent));
             (0..self.hosts.len()).for_each(|node| self.step_host(node));
+            self.note_blackout();
             self.violation.take().map_or(Ok(()), Err)?;
             if self.scenario.live
                 && self.scenario.recorded_tap.is_none()
@@ -217,6 +222,14 @@ impl<'a> World<'a> {
         }
         self.figures.simulated_us = self.now_us;
         Ok(())
+    }
+
+    fn note_blackout(&mut self) {
+        if self.hosts.iter().all(|host| host.process.is_none()) {
+            let going_on = self.blackouts_us.pop_if(|blackout_us| blackout_us.end == self.now_us);
+            let from_us = going_on.map_or(self.now_us, |blackout_us| blackout_us.start);
+            self.blackouts_us.push(from_us..self.now_us + QUANTUM_US);
+        }
     }
 
     fn is_finished(&self) -> bool {

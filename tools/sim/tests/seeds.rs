@@ -35,7 +35,7 @@ fn one_wrong_clock_costs_only_its_own_taps_packets() {
 
 #[test]
 fn seeds_that_found_bugs_pass() {
-    check([2469, 4181, 4434, 1_000_990, 1_001_699, 1_001_834].into_iter());
+    check([2469, 4181, 4434, 1_000_990, 1_001_699, 1_001_834, 1_003_782].into_iter());
     check([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431, 3_001_111].into_iter());
 }
 
