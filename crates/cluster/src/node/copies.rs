@@ -166,4 +166,52 @@ mod tests {
         assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US), Some(3));
         assert_eq!(repairer("aab", &[0, 2], &[2], ABSENCE_US), Some(1));
     }
+
+    /// A cluster whose only object is a delta of node 0's first commit, on nodes 0 and 1. Node 1 is this one.
+    fn holder_of_a_delta() -> (Context, Object) {
+        let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
+        let object =
+            Object::new(ObjectId { commit, content: Content::Delta(ShardId(0)) }, vec![1; 10].into());
+        let mut cluster = cluster("ab");
+        std::sync::Arc::make_mut(&mut cluster.members[0]).last_commit = 1;
+        std::sync::Arc::make_mut(&mut cluster.shards[0]).chain = vec![crate::state::Delta {
+            object: object.to_ref([NodeId(0), NodeId(1)].into()),
+            position_us: SECOND,
+            open_connections: 0,
+        }];
+        (Context::for_test(NodeId(1), cluster), object)
+    }
+
+    #[test]
+    fn a_damaged_copy_is_fetched_and_stored_again_and_an_intact_one_is_left_alone() {
+        let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
+        let fetcher = &mut Fetcher::default();
+        copies.handle_holding(7, vec![object.id]);
+        copies.repair(&mut cx, fetcher, 100);
+        assert!(cx.outputs.is_empty());
+
+        copies.handle_damaged(7, object.id);
+        copies.repair(&mut cx, fetcher, 100);
+        assert!(
+            matches!(cx.outputs.pop_back(), Some(Output::Fetch { object_id, .. }) if object_id == object.id)
+        );
+        copies.handle_fetched(&object);
+        copies.tick(&mut cx, fetcher, 100);
+        let Some(Output::Store { node, objects, .. }) = cx.outputs.pop_back() else {
+            panic!("nothing is stored")
+        };
+        assert_eq!((node, &objects[0].bytes), (NodeId(1), &object.bytes));
+    }
+
+    #[test]
+    fn a_pack_is_kept_while_any_object_in_it_is_in_use_or_may_yet_be_committed() {
+        let ((mut cx, Object { id: used, .. }), mut copies) = (holder_of_a_delta(), Copies::default());
+        let unused = ObjectId { content: Content::File(0), ..used };
+        let undecided = ObjectId { commit: CommitId { sequence: 2, ..used.commit }, ..unused };
+        for (pack, object_ids) in [(1, vec![used, unused]), (2, vec![unused]), (3, vec![undecided])] {
+            copies.handle_holding(pack, object_ids);
+        }
+        copies.collect_garbage(&mut cx);
+        assert!(matches!(cx.outputs.make_contiguous(), [Output::Delete { pack: 2 }]));
+    }
 }

@@ -243,4 +243,38 @@ mod tests {
         case.answer(1, true);
         assert_eq!(case.poll(2), Some(vec![0, 1]));
     }
+
+    #[test]
+    fn a_disk_that_was_slow_is_passed_over_by_later_commits_until_its_time_is_up() {
+        let mut first = Case::new("abc", 1);
+        first.poll(0);
+        first.answer(0, true);
+        let slow = first.asked()[0];
+        first.poll(1_100_000);
+        for (elapsed_us, is_asked) in [(21_000_000, false), (21_200_000, true)] {
+            let mut later = Case { slow_disks: first.slow_disks.clone(), ..Case::new("abc", 1) };
+            later.poll(elapsed_us);
+            assert_eq!((later.asked().len(), later.asked().contains(&slow)), (2, is_asked));
+        }
+    }
+
+    #[test]
+    fn a_commit_finishes_on_two_other_disks_when_the_own_one_fails() {
+        let mut case = Case::new("abc", 1);
+        case.poll(0);
+        case.answer(0, false);
+        assert_eq!((case.poll(1), case.asked()), (None, vec![1, 2]));
+        case.answer(1, true);
+        case.answer(2, true);
+        assert_eq!(case.poll(2), Some(vec![1, 2]));
+    }
+
+    #[test]
+    fn a_failed_disk_is_asked_again_if_there_is_no_other() {
+        let mut case = Case::new("a", 1);
+        case.poll(0);
+        case.answer(0, false);
+        assert_eq!((case.poll(HEARTBEAT_US - 1), case.asked()), (None, vec![]));
+        assert_eq!((case.poll(HEARTBEAT_US), case.asked()), (None, vec![0]));
+    }
 }
