@@ -24,7 +24,7 @@ plant() {
     git checkout -q .
 }
 
-plant "ack before commit" cluster/src/node/mod.rs \
+plant "ack before commit" cluster/src/node/commit_cycle.rs \
     's/Outcome::Cut\(cut\) => \{?/Outcome::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::worker::ShardCut { delta: c.delta.clone(), ack_states: c.ack_states.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.sessions.send_acks(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
 plant "no fencing" cluster/src/state/apply.rs \
     's/if member.epoch != epoch \|\| sequence <= member.last_commit \{.*?return self.fence\(node\);\s*\}/if member.epoch == epoch && sequence <= member.last_commit { return; }/s'

@@ -17,7 +17,8 @@ const FRAGMENTATION_ONE_IN: u64 = 32;
 
 /// A shard makes at most one delta a step, so at the default settings it keeps up to 73.
 const RESERVED_DELTAS: u64 = 76;
-/// What names one stored object: in two versions of the cluster state, its snapshots, and the disk's indexes.
+/// The memory for the references to one stored object: in two versions of the cluster state, its snapshots,
+/// and the disk's indexes.
 const OBJECT_REF_BYTES: u64 = 220;
 
 const RESERVED_TAPS: u64 = 16;
@@ -80,8 +81,9 @@ impl Tuning {
         (self.usable_bytes / 16).min(512 << 20)
     }
 
-    /// The rest, less what has outgrown its reserve as the cluster runs: many taps, long chains of deltas, and
-    /// room to load a shard that is larger than two commits, since it is read whole.
+    /// The memory for connection tables: what slices and commits leave. Three things can outgrow their
+    /// reserves as the cluster runs, and take the excess from here: many taps, long chains of deltas, and a
+    /// shard that is larger than two commits, since it is loaded whole.
     pub(crate) fn table_bytes(&self, cluster: &ClusterState, owned_shards: usize) -> u64 {
         let rest_bytes = self.usable_bytes - self.queue_bytes() - 6 * self.commit_bytes();
         let deltas: u64 = cluster.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
@@ -93,7 +95,7 @@ impl Tuning {
                 .max()
                 .unwrap_or(0)
                 .saturating_sub(2 * self.commit_bytes());
-        // In whole parts, so that the shards' budgets seldom change.
+        // Rounded to 32nds, so that the shards' budgets seldom change.
         let part_bytes = (rest_bytes / 32).max(1);
         rest_bytes - (grown_bytes / part_bytes).min(28) * part_bytes
     }

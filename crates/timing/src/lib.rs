@@ -121,14 +121,14 @@ pub const RECOVER_US: u64 = 20 * SECOND;
 
 const _: () = {
     assert!(STARTUP_WAIT_US > NEW_LINK_US + 3 * ROUND_TRIP_US, "a far node has to connect, boot and report");
-    assert!(CUT_OFF_US > HEARTBEAT_US + ROUND_TRIP_US, "the first node to report a dead tap is not deaf");
+    assert!(CUT_OFF_US > HEARTBEAT_US + ROUND_TRIP_US, "the first node to report a dead tap is not cut off");
     assert!(
         STALL_US > 2 * STORE_WAIT_US + NEW_LINK_US + 3 * ROUND_TRIP_US,
         "a commit may try two more disks, connect to one, and pass through Raft"
     );
     assert!(
         PROBATION_US > DEFAULT_FAILURE_TIMEOUT_US + CUT_OFF_US,
-        "a node that is still deaf shows it in time"
+        "a node that is still cut off shows it in time"
     );
     assert!(
         STALLED_PROBATION_US > COOL_DOWN_US + STALL_US,

@@ -1,4 +1,4 @@
-//! The leader's judgement: which nodes have failed, and which taps to go on without.
+//! The leader's decisions: which nodes have failed, and which taps to go on without.
 //!
 //! Every voter collects all nodes' reports, so a new leader can act as soon as it is elected.
 
@@ -71,7 +71,7 @@ impl Controller {
         self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us)
     }
 
-    /// Without this, the fault may well be this node's own.
+    /// Whether most voters' reports arrive. If they do not, this node may itself be the one that is cut off.
     pub fn hears_quorum(&self, cluster: &ClusterState, now: SteadyTime) -> bool {
         let voters = || cluster.nodes().filter(|(_, member)| member.spec.voter);
         voters().filter(|&(node, _)| self.fresh_report(node, now).is_some()).count() * 2 > voters().count()

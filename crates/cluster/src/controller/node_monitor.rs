@@ -1,4 +1,4 @@
-//! One node as the leader has seen it over time.
+//! Works out one node's health from its reports over time.
 
 use super::placement::Health;
 use crosstap_protocol::messages::Report;

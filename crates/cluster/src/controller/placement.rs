@@ -13,7 +13,7 @@ pub enum Health {
     Suspect,
     /// May take shards that have no owner.
     Healthy,
-    /// Has been fit for a while, so shards are moved to it to even out the load.
+    /// Has been healthy for a while, so shards are moved to it to even out the load.
     Stable,
 }
 
@@ -23,7 +23,7 @@ const MOVING_ONE_IN: usize = 8;
 /// No further move starts together with those of this much state.
 const MOVING_BYTES: u64 = 64 << 20;
 
-/// The changes that the shard map needs, given each member's fitness, and how many shards fewer than the
+/// The changes that the shard map needs, given each member's health, and how many shards fewer than the
 /// others it should have. Unless `may_move`, no shard is taken from a running node.
 pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move: bool) -> Vec<Placement> {
     let level = |node: NodeId| health[node.index()];
@@ -109,7 +109,8 @@ fn even_out(
     }
 }
 
-/// Deals each owner's shards round the nodes of the other sites, or round its neighbours if there is one site.
+/// Spreads the standbys of each owner's shards evenly over the nodes of the other sites, or over the other
+/// nodes if there is one site.
 fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[NodeId]) {
     let site = |node: NodeId| &cluster.member(node).spec.site;
     let mut owned: Vec<_> = cluster.members.iter().map(|_| Vec::new()).collect();

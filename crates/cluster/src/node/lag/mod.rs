@@ -1,8 +1,8 @@
 //! How far behind each tap is, as one node hears it.
 //!
 //! A packet cannot be captured again, so the cluster waits for a live tap until it is `max-lag` behind or its
-//! agent is gone. From then on it waits for none of the tap's time until the tap is back. A node only
-//! reports what it hears; the leader decides (`controller/hearing.rs`).
+//! agent is gone. From then on it waits for none of the tap's time until the tap is back. A node only reports
+//! what it hears; the leader decides (`controller/tap_monitor.rs`).
 
 #[cfg(test)]
 mod tests;
@@ -16,7 +16,7 @@ use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_timing::{PROMPT_CLOSE_US, RECONNECT_US, SILENT_US, SteadyTime};
 
-/// Over an hour of them, at one for each review.
+/// A review adds at most one pass, so these cover over an hour.
 const PASSES_KEPT: usize = 1 << 14;
 
 pub(super) struct LagTracker {
@@ -24,7 +24,8 @@ pub(super) struct LagTracker {
     taps: Vec<TapLag>,
     /// Since when the process has run without a pause.
     awake_since: SteadyTime,
-    /// When this node last lacked a leader or an epoch. Its own links were in doubt until then.
+    /// When this node last lacked a leader or an epoch. Until then a tap's silence may have been this node's
+    /// own fault.
     out_of_touch_at: SteadyTime,
     /// The present in capture time. It runs on by itself while no tap is heard.
     present: Option<Observation>,
@@ -49,9 +50,10 @@ impl Observation {
 /// Every live tap had passed a capture time, or had been given up on.
 struct Pass {
     observation: Observation,
-    /// Whether the node was listening before, so that earlier time was not passed any sooner either.
+    /// Whether the node was already listening before this pass. If not, earlier capture time may have been
+    /// passed sooner than this.
     witnessed: bool,
-    /// Whether some tap was still capturing, so that the reading shows how far behind the taps run.
+    /// Whether some tap was still capturing, so that the observation shows how far behind the taps run.
     is_running: bool,
 }
 
@@ -65,10 +67,11 @@ pub(super) struct TapLag {
     /// When a tap that has shown no watermark was first missed. It is not in capture time, because the present
     /// leaps when a node that started from an old position first hears another tap.
     missed_since: Option<SteadyTime>,
-    /// The last give-up since which it has been back. That is over, even if its watermark has yet to pass it.
+    /// The tap's `given_up_us` when it was last found to be back. That give-up no longer counts, even if the
+    /// watermark has yet to pass it.
     recovered_from_us: u64,
-    /// Whether the agent's end closed the link while it was still speaking, as happens when a process dies.
-    /// A cut or a stall is silent first.
+    /// Whether the link closed just after a heartbeat, as happens when the agent's process dies. A cut link
+    /// or a stalled agent is silent for a while first.
     hung_up: bool,
 }
 
@@ -110,7 +113,8 @@ impl LagTracker {
         }
     }
 
-    /// While this node could not listen, it learnt nothing against any tap.
+    /// Restarts every tap's timers after a start or a pause, since silence during that time is not the taps'
+    /// fault.
     pub fn wake(&mut self, now: SteadyTime) {
         (self.awake_since, self.out_of_touch_at, self.present) = (now, now, None);
         self.taps.iter_mut().for_each(|lag| lag.missed_since = None);
@@ -160,7 +164,7 @@ impl LagTracker {
         now >= self.out_of_touch_at + RECONNECT_US
     }
 
-    /// The watermark of the rest: a median, so that a few wrong clocks cannot drag it along.
+    /// The median watermark of the running taps, so that a few wrong clocks cannot drag it along.
     pub fn typical_watermark_us(&self, cluster: &ClusterState) -> Option<u64> {
         let running = self.taps.iter().zip(cluster.taps.iter()).filter(|(_, tap)| tap.until_us.is_none());
         median(running.filter_map(|(lag, _)| lag.watermark_us()))
@@ -176,7 +180,7 @@ impl LagTracker {
         })
     }
 
-    /// Whether [`delay_us`](Self::delay_us) has anything to go by. It has not in a node that has only just begun to
+    /// Whether [`delay_us`](Self::delay_us) can be trusted. It cannot in a node that has only just begun to
     /// listen, or that first heard the taps after their end.
     pub fn knows_delay(&self, last_seen_us: u64, now: SteadyTime) -> bool {
         let pass = self.passes.get(self.pass_after(last_seen_us));
@@ -187,7 +191,7 @@ impl LagTracker {
         self.passes.partition_point(|pass| pass.observation.capture_us <= capture_us)
     }
 
-    /// The taps that have a give-up, and that this node hears within `max-lag` again.
+    /// The taps that were given up on, and that this node hears within `max-lag` again.
     pub fn returned(&self, cluster: &ClusterState, now: SteadyTime) -> Vec<TapId> {
         let present_us = self.present.map_or(0, |present| present.advanced_to(now));
         let is_back = |&(_, (lag, tap)): &(TapId, (&TapLag, &Tap))| {
@@ -280,12 +284,13 @@ impl LagTracker {
 }
 
 impl Tap {
-    /// Whether it has a give-up that neither its watermark nor any shard has got beyond.
+    /// Whether it was given up on, and neither its watermark nor any shard has passed `given_up_us` since.
     pub(super) fn is_given_up(&self, watermark_us: Option<u64>, highest_position_us: u64) -> bool {
         self.given_up_us > watermark_us.unwrap_or(0) && self.given_up_us >= highest_position_us
     }
 
-    /// Whether its give-up is a new one. One that stands is extended with every heartbeat.
+    /// Whether it has newly been given up on. While a tap stays away, `given_up_us` advances by a small step
+    /// with every heartbeat, so only a jump counts.
     pub fn was_given_up_since(&self, before: &Tap) -> bool {
         self.given_up_us > before.given_up_us + RECONNECT_US
     }
