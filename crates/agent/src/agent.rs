@@ -15,19 +15,19 @@ use crosstap_slice::Sharding;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use crate::desk::{Desk, Paperwork, State};
 use crate::history::{Event, History};
 use crate::link::NodeSession;
-use crate::source::{Grid, Source};
+use crate::shared::{PendingWrites, Shared, State};
+use crate::source::{Slicing, Source};
 use crate::spool::{self, Spool};
 
 const ROUND: Duration = Duration::from_millis(100);
-/// How long a live tap that has stopped waits for its answers. A failover fits in it.
-const LAST_ANSWERS: Duration = Duration::from_micros(crosstap_timing::LAST_ANSWERS_US);
-/// Long enough for one more heartbeat to every node, which leaves the final books in the cluster's status.
+/// How long a live tap that has stopped waits for its acks. A failover fits in it.
+const FINAL_ACK_WAIT: Duration = Duration::from_micros(crosstap_timing::LAST_ANSWERS_US);
+/// Long enough for one more heartbeat to every node, which leaves the final counters in the cluster's status.
 const LAST_HEARTBEAT: Duration = Duration::from_micros(crosstap_timing::LAST_HEARTBEAT_US);
 /// How long a recorded tap tries to reach its first node. A live one never gives up.
-const FIRST_CONTACT: Duration = Duration::from_secs(60);
+const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Settings that apply to each tap.
 #[derive(Clone, Debug)]
@@ -43,20 +43,20 @@ pub struct Options {
 #[derive(Debug)]
 pub struct Outcome {
     pub name: String,
-    pub books: TapCounters,
+    pub counters: TapCounters,
     /// Refused and dropped packets that are in the spool.
     pub spooled_lost: u64,
     /// Pending packets that are in the spool. The cluster may have counted them.
-    pub spooled_unanswered: u64,
+    pub spooled_unacked: u64,
     /// The CPU time that went into making up traffic.
     pub generator_cpu: Duration,
     pub failure: Option<anyhow::Error>,
 }
 
 pub(crate) struct Agent {
-    pub desk: Arc<Desk>,
+    pub shared: Arc<Shared>,
     source: Source,
-    grid: Grid,
+    slicing: Slicing,
     client: Client,
     options: Options,
 }
@@ -65,7 +65,7 @@ impl Agent {
     pub fn new(config: &Config, name: &str, source: Source, options: &Options) -> anyhow::Result<Agent> {
         let credentials = config.credentials(&Identity::Tap(name.into()));
         let credentials = credentials.with_context(|| format!("no credentials for tap {name}"))?;
-        let grid = Grid {
+        let slicing = Slicing {
             sharding: Sharding::new(credentials.hash_key(), config.shards),
             step_us: config.batch.as_micros() as u64,
             max_skew_us: config.max_skew.as_micros() as u64,
@@ -74,7 +74,7 @@ impl Agent {
             feed: source.feed(),
             live: source.is_live(),
             shards: config.shards,
-            step_us: grid.step_us,
+            step_us: slicing.step_us,
         };
         if hello.live && options.spool_bytes > 0 {
             spool::prepare(&options.spool_dir)?;
@@ -85,158 +85,159 @@ impl Agent {
             .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
         let buffer = TapBuffer::new(hello, nodes.collect(), options.buffer_bytes);
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
-        let desk = Arc::new(Desk::new(name, hello, buffer, history, grid.max_skew_us));
+        let shared = Arc::new(Shared::new(name, hello, buffer, history, slicing.max_skew_us));
         Ok(Agent {
-            desk,
+            shared,
             source,
-            grid,
+            slicing,
             client: Client::new(Tls::new(&credentials)?, Service::Feed),
             options: options.clone(),
         })
     }
 
     /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
-    /// since the cluster would keep its fellows waiting for it. A `vocal` tap warns of lost nodes.
-    pub fn run(self, runtime: &Handle, stop: &AtomicBool, vocal: bool) -> Outcome {
-        let Agent { desk, source, grid, client, options } = self;
-        let mut supervisor = Supervisor::new(&desk, &options, source.is_repeatable());
-        let source_desk = Arc::clone(&desk);
+    /// since the cluster would keep the process's other taps waiting for it. If `warns` is set, it logs lost nodes.
+    pub fn run(self, runtime: &Handle, stop: &AtomicBool, warns: bool) -> Outcome {
+        let Agent { shared, source, slicing, client, options } = self;
+        let mut supervisor = Supervisor::new(&shared, &options, source.is_resumable());
+        let source_shared = Arc::clone(&shared);
         // This thread is never joined: it may be blocked on a pipe.
         std::thread::spawn(move || {
-            let end = source.run(&source_desk, &grid);
-            source_desk.state.lock().source_end = Some(end);
-            source_desk.changed.notify_all();
+            let end = source.run(&source_shared, &slicing);
+            source_shared.state.lock().source_end = Some(end);
+            source_shared.changed.notify_all();
         });
 
         let mut links = JoinSet::new();
-        let verdict = supervisor.supervise(stop, vocal, |nodes| {
+        let result = supervisor.supervise(stop, warns, |nodes| {
             for node in links.len()..nodes {
-                let session = NodeSession::new(Arc::clone(&desk), node, vocal);
+                let session = NodeSession::new(Arc::clone(&shared), node, warns);
                 links.spawn_on(client.clone().run(session), runtime);
             }
         });
-        if verdict.is_err() && !desk.hello.live {
+        if result.is_err() && !shared.hello.live {
             stop.store(true, Ordering::Relaxed);
         }
-        if verdict.is_ok() {
+        if result.is_ok() {
             std::thread::sleep(LAST_HEARTBEAT);
         }
         runtime.block_on(links.shutdown());
-        supervisor.wind_up(verdict)
+        supervisor.finish(result)
     }
 }
 
-/// Writes a tap's spools and history while it runs, and closes its books.
+/// Writes a tap's spools and history while it runs, and makes its [`Outcome`].
 struct Supervisor<'a> {
-    desk: &'a Desk,
+    shared: &'a Shared,
     lost: Spool,
     /// None if a new agent could send those slices again.
-    unanswered: Option<Spool>,
+    unacked: Option<Spool>,
 }
 
 impl<'a> Supervisor<'a> {
-    fn new(desk: &'a Desk, options: &Options, repeatable: bool) -> Supervisor<'a> {
-        let spool =
-            |kind| Spool::new(&options.spool_dir, &desk.name, kind, desk.hello.step_us, options.spool_bytes);
-        Supervisor { desk, lost: spool("lost"), unanswered: (!repeatable).then(|| spool("unanswered")) }
+    fn new(shared: &'a Shared, options: &Options, resumable: bool) -> Supervisor<'a> {
+        let spool = |kind| {
+            Spool::new(&options.spool_dir, &shared.name, kind, shared.hello.step_us, options.spool_bytes)
+        };
+        Supervisor { shared, lost: spool("lost"), unacked: (!resumable).then(|| spool("unanswered")) }
     }
 
-    /// Returns once the tap is over. `link_up` is told in every round how many nodes are known.
+    /// Returns once the tap is over. In every round it passes the number of known nodes to `start_links`.
     fn supervise(
         &mut self,
         stop: &AtomicBool,
-        vocal: bool,
-        mut link_up: impl FnMut(usize),
+        warns: bool,
+        mut start_links: impl FnMut(usize),
     ) -> anyhow::Result<()> {
-        let desk = self.desk;
-        let mut watch = Watch { began: Instant::now(), stopped: None, live: desk.hello.live };
-        let mut announces = vocal && desk.hello.live;
+        let shared = self.shared;
+        let mut end = EndDetector { began: Instant::now(), stopped: None, live: shared.hello.live };
+        let mut announces = warns && shared.hello.live;
         loop {
-            let mut state = desk.state.lock();
+            let mut state = shared.state.lock();
             if state.clock.is_known() && std::mem::take(&mut announces) {
-                tracing::info!(tap = desk.name, "reached the cluster, and is capturing");
+                tracing::info!(tap = shared.name, "reached the cluster, and is capturing");
             }
-            link_up(state.buffer.nodes().len());
+            start_links(state.buffer.nodes().len());
             if stop.load(Ordering::Relaxed) && !std::mem::replace(&mut state.closing, true) {
-                desk.changed.notify_all();
+                shared.changed.notify_all();
             }
-            if let Some(verdict) = watch.verdict(&state) {
-                return verdict;
+            if let Some(result) = end.check(&state) {
+                return result;
             }
             if state.spool_queue.is_empty() {
-                desk.changed.wait_for(&mut state, ROUND);
+                shared.changed.wait_for(&mut state, ROUND);
             }
-            let paperwork = state.take_paperwork();
+            let pending_writes = state.take_pending_writes();
             drop(state);
-            let spool = self.file(paperwork);
-            desk.state.lock().buffer.spool = spool;
+            let spool = self.write(pending_writes);
+            shared.state.lock().buffer.spool = spool;
         }
     }
 
-    fn file(&mut self, paperwork: Paperwork) -> SpoolState {
-        if let Some(history) = &self.desk.history {
-            history.append(paperwork.answers);
+    fn write(&mut self, pending_writes: PendingWrites) -> SpoolState {
+        if let Some(history) = &self.shared.history {
+            history.append(pending_writes.acks);
         }
-        self.lost.keep(paperwork.lost);
-        self.lost.review(paperwork.overflow)
+        self.lost.keep(pending_writes.lost);
+        self.lost.review(pending_writes.overflow)
     }
 
-    fn wind_up(mut self, verdict: anyhow::Result<()>) -> Outcome {
-        let desk = self.desk;
-        let mut state = desk.state.lock();
+    fn finish(mut self, result: anyhow::Result<()>) -> Outcome {
+        let shared = self.shared;
+        let mut state = shared.state.lock();
         state.closing = true;
-        desk.changed.notify_all();
-        if desk.hello.live {
-            desk.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), LAST_ANSWERS);
+        shared.changed.notify_all();
+        if shared.hello.live {
+            shared.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), FINAL_ACK_WAIT);
         }
-        self.file(state.take_paperwork());
+        self.write(state.take_pending_writes());
         while !state.spool_queue.is_empty() {
-            self.file(state.take_paperwork());
+            self.write(state.take_pending_writes());
         }
-        if let Some(spool) = &mut self.unanswered {
+        if let Some(spool) = &mut self.unacked {
             spool.keep(state.buffer.unacked().cloned().collect());
         }
-        let books = state.buffer.counters().clone();
-        let mut result = verdict.and(state.source_end.take().unwrap_or(Ok(())));
-        if let Some(history) = &desk.history {
-            history.append([Event::End { books: books.clone(), wall_us: wall_us() }]);
+        let counters = state.buffer.counters().clone();
+        let mut result = result.and(state.source_end.take().unwrap_or(Ok(())));
+        if let Some(history) = &shared.history {
+            history.append([Event::End { counters: counters.clone(), wall_us: wall_us() }]);
             result = result.and(history.check());
         }
-        if !desk.hello.live && books.refused > 0 {
+        if !shared.hello.live && counters.refused > 0 {
             result = result.and(Err(anyhow!(
                 "{} packets were refused, because the cluster is already past their time or has a stopped \
                  shard (see `crosstap status`); older traffic needs a new cluster, or `crosstap analyze`",
-                books.refused
+                counters.refused
             )));
         }
         Outcome {
-            name: desk.name.clone(),
-            books,
+            name: shared.name.clone(),
+            counters,
             spooled_lost: self.lost.packets,
-            spooled_unanswered: self.unanswered.map_or(0, |spool| spool.packets),
+            spooled_unacked: self.unacked.map_or(0, |spool| spool.packets),
             generator_cpu: state.generator_cpu,
             failure: result.err(),
         }
     }
 }
 
-/// Decides when a tap is over.
-struct Watch {
+/// Decides when a tap is over, and whether it succeeded.
+struct EndDetector {
     began: Instant,
     /// When a live tap stopped capturing.
     stopped: Option<Instant>,
     live: bool,
 }
 
-impl Watch {
-    fn verdict(&mut self, state: &State) -> Option<anyhow::Result<()>> {
+impl EndDetector {
+    fn check(&mut self, state: &State) -> Option<anyhow::Result<()>> {
         let State { buffer, .. } = state;
         if let Some(reason) = buffer.rejection() {
             return Some(Err(anyhow!("the cluster turned this agent away: {reason}")));
         }
         if !state.clock.has_heard_a_node()
-            && (state.strangers.len() == buffer.nodes().len()
-                || (!self.live && self.began.elapsed() > FIRST_CONTACT))
+            && (state.incompatible_nodes.len() == buffer.nodes().len()
+                || (!self.live && self.began.elapsed() > FIRST_CONNECT_TIMEOUT))
         {
             let error = state.connect_error.as_deref().unwrap_or("none has answered");
             return Some(Err(anyhow!("cannot reach any node: {error}")));
@@ -249,7 +250,7 @@ impl Watch {
             return state.closing.then(|| Err(anyhow!("stopped before the cluster had all of its input")));
         }
         if state.closing || (source_ended && !state.finished) {
-            let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > LAST_ANSWERS;
+            let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > FINAL_ACK_WAIT;
             return (overdue || (source_ended && buffer.counters().pending == 0)).then_some(Ok(()));
         }
         None

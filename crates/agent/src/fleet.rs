@@ -8,7 +8,7 @@ use crosstap_config::Config;
 use tokio::runtime::Runtime;
 
 use crate::agent::{Agent, Options, Outcome};
-use crate::desk::Desk;
+use crate::shared::Shared;
 use crate::source::Source;
 
 /// One thread encrypts a good deal more than one full tap sends.
@@ -16,14 +16,14 @@ const TAPS_PER_NETWORK_THREAD: usize = 4;
 
 /// Running taps. Dropping it stops them.
 pub struct Fleet {
-    desks: Vec<Arc<Desk>>,
+    taps_shared: Vec<Arc<Shared>>,
     threads: Vec<JoinHandle<Outcome>>,
     stop: Arc<AtomicBool>,
     _network: Runtime,
 }
 
 impl Fleet {
-    /// Starts all the named taps, or none. Setting `stop` makes them stop capturing and wind up.
+    /// Starts all the named taps, or none. Setting `stop` makes them stop capturing and shut down.
     pub fn start(
         config: &Config,
         taps: Vec<(String, Source)>,
@@ -36,13 +36,13 @@ impl Fleet {
             agents.len().div_ceil(TAPS_PER_NETWORK_THREAD).clamp(1, thread::available_parallelism()?.get());
         let network =
             tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
-        let desks = agents.iter().map(|agent| Arc::clone(&agent.desk)).collect();
+        let taps_shared = agents.iter().map(|agent| Arc::clone(&agent.shared)).collect();
         let run = |(index, agent): (usize, Agent)| {
             let (runtime, stop) = (network.handle().clone(), Arc::clone(&stop));
             thread::spawn(move || agent.run(&runtime, &stop, index == 0))
         };
         let threads = agents.into_iter().enumerate().map(run).collect();
-        Ok(Fleet { desks, threads, stop, _network: network })
+        Ok(Fleet { taps_shared, threads, stop, _network: network })
     }
 
     pub fn is_done(&self) -> bool {
@@ -51,13 +51,13 @@ impl Fleet {
 
     /// The watermark of the slowest tap whose input has not ended.
     pub fn watermark_us(&self) -> Option<u64> {
-        let states = self.desks.iter().map(|desk| desk.state.lock());
+        let states = self.taps_shared.iter().map(|shared| shared.state.lock());
         states.filter(|state| !state.finished).map(|state| state.buffer.captured_us()).min()
     }
 
     /// How many frames all taps have read, and how many packets the cluster has acknowledged.
     pub fn read_and_counted(&self) -> (u64, u64) {
-        self.desks.iter().map(|desk| desk.state.lock()).fold((0, 0), |(read, counted), state| {
+        self.taps_shared.iter().map(|shared| shared.state.lock()).fold((0, 0), |(read, counted), state| {
             (read + state.buffer.counters().read, counted + state.buffer.counters().counted)
         })
     }

@@ -25,31 +25,22 @@ pub struct Line {
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// An agent began. The tap's lines up to its next `Start` are that agent's.
-    Start {
-        version: u32,
-        feed: u64,
-        live: bool,
-        wall_us: u64,
-    },
+    Start { version: u32, feed: u64, live: bool, wall_us: u64 },
     /// Written before any node can see the batch. `slices` holds pairs of shard and packets.
-    Pushed {
-        from_us: u64,
-        to_us: u64,
-        lossy: bool,
-        slices: Vec<(u16, u32)>,
-        wall_us: u64,
-    },
-    /// Written a moment after `wall_us`, so an agent that is killed may leave its last answers out.
-    Answer {
+    Pushed { from_us: u64, to_us: u64, lossy: bool, slices: Vec<(u16, u32)>, wall_us: u64 },
+    /// Written a moment after `wall_us`, so an agent that is killed may leave its last acks out.
+    #[serde(rename = "answer")]
+    Ack {
         shard: u16,
         step_us: u64,
         packets: u32,
-        #[serde(with = "AckStatusName")]
-        verdict: AckStatus,
+        #[serde(rename = "verdict", with = "AckStatusName")]
+        status: AckStatus,
         wall_us: u64,
     },
     End {
-        books: TapCounters,
+        #[serde(rename = "books")]
+        counters: TapCounters,
         wall_us: u64,
     },
 }

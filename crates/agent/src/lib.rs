@@ -1,14 +1,14 @@
 //! Tap agents: the threads, sockets and files around [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer).
 //!
-//! Each tap has a [`Source`] thread that makes batches, one task per node that offers them, and a
+//! Each tap has a [`Source`] thread that makes batches, one task per node that sends them, and a
 //! supervising thread that writes the spool and the history and decides when the tap is done. A
 //! [`Fleet`] runs any number of taps in one process.
 
 mod agent;
-mod desk;
 mod fleet;
 pub mod history;
 mod link;
+mod shared;
 mod source;
 mod spool;
 mod spool_queue;
@@ -16,4 +16,4 @@ mod spool_queue;
 pub use agent::{Options, Outcome};
 pub use crosstap_clock::wall_us;
 pub use fleet::Fleet;
-pub use source::{Faults, Pace, Recording, Source};
+pub use source::{Faults, FrameSink, FrameSource, Pace, Recording, Source};

@@ -9,10 +9,10 @@ use crosstap_protocol::messages;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::desk::Desk;
+use crate::shared::Shared;
 
-/// Nodes speak four times a second.
-const SILENCE: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
+/// A node sends four messages a second, so a link that is silent for this long is dead.
+const LINK_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
 const TRANSMIT_POLL: Duration = Duration::from_micros(crosstap_timing::TRANSMIT_POLL_US);
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// A handshake that took longer than this allows was held up by something other than distance.
@@ -20,7 +20,7 @@ const MAX_TRANSIT_US: u64 = 200_000;
 
 /// Carries messages between the tap's buffer and one node, for as long as its task runs.
 pub struct NodeSession {
-    desk: Arc<Desk>,
+    shared: Arc<Shared>,
     /// An index into the buffer's nodes.
     node: usize,
     /// Whether trouble is logged as a warning. One tap of a process does so, since all would say the same.
@@ -31,16 +31,16 @@ pub struct NodeSession {
 }
 
 impl NodeSession {
-    pub fn new(desk: Arc<Desk>, node: usize, warns: bool) -> NodeSession {
-        NodeSession { desk, node, warns, has_warned: false, logged: Vec::new() }
+    pub fn new(shared: Arc<Shared>, node: usize, warns: bool) -> NodeSession {
+        NodeSession { shared, node, warns, has_warned: false, logged: Vec::new() }
     }
 
     fn log(&mut self, trouble: &str) {
         if self.warns {
             self.has_warned = true;
-            tracing::warn!(tap = self.desk.name, "{trouble}");
+            tracing::warn!(tap = self.shared.name, "{trouble}");
         } else {
-            tracing::debug!(tap = self.desk.name, "{trouble}");
+            tracing::debug!(tap = self.shared.name, "{trouble}");
         }
     }
 }
@@ -49,7 +49,7 @@ impl Session for NodeSession {
     const RETRY: Retry = Retry::Persistent;
 
     fn target(&self) -> Target {
-        let state = self.desk.state.lock();
+        let state = self.shared.state.lock();
         let node = &state.buffer.nodes()[self.node];
         Target::new(&node.name, &node.address)
     }
@@ -59,26 +59,26 @@ impl Session for NodeSession {
     }
 
     async fn use_link(&mut self, link: Link, handshake: Duration) {
-        let (desk, node) = (&*self.desk, self.node);
+        let (shared, node) = (&*self.shared, self.node);
         // An upper bound on the time that a message spends on the link.
         let transit_us =
             MAX_TRANSIT_US.min(handshake.as_micros() as u64 / crosstap_timing::HANDSHAKE_ROUND_TRIPS);
         let name = {
-            let mut state = desk.state.lock();
-            state.strangers.remove(&node);
+            let mut state = shared.state.lock();
+            state.incompatible_nodes.remove(&node);
             state.buffer.handle_connected(node);
             state.buffer.nodes()[node].name.clone()
         };
         self.logged.clear();
         if std::mem::take(&mut self.has_warned) {
-            tracing::info!(tap = desk.name, "connected to node {name}");
+            tracing::info!(tap = shared.name, "connected to node {name}");
         }
         let ((reader, writer), heard) = (link.split(), Notify::new());
         let error = tokio::select! {
-            Err(error) = receive(desk, node, reader, transit_us, &heard) => error,
-            Err(error) = transmit(desk, node, writer, &heard) => error,
+            Err(error) = receive(shared, node, reader, transit_us, &heard) => error,
+            Err(error) = transmit(shared, node, writer, &heard) => error,
         };
-        desk.state.lock().buffer.handle_disconnected(node);
+        shared.state.lock().buffer.handle_disconnected(node);
         self.log(&format!("lost node {name}: {error}"));
     }
 
@@ -87,35 +87,35 @@ impl Session for NodeSession {
             self.logged.push(error.kind());
             self.log(&format!("cannot reach {error}; trying on"));
         }
-        let mut state = self.desk.state.lock();
+        let mut state = self.shared.state.lock();
         if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) {
-            state.strangers.insert(self.node);
+            state.incompatible_nodes.insert(self.node);
         }
         state.connect_error = Some(error.to_string());
     }
 }
 
 async fn receive(
-    desk: &Desk,
+    shared: &Shared,
     node: usize,
     mut reader: Reader,
     transit_us: u64,
     heard: &Notify,
 ) -> io::Result<()> {
     loop {
-        let silent = |_| io::Error::other(format!("it has said nothing for {SILENCE:?}"));
-        let frame = timeout(SILENCE, reader.recv(MAX_FRAME_BYTES)).await.map_err(silent)??;
+        let silent = |_| io::Error::other(format!("it has said nothing for {LINK_TIMEOUT:?}"));
+        let frame = timeout(LINK_TIMEOUT, reader.recv(MAX_FRAME_BYTES)).await.map_err(silent)??;
         let frame = frame.ok_or_else(|| io::Error::other("it closed the connection"))?;
-        desk.handle_message(node, messages::decode(&frame).map_err(io::Error::other)?, transit_us);
+        shared.handle_message(node, messages::decode(&frame).map_err(io::Error::other)?, transit_us);
         heard.notify_one();
     }
 }
 
 /// Asks for a message only when the last one has left, so that a slow node's backlog stays in the buffer.
-async fn transmit(desk: &Desk, node: usize, mut writer: Writer, heard: &Notify) -> io::Result<()> {
-    let mut pushed = desk.pushed.subscribe();
+async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Notify) -> io::Result<()> {
+    let mut pushed = shared.pushed.subscribe();
     loop {
-        match desk.poll_transmit(node) {
+        match shared.poll_transmit(node) {
             Some(message) => writer.send(&message.encode()).await?,
             None => tokio::select! {
                 _ = pushed.changed() => {}

@@ -1,43 +1,43 @@
-//! The taps' books, in words.
+//! The taps' counters, in words.
 
 use anstream::println;
 use crosstap_agent::Outcome;
 use crosstap_packet::SkipCounts;
 use crosstap_protocol::messages::TapCounters;
 
-/// With more taps than this, only the total of the books is shown.
+/// With more taps than this, only the total of the counters is shown.
 pub const MAX_TAPS_LISTED: usize = 20;
 
 pub fn total(outcomes: &[Outcome]) -> TapCounters {
-    outcomes.iter().fold(TapCounters::default(), |mut total, Outcome { books, .. }| {
-        total.read += books.read;
-        total.skipped.merge(&books.skipped);
-        total.counted += books.counted;
-        total.refused += books.refused;
-        total.dropped += books.dropped;
-        total.pending += books.pending;
-        total.capture_drops += books.capture_drops;
-        total.sent_bytes += books.sent_bytes;
+    outcomes.iter().fold(TapCounters::default(), |mut total, Outcome { counters, .. }| {
+        total.read += counters.read;
+        total.skipped.merge(&counters.skipped);
+        total.counted += counters.counted;
+        total.refused += counters.refused;
+        total.dropped += counters.dropped;
+        total.pending += counters.pending;
+        total.capture_drops += counters.capture_drops;
+        total.sent_bytes += counters.sent_bytes;
         total
     })
 }
 
 pub fn print(outcomes: &[Outcome]) {
     if outcomes.len() <= MAX_TAPS_LISTED {
-        outcomes.iter().for_each(|outcome| println!("{}: {}", outcome.name, describe(&outcome.books)));
+        outcomes.iter().for_each(|outcome| println!("{}: {}", outcome.name, describe(&outcome.counters)));
     }
     if outcomes.len() > 1 {
         println!("all {} taps: {}", outcomes.len(), describe(&total(outcomes)));
     }
     let lost: u64 = outcomes.iter().map(|outcome| outcome.spooled_lost).sum();
-    let unanswered: u64 = outcomes.iter().map(|outcome| outcome.spooled_unanswered).sum();
+    let unanswered: u64 = outcomes.iter().map(|outcome| outcome.spooled_unacked).sum();
     if lost + unanswered > 0 {
         println!("spooled: {lost} refused or dropped, {unanswered} pending");
     }
 }
 
-fn describe(books: &TapCounters) -> String {
-    let TapCounters { read, skipped, counted, refused, dropped, pending, capture_drops, .. } = books;
+fn describe(counters: &TapCounters) -> String {
+    let TapCounters { read, skipped, counted, refused, dropped, pending, capture_drops, .. } = counters;
     let mut text = describe_reading(*read, skipped);
     text += &format!(", counted {counted}, refused {refused}, dropped {dropped}, pending {pending}");
     if *capture_drops > 0 {

@@ -2,11 +2,12 @@
 //!
 //! It is a library only so that the fault test can build a copy of the program for itself.
 
+mod agents;
 mod arguments;
 mod commands;
 mod counters;
-mod declaring;
-mod feeding;
+mod declare_taps;
+mod generator;
 mod output;
 mod prefix_list;
 mod process;
@@ -61,7 +62,7 @@ enum Command {
     Gen(generate::Args),
     /// Check exported records against generated traffic, or against another sink
     Verify(verify::Args),
-    /// Show nodes, shards, and each tap's lag and books
+    /// Show nodes, shards, and each tap's lag and counters
     Status(status::Args),
     /// Add, drain or retire nodes and taps
     Admin(admin::Args),

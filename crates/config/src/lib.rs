@@ -73,13 +73,13 @@ const NOT_FOUND: &str = "no such file; give the cluster's directory with --confi
 pub enum ConfigError {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: std::io::Error },
-    /// A fault in the configuration file.
+    /// An error in the configuration file.
     #[error("{}:{line}: {message}", path.display())]
     Line { path: PathBuf, line: usize, message: String },
-    /// A fault in a file or directory as a whole.
+    /// An error in a file or directory as a whole.
     #[error("{}: {message}", path.display())]
     File { path: PathBuf, message: String },
-    /// A fault in a setting that is in no file yet.
+    /// An error in a setting that is in no file yet.
     #[error("{0}")]
     Setting(String),
 }

@@ -11,12 +11,12 @@ use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::boot::{Boot, Gate};
+use crate::boot::{Boot, VoteGate};
 use crate::machine::StateMachine;
 use crate::rpc::{Dialer, Network};
 use crate::store::Store;
 use crate::types::{Name, Raft};
-use crate::{Error, Machine, Peer, Standing, membership};
+use crate::{Error, Machine, Peer, Readiness, membership};
 
 const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT_US / MILLISECOND;
 const ELECTION_MIN_MS: u64 = ELECTION_MIN_US / MILLISECOND;
@@ -32,11 +32,11 @@ pub struct Local<M: Machine> {
     pub name: Name,
     pub store: Store,
     pub dialer: Arc<Dialer>,
-    pub gate: Gate,
+    pub gate: VoteGate,
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
     pub leader: watch::Sender<Option<String>>,
-    pub standing: watch::Sender<Standing>,
+    pub readiness: watch::Sender<Readiness>,
     failure: watch::Sender<Option<Error>>,
 }
 
@@ -46,10 +46,10 @@ impl<M: Machine> Local<M> {
             name,
             dialer: Arc::new(Dialer::new(tls, store.clone(), seeds)),
             store,
-            gate: Gate::default(),
+            gate: VoteGate::default(),
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
-            standing: watch::Sender::new(Standing::Waiting("the node has only just started".into())),
+            readiness: watch::Sender::new(Readiness::Waiting("the node has only just started".into())),
             failure: watch::Sender::new(None),
         }
     }
@@ -58,8 +58,8 @@ impl<M: Machine> Local<M> {
         self.failure.send_replace(Some(error));
     }
 
-    pub fn set_standing(&self, standing: Standing) {
-        publish(&self.standing, standing);
+    pub fn set_standing(&self, readiness: Readiness) {
+        publish(&self.readiness, readiness);
     }
 }
 
@@ -105,7 +105,7 @@ impl<M: Machine> Driver<M> {
         }
         let mut boot = Boot::new(local, self.force_vote);
         let floor = boot.settle(&mut self.machine).await.map_err(Error::failed)?;
-        local.set_standing(Standing::CatchingUp);
+        local.set_standing(Readiness::CatchingUp);
         local.gate.lower_to(floor.log.clone());
         let own_log = local.store.image().last_held();
         let config = raft_config(local.gate.try_open(own_log.as_ref()))?;
@@ -123,7 +123,7 @@ impl<M: Machine> Driver<M> {
             let applied =
                 raft.wait(None).metrics(|metrics| metrics.last_applied >= held, "catch up").await.is_ok();
             if applied {
-                local.set_standing(Standing::Ready);
+                local.set_standing(Readiness::Ready);
             }
             membership::reconcile(raft, state).await
         };
@@ -143,7 +143,7 @@ fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
         enable_pre_vote: Some(true),
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),
-        // A leader without a quorum falls silent, so that the followers it still reaches may vote.
+        // A leader without a quorum stops its heartbeats, so that the followers it still reaches may vote.
         quorum_loss_probe_interval: Some(3 * ELECTION_MAX_MS),
         // The leader sends a peer what it has lost. The boot rule is what makes that safe.
         allow_log_reversion: Some(true),

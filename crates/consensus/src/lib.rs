@@ -57,14 +57,14 @@ pub struct Options<M> {
     pub seeds: Vec<Peer>,
     /// The first state. It counts only if this node founds the cluster.
     pub genesis: M,
-    /// The operator's word that this node should not wait for voters that are gone, nor mind lost disks.
+    /// The operator's override: do not wait for voters that are gone or have lost their disks.
     /// It may lose committed commands.
     pub force_vote: bool,
 }
 
 /// How far a node has come since it started.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Readiness {
     /// It takes no part yet, for the reason given in words for the operator.
     Waiting(String),
     CatchingUp,
@@ -121,7 +121,7 @@ impl<M: Machine> Consensus<M> {
         Ok(Self { local, state, stop, end })
     }
 
-    /// The committed state. Until the node is [`Standing::Ready`] it may be old, or on an empty disk the
+    /// The committed state. Until the node is [`Readiness::Ready`] it may be old, or on an empty disk the
     /// local genesis. After that it only lags.
     pub fn state(&self) -> watch::Receiver<Arc<M>> {
         self.state.clone()
@@ -132,8 +132,8 @@ impl<M: Machine> Consensus<M> {
         self.local.leader.subscribe()
     }
 
-    pub fn standing(&self) -> watch::Receiver<Standing> {
-        self.local.standing.subscribe()
+    pub fn readiness(&self) -> watch::Receiver<Readiness> {
+        self.local.readiness.subscribe()
     }
 
     /// Commits a command through the leader, retrying for a few seconds. The local state may show it later.

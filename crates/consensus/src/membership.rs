@@ -16,9 +16,9 @@ use crate::{Machine, Peer};
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time for a retired node to learn of it, and for a new voter to catch up before the old one leaves.
 const GRACE: Duration = Duration::from_secs(2);
-/// A peer is in step if it answered this recently and lacks at most this many entries.
-const IN_STEP_SILENCE: Duration = Duration::from_micros(crosstap_timing::ELECTION_MAX_US);
-const IN_STEP_ENTRIES: u64 = 100;
+/// A peer is caught up if it answered this recently and lacks at most this many entries.
+const CAUGHT_UP_SILENCE: Duration = Duration::from_micros(crosstap_timing::ELECTION_MAX_US);
+const CAUGHT_UP_ENTRIES: u64 = 100;
 
 pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>>) -> Infallible {
     let (mut wanted, mut wanted_since) = (Vec::new(), Instant::now());
@@ -40,7 +40,7 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
         if !group.voter_ids().any(|name| name == metrics.id) {
             hand_over(raft).await;
         } else if let Some(change) =
-            next_change(group, &wanted, &in_step(&metrics), wanted_since.elapsed() > GRACE)
+            next_change(group, &wanted, &caught_up(&metrics), wanted_since.elapsed() > GRACE)
         {
             match raft.change_membership(change.clone(), true).await {
                 Ok(_) => tracing::info!(?change, "changed the Raft group"),
@@ -53,23 +53,25 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
 /// Asks the voter with the most entries to take over from this leader, and says whether there is one.
 pub async fn hand_over<M: Machine>(raft: &Raft<M>) -> bool {
     let metrics = raft.metrics().borrow_watched().clone();
-    let in_step = in_step(&metrics);
+    let caught_up = caught_up(&metrics);
     let heirs =
-        metrics.membership_config.voter_ids().filter(|name| *name != metrics.id && in_step.contains(name));
+        metrics.membership_config.voter_ids().filter(|name| *name != metrics.id && caught_up.contains(name));
     match heirs.max_by_key(|name| metrics.replication.as_ref().and_then(|held| held.get(name))) {
         Some(heir) => raft.trigger().transfer_leader(heir).await.is_ok(),
         None => false,
     }
 }
 
-fn in_step(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
+fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
     let answers = |name: &Name| {
         let answered = metrics.heartbeat.as_ref().and_then(|answered| answered.get(name)?.as_ref());
-        answered.is_some_and(|at| at.elapsed() < IN_STEP_SILENCE)
+        answered.is_some_and(|at| at.elapsed() < CAUGHT_UP_SILENCE)
     };
     let peers = metrics.replication.iter().flatten().filter(|(name, held)| {
         answers(name)
-            && held.as_ref().is_some_and(|held| Some(held.index + IN_STEP_ENTRIES) >= metrics.last_log_index)
+            && held
+                .as_ref()
+                .is_some_and(|held| Some(held.index + CAUGHT_UP_ENTRIES) >= metrics.last_log_index)
     });
     peers.map(|(name, _)| name.clone()).chain([metrics.id.clone()]).collect()
 }
@@ -78,7 +80,7 @@ fn in_step(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
 fn next_change(
     group: &Membership,
     peers: &[Peer],
-    in_step: &BTreeSet<Name>,
+    caught_up: &BTreeSet<Name>,
     grace_over: bool,
 ) -> Option<ChangeMembers<Name, Address>> {
     let addresses: BTreeMap<Name, _> =
@@ -94,9 +96,9 @@ fn next_change(
     let current: BTreeSet<_> = group.voter_ids().collect();
     let wanted = peers.iter().filter(|peer| peer.voter).map(|peer| Name::from(peer.name.as_str()));
     let (voters, late): (BTreeSet<_>, BTreeSet<_>) =
-        wanted.partition(|name| current.contains(name) || in_step.contains(name));
+        wanted.partition(|name| current.contains(name) || caught_up.contains(name));
     let differs = *group.get_joint_config() != [voters.clone()];
-    if differs && (late.is_empty() || grace_over) && is_majority(&voters, |name| in_step.contains(name)) {
+    if differs && (late.is_empty() || grace_over) && is_majority(&voters, |name| caught_up.contains(name)) {
         return Some(ChangeMembers::ReplaceAllVoters(voters));
     }
 

@@ -12,7 +12,7 @@ use crate::types::{self, Command};
 use crate::{Error, Machine};
 
 const MAX_COMMAND_BYTES: usize = 16 << 20;
-const PATIENCE: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
+const TIMEOUT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 pub fn encode(command: &impl Serialize) -> Result<Command, Error> {
@@ -48,7 +48,7 @@ pub async fn propose<M: Machine>(local: &Local<M>, command: Command) -> Result<(
             sleep(RETRY_PAUSE).await;
         }
     };
-    timeout(PATIENCE, attempts).await.map_err(|_| Error::Unconfirmed(obstacle))
+    timeout(TIMEOUT, attempts).await.map_err(|_| Error::Unconfirmed(obstacle))
 }
 
 async fn submit<M: Machine>(local: &Local<M>, leader: &str, command: Command) -> Result<(), String> {

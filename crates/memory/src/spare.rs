@@ -1,4 +1,4 @@
-//! Lets the allocator keep freed memory in hand, which is fast, only while the budget has room for that.
+//! Lets the allocator cache freed memory, which is fast, only while the budget has room for that.
 
 use std::io;
 use std::time::Duration;
@@ -41,7 +41,7 @@ pub fn return_spare_memory() {
     mimalloc::collect(true);
 }
 
-/// A process that was short needs more room, so that it does not switch back and forth.
+/// A process that was short of memory needs more room before it caches again, so that it does not flap.
 fn has_room(budget_bytes: u64, resident_bytes: u64, was_short: bool) -> bool {
     let margin_bytes = if was_short { resident_bytes / 4 } else { 0 };
     budget_bytes.saturating_sub(resident_bytes + margin_bytes) >= ROOM_BYTES.max(budget_bytes / 3)

@@ -1,7 +1,7 @@
 //! The `Admin` service: status, and changes to nodes and taps. Its client is [`crosstap_net::AdminClient`].
 
 use crosstap_cluster::state::{Command, StoredCommand};
-use crosstap_consensus::{Consensus, Standing};
+use crosstap_consensus::{Consensus, Readiness};
 use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
 use crosstap_protocol::admin::{AdminCommand, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
@@ -13,8 +13,8 @@ pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) ->
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_ADMIN_FRAME_BYTES).await? {
         let Some(status) = node.status().await else {
-            let reason = match consensus.standing().borrow().clone() {
-                Standing::Waiting(reason) => reason,
+            let reason = match consensus.readiness().borrow().clone() {
+                Readiness::Waiting(reason) => reason,
                 _ => "it is starting".into(),
             };
             writer.send(&[messages::encode(&AdminReply::Unavailable(reason))]).await?;

@@ -48,12 +48,12 @@ pub async fn await_log(
     consensus: &Consensus<Replica>,
     events: &mut mpsc::UnboundedReceiver<Event>,
 ) -> Vec<Input> {
-    let (mut standing, mut held) = (consensus.standing(), Vec::new());
-    let is_ready = |standing: &_| *standing == crosstap_consensus::Standing::Ready;
+    let (mut readiness, mut held) = (consensus.readiness(), Vec::new());
+    let is_ready = |readiness: &_| *readiness == crosstap_consensus::Readiness::Ready;
     loop {
         let event = tokio::select! {
             biased;
-            Ok(_) = standing.wait_for(is_ready) => return held,
+            Ok(_) = readiness.wait_for(is_ready) => return held,
             Some(event) = events.recv() => event,
         };
         if let Event::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {

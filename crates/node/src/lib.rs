@@ -91,7 +91,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     .await?;
     let services = Services { tls, node, consensus: consensus.clone(), disk, sink: sink.files().clone() };
     if let Some(address) = &entry.metrics {
-        metrics::start(address, services.node.clone(), consensus.standing(), sink.clone()).await?;
+        metrics::start(address, services.node.clone(), consensus.readiness(), sink.clone()).await?;
     }
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);

@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use crosstap_consensus::Standing;
+use crosstap_consensus::Readiness;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::{NodeStatus, Status, TapStatus};
 use prometheus_client::metrics::counter::Counter;
@@ -34,7 +34,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub async fn start(
     address: &str,
     node: Handle,
-    standing: watch::Receiver<Standing>,
+    readiness: watch::Receiver<Readiness>,
     sink: NodeSink,
 ) -> anyhow::Result<()> {
     let listener =
@@ -43,25 +43,25 @@ pub async fn start(
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/health/data", get(data_health));
-    tokio::spawn(axum::serve(listener, router.with_state(Source { node, standing, sink })).into_future());
+    tokio::spawn(axum::serve(listener, router.with_state(Source { node, readiness, sink })).into_future());
     Ok(())
 }
 
 #[derive(Clone)]
 struct Source {
     node: Handle,
-    standing: watch::Receiver<Standing>,
+    readiness: watch::Receiver<Readiness>,
     sink: NodeSink,
 }
 
 impl Source {
     /// The node's view, or why it has none.
     async fn status(&self) -> Result<Status, String> {
-        let standing = self.standing.borrow().clone();
-        match standing {
-            Standing::Waiting(reason) => Err(reason),
-            Standing::CatchingUp => Err("it is catching up with the cluster's log".into()),
-            Standing::Ready => (tokio::time::timeout(STATUS_TIMEOUT, self.node.status()).await.ok())
+        let readiness = self.readiness.borrow().clone();
+        match readiness {
+            Readiness::Waiting(reason) => Err(reason),
+            Readiness::CatchingUp => Err("it is catching up with the cluster's log".into()),
+            Readiness::Ready => (tokio::time::timeout(STATUS_TIMEOUT, self.node.status()).await.ok())
                 .flatten()
                 .ok_or_else(|| "it is checking the sink, or is stalled".into()),
         }

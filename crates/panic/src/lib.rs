@@ -8,7 +8,7 @@ use std::panic::{self, AssertUnwindSafe};
 
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
-    /// The payload that unwinds has the message, but only the hook learns the place.
+    /// The payload that unwinds has the message, but only the panic hook sees the source location.
     static LOCATION: Cell<Option<String>> = const { Cell::new(None) };
 }
 

@@ -74,7 +74,7 @@ fn play(name: &str, dir: &Path, traffic: &Profile) -> anyhow::Result<bool> {
     let (scenario, faults) = (scenarios::find(name)?, std::env::current_exe()?);
     let programs = Programs { crosstap: faults.with_file_name("crosstap"), faults };
     let mut rig = Rig::start(dir, programs, traffic, scenario.setup)?;
-    // What the cluster made of a script that broke off is worth knowing too.
+    // The evidence is checked even if the script failed.
     let played = (scenario.script)(&mut rig).and(rig.finish());
     let passed = judge(dir);
     played.and(passed)
@@ -92,7 +92,7 @@ fn run(names: &[String], dir: &Path, jobs: usize, traffic: &Profile) -> anyhow::
         for _ in 0..jobs {
             scope.spawn(|| {
                 while let Some(scenario) = next() {
-                    let passed = run_apart(scenario, &dir.join(scenario.name), traffic);
+                    let passed = run_in_subprocess(scenario, &dir.join(scenario.name), traffic);
                     if !passed
                         .inspect_err(|error| println!("{} FAILED: {error:#}", scenario.name))
                         .unwrap_or(false)
@@ -112,7 +112,7 @@ fn run(names: &[String], dir: &Path, jobs: usize, traffic: &Profile) -> anyhow::
 }
 
 /// Gives the scenario a process of its own, and namespaces if it needs them.
-fn run_apart(scenario: &Scenario, dir: &Path, traffic: &Profile) -> anyhow::Result<bool> {
+fn run_in_subprocess(scenario: &Scenario, dir: &Path, traffic: &Profile) -> anyhow::Result<bool> {
     let program = std::env::current_exe()?;
     let mut command = Command::new(&program);
     if scenario.setup.isolated {

@@ -5,13 +5,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::bail;
 use crosstap_timing::SECOND;
 
-use crate::desk::{Closed, Desk};
+use crate::shared::{Closed, Shared};
 
 /// Traffic that is no further ahead than this, as from a host whose clock is a little fast, waits for its time.
 const WAIT_US: u64 = 60 * SECOND;
 
 pub(super) struct TimeLimit<'a> {
-    desk: &'a Desk,
+    shared: &'a Shared,
     max_skew_us: u64,
     /// The latest that the cluster's clock could be when it was last read. Traffic from the past needs no new reading.
     latest_us: u64,
@@ -20,8 +20,8 @@ pub(super) struct TimeLimit<'a> {
 }
 
 impl<'a> TimeLimit<'a> {
-    pub fn new(desk: &'a Desk, max_skew_us: u64) -> TimeLimit<'a> {
-        TimeLimit { desk, max_skew_us, latest_us: 0, refused_us: None }
+    pub fn new(shared: &'a Shared, max_skew_us: u64) -> TimeLimit<'a> {
+        TimeLimit { shared, max_skew_us, latest_us: 0, refused_us: None }
     }
 
     /// Fails if the input has to end before `time_us`, or the agent is stopping.
@@ -36,13 +36,13 @@ impl<'a> TimeLimit<'a> {
     /// Returns once a watermark may be at `time_us`.
     pub fn wait_for(&mut self, time_us: u64) -> Result<(), Closed> {
         while time_us > self.latest_us && time_us > self.read_clock()? {
-            self.desk.sleep(Duration::from_micros(SECOND.min(time_us - self.latest_us)))?;
+            self.shared.sleep(Duration::from_micros(SECOND.min(time_us - self.latest_us)))?;
         }
         Ok(())
     }
 
     fn read_clock(&mut self) -> Result<u64, Closed> {
-        self.latest_us = self.desk.wait_for_clocks()?.latest_us(self.max_skew_us);
+        self.latest_us = self.shared.wait_for_clocks()?.latest_us(self.max_skew_us);
         Ok(self.latest_us)
     }
 

@@ -11,18 +11,18 @@ use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
 use crosstap_timing::SECOND;
 use parking_lot::Mutex;
 
-use super::Grid;
+use super::Slicing;
 use super::recording::Capture;
-use crate::desk::{Closed, Delivery, Desk};
+use crate::shared::{Closed, Delivery, Shared};
 
 const PIPE_ROUND: Duration = Duration::from_millis(20);
-/// How long a capture tool may sit on a frame. libpcap hands frames over at least once a second.
+/// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
 const PIPE_DELAY_US: u64 = 2 * SECOND;
 
-/// A [`ClockGuard`] with real clocks and a desk to deliver to.
+/// A [`ClockGuard`] with real clocks, which delivers to the tap's buffer.
 struct LiveFeed {
     guard: ClockGuard,
-    desk: Arc<Desk>,
+    shared: Arc<Shared>,
     capture_drops: u64,
     search: TcpSearch,
     /// Whether the operator has been told that the cluster's time is in the future.
@@ -31,12 +31,13 @@ struct LiveFeed {
 
 impl LiveFeed {
     /// Waits for the cluster's clock: a watermark set by a wrong clock could never be taken back.
-    fn start(desk: &Arc<Desk>, grid: &Grid, began_us: u64) -> Result<LiveFeed, Closed> {
-        let clocks = desk.wait_for_clocks()?;
-        let guard = ClockGuard::new(grid.sharding.clone(), grid.step_us, grid.max_skew_us, clocks, began_us);
+    fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: u64) -> Result<LiveFeed, Closed> {
+        let clocks = shared.wait_for_clocks()?;
+        let guard =
+            ClockGuard::new(slicing.sharding.clone(), slicing.step_us, slicing.max_skew_us, clocks, began_us);
         let feed = LiveFeed {
             guard,
-            desk: Arc::clone(desk),
+            shared: Arc::clone(shared),
             capture_drops: 0,
             search: TcpSearch::default(),
             said_cluster_is_ahead: false,
@@ -63,20 +64,20 @@ impl LiveFeed {
             return;
         }
         if let Some(obstacle) = self.search.obstacle() {
-            tracing::error!(tap = self.desk.name, "no TCP could be read so far: {obstacle}");
+            tracing::error!(tap = self.shared.name, "no TCP could be read so far: {obstacle}");
         } else if let Some(warning) = self.search.warning() {
-            tracing::warn!(tap = self.desk.name, "{warning}");
+            tracing::warn!(tap = self.shared.name, "{warning}");
         }
     }
 
     fn check_clocks(&mut self) {
         let earlier_skew_us = self.guard.skew_us();
-        self.guard.handle_clocks(self.desk.read_clocks());
+        self.guard.handle_clocks(self.shared.read_clocks());
         self.report_skew(earlier_skew_us);
     }
 
     fn report_skew(&self, earlier_skew_us: Option<i64>) {
-        let tap = &self.desk.name;
+        let tap = &self.shared.name;
         match (earlier_skew_us, self.guard.skew_us()) {
             (None, Some(skew_us)) => tracing::error!(
                 tap,
@@ -90,12 +91,12 @@ impl LiveFeed {
     }
 
     fn report_position(&mut self) {
-        let clocks = self.desk.read_clocks();
-        let ahead_us = self.desk.state.lock().clock.position_ahead_us(&clocks);
+        let clocks = self.shared.read_clocks();
+        let ahead_us = self.shared.state.lock().clock.position_ahead_us(&clocks);
         if !std::mem::replace(&mut self.said_cluster_is_ahead, ahead_us.is_some())
             && let Some(ahead_us) = ahead_us
         {
-            tracing::error!(tap = self.desk.name, "{}", describe_time_ahead(ahead_us));
+            tracing::error!(tap = self.shared.name, "{}", describe_time_ahead(ahead_us));
         }
     }
 
@@ -111,8 +112,14 @@ impl LiveFeed {
         self.hand_over(guarded);
     }
 
-    fn hand_over(&self, Guarded { batches, strays, counters: books }: Guarded) {
-        self.desk.deliver(Delivery { batches, strays, books, capture_drops: self.capture_drops, end: None });
+    fn hand_over(&self, Guarded { batches, strays, counters }: Guarded) {
+        self.shared.deliver(Delivery {
+            batches,
+            strays,
+            counters,
+            capture_drops: self.capture_drops,
+            end: None,
+        });
     }
 }
 
@@ -120,10 +127,10 @@ pub fn capture(
     name: &str,
     options: InterfaceOptions,
     mut interface: Interface,
-    desk: &Arc<Desk>,
-    grid: &Grid,
+    shared: &Arc<Shared>,
+    slicing: &Slicing,
 ) -> anyhow::Result<()> {
-    let Ok(mut feed) = LiveFeed::start(desk, grid, interface.started_us()) else { return Ok(()) };
+    let Ok(mut feed) = LiveFeed::start(shared, slicing, interface.started_us()) else { return Ok(()) };
     let (mut was_up, mut closing_us) = (true, None);
     let mut rounds = || loop {
         let round = interface.poll()?;
@@ -134,14 +141,14 @@ pub fn capture(
         feed.guard.advance(round.watermark_us);
         feed.deliver();
         if std::mem::replace(&mut was_up, round.is_up) != round.is_up {
-            tracing::warn!(tap = desk.name, "{name} is {}", if round.is_up { "up again" } else { "down" });
+            tracing::warn!(tap = shared.name, "{name} is {}", if round.is_up { "up again" } else { "down" });
         }
         // What the rings held when the tap was told to stop is still read.
-        if desk.state.lock().closing && *closing_us.get_or_insert_with(wall_us) <= round.watermark_us {
+        if shared.state.lock().closing && *closing_us.get_or_insert_with(wall_us) <= round.watermark_us {
             return Ok(());
         }
         // The clock has been set back, and the interface's own watermark cannot follow it.
-        if round.watermark_us > wall_us() + grid.max_skew_us {
+        if round.watermark_us > wall_us() + slicing.max_skew_us {
             interface = Interface::open(name, options)?;
             feed.guard.declare_gap(interface.started_us());
         }
@@ -151,21 +158,21 @@ pub fn capture(
     end
 }
 
-/// The pipe's end is not the tap's: traffic goes on unseen, so the feed stops and does not finish.
-pub fn read_pipe(pipe: Capture, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result<()> {
+/// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
+pub fn read_pipe(pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
     let (opened, began_us) = (Instant::now(), pipe.first_us().unwrap_or_else(wall_us));
-    let Ok(mut feed) = LiveFeed::start(desk, grid, began_us) else { return Ok(()) };
+    let Ok(mut feed) = LiveFeed::start(shared, slicing, began_us) else { return Ok(()) };
     if opened.elapsed() > Duration::from_secs(1) {
         // The tool was kept waiting, and cannot say what it dropped.
         feed.guard.declare_gap(wall_us());
     }
     // The feed, until it is closed, and the time of the last frame since the last round, be it TCP or not.
-    let shared = Arc::new(Mutex::new((Some(feed), None)));
-    let reader_shared = Arc::clone(&shared);
+    let slot = Arc::new(Mutex::new((Some(feed), None)));
+    let reader_slot = Arc::clone(&slot);
     let reader = std::thread::spawn(move || {
         pipe.read(|frame, repair| {
-            let (Some(feed), newest_us) = &mut *reader_shared.lock() else { return false };
-            // The guard needs the tool's own clock, steps and all.
+            let (Some(feed), newest_us) = &mut *reader_slot.lock() else { return false };
+            // Undoes the reader's repair of clock steps, because the guard has to see them.
             let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
             if feed.guard.is_ahead(frame.time_us) {
                 feed.check_clocks();
@@ -177,19 +184,19 @@ pub fn read_pipe(pipe: Capture, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result
             true
         })
     });
-    while !reader.is_finished() && desk.sleep(PIPE_ROUND).is_ok() {
-        let (Some(feed), newest_us) = &mut *shared.lock() else { break };
+    while !reader.is_finished() && shared.sleep(PIPE_ROUND).is_ok() {
+        let (Some(feed), newest_us) = &mut *slot.lock() else { break };
         feed.check_clocks();
         feed.guard.advance(newest_us.take().unwrap_or_else(|| wall_us() - PIPE_DELAY_US));
         feed.deliver();
     }
     let ended = reader.is_finished();
-    let feed = shared.lock().0.take();
+    let feed = slot.lock().0.take();
     let obstacle = feed.as_ref().and_then(|feed| feed.search.obstacle());
     feed.into_iter().for_each(LiveFeed::close);
     if ended {
         tracing::warn!(
-            tap = desk.name,
+            tap = shared.name,
             "the live input has ended; records are partial until this tap is back or retired"
         );
         reader.join().expect("the pipe's reader panicked")?;

@@ -1,6 +1,5 @@
 //! Where a tap's frames come from.
 
-mod generator;
 mod limit;
 mod live;
 mod playback;
@@ -15,10 +14,10 @@ use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
 use crosstap_slice::{Feed, Sharding};
 use crosstap_timing::SECOND;
-pub use playback::{Faults, Pace};
-pub use recording::Recording;
+pub use playback::{Faults, FrameSink, Pace};
+pub use recording::{FrameSource, Recording};
 
-use crate::desk::Desk;
+use crate::shared::Shared;
 use playback::Playback;
 use recording::Capture;
 
@@ -27,8 +26,8 @@ const LIVE_PIPE_WITHIN_US: u64 = 10 * SECOND;
 
 /// One tap's input, open and ready to run.
 pub struct Source {
-    /// The id that another agent with the same input would arrive at too.
-    lasting_feed: Option<u64>,
+    /// The feed id, if it follows from the input, so that a new agent can resume the feed.
+    resumable_feed: Option<u64>,
     random_feed: u64,
     kind: Kind,
 }
@@ -39,15 +38,15 @@ enum Kind {
     Interface(String, InterfaceOptions, Interface),
 }
 
-/// How the cluster wants packets cut up, and how far it trusts their times.
+/// The cluster's settings for cutting packets into slices, and the clock error that it allows.
 #[derive(Clone)]
-pub(crate) struct Grid {
+pub(crate) struct Slicing {
     pub sharding: Sharding,
     pub step_us: u64,
     pub max_skew_us: u64,
 }
 
-impl Grid {
+impl Slicing {
     fn feed(&self) -> Feed {
         Feed::new(self.sharding.clone(), self.step_us)
     }
@@ -60,9 +59,9 @@ impl Grid {
 impl Source {
     /// Plays a recording for a cluster that waits for it: flat out, or no faster than `pace`.
     pub fn recorded(recording: Recording, pace: Option<Pace>, faults: Faults) -> Source {
-        let lasting_feed =
+        let resumable_feed =
             recording.id.map(|id| recording::hash(format!("{id} {:?}", faults.outages_us).as_bytes()));
-        Source::new(lasting_feed, Kind::Played(recording, Playback { pace, live: false, faults }))
+        Source::new(resumable_feed, Kind::Played(recording, Playback { pace, live: false, faults }))
     }
 
     /// Plays a recording as a live tap, which the cluster may give up on.
@@ -96,13 +95,13 @@ impl Source {
         Ok(Source::new(None, Kind::Interface(name.into(), options, Interface::open(name, options)?)))
     }
 
-    fn new(lasting_feed: Option<u64>, kind: Kind) -> Source {
-        Source { lasting_feed, random_feed: rand::random(), kind }
+    fn new(resumable_feed: Option<u64>, kind: Kind) -> Source {
+        Source { resumable_feed, random_feed: rand::random(), kind }
     }
 
     /// Equal for two sources only if they make the same batches.
     pub fn feed(&self) -> u64 {
-        self.lasting_feed.unwrap_or(self.random_feed)
+        self.resumable_feed.unwrap_or(self.random_feed)
     }
 
     pub fn is_live(&self) -> bool {
@@ -110,16 +109,18 @@ impl Source {
     }
 
     /// Whether a new agent could take up where this one stops.
-    pub(crate) fn is_repeatable(&self) -> bool {
-        self.lasting_feed.is_some()
+    pub(crate) fn is_resumable(&self) -> bool {
+        self.resumable_feed.is_some()
     }
 
-    /// Delivers batches until the input ends or the desk closes.
-    pub(crate) fn run(self, desk: &Arc<Desk>, grid: &Grid) -> anyhow::Result<()> {
+    /// Delivers batches until the input ends or the agent stops.
+    pub(crate) fn run(self, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
         match self.kind {
-            Kind::Played(recording, playback) => playback.play(recording, desk, grid),
-            Kind::Pipe(pipe) => live::read_pipe(*pipe, desk, grid),
-            Kind::Interface(name, options, interface) => live::capture(&name, options, interface, desk, grid),
+            Kind::Played(recording, playback) => playback.play(recording, shared, slicing),
+            Kind::Pipe(pipe) => live::read_pipe(*pipe, shared, slicing),
+            Kind::Interface(name, options, interface) => {
+                live::capture(&name, options, interface, shared, slicing)
+            }
         }
     }
 }

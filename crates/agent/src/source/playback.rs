@@ -9,20 +9,18 @@ use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, Event};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Feed, ParseCounters};
-use crosstap_traffic::Block;
 
-use super::Grid;
-use super::generator::Generator;
+use super::Slicing;
 use super::limit::TimeLimit;
-use super::recording::{Frames, Recording};
-use crate::desk::{Closed, Delivery, Desk, End};
+use super::recording::{FrameSource, Frames, Recording};
+use crate::shared::{Closed, Delivery, End, Shared};
 
-/// Ties capture time to the present.
+/// Maps capture time to real time, for playing at the original speed.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     origin: Instant,
     origin_us: u64,
-    /// Whatever is stamped before the tap starts has passed it by.
+    /// Frames stamped before the tap starts are lost, as on a real link.
     joins_late: bool,
 }
 
@@ -61,12 +59,12 @@ pub(super) struct Playback {
 
 struct Player<'a> {
     playback: Playback,
-    desk: &'a Desk,
-    grid: &'a Grid,
+    shared: &'a Shared,
+    slicing: &'a Slicing,
     feed: Feed,
     limit: TimeLimit<'a>,
-    /// Set for paced generated traffic, which may be meant to begin or to go on much later.
-    generated_pace: Option<Pace>,
+    /// Set for a paced [`FrameSource`], which may be meant to begin or to go on much later.
+    supplied_pace: Option<Pace>,
     /// Frames before this time are lost.
     outage_end_us: u64,
     /// When the next of `playback.faults.outages_us`, which are latest first, begins.
@@ -75,19 +73,52 @@ struct Player<'a> {
     capture_drops: u64,
 }
 
+/// Takes the frames of a [`FrameSource`].
+pub struct FrameSink<'a, 'b> {
+    player: &'a mut Player<'b>,
+    /// Set while the frames are from before the tap started. Those are declared a gap.
+    catching_up: Option<Pace>,
+    reached_us: u64,
+    end_us: u64,
+    is_open: bool,
+}
+
+impl FrameSink<'_, '_> {
+    /// Whether the source has to keep up with the wall clock.
+    pub fn is_live(&self) -> bool {
+        self.player.playback.live
+    }
+
+    /// Takes frames stamped before `watermark_us`. No later call may bring such a frame.
+    /// Returns false if the source must stop.
+    pub fn push<'f>(&mut self, frames: impl Iterator<Item = Frame<'f>>, watermark_us: u64) -> bool {
+        let player = &mut *self.player;
+        self.catching_up =
+            self.catching_up.filter(|pace| self.reached_us < player.playback.due_us(pace.now_us()));
+        self.reached_us = watermark_us.min(self.end_us - 1);
+        self.is_open = if self.catching_up.is_some() {
+            player.feed.batcher.declare_gap(self.reached_us + 1);
+            !player.shared.state.lock().closing
+        } else {
+            player.push_block(frames, self.reached_us).is_ok()
+        };
+        self.is_open
+    }
+}
+
 impl Playback {
-    pub fn play(mut self, recording: Recording, desk: &Desk, grid: &Grid) -> anyhow::Result<()> {
+    pub fn play(mut self, recording: Recording, shared: &Shared, slicing: &Slicing) -> anyhow::Result<()> {
         self.faults.outages_us.sort_by_key(|outage| std::cmp::Reverse(outage.start));
-        if self.pace.is_none() && desk.sleep(self.faults.lag).is_err() {
+        if self.pace.is_none() && shared.sleep(self.faults.lag).is_err() {
             return Ok(());
         }
         let mut player = Player {
-            limit: TimeLimit::new(desk, grid.max_skew_us),
-            generated_pace: self.pace.filter(|_| matches!(recording.frames, Frames::Generated(_))),
+            limit: TimeLimit::new(shared, slicing.max_skew_us),
+            supplied_pace: self.pace.filter(|_| matches!(recording.frames, Frames::Supplied(_))),
             playback: self,
-            desk,
-            grid,
-            feed: grid.feed(),
+            shared,
+            slicing,
+            feed: slicing.feed(),
             outage_end_us: 0,
             next_outage_us: 0,
             delivered_packets: 0,
@@ -95,7 +126,7 @@ impl Playback {
         };
         match recording.frames {
             Frames::Captured(tap) => player.play_captured(*tap)?,
-            Frames::Generated(generator) => player.play_generated(&generator),
+            Frames::Supplied(source) => player.play_supplied(&*source),
         }
         player.limit.check()
     }
@@ -113,7 +144,7 @@ impl Playback {
 
 impl Player<'_> {
     fn play_captured(&mut self, tap: CapturedTap) -> anyhow::Result<()> {
-        self.desk.state.lock().buffer.counters_mut().clock_correction_us = tap.clock_offset_us;
+        self.shared.state.lock().buffer.counters_mut().clock_correction_us = tap.clock_offset_us;
         let (mut is_open, mut gap_until_us, mut faults) = (true, 0, Vec::new());
         tap.read().read(|event| {
             match event {
@@ -152,31 +183,31 @@ impl Player<'_> {
         }
     }
 
-    fn play_generated(&mut self, generator: &Generator) {
-        let (live, mut is_open) = (self.playback.live, true);
-        let mut catching_up = self.playback.pace.filter(|pace| pace.joins_late);
-        let mut reached_us = generator.span_us.start;
-        let each = |block: &Block| {
-            catching_up = catching_up.filter(|pace| reached_us < self.playback.due_us(pace.now_us()));
-            reached_us = block.watermark_us().min(generator.span_us.end - 1);
-            is_open = if catching_up.is_some() {
-                self.feed.batcher.declare_gap(reached_us + 1);
-                !self.desk.state.lock().closing
-            } else {
-                self.push_block(block, reached_us).is_ok()
-            };
-            is_open
+    fn play_supplied(&mut self, source: &dyn FrameSource) {
+        let span_us = source.span_us();
+        let catching_up = self.playback.pace.filter(|pace| pace.joins_late);
+        let mut sink = FrameSink {
+            player: self,
+            catching_up,
+            reached_us: span_us.start,
+            end_us: span_us.end,
+            is_open: true,
         };
-        let cpu = if live { generator.run_beside(each) } else { generator.run(each) };
-        self.desk.state.lock().generator_cpu = cpu;
+        let (cpu, is_open) = (source.run(&mut sink), sink.is_open);
+        self.shared.state.lock().generator_cpu = cpu;
         if is_open {
             _ = self.finish(End::Clean);
         }
     }
 
     /// A live tap's watermark moves on to `reached_us` even if it is quiet.
-    fn push_block(&mut self, block: &Block, reached_us: u64) -> Result<(), Closed> {
-        for frame in block.frames() {
+    #[inline]
+    fn push_block<'f>(
+        &mut self,
+        frames: impl Iterator<Item = Frame<'f>>,
+        reached_us: u64,
+    ) -> Result<(), Closed> {
+        for frame in frames {
             self.push(&frame, false)?;
         }
         if self.playback.live && reached_us < self.next_outage_us {
@@ -233,7 +264,7 @@ impl Player<'_> {
 
     #[cold]
     fn release(&mut self, mut batch: Batch, end: Option<End>) -> Result<(), Closed> {
-        let admitted = self.limit.admit(self.generated_pace.map_or(batch.to_us, |pace| pace.now_us()));
+        let admitted = self.limit.admit(self.supplied_pace.map_or(batch.to_us, |pace| pace.now_us()));
         if self.limit.has_refused() {
             self.deliver(None, Some(End::Broken));
         }
@@ -243,12 +274,12 @@ impl Player<'_> {
             None => {
                 let stalls = &mut self.playback.faults.stalls_us;
                 for stall in stalls.extract_if(.., |stall| stall.start < batch.to_us) {
-                    self.desk.sleep(Duration::from_micros(stall.end - stall.start))?;
+                    self.shared.sleep(Duration::from_micros(stall.end - stall.start))?;
                 }
             }
         }
         self.limit.wait_for(batch.to_us)?;
-        self.desk.wait_until(|state| self.playback.live || state.buffer.has_room())?;
+        self.shared.wait_until(|state| self.playback.live || state.buffer.has_room())?;
         self.deliver(Some(batch), end);
         Ok(())
     }
@@ -260,7 +291,7 @@ impl Player<'_> {
             if due_us >= batch.to_us {
                 return Ok(());
             }
-            let line_us = self.grid.floor(due_us);
+            let line_us = self.slicing.floor(due_us);
             if self.playback.live && line_us > batch.from_us {
                 let quiet =
                     Batch { from_us: batch.from_us, to_us: line_us, lossy: batch.lossy, slices: Vec::new() };
@@ -268,16 +299,16 @@ impl Player<'_> {
                 self.deliver(Some(quiet), None);
                 batch.from_us = line_us;
             }
-            let next_us = batch.to_us.min(line_us + self.grid.step_us);
-            self.desk.sleep(Duration::from_micros(next_us - due_us).max(Duration::from_millis(1)))?;
+            let next_us = batch.to_us.min(line_us + self.slicing.step_us);
+            self.shared.sleep(Duration::from_micros(next_us - due_us).max(Duration::from_millis(1)))?;
         }
     }
 
-    /// Packets that were read ahead stay out of the books: for a live tap they have not happened yet.
+    /// Packets that were read ahead stay out of the counters: for a live tap they have not happened yet.
     fn deliver(&mut self, batch: Option<Batch>, end: Option<End>) {
         self.delivered_packets += batch.as_ref().map_or(0, Batch::packets);
-        let books = ParseCounters { packets: self.delivered_packets, ..self.feed.books().clone() };
+        let counters = ParseCounters { packets: self.delivered_packets, ..self.feed.books().clone() };
         let (batches, capture_drops) = (Vec::from_iter(batch), self.capture_drops);
-        self.desk.deliver(Delivery { batches, strays: Vec::new(), books, capture_drops, end });
+        self.shared.deliver(Delivery { batches, strays: Vec::new(), counters, capture_drops, end });
     }
 }

@@ -1,15 +1,25 @@
-//! Traffic that can be read at any speed: files, pipes and the generator.
+//! Traffic that can be read at any speed: files, pipes and any [`FrameSource`].
 
 use std::hash::Hasher;
 use std::io::Read;
+use std::ops::Range;
+use std::time::Duration;
 
 use crosstap_capture::{CaptureError, CaptureFile, Repair};
 use crosstap_inputs::CapturedTap;
 use crosstap_packet::Frame;
-use crosstap_traffic::{Profile, Traffic};
 use siphasher::sip::SipHasher13;
 
-use super::generator::Generator;
+use super::playback::FrameSink;
+
+/// Frames that the caller supplies, in time order.
+pub trait FrameSource: Send {
+    /// The capture time that the frames lie in.
+    fn span_us(&self) -> Range<u64>;
+
+    /// Pushes every frame, unless `sink` refuses more. Returns the CPU time that making the frames took.
+    fn run(&self, sink: &mut FrameSink) -> Duration;
+}
 
 pub struct Recording {
     /// Equal for equal traffic. A pipe has none.
@@ -19,7 +29,7 @@ pub struct Recording {
 
 pub(super) enum Frames {
     Captured(Box<CapturedTap>),
-    Generated(Box<Generator>),
+    Supplied(Box<dyn FrameSource>),
 }
 
 pub(super) fn hash(bytes: &[u8]) -> u64 {
@@ -33,19 +43,17 @@ impl Recording {
         Ok(Recording { id, frames: Frames::Captured(Box::new(tap)) })
     }
 
-    /// One tap's share of `traffic`, which was made from `profile`.
-    pub fn generated(profile: &Profile, traffic: &Traffic, tap: usize) -> Recording {
-        // Another release may generate other frames.
-        let id = hash(format!("{} {profile} {tap}", env!("CARGO_PKG_VERSION")).as_bytes());
-        let generator = Generator::new(profile, traffic, tap);
-        Recording { id: Some(id), frames: Frames::Generated(Box::new(generator)) }
+    /// `identity` must be equal for two sources only if their frames are. An agent that is started again
+    /// with the same identity resumes where the last one stopped.
+    pub fn supplied(identity: &str, source: impl FrameSource + 'static) -> Recording {
+        Recording { id: Some(hash(identity.as_bytes())), frames: Frames::Supplied(Box::new(source)) }
     }
 
     /// When the traffic begins, unless there is none.
     pub fn first_us(&self) -> Option<u64> {
         match &self.frames {
             Frames::Captured(capture) => capture.first_us(),
-            Frames::Generated(generator) => Some(generator.span_us.start),
+            Frames::Supplied(source) => Some(source.span_us().start),
         }
     }
 }

@@ -15,7 +15,7 @@ use crosstap_slice::ParseCounters;
 use humantime::{format_duration, parse_duration};
 
 use crate::counters::{MAX_TAPS_LISTED, describe_reading};
-use crate::{feeding, output, process};
+use crate::{agents, output, process};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -57,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
     let max_skew = Duration::from_micros(settings.rules.max_skew_us);
-    let taps = open_taps(feeding::open_inputs(&args.files, max_skew, settings.usable_threads())?)?;
+    let taps = open_taps(agents::open_inputs(&args.files, max_skew, settings.usable_threads())?)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
     analysis.on_progress(progress_printer());
@@ -71,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         printer.finish().map_err(output_error)?;
         outcome
     };
-    print_books(&outcome, args.out.as_deref());
+    print_counters(&outcome, args.out.as_deref());
     let mut problems: Vec<_> = outcome.faults.iter().map(|fault| format!("{fault:#}")).collect();
     problems.extend(outcome.stopped.then(|| "stopped by a signal before the end of the input".into()));
     if !problems.is_empty() {
@@ -129,10 +129,10 @@ fn progress_printer() -> impl FnMut(Progress) + Send {
     }
 }
 
-fn print_books(outcome: &Outcome, out: Option<&str>) {
+fn print_counters(outcome: &Outcome, out: Option<&str>) {
     if (2..=MAX_TAPS_LISTED).contains(&outcome.taps.len()) {
-        for (name, books) in &outcome.taps {
-            eprintln!("{name}: {}", describe(books));
+        for (name, counters) in &outcome.taps {
+            eprintln!("{name}: {}", describe(counters));
         }
     }
     eprintln!("total: {}", describe(&outcome.books));
@@ -149,11 +149,11 @@ fn print_books(outcome: &Outcome, out: Option<&str>) {
     }
 }
 
-fn describe(books: &ParseCounters) -> String {
-    let mut text = describe_reading(books.read(), &books.skipped);
-    text += &format!(", counted {}", books.packets);
-    if books.restamped > 0 {
-        text += &format!(" ({} with a repaired timestamp)", books.restamped);
+fn describe(counters: &ParseCounters) -> String {
+    let mut text = describe_reading(counters.read(), &counters.skipped);
+    text += &format!(", counted {}", counters.packets);
+    if counters.restamped > 0 {
+        text += &format!(" ({} with a repaired timestamp)", counters.restamped);
     }
     text
 }

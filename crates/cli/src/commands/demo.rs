@@ -15,8 +15,8 @@ use crosstap_report::{By, Kind, Query};
 use crosstap_sink::Sink;
 use crosstap_traffic::Profile;
 
+use crate::agents::{self, AgentArgs};
 use crate::arguments::LocalMemory;
-use crate::feeding::{self, AgentArgs};
 use crate::{counters, output, process};
 
 const ROWS_SHOWN: usize = 8;
@@ -48,9 +48,9 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let recordings = if args.files.is_empty() {
-        feeding::generate(&args.generate)
+        agents::generate(&args.generate)
     } else {
-        feeding::open_files(&args.files, &Config::default())?
+        agents::open_files(&args.files, &Config::default())?
     };
     let default = Config::default();
     let settings = Config {
@@ -80,9 +80,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, None, Faults::default())));
     let stop = process::stop_flag()?;
     let fleet = AgentArgs::default().start(&cluster.config, taps.collect(), stop.clone())?;
-    let outcomes = feeding::watch(fleet, true, |_| cluster.check_nodes())?;
+    let outcomes = agents::watch(fleet, true, |_| cluster.check_nodes())?;
     if stop.load(std::sync::atomic::Ordering::Relaxed) {
-        feeding::check(&outcomes)?;
+        agents::check(&outcomes)?;
     }
     let totals = cluster.wait_until_finished()?.totals;
     let records = cluster.config.sink.clone();
@@ -107,7 +107,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "  crosstap records {0}\n  crosstap report loss {0}\n  crosstap console {0}",
         output::quoted(&records)
     );
-    feeding::check(&outcomes)
+    agents::check(&outcomes)
 }
 
 async fn reports(sink: &Sink) -> anyhow::Result<String> {

@@ -10,8 +10,8 @@ use crosstap_config::TapEntry;
 use crosstap_traffic::Profile;
 use humantime::parse_duration;
 
+use crate::agents::{self, AgentArgs};
 use crate::arguments::ConfigFile;
-use crate::feeding::{self, AgentArgs};
 use crate::{counters, process};
 
 #[derive(clap::Args)]
@@ -47,19 +47,19 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load()?;
     let recordings = match args.generate.as_ref() {
-        Some(profile) if args.live && !feeding::names_its_start(profile) => {
-            feeding::generate(&profile.starting_at(crosstap_agent::wall_us())?)
+        Some(profile) if args.live && !agents::names_its_start(profile) => {
+            agents::generate(&profile.starting_at(crosstap_agent::wall_us())?)
         }
-        Some(profile) => feeding::generate(profile),
-        None => feeding::open_files(&args.files, &config)?,
+        Some(profile) => agents::generate(profile),
+        None => agents::open_files(&args.files, &config)?,
     };
     let taps = args.sources(recordings)?;
-    crate::declaring::declare_replayed(&config, &taps)?;
+    crate::declare_taps::declare_replayed(&config, &taps)?;
     let taps = taps.into_iter().map(|(tap, source)| (tap.name, source)).collect();
     let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
-    let outcomes = feeding::watch(fleet, true, |_| Ok(()))?;
+    let outcomes = agents::watch(fleet, true, |_| Ok(()))?;
     counters::print(&outcomes);
-    feeding::check(&outcomes)
+    agents::check(&outcomes)
 }
 
 impl Args {

@@ -12,8 +12,8 @@ use crosstap_capture::InterfaceOptions;
 use crosstap_config::{Config, Identity};
 use crosstap_traffic::{Profile, Traffic};
 
+use crate::agents::{self, AgentArgs};
 use crate::arguments::ConfigFile;
-use crate::feeding::{self, AgentArgs};
 use crate::{counters, process};
 
 #[derive(clap::Args)]
@@ -68,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let is_live = taps.iter().any(|(_, source)| source.is_live());
     let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
-    let outcomes = feeding::watch(fleet, !is_live, |_| Ok(()))?;
+    let outcomes = agents::watch(fleet, !is_live, |_| Ok(()))?;
     counters::print(&outcomes);
     let generator_cpu: Duration = outcomes.iter().map(|outcome| outcome.generator_cpu).sum();
     if !generator_cpu.is_zero() {
@@ -78,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "CPU: generator {generator_cpu:.1?}, agent {agent_s:.1}s, {rate:.0} packets per agent CPU-second"
         );
     }
-    feeding::check(&outcomes)
+    agents::check(&outcomes)
 }
 
 /// A tap that was declared later may have credentials without being in the file.
@@ -112,7 +112,7 @@ impl Args {
         }
         let named =
             |path: &PathBuf| OsString::from_iter([OsStr::new(name), OsStr::new("="), path.as_os_str()]);
-        let mut taps = feeding::open_captures(&Vec::from_iter(self.read.iter().map(named)), config)?;
+        let mut taps = agents::open_captures(&Vec::from_iter(self.read.iter().map(named)), config)?;
         let mut tap = taps.pop().context("there is no capture to read")?;
         tap.clock_offset_us = clock_offset_us;
         Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))
@@ -126,18 +126,18 @@ impl Args {
         }
         let indices = pick(&names, &self.name)?;
         let mut profile = profile.clone();
-        if self.live && !feeding::names_its_start(&profile) {
+        if self.live && !agents::names_its_start(&profile) {
             ensure!(
                 indices.len() == profile.taps(),
                 "live taps must agree on when their traffic begins: give every one a profile like `{profile},start={}`",
                 wall_us() / 1_000_000 + 10
             );
-            profile = profile.starting_at(feeding::soon_us())?;
+            profile = profile.starting_at(agents::soon_us())?;
         }
         ensure!(!self.live || profile.end_us() > wall_us(), "the traffic of `{profile}` is already over");
         let (traffic, pace) = (Traffic::new(&profile), Pace::wall_clock());
         let source = |index: usize| {
-            let recording = Recording::generated(&profile, &traffic, index);
+            let recording = crate::generator::recording(&profile, &traffic, index);
             let faults = Faults { lag: self.lag.unwrap_or_default(), ..Faults::default() };
             if self.live {
                 Source::as_if_live(recording, pace, faults)

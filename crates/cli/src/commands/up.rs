@@ -12,7 +12,7 @@ use crosstap_protocol::admin::Admin;
 use crosstap_protocol::status::{TapState, TapStatus};
 
 use crate::arguments::{LocalMemory, tap_entry};
-use crate::{declaring, output, process};
+use crate::{declare_taps, output, process};
 
 const DEFAULT_NODES: usize = 3;
 const TAPS_SHOWN: usize = 8;
@@ -89,7 +89,7 @@ impl Args {
         wanted.retain(|tap| known.iter().all(|known| known.name != tap.name));
         if !wanted.is_empty() {
             let specs =
-                wanted.iter().map(|tap| declaring::introduce(&config, tap)).collect::<Result<_, _>>()?;
+                wanted.iter().map(|tap| declare_taps::introduce(&config, tap)).collect::<Result<_, _>>()?;
             cluster.change(Admin::AddTaps(specs))?;
         }
         Ok(cluster)

@@ -45,7 +45,10 @@ fn a_killed_file_tap_resumes_and_a_repeated_one_counts_nothing_twice() {
     piped.succeeds();
     rig.cluster.wait_until_finished().unwrap();
     let repeated = succeed(&mut rig.command("tap --name a --read a.pcap"));
-    assert_eq!([&resumed, &repeated].map(|text| booked(text, "counted")), [booked(&resumed, "read"); 2]);
+    assert_eq!(
+        [&resumed, &repeated].map(|text| printed_counter(text, "counted")),
+        [printed_counter(&resumed, "read"); 2]
+    );
     let (analysis, analysed) = analyse(&rig, "a.pcap b.pcap");
     analysis.succeeds();
     assert_same_records(&rig.sink(), &analysed);
@@ -56,11 +59,11 @@ fn a_killed_file_tap_resumes_and_a_repeated_one_counts_nothing_twice() {
             Event::Pushed { slices, .. } => {
                 pushed += slices.iter().map(|&(_, packets)| u64::from(packets)).sum::<u64>()
             }
-            Event::Answer { packets, verdict: AckStatus::Counted, .. } => counted += u64::from(packets),
+            Event::Ack { packets, status: AckStatus::Counted, .. } => counted += u64::from(packets),
             _ => {}
         }
     }
-    assert_eq!([pushed, counted], [booked(&resumed, "read"); 2]);
+    assert_eq!([pushed, counted], [printed_counter(&resumed, "read"); 2]);
 }
 
 #[test]
@@ -70,7 +73,7 @@ fn a_truncated_file_is_counted_and_reported_and_an_empty_one_holds_nobody_up() {
     let bytes = fs::read(&a).unwrap();
     fs::write(&a, &bytes[..(bytes.len() / 2) | 1]).unwrap();
     fs::write(rig.dir.path().join("c.pcap"), &bytes[..PCAP_HEADER_BYTES]).unwrap();
-    assert_eq!(booked(&succeed(&mut rig.command("tap --name c --read c.pcap")), "read"), 0);
+    assert_eq!(printed_counter(&succeed(&mut rig.command("tap --name c --read c.pcap")), "read"), 0);
     fail_with(&mut rig.command("replay a.pcap b.pcap"), "a.pcap: is truncated");
     rig.cluster.wait_until_finished().unwrap();
     let (analysis, analysed) = analyse(&rig, "a.pcap b.pcap c.pcap");
@@ -82,10 +85,13 @@ fn a_truncated_file_is_counted_and_reported_and_an_empty_one_holds_nobody_up() {
 fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled() {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
     two_files(&rig, "seed=3");
-    let books = succeed(&mut rig.command("replay a.pcap b.pcap --outage a=1s+500ms"));
+    let counters = succeed(&mut rig.command("replay a.pcap b.pcap --outage a=1s+500ms"));
     rig.cluster.wait_until_finished().unwrap();
     let records = read(&rig.sink(), &mut Labels::default());
-    assert!(booked(&books, "lost") > 0 && booked(&books, "counted") == sightings(&records));
+    assert!(
+        printed_counter(&counters, "lost") > 0
+            && printed_counter(&counters, "counted") == sightings(&records)
+    );
     let outage_us = records.iter().map(|record| record.first_seen_us).min().unwrap() + 1_250_000;
     let (early, late): (Vec<_>, Vec<_>) =
         records.iter().partition(|record| record.first_seen_us < outage_us + 3_000_000);
@@ -94,12 +100,12 @@ fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled
     assert!(!late.is_empty() && late.iter().all(|record| record.partial_reasons.is_empty()));
 
     two_files(&rig, "seed=4,start=1700000000");
-    let books = fail_with(&mut rig.command("replay a.pcap --spool spool"), "packets were refused");
-    assert_eq!(booked(&books, "refused"), booked(&books, "read"));
+    let counters = fail_with(&mut rig.command("replay a.pcap --spool spool"), "packets were refused");
+    assert_eq!(printed_counter(&counters, "refused"), printed_counter(&counters, "read"));
     let spool = rig.dir.path().join("spool").read_dir().unwrap().next().unwrap().unwrap().file_name();
     let (analysis, analysed) = analyse(&rig, &format!("spool/{}", spool.display()));
     analysis.succeeds();
-    assert_eq!(sightings(&read(&analysed, &mut Labels::default())), booked(&books, "read"));
+    assert_eq!(sightings(&read(&analysed, &mut Labels::default())), printed_counter(&counters, "read"));
     assert_eq!(read(&rig.sink(), &mut Labels::default()).len(), records.len());
 }
 

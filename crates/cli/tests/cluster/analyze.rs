@@ -7,7 +7,7 @@ use std::process::Command;
 use crosstap_export::Labels;
 use tempfile::TempDir;
 
-use crate::harness::{booked, crosstap, fail_with, read, sightings, succeed};
+use crate::harness::{crosstap, fail_with, printed_counter, read, sightings, succeed};
 
 const HEADER_BYTES: usize = 24;
 const FRAME_BYTES: usize = 16 + 40;
@@ -77,7 +77,7 @@ fn a_truncated_file_is_counted_and_exported_and_then_named() {
     ]);
     let text = fail_with(&mut analyze(&dir, "cut.pcap b.pcap --out out"), "cut.pcap: is truncated");
     let records = read(&dir.path().join("out"), &mut Labels::default());
-    assert_eq!((booked(&text, "counted"), sightings(&records)), (17, 17));
+    assert_eq!((printed_counter(&text, "counted"), sightings(&records)), (17, 17));
     assert!(!records[0].partial_reasons.is_empty());
 }
 
@@ -133,7 +133,7 @@ fn a_thousand_files_are_read_under_a_low_limit_on_open_files() {
     let mut shell = Command::new("sh");
     shell.args(["-c", "ulimit -Sn 256 && exec \"$0\" analyze *.pcap --format csv --threads 2"]);
     let text = succeed(shell.arg(env!("CARGO_BIN_EXE_crosstap")).current_dir(&dir));
-    assert_eq!(booked(&text, "counted"), 200_000);
+    assert_eq!(printed_counter(&text, "counted"), 200_000);
     assert!(text.contains("\n1000 records"), "{text}");
 }
 

@@ -64,7 +64,7 @@ fn start_tap(rig: &mut Rig, mut command: Command) -> (Job, ChildStdin) {
     pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
     wait(rig, "hear the tap", |status| {
         let tap = &status.taps[0];
-        tap.feed != earlier_feed && tap.watermark_us.is_some() && books(status).read == 0
+        tap.feed != earlier_feed && tap.watermark_us.is_some() && counters(status).read == 0
     });
     (tap, pipe)
 }
@@ -73,19 +73,19 @@ fn wait(rig: &mut Rig, what: &str, condition: impl Fn(&Status) -> bool) -> Statu
     rig.cluster.wait_for(what, LIMIT, condition).unwrap()
 }
 
-fn books(status: &Status) -> TapCounters {
+fn counters(status: &Status) -> TapCounters {
     status.taps[0].books.clone().unwrap_or_default()
 }
 
 /// Sends a packet with the true time. It must be counted, and the cluster's time must be true too.
 #[track_caller]
 fn assert_counts(rig: &mut Rig, pipe: &mut ChildStdin) {
-    let before = books(&wait(rig, "answer", |status| status.taps[0].books.is_some()));
+    let before = counters(&wait(rig, "answer", |status| status.taps[0].books.is_some()));
     pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
     let status = wait(rig, "answer the packet", |status| {
-        books(status).read > before.read && books(status).pending == 0
+        counters(status).read > before.read && counters(status).pending == 0
     });
-    assert_eq!(books(&status).counted, before.counted + 1, "{status:?}");
+    assert_eq!(counters(&status).counted, before.counted + 1, "{status:?}");
     assert!(status.committed_us < wall_us() + SECOND && status.time_ahead_us.is_none(), "{status:?}");
 }
 
@@ -118,7 +118,7 @@ fn a_lone_hosts_clock_that_steps_ahead_and_back_costs_only_that_time() {
     clock.set(HOUR_S);
     pipe.write_all(&pcap_syn(stepped_us + 3600 * SECOND, 2)).unwrap();
     let status = wait(&mut rig, "go on", |status| status.committed_us > stepped_us + SECOND);
-    assert_eq!(books(&status).dropped, 1, "{status:?}");
+    assert_eq!(counters(&status).dropped, 1, "{status:?}");
     clock.set(0);
     let restored_us = wall_us();
     wait(&mut rig, "go on", |status| status.taps[0].watermark_us > Some(restored_us));
@@ -135,7 +135,7 @@ fn a_replay_ends_before_a_frame_from_the_future() {
     let file: Vec<_> = PCAP_HEADER.map(u32::to_le_bytes).concat().into_iter().chain(frames).collect();
     std::fs::write(rig.dir.path().join("a.pcap"), file).unwrap();
     let text = fail_with(&mut rig.command("replay a.pcap"), "refused from a frame dated 2096-10-02");
-    assert_eq!(booked(&text, "counted"), 5);
+    assert_eq!(printed_counter(&text, "counted"), 5);
     for options in ["", "--live"] {
         let generate =
             format!("replay {options} --generate demo,taps=1,pps=1000,duration=1s,start=4000000000");

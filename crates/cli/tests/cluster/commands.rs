@@ -75,11 +75,11 @@ fn up_takes_replays_resumes_and_leaves_no_node_behind() {
         command
     };
     let replay = |start: u64| {
-        let books = succeed(&mut command(&format!(
+        let counters = succeed(&mut command(&format!(
             "replay --config crosstap-local --generate {SMALL},start={start}"
         )));
         wait_for_status(&dir, |status| status.finished);
-        booked(&books, "counted")
+        printed_counter(&counters, "counted")
     };
     let up = Job::start(&mut command("up --nodes 1"));
     // Its guide depends on the taps that are declared, and a replay declares some.

@@ -96,9 +96,9 @@ fn a_cluster_forms_and_outlives_its_leader_at_a_300_ms_round_trip() {
 
     let leader = wait_for("the cluster forms", 3, false).leader.unwrap();
     drop(nodes.remove(config.nodes.iter().position(|node| node.name == leader).unwrap()));
-    let books = succeed(crosstap(&format!("replay --generate {profile} --config")).arg(&cluster));
+    let counters = succeed(crosstap(&format!("replay --generate {profile} --config")).arg(&cluster));
     let totals = wait_for("the other two export everything", 2, true).totals;
     let records = read(config.sink.as_ref(), &mut Labels::default());
     assert!(totals.packets > 1000 && totals.partial_records == 0, "{totals:?}");
-    assert_eq!([booked(&books, "read"), sightings(&records)], [totals.packets; 2]);
+    assert_eq!([printed_counter(&counters, "read"), sightings(&records)], [totals.packets; 2]);
 }

@@ -34,13 +34,16 @@ fn start(nodes: usize, options: &str) -> (Rig, Job) {
 }
 
 fn check((mut rig, replay): (Rig, Job)) {
-    let books = replay.succeeds();
+    let counters = replay.succeeds();
     rig.cluster.wait_until_finished().unwrap();
     assert_same_records(&rig.sink(), &ANALYSED);
     let options = Options { idle_timeout: IDLE_TIMEOUT, ..Options::default() };
     let report = block_on(crosstap_verify::check_sink(&open(&rig.sink()), &TRAFFIC, options)).unwrap();
     assert!(report.passed() && report.connections > 5000 && report.all.partial == 0, "{report}");
-    assert_eq!([booked(&books, "read"), booked(&books, "counted")], [report.true_sightings; 2]);
+    assert_eq!(
+        [printed_counter(&counters, "read"), printed_counter(&counters, "counted")],
+        [report.true_sightings; 2]
+    );
     check_reports(&rig.sink(), report.all.records);
 }
 

@@ -182,12 +182,15 @@ pub fn assert_same_records(first: &Path, second: &Path) {
     assert!(difference.is_empty() && difference.first.all.records > 0, "{difference}");
 }
 
-/// The number that follows `word` in the last books that `text` shows.
+/// The number that follows `word` in the last counters that `text` shows.
 #[track_caller]
-pub fn booked(text: &str, word: &str) -> u64 {
-    let books =
-        text.lines().rfind(|line| line.contains(": read ")).unwrap_or_else(|| panic!("no books in {text}"));
-    let rest = books.split_once(&format!("{word} ")).unwrap_or_else(|| panic!("no {word} in {books}")).1;
+pub fn printed_counter(text: &str, word: &str) -> u64 {
+    let counters = text
+        .lines()
+        .rfind(|line| line.contains(": read "))
+        .unwrap_or_else(|| panic!("no counters in {text}"));
+    let rest =
+        counters.split_once(&format!("{word} ")).unwrap_or_else(|| panic!("no {word} in {counters}")).1;
     rest.split(|c: char| !c.is_ascii_digit()).next().unwrap().parse().unwrap()
 }
 

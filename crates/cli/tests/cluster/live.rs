@@ -62,14 +62,15 @@ fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
     assert_eq!(is_whole, [false, true]);
 
     pipe.write_all(&pcap_syn(wall_us() + 600_000_000, 3)).unwrap();
-    let dropped = |status: &Status| status.taps[0].books.as_ref().is_some_and(|books| books.dropped == 1);
+    let dropped =
+        |status: &Status| status.taps[0].books.as_ref().is_some_and(|counters| counters.dropped == 1);
     rig.cluster.wait_for("hear of the drop", LIMIT, dropped).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
     pipe.write_all(&pcap_syn(wall_us(), 4)).unwrap();
     drop(pipe);
-    let books = tap.succeeds();
-    assert_eq!(["counted", "dropped", "pending"].map(|word| booked(&books, word)), [2, 1, 1]);
-    assert_eq!(booked(&books, "read"), booked(&books, "skipped") + 4);
+    let counters = tap.succeeds();
+    assert_eq!(["counted", "dropped", "pending"].map(|word| printed_counter(&counters, word)), [2, 1, 1]);
+    assert_eq!(printed_counter(&counters, "read"), printed_counter(&counters, "skipped") + 4);
     for (kind, port) in [("lost", 1027), ("unanswered", 1028)] {
         let files = rig.dir.path().join("spool").read_dir().unwrap().map(|entry| entry.unwrap().path());
         let files = files.filter(|file| file.to_string_lossy().ends_with(&format!(".{kind}.spool")));
@@ -141,7 +142,7 @@ fn two_interfaces_on_asymmetric_routes_give_one_whole_record_per_connection() {
     let exported = |status: &Status| status.totals.records >= CONNECTIONS as u64;
     rig.cluster.wait_for("close the connections", LIMIT, exported).unwrap();
     taps.iter().for_each(Job::terminate);
-    let counted = taps.map(|tap| booked(&tap.succeeds(), "counted")).iter().sum();
+    let counted = taps.map(|tap| printed_counter(&tap.succeeds(), "counted")).iter().sum();
     assert_eq!(sightings(&rig.wait_for_export(counted)), counted);
 
     let mut labels = Labels::default();

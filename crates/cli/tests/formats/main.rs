@@ -14,7 +14,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use harness::{Job, LIMIT, booked, crosstap, succeed};
+use harness::{Job, LIMIT, crosstap, printed_counter, succeed};
 use tempfile::TempDir;
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/v1");
@@ -170,7 +170,7 @@ fn a_cluster_whose_time_had_run_away_says_so_and_counts_again_after_a_reset() {
 
     succeed(&mut command("admin reset-time"));
     let text = succeed(&mut command("replay --generate demo,taps=1,pps=300,duration=1s"));
-    let packets = before["totals"]["packets"].as_u64().unwrap() + booked(&text, "read");
+    let packets = before["totals"]["packets"].as_u64().unwrap() + printed_counter(&text, "read");
     let after = samples.wait_for("ahead", |status| status["finished"] == true);
     assert!(after["totals"]["packets"] == packets && after["time_ahead_us"].is_null(), "{after}");
 

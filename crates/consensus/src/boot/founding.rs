@@ -14,7 +14,7 @@ pub fn founder(seeds: &[Peer]) -> Option<Name> {
     seeds.iter().filter(|seed| seed.voter).map(|seed| seed.name.as_str()).min().map(Name::from)
 }
 
-/// Who has yet to say that it has no cluster. Every voter must, and beside a lone voter every node.
+/// The nodes that must still confirm that they have no cluster: all voters, or all nodes if there is one voter.
 pub fn missing_consent(seeds: &[Peer], poll: &Poll, force: bool) -> Vec<Name> {
     let lone_voter = seeds.iter().filter(|seed| seed.voter).count() == 1;
     let needed = seeds.iter().filter(|seed| seed.voter || lone_voter).map(|seed| seed.name.as_str().into());

@@ -21,7 +21,7 @@ use crate::machine::StateMachine;
 use crate::rpc::{Request, Response};
 use crate::store::Record;
 use crate::types::{Address, LogId, Name, Vote};
-use crate::{Machine, Standing};
+use crate::{Machine, Readiness};
 
 /// The pause between rounds is a tenth of the time since the boot, within these bounds.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
@@ -29,12 +29,12 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Waiting is usual for a moment, while the other nodes start. After this it is worth a warning.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
 
-/// Whom this node may vote for.
+/// Limits whom this node may vote for, until its own log has reached its floor.
 #[derive(Default)]
-pub struct Gate(Mutex<Passage>);
+pub struct VoteGate(Mutex<GateState>);
 
 #[derive(Default)]
-enum Passage {
+enum GateState {
     #[default]
     Shut,
     /// Only candidates whose log reaches this far.
@@ -43,35 +43,35 @@ enum Passage {
     Open,
 }
 
-impl Gate {
+impl VoteGate {
     pub fn admits(&self, last_log: Option<&LogId>) -> bool {
         match &*self.passage() {
-            Passage::Shut => false,
-            Passage::From(floor) => last_log >= floor.as_ref(),
-            Passage::Open => true,
+            GateState::Shut => false,
+            GateState::From(floor) => last_log >= floor.as_ref(),
+            GateState::Open => true,
         }
     }
 
     /// Any one floor is enough, so the lowest counts.
     pub fn lower_to(&self, floor: Option<LogId>) {
         if !self.admits(floor.as_ref()) {
-            *self.passage() = Passage::From(floor);
+            *self.passage() = GateState::From(floor);
         }
     }
 
     /// Opens the gate for good if this node's own log would pass, and says whether it is open.
     pub fn try_open(&self, own_last_log: Option<&LogId>) -> bool {
         if self.admits(own_last_log) {
-            *self.passage() = Passage::Open;
+            *self.passage() = GateState::Open;
         }
         self.is_open()
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(*self.passage(), Passage::Open)
+        matches!(*self.passage(), GateState::Open)
     }
 
-    fn passage(&self) -> MutexGuard<'_, Passage> {
+    fn passage(&self) -> MutexGuard<'_, GateState> {
         self.0.lock().expect("no panic happens under this lock")
     }
 }
@@ -121,11 +121,11 @@ impl<'a, M: Machine> Boot<'a, M> {
                 tracing::warn!("waiting to join the cluster: {reason}");
                 warned = Some(reason.clone());
             }
-            local.set_standing(Standing::Waiting(reason));
+            local.set_standing(Readiness::Waiting(reason));
             tokio::time::sleep((self.began.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
         };
 
-        // The promise is taken over without its `committed` mark, which could make this node its own leader.
+        // The vote is stored without its `committed` mark. With the mark, a vote for this node would make it leader.
         let own = local.store.image().vote.clone();
         if let Some(vote) =
             floor.vote.clone().filter(|vote| own.is_none_or(|own| own.leader_id < vote.leader_id))
@@ -193,7 +193,7 @@ impl<'a, M: Machine> Boot<'a, M> {
         founding::founder(&self.local.dialer.seeds).as_ref() == Some(&self.local.name)
     }
 
-    /// Asks everyone who matters, and whoever turns out to, until there is a floor or nobody left to ask.
+    /// Asks the known voters, and the nodes that their reports name, until there is a floor or nobody left to ask.
     async fn poll(&mut self) -> Poll {
         self.rounds += 1;
         let (local, own) = (self.local, report(self.local));
@@ -241,7 +241,7 @@ impl<'a, M: Machine> Boot<'a, M> {
         }
     }
 
-    /// A founder or a lone voter has no other voter to correct it, so it hears every node out.
+    /// A founder or a lone voter has no other voter to correct it, so it waits for every node's answer.
     fn decides_alone(&self, poll: &Poll) -> bool {
         match poll.membership() {
             Ok((membership, _)) => membership.voter_ids().all(|name| name == self.local.name),

@@ -74,7 +74,7 @@ impl Poll {
             return Err(Obstacle::DisksLost(membership.voter_ids().filter(lost).collect()));
         }
 
-        // A leader or candidate remembers what this node told it, before anyone else knows.
+        // A leader or candidate may be the only one that knows what this node promised, so it must answer.
         let contenders = self.contenders();
         let witnesses: BTreeSet<_> = membership.voter_ids().chain(contenders.iter().cloned()).collect();
         let silent: Vec<_> =
@@ -91,7 +91,7 @@ impl Poll {
             return Err(Obstacle::Quarantine);
         }
 
-        // What only a learner holds, and is not known to be committed, no voter may be able to supply.
+        // A learner's uncommitted entries do not count: no voter may have them to supply.
         let held = |(name, report): (&Name, &Report)| match witnesses.contains(name) {
             true => report.last_log.clone(),
             false => report.committed.clone(),

@@ -17,7 +17,7 @@ const NEW_FILE: &str = "raft.log.new";
 const DAMAGED_FILE: &str = "raft.log.damaged";
 
 pub enum Job {
-    /// With no one to tell, the record waits for the next write.
+    /// If nobody waits for a confirmation, the record goes out with the next write.
     Write(Box<Record>, Option<IOFlushed<Types>>),
     /// Writes what is waiting, and drops the sender once the directory is free.
     Close(oneshot::Sender<()>),

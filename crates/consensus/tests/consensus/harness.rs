@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_config::{Config, Identity, NodeEntry};
-use crosstap_consensus::{Consensus, Error, Machine, Options, Peer, Standing};
+use crosstap_consensus::{Consensus, Error, Machine, Options, Peer, Readiness};
 use crosstap_net::Tls;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 /// Only a test that has failed waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
@@ -83,7 +83,7 @@ pub fn name(node: usize) -> String {
 pub fn wait_until(what: &str, mut done: impl FnMut() -> bool) {
     let began = Instant::now();
     while !done() {
-        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(began.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(2));
     }
 }
@@ -94,10 +94,10 @@ impl Drop for Cluster {
             if let Some((_, consensus)) =
                 &*slot.running.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
             {
-                let (standing, leader) =
-                    (consensus.standing().borrow().clone(), consensus.leader().borrow().clone());
+                let (readiness, leader) =
+                    (consensus.readiness().borrow().clone(), consensus.leader().borrow().clone());
                 let numbers = consensus.state().borrow().numbers.len();
-                println!("node {node}: {standing:?}, leader {leader:?}, {numbers} numbers");
+                println!("node {node}: {readiness:?}, leader {leader:?}, {numbers} numbers");
             }
         }
     }
@@ -267,7 +267,7 @@ impl Cluster {
     }
 
     pub fn join<T>(&self, task: JoinHandle<T>) -> T {
-        self.network.block_on(async { tokio::time::timeout(PATIENCE, task).await }).unwrap().unwrap()
+        self.network.block_on(async { tokio::time::timeout(TIMEOUT, task).await }).unwrap().unwrap()
     }
 
     pub fn propose(&self, node: usize, command: Command) -> JoinHandle<Result<(), Error>> {
@@ -310,8 +310,8 @@ impl Cluster {
         self.node(node).state().borrow().clone()
     }
 
-    pub fn standing(&self, node: usize) -> Standing {
-        self.node(node).standing().borrow().clone()
+    pub fn readiness(&self, node: usize) -> Readiness {
+        self.node(node).readiness().borrow().clone()
     }
 
     pub fn leader_seen_by(&self, node: usize) -> Option<usize> {
@@ -333,7 +333,7 @@ impl Cluster {
     pub fn converge(&self, nodes: impl IntoIterator<Item = usize>) {
         let nodes: Vec<_> = nodes.into_iter().collect();
         for &node in &nodes {
-            wait_until(&format!("node {node} is ready"), || self.standing(node) == Standing::Ready);
+            wait_until(&format!("node {node} is ready"), || self.readiness(node) == Readiness::Ready);
         }
         wait_until("the nodes agree and have lost nothing", || {
             let first = self.state(nodes[0]);

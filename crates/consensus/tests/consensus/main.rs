@@ -9,7 +9,7 @@ mod random;
 
 use std::time::Duration;
 
-use crosstap_consensus::Standing;
+use crosstap_consensus::Readiness;
 use harness::{Cluster, wait_until};
 
 /// Longer than the quarantine after a boot plus an election: what has not happened by then is held back.
@@ -20,8 +20,8 @@ const LONG_ENOUGH: Duration = Duration::from_millis(3500);
 fn assert_held_back(cluster: &Cluster, nodes: &[usize], reason: &str) {
     std::thread::sleep(LONG_ENOUGH);
     for &node in nodes {
-        wait_until(reason, || match cluster.standing(node) {
-            Standing::Waiting(why) => why.contains(reason),
+        wait_until(reason, || match cluster.readiness(node) {
+            Readiness::Waiting(why) => why.contains(reason),
             other => panic!("node {node} is {other:?}"),
         });
     }

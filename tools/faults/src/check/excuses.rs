@@ -1,4 +1,4 @@
-//! What the tester's notes allow. The limits here are the test's own, and do not follow the system's.
+//! The losses and delays that the injected faults allow, worked out from the run's notes. The limits here are the test's own, and do not follow the system's.
 
 use std::ops::Range;
 
@@ -8,14 +8,14 @@ use crosstap_timing::SECOND;
 
 use crate::evidence::{Evidence, Note};
 
-/// What was sent but not committed can go down with a tap or a shard: a commit interval and some slack.
+/// What was sent but not committed can be lost with a tap or a shard: a commit interval and some slack.
 pub const UNCOMMITTED_US: u64 = 5 * SECOND;
 /// How long a tap or shard may take to get back in.
 const RETURN_US: u64 = 3 * SECOND;
 /// How far from `max-lag` the cluster may give up: a watermark moves by batches, and the news takes time.
 const GIVE_UP_SLACK_US: u64 = SECOND;
 /// The traffic must go on for this long after a fault.
-const AFTERMATH_US: u64 = 10 * SECOND;
+const AFTER_FAULT_US: u64 = 10 * SECOND;
 
 #[derive(Default)]
 pub struct Excuses {
@@ -55,7 +55,8 @@ impl Excuses {
             match note {
                 Note::Traffic { .. } => {}
                 Note::Fault { what, wall_us, .. } => ensure!(
-                    (evidence.profile.start_us()..evidence.profile.end_us() - AFTERMATH_US).contains(wall_us),
+                    (evidence.profile.start_us()..evidence.profile.end_us() - AFTER_FAULT_US)
+                        .contains(wall_us),
                     "`{what}` did not come under load, and so tests nothing"
                 ),
                 Note::TapDown { tap, from_us, until_us } => {

@@ -5,35 +5,35 @@ use std::ops::Range;
 
 use crosstap_analyze::{Analysis, Rules, Settings, Tap};
 use crosstap_packet::{FlowKey, Packet, TapId};
-use crosstap_protocol::tap_buffer::AckStatus as Answer;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_slice::{Grid, Intake};
 use crosstap_traffic::Block;
 
-use super::answers::{Sent, SliceId, name};
+use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
 use super::{Check, Verdict};
 use crate::evidence::Evidence;
 
-/// So much that the fault-free run never evicts.
+/// Enough that the fault-free run never evicts.
 const REFERENCE_MEMORY_BYTES: usize = 16 << 30;
 
 /// Sightings and then their bytes, from a key's low endpoint and then from its high one.
-pub type Tally = [u64; 4];
+pub type Sightings = [u64; 4];
 
 #[derive(Default)]
-pub struct Owed {
+pub struct ExpectedSightings {
     /// The packets that were acknowledged.
-    pub least: Tally,
+    pub least: Sightings,
     /// Those, and the packets of an agent that died before it heard their answer.
-    pub most: Tally,
+    pub most: Sightings,
     /// The key may have been open in a shard that an operator abandoned.
     pub abandoned: bool,
 }
 
 #[derive(Default)]
 pub struct Expected {
-    pub owed: HashMap<FlowKey, Owed>,
+    pub owed: HashMap<FlowKey, ExpectedSightings>,
     /// By shard and tap, in order: for each slice that lost packets, the time of one of them.
     pub lost_us: BTreeMap<(u16, TapId), Vec<u64>>,
     /// The records of the fault-free run.
@@ -54,7 +54,7 @@ impl Expected {
             let declared_us = declared_us(evidence, tap, slices, excuses);
             for_each_slice(evidence, tap, |id, packets| {
                 let sent = unseen.remove(&id);
-                if declared_us.contains(&id.step_us) || sent.is_some_and(|sent| sent.answer.is_none()) {
+                if declared_us.contains(&id.step_us) || sent.is_some_and(|sent| sent.ack.is_none()) {
                     expected.take_slice(evidence, id, packets, sent, excuses, verdict);
                 }
             });
@@ -82,19 +82,19 @@ impl Expected {
         excuses: &Excuses,
         verdict: &mut Verdict,
     ) {
-        let (count, answer) =
-            sent.map_or((0, Some(Answer::Dropped)), |sent| (sent.packets as usize, sent.answer));
+        let (count, ack) =
+            sent.map_or((0, Some(AckStatus::Dropped)), |sent| (sent.packets as usize, sent.ack));
         let fits = count == packets.len() || (count < packets.len() && sent.is_none_or(|sent| sent.lossy));
         verdict.require(fits, Check::Books, || {
             format!("{} has {count} packets, not {}", name(evidence, id), packets.len())
         });
-        let is_complete = count == packets.len() && answer == Some(Answer::Counted);
+        let is_complete = count == packets.len() && ack == Some(AckStatus::Counted);
         let is_excused = || excuses.allows_gap(tap, &(step_us..step_us + evidence.step_us()));
         verdict.require(is_complete || is_excused(), Check::PartialHasCause, || {
             format!("{} was not acknowledged, though its tap was up: {sent:?}", name(evidence, id))
         });
         // An agent that starts within a step has the step's last packets.
-        let kept = if matches!(answer, None | Some(Answer::Counted)) { count.min(packets.len()) } else { 0 };
+        let kept = if matches!(ack, None | Some(AckStatus::Counted)) { count.min(packets.len()) } else { 0 };
         let (lost, kept) = packets.split_at(packets.len() - kept);
         if let Some(packet) = lost.first() {
             self.lost_us.entry((shard, tap)).or_default().push(packet.segment.time_us);
@@ -104,7 +104,7 @@ impl Expected {
             let open_us = segment.time_us..segment.time_us + evidence.idle_us();
             owed.abandoned |= excuses.allows_lost_state(&open_us);
             let side = segment.sender as usize;
-            for tally in [Some(&mut owed.most), answer.map(|_| &mut owed.least)].into_iter().flatten() {
+            for tally in [Some(&mut owed.most), ack.map(|_| &mut owed.least)].into_iter().flatten() {
                 tally[side] += 1;
                 tally[2 + side] += u64::from(segment.len);
             }
@@ -119,7 +119,7 @@ fn declared_us(
     slices: &HashMap<SliceId, Sent>,
     excuses: &Excuses,
 ) -> Range<u64> {
-    let counted = slices.iter().filter(|(id, sent)| id.tap == tap && sent.answer == Some(Answer::Counted));
+    let counted = slices.iter().filter(|(id, sent)| id.tap == tap && sent.ack == Some(AckStatus::Counted));
     let steps_us = counted.map(|(id, _)| id.step_us);
     let first_us = steps_us.clone().min().filter(|_| excuses.added.contains(&tap));
     let last_us = steps_us.max().filter(|_| excuses.retired.contains(&tap));

@@ -1,6 +1,6 @@
 //! Judges a run's evidence, with one checker for each promise.
 
-mod answers;
+mod acks;
 mod excuses;
 mod expected;
 mod records;
@@ -21,7 +21,7 @@ const EXAMPLES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Check {
-    /// Every tap's books balance, and agree with its history and its traffic.
+    /// Every tap's counters balance, and agree with its history and its traffic.
     Books,
     /// Every acknowledged packet is in exactly one record, and no other packet is in any.
     CountedOnce,
@@ -70,7 +70,7 @@ pub struct Recovery {
 pub fn check(evidence: &Evidence) -> anyhow::Result<Verdict> {
     let mut verdict = Verdict::default();
     let excuses = Excuses::new(evidence)?;
-    let slices = answers::check_books(evidence, &mut verdict);
+    let slices = acks::check_counters(evidence, &mut verdict);
     let expected = Expected::regenerate(evidence, &slices, &excuses, &mut verdict)?;
     records::check(evidence, &expected, &excuses, &mut verdict);
     timing::check_deadline(evidence, &excuses, &mut verdict);

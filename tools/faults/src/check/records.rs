@@ -1,4 +1,4 @@
-//! Holds the sink's records against the acknowledged packets and the fault-free run, key by key.
+//! Compares the sink's records with the acknowledged packets and the fault-free run, key by key.
 
 use std::collections::HashMap;
 
@@ -6,7 +6,7 @@ use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Ending, PartialReason, Record};
 
 use super::excuses::Excuses;
-use super::expected::{Expected, Owed, Tally};
+use super::expected::{Expected, ExpectedSightings, Sightings};
 use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
@@ -52,9 +52,9 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
 
 impl Judge<'_> {
     fn counted_once(&mut self, key: &FlowKey, exported: &[&Record]) {
-        let nothing = Owed::default();
-        let Owed { least, most, abandoned } = self.expected.owed.get(key).unwrap_or(&nothing);
-        let mut held = Tally::default();
+        let nothing = ExpectedSightings::default();
+        let ExpectedSightings { least, most, abandoned } = self.expected.owed.get(key).unwrap_or(&nothing);
+        let mut held = Sightings::default();
         for record in exported {
             let client = key_of(record).1;
             for (side, direction) in [(client, &record.c2s), (client.other(), &record.s2c)] {

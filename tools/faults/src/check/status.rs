@@ -9,7 +9,7 @@ use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// The watcher sees a file a little after the node has written it.
-const SIGHTING_US: u64 = SECOND;
+const WATCHER_DELAY_US: u64 = SECOND;
 
 pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
     let totals = evidence.samples.last().map(|sample| sample.status.totals).unwrap_or_default();
@@ -44,7 +44,7 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
 
     let starts = ClockStarts::new(evidence, excuses);
     let late = evidence.records.iter().filter(|(record, arrival_us)| {
-        *arrival_us > starts.of(record.last_seen_us) + DEADLINE_US + SIGHTING_US
+        *arrival_us > starts.of(record.last_seen_us) + DEADLINE_US + WATCHER_DELAY_US
     });
     let late = late.count() as u64;
     verdict.require(totals.late_records >= late, Check::Status, || {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crosstap_agent::history::Event;
-use crosstap_protocol::tap_buffer::AckStatus as Answer;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::SECOND;
 
 use super::excuses::{Excuses, UNCOMMITTED_US, overlap};
@@ -79,11 +79,11 @@ impl ClockStarts {
     }
 }
 
-/// Measures failover as taps feel it, so it spans detection, election, loading, resending and a commit.
+/// Measures failover from the acks that taps got, so it spans detection, election, loading, resending and a commit.
 pub fn check_failover(evidence: &Evidence, verdict: &mut Verdict) {
     let mut answers_us = vec![BTreeSet::new(); evidence.config.shards.into()];
     for event in evidence.agents.iter().flat_map(|agent| &agent.events) {
-        if let Event::Answer { shard, wall_us, verdict: Answer::Counted, .. } = *event {
+        if let Event::Ack { shard, wall_us, status: AckStatus::Counted, .. } = *event {
             answers_us[usize::from(shard)].insert(wall_us);
         }
     }
@@ -97,7 +97,7 @@ pub fn check_failover(evidence: &Evidence, verdict: &mut Verdict) {
         let silences_us = answers_us.iter().flat_map(|times_us| {
             let ends_us = times_us.range(from_us..).copied();
             let starts_us = [from_us].into_iter().chain(ends_us.clone()).take_while(|&us| us < until_us);
-            // What is left of a silence when the next fault comes is that fault's.
+            // Once the next fault begins, the rest of a silence is charged to that fault.
             starts_us.zip(ends_us).map(|(start_us, end_us)| end_us.min(until_us) - start_us)
         });
         let silence_us = silences_us.max().unwrap_or(0);

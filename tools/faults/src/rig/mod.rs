@@ -24,7 +24,7 @@ use tokio::runtime::Runtime;
 
 use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line};
 
-/// The process and host of the last tap, which is the one that things happen to. [`TAPS`] runs the others.
+/// The process and host of the last tap, which is the one that scenarios inject faults into. [`TAPS`] runs the others.
 pub const TAP: &str = "tap";
 /// The option of a tap with nothing special about it.
 pub const ON_TIME: &str = "--lag=0s";
@@ -34,7 +34,7 @@ const SITES: usize = 3;
 const SHARDS: u16 = 96;
 /// The watcher waits this long after the traffic for the last record, which is past its deadline.
 const LINGER_US: u64 = 35 * SECOND;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How a run starts.
 #[derive(Clone, Copy, Debug)]
@@ -183,10 +183,10 @@ impl Rig {
         self.launch_node(&name).map(|()| name)
     }
 
-    /// Waits for the taps and the watcher to end. No node may have exited unbidden.
+    /// Waits for the taps and the watcher to end. No node may have exited by itself.
     pub fn finish(mut self) -> anyhow::Result<()> {
         let left = Duration::from_micros((self.profile.end_us() + LINGER_US).saturating_sub(wall_us()));
-        self.process(WATCHER).finish(left + PATIENCE)?;
+        self.process(WATCHER).finish(left + TIMEOUT)?;
         for taps in [TAPS, TAP] {
             self.process(taps).finish(Duration::from_secs(5))?;
         }
@@ -217,7 +217,7 @@ impl Rig {
     /// Runs a `crosstap` command as an operator would.
     pub fn operate(&self, arguments: &[&str]) -> anyhow::Result<()> {
         run(Command::new("timeout")
-            .arg(PATIENCE.as_secs().to_string())
+            .arg(TIMEOUT.as_secs().to_string())
             .arg(&self.programs.crosstap)
             .args(arguments)
             .env("CROSSTAP_CONFIG", self.config.dir.join(FILE_NAME)))
@@ -230,7 +230,7 @@ impl Rig {
             if let Some(status) = self.runtime.block_on(self.admin.status()).ok().filter(&wanted) {
                 return Ok(status);
             }
-            ensure!(began.elapsed() < PATIENCE, "the cluster did not {what} within {PATIENCE:?}");
+            ensure!(began.elapsed() < TIMEOUT, "the cluster did not {what} within {TIMEOUT:?}");
             std::thread::sleep(Duration::from_millis(100));
         }
     }

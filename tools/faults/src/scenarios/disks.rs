@@ -210,12 +210,13 @@ pub fn other_sink(rig: &mut Rig) -> anyhow::Result<()> {
     fs::create_dir(&elsewhere)?;
     fs::copy(rig.config.dir.join(FILE_NAME), elsewhere.join(FILE_NAME))?;
     std::os::unix::fs::symlink(rig.config.dir.join("credentials"), elsewhere.join("credentials"))?;
-    let mut astray = Process::spawn(rig.node_command(&node, &elsewhere), rig.dir.join("astray.log"))?;
-    let refused = astray.wait(Duration::from_secs(15))?.is_some_and(|status| !status.success());
+    let mut misconfigured =
+        Process::spawn(rig.node_command(&node, &elsewhere), rig.dir.join("misconfigured.log"))?;
+    let refused = misconfigured.wait(Duration::from_secs(15))?.is_some_and(|status| !status.success());
     ensure!(
-        refused && astray.last_words().contains("elsewhere"),
+        refused && misconfigured.last_words().contains("elsewhere"),
         "no clear refusal: {}",
-        astray.last_words()
+        misconfigured.last_words()
     );
     rig.process(&node).start()?;
     await_return(rig, &node)

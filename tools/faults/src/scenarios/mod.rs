@@ -163,7 +163,7 @@ fn pick(rig: &Rig, role: Role) -> anyhow::Result<String> {
     Ok(find(&status).expect("just found"))
 }
 
-/// Waits until a node that was away has shards again and every piece has its two copies.
+/// Waits until a node that was away has shards again and every object has its two copies.
 fn await_return(rig: &Rig, name: &str) -> anyhow::Result<()> {
     let status = rig.wait_for(&format!("take {name} back"), |status| {
         let is_back = status.nodes.iter().any(|node| node.name == name && node.up && node.shards > 0);

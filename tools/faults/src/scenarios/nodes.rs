@@ -20,7 +20,7 @@ pub fn kill_now(rig: &mut Rig, role: Role) -> anyhow::Result<String> {
     rig.process(&node).kill().map(|()| node)
 }
 
-/// Once before the others have noticed, and once long after.
+/// Restarts the node twice: before the others have noticed its death, and long after.
 pub fn restart(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
     let node = kill(rig, role)?;
     rig.process(&node).start()?;
@@ -43,7 +43,7 @@ pub fn pause(rig: &mut Rig, role: Role, seconds: u64) -> anyhow::Result<()> {
     await_return(rig, &node)
 }
 
-/// The second dies as soon as `status` says that the first one's copies are made up for.
+/// The second dies as soon as `status` says that the first one's copies have been replaced.
 pub fn kill_two_in_turn(rig: &mut Rig) -> anyhow::Result<()> {
     kill(rig, Role::Member)?;
     rig.at(FAULT_AT + 5);

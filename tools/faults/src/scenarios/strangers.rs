@@ -1,4 +1,4 @@
-//! Callers with the wrong credentials or the wrong words, aimed at this run's own nodes.
+//! Callers with the wrong credentials or malformed messages, aimed at this run's own nodes.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ pub fn call(rig: &mut Rig) -> anyhow::Result<()> {
     let (tap, peer) = (Identity::Tap(rig.last_tap()), Identity::Node(rig.config.nodes[0].name.clone()));
     let node_services = [Service::Raft, Service::Control, Service::Copies];
     let tls = |identity| anyhow::Ok(Tls::new(&rig.config.credentials(identity)?)?);
-    // It trusts these nodes, so that it is they who must refuse.
+    // The caller trusts the nodes' authority, so any refusal comes from the nodes.
     let mut foreign = Config::load(&foreign_dir)?.credentials(&tap)?;
     foreign.authority = rig.config.credentials(&tap)?.authority;
     let (foreign, own) = (Tls::new(&foreign)?, tls(&tap)?);

@@ -26,7 +26,7 @@ pub fn stall(rig: &mut Rig, seconds: u64) -> anyhow::Result<()> {
     rig.note_silent(from_us)
 }
 
-/// So short that it excuses no delay either.
+/// A stall so short that it may cause neither loss nor late records.
 pub fn hiccup(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     rig.fault("pause a tap for 3 s")?;
@@ -64,7 +64,7 @@ pub fn overflow(rig: &mut Rig) -> anyhow::Result<()> {
     super::nodes::kill_all(rig)?;
     note_down(rig, from_us)?;
     let dropped =
-        |status: &Status| status.taps.iter().flat_map(|tap| &tap.books).any(|books| books.dropped > 0);
+        |status: &Status| status.taps.iter().flat_map(|tap| &tap.books).any(|counters| counters.dropped > 0);
     rig.wait_for("show dropped packets", dropped).map(drop)
 }
 

@@ -1,6 +1,6 @@
 //! A few scenarios at light load, and proof that each checker can fail.
 
-mod doctored;
+mod tampered;
 
 use crosstap_faults::check::{Check, Verdict, check};
 use crosstap_faults::evidence::Evidence;
@@ -33,7 +33,7 @@ fn assert_right(name: &str, evidence: &Evidence) -> Verdict {
 
 /// One test, so that the scenarios, which mostly wait, run side by side on any number of cores.
 #[test]
-fn promises_hold_through_crashes_and_a_doctored_history_is_caught() {
+fn promises_hold_through_crashes_and_a_tampered_history_is_caught() {
     let names = ["restart-leader", "kill-all", "tap-and-owner-die", "tap-stalled-12s"];
     let [leader, all, tap, stalled] = std::thread::scope(|scope| {
         names.map(|name| scope.spawn(move || play(name))).map(|run| run.join().unwrap().unwrap())
@@ -43,5 +43,5 @@ fn promises_hold_through_crashes_and_a_doctored_history_is_caught() {
     assert_eq!(assert_right(names[3], &stalled).partial_records, 0);
     let verdict = assert_right(names[2], &tap);
     assert!((1..verdict.records).contains(&verdict.partial_records), "{verdict}");
-    doctored::each_lie_is_caught(&tap);
+    tampered::each_tampering_is_caught(&tap);
 }

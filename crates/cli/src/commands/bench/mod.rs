@@ -19,8 +19,8 @@ use crosstap_sink::Sink;
 use crosstap_traffic::{Profile, Sample, Traffic};
 use meter::Meter;
 
+use crate::agents::{self, AgentArgs};
 use crate::arguments::LocalMemory;
-use crate::feeding::{self, AgentArgs};
 use crate::{counters, process};
 
 /// A hundredth of full load. With 14 taps and 96 shards, a slice holds 1,630 packets; at full load 1,530.
@@ -60,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let profile = args
         .packets
         .map_or(Ok(args.profile.clone()), |packets| args.profile.with(&format!("packets={packets}")))?;
-    let recordings = feeding::generate(&profile);
+    let recordings = agents::generate(&profile);
     let taps = recordings.iter().map(|(tap, _)| tap.clone()).collect();
     let settings = Config { shards: args.shards, taps, ..Config::default() };
     let scratch = tempfile::TempDir::with_prefix("crosstap-bench-").context("no temporary directory")?;
@@ -78,26 +78,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .into_iter()
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, pace, Faults::default())));
     let fleet = AgentArgs::default().start(&cluster.config, taps.collect(), stop.clone())?;
-    let outcomes = feeding::watch(fleet, true, |fleet| meter.sample(fleet, &mut cluster))?;
-    feeding::check(&outcomes)?;
+    let outcomes = agents::watch(fleet, true, |fleet| meter.sample(fleet, &mut cluster))?;
+    agents::check(&outcomes)?;
     let totals = cluster.wait_until_finished()?.totals;
     let run = meter.stop(&cluster, outcomes.iter().map(|outcome| outcome.generator_cpu).sum())?;
     let config = cluster.config.clone();
     cluster.stop()?;
     ensure!(!stop.load(Ordering::Relaxed), "stopped by a signal");
 
-    let (books, sink) = (counters::total(&outcomes), Sink::open_existing(&config.sink)?);
+    let (counters, sink) = (counters::total(&outcomes), Sink::open_existing(&config.sink)?);
     let runtime = tokio::runtime::Runtime::new()?;
     ensure!(
-        books.counted == books.read,
+        counters.counted == counters.read,
         "the taps read {} frames, and {} were counted",
-        books.read,
-        books.counted
+        counters.read,
+        counters.counted
     );
-    let checked = runtime.block_on(check(&sink, &profile, &config, &totals, books.counted))?;
+    let checked = runtime.block_on(check(&sink, &profile, &config, &totals, counters.counted))?;
     let worst_delay = runtime.block_on(run.worst_delay(&sink))?;
 
-    let (packets, seconds) = (books.counted as f64, run.elapsed.as_secs_f64());
+    let (packets, seconds) = (counters.counted as f64, run.elapsed.as_secs_f64());
     let cpu_s = (run.agent_cpu + run.node_cpu).as_secs_f64();
     let share = |cpu: std::time::Duration| {
         let cpu = cpu.as_secs_f64();
@@ -105,11 +105,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let row = |name: &str, value: String| println!("{name:<26}{value}");
     row("checked", checked);
-    row("packets", format!("{} in {seconds:.1} s, for {:?} of capture", books.counted, profile.duration()));
+    row(
+        "packets",
+        format!("{} in {seconds:.1} s, for {:?} of capture", counters.counted, profile.duration()),
+    );
     row("records", format!("{}, of which {} partial", totals.records, totals.partial_records));
     row("packets per connection", format!("{:.0}", packets / totals.records as f64));
     row("records/s", format!("{:.0}", totals.records as f64 / seconds));
-    row("wire bytes per packet", format!("{:.2}", books.sent_bytes as f64 / packets));
+    row("wire bytes per packet", format!("{:.2}", counters.sent_bytes as f64 / packets));
     row(
         "commit bytes per packet",
         format!("{:.2}, on each of its disks", totals.committed_bytes as f64 / packets),

@@ -102,7 +102,7 @@ pub fn generate(profile: &Profile) -> Vec<(TapEntry, Recording)> {
     let traffic = Traffic::new(profile);
     let taps = traffic.tap_names().into_iter().zip(traffic.tap_sites()).enumerate();
     taps.map(|(index, (name, site))| {
-        (TapEntry { name, site }, Recording::generated(profile, &traffic, index))
+        (TapEntry { name, site }, crate::generator::recording(profile, &traffic, index))
     })
     .collect()
 }

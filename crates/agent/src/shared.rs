@@ -14,14 +14,14 @@ use tokio::sync::watch;
 use crate::history::{Event, History};
 use crate::spool_queue::SpoolQueue;
 
-pub struct Desk {
+pub struct Shared {
     pub name: String,
     pub hello: Hello,
     pub history: Option<History>,
     pub state: Mutex<State>,
-    /// Signalled when there is news for the source or the supervisor.
+    /// Signalled when the source or the supervisor should look at the state again.
     pub changed: Condvar,
-    /// Signalled when there is news for the links.
+    /// Signalled when the links may have something to send.
     pub pushed: watch::Sender<()>,
 }
 
@@ -29,7 +29,7 @@ pub struct State {
     pub buffer: TapBuffer,
     pub clock: ClusterClock,
     /// Nodes that answered with another cluster's certificate or another protocol version.
-    pub strangers: BTreeSet<usize>,
+    pub incompatible_nodes: BTreeSet<usize>,
     /// Why the latest attempt to reach a node failed.
     pub connect_error: Option<String>,
     /// The source is to stop.
@@ -40,17 +40,18 @@ pub struct State {
     pub finished: bool,
     pub generator_cpu: Duration,
     /// For the history, which the supervisor writes.
-    answers: Vec<Event>,
+    acks: Vec<Event>,
     pub spool_queue: SpoolQueue,
-    /// Packets that have been read and are in no batch yet. The books show them as pending.
+    /// Packets that have been read and are in no batch yet. The counters show them as pending.
     staged: u64,
-    booked_packets: u64,
+    /// The source's total of packets at its last delivery.
+    delivered_packets: u64,
 }
 
 impl State {
-    pub fn take_paperwork(&mut self) -> Paperwork {
-        Paperwork {
-            answers: std::mem::take(&mut self.answers),
+    pub fn take_pending_writes(&mut self) -> PendingWrites {
+        PendingWrites {
+            acks: std::mem::take(&mut self.acks),
             lost: self.spool_queue.take_write(),
             overflow: self.spool_queue.take_overflow(),
         }
@@ -58,8 +59,8 @@ impl State {
 }
 
 /// What the supervisor writes in one round.
-pub struct Paperwork {
-    pub answers: Vec<Event>,
+pub struct PendingWrites {
+    pub acks: Vec<Event>,
     /// Refused and dropped slices, each with the start of its step.
     pub lost: Vec<(u64, Slice)>,
     /// The packets of those that found no room in the queue.
@@ -72,7 +73,7 @@ pub struct Delivery {
     /// Batches on a wrong clock, which go to the spool and not to the cluster.
     pub strays: Vec<Batch>,
     /// Totals since the source began.
-    pub books: crosstap_slice::ParseCounters,
+    pub counters: crosstap_slice::ParseCounters,
     pub capture_drops: u64,
     /// Set if the input has ended with these batches.
     pub end: Option<End>,
@@ -92,30 +93,30 @@ pub enum End {
 /// The agent is stopping, and the source must return.
 pub struct Closed;
 
-impl Desk {
+impl Shared {
     pub fn new(
         name: &str,
         hello: Hello,
         buffer: TapBuffer,
         history: Option<History>,
         max_skew_us: u64,
-    ) -> Desk {
+    ) -> Shared {
         let state = State {
             buffer,
             clock: ClusterClock::new(crosstap_clock::id(), max_skew_us, crosstap_clock::now()),
-            strangers: BTreeSet::new(),
+            incompatible_nodes: BTreeSet::new(),
             connect_error: None,
             closing: false,
             source_end: None,
             finished: false,
             generator_cpu: Duration::ZERO,
-            answers: Vec::new(),
+            acks: Vec::new(),
             spool_queue: SpoolQueue::default(),
             staged: 0,
-            booked_packets: 0,
+            delivered_packets: 0,
         };
         let (state, changed, pushed) = (Mutex::new(state), Condvar::new(), watch::Sender::new(()));
-        Desk { name: name.into(), hello, history, state, changed, pushed }
+        Shared { name: name.into(), hello, history, state, changed, pushed }
     }
 
     /// Blocks the source until `ready` holds.
@@ -152,13 +153,13 @@ impl Desk {
         }
         let state = &mut *self.state.lock();
         let batched: u64 = delivery.batches.iter().chain(&delivery.strays).map(Batch::packets).sum();
-        let staged = state.staged + (delivery.books.packets - state.booked_packets) - batched;
-        let books = state.buffer.counters_mut();
-        (books.read, books.capture_drops) = (delivery.books.read(), delivery.capture_drops);
-        books.skipped = delivery.books.skipped;
-        books.pending = books.pending + staged - state.staged;
-        books.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
-        (state.staged, state.booked_packets) = (staged, delivery.books.packets);
+        let staged = state.staged + (delivery.counters.packets - state.delivered_packets) - batched;
+        let counters = state.buffer.counters_mut();
+        (counters.read, counters.capture_drops) = (delivery.counters.read(), delivery.capture_drops);
+        counters.skipped = delivery.counters.skipped;
+        counters.pending = counters.pending + staged - state.staged;
+        counters.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
+        (state.staged, state.delivered_packets) = (staged, delivery.counters.packets);
         for batch in delivery.strays {
             let step_us = batch.step(self.hello.step_us).start;
             batch.slices.into_iter().for_each(|slice| state.spool_queue.push(step_us, slice));
@@ -171,7 +172,7 @@ impl Desk {
             }
             state.finished = true;
         }
-        self.collect_answers(state);
+        self.collect_acks(state);
         self.pushed.send_replace(());
     }
 
@@ -184,26 +185,26 @@ impl Desk {
 
     pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
         let state = &mut *self.state.lock();
-        let mut is_news = !matches!(message, ToTap::Credit(_));
+        let mut wakes = !matches!(message, ToTap::Credit(_));
         if let ToTap::Clocks(clocks) = &message {
-            is_news = !state.clock.is_known();
+            wakes = !state.clock.is_known();
             state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());
         }
         state.buffer.handle_message(node, message);
-        self.collect_answers(state);
-        if is_news {
+        self.collect_acks(state);
+        if wakes {
             self.changed.notify_all();
         }
     }
 
-    fn collect_answers(&self, state: &mut State) {
+    fn collect_acks(&self, state: &mut State) {
         let wall_us = wall_us();
-        while let Some(Ack { step_us, slice, status: verdict }) = state.buffer.poll_ack() {
+        while let Some(Ack { step_us, slice, status }) = state.buffer.poll_ack() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
-                state.answers.push(Event::Answer { shard, step_us, packets, verdict, wall_us });
+                state.acks.push(Event::Ack { shard, step_us, packets, status, wall_us });
             }
-            if verdict != AckStatus::Counted {
+            if status != AckStatus::Counted {
                 state.spool_queue.push(step_us, slice);
             }
         }

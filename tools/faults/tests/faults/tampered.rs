@@ -1,15 +1,15 @@
-//! Lies told about a real run in which a tap died, each of which one checker must catch.
+//! Changes to the evidence of a real run in which a tap died, each of which one checker must catch.
 
 use crosstap_agent::history::Event;
 use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Evidence, Note};
-use crosstap_protocol::tap_buffer::AckStatus as Answer;
+use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_timing::SECOND;
 
-type Lie = (&'static str, Check, fn(&mut Evidence));
+type Tampering = (&'static str, Check, fn(&mut Evidence));
 
-const LIES: &[Lie] = &[
+const TAMPERINGS: &[Tampering] = &[
     ("a record is lost", Check::CountedOnce, |evidence| drop(evidence.records.pop())),
     ("a packet moves to another connection", Check::CountedOnce, |evidence| {
         records(evidence, true).next().unwrap().c2s.sightings += 1;
@@ -17,21 +17,21 @@ const LIES: &[Lie] = &[
     }),
     ("a refused slice is in records", Check::CountedOnce, |evidence| {
         let mut answers = events(evidence).filter_map(|event| match event {
-            Event::Answer { verdict, .. } => Some(verdict),
+            Event::Ack { status, .. } => Some(status),
             _ => None,
         });
-        *answers.next().unwrap() = Answer::Refused;
+        *answers.next().unwrap() = AckStatus::Refused;
     }),
-    ("the books do not balance", Check::Books, |evidence| {
+    ("the counters do not balance", Check::Books, |evidence| {
         for event in events(evidence) {
-            if let Event::End { books, .. } = event {
-                books.read += 1;
+            if let Event::End { counters, .. } = event {
+                counters.read += 1;
             }
         }
     }),
     ("a slice is answered twice", Check::Books, |evidence| {
         let events = &mut evidence.agents[0].events;
-        events.push(events.iter().find(|event| matches!(event, Event::Answer { .. })).unwrap().clone());
+        events.push(events.iter().find(|event| matches!(event, Event::Ack { .. })).unwrap().clone());
     }),
     ("a record is exported twice", Check::OneRecord, |evidence| {
         evidence.records.push(evidence.records[0].clone())
@@ -82,7 +82,7 @@ const LIES: &[Lie] = &[
         let from_us = evidence.profile.start_us() + 10 * SECOND;
         evidence.notes.push(Note::Fault { what: "a crash".into(), wall_us: from_us, failover: true });
         for event in events(evidence) {
-            if let Event::Answer { shard: 7, wall_us, .. } = event
+            if let Event::Ack { shard: 7, wall_us, .. } = event
                 && *wall_us > from_us
             {
                 *wall_us += 4 * SECOND;
@@ -91,11 +91,11 @@ const LIES: &[Lie] = &[
     }),
 ];
 
-pub fn each_lie_is_caught(honest: &Evidence) {
+pub fn each_tampering_is_caught(honest: &Evidence) {
     let failures =
         |evidence: &Evidence, by| check(evidence).unwrap().failures.get(&by).map_or(0, |(count, _)| *count);
     let before = check(honest).unwrap().failures;
-    for (lie, checker, tell) in LIES {
+    for (lie, checker, tell) in TAMPERINGS {
         let mut evidence = honest.clone();
         tell(&mut evidence);
         let honest_failures = before.get(checker).map_or(0, |(count, _)| *count);

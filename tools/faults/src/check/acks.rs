@@ -1,11 +1,11 @@
-//! What the taps sent and were told, and whether their books say the same.
+//! What the taps sent and were told, and whether their counters say the same.
 
 use std::collections::HashMap;
 
 use crosstap_agent::history::Event;
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::TapCounters;
-use crosstap_protocol::tap_buffer::AckStatus as Answer;
+use crosstap_protocol::tap_buffer::AckStatus;
 
 use super::{Check, Verdict, into_run};
 use crate::evidence::{Agent, Evidence};
@@ -22,17 +22,16 @@ pub struct Sent {
     pub packets: u32,
     /// Its batch was declared a gap, so it may lack packets.
     pub lossy: bool,
-    pub answer: Option<Answer>,
+    pub ack: Option<AckStatus>,
 }
 
-pub fn check_books(evidence: &Evidence, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
+pub fn check_counters(evidence: &Evidence, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
     let mut all = HashMap::new();
     for agent in &evidence.agents {
         for (id, sent) in check_agent(evidence, agent, verdict) {
-            verdict.acknowledged_packets += packets_with(&sent, Some(Answer::Counted));
+            verdict.acknowledged_packets += packets_with(&sent, Some(AckStatus::Counted));
             // Of two agents that both captured a slice, the one that the cluster heard matters.
-            let rank =
-                |sent: &Sent| (sent.answer == Some(Answer::Counted), sent.answer.is_none(), sent.packets);
+            let rank = |sent: &Sent| (sent.ack == Some(AckStatus::Counted), sent.ack.is_none(), sent.packets);
             let other = all.get(&id).map(rank);
             verdict.require(!(rank(&sent).0 && other.is_some_and(|other| other.0)), Check::Books, || {
                 format!("two agents were told that {} was counted", name(evidence, id))
@@ -61,23 +60,25 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                 watermark_us = to_us;
                 let step_us = (to_us - 1) / evidence.step_us() * evidence.step_us();
                 for &(shard, packets) in parts {
-                    slices.insert(SliceId { tap, shard, step_us }, Sent { packets, lossy, answer: None });
+                    slices.insert(SliceId { tap, shard, step_us }, Sent { packets, lossy, ack: None });
                 }
             }
-            Event::Answer { shard, step_us, packets, verdict: answer, .. } => {
+            Event::Ack { shard, step_us, packets, status: ack, .. } => {
                 let id = SliceId { tap, shard, step_us };
                 let sent = slices.get_mut(&id).filter(|sent| sent.packets == packets);
-                let was_awaited = sent.is_some_and(|sent| sent.answer.replace(answer).is_none());
+                let was_awaited = sent.is_some_and(|sent| sent.ack.replace(ack).is_none());
                 verdict.require(was_awaited, Check::Books, || {
                     format!("{} was answered twice, or not as it was sent", name(evidence, id))
                 });
             }
-            Event::End { ref books, .. } => {
-                let history = [Some(Answer::Counted), Some(Answer::Refused), Some(Answer::Dropped), None]
-                    .map(|answer| slices.values().map(|sent| packets_with(sent, answer)).sum::<u64>());
-                let agree = history == [books.counted, books.refused, books.dropped, books.pending];
-                verdict.require(agree && balances(books), Check::Books, || {
-                    format!("tap {tap} ended with {books:?}, and its history adds up to {history:?}")
+            Event::End { ref counters, .. } => {
+                let history =
+                    [Some(AckStatus::Counted), Some(AckStatus::Refused), Some(AckStatus::Dropped), None]
+                        .map(|ack| slices.values().map(|sent| packets_with(sent, ack)).sum::<u64>());
+                let agree =
+                    history == [counters.counted, counters.refused, counters.dropped, counters.pending];
+                verdict.require(agree && balances(counters), Check::Books, || {
+                    format!("tap {tap} ended with {counters:?}, and its history adds up to {history:?}")
                 });
             }
         }
@@ -85,12 +86,17 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
     slices
 }
 
-fn packets_with(sent: &Sent, answer: Option<Answer>) -> u64 {
-    if sent.answer == answer { sent.packets.into() } else { 0 }
+fn packets_with(sent: &Sent, ack: Option<AckStatus>) -> u64 {
+    if sent.ack == ack { sent.packets.into() } else { 0 }
 }
 
-fn balances(books: &TapCounters) -> bool {
-    books.read == books.skipped.total() + books.counted + books.refused + books.dropped + books.pending
+fn balances(counters: &TapCounters) -> bool {
+    counters.read
+        == counters.skipped.total()
+            + counters.counted
+            + counters.refused
+            + counters.dropped
+            + counters.pending
 }
 
 pub fn name(evidence: &Evidence, SliceId { tap, shard, step_us }: SliceId) -> String {
