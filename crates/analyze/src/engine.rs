@@ -76,20 +76,24 @@ pub fn run<W: RecordWriter>(
         if let Some(error) = written.error.take() {
             return Err(error);
         }
-        let mut books = ParseCounters::default();
-        taps.iter().for_each(|tap| books.merge(tap.inlet.books()));
+        let mut counters = ParseCounters::default();
+        taps.iter().for_each(|tap| counters.merge(tap.inlet.counters()));
         if round.is_last {
             taps.iter().for_each(|tap| tap.warn_of_early_end(round.horizon_us));
             return Ok(Outcome {
                 faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
-                taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.books().clone())).collect(),
-                books,
+                taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.counters().clone())).collect(),
+                counters,
                 records: written.records,
                 evicted: shards.iter().map(Shard::evicted).sum(),
                 stopped,
             });
         }
-        progress(Progress { frames: books.read(), records: written.records, horizon_us: round.horizon_us });
+        progress(Progress {
+            frames: counters.read(),
+            records: written.records,
+            horizon_us: round.horizon_us,
+        });
         if stop.load(Ordering::Relaxed) {
             stopped = true;
             taps.iter_mut().for_each(Tap::abandon);

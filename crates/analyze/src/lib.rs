@@ -47,10 +47,10 @@ pub struct Progress {
 
 #[derive(Debug)]
 pub struct Outcome {
-    /// Each tap's name and books, by tap number.
+    /// Each tap's name and counters, by tap number.
     pub taps: Vec<(String, ParseCounters)>,
-    /// The books of all taps together.
-    pub books: ParseCounters,
+    /// The counters of all taps together.
+    pub counters: ParseCounters,
     pub records: u64,
     /// The records that were closed early for want of memory.
     pub evicted: u64,

@@ -139,8 +139,8 @@ impl Inlet {
 
     /// Adds a packet that was parsed elsewhere.
     pub fn packet(&mut self, packet: Packet) {
-        self.intake.books.packets += 1;
-        self.intake.books.restamped += u64::from(packet.segment.marks.any(Marks::RESTAMPED));
+        self.intake.counters.packets += 1;
+        self.intake.counters.restamped += u64::from(packet.segment.marks.any(Marks::RESTAMPED));
         self.push(packet);
         self.accept();
     }
@@ -151,8 +151,8 @@ impl Inlet {
         self.lost_since_us.get_or_insert(self.time_us);
     }
 
-    pub(crate) fn books(&self) -> &ParseCounters {
-        &self.intake.books
+    pub(crate) fn counters(&self) -> &ParseCounters {
+        &self.intake.counters
     }
 
     pub(crate) fn queued(&self) -> usize {
@@ -191,7 +191,7 @@ impl Inlet {
     fn accept(&mut self) {
         let segment = &mut self.filling.last_mut().expect("just pushed").segment;
         if !(self.time_us..u64::MAX).contains(&segment.time_us) {
-            self.intake.books.restamped += u64::from(!segment.marks.any(Marks::RESTAMPED));
+            self.intake.counters.restamped += u64::from(!segment.marks.any(Marks::RESTAMPED));
             (segment.time_us, segment.marks) = (self.time_us, segment.marks | Marks::RESTAMPED);
         }
         self.time_us = segment.time_us;

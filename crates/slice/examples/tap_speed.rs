@@ -43,7 +43,7 @@ fn main() -> anyhow::Result<()> {
             receive(&batch, step_us, &mut totals)?;
         }
     }
-    ensure!(totals.packets == feed.books().read(), "frames went missing");
+    ensure!(totals.packets == feed.counters().read(), "frames went missing");
     let packets = totals.packets as f64;
     let [tap_ns, check_ns, decode_ns] =
         [totals.tap, totals.check, totals.decode].map(|t| t.as_nanos() as f64 / packets);

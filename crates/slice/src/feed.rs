@@ -29,26 +29,26 @@ impl ParseCounters {
     }
 }
 
-/// Parses one tap's frames and keeps its books.
+/// Parses one tap's frames and counts what became of them.
 #[derive(Default)]
 pub struct Intake {
     parser: Parser,
-    pub books: ParseCounters,
+    pub counters: ParseCounters,
 }
 
 impl Intake {
-    /// Parses the frame into `packet`, or books it as skipped and returns false. `restamped` says that
+    /// Parses the frame into `packet`, or counts it as skipped and returns false. `restamped` says that
     /// the frame's time is a stand-in. Pass the place where the packet is to stay: copying a packet
     /// that has just been parsed stalls the CPU for as long as the parsing took.
     #[inline(always)]
     pub fn admit(&mut self, frame: &Frame, restamped: bool, packet: &mut Packet) -> bool {
         if let Err(skip) = self.parser.parse_into(frame, packet) {
-            self.books.skipped.add(skip);
+            self.counters.skipped.add(skip);
             return false;
         }
-        self.books.packets += 1;
+        self.counters.packets += 1;
         if restamped {
-            self.books.restamped += 1;
+            self.counters.restamped += 1;
             packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
         }
         true
@@ -74,20 +74,20 @@ impl Feed {
         }
     }
 
-    /// Takes a frame that offload has merged, and books each of its segments as a frame of its own.
+    /// Takes a frame that offload has merged, and counts each of its segments as a frame of its own.
     #[inline(never)]
     pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
         let mut merged = Packet::default();
         if self.intake.admit(frame, restamped, &mut merged) {
             for (packet, index) in merged.split(segment_len).zip(0..) {
-                self.intake.books.packets += u64::from(index > 0);
-                self.intake.books.restamped += u64::from(index > 0 && restamped);
+                self.intake.counters.packets += u64::from(index > 0);
+                self.intake.counters.restamped += u64::from(index > 0 && restamped);
                 self.batcher.push(&packet);
             }
         }
     }
 
-    pub fn books(&self) -> &ParseCounters {
-        &self.intake.books
+    pub fn counters(&self) -> &ParseCounters {
+        &self.intake.counters
     }
 }

@@ -12,7 +12,7 @@ use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
-use crosstap_slice::{Feed, Sharding};
+use crosstap_slice::{Feed, Grid, Sharding};
 use crosstap_timing::SECOND;
 pub use playback::{Faults, FrameSink, Pace};
 pub use recording::{FrameSource, Recording};
@@ -52,7 +52,7 @@ impl Slicing {
     }
 
     fn floor(&self, time_us: u64) -> u64 {
-        time_us - time_us % self.step_us
+        Grid::new(self.step_us).floor(time_us)
     }
 }
 

@@ -307,7 +307,7 @@ impl Player<'_> {
     /// Packets that were read ahead stay out of the counters: for a live tap they have not happened yet.
     fn deliver(&mut self, batch: Option<Batch>, end: Option<End>) {
         self.delivered_packets += batch.as_ref().map_or(0, Batch::packets);
-        let counters = ParseCounters { packets: self.delivered_packets, ..self.feed.books().clone() };
+        let counters = ParseCounters { packets: self.delivered_packets, ..self.feed.counters().clone() };
         let (batches, capture_drops) = (Vec::from_iter(batch), self.capture_drops);
         self.shared.deliver(Delivery { batches, strays: Vec::new(), counters, capture_drops, end });
     }

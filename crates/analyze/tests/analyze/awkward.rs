@@ -74,7 +74,7 @@ fn a_stopped_run_counts_what_it_read_and_marks_what_was_open() {
     });
     let outcome = outcome.unwrap();
     assert!(outcome.stopped);
-    assert_eq!(seen, [(outcome.books.packets, false)]);
+    assert_eq!(seen, [(outcome.counters.packets, false)]);
 }
 
 #[test]

@@ -38,7 +38,10 @@ pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Reco
         Ok(())
     });
     let outcome = outcome.unwrap();
-    assert_eq!(records.iter().map(|r| r.c2s.sightings + r.s2c.sightings).sum::<u64>(), outcome.books.packets);
+    assert_eq!(
+        records.iter().map(|r| r.c2s.sightings + r.s2c.sightings).sum::<u64>(),
+        outcome.counters.packets
+    );
     assert_eq!(records.len() as u64, outcome.records);
     (records, outcome)
 }

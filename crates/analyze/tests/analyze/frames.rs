@@ -93,6 +93,6 @@ fn later_fragments_join_their_first_one_and_an_orphan_is_only_counted() {
     let sent = [syn, syn_ack, ack, second, orphan, first, third, last_ack];
     let (records, outcome) = analyse(vec![tap("a", &sent, |_| true)], 2, AMPLE_BYTES);
     assert_clean_upload(&records, 3_000);
-    let skipped: Vec<_> = outcome.books.skipped.iter().filter(|&(_, count)| count > 0).collect();
+    let skipped: Vec<_> = outcome.counters.skipped.iter().filter(|&(_, count)| count > 0).collect();
     assert_eq!(skipped, [(Skip::Fragment, 3)]);
 }

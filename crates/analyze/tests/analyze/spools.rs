@@ -58,6 +58,9 @@ fn a_torn_spool_gives_its_whole_batches_and_a_fault_that_names_it() {
     let file = File::options().write(true).open(&path).unwrap();
     file.set_len(file.metadata().unwrap().len() - 1).unwrap();
     let (_, outcome) = read(vec![path]);
-    assert_eq!(outcome.books.packets, batches[..batches.len() - 1].iter().map(Batch::packets).sum::<u64>());
+    assert_eq!(
+        outcome.counters.packets,
+        batches[..batches.len() - 1].iter().map(Batch::packets).sum::<u64>()
+    );
     assert!(format!("{:#}", outcome.faults[0]).contains("torn.spool: the spool is truncated"));
 }

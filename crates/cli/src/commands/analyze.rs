@@ -135,7 +135,7 @@ fn print_counters(outcome: &Outcome, out: Option<&str>) {
             eprintln!("{name}: {}", describe(counters));
         }
     }
-    eprintln!("total: {}", describe(&outcome.books));
+    eprintln!("total: {}", describe(&outcome.counters));
     let records = output::counted(outcome.records, "record");
     match out {
         Some(address) => eprintln!("{records} written to {address}"),

@@ -144,8 +144,8 @@ impl ClockGuard {
         self.strays.batcher.finish();
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
         let fresh = Feed::new(self.sharding.clone(), self.step_us);
-        self.earlier_stray_counters.merge(std::mem::replace(&mut self.strays, fresh).books());
-        let mut counters = self.feed.books().clone();
+        self.earlier_stray_counters.merge(std::mem::replace(&mut self.strays, fresh).counters());
+        let mut counters = self.feed.counters().clone();
         counters.merge(&self.earlier_stray_counters);
         Guarded { batches, strays, counters }
     }
