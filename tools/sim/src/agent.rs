@@ -78,7 +78,7 @@ impl World<'_> {
         let (batches, mut next_batch) = (&self.workload.batches[tap], 0);
         let clock_us = self.capture_clock_us(tap);
         let is_late =
-            self.scenario.befalls(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
+            self.scenario.has_fault(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
         if live && is_late && self.scenario.wrong_clock.is_none() {
             next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
             buffer.push(Batch {

@@ -133,11 +133,11 @@ impl<'a> World<'a> {
             bug: None,
             figures: Figures::default(),
         };
-        let declared = (0..scenario.taps).filter(|&tap| !scenario.befalls(tap, Kind::TapAdded));
+        let declared = (0..scenario.taps).filter(|&tap| !scenario.has_fault(tap, Kind::TapAdded));
         let taps = declared.clone().map(|tap| world.tap_spec(tap));
         let nodes = (0..scenario.nodes).map(|node| world.spec(node));
         world.raft = Raft::new(ClusterState::genesis(scenario.layout, nodes.collect(), taps.collect()));
-        for tap in declared.filter(|&tap| !scenario.befalls(tap, Kind::TapAbsent)) {
+        for tap in declared.filter(|&tap| !scenario.has_fault(tap, Kind::TapAbsent)) {
             let start_us = world.rng.random_range(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
             world.schedule(start_us, Event::StartAgent(tap));
         }

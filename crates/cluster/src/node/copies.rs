@@ -49,7 +49,7 @@ impl Copies {
         self.storing.take_if(|storing| *storing == request);
     }
 
-    /// It is safe to call with an outdated cluster state, which can only cause a needless copy.
+    /// It is safe to call with an outdated cluster state.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
         self.scrubber.tick(cx, &self.packs);
         if self.storing.is_some() {

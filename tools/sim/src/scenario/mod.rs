@@ -206,7 +206,7 @@ impl Scenario {
         self.live && self.recorded_tap != Some(tap)
     }
 
-    pub fn befalls(&self, tap: usize, kind: Kind) -> bool {
+    pub fn has_fault(&self, tap: usize, kind: Kind) -> bool {
         self.faults.iter().any(|fault| (fault.tap, fault.kind) == (tap, kind))
     }
 
@@ -215,7 +215,7 @@ impl Scenario {
         self.faults.iter().any(|fault| fault.kind == Kind::AllTapsDie)
             || [Kind::TapAbsent, Kind::TapDies, Kind::TapEndsAndDies]
                 .iter()
-                .any(|&kind| self.befalls(tap, kind))
+                .any(|&kind| self.has_fault(tap, kind))
     }
 
     /// A large cluster in seven sites at light load, whose leader is killed.

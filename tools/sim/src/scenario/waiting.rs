@@ -19,7 +19,7 @@ const SILENCES: &[Kind] = &[
     Kind::CutFromOneTap,
 ];
 
-/// What may befall the cluster meanwhile. None of it is a reason to give up on any tap.
+/// What may happen to the cluster meanwhile. None of it is a reason to give up on any tap.
 const BESIDES: &[Kind] = &[Kind::Kill, Kind::Pause, Kind::PowerCut, Kind::SinkOutage, Kind::SlowDisk];
 
 pub fn scenario(seed: u64) -> Scenario {
