@@ -64,8 +64,10 @@ pub struct Direction {
     pub last_seq: Option<u32>,
 }
 
+/// Defines an enum whose values are written as text in a column.
 macro_rules! text_enum {
-    ($name:ident { $($variant:ident = $text:literal,)* }) => {
+    ($(#[$doc:meta])* $name:ident { $($variant:ident = $text:literal,)* }) => {
+        $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub enum $name {
             $($variant,)*
@@ -85,30 +87,60 @@ macro_rules! text_enum {
     };
 }
 
-text_enum!(Handshake {
-    Complete = "complete",
-    Inferred = "inferred",
-    Refused = "refused",
-    Unanswered = "unanswered",
-    HalfOpen = "half_open",
-    Midstream = "midstream",
-});
+text_enum! {
+    /// How far the three-way handshake got.
+    Handshake {
+        Complete = "complete",
+        Inferred = "inferred",
+        Refused = "refused",
+        Unanswered = "unanswered",
+        HalfOpen = "half_open",
+        Midstream = "midstream",
+    }
+}
 
-text_enum!(Ending { Fin = "fin", Reset = "reset", Idle = "idle", Evicted = "evicted", EndOfFeed = "end_of_feed", });
+text_enum! {
+    /// Why the record was closed.
+    Ending {
+        Fin = "fin",
+        Reset = "reset",
+        Idle = "idle",
+        Evicted = "evicted",
+        EndOfFeed = "end_of_feed",
+    }
+}
 
-text_enum!(Path { Symmetric = "symmetric", Asymmetric = "asymmetric", OneWay = "one_way", NoReply = "no_reply", });
+text_enum! {
+    /// Whether the two directions crossed the same taps.
+    Path {
+        Symmetric = "symmetric",
+        Asymmetric = "asymmetric",
+        OneWay = "one_way",
+        NoReply = "no_reply",
+    }
+}
 
-text_enum!(Visibility { None = "none", One = "one", Several = "several", });
+text_enum! {
+    /// How many taps saw a direction.
+    Visibility {
+        None = "none",
+        One = "one",
+        Several = "several",
+    }
+}
 
-text_enum!(PartialReason {
-    TapGap = "tap_gap",
-    Evicted = "evicted",
-    AfterEviction = "after_eviction",
-    Overflow = "overflow",
-    StateLost = "state_lost",
-    Ambiguous = "ambiguous",
-    ClockSkew = "clock_skew",
-});
+text_enum! {
+    /// Why a record may not describe the whole of one connection.
+    PartialReason {
+        TapGap = "tap_gap",
+        Evicted = "evicted",
+        AfterEviction = "after_eviction",
+        Overflow = "overflow",
+        StateLost = "state_lost",
+        Ambiguous = "ambiguous",
+        ClockSkew = "clock_skew",
+    }
+}
 
 impl Direction {
     pub fn visibility(&self) -> Visibility {

@@ -188,8 +188,8 @@ impl PairMut<'_> {
         (answered && is_ordinary(segment)).then_some(segment.short_time() - sender.last_us)
     }
 
-    /// The time since the client's SYN, if this is a request that was sent together with the bare
-    /// acknowledgement, and that one crossed another tap than the SYN.
+    /// The time since the client's SYN, if this is a request that was sent together with the pure
+    /// ACK, and that one crossed another tap than the SYN.
     #[inline]
     fn request_rtt_us(&self, segment: &Segment, first_us: ShortTime) -> Option<u32> {
         let (sender, now_us) = (&*self.sender, segment.short_time());

@@ -131,7 +131,7 @@ impl Connection {
 
     pub(crate) fn resemblance(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Resemblance> {
         match self.full() {
-            // A SYN with the one number of a bare handshake would have fitted it.
+            // A half-open connection has only its ISNs, and a SYN with one of those would have fitted.
             Err(_) if segment.flags.any(Flags::SYN) => None,
             _ => self.read(rules, |full| full.resemblance(tap, segment, rules)),
         }

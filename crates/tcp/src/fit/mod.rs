@@ -281,7 +281,7 @@ impl FullState {
     }
 }
 
-/// Whether a bare SYN belongs to a handshake in which the server acknowledges first and sends its SYN after.
+/// Whether a SYN without ACK belongs to a handshake in which the server acknowledges first and sends its SYN after.
 fn is_split_handshake(segment: &Segment, sender: &HalfConnection, peer: &HalfConnection) -> bool {
     // The acknowledgement carries the number of the SYN that is to come, or the one after it.
     let is_servers = sender.has(SeenFlags::PLAIN_ACK)

@@ -12,7 +12,7 @@ use crate::seq::SegmentExt;
 use crate::sequence::{Ack, Data, Observation};
 
 /// A reply that carries data may have waited for its application. Past the longest usual delay of an
-/// acknowledgement, a bare one must have been missed.
+/// acknowledgement, a pure ACK must have been missed.
 const MAX_ACK_DELAY_US: u32 = 200_000;
 /// The initial retransmission timeout (RFC 6298, section 2.1). A sender that waits this much longer than
 /// usual retransmits. If none was seen, it had an answer that the taps missed.

@@ -204,7 +204,7 @@ fn one_tap_may_show_the_same_bytes_merged_and_as_segments() {
     }
 }
 
-/// The client's bare ACKs of a download, of which `route` gives the sightings after the first 100.
+/// The client's pure ACKs of a download, of which `route` gives the sightings after the first 100.
 fn acks_of_download(route: impl Fn(u32, Sighting) -> Vec<Sighting>) -> Direction {
     let acks = (0..3_000).flat_map(|index| {
         let sighting = client(1_000.0 + f64::from(index) * 0.5, "A", 1_000, 5_100 + index * 100, 0);
@@ -214,7 +214,7 @@ fn acks_of_download(route: impl Fn(u32, Sighting) -> Vec<Sighting>) -> Direction
 }
 
 #[test]
-fn bare_acks_that_move_to_two_taps_in_series_count_once() {
+fn pure_acks_that_move_to_two_taps_in_series_count_once() {
     for distance_ms in [0.1, 3.5, -3.5, 120.0, -40.0] {
         for (missed, sacks) in [(0, 0), (103, 0), (0, 180)] {
             let direction = acks_of_download(|index, mut sighting| {
@@ -231,7 +231,7 @@ fn bare_acks_that_move_to_two_taps_in_series_count_once() {
 }
 
 #[test]
-fn bare_acks_that_are_sprayed_all_count() {
+fn pure_acks_that_are_sprayed_all_count() {
     for offset_ms in [0.0, 3.5, -40.0] {
         let direction = acks_of_download(|index, mut sighting| {
             // Every tenth repeats the one before it.

@@ -127,12 +127,12 @@ fn timestamps_part_two_connections_whose_handshakes_were_missed() {
 }
 
 #[test]
-fn without_timestamps_a_leap_in_both_numbers_is_marked_unless_a_syn_would_have_shown() {
-    let leap = |by: u32| client(60.0, "A", 1_000 + by, 5_000 + by, 100);
-    assert_eq!(outline(&[handshake()[2], leap(2_000)]), [(Handshake::Midstream, 2, 0, true)]);
-    assert_eq!(outline(&after_handshake([leap(2_000)])), [(Handshake::Complete, 3, 1, false)]);
+fn without_timestamps_a_jump_in_both_numbers_is_marked_unless_a_syn_would_have_shown() {
+    let jump = |by: u32| client(60.0, "A", 1_000 + by, 5_000 + by, 100);
+    assert_eq!(outline(&[handshake()[2], jump(2_000)]), [(Handshake::Midstream, 2, 0, true)]);
+    assert_eq!(outline(&after_handshake([jump(2_000)])), [(Handshake::Complete, 3, 1, false)]);
     assert_eq!(
-        outline(&after_handshake([leap(5_000_000)])),
+        outline(&after_handshake([jump(5_000_000)])),
         [(Handshake::Complete, 2, 1, true), (Handshake::Midstream, 1, 0, true)]
     );
 }
