@@ -58,7 +58,7 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                     format!("the batches of tap {tap} do not meet at {}", into_run(evidence, from_us))
                 });
                 watermark_us = to_us;
-                let step_us = (to_us - 1) / evidence.step_us() * evidence.step_us();
+                let step_us = crosstap_slice::Grid::new(evidence.step_us()).floor(to_us - 1);
                 for &(shard, packets) in parts {
                     slices.insert(SliceId { tap, shard, step_us }, Sent { packets, lossy, ack: None });
                 }
