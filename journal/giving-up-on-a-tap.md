@@ -74,6 +74,10 @@ nobody can know that the packet was the last until the watermark is 18 s further
 records late. They could be on time only by being partial, or by closing early and differing from `analyze`. We chose late
 and whole. `status` counts them as late, and the fault test counts them apart and holds them to 12 s after the wait.
 
+**By the brief's words these records are late**, and at scale they are many: a 20 s cut of a site at 109 M packets/s held 6.4 M of 54 M past
+their 30 s, the worst for 48 s. If the tap stays away, they are late and partial too: 27,023 of 162,498 in `tap-stalled-45s`.
+Nothing tells the two cases apart in time, since the deadline of the oldest runs out 12 s into the silence.
+
 ## A narrow link
 
 Heartbeats get through a narrow uplink while slices do not. The tap subtracts from its watermark any backlog that has *grown*
@@ -123,3 +127,16 @@ it when most nodes ask for it, counting those that are in their current epoch.
   and the word of one is enough for a waiver.
 - A machine that loses power closes no link, and is waited for. A firewall that resets all of an agent's links, and
   refuses new ones, looks like the agent's death.
+- **A pause made a cut look like a death** (4181, 4434). A node that wakes reads old heartbeats as new, so a link that was cut during the pause
+  timed out "within 3 s of a heartbeat". We had guarded the time of the close, and should have guarded that of the heartbeat.
+  Seed 1003782 was the checker's mistake of 1001699 again, with the only node killed instead of a power cut; it now goes by when no node really ran.
+  After that seeds 0 to 4,999 of the first two families passed, and so did 10,000 that we had not run before.
+- **The fault test's exception for held records had a crack.** `tap-stalled-45s` once failed with 439 late records, and we suspected the moment of giving up.
+  The tap had been stopped 0.4 ms after a batch, which was counted, and before the other taps had sent theirs. So the silence began after those records'
+  last packets but before their clocks started, and neither case of the check took them. They were as late as the 26,584 that it did count as held.
+- **Waiting made the spool lose packets.** A tap that returns after `max-lag` has its whole buffer refused at once, and the spool's queue
+  of 256 MiB discarded the rest without a word: 71% at full load. The queue may now use the room that the refused slices left in the buffer.
+  Counting them against the buffer would have been simpler, but a slow spool disk would then drop new packets that the cluster could still use.
+  With one tap at 2 M packets/s, cut off for 32 s with a `max-lag` of 5 s, 32.8 M of 61.6 M refused packets were spooled before, and all 62.0 M after.
+- **A planted bug went uncaught.** Since the cluster waits, the first 300 seeds no longer catch "a refused slice is called counted".
+  110 of the first 300 of the third family do. The script now uses those, and fails if a bug is missed.

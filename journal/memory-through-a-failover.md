@@ -54,3 +54,21 @@ SYN burst, and holds the others' peak resident size to their budget of 112 MiB.
 
 The tables get nine sixteenths of what is left, and more on a node above 8 GiB. A commit gets a sixteenth, up to 512 MiB, and one
 that fills it early pauses the analysis.
+
+## How low the least budget can go
+Refusing a released setting needs a reason, so we measured the need. Three release-built nodes with one worker each take `carrier,pps=50k` and a SYN burst, and one is
+killed at 22 s. The last column has the survivors' `VmHWM` 25 s later. One run each, on a busy machine.
+
+| build | shards | taps | SYN/s | `--memory`, MiB | peak, MiB |
+|---|---|---|---|---|---|
+| ea96e91 | 96 | 4 | 100,000 | 32 | 86, 84 |
+| ea96e91 | 1,024 | 4 | 100,000 | 32 | 246, 254 |
+| c7b1de1 | 96 | 4 | 100,000 | 71, the least | 62, 64 |
+| c7b1de1 | 1,024 | 4 | 100,000 | 91, the least | 76, 77 |
+| c7b1de1 | 1,024 | 140 | 100,000 | 240 | 151, 149, with no eviction |
+| ab68b7d | 1,024 | 140 | 300,000 | 181, the least | 150, 158 |
+
+An idle node has 27 to 30 MiB resident, 20 of them the program's file, so 32 MiB cannot be kept, and the first release took more than today's least.
+With few taps the least budget is within a fifth of the peak, and stays. With many, the rule had been that their links may take half of the tables. They may
+now take nearly all but the least table, which brought 238 MiB down to 181. The default number of workers also shrinks to fit: `check` counts
+on one worker, and a node had refused budgets for the sake of workers that nobody asked for.

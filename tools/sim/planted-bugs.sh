@@ -3,6 +3,7 @@
 # Fails if one goes uncaught. With an argument, only those whose names contain it.
 set -euo pipefail
 only=${1:-} status=0
+silent=2000000 # The seeds in which taps are silent for long.
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 git clone -q "$(git rev-parse --show-toplevel)" "$scratch"
@@ -29,13 +30,14 @@ plant "ack before commit" cluster/src/node/commit_cycle.rs \
 plant "no fencing" cluster/src/state/apply.rs \
     's/if member.epoch != epoch \|\| sequence <= member.last_commit \{.*?return self.fence\(node\);\s*\}/if member.epoch == epoch && sequence <= member.last_commit { return; }/s'
 plant "a forgotten gap" cluster/src/worker/coverage.rs 's/report\(tap as TapId, missed.start[^;]*;//'
-plant "a refused slice is called counted" cluster/src/worker/coverage.rs 's/self.ack_states\[tap\].uncounted.insert\(missed.clone\(\)\);//'
+plant "a refused slice is called counted" cluster/src/worker/coverage.rs \
+    's/self.ack_states\[tap\].uncounted.insert\(missed.clone\(\)\);//' $silent
 plant "a new feed inherits the old ack state" cluster/src/worker/coverage.rs 's/uncounted: Spans::before\(\*received_us\)/uncounted: Spans::default()/'
 plant "one copy is enough" cluster/src/node/replicate.rs 's/rule.is_met\(&group.holders\)/!group.holders.is_empty()/'
 plant "deltas deleted too early" cluster/src/state/stop.rs 's/saturating_add\(idle_timeout_us\)/saturating_add(idle_timeout_us \/ 2)/'
 plant "each holder names a file its own way" cluster/src/node/outbox/mod.rs \
     's/(outbox_file\(cx, object.id\).path).clone\(\)/format!("{}{}", cx.me.0, $1)/'
-lag=cluster/src/node/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs silent=2000000
+lag=cluster/src/node/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
 plant "waiting: only 5 s" $lag 's/> self.max_lag_us;/> 5_000_000;/' $silent
 plant "waiting: 12 s too long" $lag 's/> self.max_lag_us;/> self.max_lag_us + 12_000_000;/' $silent
 plant "waiting: giving up trails by max-lag" $lag 's/give_up_us = present_us;/give_up_us = present_us - self.max_lag_us;/' $silent
