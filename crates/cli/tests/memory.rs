@@ -4,11 +4,11 @@
 
 #![cfg(target_os = "linux")]
 
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use crosstap_config::{Config, TapEntry};
-use crosstap_local::{Launch, LocalCluster};
+use crosstap_local::{Launch, LocalCluster, Process};
 use crosstap_protocol::status::Status;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_crosstap");
@@ -17,15 +17,6 @@ const MAX_THREADS: u64 = 40;
 const TRAFFIC: &str = "carrier,taps=2,pps=20k,duration=10m,burst=150k,burst-at=0s,burst-for=10m";
 /// Only a hang takes this long.
 const LIMIT: Duration = Duration::from_secs(120);
-
-struct Agent(Child);
-
-impl Drop for Agent {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
 
 /// The number on one line of a process's status in /proc.
 fn read_status(pid: u32, field: &str) -> u64 {
@@ -45,7 +36,8 @@ fn survivors_keep_their_budget_through_a_failover_in_a_syn_burst() {
     agent
         .args(["tap", "--name", "a,b", "--live", "--generate", TRAFFIC, "--config"])
         .arg(cluster.config_path());
-    let _agent = Agent(agent.current_dir(&dir).stdin(Stdio::null()).spawn().unwrap());
+    agent.current_dir(&dir);
+    let _agent = Process::spawn("taps", "a,b", agent, dir.path().join("taps.log")).unwrap();
 
     let survivors = [1, 2].map(|index| cluster.nodes[index].pid().unwrap());
     let mut most_threads = 0;

@@ -1,13 +1,16 @@
 //! A cluster of real `crosstap node` processes on loopback, for `demo`, `up`, `bench` and tests.
 //!
 //! Every call blocks, so none may be made from async code. No node outlives its [`LocalCluster`] or the
-//! process that holds it, however that ends.
+//! process that holds it, however that ends. Other tests and the fault test use [`Process`] on its own.
 
-mod node;
+mod process;
 
+use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -15,7 +18,9 @@ use crosstap_config::{Config, FILE_NAME, NodeEntry};
 use crosstap_net::AdminClient;
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::status::Status;
-pub use node::{Node, Usage};
+use process::CLEAN_STOP;
+pub use process::{Process, Usage};
+use rustix::process::Signal;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
@@ -47,7 +52,7 @@ impl Launch {
 pub struct LocalCluster {
     pub config: Config,
     /// In the order of `config.nodes`.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<Process>,
     /// Whether a node that exits by itself is only a warning while the others can carry on.
     pub survives_failures: bool,
     admin: AdminClient,
@@ -112,19 +117,24 @@ impl LocalCluster {
             None => crosstap_memory::default_budget_bytes()? / count as u64,
         };
         let workers = launch.workers.unwrap_or(std::thread::available_parallelism()?.get().div_ceil(count));
-        let node =
-            |entry: &NodeEntry| Node::new(&launch.program, &config.dir, &entry.name, memory_bytes, workers);
+        let start_node = |NodeEntry { name, .. }: &NodeEntry| {
+            let mut command = Command::new(&launch.program);
+            let data_dir = config.dir.join("data").join(name);
+            command.args(node_arguments(&config.dir, name, &data_dir, &memory_bytes.to_string(), workers));
+            // In a process group of its own, a node misses Ctrl-C, so the parent can stop its taps first.
+            command.process_group(0);
+            Process::spawn("node", name, command, config.dir.join(format!("{name}.log")))
+        };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let mut cluster = LocalCluster {
-            nodes: config.nodes.iter().map(node).collect(),
-            survives_failures: false,
             admin: AdminClient::new(&config)?,
+            nodes: config.nodes.iter().map(start_node).collect::<Result<_, _>>()?,
+            survives_failures: false,
             config,
             runtime,
             _ports: ports,
             _lock: lock,
         };
-        cluster.nodes.iter_mut().try_for_each(Node::start)?;
         let serves = |status: &Status| status.ready && status.nodes.iter().all(|node| node.up);
         cluster.wait_for("start serving", STARTUP, serves)?;
         Ok(cluster)
@@ -211,9 +221,27 @@ impl LocalCluster {
     /// Stops every node cleanly. Dropping the cluster kills them instead.
     pub fn stop(mut self) -> anyhow::Result<()> {
         self.check_nodes()?;
-        self.nodes.iter().filter(|node| node.pid().is_some()).try_for_each(Node::ask_to_stop)?;
-        self.nodes.iter_mut().try_for_each(Node::wait_for_exit)
+        for node in self.nodes.iter_mut().filter(|node| node.pid().is_some()) {
+            // A node that someone has paused is woken, so that it can stop.
+            node.signal(Signal::CONT)?;
+            node.signal(Signal::TERM)?;
+        }
+        self.nodes.iter_mut().try_for_each(|node| node.finish(CLEAN_STOP))
     }
+}
+
+/// The arguments of `crosstap` that run a node as a [`Process`].
+pub fn node_arguments(
+    config_dir: &Path,
+    name: &str,
+    data_dir: &Path,
+    memory: &str,
+    workers: usize,
+) -> Vec<OsString> {
+    let workers = workers.to_string();
+    let words = ["node", "--exit-with-parent", "--name", name, "--memory", memory, "--workers", &workers];
+    let paths = ["--config".into(), config_dir.join(FILE_NAME).into(), "--data".into(), data_dir.into()];
+    words.into_iter().map(OsString::from).chain(paths).collect()
 }
 
 /// A socket that is bound but does not listen keeps the kernel from giving its port to anyone else, while

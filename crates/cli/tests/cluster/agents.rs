@@ -39,7 +39,7 @@ fn a_killed_file_tap_resumes_and_a_repeated_one_counts_nothing_twice() {
         Job::start(rig.command("tap --name b --read -").stdin(Stdio::from(fs::File::open(b).unwrap())));
     let mut killed = Job::start(&mut rig.command("replay a.pcap --stall a=4s+1h"));
     rig.cluster.wait_for("export", LIMIT, |status| status.totals.records > 0).unwrap();
-    killed.child.kill().unwrap();
+    killed.process.kill().unwrap();
 
     let resumed = succeed(&mut rig.command("tap --name a --read a.pcap --history history"));
     piped.succeeds();

@@ -60,7 +60,7 @@ const LIVE_TAP: &str = "tap --name a --read - --live";
 fn start_tap(rig: &mut Rig, mut command: Command) -> (Job, ChildStdin) {
     let earlier_feed = wait(rig, "answer", |_| true).taps[0].feed;
     let mut tap = Job::start(command.stdin(Stdio::piped()));
-    let mut pipe = tap.child.stdin.take().unwrap();
+    let mut pipe = tap.process.take_stdin().unwrap();
     pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
     wait(rig, "hear the tap", |status| {
         let tap = &status.taps[0];

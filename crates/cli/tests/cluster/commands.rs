@@ -81,7 +81,7 @@ fn up_takes_replays_resumes_and_leaves_no_node_behind() {
         wait_for_status(&dir, |status| status.finished);
         printed_counter(&counters, "counted")
     };
-    let up = Job::start(&mut command("up --nodes 1"));
+    let mut up = Job::start(&mut command("up --nodes 1"));
     // Its guide depends on the taps that are declared, and a replay declares some.
     eventually("up says that it is ready", || up.has_printed("The cluster is ready"));
     let first = replay(1_700_000_000);
@@ -99,7 +99,7 @@ fn up_takes_replays_resumes_and_leaves_no_node_behind() {
     wait_for_status(&dir, |status| status.ready);
     let second = replay(1_700_001_000);
     assert_eq!(sightings(&read(&dir.join("records"), &mut Labels::default())), first + second);
-    up.child.kill().unwrap();
+    up.process.kill().unwrap();
     eventually("the node has stopped", || TcpStream::connect(&address).is_err());
 }
 

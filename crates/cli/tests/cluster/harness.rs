@@ -1,19 +1,16 @@
 //! Runs the binary, and reads what it left in a sink.
 
-use std::fs::File;
-use std::io::{Read, Seek};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crosstap_config::{Config, TapEntry};
 use crosstap_export::Labels;
-use crosstap_local::{Launch, LocalCluster};
+use crosstap_local::{Launch, LocalCluster, Process};
 use crosstap_record::Record;
 use crosstap_sink::Sink;
-use rustix::process::{Pid, Signal, kill_process};
-use tempfile::TempDir;
+use rustix::process::Signal;
+use tempfile::{NamedTempFile, TempDir};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_crosstap");
 /// Only a hang takes this long.
@@ -28,31 +25,26 @@ pub fn crosstap(words: &str) -> Command {
 
 /// A running command, which is killed if the test fails first.
 pub struct Job {
-    pub child: Child,
-    output: File,
+    pub process: Process,
+    _log: NamedTempFile,
 }
 
 impl Job {
     pub fn start(command: &mut Command) -> Job {
-        let output = tempfile::tempfile().unwrap();
-        let child =
-            command.stdout(output.try_clone().unwrap()).stderr(output.try_clone().unwrap()).spawn().unwrap();
-        Job { child, output }
+        let (log, name) = (NamedTempFile::new().unwrap(), format!("{command:?}"));
+        Job { process: Process::spawn_once("command", &name, command, log.path().into()).unwrap(), _log: log }
     }
 
     pub fn is_running(&mut self) -> bool {
-        self.child.try_wait().unwrap().is_none()
+        self.process.is_running()
     }
 
     pub fn has_printed(&self, text: &str) -> bool {
-        // The command writes at the same offset, which must not move.
-        let mut bytes = vec![0; self.output.metadata().unwrap().len() as usize];
-        self.output.read_exact_at(&mut bytes, 0).unwrap();
-        String::from_utf8_lossy(&bytes).contains(text)
+        self.process.output().contains(text)
     }
 
-    pub fn terminate(&self) {
-        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+    pub fn terminate(&mut self) {
+        self.process.signal(Signal::TERM).unwrap();
     }
 
     /// Waits for a clean exit, and returns all that was printed.
@@ -72,19 +64,9 @@ impl Job {
 
     #[track_caller]
     fn end(mut self) -> (bool, String) {
-        let (began, mut text) = (Instant::now(), String::new());
-        while self.is_running() && began.elapsed() < LIMIT {
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        self.output.rewind().and_then(|()| self.output.read_to_string(&mut text)).unwrap();
-        (self.child.try_wait().unwrap().unwrap_or_else(|| panic!("it hangs:\n{text}")).success(), text)
-    }
-}
-
-impl Drop for Job {
-    fn drop(&mut self) {
-        _ = self.child.kill();
-        _ = self.child.wait();
+        let (status, text) = (self.process.wait(LIMIT), self.process.output());
+        let status = status.unwrap_or_else(|error| panic!("{error}\nIt printed:\n{text}"));
+        (status.is_some_and(|status| status.success()), text)
     }
 }
 
@@ -152,7 +134,7 @@ impl Rig {
 impl Drop for Rig {
     fn drop(&mut self) {
         for node in self.cluster.nodes.iter().filter(|_| std::thread::panicking()) {
-            eprintln!("--- {}\n{}", node.name, std::fs::read_to_string(&node.log).unwrap_or_default());
+            eprintln!("--- {}\n{}", node.name, node.output());
         }
     }
 }

@@ -40,7 +40,7 @@ pub fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
 fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     let mut tap = Job::start(rig.command("tap --name a --read - --spool spool").stdin(Stdio::piped()));
-    let mut pipe = tap.child.stdin.take().unwrap();
+    let mut pipe = tap.process.take_stdin().unwrap();
     pipe.write_all(&[PCAP_HEADER.map(u32::to_le_bytes).concat(), pcap_syn(wall_us(), 1)].concat()).unwrap();
     wait_past_lead_in(&mut rig);
     assert_eq!(rig.wait_for_export(1).len(), 1);
@@ -121,7 +121,7 @@ fn two_interfaces_on_asymmetric_routes_give_one_whole_record_per_connection() {
     }
     let listener = far_listener();
     let mut rig = Rig::start(3, &["back", "out"], IDLE_TIMEOUT);
-    let taps = ["back", "out"].map(|tap| {
+    let mut taps = ["back", "out"].map(|tap| {
         Job::start(&mut rig.command(&format!("tap --name {tap} --interface {tap} --ring-size 64MiB")))
     });
     wait_past_lead_in(&mut rig);
@@ -141,7 +141,7 @@ fn two_interfaces_on_asymmetric_routes_give_one_whole_record_per_connection() {
     });
     let exported = |status: &Status| status.totals.records >= CONNECTIONS as u64;
     rig.cluster.wait_for("close the connections", LIMIT, exported).unwrap();
-    taps.iter().for_each(Job::terminate);
+    taps.iter_mut().for_each(Job::terminate);
     let counted = taps.map(|tap| printed_counter(&tap.succeeds(), "counted")).iter().sum();
     assert_eq!(sightings(&rig.wait_for_export(counted)), counted);
 

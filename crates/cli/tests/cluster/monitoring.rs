@@ -78,7 +78,7 @@ fn a_node_that_cannot_join_says_why_and_logs_json() {
     await_reply(&rig, 0, "/health", "200 OK");
     rig.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
 
-    let node = Job::start(&mut rig.command("node --name n1 --workers 1 --log-format json"));
+    let mut node = Job::start(&mut rig.command("node --name n1 --workers 1 --log-format json"));
     assert!(await_reply(&rig, 0, "/health", "n2").contains("503 Service Unavailable"));
     assert_eq!(values(&await_reply(&rig, 0, "/metrics", "# EOF"), "crosstap_node_ready"), [0.0]);
     node.terminate();
@@ -93,7 +93,7 @@ fn a_tap_with_no_packet_counted_and_a_full_spool_shows_everywhere() {
     let mut tap = Job::start(
         rig.command("tap --name a --read - --live --spool spool --spool-size 1").stdin(Stdio::piped()),
     );
-    let mut pipe = tap.child.stdin.take().unwrap();
+    let mut pipe = tap.process.take_stdin().unwrap();
     pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
     rig.cluster.wait_for("hear its tap", LIMIT, |status| status.taps[0].state == TapState::Live).unwrap();
     await_reply(&rig, 0, "/health/data", "200 OK");

@@ -50,7 +50,8 @@ fn the_output_of_a_killed_analysis_does_not_pass_for_whole() {
     let capture = fs::read(&crate::harness::captures(&dir.path().join("captures"))[0]).unwrap();
     let mut analyze =
         Job::start(crosstap("analyze tap=- --out sink").stdin(Stdio::piped()).current_dir(&dir));
-    std::io::Write::write_all(analyze.child.stdin.as_mut().unwrap(), &capture).unwrap();
+    let mut pipe = analyze.process.take_stdin().unwrap();
+    std::io::Write::write_all(&mut pipe, &capture).unwrap();
     let began = Instant::now();
     while !dir.path().join("sink/analyze-unfinished").exists() {
         assert!(analyze.is_running() && began.elapsed() < LIMIT);

@@ -1,7 +1,7 @@
 //! A cluster of real processes with live taps and a watcher, and the handles to break it.
 
+pub mod command;
 pub mod network;
-pub mod process;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,15 +11,16 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use command::run;
 use crosstap_agent::wall_us;
 use crosstap_config::{Config, FILE_NAME, NodeEntry, TapEntry};
+use crosstap_local::{Process, node_arguments};
 use crosstap_net::AdminClient;
 use crosstap_protocol::status::Status;
 use crosstap_testkit::S3Server;
 use crosstap_timing::SECOND;
 use crosstap_traffic::{Profile, Traffic};
 use network::{Network, TAPS};
-use process::{Process, run};
 use tokio::runtime::Runtime;
 
 use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line};
@@ -132,16 +133,7 @@ impl Rig {
 
     pub fn node_command(&self, name: &str, config_dir: &Path) -> Command {
         let mut command = self.crosstap(name);
-        command.args([
-            "node",
-            "--name",
-            name,
-            "--memory",
-            self.setup.memory,
-            "--workers=2",
-            "--exit-with-parent",
-        ]);
-        command.arg("--config").arg(config_dir.join(FILE_NAME)).arg("--data").arg(self.data_dir(name));
+        command.args(node_arguments(config_dir, name, &self.data_dir(name), self.setup.memory, 2));
         command
     }
 
@@ -166,7 +158,10 @@ impl Rig {
     }
 
     pub fn launch(&mut self, name: &str, command: Command) -> anyhow::Result<()> {
-        self.processes.insert(name.into(), Process::spawn(command, self.dir.join(format!("{name}.log")))?);
+        self.processes.insert(
+            name.into(),
+            Process::spawn("process", name, command, self.dir.join(format!("{name}.log")))?,
+        );
         Ok(())
     }
 
@@ -190,7 +185,7 @@ impl Rig {
         for taps in [TAPS, TAP] {
             self.process(taps).finish(Duration::from_secs(5))?;
         }
-        self.nodes().iter().try_for_each(|name| self.process(name).check_alive())
+        self.nodes().iter().try_for_each(|name| self.process(name).check())
     }
 
     /// Sleeps until this far into the traffic.

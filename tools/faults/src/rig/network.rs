@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::ensure;
 use tokio::net::TcpSocket;
 
-use super::process::run;
+use super::command::run;
 
 /// The host of every tap.
 pub const TAPS: &str = "taps";

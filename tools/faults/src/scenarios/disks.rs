@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use crosstap_agent::wall_us;
 use crosstap_config::FILE_NAME;
+use crosstap_local::Process;
 use crosstap_protocol::status::Status;
 use crosstap_timing::SECOND;
 use rustix::process::Signal;
@@ -16,7 +17,7 @@ use super::nodes::{kill, kill_all_and, kill_now};
 use super::{FAULT_AT, Role, await_return, pick};
 use crate::evidence::Note;
 use crate::rig::Rig;
-use crate::rig::process::{Process, run, send};
+use crate::rig::command::{run, send};
 
 /// Holds up every `fdatasync` for 25 s. Nodes sync their own files that way, and the sink's with `fsync`.
 pub fn slow(rig: &mut Rig, role: Role, delay: &str) -> anyhow::Result<()> {
@@ -32,11 +33,11 @@ pub fn slow(rig: &mut Rig, role: Role, delay: &str) -> anyhow::Result<()> {
         "-e",
         &format!("inject=fdatasync:delay_enter={delay}"),
     ]);
-    strace.arg(format!("--attach={}", rig.process(&node).id()?));
+    strace.arg(format!("--attach={}", rig.process(&node).pid().context("the node is not running")?));
     let log = rig.dir.join("strace.log");
-    let mut strace = Process::spawn(strace, log.clone())?;
+    let mut strace = Process::spawn("process", "strace", strace, log.clone())?;
     rig.at(FAULT_AT + 25);
-    strace.kill()?;
+    strace.crash()?;
     ensure!(fs::read_to_string(log)?.contains("fdatasync("), "no sync was held up");
     await_return(rig, &node)
 }
@@ -52,7 +53,7 @@ pub fn rolled_back(rig: &mut Rig) -> anyhow::Result<()> {
     let node = back_up_leader(rig)?;
     rig.at(FAULT_AT);
     rig.failure(&format!("kill {node}, and start it on its disk of 10 s ago"))?;
-    rig.process(&node).kill()?;
+    rig.process(&node).crash()?;
     restore(rig, &node)?;
     rig.process(&node).start()?;
     rely_on(rig, &node)
@@ -107,7 +108,7 @@ pub fn full(rig: &mut Rig) -> anyhow::Result<()> {
     fs::remove_file(path)?;
     let process = rig.process(&node);
     if !process.is_running() {
-        ensure!(process.last_words().contains("No space left"), process.last_words());
+        ensure!(process.last_line().contains("No space left"), process.last_line());
         process.start()?;
     }
     await_return(rig, &node)
@@ -127,7 +128,7 @@ pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
     let members = rig.config.nodes.iter().filter(|node| !node.voter).map(|node| node.name.clone());
     let members: Vec<_> = members.collect();
     let from_us = rig.fault(&format!("kill {} for good, and abandon their shards", members.join(" and ")))?;
-    members.iter().try_for_each(|node| rig.process(node).kill())?;
+    members.iter().try_for_each(|node| rig.process(node).crash())?;
     rig.wait_for("say that shards have stopped", |status| !status.unreadable_shards.is_empty())?;
     rig.at(FAULT_AT + 12);
     ensure!(rig.operate(&["admin", "abandon"]).is_err(), "shards were abandoned without --lose-data");
@@ -210,13 +211,17 @@ pub fn other_sink(rig: &mut Rig) -> anyhow::Result<()> {
     fs::create_dir(&elsewhere)?;
     fs::copy(rig.config.dir.join(FILE_NAME), elsewhere.join(FILE_NAME))?;
     std::os::unix::fs::symlink(rig.config.dir.join("credentials"), elsewhere.join("credentials"))?;
-    let mut misconfigured =
-        Process::spawn(rig.node_command(&node, &elsewhere), rig.dir.join("misconfigured.log"))?;
+    let mut misconfigured = Process::spawn(
+        "node",
+        &node,
+        rig.node_command(&node, &elsewhere),
+        rig.dir.join("misconfigured.log"),
+    )?;
     let refused = misconfigured.wait(Duration::from_secs(15))?.is_some_and(|status| !status.success());
     ensure!(
-        refused && misconfigured.last_words().contains("elsewhere"),
+        refused && misconfigured.last_line().contains("elsewhere"),
         "no clear refusal: {}",
-        misconfigured.last_words()
+        misconfigured.last_line()
     );
     rig.process(&node).start()?;
     await_return(rig, &node)

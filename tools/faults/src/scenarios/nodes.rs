@@ -17,7 +17,7 @@ pub fn kill(rig: &mut Rig, role: Role) -> anyhow::Result<String> {
 pub fn kill_now(rig: &mut Rig, role: Role) -> anyhow::Result<String> {
     let node = pick(rig, role)?;
     rig.failure(&format!("kill {node} ({role:?})"))?;
-    rig.process(&node).kill().map(|()| node)
+    rig.process(&node).crash().map(|()| node)
 }
 
 /// Restarts the node twice: before the others have noticed its death, and long after.
@@ -60,7 +60,7 @@ pub fn kill_all_and(rig: &mut Rig, meanwhile: impl FnOnce(&Rig) -> anyhow::Resul
     rig.at(FAULT_AT);
     let from_us = rig.fault("kill all nodes for 12 s")?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).signal(Signal::STOP))?;
-    rig.nodes().iter().try_for_each(|node| rig.process(node).kill())?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
     meanwhile(rig)?;
     rig.at(FAULT_AT + 12);
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;

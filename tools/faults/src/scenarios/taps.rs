@@ -53,7 +53,7 @@ pub fn replace(rig: &mut Rig) -> anyhow::Result<()> {
     let first = rig.process(TAP);
     first.signal(Signal::CONT)?;
     let is_fenced = first.wait(Duration::from_secs(20))?.is_some_and(|status| !status.success());
-    ensure!(is_fenced, "the first agent was not turned away: {}", first.last_words());
+    ensure!(is_fenced, "the first agent was not turned away: {}", first.last_line());
     Ok(())
 }
 
@@ -72,7 +72,7 @@ pub fn overflow(rig: &mut Rig) -> anyhow::Result<()> {
 pub fn all_die(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let from_us = rig.fault("kill all taps for 40 s")?;
-    [TAP, TAPS].iter().try_for_each(|taps| rig.process(taps).kill())?;
+    [TAP, TAPS].iter().try_for_each(|taps| rig.process(taps).crash())?;
     rig.at(FAULT_AT + 40);
     [TAP, TAPS].iter().try_for_each(|taps| rig.process(taps).start())?;
     let (mut taps, until_us) = (Traffic::new(&rig.profile).tap_names().into_iter(), wall_us());
@@ -83,7 +83,7 @@ pub fn all_die(rig: &mut Rig) -> anyhow::Result<()> {
 pub fn dead(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let from_us = rig.fault("kill a tap")?;
-    rig.process(TAP).kill()?;
+    rig.process(TAP).crash()?;
     rig.note(Note::TapDown { tap: rig.last_tap(), from_us, until_us: rig.profile.end_us() })
 }
 
@@ -93,14 +93,14 @@ pub fn dead_before_leader(rig: &mut Rig) -> anyhow::Result<()> {
     let node = pick(rig, Role::Leader)?;
     std::thread::sleep(Duration::from_millis(2500));
     rig.fault(&format!("kill {node} (Leader)"))?;
-    rig.process(&node).kill()
+    rig.process(&node).crash()
 }
 
 /// It is back before the cluster has given up on it.
 pub fn restart(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let from_us = rig.fault("kill a tap, and start it after 1 s")?;
-    rig.process(TAP).kill()?;
+    rig.process(TAP).crash()?;
     rig.at(FAULT_AT + 1);
     rig.process(TAP).start()?;
     note_down(rig, from_us)
@@ -110,8 +110,8 @@ pub fn die_with(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let node = pick(rig, role)?;
     let from_us = rig.fault(&format!("kill a tap and {node} ({role:?}), and start both after 15 s"))?;
-    rig.process(TAP).kill()?;
-    rig.process(&node).kill()?;
+    rig.process(TAP).crash()?;
+    rig.process(&node).crash()?;
     rig.at(FAULT_AT + 15);
     rig.process(TAP).start()?;
     rig.process(&node).start()?;
