@@ -140,3 +140,5 @@ it when most nodes ask for it, counting those that are in their current epoch.
   With one tap at 2 M packets/s, cut off for 32 s with a `max-lag` of 5 s, 32.8 M of 61.6 M refused packets were spooled before, and all 62.0 M after.
 - **A planted bug went uncaught.** Since the cluster waits, the first 300 seeds no longer catch "a refused slice is called counted".
   110 of the first 300 of the third family do. The script now uses those, and fails if a bug is missed.
+- **One partial record in runs that should have none was no gap.** `analyze` gives the same 1 of 112,977: a midstream connection seen in one direction,
+  marked `ambiguous`. The generator's truth has only one connection on those ports, so the mark is cautious, and the packet counts are right.
