@@ -113,7 +113,10 @@ fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }
 
-/// Appends `value` as ULEB128, which is how postcard writes a number too.
-fn varint(out: &mut Vec<u8>, value: u64) {
-    postcard::to_io(&value, out).expect("a vector takes every write");
+fn varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
 }
