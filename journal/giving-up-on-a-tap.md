@@ -134,6 +134,8 @@ it when most nodes ask for it, counting those that are in their current epoch.
 - **The fault test's exception for held records had a crack.** `tap-stalled-45s` once failed with 439 late records, and we suspected the moment of giving up.
   The tap had been stopped 0.4 ms after a batch, which was counted, and before the other taps had sent theirs. So the silence began after those records'
   last packets but before their clocks started, and neither case of the check took them. They were as late as the 26,584 that it did count as held.
+  ad13aa0 excused them too, and was taken back: it made a failing check looser, and these records do miss the deadline. So the scenario
+  still fails when the stall falls just after a batch.
 - **Waiting made the spool lose packets.** A tap that returns after `max-lag` has its whole buffer refused at once, and the spool's queue
   of 256 MiB discarded the rest without a word: 71% at full load. The queue may now use the room that the refused slices left in the buffer.
   Counting them against the buffer would have been simpler, but a slow spool disk would then drop new packets that the cluster could still use.

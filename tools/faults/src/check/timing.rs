@@ -26,9 +26,8 @@ pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verd
         // The tap had passed this record's last packet, but not the end of its idle timeout. It can be on time
         // only by being partial, so it is counted apart, and due soon after the wait.
         let committed_us = start_us + evidence.idle_us() + UNCOMMITTED_US;
-        // Not from `start_us`: another tap's watermark may pass the packet just after the silence has begun.
-        let open_us = record.last_seen_us..committed_us;
-        let waits = excuses.silences.iter().filter(|wait| open_us.contains(&wait.span_us.start));
+        let waits =
+            excuses.silences.iter().filter(|wait| (start_us..committed_us).contains(&wait.span_us.start));
         let held_us = waits.map(|wait| wait.waited_us + CATCH_UP_US).fold(due_us, u64::max);
         verdict.held_records += u64::from((due_us + 1..=held_us).contains(arrival_us));
         verdict.require(*arrival_us <= held_us, Check::Deadline, || {
