@@ -6,7 +6,7 @@ use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, TapId};
 use crosstap_tcp::Rules;
 
 pub const START_US: u64 = 1_800_000_000_000_000;
-pub const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+pub const RULES: Rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
 
 /// Packets on a few keys, in time order, and some damage to do to whatever is made of them.
 pub struct Script<'a> {

@@ -16,7 +16,11 @@ pub struct Layout {
 
 impl Layout {
     pub fn rules(&self) -> Rules {
-        Rules { idle_timeout_us: self.idle_timeout_us, max_skew_us: self.max_skew_us }
+        Rules {
+            idle_timeout_us: self.idle_timeout_us,
+            resume_window_us: crosstap_timing::DEFAULT_RESUME_WINDOW_US,
+            max_skew_us: self.max_skew_us,
+        }
     }
 
     /// The grid line at or below `time_us`.

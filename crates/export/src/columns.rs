@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use crosstap_packet::TapId;
 use crosstap_record::{
-    Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps, Visibility,
+    Direction, Ending, Handshake, PartialReason, PartialReasons, PartialScope, Path, Record, Taps, Visibility,
 };
 
 use crate::Labels;
@@ -16,8 +16,8 @@ pub enum Cell<'a> {
     Address(IpAddr),
     Flag(Option<bool>),
     Number(Option<i64>),
-    Time(i64),
-    Word(Vocabulary, u16),
+    Time(Option<i64>),
+    Word(Vocabulary, Option<u16>),
     /// Shown sorted by name.
     Taps(&'a [TapId]),
     /// Shown in its own order.
@@ -44,6 +44,7 @@ pub enum Vocabulary {
     Path,
     Visibility,
     Reason,
+    Scope,
     Tap,
 }
 
@@ -56,6 +57,7 @@ impl Vocabulary {
             Vocabulary::Path => Path::ALL[index].as_str(),
             Vocabulary::Visibility => Visibility::ALL[index].as_str(),
             Vocabulary::Reason => PartialReason::ALL[index].as_str(),
+            Vocabulary::Scope => PartialScope::ALL[index].as_str(),
             Vocabulary::Tap => labels.tap_name(number),
         }
     }
@@ -68,6 +70,7 @@ impl Vocabulary {
             Vocabulary::Path => Path::ALL.len(),
             Vocabulary::Visibility => Visibility::ALL.len(),
             Vocabulary::Reason => PartialReason::ALL.len(),
+            Vocabulary::Scope => PartialScope::ALL.len(),
             Vocabulary::Tap => return labels.find_or_add(word),
         };
         (0..count as u16).find(|&number| self.word(number, labels) == word)
@@ -79,7 +82,9 @@ pub struct Column {
     pub kind: Kind,
 }
 
-pub const COLUMN_COUNT: usize = 63;
+pub const COLUMN_COUNT: usize = 65;
+/// New columns go last, so version 1 has the first of today's.
+pub const VERSION_1_COLUMN_COUNT: usize = 63;
 
 pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
     struct Collect(Vec<Column>);
@@ -117,11 +122,11 @@ pub fn visit(record: &Record, visitor: &mut impl Visitor) {
     v.cell("", "server_port", number(Some(r.server.port())));
     v.cell("", "roles_guessed", Cell::Flag(Some(r.roles_guessed)));
     v.cell("", "client_isn", number(r.client_isn));
-    v.cell("", "first_seen", Cell::Time(signed(r.first_seen_us)));
-    v.cell("", "last_seen", Cell::Time(signed(r.last_seen_us)));
-    v.cell("", "handshake", Cell::Word(Vocabulary::Handshake, r.handshake as u16));
-    v.cell("", "ending", Cell::Word(Vocabulary::Ending, r.ending as u16));
-    v.cell("", "path", Cell::Word(Vocabulary::Path, r.path as u16));
+    v.cell("", "first_seen", Cell::Time(Some(signed(r.first_seen_us))));
+    v.cell("", "last_seen", Cell::Time(Some(signed(r.last_seen_us))));
+    v.cell("", "handshake", Cell::Word(Vocabulary::Handshake, Some(r.handshake as u16)));
+    v.cell("", "ending", Cell::Word(Vocabulary::Ending, Some(r.ending as u16)));
+    v.cell("", "path", Cell::Word(Vocabulary::Path, Some(r.path as u16)));
     v.cell("", "partial", Cell::Flag(Some(!r.partial_reasons.is_empty())));
     v.cell("", "partial_reasons", Cell::Reasons(r.partial_reasons));
     v.cell("", "missing_taps", Cell::Taps(&r.missing_taps));
@@ -136,6 +141,8 @@ pub fn visit(record: &Record, visitor: &mut impl Visitor) {
     v.cell("", "rtt_taps", Cell::TapPair(r.rtt_taps));
     visit_direction("c2s_", &r.c2s, v);
     visit_direction("s2c_", &r.s2c, v);
+    v.cell("", "resumed_from", Cell::Time(r.resumed_from_us.map(signed)));
+    v.cell("", "partial_scope", Cell::Word(Vocabulary::Scope, r.partial_scope().map(|scope| scope as u16)));
 }
 
 #[inline(always)]
@@ -145,7 +152,7 @@ fn visit_direction(prefix: &str, d: &Direction, v: &mut impl Visitor) {
     v.cell(prefix, "packets", number(Some(signed(d.packets))));
     v.cell(prefix, "bytes", number(Some(signed(d.bytes))));
     v.cell(prefix, "taps", Cell::Taps(&d.taps));
-    v.cell(prefix, "visibility", Cell::Word(Vocabulary::Visibility, d.visibility() as u16));
+    v.cell(prefix, "visibility", Cell::Word(Vocabulary::Visibility, Some(d.visibility() as u16)));
     v.cell(prefix, "retransmissions", number(d.retransmissions));
     v.cell(prefix, "retransmitted_bytes", number(d.retransmitted_bytes.map(signed)));
     v.cell(prefix, "spurious_retransmissions", number(d.spurious_retransmissions));
@@ -175,7 +182,7 @@ fn signed(value: u64) -> i64 {
 /// Yields one row's cells in column order.
 pub trait Row {
     fn address(&mut self) -> IpAddr;
-    /// A number, time, flag, or the number of a word.
+    /// A number, time, flag, or the number of a word. Null in a column that the file lacks.
     fn scalar(&mut self) -> Option<i64>;
     /// The numbers of a list's words.
     fn list(&mut self) -> Taps;
@@ -209,6 +216,7 @@ pub fn assemble(row: &mut impl Row) -> Record {
         rtt_taps: tap_pair(row),
         c2s: assemble_direction(row),
         s2c: assemble_direction(row),
+        resumed_from_us: optional(row),
     }
 }
 

@@ -13,6 +13,7 @@ use std::ops::Range;
 use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader};
 
 use crate::FormatError;
+use crate::columns::{COLUMN_COUNT, VERSION_1_COLUMN_COUNT};
 use crate::encode::SCHEMA;
 
 const FORMAT_KEY: &str = "crosstap.format";
@@ -45,10 +46,17 @@ impl Footer {
             (Some(other), _) => return Err(FormatError::Version(other.to_owned())),
             (None, _) => return Err(FormatError::damaged("these are not records")),
         }
-        if footer.metadata.file_metadata().schema() != SCHEMA.root_schema() {
+        if footer.metadata.file_metadata().schema().get_fields()
+            != &SCHEMA.root_schema().get_fields()[..footer.columns()]
+        {
             return Err(FormatError::damaged("these are not records"));
         }
         Ok(footer)
+    }
+
+    /// How many of today's columns the file has.
+    pub(crate) fn columns(&self) -> usize {
+        if self.value(FORMAT_KEY) == Some("1") { VERSION_1_COLUMN_COUNT } else { COLUMN_COUNT }
     }
 
     pub fn check_path(&self, path: &str) -> Result<(), FormatError> {

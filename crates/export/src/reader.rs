@@ -91,7 +91,8 @@ impl RecordFile {
         let decode = || {
             let mut readers = Vec::new();
             let mut remaining = self.footer.metadata.row_group(row_group).num_rows().max(0) as usize;
-            for (index, column) in COLUMNS.iter().enumerate().filter(|(_, column)| wanted(column.kind)) {
+            let stored = &COLUMNS[..self.footer.columns()];
+            for (index, column) in stored.iter().enumerate().filter(|(_, column)| wanted(column.kind)) {
                 readers.push((TypedReader::new(self.column(row_group, index, remaining)?), column.kind));
             }
             while remaining > 0 {
@@ -241,7 +242,7 @@ impl columns::Row for BatchRow<'_> {
     }
 
     fn scalar(&mut self) -> Option<i64> {
-        let Some(DecodedColumn::Scalars(scalars)) = self.columns.next() else { unreachable!("{IN_ORDER}") };
+        let DecodedColumn::Scalars(scalars) = self.columns.next()? else { unreachable!("{IN_ORDER}") };
         scalars[self.row]
     }
 

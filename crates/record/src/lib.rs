@@ -37,6 +37,22 @@ pub struct Record {
     pub rtt_taps: Option<(TapId, TapId)>,
     pub c2s: Direction,
     pub s2c: Direction,
+    /// In a later piece of a connection, the `first_seen_us` of its first piece.
+    pub resumed_from_us: Option<u64>,
+}
+
+impl Record {
+    /// `None` unless the record is partial.
+    #[inline]
+    pub fn partial_scope(&self) -> Option<PartialScope> {
+        if self.partial_reasons.is_empty() {
+            return None;
+        }
+        let is_missing = |tap| self.missing_taps.binary_search(tap).is_ok();
+        let touches_counts = self.partial_reasons.iter().any(|reason| reason != PartialReason::TapGap)
+            || self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing);
+        Some(if touches_counts { PartialScope::OwnTaps } else { PartialScope::OtherTaps })
+    }
 }
 
 /// What one endpoint sent.
@@ -139,6 +155,14 @@ text_enum! {
         StateLost = "state_lost",
         Ambiguous = "ambiguous",
         ClockSkew = "clock_skew",
+    }
+}
+
+text_enum! {
+    /// Whether what makes a record partial touches its own counts, or only taps that saw none of it.
+    PartialScope {
+        OwnTaps = "own_taps",
+        OtherTaps = "other_taps",
     }
 }
 

@@ -9,7 +9,8 @@ use crosstap_packet::{FlowKey, Parser, Segment, TapId};
 use crosstap_tcp::{Connection, HalfOpen, Rules, STATE_VERSION};
 use crosstap_traffic::{Block, Profile, Traffic};
 
-const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+const RULES: Rules =
+    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
 const REPEATS: usize = 7;
 
 type Sightings = Vec<(TapId, Segment)>;

@@ -62,8 +62,11 @@ fn block_of<T>(value: &T) -> (*const u8, usize) {
 /// The settings that the inference depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rules {
-    /// Silence this long ends a connection.
+    /// Silence this long ends a record.
     pub idle_timeout_us: u64,
+    /// A connection that is silent for less than this, counted from its last packet, is known again when it
+    /// resumes. Nothing is remembered unless this is longer than the idle timeout.
+    pub resume_window_us: u64,
     /// How far any tap's clock may be from true time.
     pub max_skew_us: u64,
 }

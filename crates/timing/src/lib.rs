@@ -182,6 +182,7 @@ const _: () = {
 // The deadline
 
 pub const DEFAULT_IDLE_TIMEOUT_US: u64 = 18 * SECOND;
+pub const DEFAULT_RESUME_WINDOW_US: u64 = 600 * SECOND;
 /// How long after its idle timeout a record is late.
 pub const EXPORT_ALLOWANCE_US: u64 = 12 * SECOND;
 /// From the leader's death until its shards run elsewhere, with a split vote on the way.

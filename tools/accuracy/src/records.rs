@@ -40,7 +40,11 @@ impl Records {
     }
 
     pub fn from_taps(taps: Vec<Tap>, idle_timeout: Duration) -> Result<Records> {
-        let rules = Rules { idle_timeout_us: idle_timeout.as_micros() as u64, max_skew_us: MAX_SKEW_US };
+        let rules = Rules {
+            idle_timeout_us: idle_timeout.as_micros() as u64,
+            resume_window_us: 600_000_000,
+            max_skew_us: MAX_SKEW_US,
+        };
         let analysis = Analysis::new(taps, Settings { rules, threads: 1, memory_bytes: 1 << 28 })?;
         let folder = tempfile::tempdir()?;
         let address = folder.path().to_str().context("the temporary folder's name is not UTF-8")?;

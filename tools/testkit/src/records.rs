@@ -174,6 +174,7 @@ impl Iterator for RecordMaker {
             rtt_taps: None,
             c2s,
             s2c: Direction::default(),
+            resumed_from_us: None,
         };
         if answered {
             self.answer(&mut record, data);
@@ -201,6 +202,7 @@ pub fn awkward_records(count: usize) -> Vec<Record> {
     let mut extreme = records[0].clone();
     (extreme.first_seen_us, extreme.client_rtt_us, extreme.rtt_samples) = (0, Some(i32::MIN), u32::MAX);
     (extreme.c2s.sightings, extreme.c2s.taps) = (i64::MAX as u64, (0..300).collect());
+    extreme.resumed_from_us = Some(1);
     records.insert(count / 2, extreme);
     records
 }

@@ -18,7 +18,11 @@ fn main() -> anyhow::Result<()> {
     let address = dir.path().to_str().context("the temporary directory's name is not text")?;
 
     let options = Options::default();
-    let rules = Rules { idle_timeout_us: options.idle_timeout.as_micros() as u64, max_skew_us: 250_000 };
+    let rules = Rules {
+        idle_timeout_us: options.idle_timeout.as_micros() as u64,
+        resume_window_us: 600_000_000,
+        max_skew_us: 250_000,
+    };
     let settings = Settings { rules, threads: rayon::current_num_threads(), memory_bytes };
     Analysis::new(taps(&traffic), settings)?.export(address, labels(&traffic))?;
 

@@ -12,7 +12,8 @@ use tempfile::TempDir;
 
 pub const SECOND: i64 = 1_000_000;
 pub const START_US: i64 = 1_767_225_600 * SECOND;
-const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+const RULES: Rules =
+    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
 
 #[derive(Clone)]
 pub struct Frame {

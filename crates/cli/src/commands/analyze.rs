@@ -100,6 +100,7 @@ impl Args {
         Ok(Settings {
             rules: Rules {
                 idle_timeout_us: idle_timeout.as_micros() as u64,
+                resume_window_us: crosstap_timing::DEFAULT_RESUME_WINDOW_US,
                 max_skew_us: max_skew.as_micros() as u64,
             },
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),

@@ -13,7 +13,8 @@ use crosstap_conntrack::Rules;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+const RULES: Rules =
+    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
 const HASH_KEY: [u8; 16] = *b"benchmark secret";
 
 #[derive(Parser)]

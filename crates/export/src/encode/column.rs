@@ -38,6 +38,8 @@ pub struct ColumnBuilder {
     dictionary: Dictionary,
     pages: Vec<CompressedPage>,
     bounds: Option<(i64, i64)>,
+    /// Not counted for lists.
+    nulls: usize,
 }
 
 impl ColumnBuilder {
@@ -52,6 +54,7 @@ impl ColumnBuilder {
             dictionary: Dictionary::default(),
             pages: Vec::new(),
             bounds: None,
+            nulls: 0,
         }
     }
 
@@ -122,20 +125,23 @@ impl ColumnBuilder {
             levels(present > 0, 2);
         } else {
             levels(present > 0, 1);
+            self.nulls += count - present;
         }
         match self.kind {
             Kind::Address => unreachable!("addresses are never null"),
             Kind::Flag => bits::with_length(&mut body, |out| bits::run(out, cell as u16, count, 1)),
             Kind::Number | Kind::Time => {
-                self.widen_bounds(cell, cell);
+                if present > 0 {
+                    self.widen_bounds(cell, cell);
+                }
                 bits::constant_deltas(&mut body, if present > 0 { cell } else { 0 }, present);
             }
-            Kind::Word(_) => {
+            Kind::Word(_) if present > 0 => {
                 let index = self.dictionary.index_of(cell as u16);
                 let width = self.dictionary.append_width(&mut body);
                 bits::run(&mut body, index, count, width);
             }
-            Kind::List(_) => self.dictionary.append_indexes(&mut body, &mut []),
+            Kind::Word(_) | Kind::List(_) => self.dictionary.append_indexes(&mut body, &mut []),
         }
         self.add_page(body, count, scratch);
     }
@@ -153,6 +159,7 @@ impl ColumnBuilder {
                 kept += usize::from(present);
             }
             self.cells.truncate(kept);
+            self.nulls += count - kept;
         }
         let mut narrow = |cells: &[i64]| {
             small.clear();
@@ -168,7 +175,7 @@ impl ColumnBuilder {
                 self.dictionary.append_indexes(body, small);
             }
             _ => {
-                if self.kind == Kind::Time {
+                if self.kind == Kind::Time && !self.cells.is_empty() {
                     let (least, most) =
                         self.cells.iter().fold((i64::MAX, 0), |(a, b), &time| (a.min(time), b.max(time)));
                     self.widen_bounds(least, most);
@@ -265,8 +272,9 @@ impl ColumnBuilder {
             .set_total_uncompressed_size(size as i64)
             .set_total_compressed_size(out.bytes_written() as i64 - start);
         if let Some((least, most)) = self.bounds {
+            let nulls = Some(self.nulls as u64);
             metadata =
-                metadata.set_statistics(Statistics::int64(Some(least), Some(most), None, Some(0), false));
+                metadata.set_statistics(Statistics::int64(Some(least), Some(most), None, nulls, false));
         }
         metadata.build().expect(IN_MEMORY)
     }

@@ -89,8 +89,8 @@ impl Visitor for Stager<'_> {
             Cell::Address(address) => column.stage_text(address),
             Cell::Flag(flag) => flag.map_or(NULL, i64::from),
             Cell::Number(number) => number.unwrap_or(NULL),
-            Cell::Time(time) => time,
-            Cell::Word(_, word) => word.into(),
+            Cell::Time(time) => time.unwrap_or(NULL),
+            Cell::Word(_, word) => word.map_or(NULL, i64::from),
             Cell::Taps(taps) => {
                 match *taps {
                     [] => {}

@@ -101,8 +101,10 @@ impl Visitor for Collect<'_> {
             Cell::Address(address) => Value::Text(address.to_string()),
             Cell::Flag(flag) => flag.map_or(Value::Null, Value::Flag),
             Cell::Number(number) => number.map_or(Value::Null, Value::Number),
-            Cell::Time(time_us) => Value::Time(time_us),
-            Cell::Word(vocabulary, word) => Value::Text(vocabulary.word(word, self.labels).to_owned()),
+            Cell::Time(time_us) => time_us.map_or(Value::Null, Value::Time),
+            Cell::Word(vocabulary, word) => {
+                word.map_or(Value::Null, |word| Value::Text(vocabulary.word(word, self.labels).to_owned()))
+            }
             Cell::Taps(taps) => names(&self.labels.sorted_by_name(taps)),
             Cell::TapPair(pair) => pair.map_or(Value::Null, |(first, second)| names(&[first, second])),
             Cell::Reasons(reasons) => {

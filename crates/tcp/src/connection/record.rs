@@ -66,6 +66,7 @@ impl FullState {
             rtt_taps,
             c2s,
             s2c,
+            resumed_from_us: None,
         }
     }
 

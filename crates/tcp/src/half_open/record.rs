@@ -35,6 +35,7 @@ impl HalfOpen {
             ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
             path: record::path(&taps(client), &taps(server), answered),
             partial_reasons: Default::default(),
+            resumed_from_us: None,
             missing_taps: Taps::new(),
             handshake_rtt_us: None,
             rtt_min_us: None,

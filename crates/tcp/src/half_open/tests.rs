@@ -3,7 +3,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
 
-const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+const RULES: Rules =
+    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
 
 #[test]
 fn the_compact_record_and_fit_equal_those_of_the_full_state() {

@@ -4,7 +4,8 @@ use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
 use crosstap_tcp::{Connection, Rules, Siblings};
 
-pub const RULES: Rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+pub const RULES: Rules =
+    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
 /// The client 10.0.0.1:40000, then the server 10.0.0.2:443.
 pub const KEY: FlowKey = FlowKey::V4([10, 0, 0, 1, 0x9c, 0x40, 10, 0, 0, 2, 1, 0xbb]);
 const EPOCH_US: u64 = 1_800_000_000_000_000;

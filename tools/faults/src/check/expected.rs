@@ -64,7 +64,11 @@ impl Expected {
             verdict.require(false, Check::Books, || format!("{} is not in the traffic", name(evidence, id)));
         }
         let max_skew_us = evidence.config.max_skew.as_micros() as u64;
-        let rules = Rules { idle_timeout_us: evidence.idle_us(), max_skew_us };
+        let rules = Rules {
+            idle_timeout_us: evidence.idle_us(),
+            resume_window_us: crosstap_timing::DEFAULT_RESUME_WINDOW_US,
+            max_skew_us,
+        };
         let settings = Settings { rules, threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };
         Analysis::new(taps, settings)?.for_each(|record| {
             expected.reference.push(record.clone());

@@ -32,6 +32,7 @@ fn perfect_records(traffic: &Traffic) -> Vec<Record> {
         ending: Ending::Idle,
         path: Path::Symmetric,
         partial_reasons: PartialReasons::default(),
+        resumed_from_us: None,
         missing_taps: Default::default(),
         handshake_rtt_us: None,
         rtt_min_us: Some(truth.rtt_us),

@@ -7,7 +7,7 @@ use crosstap_verify::{Options, Report, check_records, taps};
 
 fn analyse(profile: &str) -> Report {
     let traffic = Traffic::new(&profile.parse().unwrap());
-    let rules = Rules { idle_timeout_us: 18_000_000, max_skew_us: 250_000 };
+    let rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
     let analysis =
         Analysis::new(taps(&traffic), Settings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
     let mut records = Vec::new();
