@@ -1,11 +1,12 @@
 //! A real S3 server for one test.
 
 use std::collections::BTreeMap;
-use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 
 const KEY: &str = "crosstap-test-key";
@@ -41,12 +42,10 @@ impl S3Server {
         command.env("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1");
         let settings =
             SERVICES.iter().flat_map(|service| [format!("{service}.port"), format!("{service}.port.grpc")]);
-        let listeners: Vec<_> =
-            settings.map(|name| (name, TcpListener::bind("127.0.0.1:0").expect("a free port"))).collect();
-        let ports: BTreeMap<_, _> = listeners
-            .into_iter()
-            .map(|(name, listener)| (name, listener.local_addr().unwrap().port()))
-            .collect();
+        let reserved: Vec<_> = settings.map(|name| (name, reserve_port().expect("a free port"))).collect();
+        let port = |socket: &Socket| socket.local_addr().unwrap().as_socket().unwrap().port();
+        let ports: BTreeMap<_, _> =
+            reserved.iter().map(|(name, socket)| (name.clone(), port(socket))).collect();
         command.args(ports.iter().map(|(name, port)| format!("-{name}={port}")));
         command.args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]);
         let mut server = S3Server { process: command.spawn().expect("weed starts"), ports, folder };
@@ -84,10 +83,11 @@ impl S3Server {
     /// The master finds room for one file at once, and then for no other until it has warmed up.
     fn answers(&self) -> std::io::Result<bool> {
         let assign = format!("GET /dir/assign?collection={}", S3Server::BUCKET);
-        let has_room = || request(self.port("master.port"), &assign).map(|answer| answer.contains("\"fid\""));
-        Ok(request(self.port("s3.port"), "GET /status")?.starts_with("HTTP/1.0 200")
-            && has_room()?
-            && has_room()?)
+        let is_ok =
+            |port, line| request(self.port(port), line).map(|status| status.starts_with("HTTP/1.0 200"));
+        Ok(is_ok("s3.port", "GET /status")?
+            && is_ok("master.port", &assign)?
+            && is_ok("master.port", &assign)?)
     }
 
     fn port(&self, setting: &str) -> u16 {
@@ -95,11 +95,20 @@ impl S3Server {
     }
 }
 
+/// Bound but not listening, so that the kernel gives the port to nobody else while `weed` starts.
+fn reserve_port() -> std::io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).map(|()| socket)
+}
+
+/// Returns the status line. The S3 port sometimes leaves a connection open after it has answered.
 fn request(port: u16, method_and_path: &str) -> std::io::Result<String> {
     let mut stream = TcpStream::connect(("127.0.0.1", port))?;
     stream.set_read_timeout(Some(Duration::from_secs(20)))?;
     stream.write_all(format!("{method_and_path} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").as_bytes())?;
-    std::io::read_to_string(stream)
+    let mut status = String::new();
+    BufReader::new(stream).read_line(&mut status).map(|_| status)
 }
 
 impl Drop for S3Server {
