@@ -11,6 +11,8 @@ use crate::random::scramble;
 
 pub const SERIAL_BITS: u32 = 36;
 const SERVICES: [u16; 16] = [443, 443, 443, 443, 443, 443, 443, 443, 443, 443, 80, 80, 22, 993, 5223, 8443];
+/// Most lie above some client ports of a NAT gateway, and two above all.
+const SILENT_SERVICES: [u16; 8] = [443, 443, 22, 5223, 8883, 27_017, 50_051, 61_616];
 /// 2001:db8::/32
 const V6_PREFIX: u128 = 0x2001_0db8 << 96;
 
@@ -57,6 +59,17 @@ impl Ends {
             }
             // Sixteen gateways a site, in 100.64.0.0/16.
             Kind::Chain => Ends::v4(0x6440_0010 | site << 8 | host & 15, server_v4(host >> 4), [port, 443]),
+            // Gateways in 100.96.0.0/11, or with an IPv6 network each, which hand out low ports too.
+            Kind::Silent => {
+                let server = random.octaves(1, 12) as u32;
+                let ports = [1024 + (port & 0x7fff), random.pick(&SILENT_SERVICES)];
+                if mix.ipv6.hits(random.bits()) {
+                    let network = u128::from(1 << 27 | host) << 64;
+                    Ends::v6(network | 1, 0x8000_0000 << 64 | u128::from(server), ports)
+                } else {
+                    Ends::v4(0x6460_0000 | host, server_v4(server), ports)
+                }
+            }
             _ => {
                 let server = random.octaves(1, 17) as u64;
                 let ports = [port, SERVICES[scramble(server) as usize % SERVICES.len()]];

@@ -75,7 +75,7 @@ impl Traffic {
         let (routes, share) = &self.taps[index];
         let settings = &self.mix.settings;
         let elephant_pps = if routes.contains(&mix::ELEPHANT_ROUTE) { settings.elephant_pps() } else { 0.0 };
-        let peak_pps = (settings.pps + settings.burst) * share + elephant_pps;
+        let peak_pps = (settings.pps + settings.silent_pps() + settings.burst) * share + elephant_pps;
         TapTraffic::new(Arc::clone(&self.mix), index as TapId, routes, peak_pps)
     }
 
@@ -84,13 +84,15 @@ impl Traffic {
         let settings = &self.mix.settings;
         let [seen, _] = self.mix.network.sightings_per_packet();
         let burst = settings.burst_syns() * seen * (1.0 + settings.burst_answered);
-        ((settings.pps + settings.elephant_pps()) * settings.duration.as_secs_f64() + burst) as u64
+        ((settings.pps + settings.silent_pps() + settings.elephant_pps()) * settings.duration.as_secs_f64()
+            + burst) as u64
     }
 
     /// About how many connections they see.
     pub fn estimated_connections(&self) -> u64 {
         let settings = &self.mix.settings;
-        let new = self.mix.connections_per_s * settings.duration.as_secs_f64();
+        let new = (self.mix.connections_per_s + settings.silent * mix::MEAN_SILENT_CHAIN_LENGTH)
+            * settings.duration.as_secs_f64();
         (settings.established() + new + settings.burst_syns()) as u64
     }
 

@@ -16,6 +16,9 @@ pub const ELEPHANT_ROUTE: u32 = 1;
 /// How many connections use one NAT port in turn.
 pub const CHAIN_LENGTHS: [u8; 5] = [2, 3, 4, 5, 6];
 const MEAN_CHAIN_LENGTH: f64 = 4.0;
+/// The same for silent connections.
+pub const SILENT_CHAIN_LENGTHS: [u8; 5] = [1, 1, 1, 2, 3];
+pub const MEAN_SILENT_CHAIN_LENGTH: f64 = 1.6;
 /// The mean packets of a connection without data, and of the shortest one with data.
 const ATTEMPT_PACKETS: f64 = 2.07;
 const LEAST_PACKETS: f64 = 9.5;
@@ -32,6 +35,8 @@ pub enum Kind {
     Data {
         longest_life_ns: i64,
     },
+    /// Connections with long silences, now and then one after another on the same NAT port.
+    Silent,
     Elephant,
 }
 
@@ -150,6 +155,7 @@ impl Mix {
             data(0.50, 0.0),
             data(0.35, 0.5),
             data(0.15, 5.5),
+            demand(Kind::Silent, settings.silent, -2 * settings.silence.as_nanos() as i64..end_ns),
         ];
         let streams = deal_to_routes(&demands, &network, settings)?;
         Ok(Mix {

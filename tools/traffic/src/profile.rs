@@ -12,10 +12,13 @@ const ESTABLISHED_PER_PPS: f64 = 40e6 / 875e6;
 /// A full frame and half of an ACK.
 pub(crate) const ELEPHANT_SEGMENT_BYTES: f64 = 1514.0 + 33.0;
 
+/// The mean sightings of a silent connection and of those that reuse its port.
+const SILENT_SIGHTINGS: f64 = 40.0;
+
 /// Each preset is these settings, then its own.
 const DEFAULTS: &str = "seed=1,taps=140,pps=1M,packets=300,data=9%,duration=60s,start=2026-01-01T00:00:00Z,\
     steady=60%,skew=1,ipv6=35%,loss=1%,pair-loss=4%,reorder=0.3%,reuse=10%,keepalive=15s,clock-skew=0s,addresses=carrier,\
-    syns=mixed,burst=0,burst-at=30s,burst-for=60s,burst-answered=0%,elephant=0";
+    syns=mixed,burst=0,burst-at=30s,burst-for=60s,burst-answered=0%,elephant=0,silent=0,silence=5m";
 
 const PRESETS: &[(&str, &str)] = &[
     ("demo", "pps=100k,packets=60,established=2k,duration=30s"),
@@ -26,6 +29,7 @@ const PRESETS: &[(&str, &str)] = &[
     ("lone-syns", "data=0%,syns=lone,duration=10s"),
     ("nat", "addresses=four-pairs,data=100%,reuse=100%,packets=30"),
     ("elephant", "elephant=40G,duration=10s"),
+    ("silences", "pps=3k,packets=60,established=100,silent=100,duration=15m"),
     ("collide", "addresses=colliding,packets=10,duration=10s"),
 ];
 
@@ -64,6 +68,8 @@ pub(crate) struct Settings {
     pub burst_for: Duration,
     pub burst_answered: f64,
     pub elephant_bps: f64,
+    pub silent: f64,
+    pub silence: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -150,6 +156,7 @@ impl Settings {
         if let Some(scale) = settings.scale.take() {
             settings.pps *= scale;
             settings.burst *= scale;
+            settings.silent *= scale;
             settings.established = settings.established.map(|count| count * scale);
         }
         Mix::new(&settings)?;
@@ -195,6 +202,8 @@ impl Settings {
             "burst-at" => self.burst_at = span(value, "0s", DAY)?,
             "burst-for" => self.burst_for = span(value, "1ms", DAY)?,
             "burst-answered" => self.burst_answered = share(value, 100.0)?,
+            "silent" => self.silent = number(value, 0.0, 1e7)?,
+            "silence" => self.silence = span(value, "2s", "30m")?,
             "elephant" if value == "0" => self.elephant_bps = 0.0,
             "elephant" => self.elephant_bps = number(value, 1e8, 1e11)?,
             _ => {
@@ -208,6 +217,11 @@ impl Settings {
     /// The elephant's segments a second, and half as many ACKs.
     pub fn elephant_pps(&self) -> f64 {
         1.5 * self.elephant_bps / (8.0 * ELEPHANT_SEGMENT_BYTES)
+    }
+
+    /// About how many sightings a second the silent connections make.
+    pub fn silent_pps(&self) -> f64 {
+        self.silent * SILENT_SIGHTINGS
     }
 
     /// How many SYNs of the burst fall within the run.

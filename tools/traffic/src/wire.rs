@@ -38,6 +38,8 @@ pub struct Outgoing {
     pub resent: bool,
     /// Whether the path may lose it. Packets that bound a silence always arrive.
     pub losable: bool,
+    /// It is lost for certain, after passing this many taps.
+    pub dies: Option<u8>,
     /// How long it is held up before the first tap, while later ones pass it.
     pub held_ns: i64,
 }
@@ -154,6 +156,12 @@ impl Wire {
         Outgoing { flags, seq: self.hosts[who].next_seq, ..Outgoing::default() }
     }
 
+    /// A probe one below `who`'s next sequence number, with that old byte or without.
+    pub fn keep_alive(&self, who: usize, with_byte: bool) -> Outgoing {
+        let bare = self.bare(who, Flags::ACK);
+        Outgoing { seq: bare.seq.wrapping_sub(1), len: with_byte.into(), ..bare }
+    }
+
     /// Sends `outgoing` at `at_ns`, or as soon after as `who` is free. `None` if the path loses it.
     #[inline(always)]
     pub fn send(
@@ -195,7 +203,9 @@ impl Wire {
             options: if timestamps { Marks::TIMESTAMPS } else { Marks::default() }
                 | if outgoing.sack.is_some() { Marks::SACK } else { Marks::default() },
         };
-        let (lost, passed) = if outgoing.losable && self.loss.hits(bits) {
+        let (lost, passed) = if let Some(passed) = outgoing.dies {
+            (true, passed)
+        } else if outgoing.losable && self.loss.hits(bits) {
             (true, self.random.between(0, i64::from(leg.hops()) + 1) as u8)
         } else if outgoing.losable && leg.pair_loss.hits(bits >> 24) {
             (true, 1)

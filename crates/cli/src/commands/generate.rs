@@ -19,7 +19,7 @@ const TRUTH_BYTES: u64 = 170;
 #[derive(clap::Args)]
 pub struct Args {
     /// A preset and any settings, such as carrier,seed=7,pps=200k,duration=10s. The presets are demo,
-    /// carrier, full, syn-burst, syn-burst-answered, lone-syns, nat, elephant and collide
+    /// carrier, full, syn-burst, syn-burst-answered, lone-syns, nat, elephant, silences and collide
     #[arg(default_value = "demo")]
     profile: Profile,
     /// A new or empty directory for the capture files and truth.csv

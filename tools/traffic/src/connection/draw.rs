@@ -2,7 +2,7 @@
 
 use super::{Connection, Message, Pace, Phase};
 use crate::address::Ends;
-use crate::mix::{Arrival, CHAIN_LENGTHS, IDLE_PERCENT, Kind, Mix, WARM_UP_NS};
+use crate::mix::{Arrival, CHAIN_LENGTHS, IDLE_PERCENT, Kind, Mix, SILENT_CHAIN_LENGTHS, WARM_UP_NS};
 use crate::profile::ELEPHANT_SEGMENT_BYTES;
 use crate::random::{Chance, Random};
 use crate::transfer::Habits;
@@ -42,6 +42,10 @@ impl Connection {
                 }
                 Phase::Handshake
             }
+            Kind::Silent => {
+                successors = random.pick(&SILENT_CHAIN_LENGTHS) - 1;
+                Phase::Handshake
+            }
             Kind::Elephant => Phase::Handshake,
         };
         let retried =
@@ -53,6 +57,8 @@ impl Connection {
         connection.successors = successors;
         if kind == Kind::Elephant {
             connection.become_elephant(mix);
+        } else if kind == Kind::Silent {
+            connection.make_silent(mix);
         } else if life_ns > 0 {
             connection.last_until(at_ns + life_ns, mix);
         }
@@ -94,6 +100,7 @@ impl Connection {
             message,
             phase,
             successors: 0,
+            silences: None,
         }
     }
 
@@ -148,7 +155,11 @@ impl Connection {
     pub fn successor(&self, mix: &Mix) -> Option<Connection> {
         let successors = self.successors.checked_sub(1)?;
         let mut random = self.wire.random.clone();
-        let gap_ns = random.octaves(MS, 11);
+        let gap_ns = if self.silences.is_some() && random.percent(80) {
+            random.between(MS, mix.settings.silence.as_nanos() as i64)
+        } else {
+            random.octaves(MS, 11)
+        };
         let nearby = random.percent(25);
         let mut next =
             Connection::new(self.ends, self.route, self.wake_ns + gap_ns, Phase::Handshake, random, mix);
@@ -165,6 +176,9 @@ impl Connection {
                 host.next_seq = old.next_seq.wrapping_add(1000 + (gap_ns / (4 * US)) as u32);
             }
             next.client_isn = next.wire.hosts[CLIENT].next_seq;
+        }
+        if self.silences.is_some() {
+            next.make_silent(mix);
         }
         Some(next)
     }

@@ -1,8 +1,10 @@
 //! The life of a connection: handshake, exchanges of request and response, keep-alives, and its end.
 
 mod draw;
+mod silence;
 
 use crosstap_packet::Flags;
+use silence::{Silences, Waking};
 
 use crate::address::Ends;
 use crate::mix::Mix;
@@ -36,6 +38,7 @@ enum Phase {
     Exchange,
     Sending,
     KeepAlive,
+    Silent(Waking),
     Close,
     Over,
 }
@@ -81,6 +84,7 @@ pub struct Connection {
     phase: Phase,
     /// How many more connections will use this key.
     successors: u8,
+    silences: Option<Silences>,
 }
 
 impl Connection {
@@ -139,13 +143,13 @@ impl Connection {
             }
             Phase::Sending => self.send_window(mix, route, scratch, observer),
             Phase::KeepAlive => {
-                let mut probe = wire.bare(CLIENT, Flags::ACK);
                 // Windows hosts, which use no timestamps, probe with one old byte.
-                (probe.seq, probe.len) = (probe.seq.wrapping_sub(1), u16::from(!wire.timestamps));
+                let probe = wire.keep_alive(CLIENT, !wire.timestamps);
                 let at_ns = wire.deliver(CLIENT, now_ns, probe, route, observer);
                 let at_ns = wire.deliver(SERVER, at_ns, wire.bare(SERVER, Flags::ACK), route, observer);
                 self.rest(at_ns, mix);
             }
+            Phase::Silent(waking) => self.wake(waking, mix, observer),
             Phase::Close => self.close(route, observer),
             Phase::Over => {}
         }
@@ -172,6 +176,12 @@ impl Connection {
                 break at_ns;
             }
         };
+        self.finish_handshake(answered_ns, route, observer);
+    }
+
+    /// The client acknowledges the SYN-ACK, and makes its first request.
+    fn finish_handshake(&mut self, answered_ns: i64, route: &Route, observer: &mut impl Observer) {
+        let wire = &mut self.wire;
         wire.hosts.iter_mut().for_each(|host| host.next_seq = host.next_seq.wrapping_add(1));
         wire.deliver(CLIENT, answered_ns, wire.bare(CLIENT, Flags::ACK), route, observer);
         self.wake_ns = answered_ns + wire.random.octaves(50 * US, 6);
@@ -230,6 +240,9 @@ impl Connection {
 
     /// Waits, from the last packet at `since_ns`, for the next exchange, a keep-alive or the end.
     fn rest(&mut self, since_ns: i64, mix: &Mix) {
+        if let Some(silences) = self.silences {
+            return self.fall_silent(silences, since_ns, mix);
+        }
         let Pace { exchange_ns, close_ns, .. } = self.pace;
         let keepalive_ns = mix.settings.keepalive.as_nanos() as i64;
         let due_ns = exchange_ns.min(close_ns);

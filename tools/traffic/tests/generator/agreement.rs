@@ -8,8 +8,14 @@ use crosstap_traffic::{Profile, Sample, Traffic};
 
 use crate::{packets, traffic};
 
-/// Sightings and bytes by key, sender and tap must equal the truth's, and no key may have two owners.
 fn check(profile: &str) {
+    assert!(silences_us(profile).iter().flatten().all(|&silence_us| silence_us < 17_500_000));
+}
+
+/// Sightings and bytes by key, sender and tap must equal the truth's, and no key may have two owners.
+/// Returns the times between a key's packets: those between connections, then those within one.
+fn silences_us(profile: &str) -> [Vec<u64>; 2] {
+    let mut silences = [Vec::new(), Vec::new()];
     let traffic = traffic(profile);
     let mut seen = BTreeMap::<_, (u64, u64)>::new();
     let mut times = BTreeMap::<FlowKey, Vec<u64>>::new();
@@ -29,7 +35,11 @@ fn check(profile: &str) {
         times.sort_unstable();
         assert_eq!(times[0], truths.iter().map(|truth| truth.first_seen_us).min().unwrap());
         assert_eq!(times[times.len() - 1], truths.iter().map(|truth| truth.last_seen_us).max().unwrap());
-        assert!(times.windows(2).all(|pair| pair[1] - pair[0] < 17_500_000), "{truths:?}");
+        for pair in times.windows(2) {
+            let within =
+                truths.iter().any(|truth| truth.first_seen_us <= pair[0] && pair[1] <= truth.last_seen_us);
+            silences[usize::from(within)].push(pair[1] - pair[0]);
+        }
         for truth in truths {
             for (sender, direction) in [(truth.client, truth.c2s), (truth.server, truth.s2c)] {
                 for at in direction.at_taps.iter().filter(|at| at.sightings > 0) {
@@ -40,6 +50,18 @@ fn check(profile: &str) {
         }
     }
     assert!(seen == expected, "{profile}");
+    silences
+}
+
+#[test]
+fn silences_reach_five_minutes() {
+    let [between, silences] = silences_us("silences,seed=13,taps=14,scale=0.03,loss=0");
+    assert!(between.iter().filter(|&&silence_us| silence_us > 18_000_000).count() > 500);
+    assert!(silences.iter().all(|&silence_us| silence_us < 302_000_000));
+    for minute in 0..5 {
+        let within = |silence_us: &&u64| **silence_us > 18_000_000 && **silence_us / 60_000_000 == minute;
+        assert!(silences.iter().filter(within).count() > 300, "minute {minute}");
+    }
 }
 
 #[test]
