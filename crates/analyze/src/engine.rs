@@ -54,6 +54,7 @@ pub fn run<W: RecordWriter>(
     let written = Mutex::new(Written::default());
     let mut round = Round::default();
     let mut stopped = false;
+    let (mut gaps, mut start_us) = (Vec::new(), u64::MAX);
     loop {
         let reads = round.next_reads(&taps, budget.round_packets);
         let mut reads: Vec<_> = taps.iter_mut().zip(reads).filter(|(_, packets)| *packets > 0).collect();
@@ -78,7 +79,15 @@ pub fn run<W: RecordWriter>(
         }
         let mut counters = ParseCounters::default();
         taps.iter().for_each(|tap| counters.merge(tap.inlet.counters()));
+        gaps.append(&mut round.gaps);
+        if !round.span_us.is_empty() {
+            start_us = start_us.min(round.span_us.start);
+        }
         if round.is_last {
+            gaps.retain_mut(|(_, gap)| {
+                *gap = gap.start.max(start_us)..gap.end.min(round.horizon_us);
+                !gap.is_empty()
+            });
             taps.iter().for_each(|tap| tap.warn_of_early_end(round.horizon_us));
             return Ok(Outcome {
                 faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
@@ -86,6 +95,7 @@ pub fn run<W: RecordWriter>(
                 counters,
                 records: written.records,
                 evicted: shards.iter().map(Shard::evicted).sum(),
+                gaps,
                 stopped,
             });
         }

@@ -1,12 +1,14 @@
 //! Writes the workers' records to a sink.
 
 use std::fs::File;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use crosstap_export::{Chunk, Exporter, Labels, layout, seal};
+use crosstap_packet::TapId;
 use crosstap_record::Record;
-use crosstap_sink::{Sink, roll_up};
+use crosstap_sink::{MinuteWalk, Order, Sink, roll_up};
 use tokio::runtime::Runtime;
 
 use crate::block::SHARDS;
@@ -45,10 +47,13 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
         })
         .collect();
     let outcome = engine::run(analysis, budget, &mut writers)?;
-    let mut exporter = Exporter::new(labels);
+    let mut exporter = Exporter::new(labels.clone());
     writers.iter().flat_map(|writer| &writer.held).for_each(|record| exporter.push(record));
     let chunks = writers.iter_mut().map(|writer| writer.exporter.cut()).chain([exporter.cut()]);
     destination.write("analyze", chunks.collect())?;
+    if !outcome.gaps.is_empty() {
+        destination.write_gaps(&outcome.gaps, Exporter::new(labels))?;
+    }
     destination.runtime.block_on(roll_up(&destination.sink))?;
     destination.runtime.block_on(destination.sink.delete(layout::UNFINISHED))?;
     Ok(outcome)
@@ -91,6 +96,23 @@ impl Destination {
         // This also shows that the sink can be written, although the first real file may be hours away.
         runtime.block_on(sink.put(layout::UNFINISHED, UNFINISHED_TEXT.into()))?;
         Ok(Destination { sink, runtime, _lock: lock })
+    }
+
+    /// Notes the gaps in pieces that end with a summarised minute, since only the end of a long piece is kept.
+    fn write_gaps(&self, gaps: &[(TapId, Range<u64>)], mut exporter: Exporter) -> anyhow::Result<()> {
+        let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst);
+        let mut ends_us = Vec::new();
+        while let Some(minute) = self.runtime.block_on(minutes.next())? {
+            ends_us.push((minute + 1).saturating_mul(layout::MINUTE_US));
+        }
+        for (tap, gap) in gaps {
+            let later = &ends_us[ends_us.partition_point(|&end_us| end_us <= gap.start)..];
+            let mut from_us = gap.start;
+            for &to_us in later.iter().take_while(|&&end_us| end_us < gap.end).chain([&gap.end]) {
+                exporter.note_gap(*tap, std::mem::replace(&mut from_us, to_us)..to_us);
+            }
+        }
+        self.write("analyze", vec![exporter.cut()])
     }
 
     fn write(&self, name: &str, chunks: Vec<Chunk>) -> anyhow::Result<()> {

@@ -14,6 +14,7 @@ mod shard;
 mod spools;
 mod tap;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -54,6 +55,8 @@ pub struct Outcome {
     pub records: u64,
     /// The records that were closed early for want of memory.
     pub evicted: u64,
+    /// When each tap's feed was missing, between the first packet of any tap and the last.
+    pub gaps: Vec<(TapId, Range<u64>)>,
     /// What could not be read. Everything else was counted.
     pub faults: Vec<anyhow::Error>,
     /// The run was told to stop before the end of its input.

@@ -1,14 +1,16 @@
 //! From a worker's records to a commit's files.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use crosstap_packet::TapId;
 use crosstap_record::Record;
 use serde::{Deserialize, Serialize};
 
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
-use crate::summary::{Summariser, commit_file};
+use crate::summary::{Gaps, Summariser, commit_file};
 use crate::{Labels, layout};
 
 /// A finished file, and its path relative to the sink.
@@ -25,6 +27,7 @@ pub struct Exporter {
     open: [Option<Box<RowGroupBuilder>>; 3],
     scratch: Scratch,
     summariser: Summariser,
+    gaps: Gaps,
     chunk: Chunk,
 }
 
@@ -54,6 +57,7 @@ impl Exporter {
             open: Default::default(),
             scratch: Scratch::default(),
             summariser: Summariser::default(),
+            gaps: Gaps::default(),
             chunk: Chunk::default(),
         }
     }
@@ -76,6 +80,11 @@ impl Exporter {
         }
     }
 
+    /// Notes for the reports that the feed of `tap`, which must be in the labels, was missing.
+    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<u64>) {
+        self.gaps.note(tap, gap_us);
+    }
+
     /// Includes the encoded records. A cut releases all of it.
     pub fn memory_bytes(&self) -> usize {
         let open: usize = self.open.iter().flatten().map(|builder| builder.memory_bytes()).sum();
@@ -89,6 +98,7 @@ impl Exporter {
             self.chunk.row_groups.push(builder.finish(&self.labels, &mut scratch));
         }
         self.chunk.summaries = std::mem::take(&mut self.summariser).finish(&self.labels);
+        self.chunk.gaps = std::mem::take(&mut self.gaps).encode(&self.labels);
         std::mem::take(&mut self.chunk)
     }
 }
@@ -99,6 +109,8 @@ pub struct Chunk {
     row_groups: Vec<RowGroup>,
     /// Summary files with their minutes.
     summaries: Vec<(u64, Vec<u8>)>,
+    /// The same, of nothing but the taps' gaps.
+    gaps: Vec<(u64, Vec<u8>)>,
 }
 
 impl Chunk {
@@ -112,9 +124,25 @@ impl Chunk {
     }
 }
 
-/// Joins one commit's chunks into one record file, and a summary file for each minute that the records
-/// ended in. There are none without records. `name` is unique to the commit.
-pub fn seal(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
+/// Joins one commit's chunks into files. `name` is unique to the commit.
+///
+/// Gaps go into the commit's summary of their minute. Where it has none they go into a health file, which
+/// stands for no records.
+pub fn seal(name: &str, mut chunks: Vec<Chunk>) -> Vec<ExportFile> {
+    let mut health = BTreeMap::<u64, Vec<Vec<u8>>>::new();
+    let gaps: Vec<_> = chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.gaps)).collect();
+    for (minute, file) in gaps {
+        match chunks.iter_mut().find(|chunk| chunk.summaries.iter().any(|(own, _)| *own == minute)) {
+            Some(chunk) => chunk.summaries.push((minute, file)),
+            None => health.entry(minute).or_default().push(file),
+        }
+    }
+    let health_file = |(minute, files)| commit_file(minute, &format!("{name}.health"), files);
+    seal_counted(name, chunks).into_iter().chain(health.into_iter().map(health_file)).collect()
+}
+
+/// One record file, and a summary file for each minute that the records ended in. There are none without records.
+fn seal_counted(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
     let (mut row_groups, mut minutes) = (Vec::new(), BTreeMap::<u64, Vec<Vec<u8>>>::new());
     for chunk in chunks {
         row_groups.extend(chunk.row_groups);

@@ -54,7 +54,7 @@ impl RepeatedTask {
 }
 
 fn health(status: &Status) -> Vec<TapHealth> {
-    let taps = status.taps.iter().filter(|tap| tap.state != TapState::Retired).map(|tap| {
+    let taps = status.taps.iter().map(|tap| {
         let counters = tap.books.as_ref();
         TapHealth {
             tap: tap.name.clone(),
@@ -64,6 +64,7 @@ fn health(status: &Status) -> Vec<TapHealth> {
             refused: counters.map(|counters| counters.refused),
             dropped: counters.map(|counters| counters.dropped + counters.capture_drops),
             clock_correction_us: counters.map_or(0, |counters| counters.clock_correction_us),
+            retired: tap.state == TapState::Retired,
         }
     });
     taps.collect()

@@ -129,7 +129,10 @@ impl Shard {
         let to_us = self.current.as_ref().map_or(quiet_us, |(step_us, _)| step_us + self.layout.step_us);
         self.coverage.pass(taps, to_us, |tap, gap| {
             // The time before a tap's first start reaches back to 1970, and is no outage.
-            add_gaps(&mut counters.gaps_us, (gap.start > 0).then_some((tap, gap.end - gap.start)));
+            if gap.start > 0 {
+                add_gaps(&mut counters.gaps_us, [(tap, gap.end - gap.start)]);
+                exporter.note_gap(tap, gap.clone());
+            }
             self.tracker.declare_gap(tap, gap);
         });
         if self.mode != ShardMode::Running {

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Summary, Table, Tables, Wanted};
-use crate::{ExportFile, FormatError, layout};
+use crate::{ExportFile, FormatError, Labels, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
 const VERSION: u8 = 2;
@@ -25,6 +25,7 @@ struct FileBody<'a> {
     health: &'a [u8],
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
     clock_corrections_us: Vec<(NameId, i64)>,
+    absences: &'a [u8],
 }
 
 /// How a tap's feed is doing. The last three are running totals, which may start again from zero.
@@ -43,15 +44,22 @@ pub struct TapHealth {
     pub dropped: Option<u64>,
     /// What its agent takes off the timestamps of its captures.
     pub clock_correction_us: i64,
+    /// A retired tap has no sample.
+    pub retired: bool,
 }
 
 /// A summary file with one sample for each tap. `name` is unique to the call; `time_us` is capture time.
 pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
     let mut summary = Summary::default();
-    for &TapHealth { ref tap, ref site, lag_us, gap_us, refused, dropped, clock_correction_us } in taps {
-        let tap = summary.names.id(tap);
+    for health in taps {
+        let &TapHealth { lag_us, gap_us, refused, dropped, clock_correction_us, .. } = health;
+        let tap = summary.names.id(&health.tap);
+        summary.sites.insert(tap, summary.names.id(&health.site));
+        if health.retired {
+            summary.tables.absences.row((tap, NO_NAME)).retired = true;
+            continue;
+        }
         summary.clock_corrections_us.extend((clock_correction_us != 0).then_some((tap, clock_correction_us)));
-        summary.sites.insert(tap, summary.names.id(site));
         summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
             time_us,
             gap_us,
@@ -126,12 +134,19 @@ impl Summary {
             add_rows(&mut self.tables.links, contents.links, &ids)?;
         }
         add_rows(&mut self.tables.health, contents.health, &ids)?;
+        add_rows(&mut self.tables.absences, contents.absences, &ids)?;
         Ok(contents.covers)
     }
 }
 
+/// For tables whose keys are ids in [`Labels::names`].
+pub(super) fn encode_labelled(tables: &Tables, labels: &Labels) -> Vec<u8> {
+    let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).site);
+    encode(tables, labels.names(), site_of, labels.clock_corrections_us(), &[])
+}
+
 /// Writes only the names that the tables use.
-pub(super) fn encode(
+fn encode(
     tables: &Tables,
     names: &Names,
     site_of: impl Fn(NameId) -> Option<NameId>,
@@ -141,6 +156,7 @@ pub(super) fn encode(
     let mut used = UsedNames { places: vec![0; names.list.len()], ids: Vec::new() };
     let aggregates = tables.aggregates.each_ref().map(|table| encode_rows(table, &mut used));
     let (links, health) = (encode_rows(&tables.links, &mut used), encode_rows(&tables.health, &mut used));
+    let absences = encode_rows(&tables.absences, &mut used);
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
@@ -153,6 +169,7 @@ pub(super) fn encode(
         aggregates: aggregates.each_ref().map(Vec::as_slice),
         links: &links,
         health: &health,
+        absences: &absences,
     };
     contents.encode()
 }
@@ -205,7 +222,16 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
         Some([1, contents @ ..]) => {
             let (covers, names, sites, aggregates, links, health) =
                 postcard::from_bytes(contents).map_err(FormatError::damaged)?;
-            Ok(FileBody { covers, names, sites, aggregates, links, health, clock_corrections_us: Vec::new() })
+            Ok(FileBody {
+                covers,
+                names,
+                sites,
+                aggregates,
+                links,
+                health,
+                clock_corrections_us: Vec::new(),
+                absences: &[],
+            })
         }
         Some([version, ..]) => Err(FormatError::Version(version.to_string())),
         _ => Err(FormatError::damaged("it is not a summary")),

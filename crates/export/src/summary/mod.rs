@@ -3,6 +3,7 @@
 //! Every commit adds one small file to each minute that its records ended in. A roll-up merges a
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
+mod absence;
 mod file;
 mod rows;
 mod summariser;
@@ -10,6 +11,8 @@ mod summariser;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use absence::Absence;
+pub(crate) use absence::Gaps;
 pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
 pub use rows::{Aggregate, HealthSample, LinkStats, Merge, TrafficSums};
 pub(crate) use summariser::Summariser;
@@ -70,6 +73,8 @@ pub struct Tables {
     pub links: Table<LinkStats>,
     /// By tap.
     pub health: Table<Vec<HealthSample>>,
+    /// By tap. It means something only within one minute.
+    pub absences: Table<Absence>,
 }
 
 impl Tables {
@@ -99,6 +104,7 @@ impl Summary {
         self.problems.extend_from_slice(&other.problems);
         self.tables.links.merge(&other.tables.links, own);
         self.tables.health.merge(&other.tables.health, own);
+        self.tables.absences.merge(&other.tables.absences, own);
     }
 }
 

@@ -50,14 +50,7 @@ impl Summariser {
     /// Encodes the tables, after which records may be pushed with other labels.
     pub fn encode(&mut self, labels: &Labels) {
         for (minute, tables) in std::mem::take(&mut self.minutes) {
-            let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).site);
-            let file = file::encode(
-                &tables.finish(labels),
-                labels.names(),
-                site_of,
-                labels.clock_corrections_us(),
-                &[],
-            );
+            let file = file::encode_labelled(&tables.finish(labels), labels);
             self.encoded_bytes += file.capacity();
             self.encoded.push((minute, file));
         }

@@ -40,6 +40,7 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
             refused: Some(0),
             dropped: Some(dropped),
             clock_correction_us: 0,
+            retired: false,
         };
         let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
         fixture
@@ -79,6 +80,7 @@ async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
             refused: Some(0),
             dropped: Some(dropped),
             clock_correction_us: 0,
+            retired: false,
         }
     };
     let at = |time: &str| parse_time(&format!("2027-01-15 {time}")).unwrap();

@@ -1,0 +1,81 @@
+//! When in a minute a tap was not there. It is a set, so any number of shards may note the same gap.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crosstap_packet::TapId;
+use serde::{Deserialize, Serialize};
+
+use super::{Merge, NO_NAME, Tables, file};
+use crate::Labels;
+use crate::layout::{MINUTE_US, minute_of};
+
+const SECOND_US: u64 = 1_000_000;
+/// Of a longer gap, only the end is noted. It is that long only if no tap saw a packet in it.
+const MAX_GAP_US: u64 = 60 * MINUTE_US;
+
+/// One tap's absence in one minute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    /// Bit n is set if its feed had a gap in second n.
+    pub missing_seconds: u64,
+    /// The cluster no longer waited for it.
+    pub retired: bool,
+}
+
+impl Merge for Absence {
+    fn merge(&mut self, other: &Absence) {
+        self.missing_seconds |= other.missing_seconds;
+        self.retired |= other.retired;
+    }
+}
+
+/// The gaps that one worker has passed: the seconds, by minute and tap.
+#[derive(Default)]
+pub struct Gaps(BTreeMap<u64, BTreeMap<TapId, u64>>);
+
+impl Gaps {
+    pub fn note(&mut self, tap: TapId, gap_us: Range<u64>) {
+        let mut from_us = gap_us.start.max(gap_us.end.saturating_sub(MAX_GAP_US));
+        while from_us < gap_us.end {
+            let (minute, start_us) = (minute_of(from_us), from_us - from_us % MINUTE_US);
+            let to_us = gap_us.end.min(start_us.saturating_add(MINUTE_US));
+            let (first, end) = ((from_us - start_us) / SECOND_US, (to_us - start_us).div_ceil(SECOND_US));
+            *self.0.entry(minute).or_default().entry(tap).or_default() |= (1 << end) - (1 << first);
+            from_us = to_us;
+        }
+    }
+
+    /// A summary file for each minute.
+    pub fn encode(self, labels: &Labels) -> Vec<(u64, Vec<u8>)> {
+        let encode = |(minute, taps): (u64, BTreeMap<TapId, u64>)| {
+            let mut tables = Tables::default();
+            for (tap, seconds) in taps {
+                tables.absences.row((labels.name_ids(tap).tap, NO_NAME)).missing_seconds = seconds;
+            }
+            (minute, file::encode_labelled(&tables, labels))
+        };
+        self.0.into_iter().map(encode).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_marks_every_second_that_it_touches_in_each_minute() {
+        let mut gaps = Gaps::default();
+        gaps.note(3, 58 * SECOND_US + 1..122 * SECOND_US);
+        gaps.note(3, 125 * SECOND_US..125 * SECOND_US + 1);
+        let seconds: Vec<_> = gaps.0.iter().map(|(&minute, taps)| (minute, taps[&3])).collect();
+        assert_eq!(seconds, [(0, 0b11 << 58), (1, (1 << 60) - 1), (2, 0b10_0011)]);
+    }
+
+    #[test]
+    fn a_gap_of_years_takes_an_hour_of_rows() {
+        let mut gaps = Gaps::default();
+        gaps.note(0, 0..1_800_000_030 * SECOND_US);
+        assert_eq!(gaps.0.len(), 61);
+    }
+}
