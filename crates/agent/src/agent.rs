@@ -10,7 +10,7 @@ use crosstap_clock::wall_us;
 use crosstap_config::{Config, Identity};
 use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
-use crosstap_protocol::tap_buffer::TapBuffer;
+use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
 use crosstap_slice::Sharding;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -32,7 +32,7 @@ const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Settings that apply to each tap.
 #[derive(Clone, Debug)]
 pub struct Options {
-    pub buffer_bytes: u64,
+    pub capacity: Capacity,
     pub spool_dir: PathBuf,
     /// Zero keeps no spool.
     pub spool_bytes: u64,
@@ -83,7 +83,7 @@ impl Agent {
             .nodes
             .iter()
             .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
-        let buffer = TapBuffer::new(hello, nodes.collect(), options.buffer_bytes);
+        let buffer = TapBuffer::new(hello, nodes.collect(), options.capacity);
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
         let shared = Arc::new(Shared::new(name, hello, buffer, history, slicing.max_skew_us));
         Ok(Agent {

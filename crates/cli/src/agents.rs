@@ -11,14 +11,12 @@ use bytesize::ByteSize;
 use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_inputs::{CapturedTap, Inputs};
-use crosstap_timing::BUFFER_MARGIN_US;
+use crosstap_protocol::tap_buffer::Capacity;
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::output::ProgressTimer;
 use crate::process;
 
-/// A full 40 Gb/s tap: 6.25 M packets a second at up to 12 bytes each.
-const FULL_TAP_BYTES_PER_US: u64 = 75;
 const DEFAULT_SPOOL_BYTES: u64 = 4 << 30;
 const ROUND: Duration = Duration::from_millis(20);
 
@@ -49,11 +47,10 @@ impl AgentArgs {
         stop: Arc<AtomicBool>,
     ) -> anyhow::Result<Fleet> {
         let share_bytes = crosstap_memory::default_budget_bytes()? / 2 / taps.len().max(1) as u64;
-        let buffer_bytes =
-            self.buffer.map_or(full_tap_buffer_bytes(config.max_lag).min(share_bytes), |size| size.0);
-        ensure!(buffer_bytes > 0, "--buffer must be more than zero");
+        ensure!(self.buffer.is_none_or(|size| size.0 > 0), "--buffer must be more than zero");
+        let default = Capacity::for_max_lag(config.max_lag.as_micros() as u64, share_bytes);
         let options = Options {
-            buffer_bytes,
+            capacity: self.buffer.map_or(default, |size| Capacity::fixed(size.0)),
             spool_dir: self.spool.unwrap_or_else(|| config.dir.join("spool")),
             spool_bytes: self.spool_size.map_or(DEFAULT_SPOOL_BYTES, |size| size.0),
             history: self.history,
@@ -61,11 +58,6 @@ impl AgentArgs {
         process::allow_many_files()?;
         Fleet::start(config, taps, &options, stop)
     }
-}
-
-/// What a tap has to hold while the cluster waits for another.
-fn full_tap_buffer_bytes(max_lag: Duration) -> u64 {
-    (max_lag.as_micros() as u64 + BUFFER_MARGIN_US) * FULL_TAP_BYTES_PER_US
 }
 
 /// Opens `[NAME=]FILE` arguments, and says how they were grouped into taps.
@@ -155,15 +147,4 @@ pub fn check(outcomes: &[Outcome]) -> anyhow::Result<()> {
     };
     ensure!(failures.is_empty(), "{}", failures.iter().map(line).collect::<Vec<_>>().join("\ncrosstap: "));
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_default_buffer_outlasts_max_lag_at_40_gb_s() {
-        let seconds = |max_lag| full_tap_buffer_bytes(Duration::from_secs(max_lag)) / (6_250_000 * 12);
-        assert_eq!([10, 30, 120].map(seconds), [30, 50, 140]);
-    }
 }

@@ -1,6 +1,7 @@
 //! Arguments that several commands take.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use crosstap_config::{Config, ConfigError, DEFAULT_SITE, FILE_NAME, TapEntry};
@@ -31,6 +32,28 @@ impl LocalMemory {
     /// Runs this very program as the nodes, within the budget.
     pub fn launch(&self) -> std::io::Result<Launch> {
         Ok(Launch { memory_bytes: self.memory.map(|size| size.0), ..Launch::new(std::env::current_exe()?) })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Timeouts {
+    /// A record closes after this much silence [default: 18s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub idle_timeout: Option<Duration>,
+    /// For this much longer a silent connection is known again if it goes on; 0 turns that off [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub resume_window: Option<Duration>,
+}
+
+impl Timeouts {
+    /// The default settings, but for these.
+    pub fn config(&self) -> Config {
+        let default = Config::default();
+        Config {
+            idle_timeout: self.idle_timeout.unwrap_or(default.idle_timeout),
+            resume_window: self.resume_window.unwrap_or(default.resume_window),
+            ..default
+        }
     }
 }
 

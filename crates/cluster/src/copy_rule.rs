@@ -80,15 +80,19 @@ pub(crate) mod tests {
 
     /// One running node for each letter, which is its site.
     pub fn cluster(sites: &str) -> ClusterState {
-        let layout = Layout { shards: 1, step_us: SECOND, idle_timeout_us: 18 * SECOND, max_skew_us: 0 };
+        let layout = Layout { shards: 1, step_us: SECOND };
         let spec = |(number, site): (usize, char)| NodeSpec {
             name: format!("n{number}"),
             site: site.into(),
             address: number.to_string(),
             voter: true,
         };
-        let mut cluster =
-            ClusterState::genesis(layout, sites.chars().enumerate().map(spec).collect(), Vec::new());
+        let mut cluster = ClusterState::genesis(
+            layout,
+            crate::state::tests::RULES.into(),
+            sites.chars().enumerate().map(spec).collect(),
+            Vec::new(),
+        );
         cluster.members.iter_mut().for_each(|member| Arc::make_mut(member).up = true);
         cluster
     }

@@ -1,7 +1,7 @@
 //! The numbers that the logic runs by.
 
 use crosstap_slice::Grid;
-use crosstap_tcp::Rules;
+pub use crosstap_tcp::Rules;
 use serde::{Deserialize, Serialize};
 
 /// What is fixed when a cluster is created.
@@ -10,19 +10,9 @@ pub struct Layout {
     pub shards: u16,
     /// The length of a batch. Its multiples are the grid.
     pub step_us: u64,
-    pub idle_timeout_us: u64,
-    pub max_skew_us: u64,
 }
 
 impl Layout {
-    pub fn rules(&self) -> Rules {
-        Rules {
-            idle_timeout_us: self.idle_timeout_us,
-            resume_window_us: crosstap_timing::DEFAULT_RESUME_WINDOW_US,
-            max_skew_us: self.max_skew_us,
-        }
-    }
-
     /// The grid line at or below `time_us`.
     pub fn floor(&self, time_us: u64) -> u64 {
         Grid::new(self.step_us).floor(time_us)
@@ -37,6 +27,7 @@ impl Layout {
 /// What each node may choose anew at every start.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
+    /// Unless the cluster state has [another](crate::state::Settings::max_lag_us).
     pub max_lag_us: u64,
     pub commit_interval_us: u64,
     pub failure_timeout_us: u64,

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::credentials::Authority;
-use crate::{Config, ConfigError, Identity, parse, render};
+use crate::{Config, ConfigError, Identity, render};
 
 pub const FILE_NAME: &str = "crosstap.toml";
 const AUTHORITY_DIR: &str = "ca";
@@ -16,8 +16,7 @@ const SECRET_MODE: u32 = 0o600;
 
 /// Creates a new cluster's files in `dir`. Invalid settings or an existing cluster leave it untouched.
 pub fn create(dir: &Path, config: &Config) -> Result<(), ConfigError> {
-    let text = render::render(config);
-    parse::parse(&text, dir.to_owned()).map_err(|fault| ConfigError::Setting(fault.message))?;
+    config.check()?;
     if let Some(name) =
         [FILE_NAME, AUTHORITY_DIR, CREDENTIALS_DIR].iter().find(|name| dir.join(name).exists())
     {
@@ -35,7 +34,7 @@ pub fn create(dir: &Path, config: &Config) -> Result<(), ConfigError> {
     for identity in config.identities() {
         write_credentials(dir, &authority, &identity)?;
     }
-    write_new(&dir.join(FILE_NAME), &text, 0o644).map(drop)
+    write_new(&dir.join(FILE_NAME), &render::render(config), 0o644).map(drop)
 }
 
 /// Issues credentials for one more party, using the authority in `dir`, and returns their path.

@@ -24,6 +24,7 @@ pub const DEFAULT_SITE: &str = "main";
 /// Limits that hold for the file and the command line alike.
 pub const IDLE_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_millis(1)..=Duration::from_secs(30 * 86_400);
+pub const RESUME_WINDOWS: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(86_400);
 pub const MAX_SKEW: Duration = Duration::from_secs(60);
 pub const MIN_MEMORY: ByteSize = ByteSize::mib(32);
 
@@ -35,6 +36,7 @@ pub struct Config {
     pub shards: u16,
     pub batch: Duration,
     pub idle_timeout: Duration,
+    pub resume_window: Duration,
     pub max_skew: Duration,
     pub max_lag: Duration,
     pub commit_interval: Duration,
@@ -102,6 +104,7 @@ impl Default for Config {
             shards: 1024,
             batch: Duration::from_millis(250),
             idle_timeout: Duration::from_micros(crosstap_timing::DEFAULT_IDLE_TIMEOUT_US),
+            resume_window: Duration::from_micros(crosstap_timing::DEFAULT_RESUME_WINDOW_US),
             max_skew: Duration::from_millis(250),
             max_lag: Duration::from_micros(crosstap_timing::DEFAULT_MAX_LAG_US),
             commit_interval: Duration::from_micros(crosstap_timing::DEFAULT_COMMIT_INTERVAL_US),
@@ -132,6 +135,12 @@ impl Config {
             }
             None => ConfigError::File { path, message: fault.message },
         })
+    }
+
+    /// Holds settings that are in no file to the ranges and relations of those that are.
+    pub fn check(&self) -> Result<(), ConfigError> {
+        let parsed = parse::parse(&render::render(self), self.dir.clone());
+        parsed.map(drop).map_err(|fault| ConfigError::Setting(fault.message))
     }
 
     /// Reads a party's credentials from the `credentials` directory beside the file.

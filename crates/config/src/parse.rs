@@ -12,7 +12,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use crate::names::{check_address, check_listen_address, check_name};
-use crate::{Config, DEFAULT_SITE, IDLE_TIMEOUTS, MAX_SKEW, MIN_MEMORY, NodeEntry, TapEntry};
+use crate::{Config, DEFAULT_SITE, IDLE_TIMEOUTS, MAX_SKEW, MIN_MEMORY, NodeEntry, RESUME_WINDOWS, TapEntry};
 
 pub(crate) const VERSION: i64 = 1;
 const MAX_NODES: usize = 1000;
@@ -48,6 +48,7 @@ struct File {
     shards: Option<Spanned<i64>>,
     batch: Quantity,
     idle_timeout: Quantity,
+    resume_window: Quantity,
     max_skew: Quantity,
     max_lag: Quantity,
     commit_interval: Quantity,
@@ -102,6 +103,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
         shards: file.shards.as_ref().map_or(Ok(default.shards), shards)?,
         batch: duration("batch", &file.batch, default.batch, ms(1)..=s(10))?,
         idle_timeout: duration("idle-timeout", &file.idle_timeout, default.idle_timeout, IDLE_TIMEOUTS)?,
+        resume_window: duration("resume-window", &file.resume_window, default.resume_window, RESUME_WINDOWS)?,
         max_skew: duration("max-skew", &file.max_skew, default.max_skew, ms(0)..=MAX_SKEW)?,
         max_lag: duration("max-lag", &file.max_lag, default.max_lag, ms(1)..=s(3600))?,
         commit_interval: duration(

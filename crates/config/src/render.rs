@@ -6,9 +6,10 @@ use crate::Config;
 use crate::parse::VERSION;
 
 pub(crate) fn render(config: &Config) -> String {
-    let [batch, idle_timeout, max_skew, max_lag, commit_interval, failure_timeout] = [
+    let [batch, idle_timeout, resume_window, max_skew, max_lag, commit_interval, failure_timeout] = [
         config.batch,
         config.idle_timeout,
+        config.resume_window,
         config.max_skew,
         config.max_lag,
         config.commit_interval,
@@ -36,14 +37,18 @@ version = {VERSION}
 sink = {sink}
 
 # A record closes after this much silence. A longer timeout delays every record by as much.
-# Fixed once the cluster has started.
+# Once the cluster has started, change it with `crosstap admin set`.
 idle-timeout = {idle_timeout}
+
+# For this much longer a silent connection is remembered, so that it is known again if it goes on.
+# 0s turns that off. Once the cluster has started, change it with `crosstap admin set`.
+resume-window = {resume_window}
 
 # How far two taps' clocks may differ. Fixed once the cluster has started.
 max-skew = {max_skew}
 
 # How long to wait for a tap that is silent or behind. After that its packets are refused, and
-# records are partial. The taps' default buffer grows with it.
+# records are partial. The taps' default buffer grows with it. `crosstap admin set` overrides it.
 max-lag = {max_lag}
 
 # Each node's memory budget. Without it, a node takes a share of its machine or cgroup.

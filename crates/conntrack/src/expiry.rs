@@ -8,6 +8,7 @@ use crate::table::{Store, Stored};
 impl Tracker {
     /// Moves the horizon to `horizon_us`, unless it is there already.
     pub(crate) fn expire(&mut self, horizon_us: u64, out: Emit) {
+        self.follow_schedule(horizon_us, out);
         let state = &mut self.state;
         if horizon_us <= state.horizon_us {
             return;
@@ -18,7 +19,7 @@ impl Tracker {
         self.v4.close_before(cutoff_us, CloseCause::Idle, state, out);
         self.v6.close_before(cutoff_us, CloseCause::Idle, state, out);
         state.filter.forget(horizon_us);
-        state.outages.forget(horizon_us, state.clock_us, state.rules.idle_timeout_us);
+        state.outages.forget(horizon_us, state.clock_us, &state.timeouts);
     }
 }
 

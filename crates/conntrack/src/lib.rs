@@ -14,6 +14,7 @@ mod expiry;
 mod hash;
 mod merge;
 mod outages;
+mod schedule;
 mod siblings;
 mod state;
 mod table;
@@ -27,6 +28,8 @@ pub use crosstap_tcp::Rules;
 pub use delta::RestoreError;
 pub use merge::{PacketScratch, Scratch};
 use outages::Outage;
+use schedule::Timeouts;
+pub use schedule::{Period, Schedule};
 use state::{CloseCause, TrackerState};
 use table::Store;
 use table::entry::EvictionRank;
@@ -56,9 +59,11 @@ pub struct Stats {
 
 impl Tracker {
     /// An empty tracker with no budget. `hash_key` is a secret, and must be the same for a restore.
-    pub fn new(rules: Rules, hash_key: [u8; 16]) -> Tracker {
+    pub fn new(rules: impl Into<Schedule>, hash_key: [u8; 16]) -> Tracker {
+        let timeouts = Timeouts::at(rules.into(), 0);
         let state = TrackerState {
-            rules,
+            rules: timeouts.rules(),
+            timeouts,
             hasher: hash::KeyHasher::new(hash_key),
             horizon_us: 0,
             clock_us: 0,
@@ -149,6 +154,7 @@ impl Tracker {
 
     fn begin_step(&mut self, step: &Range<u64>, out: &mut impl FnMut(&Record)) {
         self.advance(step.start, out);
+        self.follow_schedule(step.end, out);
         self.state.clock_us = self.state.clock_us.max(step.end);
     }
 }

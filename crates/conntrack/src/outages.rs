@@ -7,6 +7,7 @@ use std::ops::Range;
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
 
+use crate::schedule::Timeouts;
 use crate::state::Emit;
 
 /// The outages that can still affect a record.
@@ -84,11 +85,11 @@ impl FeedOutages {
     /// Forgets the outages that no open or future connection can overlap. Every open connection has had a
     /// packet within the idle timeout, so a round of that length sees them all.
     #[inline]
-    pub fn forget(&mut self, horizon_us: u64, clock_us: u64, idle_timeout_us: u64) {
-        if horizon_us < self.round_start_us.saturating_add(idle_timeout_us) {
+    pub fn forget(&mut self, horizon_us: u64, clock_us: u64, timeouts: &Timeouts) {
+        if horizon_us < timeouts.deadline_us(self.round_start_us) {
             return;
         }
-        let needed_us = self.round_exposure_us.min(horizon_us).saturating_sub(idle_timeout_us);
+        let needed_us = timeouts.silent_before_us(self.round_exposure_us.min(horizon_us)).saturating_sub(1);
         self.outages.retain(|outage| outage.end_us > needed_us);
         self.outages.shrink_to_fit();
         self.cached = CachedOverlap::default();

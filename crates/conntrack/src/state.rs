@@ -7,13 +7,16 @@ use crate::delta::Removals;
 use crate::eviction::filter::EvictionFilter;
 use crate::hash::KeyHasher;
 use crate::outages::FeedOutages;
+use crate::schedule::Timeouts;
 use crate::table::entry::{Entry, Tracked, flow_key};
 
 /// Takes each record as it closes.
 pub(crate) type Emit<'a, 'b> = &'a mut (dyn FnMut(&Record) + 'b);
 
 pub(crate) struct TrackerState {
+    /// Those of the current period of `timeouts`.
     pub rules: Rules,
+    pub timeouts: Timeouts,
     pub hasher: KeyHasher,
     /// Every record that was due by this time has been closed.
     pub horizon_us: u64,
@@ -36,17 +39,21 @@ pub(crate) enum CloseCause {
 }
 
 impl TrackerState {
+    pub fn set_timeouts(&mut self, timeouts: Timeouts) {
+        (self.rules, self.timeouts) = (timeouts.rules(), timeouts);
+    }
+
     /// The first instant at which a packet can no longer join a connection.
     #[inline]
     pub fn deadline_us(&self, last_seen_us: u64) -> u64 {
-        last_seen_us.saturating_add(self.rules.idle_timeout_us)
+        self.timeouts.deadline_us(last_seen_us)
     }
 
     /// At `now_us`, the connections last seen before the returned time have expired. It is also the earliest
     /// time of a packet that could belong to a connection first seen at `now_us`.
     #[inline]
     pub fn silent_before_us(&self, now_us: u64) -> u64 {
-        now_us.checked_sub(self.rules.idle_timeout_us).map_or(0, |last_due_us| last_due_us.saturating_add(1))
+        self.timeouts.silent_before_us(now_us)
     }
 
     /// Emits an entry's record, with its ending and its reasons for being partial.

@@ -1,15 +1,22 @@
-//! The `Admin` service: status, and changes to nodes and taps. Its client is [`crosstap_net::AdminClient`].
+//! The `Admin` service: status, and the operator's changes. Its client is [`crosstap_net::AdminClient`].
 
 use crosstap_cluster::state::{Command, StoredCommand};
+use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Readiness};
 use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
-use crosstap_protocol::admin::{AdminCommand, AdminReply, AdminRequest};
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
 
 use crate::handle::Handle;
 use crate::replica::Replica;
+use crate::settings;
 
-pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) -> anyhow::Result<()> {
+pub async fn serve(
+    link: Link,
+    config: &Config,
+    node: &Handle,
+    consensus: &Consensus<Replica>,
+) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_ADMIN_FRAME_BYTES).await? {
         let Some(status) = node.status().await else {
@@ -25,14 +32,19 @@ pub async fn serve(link: Link, node: &Handle, consensus: &Consensus<Replica>) ->
             AdminRequest::NextSequence => {
                 AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
             }
-            AdminRequest::Change(change) => make_change(change, consensus).await,
+            AdminRequest::Change(change) => make_change(change, config, consensus).await,
         };
         writer.send(&[messages::encode(&reply)]).await?;
     }
     Ok(())
 }
 
-async fn make_change(command: AdminCommand, consensus: &Consensus<Replica>) -> AdminReply {
+async fn make_change(command: AdminCommand, config: &Config, consensus: &Consensus<Replica>) -> AdminReply {
+    if let Admin::Set(change) = command.change
+        && let Err(error) = settings::check_change(config, change)
+    {
+        return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
+    }
     let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
     if outcome().is_none()
         && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(command.clone()))).await

@@ -12,6 +12,7 @@ mod metrics;
 mod pack;
 mod replica;
 mod reports;
+mod settings;
 mod setup;
 mod sink;
 mod store;
@@ -26,7 +27,7 @@ use anyhow::Context;
 use copies::Peers;
 use crosstap_cluster::node::Node;
 use crosstap_cluster::settings::Tuning;
-use crosstap_cluster::state::{ClusterState, StoredState};
+use crosstap_cluster::state::StoredState;
 use crosstap_cluster::worker::Worker;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Machine};
@@ -78,8 +79,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
     tokio::spawn(disk.scrub(|_| true));
-    let genesis = Arc::new(setup::genesis(config));
-    let replica = Replica(StoredState::V2(genesis.clone()));
+    let replica = Replica(StoredState::V2(Arc::new(setup::genesis(config))));
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),
         name: name.clone(),
@@ -89,14 +89,21 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         force_vote: options.force_vote,
     })
     .await?;
-    let services = Services { tls, node, consensus: consensus.clone(), disk, sink: sink.files().clone() };
+    let services = Services {
+        config: Arc::new(config.clone()),
+        tls,
+        node,
+        consensus: consensus.clone(),
+        disk,
+        sink: sink.files().clone(),
+    };
     if let Some(address) = &entry.metrics {
         metrics::start(address, services.node.clone(), consensus.readiness(), sink.clone()).await?;
     }
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);
 
-    let serve = join_and_serve(&options, &genesis, tuning, credentials.hash_key(), services, sink, events);
+    let serve = join_and_serve(&options, tuning, credentials.hash_key(), services, sink, events);
     let result = tokio::select! {
         result = serve => result,
         error = consensus.failed() => Err(error.into()),
@@ -109,7 +116,6 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
 /// Waits until this node knows the cluster state, and then does its work until it is retired.
 async fn join_and_serve(
     options: &NodeOptions,
-    genesis: &ClusterState,
     tuning: Tuning,
     hash_key: [u8; 16],
     services: Services,
@@ -120,14 +126,14 @@ async fn join_and_serve(
     let mut peers = Peers::new(tls.clone());
     let held = driver::await_log(&services.consensus, &mut events).await;
     let cluster = services.consensus.state().borrow().0.current();
-    setup::check_layout(genesis.layout, cluster.layout)?;
+    settings::check_file(&options.config, &cluster)?;
     let me =
         cluster.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
     sink.join(&cluster, &mut peers).await?;
 
     let workers = (0..tuning.workers).map(|index| {
         let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
-        workers::spawn(index, Worker::new(cluster.layout, hash_key, budget_bytes), services.node.clone())
+        workers::spawn(index, Worker::new(&cluster, hash_key, budget_bytes), services.node.clone())
     });
     tokio::spawn(sink.clone().watch());
     tokio::spawn(upkeep::keep_up(sink.files().clone(), services.node.clone()));

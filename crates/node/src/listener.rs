@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use crosstap_cluster::node::{Input, LinkId};
+use crosstap_config::Config;
 use crosstap_consensus::Consensus;
 use crosstap_net::{Identity, Link, Service, Tls};
 use crosstap_protocol::messages;
@@ -26,6 +28,7 @@ const MAX_HOSTS_NAMED: usize = 4096;
 
 #[derive(Clone)]
 pub struct Services {
+    pub config: Arc<Config>,
     pub tls: Tls,
     pub node: Handle,
     pub consensus: Consensus<Replica>,
@@ -46,7 +49,7 @@ pub async fn accept(listener: TcpListener, services: Services) {
 }
 
 async fn serve(socket: TcpStream, id: LinkId, services: Services) {
-    let Services { tls, node, consensus, disk, sink } = services;
+    let Services { config, tls, node, consensus, disk, sink } = services;
     let address = socket.peer_addr();
     let (identity, service, link) = match tls.accept(socket).await {
         Ok(accepted) => accepted,
@@ -63,7 +66,7 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         }
         (Identity::Node(name), Service::Control) => reports::serve(name, link, &node).await,
         (Identity::Node(name), Service::Copies) => copies::serve(name, link, disk, sink).await,
-        (Identity::Admin, Service::Admin) => admin::serve(link, &node, &consensus).await,
+        (Identity::Admin, Service::Admin) => admin::serve(link, &config, &node, &consensus).await,
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
     match served {

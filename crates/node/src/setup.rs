@@ -4,9 +4,9 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use crosstap_cluster::budget;
-use crosstap_cluster::settings::{Layout, Tuning};
+use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_cluster::state::ClusterState;
 use crosstap_config::{Config, NodeEntry};
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
@@ -30,34 +30,15 @@ pub fn node_spec(node: &NodeEntry) -> NodeSpec {
 }
 
 pub fn genesis(config: &Config) -> ClusterState {
-    let layout = Layout {
-        shards: config.shards,
-        step_us: micros(config.batch),
+    let layout = Layout { shards: config.shards, step_us: micros(config.batch) };
+    let rules = Rules {
         idle_timeout_us: micros(config.idle_timeout),
+        resume_window_us: micros(config.resume_window),
         max_skew_us: micros(config.max_skew),
     };
     let nodes = config.nodes.iter().map(node_spec);
     let taps = config.taps.iter().map(|tap| TapSpec { name: tap.name.clone(), site: tap.site.clone() });
-    ClusterState::genesis(layout, nodes.collect(), taps.collect())
-}
-
-pub fn check_layout(configured: Layout, actual: Layout) -> anyhow::Result<()> {
-    let settings = |l: Layout| {
-        let time = |us| format!("{:?}", Duration::from_micros(us));
-        [
-            ("shards", l.shards.to_string()),
-            ("batch", time(l.step_us)),
-            ("idle-timeout", time(l.idle_timeout_us)),
-            ("max-skew", time(l.max_skew_us)),
-        ]
-    };
-    for ((name, here), (_, there)) in settings(configured).into_iter().zip(settings(actual)) {
-        ensure!(
-            here == there,
-            "{name} is {here} in the configuration, but the cluster was created with {there}"
-        );
-    }
-    Ok(())
+    ClusterState::genesis(layout, rules.into(), nodes.collect(), taps.collect())
 }
 
 pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {

@@ -44,11 +44,30 @@ pub enum Admin {
     /// Stops waiting for a tap, so that its absence no longer makes records partial.
     RetireTap(String),
     /// Gives up data whose copies are all gone. Each shard, named with its epoch, restarts empty.
-    Abandon { shards: Vec<(ShardId, u64)>, files: Vec<ObjectId> },
+    Abandon {
+        shards: Vec<(ShardId, u64)>,
+        files: Vec<ObjectId>,
+    },
     /// Lets the shards that a panic has stopped analyse again.
     ResumeShards,
     /// Starts capture time over once every feed has ended, and declares these taps again.
     ResetTime(Vec<TapSpec>),
+    Set(SettingsChange),
+}
+
+/// New values for some of the settings that can change on a running cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsChange {
+    pub idle_timeout_us: Option<u64>,
+    pub resume_window_us: Option<u64>,
+    pub max_lag: Option<MaxLag>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MaxLag {
+    /// Each node goes by its own configuration file.
+    FromFile,
+    Micros(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

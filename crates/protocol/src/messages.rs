@@ -111,11 +111,12 @@ pub struct Part {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToTap {
-    /// The feed is registered. Sent again when its end is committed, or the list of nodes changes.
+    /// The feed is registered. Sent again when its end is committed, or the nodes or `max-lag` change.
     Welcome {
         took_over: bool,
         ended: bool,
         nodes: Vec<NodeAddress>,
+        max_lag_us: u64,
     },
     ShardAcks(Vec<ShardAck>),
     Credit(Credit),

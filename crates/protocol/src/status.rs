@@ -18,6 +18,7 @@ pub struct Status {
     /// Whether every tap has ended and every record has reached the sink.
     pub finished: bool,
     pub shards: u16,
+    pub settings: SettingsStatus,
     /// All capture time before this is committed by every shard.
     pub committed_us: u64,
     /// How far the cluster has committed into the future, by the clocks of its nodes and taps.
@@ -37,6 +38,18 @@ pub struct Status {
     pub stopped_shards: Vec<StoppedShard>,
     pub nodes: Vec<NodeStatus>,
     pub taps: Vec<TapStatus>,
+}
+
+/// The latest values of the settings that `admin set` changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsStatus {
+    pub idle_timeout_us: u64,
+    pub resume_window_us: u64,
+    /// The capture time from which those two hold. Zero if they always have.
+    pub from_us: u64,
+    pub max_lag_us: u64,
+    /// Whether `max_lag_us` is from the configuration file of the node that answered.
+    pub max_lag_from_file: bool,
 }
 
 impl Status {

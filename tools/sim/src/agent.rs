@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::messages::{Hello, NodeAddress, ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
+use crosstap_protocol::tap_buffer::{Ack, Capacity, TapBuffer};
 use crosstap_slice::Batch;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
@@ -74,7 +74,7 @@ impl World<'_> {
         let nodes = (0..self.scenario.nodes)
             .map(|node| NodeAddress { name: node.to_string(), address: String::new() });
         let capacity_bytes = if live { self.scenario.live_buffer_bytes } else { 20_000 };
-        let mut buffer = TapBuffer::new(hello, nodes.collect(), capacity_bytes);
+        let mut buffer = TapBuffer::new(hello, nodes.collect(), Capacity::fixed(capacity_bytes));
         let (batches, mut next_batch) = (&self.workload.batches[tap], 0);
         let clock_us = self.capture_clock_us(tap);
         let is_late =

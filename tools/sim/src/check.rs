@@ -228,7 +228,7 @@ fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
 
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
-    let (gaps, idle_us) = (possible_gaps(world), world.scenario.layout.idle_timeout_us);
+    let (gaps, idle_us) = (possible_gaps(world), world.scenario.rules.idle_timeout_us);
     // A node that hears a tap ignores its give-up, so a wrong one need not show in any record.
     for (id, tap) in world.raft.cluster.taps.iter().enumerate() {
         if tap.given_up_us > 0 && !tap.retired && gaps.iter().all(|(of, _)| *of != id) {
@@ -286,7 +286,7 @@ fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violat
     let narrow = scenario.faults.iter().filter(|fault| fault.kind == Kind::TapNarrow);
     let lags_us = world.tap_lag_us.iter().copied().chain(narrow.map(|fault| fault.for_us / 2));
     let (lag_us, mut worst_us) = (lags_us.max().unwrap_or(0), 0);
-    let closing_us = scenario.layout.idle_timeout_us + scenario.layout.step_us;
+    let closing_us = scenario.rules.idle_timeout_us + scenario.layout.step_us;
     let waits_us = world.silences().into_iter().map(|silence| {
         let until_us = silence.span_us.end.min(silence.span_us.start + scenario.tuning.max_lag_us + SECOND);
         world.capture_time_us(silence.span_us.start) - scenario.layout.step_us

@@ -62,7 +62,7 @@ impl World<'_> {
         AgentClocks {
             cluster: ClusterClock::new(
                 self.clock_id(party),
-                self.scenario.layout.max_skew_us,
+                self.scenario.rules.max_skew_us,
                 self.read_clocks(party),
             ),
             guard: None,
@@ -90,7 +90,7 @@ impl World<'_> {
         let Some(reading) = clocks.cluster.read(now) else { return (Vec::new(), false) };
         let guard = clocks.guard.get_or_insert_with(|| {
             let sharding = Sharding::new(HASH_KEY, layout.shards);
-            ClockGuard::new(sharding, layout.step_us, layout.max_skew_us, reading, began_us)
+            ClockGuard::new(sharding, layout.step_us, self.scenario.rules.max_skew_us, reading, began_us)
         });
         guard.handle_clocks(reading);
         due.iter().for_each(|frame| guard.push(frame, false));

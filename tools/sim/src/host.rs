@@ -147,8 +147,7 @@ impl World<'_> {
         let clock = HostClock::new(self.clock_id(Party::Node(node)), self.read_clocks(Party::Node(node)));
         let steady = self.steady();
         let host = &mut self.hosts[node];
-        let worker =
-            || Worker::new(cluster.layout, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
+        let worker = || Worker::new(&cluster, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
         let mut process = Process {
             workers: (0..tuning.workers).map(|_| (worker(), VecDeque::new())).collect(),
             state_version: cluster.version,

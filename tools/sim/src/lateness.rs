@@ -34,7 +34,7 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
 
 /// The number of late records and the worst delay.
 fn expected(world: &World, delays_us: impl Iterator<Item = u64>) -> (u64, u64) {
-    let deadline_us = world.scenario.layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
+    let deadline_us = world.scenario.rules.idle_timeout_us + EXPORT_ALLOWANCE_US;
     delays_us.fold((0, 0), |(late, worst_us), us| (late + u64::from(us > deadline_us), worst_us.max(us)))
 }
 

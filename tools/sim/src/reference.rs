@@ -78,7 +78,7 @@ impl Reference {
         } else {
             world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
         };
-        let (mut tracker, mut scratch) = (Tracker::new(layout.rules(), HASH_KEY), Scratch::default());
+        let (mut tracker, mut scratch) = (Tracker::new(world.scenario.rules, HASH_KEY), Scratch::default());
         let mut records = Vec::new();
         let out = &mut |record: &Record| records.push(record.clone());
         for (step_us, slices) in steps.into_iter().filter(|(_, slices)| !slices.is_empty()) {

@@ -111,7 +111,12 @@ impl<'a> World<'a> {
             events: BTreeMap::new(),
             scheduled: 0,
             network: Network { sites: scenario.sites, cuts: Vec::new() },
-            raft: Raft::new(ClusterState::genesis(scenario.layout, Vec::new(), Vec::new())),
+            raft: Raft::new(ClusterState::genesis(
+                scenario.layout,
+                scenario.rules.into(),
+                Vec::new(),
+                Vec::new(),
+            )),
             hosts: (0..=scenario.nodes)
                 .map(|node| Host { powered: node < scenario.nodes, ..Host::default() })
                 .collect(),
@@ -136,7 +141,12 @@ impl<'a> World<'a> {
         let declared = (0..scenario.taps).filter(|&tap| !scenario.has_fault(tap, Kind::TapAdded));
         let taps = declared.clone().map(|tap| world.tap_spec(tap));
         let nodes = (0..scenario.nodes).map(|node| world.spec(node));
-        world.raft = Raft::new(ClusterState::genesis(scenario.layout, nodes.collect(), taps.collect()));
+        world.raft = Raft::new(ClusterState::genesis(
+            scenario.layout,
+            scenario.rules.into(),
+            nodes.collect(),
+            taps.collect(),
+        ));
         for tap in declared.filter(|&tap| !scenario.has_fault(tap, Kind::TapAbsent)) {
             let start_us = world.rng.random_range(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
             world.schedule(start_us, Event::StartAgent(tap));

@@ -1,4 +1,4 @@
-//! `crosstap admin`: changes a running cluster's nodes and taps.
+//! `crosstap admin`: changes a running cluster's nodes, taps and settings.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::{Context, ensure};
 use crosstap_config::Config;
 use crosstap_net::AdminClient;
-use crosstap_protocol::admin::{Admin, TapSpec};
+use crosstap_protocol::admin::{Admin, MaxLag, SettingsChange, TapSpec};
 use crosstap_protocol::status::TapState;
 
 use crate::arguments::ConfigFile;
@@ -42,6 +42,19 @@ enum Action {
     },
     /// Stop waiting for a tap, so that its absence no longer makes records partial
     RetireTap { name: String },
+    /// Change settings. From then on, the configuration files' values for them are ignored
+    #[command(group(clap::ArgGroup::new("settings").required(true).multiple(true)))]
+    Set {
+        /// A record closes after this much silence
+        #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_micros)]
+        idle_timeout: Option<u64>,
+        /// For this much longer a silent connection is known again if it goes on; 0 turns that off
+        #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_micros)]
+        resume_window: Option<u64>,
+        /// How long to wait for a tap that is silent or behind, or `file` to go by the files again
+        #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_max_lag)]
+        max_lag: Option<MaxLag>,
+    },
     /// Let the shards that a panic has stopped analyse again
     ResumeShards,
     /// Bring the cluster's time back from the future. It exports all open connections and stops every agent
@@ -89,6 +102,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             client.change(Admin::RetireTap(name.clone())).await?;
             println!("Tap {name} is retired.");
         }
+        Action::Set { idle_timeout: idle_timeout_us, resume_window: resume_window_us, max_lag } => {
+            client.change(Admin::Set(SettingsChange { idle_timeout_us, resume_window_us, max_lag })).await?;
+            println!("The cluster has {}.", super::status::describe_settings(&client.status().await?));
+        }
         Action::ResumeShards => {
             let stopped = client.status().await?.stopped_shards.len();
             client.change(Admin::ResumeShards).await?;
@@ -98,6 +115,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Abandon { lose_data } => abandon(&client, lose_data).await?,
     }
     Ok(())
+}
+
+fn parse_micros(text: &str) -> anyhow::Result<u64> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(duration.subsec_nanos() % 1000 == 0, "it must be a whole number of microseconds");
+    duration.as_micros().try_into().ok().context("it is too long")
+}
+
+fn parse_max_lag(text: &str) -> anyhow::Result<MaxLag> {
+    if text == "file" { Ok(MaxLag::FromFile) } else { parse_micros(text).map(MaxLag::Micros) }
 }
 
 fn tap_spec(config: &Config, name: &str, site: Option<&str>) -> anyhow::Result<TapSpec> {

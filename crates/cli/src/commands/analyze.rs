@@ -9,11 +9,12 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_analyze::{Analysis, Outcome, Progress, Rules, Settings, open_taps};
-use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW};
+use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
 use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_slice::ParseCounters;
 use humantime::{format_duration, parse_duration};
 
+use crate::arguments::Timeouts;
 use crate::counters::{MAX_TAPS_LISTED, describe_reading};
 use crate::{agents, output, process};
 
@@ -40,9 +41,8 @@ pub struct Args {
     /// The memory budget, such as 4GiB [default: half of the machine or cgroup]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// A record closes after this much silence [default: 18s]
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    idle_timeout: Option<Duration>,
+    #[command(flatten)]
+    timeouts: Timeouts,
     /// How far two taps' clocks may differ [default: 250ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_skew: Option<Duration>,
@@ -82,13 +82,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     fn settings(&self) -> anyhow::Result<Settings> {
-        let default = Config::default();
-        let idle_timeout = self.idle_timeout.unwrap_or(default.idle_timeout);
-        let max_skew = self.max_skew.unwrap_or(default.max_skew);
+        let Config { idle_timeout, resume_window, max_skew, .. } = self.timeouts.config();
+        let max_skew = self.max_skew.unwrap_or(max_skew);
         let [idle_text, skew_text] = [idle_timeout, max_skew].map(format_duration);
         ensure!(
             IDLE_TIMEOUTS.contains(&idle_timeout),
             "--idle-timeout {idle_text} is not from 1ms to 30days"
+        );
+        ensure!(
+            RESUME_WINDOWS.contains(&resume_window),
+            "--resume-window {} is more than 1day",
+            format_duration(resume_window)
         );
         ensure!(max_skew <= MAX_SKEW, "--max-skew {skew_text} is more than 60s");
         ensure!(
@@ -100,7 +104,7 @@ impl Args {
         Ok(Settings {
             rules: Rules {
                 idle_timeout_us: idle_timeout.as_micros() as u64,
-                resume_window_us: crosstap_timing::DEFAULT_RESUME_WINDOW_US,
+                resume_window_us: resume_window.as_micros() as u64,
                 max_skew_us: max_skew.as_micros() as u64,
             },
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),

@@ -27,6 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for (key, value) in [
         ("batch", config.batch),
         ("idle-timeout", config.idle_timeout),
+        ("resume-window", config.resume_window),
         ("max-skew", config.max_skew),
         ("max-lag", config.max_lag),
         ("commit-interval", config.commit_interval),

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anstream::{print, println};
 use anyhow::Context;
@@ -16,7 +16,7 @@ use crosstap_sink::Sink;
 use crosstap_traffic::Profile;
 
 use crate::agents::{self, AgentArgs};
-use crate::arguments::LocalMemory;
+use crate::arguments::{LocalMemory, Timeouts};
 use crate::{counters, output, process};
 
 const ROWS_SHOWN: usize = 8;
@@ -40,9 +40,8 @@ pub struct Args {
     nodes: usize,
     #[command(flatten)]
     memory: LocalMemory,
-    /// A record closes after this much silence [default: 18s]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    idle_timeout: Option<Duration>,
+    #[command(flatten)]
+    timeouts: Timeouts,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -52,12 +51,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         agents::open_files(&args.files, &Config::default())?
     };
-    let default = Config::default();
     let settings = Config {
         shards: DEFAULT_SHARDS,
-        idle_timeout: args.idle_timeout.unwrap_or(default.idle_timeout),
         taps: recordings.iter().map(|(tap, _)| tap.clone()).collect(),
-        ..default
+        ..args.timeouts.config()
     };
     let dir = match args.dir {
         Some(dir) => dir,

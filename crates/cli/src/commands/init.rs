@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use crosstap_config::{Config, FILE_NAME, Identity, NodeEntry};
 use humantime::parse_duration;
 
-use crate::arguments::{split_site, tap_entry};
+use crate::arguments::{Timeouts, split_site, tap_entry};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -42,9 +42,8 @@ struct Settings {
     /// Where records go: s3://BUCKET/PREFIX, or a directory that all nodes share [default: DIR/records]
     #[arg(long)]
     sink: Option<String>,
-    /// A record closes after this much silence [default: 18s]
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-    idle_timeout: Option<Duration>,
+    #[command(flatten)]
+    timeouts: Timeouts,
     /// How far two taps' clocks may differ [default: 250ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_skew: Option<Duration>,
@@ -101,11 +100,10 @@ impl Settings {
             }
             sink => sink,
         };
-        let default = Config::default();
+        let default = self.timeouts.config();
         let mut config = Config {
             shards: self.shards.unwrap_or(default.shards),
             batch: self.batch.unwrap_or(default.batch),
-            idle_timeout: self.idle_timeout.unwrap_or(default.idle_timeout),
             max_skew: self.max_skew.unwrap_or(default.max_skew),
             max_lag: self.max_lag.unwrap_or(default.max_lag),
             commit_interval: self.commit_interval.unwrap_or(default.commit_interval),
@@ -115,7 +113,7 @@ impl Settings {
             memory: self.memory.map(|size| size.as_u64()),
             nodes: self.node,
             taps: self.tap.iter().map(|text| tap_entry(text)).collect(),
-            dir: default.dir,
+            ..default
         };
         super::check::check_memory(&config)?;
         config.choose_voters();

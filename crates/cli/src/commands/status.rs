@@ -1,11 +1,14 @@
 //! `crosstap status`: the cluster as its leader sees it.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use crosstap_net::AdminClient;
 use crosstap_protocol::clock::describe_time_ahead;
-use crosstap_protocol::status::{Membership, NodeStatus, Status, StoppedShard, TapState, TapStatus};
+use crosstap_protocol::status::{
+    Membership, NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus,
+};
 use crosstap_report::text::{Format, RowPrinter, Value};
 
 use crate::arguments::ConfigFile;
@@ -44,6 +47,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         "cluster    {state}; leader {leader}; {} shards; as node {} sees it",
         status.shards, status.node
     )?;
+    writeln!(out, "settings   {}", describe_settings(status))?;
     if status.committed_us > 0 {
         let time = humantime::format_rfc3339_millis(output::system_time(status.committed_us));
         writeln!(out, "committed  {} packets, up to {time}", totals.packets)?;
@@ -111,6 +115,18 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         )?;
     }
     print_stopped(out, &status.stopped_shards)
+}
+
+pub fn describe_settings(status: &Status) -> String {
+    let SettingsStatus { idle_timeout_us, resume_window_us, from_us, max_lag_us, .. } = status.settings;
+    let [idle_timeout, resume_window, max_lag] = [idle_timeout_us, resume_window_us, max_lag_us]
+        .map(|us| humantime::format_duration(Duration::from_micros(us)));
+    let from = match from_us {
+        0 => String::new(),
+        _ => format!(" from {}", humantime::format_rfc3339_millis(output::system_time(from_us))),
+    };
+    let source = if status.settings.max_lag_from_file { "from the file" } else { "by `admin set`" };
+    format!("idle-timeout {idle_timeout} and resume-window {resume_window}{from}; max-lag {max_lag} {source}")
 }
 
 fn print_stopped(out: &mut impl Write, shards: &[StoppedShard]) -> io::Result<()> {

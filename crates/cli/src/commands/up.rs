@@ -9,9 +9,9 @@ use anyhow::ensure;
 use crosstap_config::{Config, TapEntry};
 use crosstap_local::{DEFAULT_SHARDS, Launch, LocalCluster};
 use crosstap_protocol::admin::Admin;
-use crosstap_protocol::status::{TapState, TapStatus};
+use crosstap_protocol::status::{Status, TapState, TapStatus};
 
-use crate::arguments::{LocalMemory, tap_entry};
+use crate::arguments::{LocalMemory, Timeouts, tap_entry};
 use crate::{declare_taps, output, process};
 
 const DEFAULT_NODES: usize = 3;
@@ -30,9 +30,8 @@ pub struct Args {
     taps: Vec<String>,
     #[command(flatten)]
     memory: LocalMemory,
-    /// A record closes after this much silence [default: 18s]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    idle_timeout: Option<Duration>,
+    #[command(flatten)]
+    timeouts: Timeouts,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -67,25 +66,30 @@ impl Args {
     }
 
     fn create(&self, launch: &Launch) -> anyhow::Result<LocalCluster> {
-        let default = Config::default();
-        let idle_timeout = self.idle_timeout.unwrap_or(default.idle_timeout);
-        let settings = Config { shards: DEFAULT_SHARDS, idle_timeout, taps: self.tap_entries(), ..default };
+        let settings = Config { shards: DEFAULT_SHARDS, taps: self.tap_entries(), ..self.timeouts.config() };
         LocalCluster::create(&self.dir, self.nodes.unwrap_or(DEFAULT_NODES), settings, launch)
     }
 
     fn resume(&self, launch: &Launch) -> anyhow::Result<LocalCluster> {
         let (config, dir) = (Config::load(&self.dir)?, self.dir.display());
-        let (nodes, idle_timeout) = (config.nodes.len(), config.idle_timeout);
+        let nodes = config.nodes.len();
         ensure!(
             self.nodes.is_none_or(|wanted| wanted == nodes),
             "the cluster in {dir} has {nodes} nodes; leave out --nodes, or choose another --dir"
         );
-        ensure!(
-            self.idle_timeout.is_none_or(|wanted| wanted == idle_timeout),
-            "the cluster in {dir} has an idle timeout of {idle_timeout:?}; leave out --idle-timeout, or choose another --dir"
-        );
         let cluster = LocalCluster::resume(&self.dir, launch)?;
-        let (known, mut wanted) = (cluster.status()?.taps, self.tap_entries());
+        let Status { settings, taps: known, .. } = cluster.status()?;
+        for (name, option, wanted, actual_us) in [
+            ("an idle timeout", "--idle-timeout", self.timeouts.idle_timeout, settings.idle_timeout_us),
+            ("a resume window", "--resume-window", self.timeouts.resume_window, settings.resume_window_us),
+        ] {
+            let actual = Duration::from_micros(actual_us);
+            ensure!(
+                wanted.is_none_or(|wanted| wanted == actual),
+                "the cluster in {dir} has {name} of {actual:?}; leave out {option}, and change it with `crosstap admin set`"
+            );
+        }
+        let mut wanted = self.tap_entries();
         wanted.retain(|tap| known.iter().all(|known| known.name != tap.name));
         if !wanted.is_empty() {
             let specs =

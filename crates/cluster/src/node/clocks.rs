@@ -72,7 +72,7 @@ impl NodeClocks {
         let sources =
             self.nodes.values().map(source(Role::Node)).chain(self.taps.values().map(source(Role::Tap)));
         let tie_breakers = TieBreakers {
-            max_skew_us: cluster.layout.max_skew_us,
+            max_skew_us: cluster.settings.schedule.max_skew_us,
             position_us: cluster.highest_position_us(),
             // A node votes from its start, when it has heard nobody.
             previous_us: None,
@@ -88,17 +88,17 @@ impl NodeClocks {
     /// How far a node's clock is ahead, if that is too far either way.
     pub fn error_us(&self, cluster: &ClusterState, node: NodeId, now: SteadyTime) -> Option<i64> {
         let error_us = self.nodes.get(&node)?.sample_at(now).wall_us.wrapping_sub(self.time_us(now)?) as i64;
-        (error_us.unsigned_abs() > cluster.layout.max_skew_us + TRANSIT_US).then_some(error_us)
+        (error_us.unsigned_abs() > cluster.settings.schedule.max_skew_us + TRANSIT_US).then_some(error_us)
     }
 
     /// How far a position is in the future, if it is further than any can rightly be.
     pub fn ahead_us(&self, cluster: &ClusterState, position_us: u64, now: SteadyTime) -> Option<u64> {
-        position_ahead_us(position_us, self.time_us(now)?, cluster.layout.max_skew_us)
+        position_ahead_us(position_us, self.time_us(now)?, cluster.settings.schedule.max_skew_us)
     }
 
     /// The latest that a right clock can read.
     pub fn latest_us(&self, cluster: &ClusterState, now: SteadyTime) -> Option<u64> {
-        Some(self.time_us(now)?.saturating_add(cluster.layout.max_skew_us + TRANSIT_US))
+        Some(self.time_us(now)?.saturating_add(cluster.settings.schedule.max_skew_us + TRANSIT_US))
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_conntrack::Schedule;
 use crosstap_export::Chunk;
 
 use super::io::{Context, Output, RequestId};
 use super::replicate::{Replication, SlowDisks};
 use crate::object::Object;
-use crate::state::{ClusterState, Command, Commit, Delta, ObjectRef, OutboxFile, ShardCommit};
+use crate::state::{ClusterState, Command, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit};
 use crate::worker::{Cut, Job, ShardCut, WorkCounters};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
 use crosstap_timing::{RETRY_US, SteadyTime};
@@ -115,7 +116,9 @@ impl InFlight {
             && let Some(stored) = replication.poll(cx, slow_disks)
         {
             self.phase = Phase::Proposing {
-                commit: self.describe(stored, epoch_of, |seen_us| start_us(&cx.cluster, seen_us)),
+                commit: self.describe(&cx.cluster.settings.schedule, stored, epoch_of, |seen_us| {
+                    start_us(&cx.cluster, seen_us)
+                }),
                 due: SteadyTime::ZERO,
             };
         }
@@ -129,6 +132,7 @@ impl InFlight {
 
     fn describe(
         &mut self,
+        schedule: &Schedule,
         stored: BTreeMap<ObjectId, ObjectRef>,
         epoch_of: impl Fn(ShardId) -> u64,
         start_us: impl Fn(u64) -> Option<u64>,
@@ -144,12 +148,17 @@ impl InFlight {
                 open_connections: cut.open_connections,
             },
         });
+        let bucket_us = self.counters.bucket_us();
+        let deadline = |(seen_us, records): (u64, u64)| {
+            // Around a change of the timeout, one bucket can hold records of both.
+            let [first, last] =
+                [seen_us, seen_us + bucket_us - 1].map(|at_us| schedule.deadline_us(at_us) - at_us);
+            Some(Deadline { start_us: start_us(seen_us)?, idle_us: first.max(last), records })
+        };
         let files = self.files.drain(..).map(|(path, id)| OutboxFile {
             object: stored[&id].clone(),
             path,
-            deadline_starts: (self.counters.last_seen.drain(..))
-                .filter_map(|(seen_us, records)| Some((start_us(seen_us)?, records)))
-                .collect(),
+            deadlines: self.counters.last_seen.drain(..).filter_map(deadline).collect(),
         });
         Commit {
             id: self.id,

@@ -5,8 +5,7 @@
 //! work out later how late the file is.
 
 use super::lag::LagTracker;
-use crate::settings::Layout;
-use crate::state::{ClusterState, OutboxFile, Tap};
+use crate::state::{ClusterState, Deadline, OutboxFile, Tap};
 use crosstap_timing::{EXPORT_ALLOWANCE_US, SteadyTime};
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
@@ -40,16 +39,12 @@ pub(super) struct Lateness {
 }
 
 impl Lateness {
-    pub fn of(file: &OutboxFile, layout: &Layout, wall_us: u64) -> Lateness {
-        let deadline_us = layout.idle_timeout_us + EXPORT_ALLOWANCE_US;
-        let delays = file.deadline_starts.iter().map(|&(start_us, n)| (wall_us.saturating_sub(start_us), n));
+    pub fn of(file: &OutboxFile, wall_us: u64) -> Lateness {
+        let delay_us = |deadline: &Deadline| wall_us.saturating_sub(deadline.start_us);
+        let late = file.deadlines.iter().filter(|due| delay_us(due) > due.idle_us + EXPORT_ALLOWANCE_US);
         Lateness {
-            late_records: delays
-                .clone()
-                .filter(|&(delay_us, _)| delay_us > deadline_us)
-                .map(|(_, n)| n)
-                .sum(),
-            worst_delay_us: delays.map(|(delay_us, _)| delay_us).max().unwrap_or(0),
+            late_records: late.map(|deadline| deadline.records).sum(),
+            worst_delay_us: file.deadlines.iter().map(delay_us).max().unwrap_or(0),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! How a node follows the cluster state: its own epoch, its commits, its shards and the list of taps.
+//! How a node follows the cluster state: its own epoch, its commits, its shards, the settings and the list of taps.
 
 use std::sync::Arc;
 
@@ -16,8 +16,11 @@ impl Node {
         let before = std::mem::replace(&mut self.cx.cluster, cluster.clone());
         if cluster.highest_position_us() < before.highest_position_us() {
             // The operator has reset the cluster's time.
-            self.lags = LagTracker::new(self.tuning.max_lag_us);
+            self.lags = LagTracker::new(self.lags.max_lag_us);
             self.wake();
+        }
+        if before.settings != cluster.settings {
+            self.follow_settings();
         }
         if !Arc::ptr_eq(&before.taps, &cluster.taps) {
             self.follow_taps(&before.taps);
@@ -39,6 +42,14 @@ impl Node {
         self.shards.start_loading(&mut self.cx, &mut self.fetcher);
         self.poll_outbox();
         self.drive_commit();
+    }
+
+    pub(super) fn follow_settings(&mut self) {
+        self.lags.max_lag_us = self.cx.cluster.settings.max_lag_us(self.tuning.max_lag_us);
+        for worker in 0..self.tuning.workers {
+            let job = Job::Schedule(self.cx.cluster.settings.schedule.clone());
+            self.cx.emit(Output::ToWorker { worker, job });
+        }
     }
 
     fn follow_taps(&mut self, before: &[Tap]) {

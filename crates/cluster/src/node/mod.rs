@@ -130,6 +130,7 @@ impl Node {
             controller: Controller::new(&tuning),
         };
         node.start_over();
+        node.follow_settings();
         node.wake();
         node.share_taps();
         node

@@ -19,7 +19,9 @@ const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
 #[derive(Default)]
 pub(super) struct TapSessions {
     sessions: BTreeMap<LinkId, TapSession>,
+    /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
+    max_lag_us: u64,
 }
 
 #[derive(Default)]
@@ -56,7 +58,9 @@ struct Review<'a> {
     credit: Credit,
     leads: bool,
     nodes: &'a [NodeAddress],
-    nodes_changed: bool,
+    max_lag_us: u64,
+    /// Whether either of those has changed.
+    has_news: bool,
     changes: Vec<(TapId, TapChange)>,
 }
 
@@ -123,14 +127,22 @@ impl TapSessions {
     /// Compares every session with the cluster state, and proposes the changes that they wait for. `leads`
     /// says that the state is known to be current. Without that, a tap is rejected only for a reason that
     /// cannot have changed.
-    pub fn review(&mut self, cx: &mut Context, shards: &Shards, credit: Credit, leads: bool) {
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        credit: Credit,
+        max_lag_us: u64,
+        leads: bool,
+    ) {
         let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
         let nodes_changed = !nodes().eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
         if nodes_changed {
             self.nodes = nodes().map(|(n, a)| NodeAddress { name: n.clone(), address: a.clone() }).collect();
         }
+        let has_news = std::mem::replace(&mut self.max_lag_us, max_lag_us) != max_lag_us || nodes_changed;
         let mut review =
-            Review { shards, credit, leads, nodes: &self.nodes, nodes_changed, changes: Vec::new() };
+            Review { shards, credit, leads, nodes: &self.nodes, max_lag_us, has_news, changes: Vec::new() };
         self.sessions.retain(|&id, session| session.review(cx, id, &mut review));
         if !review.changes.is_empty() {
             cx.emit(Output::Propose(Command::Taps {
@@ -193,8 +205,13 @@ impl TapSession {
         let is_new =
             self.registered.replace(RegisteredFeed { tap: tap_id, incarnation: tap.incarnation }).is_none();
         let (took_over, ended) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us.is_some());
-        if std::mem::replace(&mut self.told_of_end, ended) != ended || is_new || review.nodes_changed {
-            let message = ToTap::Welcome { took_over, ended, nodes: review.nodes.to_vec() };
+        if std::mem::replace(&mut self.told_of_end, ended) != ended || is_new || review.has_news {
+            let message = ToTap::Welcome {
+                took_over,
+                ended,
+                nodes: review.nodes.to_vec(),
+                max_lag_us: review.max_lag_us,
+            };
             cx.emit(Output::ToTap { link, message });
         }
         if is_new {

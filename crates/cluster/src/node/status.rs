@@ -4,7 +4,11 @@ use super::Node;
 use super::deadlines::Lateness;
 use crate::copy_rule::{CopyRule, holders_where};
 use crate::state::{ObjectRef, ShardMode, Tap};
-use crosstap_protocol::status::{NodeStatus, Status, StoppedShard, TapState, TapStatus, Totals};
+use crosstap_conntrack::Period;
+use crosstap_protocol::admin::MaxLag;
+use crosstap_protocol::status::{
+    NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus, Totals,
+};
 use crosstap_timing::SECOND;
 
 impl Node {
@@ -85,6 +89,7 @@ impl Node {
                 && reports().all(|report| report.unreadable_shards.is_empty()),
             finished: self.epoch.is_some() && cluster.is_finished(),
             shards: cluster.layout.shards,
+            settings: self.settings_status(),
             committed_us,
             time_ahead_us,
             totals,
@@ -103,10 +108,22 @@ impl Node {
         }
     }
 
+    fn settings_status(&self) -> SettingsStatus {
+        let settings = &self.cx.cluster.settings;
+        let Period { from_us, idle_timeout_us, resume_window_us } = settings.schedule.latest();
+        SettingsStatus {
+            idle_timeout_us,
+            resume_window_us,
+            from_us,
+            max_lag_us: self.lags.max_lag_us,
+            max_lag_from_file: !matches!(settings.set.max_lag, Some(MaxLag::Micros(_))),
+        }
+    }
+
     fn totals_with_overdue(&self) -> Totals {
         let (cluster, mut totals) = (&self.cx.cluster, self.cx.cluster.totals);
         let Some(wall_us) = self.clocks.time_us(self.cx.now) else { return totals };
-        let waiting = cluster.outbox().map(|file| Lateness::of(file, &cluster.layout, wall_us));
+        let waiting = cluster.outbox().map(|file| Lateness::of(file, wall_us));
         for Lateness { late_records, worst_delay_us } in waiting.filter(|file| file.late_records > 0) {
             totals.add(&Totals { late_records, worst_delay_us, ..Totals::default() });
         }

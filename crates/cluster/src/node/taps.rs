@@ -35,6 +35,7 @@ impl Node {
         let leads =
             self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now);
         let credit = self.credit();
-        self.sessions.review(&mut self.cx, &self.shards, credit, leads && self.epoch.is_some());
+        let max_lag_us = self.lags.max_lag_us;
+        self.sessions.review(&mut self.cx, &self.shards, credit, max_lag_us, leads && self.epoch.is_some());
     }
 }

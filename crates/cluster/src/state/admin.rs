@@ -60,7 +60,7 @@ impl ClusterState {
             Admin::RetireTap(name) => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
-            Admin::ResumeShards => None,
+            Admin::ResumeShards | Admin::Set(_) => None,
             Admin::ResetTime(_) if !self.is_finished() => {
                 Some("a tap is still declared, or records have yet to reach the sink".into())
             }
@@ -102,6 +102,7 @@ impl ClusterState {
             Admin::RetireTap(name) => self.retire_tap(name),
             Admin::ResumeShards => self.resume_shards(),
             Admin::ResetTime(specs) => self.reset_time(specs),
+            Admin::Set(change) => self.change_settings(*change),
             Admin::Abandon { shards, files } => {
                 for &(shard, epoch) in shards {
                     if self.shard(shard).epoch == epoch {
@@ -147,7 +148,7 @@ impl ClusterState {
     pub(super) fn add_taps(&mut self, mut specs: Vec<TapSpec>) {
         specs.sort_by(|a, b| a.name.cmp(&b.name));
         let (from_us, lowest_us, declared_version) =
-            (self.new_tap_start_us(), self.lowest_position_us(), self.version);
+            (self.uncommitted_time_us(), self.lowest_position_us(), self.version);
         for spec in specs {
             match self.tap_named(&spec.name) {
                 Some(id) => {
@@ -183,6 +184,7 @@ impl ClusterState {
             (shard.position_us, shard.chain) = (0, Vec::new());
         }
         self.stopped.clear();
+        self.settings.reset_time();
         let running: Vec<_> = self.nodes().filter(|(_, member)| member.up).map(|(node, _)| node).collect();
         running.into_iter().for_each(|node| self.fence(node));
         let version = self.version;

@@ -9,9 +9,9 @@ use crosstap_protocol::ids::{CommitId, Content};
 use super::*;
 use crosstap_timing::SECOND;
 
-/// How far above the committed positions a new tap starts while others are feeding, to clear what is
+/// How far above the committed positions a new tap or timeout starts while taps are feeding, to clear what is
 /// analysed but not yet committed.
-const NEW_TAP_MARGIN_US: u64 = 5 * SECOND;
+const UNCOMMITTED_MARGIN_US: u64 = 5 * SECOND;
 
 impl ClusterState {
     pub fn apply(&mut self, command: &Command) {
@@ -129,7 +129,9 @@ impl ClusterState {
     fn is_valid(&self, commit: &Commit) -> bool {
         let owns = |shard| self.shard(shard).owner == Some(commit.id.node);
         let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.state_version);
-        let limit_us = unknown_taps.map(|tap| tap.from_us).min().unwrap_or(u64::MAX);
+        let unknown_timeouts_us = self.settings.unknown_from_us(commit.state_version);
+        let limit_us =
+            unknown_taps.map(|tap| tap.from_us).chain(unknown_timeouts_us).min().unwrap_or(u64::MAX);
         commit.released.iter().all(|&shard| owns(shard))
             && commit.shards.iter().all(|part| {
                 owns(part.shard)
@@ -189,7 +191,7 @@ impl ClusterState {
         {
             return;
         }
-        let (from_us, version) = (self.new_tap_start_us(), self.version);
+        let (from_us, version) = (self.uncommitted_time_us(), self.version);
         let tap = self.changed_tap_mut(id);
         if tap.broken {
             // It has been missing ever since, so it stays declared and the new feed takes over.
@@ -204,9 +206,13 @@ impl ClusterState {
     }
 
     /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.
-    pub(super) fn new_tap_start_us(&self) -> u64 {
+    pub(super) fn uncommitted_time_us(&self) -> u64 {
         let highest_us = self.highest_position_us();
         let feeding = self.taps.iter().any(Tap::is_live);
-        if feeding && highest_us > 0 { self.layout.ceil(highest_us + NEW_TAP_MARGIN_US) } else { highest_us }
+        if feeding && highest_us > 0 {
+            self.layout.ceil(highest_us + UNCOMMITTED_MARGIN_US)
+        } else {
+            highest_us
+        }
     }
 }

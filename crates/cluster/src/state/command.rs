@@ -52,7 +52,7 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub id: CommitId,
-    /// The state version whose list of taps the analysis used.
+    /// The state version whose list of taps and timeouts the analysis used.
     pub state_version: u64,
     pub shards: Vec<ShardCommit>,
     /// Shards that the node has stopped analysing, as `moving_to` asked.

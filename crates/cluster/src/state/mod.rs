@@ -10,11 +10,12 @@ mod admin_log;
 mod apply;
 mod command;
 mod objects;
+mod settings;
 mod stop;
 mod stored;
 mod tap;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod v1;
 
 use std::collections::BTreeMap;
@@ -22,12 +23,14 @@ use std::sync::Arc;
 
 pub use admin_log::AdminLog;
 pub use command::{Command, Commit, Placement, ShardCommit, TapChange};
+use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
 use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
-pub use objects::{Delta, ObjectRef, OutboxFile};
+pub use objects::{Deadline, Delta, ObjectRef, OutboxFile};
 use serde::{Deserialize, Serialize};
+pub use settings::Settings;
 pub use stop::{ShardFailure, ShardMode, Stop};
 pub use stored::{StoredCommand, StoredState};
 pub use tap::{Feed, Tap};
@@ -37,6 +40,7 @@ use crate::settings::Layout;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
     pub layout: Layout,
+    pub settings: Settings,
     /// The number of commands applied.
     pub version: u64,
     /// The version at which a node last came or went or a shard changed hands.
@@ -94,9 +98,15 @@ pub(crate) fn add_gaps(sums_us: &mut BTreeMap<TapId, u64>, gaps_us: impl IntoIte
 
 impl ClusterState {
     /// The state of a new cluster.
-    pub fn genesis(layout: Layout, nodes: Vec<NodeSpec>, taps: Vec<TapSpec>) -> ClusterState {
+    pub fn genesis(
+        layout: Layout,
+        schedule: Schedule,
+        nodes: Vec<NodeSpec>,
+        taps: Vec<TapSpec>,
+    ) -> ClusterState {
         let mut cluster = ClusterState {
             layout,
+            settings: Settings::new(schedule),
             version: 0,
             placed_version: 0,
             members: Vec::new(),

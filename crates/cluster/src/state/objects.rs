@@ -27,8 +27,18 @@ pub struct Delta {
 pub struct OutboxFile {
     pub object: ObjectRef,
     pub path: String,
-    /// Its records of live taps, counted by the wall-clock time at which their deadlines began.
-    pub deadline_starts: Vec<(u64, u64)>,
+    /// Those of its records that are from live taps.
+    pub deadlines: Vec<Deadline>,
+}
+
+/// Records whose deadlines began together.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deadline {
+    /// On the wall clock.
+    pub start_us: u64,
+    /// The silence that closed them.
+    pub idle_us: u64,
+    pub records: u64,
 }
 
 impl ClusterState {

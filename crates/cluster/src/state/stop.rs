@@ -71,7 +71,7 @@ impl ClusterState {
     /// Adds a committed delta to a shard's chain, and drops those that it makes needless.
     pub(super) fn append_delta(&mut self, id: ShardId, mut delta: Delta) {
         let frozen_deltas = self.stopped.get(&id).and_then(|stop| stop.frozen_deltas);
-        let idle_timeout_us = self.layout.idle_timeout_us;
+        let silent_before_us = self.settings.schedule.silent_before_us(delta.position_us);
         let shard = self.shard_mut(id);
         if let Some(count) = frozen_deltas {
             // A frozen shard's delta holds only ack states. It replaces the last such delta, and those with
@@ -79,7 +79,7 @@ impl ClusterState {
             shard.chain.truncate(count);
             delta.open_connections = shard.chain.last().map_or(0, |last| last.open_connections);
         } else {
-            shard.chain.retain(|old| old.position_us.saturating_add(idle_timeout_us) > delta.position_us);
+            shard.chain.retain(|old| old.position_us >= silent_before_us);
         }
         shard.position_us = delta.position_us;
         // The chain has just been cloned, and `push` alone would double its size.

@@ -1,19 +1,24 @@
 use super::*;
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome};
+use crosstap_tcp::Rules;
 use crosstap_timing::SECOND;
+
+pub(crate) const RULES: Rules =
+    Rules { idle_timeout_us: 18 * SECOND, resume_window_us: 600 * SECOND, max_skew_us: 0 };
 
 impl ClusterState {
     /// One live tap, and two nodes with a shard at each of `positions_us`: the first half on the first node.
     pub(crate) fn sample(positions_us: &[u64]) -> ClusterState {
         let shards = positions_us.len() as u16;
-        let layout = Layout { shards, step_us: SECOND, idle_timeout_us: 18 * SECOND, max_skew_us: 0 };
+        let layout = Layout { shards, step_us: SECOND };
         let node = |name: &str| NodeSpec {
             name: name.into(),
             site: String::new(),
             address: name.into(),
             voter: true,
         };
-        let mut cluster = ClusterState::genesis(layout, vec![node("a"), node("b")], vec![tap()]);
+        let mut cluster =
+            ClusterState::genesis(layout, RULES.into(), vec![node("a"), node("b")], vec![tap()]);
         cluster.change_tap_now(0, TapChange::Register { feed: 1, live: true });
         for (id, &position_us) in (0..).zip(positions_us) {
             let shard = cluster.shard_mut(ShardId(id));

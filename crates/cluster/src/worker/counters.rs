@@ -39,6 +39,11 @@ impl WorkCounters {
         other.last_seen.iter().for_each(|&(bucket_us, records)| self.count_last_seen(bucket_us, records));
     }
 
+    /// How much time one entry of `last_seen` stands for.
+    pub fn bucket_us(&self) -> u64 {
+        1 << (BUCKET_BITS + self.doublings)
+    }
+
     #[inline]
     fn count_last_seen(&mut self, time_us: u64, records: u64) {
         let bucket_us = time_us & u64::MAX << (BUCKET_BITS + self.doublings);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use crosstap_conntrack::Schedule;
 use crosstap_export::{Chunk, Labels};
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{CommitId, ShardId};
@@ -22,6 +23,7 @@ pub enum Job {
         taps: Arc<Vec<Tap>>,
         labels: Arc<Labels>,
     },
+    Schedule(Schedule),
     Budget {
         shard_bytes: usize,
     },
@@ -65,7 +67,7 @@ pub enum Outcome {
         ack_states: Result<Vec<AckState>, String>,
     },
     Progress(Progress),
-    /// A new tap starts in time that a shard has passed or received, so what is not committed must be done again.
+    /// A new tap or timeout starts in time that a shard has passed, so what is not committed must be done again.
     Overtaken,
     /// The worker makes no further cut until it is reset.
     Failed(Failure),

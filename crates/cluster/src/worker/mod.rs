@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub use counters::WorkCounters;
 pub use coverage::AckState;
-use crosstap_conntrack::Scratch;
+use crosstap_conntrack::{Schedule, Scratch};
 use crosstap_export::{Exporter, Labels};
 
 pub use io::{Cut, Done, Failure, Job, Outcome, Progress, ShardCut, ShardState};
@@ -18,7 +18,7 @@ use shard::Shard;
 
 use crate::object::Object;
 use crate::settings::Layout;
-use crate::state::Tap;
+use crate::state::{ClusterState, Tap};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_protocol::messages::Load;
 
@@ -30,6 +30,7 @@ const EXPORTER_FIXED_BYTES: usize = 64 << 10;
 /// everything from `poll` to the node, in order.
 pub struct Worker {
     layout: Layout,
+    schedule: Schedule,
     hash_key: [u8; 16],
     /// Analysis pauses when changes and records that wait for a cut take this much.
     output_budget_bytes: usize,
@@ -56,10 +57,11 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn new(layout: Layout, hash_key: [u8; 16], output_budget_bytes: usize) -> Worker {
+    pub fn new(cluster: &ClusterState, hash_key: [u8; 16], output_budget_bytes: usize) -> Worker {
         let labels = Arc::new(Labels::new(Vec::new(), Default::default()));
         Worker {
-            layout,
+            layout: cluster.layout,
+            schedule: cluster.settings.schedule.clone(),
             hash_key,
             output_budget_bytes,
             shard_budget_bytes: usize::MAX,
@@ -91,6 +93,7 @@ impl Worker {
                 (self.generation, self.has_failed) = (generation, false);
             }
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
+            Job::Schedule(schedule) => self.set_schedule(schedule),
             Job::Budget { shard_bytes } => {
                 self.shard_budget_bytes = shard_bytes;
                 self.shards.values_mut().for_each(|shard| shard.tracker.set_budget(shard_bytes));
@@ -201,6 +204,15 @@ impl Worker {
         self.done.push_back(Done { generation: self.generation, outcome });
     }
 
+    fn set_schedule(&mut self, schedule: Schedule) {
+        let Some(from_us) = schedule.departs_from_us(&self.schedule) else { return };
+        self.schedule = schedule;
+        if self.shards.values().any(|shard| shard.position_us > from_us) {
+            return self.emit(Outcome::Overtaken);
+        }
+        self.shards.values_mut().for_each(|shard| shard.tracker.set_schedule(self.schedule.clone()));
+    }
+
     fn set_taps(&mut self, taps: Arc<Vec<Tap>>, labels: Arc<Labels>) {
         let is_new = |&id: &usize| {
             self.taps.get(id).is_none_or(|known| known.declared_version != taps[id].declared_version)
@@ -230,7 +242,14 @@ impl Worker {
 
     fn load(&mut self, state: &ShardState) -> Result<Vec<AckState>, String> {
         let ShardState { shard: id, position_us, ref deltas, mode } = *state;
-        let mut shard = Box::new(Shard::load(self.layout, self.hash_key, position_us, deltas, mode)?);
+        let mut shard = Box::new(Shard::load(
+            self.layout,
+            self.schedule.clone(),
+            self.hash_key,
+            position_us,
+            deltas,
+            mode,
+        )?);
         shard.tracker.set_budget(self.shard_budget_bytes);
         if shard.tracker.memory_bytes() > self.shard_budget_bytes {
             self.oversized.push(id);

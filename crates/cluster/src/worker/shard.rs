@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{Schedule, Scratch, Tracker};
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
 use crosstap_record::Record;
@@ -47,6 +47,7 @@ impl Shard {
     /// Rebuilds a shard from its committed deltas, oldest first.
     pub fn load(
         layout: Layout,
+        schedule: Schedule,
         hash_key: [u8; 16],
         position_us: u64,
         deltas: &[Bytes],
@@ -65,7 +66,7 @@ impl Shard {
         let has_missed_time = changes.last().is_none_or(|change| change.is_empty());
         changes.retain(|change| !change.is_empty() && mode != ShardMode::Frozen);
         let mut tracker =
-            Tracker::restore(layout.rules(), hash_key, &changes).map_err(|error| error.to_string())?;
+            Tracker::restore(schedule, hash_key, &changes).map_err(|error| error.to_string())?;
         if has_missed_time {
             tracker.declare_state_lost(0..position_us);
         }

@@ -4,13 +4,14 @@
 
 use std::collections::BTreeSet;
 
-use crosstap_tcp::{Rules, STATE_VERSION};
+use crosstap_tcp::STATE_VERSION;
 
 use super::coding::{Coded, CodedEntry, take, take_key};
 use super::{VERSION, outlives_delta};
 use crate::Tracker;
 use crate::eviction::filter::{Block, Generation};
 use crate::outages::Outage;
+use crate::schedule::{Schedule, Timeouts};
 use crate::state::TrackerState;
 use crate::table::entry::{Compact, Full};
 use crate::table::{Store, in_table};
@@ -32,7 +33,11 @@ pub enum RestoreError {
 impl Tracker {
     /// Rebuilds a tracker from the deltas that are still needed, oldest first. Its own deltas continue
     /// the series. It has no budget until it is given one.
-    pub fn restore(rules: Rules, hash_key: [u8; 16], deltas: &[&[u8]]) -> Result<Tracker, RestoreError> {
+    pub fn restore(
+        rules: impl Into<Schedule>,
+        hash_key: [u8; 16],
+        deltas: &[&[u8]],
+    ) -> Result<Tracker, RestoreError> {
         let mut tracker = Tracker::new(rules, hash_key);
         tracker.keep_deltas();
         let headers = deltas.iter().map(|delta| Header::read(delta)).collect::<Result<Vec<_>, _>>()?;
@@ -43,6 +48,7 @@ impl Tracker {
         let state = &mut tracker.state;
         (state.horizon_us, state.clock_us, state.evicted) =
             (newest.horizon_us, newest.clock_us, newest.evicted);
+        state.set_timeouts(Timeouts::at(state.timeouts.schedule().clone(), newest.horizon_us));
         state.removals.stored_before_us = newest.clock_us;
         state.outages.begin_round(newest.clock_us);
 
@@ -74,6 +80,8 @@ impl Tracker {
             if blocks.is_empty() {
                 return None;
             }
+            let until_us =
+                state.timeouts.moved_deadline_us(until_us, state.timeouts.schedule().at(header.horizon_us));
             let mut generation = Generation { id, begun_us, until_us, keys, blocks, changed: false };
             generation.changed = generation.outlives(state.deadline_us(state.horizon_us));
             if generation.outlives(state.horizon_us) {

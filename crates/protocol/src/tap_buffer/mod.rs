@@ -15,7 +15,7 @@ use crate::messages::{
     Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, SpoolState,
     TapCounters, ToNode, ToTap,
 };
-use crosstap_timing::{HEARTBEAT_US, SteadyTime};
+use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime};
 
 /// A data message takes no further slices past this size, so that heartbeats get their turn.
 const MESSAGE_BYTES: usize = 2 << 20;
@@ -26,6 +26,35 @@ const MESSAGE_BYTES: usize = 2 << 20;
 const STEPS_AHEAD: u64 = 4;
 const FAR_AHEAD_BYTES: u64 = 256 << 10;
 
+/// A full 40 Gb/s tap: 6.25 M packets a second at up to 12 bytes each.
+const FULL_TAP_BYTES_PER_US: u64 = 75;
+
+/// How much a tap's buffer may hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    bytes: u64,
+    limit_bytes: u64,
+}
+
+impl Capacity {
+    pub fn fixed(bytes: u64) -> Capacity {
+        Capacity { bytes, limit_bytes: bytes }
+    }
+
+    /// What a full tap has to hold while the cluster waits for another, but no more than `limit_bytes`.
+    pub fn for_max_lag(max_lag_us: u64, limit_bytes: u64) -> Capacity {
+        let mut capacity = Capacity { bytes: 0, limit_bytes };
+        capacity.outlast(max_lag_us);
+        capacity
+    }
+
+    /// It never shrinks, since that would drop packets that are already waiting.
+    fn outlast(&mut self, max_lag_us: u64) {
+        let bytes = max_lag_us.saturating_add(BUFFER_MARGIN_US).saturating_mul(FULL_TAP_BYTES_PER_US);
+        self.bytes = self.bytes.max(bytes.min(self.limit_bytes));
+    }
+}
+
 /// A tap's buffer and its conversation with every node.
 ///
 /// The driver keeps a connection to each of [`nodes`](Self::nodes), addressed by index, and reports
@@ -34,7 +63,7 @@ const FAR_AHEAD_BYTES: u64 = 256 << 10;
 /// It must drain `poll_ack`.
 pub struct TapBuffer {
     hello: Hello,
-    capacity_bytes: u64,
+    capacity: Capacity,
     held_bytes: u64,
     queues: Vec<ShardQueue>,
     nodes: Vec<NodeAddress>,
@@ -95,10 +124,10 @@ pub enum AckStatus {
 }
 
 impl TapBuffer {
-    pub fn new(hello: Hello, nodes: Vec<NodeAddress>, capacity_bytes: u64) -> TapBuffer {
+    pub fn new(hello: Hello, nodes: Vec<NodeAddress>, capacity: Capacity) -> TapBuffer {
         TapBuffer {
             hello,
-            capacity_bytes,
+            capacity,
             held_bytes: 0,
             queues: (0..hello.shards).map(|_| ShardQueue::default()).collect(),
             sessions: nodes.iter().map(|_| None).collect(),
@@ -127,7 +156,7 @@ impl TapBuffer {
     }
 
     pub fn room_bytes(&self) -> u64 {
-        self.capacity_bytes.saturating_sub(self.held_bytes)
+        self.capacity.bytes.saturating_sub(self.held_bytes)
     }
 
     pub fn push(&mut self, batch: Batch) {
@@ -148,7 +177,7 @@ impl TapBuffer {
             self.queues[shard.index()].hold(step_us, slice);
             self.settle(shard);
         }
-        while self.hello.live && self.held_bytes > self.capacity_bytes {
+        while self.hello.live && self.held_bytes > self.capacity.bytes {
             let fullest =
                 self.queues.iter_mut().filter(|queue| queue.can_drop()).max_by_key(|queue| queue.held_bytes);
             let Some(ack) = fullest.and_then(|queue| queue.drop_oldest_unsent(self.captured_us)) else {
@@ -229,7 +258,8 @@ impl TapBuffer {
     pub fn handle_message(&mut self, node: usize, message: ToTap) {
         let Some(session) = &mut self.sessions[node] else { return };
         match message {
-            ToTap::Welcome { took_over, ended, nodes } => {
+            ToTap::Welcome { took_over, ended, nodes, max_lag_us } => {
+                self.capacity.outlast(max_lag_us);
                 session.welcomed = true;
                 self.end_is_committed |= ended;
                 if took_over && !self.took_over {

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use crosstap_slice::{Batch, Slice};
 
-use super::TapBuffer;
+use super::{Capacity, TapBuffer};
 use crate::ids::ShardId;
 use crate::messages::{Credit, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, ToNode, ToTap};
 use crate::spans::Spans;
@@ -12,13 +12,16 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
     const STEPS: u64 = 2000;
     let hello = Hello { feed: 1, live: false, shards: 1, step_us: SECOND };
     let node = NodeAddress { name: "n".into(), address: String::new() };
-    let mut buffer = TapBuffer::new(hello, vec![node], 1 << 30);
+    let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     for step in 0..STEPS {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
         buffer.push(Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices });
     }
     buffer.handle_connected(0);
-    buffer.handle_message(0, ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new() });
+    buffer.handle_message(
+        0,
+        ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 },
+    );
     let ack = ShardAck { shard: ShardId(0), epoch: 1, committed_us: 0, refused: Spans::default() };
     buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
 
@@ -34,4 +37,26 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
         assert_eq!(waiting, MAX_MESSAGES_AHEAD.min((STEPS - analysed_us / SECOND) as usize));
     }
     assert!(sent_us.into_iter().eq((0..STEPS).map(|step| step * SECOND)));
+}
+
+#[test]
+fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb_s() {
+    let seconds = |capacity, max_lags_s: &[u64]| {
+        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+        let node = NodeAddress { name: "n".into(), address: "n".into() };
+        let mut buffer = TapBuffer::new(hello, vec![node], capacity);
+        buffer.handle_connected(0);
+        for max_lag_us in max_lags_s.iter().map(|max_lag_s| max_lag_s * SECOND) {
+            buffer.handle_message(
+                0,
+                ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us },
+            );
+        }
+        buffer.room_bytes() / (6_250_000 * 12)
+    };
+    let default = |max_lag_s| Capacity::for_max_lag(max_lag_s * SECOND, 15_000_000_000);
+    assert_eq!([10, 30, 120].map(|max_lag_s| seconds(default(max_lag_s), &[])), [30, 50, 140]);
+    assert_eq!(seconds(default(30), &[120, 10]), 140);
+    assert_eq!(seconds(default(30), &[3600]), 200, "the machine's limit");
+    assert_eq!(seconds(Capacity::fixed(750_000_000), &[120]), 10);
 }

@@ -66,7 +66,7 @@ impl Expected {
         let max_skew_us = evidence.config.max_skew.as_micros() as u64;
         let rules = Rules {
             idle_timeout_us: evidence.idle_us(),
-            resume_window_us: crosstap_timing::DEFAULT_RESUME_WINDOW_US,
+            resume_window_us: evidence.config.resume_window.as_micros() as u64,
             max_skew_us,
         };
         let settings = Settings { rules, threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };

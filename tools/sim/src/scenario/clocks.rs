@@ -44,7 +44,7 @@ pub fn scenario(seed: u64) -> Scenario {
         storm: true,
         ..Scenario::calm(seed, nodes, taps, rng.random_range(4..=8))
     };
-    scenario.layout.idle_timeout_us = 5 * SECOND;
+    scenario.rules.idle_timeout_us = 5 * SECOND;
 
     let shares = rng.random_bool(0.4);
     let tap_host = |tap| if shares && rng.random_bool(0.7) { rng.random_range(0..nodes) } else { 100 + tap };

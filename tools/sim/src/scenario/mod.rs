@@ -5,7 +5,7 @@ mod operations;
 mod waiting;
 
 use clocks::WrongClock;
-use crosstap_cluster::settings::{Layout, Tuning};
+use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -25,6 +25,8 @@ pub struct Scenario {
     pub sites: usize,
     pub taps: usize,
     pub layout: Layout,
+    /// Those that the cluster starts with.
+    pub rules: Rules,
     pub tuning: Tuning,
     pub profile: String,
     /// Whether the taps follow the clock, or read recorded traffic.
@@ -235,10 +237,10 @@ impl Scenario {
             nodes,
             sites: 1,
             taps,
-            layout: Layout {
-                shards,
-                step_us: 250 * MILLISECOND,
+            layout: Layout { shards, step_us: 250 * MILLISECOND },
+            rules: Rules {
                 idle_timeout_us: 18 * SECOND,
+                resume_window_us: 600 * SECOND,
                 max_skew_us: 250 * MILLISECOND,
             },
             tuning: Tuning {

@@ -29,7 +29,7 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
         scenario.layout.step_us = [50, 100, 1000, 2000].choose(rng).expect("there are lengths") * MILLISECOND;
     }
     if rng.random_bool(0.5) {
-        scenario.layout.idle_timeout_us = [2, 5, 40].choose(rng).expect("there are timeouts") * SECOND;
+        scenario.rules.idle_timeout_us = [2, 5, 40].choose(rng).expect("there are timeouts") * SECOND;
     }
     if scenario.live && rng.random_bool(0.15) {
         scenario.recorded_tap = Some(rng.random_range(0..scenario.taps));

@@ -20,7 +20,7 @@ use crosstap_timing::{PROMPT_CLOSE_US, RECONNECT_US, SILENT_US, SteadyTime};
 const PASSES_KEPT: usize = 1 << 14;
 
 pub(super) struct LagTracker {
-    max_lag_us: u64,
+    pub max_lag_us: u64,
     taps: Vec<TapLag>,
     /// Since when the process has run without a pause.
     awake_since: SteadyTime,

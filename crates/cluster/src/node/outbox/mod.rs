@@ -61,8 +61,7 @@ impl Outbox {
             {
                 *due = cx.now + RETRY_US;
                 let arrived_us = wall_us.saturating_sub(cx.now - *at);
-                let Lateness { late_records, worst_delay_us } =
-                    Lateness::of(outbox_file(cx, id), &cx.cluster.layout, arrived_us);
+                let Lateness { late_records, worst_delay_us } = Lateness::of(outbox_file(cx, id), arrived_us);
                 cx.emit(Output::Propose(Command::Published {
                     file: id,
                     delay_us: worst_delay_us,

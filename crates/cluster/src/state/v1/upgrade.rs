@@ -5,18 +5,29 @@
 
 use std::sync::Arc;
 
+use crosstap_tcp::Rules;
+
 use super::*;
 use crate::{settings, state};
+
+/// The default when version 2 was new. It must not follow a later one.
+const RESUME_WINDOW_US: u64 = 600 * crosstap_timing::SECOND;
 
 impl ClusterState {
     pub fn upgrade(&self) -> state::ClusterState {
         let Layout { shards, step_us, idle_timeout_us, max_skew_us } = self.layout;
+        let rules = Rules { idle_timeout_us, resume_window_us: RESUME_WINDOW_US, max_skew_us };
         let is_live = self.taps.iter().any(|tap| tap.feed.is_some_and(|feed| feed.live));
         state::ClusterState {
-            layout: settings::Layout { shards, step_us, idle_timeout_us, max_skew_us },
+            layout: settings::Layout { shards, step_us },
+            settings: state::Settings::new(rules.into()),
             version: self.version,
             placed_version: self.placed_version,
-            members: self.members.iter().map(|member| Arc::new(member.upgrade(is_live))).collect(),
+            members: self
+                .members
+                .iter()
+                .map(|member| Arc::new(member.upgrade(is_live, idle_timeout_us)))
+                .collect(),
             taps: Arc::new(self.taps.iter().map(Tap::upgrade).collect()),
             shards: self.shards.iter().map(|shard| Arc::new(shard.upgrade())).collect(),
             totals: self.totals.upgrade(),
@@ -28,18 +39,21 @@ impl ClusterState {
 }
 
 impl Member {
-    fn upgrade(&self, is_live: bool) -> state::Member {
+    fn upgrade(&self, is_live: bool, idle_us: u64) -> state::Member {
         let Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox } = self.clone();
-        let outbox = outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade(is_live)))).collect();
+        let outbox =
+            outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade(is_live, idle_us)))).collect();
         state::Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox }
     }
 }
 
 impl OutboxFile {
     /// A live tap's capture time is the wall clock's, so the last packets stand in for the deadlines' starts.
-    fn upgrade(self, is_live: bool) -> state::OutboxFile {
-        let deadline_starts = if is_live { self.last_seen } else { Vec::new() };
-        state::OutboxFile { object: self.object, path: self.path, deadline_starts }
+    fn upgrade(self, is_live: bool, idle_us: u64) -> state::OutboxFile {
+        let starts = self.last_seen.into_iter().filter(|_| is_live);
+        let deadlines =
+            starts.map(|(start_us, records)| state::Deadline { start_us, idle_us, records }).collect();
+        state::OutboxFile { object: self.object, path: self.path, deadlines }
     }
 }
 

@@ -1,0 +1,63 @@
+//! The settings that an operator can change on a running cluster.
+
+use crosstap_conntrack::{Period, Schedule};
+use crosstap_protocol::admin::{MaxLag, SettingsChange};
+use serde::{Deserialize, Serialize};
+
+use super::ClusterState;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Old periods stay, since they decide which gaps can have touched a connection that began in them.
+    pub schedule: Schedule,
+    /// For each change of the schedule: the state version that made it, and the capture time that it is from.
+    changes: Vec<(u64, u64)>,
+    /// What the operator has set. For the rest, the configuration files count.
+    pub set: SettingsChange,
+}
+
+impl Settings {
+    pub fn new(schedule: Schedule) -> Settings {
+        Settings { schedule, changes: Vec::new(), set: SettingsChange::default() }
+    }
+
+    /// `configured_us` is the value in the node's own file.
+    pub fn max_lag_us(&self, configured_us: u64) -> u64 {
+        match self.set.max_lag {
+            Some(MaxLag::Micros(max_lag_us)) => max_lag_us,
+            Some(MaxLag::FromFile) | None => configured_us,
+        }
+    }
+
+    /// The capture times from which a node that knew only `state_version` would analyse by the wrong timeouts.
+    pub(super) fn unknown_from_us(&self, state_version: u64) -> impl Iterator<Item = u64> {
+        self.changes.iter().filter(move |&&(version, _)| version > state_version).map(|&(_, from_us)| from_us)
+    }
+
+    /// When capture time starts over, the latest timeouts hold from its start.
+    pub(super) fn reset_time(&mut self) {
+        self.schedule.change(Period { from_us: 0, ..self.schedule.latest() });
+        self.changes.clear();
+    }
+}
+
+impl ClusterState {
+    pub(super) fn change_settings(&mut self, change: SettingsChange) {
+        let ahead_us = self.uncommitted_time_us();
+        let Settings { schedule, changes, set } = &mut self.settings;
+        set.idle_timeout_us = change.idle_timeout_us.or(set.idle_timeout_us);
+        set.resume_window_us = change.resume_window_us.or(set.resume_window_us);
+        set.max_lag = change.max_lag.or(set.max_lag);
+        let old = schedule.latest();
+        let new = Period {
+            idle_timeout_us: change.idle_timeout_us.unwrap_or(old.idle_timeout_us),
+            resume_window_us: change.resume_window_us.unwrap_or(old.resume_window_us),
+            ..old
+        };
+        if new != old {
+            let from_us = ahead_us.max(old.from_us);
+            schedule.change(Period { from_us, ..new });
+            changes.push((self.version, from_us));
+        }
+    }
+}
