@@ -7,6 +7,7 @@ mod equivalence;
 mod eviction;
 mod model;
 mod outages;
+mod scope;
 mod siblings;
 mod traffic;
 

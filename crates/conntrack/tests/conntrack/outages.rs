@@ -10,7 +10,7 @@ use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{self, Endpoints, TAPS, at_one_tap};
 use crate::{IDLE_US, MS, SECOND, START_US, model, seeds};
 
-fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
+pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
     (0..rng.random_range(1..5))
         .map(|_| {
             let start_us = START_US + MS * rng.random_range(0..22_000);
