@@ -23,7 +23,7 @@ use crate::spool::{self, Spool};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// How long a live tap that has stopped waits for its acks. A failover fits in it.
-const FINAL_ACK_WAIT: Duration = Duration::from_micros(crosstap_timing::LAST_ANSWERS_US);
+const FINAL_ACK_WAIT: Duration = Duration::from_micros(crosstap_timing::FINAL_ACK_WAIT_US);
 /// Long enough for one more heartbeat to every node, which leaves the final counters in the cluster's status.
 const LAST_HEARTBEAT: Duration = Duration::from_micros(crosstap_timing::LAST_HEARTBEAT_US);
 /// How long a recorded tap tries to reach its first node. A live one never gives up.

@@ -161,8 +161,8 @@ impl Shared {
         counters.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
         (state.staged, state.delivered_packets) = (staged, delivery.counters.packets);
         for batch in delivery.strays {
-            let step_us = batch.step(self.hello.step_us).start;
-            batch.slices.into_iter().for_each(|slice| state.spool_queue.push(step_us, slice));
+            let step_start_us = batch.step(self.hello.step_us).start;
+            batch.slices.into_iter().for_each(|slice| state.spool_queue.push(step_start_us, slice));
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch));
         if let Some(end) = delivery.end {
@@ -199,13 +199,13 @@ impl Shared {
 
     fn collect_acks(&self, state: &mut State) {
         let wall_us = wall_us();
-        while let Some(Ack { step_us, slice, status }) = state.buffer.poll_ack() {
+        while let Some(Ack { step_start_us, slice, status }) = state.buffer.poll_ack() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
-                state.acks.push(Event::Ack { shard, step_us, packets, status, wall_us });
+                state.acks.push(Event::Ack { shard, step_us: step_start_us, packets, status, wall_us });
             }
             if status != AckStatus::Counted {
-                state.spool_queue.push(step_us, slice);
+                state.spool_queue.push(step_start_us, slice);
             }
         }
         state.spool_queue.shrink_to_fit(state.buffer.room_bytes());

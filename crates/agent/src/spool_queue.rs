@@ -27,9 +27,9 @@ impl SpoolQueue {
         self.slices.is_empty()
     }
 
-    pub fn push(&mut self, step_us: u64, slice: Slice) {
+    pub fn push(&mut self, step_start_us: u64, slice: Slice) {
         self.bytes += slice.bytes.len() as u64;
-        self.slices.entry(step_us).or_default().push(slice);
+        self.slices.entry(step_start_us).or_default().push(slice);
     }
 
     /// Discards the newest steps until the rest fits in the reserve and the room that the tap's buffer has left.
@@ -46,10 +46,10 @@ impl SpoolQueue {
     pub fn take_write(&mut self) -> Vec<(u64, Slice)> {
         let (mut taken, before_bytes) = (Vec::new(), self.bytes);
         while before_bytes - self.bytes < WRITE_BYTES
-            && let Some((step_us, slices)) = self.slices.pop_first()
+            && let Some((step_start_us, slices)) = self.slices.pop_first()
         {
             self.bytes -= total_bytes(&slices);
-            taken.extend(slices.into_iter().map(|slice| (step_us, slice)));
+            taken.extend(slices.into_iter().map(|slice| (step_start_us, slice)));
         }
         taken
     }
@@ -75,7 +75,7 @@ mod tests {
         let slice = Slice { shard: 0, packets: 10, bytes: vec![0; MIB as usize].into() };
         let mut queue = SpoolQueue::default();
         for shard in 0..16 {
-            (0..64).for_each(|step_us| queue.push(step_us, Slice { shard, ..slice.clone() }));
+            (0..64).for_each(|step_start_us| queue.push(step_start_us, Slice { shard, ..slice.clone() }));
         }
         queue
     }

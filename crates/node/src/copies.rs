@@ -53,7 +53,7 @@ pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Re
             let reply = match messages::decode(&frame)? {
                 Request::Store => {
                     let turn = stores.clone().acquire_owned().await?;
-                    let frame = reader.recv(MAX_PACK_BYTES).await?.context("a bundle is missing")?;
+                    let frame = reader.recv(MAX_PACK_BYTES).await?.context("a pack file is missing")?;
                     tokio::spawn(async move {
                         let _turn = turn;
                         keep(frame, &disk, &peer).await.then(Vec::new)

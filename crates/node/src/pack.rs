@@ -36,7 +36,7 @@ pub struct Header {
 
 impl Header {
     pub fn parse(mut bytes: &[u8]) -> anyhow::Result<Header> {
-        ensure!(bytes.len() >= HEADER_BYTES && bytes.starts_with(MAGIC), "not a bundle");
+        ensure!(bytes.len() >= HEADER_BYTES && bytes.starts_with(MAGIC), "not a pack file");
         bytes.advance(MAGIC.len());
         Ok(Header {
             format: bytes.get_u32_le(),
@@ -86,7 +86,7 @@ pub fn decode(mut bytes: Bytes) -> anyhow::Result<Vec<Object>> {
     let entries = header.entries(&take(header.index_bytes)?)?;
     let objects = entries.into_iter().map(|entry| {
         let object = Object::new(entry.id, take(entry.len as usize)?);
-        ensure!(object.checksum == entry.checksum, "a piece is damaged");
+        ensure!(object.checksum == entry.checksum, "an object is damaged");
         Ok(object)
     });
     objects.collect()

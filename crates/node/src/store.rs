@@ -115,7 +115,7 @@ impl Store {
             read.map(|()| Object::new(object_id, bytes.into())).filter(|b| b.checksum == place.checksum);
         // An object that is already forgotten was deleted meanwhile, which is no damage.
         if object.is_none() && self.forget(pack, object_id) {
-            tracing::warn!("a piece in {} cannot be read back; it will be fetched afresh", path.display());
+            tracing::warn!("an object in {} cannot be read back; it will be fetched afresh", path.display());
             (self.notify)(Input::Damaged { pack, object_id });
         }
         object

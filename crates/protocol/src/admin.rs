@@ -43,7 +43,7 @@ pub enum Admin {
     AddTaps(Vec<TapSpec>),
     /// Stops waiting for a tap, so that its absence no longer makes records partial.
     RetireTap(String),
-    /// Gives up data whose copies are all gone. Each shard, named with its epoch, restarts empty.
+    /// Gives up data whose copies are all gone. Each shard, named with the version at which it was assigned, restarts empty.
     Abandon {
         shards: Vec<(ShardId, u64)>,
         files: Vec<ObjectId>,

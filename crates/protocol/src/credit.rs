@@ -5,17 +5,17 @@
 pub struct Outstanding(Vec<Sent>);
 
 struct Sent {
-    step_us: u64,
+    step_start_us: u64,
     bytes: u64,
 }
 
 impl Outstanding {
-    pub fn push(&mut self, step_us: u64, bytes: u64) {
-        self.0.push(Sent { step_us, bytes });
+    pub fn push(&mut self, step_start_us: u64, bytes: u64) {
+        self.0.push(Sent { step_start_us, bytes });
     }
 
     pub fn forget_before(&mut self, time_us: u64) {
-        self.0.retain(|sent| sent.step_us >= time_us);
+        self.0.retain(|sent| sent.step_start_us >= time_us);
     }
 
     pub fn messages(&self) -> usize {

@@ -34,13 +34,14 @@ pub struct Hello {
     pub feed: u64,
     pub live: bool,
     pub shards: u16,
+    /// The length of a step.
     pub step_us: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The capture time that the tap has sent, plus any backlog that the cluster has caused by withholding
-    /// credit. A node measures the tap's lag by it.
+    /// credit or moving a shard. A node measures the tap's lag by it.
     pub watermark_us: u64,
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
@@ -88,7 +89,7 @@ pub struct TapCounters {
 /// One grid step of some shards, and for each the quiet time that follows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Data {
-    pub step_us: u64,
+    pub step_start_us: u64,
     /// The tap has had an ack for all time before this, so nodes may forget what they refused there.
     pub settled_us: u64,
     pub parts: Vec<Part>,
@@ -97,7 +98,7 @@ pub struct Data {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub shard: ShardId,
-    /// The part covers this much time from the data message's `step_us` on.
+    /// The part covers this much time from the data message's `step_start_us` on.
     pub covers_us: u64,
     /// Where in that time the tap may have missed packets.
     pub gaps: Spans,
@@ -132,11 +133,11 @@ pub struct NodeAddress {
 }
 
 /// A node announces that it owns a shard, and acknowledges the shard's slices before `committed_us`. The tap
-/// sends later slices to the node with the highest `epoch`.
+/// sends later slices to the node with the highest `assigned_version`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardAck {
     pub shard: ShardId,
-    pub epoch: u64,
+    pub assigned_version: u64,
     pub committed_us: u64,
     /// A slice whose step starts in here is refused; the others are counted.
     pub refused: Spans,
@@ -264,7 +265,7 @@ impl ToNode {
                         part.packets = crosstap_slice::check(&part.slice)?;
                     }
                 }
-                data.step_us
+                data.step_start_us
             }
         };
         if lengths.len() > 0 || !slices.is_empty() {
@@ -292,7 +293,7 @@ mod tests {
             packets,
         };
         let parts = vec![part(0, slice.clone(), 3), part(1, Bytes::new(), 0), part(2, slice, 3)];
-        let data = ToNode::Data(Data { step_us: 0, settled_us: 0, parts });
+        let data = ToNode::Data(Data { step_start_us: 0, settled_us: 0, parts });
         let frame = Bytes::from(data.encode().concat());
         assert_eq!(ToNode::decode(&frame).unwrap(), data);
         assert!((0..frame.len()).all(|len| ToNode::decode(&frame.slice(..len)).is_err()));

@@ -31,7 +31,7 @@ pub struct Status {
     pub outbox_bytes: u64,
     /// Objects with fewer copies on running nodes than they should have.
     pub pieces_short_of_copies: usize,
-    /// Shards, with their epochs, that have stopped because no copy of their state can be read.
+    /// Shards of whose state no copy can be read, each with the version at which it was assigned.
     pub unreadable_shards: Vec<(ShardId, u64)>,
     pub unreadable_files: Vec<ObjectId>,
     /// They leave `ready` as it is, so that a release with the fix can be rolled out node by node.
@@ -88,7 +88,8 @@ impl Status {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoppedShard {
     pub shard: ShardId,
-    pub epoch: u64,
+    #[serde(rename = "epoch")]
+    pub assigned_version: u64,
     pub since_us: u64,
     pub reason: String,
     /// Whether its open connections are held back too.

@@ -105,7 +105,7 @@ const _: () = {
 pub const STARTUP_WAIT_US: u64 = 3 * SECOND;
 /// How long a node must be cut off from a tap, beyond the failure timeout, while most others hear it.
 pub const CUT_OFF_US: u64 = 750 * MILLISECOND;
-/// How long a commit may take, or a node may be unaware of its shards, while others are doing fine.
+/// How long a commit may take while others go through, or a node may be unaware of its shards.
 pub const STALL_US: u64 = 5 * SECOND;
 /// How long a node must be healthy before shards are moved to it, and how long if it has stalled.
 pub const PROBATION_US: u64 = 3 * SECOND;
@@ -160,12 +160,12 @@ pub const BUFFER_MARGIN_US: u64 = 20 * SECOND;
 /// How often an agent's idle link looks for a heartbeat to send.
 pub const TRANSMIT_POLL_US: u64 = 100 * MILLISECOND;
 /// How long an agent that has stopped waits for its acks, and then stays to send its final counts.
-pub const LAST_ANSWERS_US: u64 = 15 * SECOND;
+pub const FINAL_ACK_WAIT_US: u64 = 15 * SECOND;
 pub const LAST_HEARTBEAT_US: u64 = 400 * MILLISECOND;
 
 const _: () = {
     assert!(SILENT_US > 2 * (HEARTBEAT_US + TRANSMIT_POLL_US), "one late heartbeat is not silence");
-    assert!(LAST_ANSWERS_US > FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US, "a failover must fit in it");
+    assert!(FINAL_ACK_WAIT_US > FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US, "a failover must fit in it");
     assert!(LAST_HEARTBEAT_US > HEARTBEAT_US + TRANSMIT_POLL_US, "one more heartbeat must leave");
     assert!(RECONNECT_US > NEW_LINK_US + SILENT_US, "or a tap is blamed while it connects");
     assert!(PROMPT_CLOSE_US + 2 * SILENT_US < LINK_TIMEOUT_US, "or a cut link passes for a dead agent");

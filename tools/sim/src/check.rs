@@ -97,7 +97,7 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
     let mut acknowledged = BTreeSet::new();
     for agent in &world.agents {
         let statuses: BTreeMap<_, _> =
-            agent.acks.iter().map(|a| ((a.step_us, a.slice.shard), a.status)).collect();
+            agent.acks.iter().map(|a| ((a.step_start_us, a.slice.shard), a.status)).collect();
         for (batch, slice) in
             agent.pushed.iter().flat_map(|batch| batch.slices.iter().map(move |s| (batch, s)))
         {
@@ -220,9 +220,9 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
 /// A dropped slice leaves a gap that reaches to the next slice of its shard.
 fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
     agent.acks.iter().filter(|ack| ack.status == AckStatus::Dropped).map(|dropped| {
-        let mut later = agent.pushed.iter().filter(|batch| batch.from_us > dropped.step_us);
+        let mut later = agent.pushed.iter().filter(|batch| batch.from_us > dropped.step_start_us);
         let next = later.find(|batch| batch.slices.iter().any(|slice| slice.shard == dropped.slice.shard));
-        dropped.step_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
+        dropped.step_start_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
     })
 }
 

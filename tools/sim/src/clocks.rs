@@ -139,9 +139,9 @@ impl World<'_> {
             if let Some(ack) = agent
                 .acks
                 .iter()
-                .find(|a| is_healthy && a.step_us >= from_us && a.status != AckStatus::Counted)
+                .find(|a| is_healthy && a.step_start_us >= from_us && a.status != AckStatus::Counted)
             {
-                let (tap, status, step_us) = (agent.tap, ack.status, ack.step_us);
+                let (tap, status, step_us) = (agent.tap, ack.status, ack.step_start_us);
                 return Err(Violation::NeedlesslyLost(format!("tap {tap}: {status:?} at {step_us}")));
             }
         }

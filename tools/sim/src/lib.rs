@@ -74,7 +74,7 @@ mod tests {
             check::promises(&mut world).unwrap();
             let acks = world.agents.iter().flat_map(|agent| &agent.acks);
             let refused = acks.filter(|ack| ack.status == AckStatus::Refused);
-            let earliest_us = refused.map(|ack| ack.step_us).min().unwrap_or(u64::MAX);
+            let earliest_us = refused.map(|ack| ack.step_start_us).min().unwrap_or(u64::MAX);
             assert!(earliest_us >= world.capture_time_us(54 * SECOND), "seed {seed}: {earliest_us}");
         }
     }

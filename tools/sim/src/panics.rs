@@ -43,7 +43,9 @@ fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
 fn uncounted(world: &World) -> BTreeSet<(ShardId, u64)> {
     let acks = world.agents.iter().flat_map(|agent| &agent.acks);
     assert!(acks.clone().all(|ack| ack.status != AckStatus::Dropped));
-    acks.filter(|ack| ack.status == AckStatus::Refused).map(|a| (ShardId(a.slice.shard), a.step_us)).collect()
+    acks.filter(|ack| ack.status == AckStatus::Refused)
+        .map(|a| (ShardId(a.slice.shard), a.step_start_us))
+        .collect()
 }
 
 fn records_of(world: &World, shard: ShardId) -> Vec<Record> {

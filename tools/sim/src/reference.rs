@@ -52,7 +52,7 @@ impl Reference {
         let (mut counted, mut unacked) = (BTreeSet::new(), BTreeSet::new());
         for agent in &world.agents {
             let acks = agent.acks.iter().filter(|ack| ack.status == AckStatus::Counted);
-            counted.extend(acks.map(|ack| (agent.tap, ack.step_us, ack.slice.shard)));
+            counted.extend(acks.map(|ack| (agent.tap, ack.step_start_us, ack.slice.shard)));
             unacked.extend(agent.unacked.iter().map(|&(step_us, shard)| (agent.tap, step_us, shard)));
         }
 

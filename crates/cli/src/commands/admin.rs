@@ -169,8 +169,13 @@ async fn reset_time(client: &AdminClient) -> anyhow::Result<()> {
 async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {
     let status = client.status().await?;
     let (mut shards, files) = (status.unreadable_shards, status.unreadable_files);
-    shards
-        .extend(status.stopped_shards.iter().filter(|stop| stop.frozen).map(|stop| (stop.shard, stop.epoch)));
+    shards.extend(
+        status
+            .stopped_shards
+            .iter()
+            .filter(|stop| stop.frozen)
+            .map(|stop| (stop.shard, stop.assigned_version)),
+    );
     let loss =
         format!("the open connections of {} shards, and {} unpublished files", shards.len(), files.len());
     if shards.is_empty() && files.is_empty() {

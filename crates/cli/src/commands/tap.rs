@@ -20,7 +20,7 @@ use crate::{counters, process};
 #[command(group(clap::ArgGroup::new("source").required(true)))]
 #[command(after_help = "Examples:
   crosstap tap --config cluster/crosstap.toml --name edge-1 --interface eth1
-  tcpdump -i eth1 -s 128 -U -w - | crosstap tap --config cluster/crosstap.toml --name edge-1 --read - --live
+  tcpdump -i eth1 -s 134 -U -w - | crosstap tap --config cluster/crosstap.toml --name edge-1 --read - --live
   crosstap tap --config cluster/crosstap.toml --name dc1-tap001..dc1-tap020 --generate carrier")]
 pub struct Args {
     #[command(flatten)]

@@ -100,9 +100,9 @@ impl Controller {
 
         let health = self.assess(cluster, &cut_off, now - leading_since, now);
         let is_absent = |(node, _): (NodeId, _)| health[node.index()] < Health::Healthy;
-        let awaits_nodes = cluster.shard(ShardId(0)).owner.is_none()
-            && now < leading_since + STARTUP_WAIT_US
-            && cluster.nodes().any(is_absent);
+        let is_new_cluster = cluster.shard(ShardId(0)).owner.is_none();
+        let awaits_nodes =
+            is_new_cluster && now < leading_since + STARTUP_WAIT_US && cluster.nodes().any(is_absent);
         if !awaits_nodes {
             commands.extend(self.place(cluster, &health, now));
         }

@@ -62,7 +62,7 @@ impl NodeMonitor {
         self.complaint = match symptoms {
             Symptoms { gone: true, .. } => "no report has come from it for failure-timeout",
             Symptoms { slow: true, .. } => "its commit has stalled while others go through",
-            _ if stalled => "it has not taken up its shards",
+            _ if stalled => "its copy of the cluster state is out of date",
             Symptoms { cut_off: true, .. } => "it misses a tap that most nodes hear",
             _ => "",
         };

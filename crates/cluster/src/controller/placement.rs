@@ -52,7 +52,7 @@ pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move:
         }
     }
 
-    // The standby has the shard's state on its own disk, so it is the quickest target. But when a site fails,
+    // The standby usually has the shard's state on its disk, so it is the quickest target. But when a site fails,
     // the standbys alone could be left with far more than their share.
     let fair_share = (plan.len() + shed.iter().sum::<usize>()).div_ceil(healthy.len().max(1));
     for p in plan.iter_mut().filter(|p| !has_owner(p)) {

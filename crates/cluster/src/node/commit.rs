@@ -103,22 +103,25 @@ impl InFlight {
         }
     }
 
-    /// `epoch_of` gives the epoch in which a shard was loaded, and `start_us` gives the start of a record's
+    /// `assigned_version_of` names the assignment under which a shard was loaded, and `start_us` gives the start of a record's
     /// deadline from its last packet's time.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         slow_disks: &mut SlowDisks,
-        epoch_of: impl Fn(ShardId) -> u64,
+        assigned_version_of: impl Fn(ShardId) -> u64,
         start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
     ) {
         if let Phase::Storing(replication) = &mut self.phase
             && let Some(stored) = replication.poll(cx, slow_disks)
         {
             self.phase = Phase::Proposing {
-                commit: self.describe(&cx.cluster.settings.schedule, stored, epoch_of, |seen_us| {
-                    start_us(&cx.cluster, seen_us)
-                }),
+                commit: self.describe(
+                    &cx.cluster.settings.schedule,
+                    stored,
+                    assigned_version_of,
+                    |seen_us| start_us(&cx.cluster, seen_us),
+                ),
                 due: SteadyTime::ZERO,
             };
         }
@@ -134,14 +137,14 @@ impl InFlight {
         &mut self,
         schedule: &Schedule,
         stored: BTreeMap<ObjectId, ObjectRef>,
-        epoch_of: impl Fn(ShardId) -> u64,
+        assigned_version_of: impl Fn(ShardId) -> u64,
         start_us: impl Fn(u64) -> Option<u64>,
     ) -> Commit {
         let mut totals = self.counters.totals;
         totals.committed_bytes = self.bytes;
         let shards = self.shards.iter().map(|cut| ShardCommit {
             shard: cut.shard,
-            epoch: epoch_of(cut.shard),
+            assigned_version: assigned_version_of(cut.shard),
             delta: Delta {
                 object: stored[&cut.delta.id].clone(),
                 position_us: cut.position_us,
@@ -158,6 +161,7 @@ impl InFlight {
         let files = self.files.drain(..).map(|(path, id)| OutboxFile {
             object: stored[&id].clone(),
             path,
+            // All go to the first file, which is the record file.
             deadlines: self.counters.last_seen.drain(..).filter_map(deadline).collect(),
         });
         Commit {

@@ -16,8 +16,8 @@ const HURRY_INTERVAL_US: u64 = SECOND / 2;
 const OUTBOX_FILES: usize = 4096;
 
 impl Node {
-    pub(super) fn handle_worker(&mut self, worker: usize, Done { generation, outcome }: Done) {
-        if generation != self.nonce {
+    pub(super) fn handle_worker(&mut self, worker: usize, Done { boot_nonce, outcome }: Done) {
+        if boot_nonce != self.boot_nonce {
             return;
         }
         let cx = &mut self.cx;
@@ -34,8 +34,8 @@ impl Node {
             }
             Outcome::Overtaken => return self.start_over(),
             Outcome::Failed(failure) => {
-                let epoch = self.shards.epoch_of(failure.shard);
-                self.failures.add(cx, failure, epoch);
+                let assigned_version = self.shards.assigned_version_of(failure.shard);
+                self.failures.add(cx, failure, assigned_version);
                 self.commit = None;
             }
             Outcome::Cut(_) | Outcome::Sealed(_) if !self.failures.is_empty() => {}
@@ -62,7 +62,12 @@ impl Node {
                     last_seen_us,
                 )
             };
-            commit.poll(&mut self.cx, &mut self.slow_disks, |shard| self.shards.epoch_of(shard), start_us);
+            commit.poll(
+                &mut self.cx,
+                &mut self.slow_disks,
+                |shard| self.shards.assigned_version_of(shard),
+                start_us,
+            );
         } else {
             self.start_commit_if_due();
         }

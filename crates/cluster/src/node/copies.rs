@@ -80,6 +80,7 @@ impl Copies {
         for (node, _) in cluster.nodes().filter(|(_, member)| !member.up) {
             self.down_since.entry(node).or_insert(cx.now);
         }
+        // Only stuck fetches are kept. The others are added again below, and so count against the budget.
         let stuck: BTreeSet<_> = fetcher.unreadable().collect();
         self.fetching.retain(|id| stuck.contains(id));
         let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
@@ -87,7 +88,7 @@ impl Copies {
         let (mut copied, mut started) = (Vec::new(), 0);
         for object in cluster.objects() {
             let listed = object.holders.contains(&cx.me);
-            if !listed && self.next_holder(cx, object, rule) != Some(cx.me) {
+            if !listed && self.repairer(cx, object, rule) != Some(cx.me) {
                 continue;
             }
             if on_disk.contains(&object.id) {
@@ -102,8 +103,9 @@ impl Copies {
         }
     }
 
-    /// The node that should make another copy, if one is lacking. All nodes come to the same choice.
-    fn next_holder(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Option<NodeId> {
+    /// The node that should make another copy, if one is lacking. All nodes come to the same choice,
+    /// since it depends on the object alone, and not on where the shard is placed by now.
+    fn repairer(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Option<NodeId> {
         let counts = |node: NodeId| {
             cx.cluster.member(node).membership == Membership::Active
                 && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE_US)
@@ -149,7 +151,7 @@ mod tests {
         };
         let holders = holders.iter().copied().map(NodeId).collect();
         copies
-            .next_holder(&cx, &Object::new(id, Default::default()).to_ref(holders), CopyRule::of(&cx.cluster))
+            .repairer(&cx, &Object::new(id, Default::default()).to_ref(holders), CopyRule::of(&cx.cluster))
             .map(|node| node.0)
     }
 

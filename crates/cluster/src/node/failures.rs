@@ -24,20 +24,29 @@ impl Failures {
         self.shards.is_empty()
     }
 
-    /// `epoch` is the one in which the shard was loaded.
-    pub fn add(&mut self, cx: &mut Context, Failure { shard, reason, step_us, slices }: Failure, epoch: u64) {
+    /// `assigned_version` is the shard's when it was loaded.
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        Failure { shard, reason, step_start_us, slices }: Failure,
+        assigned_version: u64,
+    ) {
         tracing::error!("shard {shard} is being stopped, because its analysis panicked: {reason}");
         let length_us = cx.cluster.layout.step_us;
         for (tap, slice) in slices {
-            let batch =
-                Batch { from_us: step_us, to_us: step_us + length_us, lossy: true, slices: vec![slice] };
+            let batch = Batch {
+                from_us: step_start_us,
+                to_us: step_start_us + length_us,
+                lossy: true,
+                slices: vec![slice],
+            };
             let mut bytes = Vec::new();
             SpoolWriter::new(&mut bytes, length_us)
                 .and_then(|mut spool| spool.append(&batch))
                 .expect("a slice fits in a frame, and so in a spool");
             let tap = &cx.cluster.taps[usize::from(tap)].spec.name;
             cx.emit(Output::Keep {
-                name: format!("{tap}.{step_us}.shard{shard}.spool"),
+                name: format!("{tap}.{step_start_us}.shard{shard}.spool"),
                 bytes: bytes.into(),
             });
         }
@@ -45,7 +54,11 @@ impl Failures {
             // Waits a moment, so that shards which hit the same bug together cost only one reload.
             self.due = cx.now + HEARTBEAT_US;
         }
-        self.shards.push(ShardFailure { shard, epoch, reason: reason.chars().take(REASON_CHARS).collect() });
+        self.shards.push(ShardFailure {
+            shard,
+            assigned_version,
+            reason: reason.chars().take(REASON_CHARS).collect(),
+        });
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -57,6 +70,8 @@ impl Failures {
 
     /// Whether the cluster state has stopped a failed shard, or taken it from this node.
     pub fn are_decided(&self, cluster: &ClusterState) -> bool {
-        self.shards.iter().any(|failure| cluster.shard(failure.shard).epoch != failure.epoch)
+        self.shards
+            .iter()
+            .any(|failure| cluster.shard(failure.shard).assigned_version != failure.assigned_version)
     }
 }

@@ -67,12 +67,18 @@ impl Node {
 
     /// Enters the epoch that this node has asked for, or starts over if the node has been fenced.
     fn follow_epoch(&mut self, me: &Member) {
-        if self.epoch.is_none() && me.boot_nonce == self.nonce && me.up {
+        let is_own_boot = me.boot_nonce == self.boot_nonce;
+        let is_fenced = match self.epoch {
+            Some(epoch) => epoch != me.epoch,
+            // The boot was accepted, and the node was fenced again before it saw that.
+            None => is_own_boot && !me.up,
+        };
+        if self.epoch.is_none() && is_own_boot && me.up {
             self.epoch = Some(me.epoch);
             if !std::mem::replace(&mut self.has_booted, true) {
                 self.lags.wake(self.cx.now);
             }
-        } else if self.epoch.map_or(me.boot_nonce == self.nonce, |epoch| epoch != me.epoch) {
+        } else if is_fenced {
             tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
             self.start_over();
         }
@@ -80,13 +86,13 @@ impl Node {
 
     /// Drops everything that is not committed, and asks for a new epoch.
     pub(super) fn start_over(&mut self) {
-        self.nonce = self.nonce.wrapping_add(1).max(1);
+        self.boot_nonce = self.boot_nonce.wrapping_add(1).max(1);
         (self.epoch, self.commit, self.failures) = (None, None, Failures::default());
         self.shards = Shards::new(self.tuning);
         self.progress = vec![Progress::default(); self.tuning.workers];
         self.unannounced.clear();
         for worker in 0..self.tuning.workers {
-            self.cx.emit(Output::ToWorker { worker, job: Job::Reset { generation: self.nonce } });
+            self.cx.emit(Output::ToWorker { worker, job: Job::Reset { boot_nonce: self.boot_nonce } });
         }
     }
 

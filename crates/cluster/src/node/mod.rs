@@ -60,7 +60,7 @@ pub struct Node {
     leader: Option<NodeId>,
     /// Sent in `Boot`, to recognise the epoch that results. Workers' results carry it too, so that those of
     /// an abandoned epoch can be dropped.
-    nonce: u64,
+    boot_nonce: u64,
     /// Set once the cluster state shows the nonce, which proves that the state is newer than this process.
     epoch: Option<u64>,
     has_booted: bool,
@@ -90,13 +90,13 @@ pub struct Node {
 }
 
 impl Node {
-    /// `nonce` must be random, and `now` is any monotonic clock.
+    /// `boot_nonce` must be random, and `now` is any monotonic clock.
     pub fn new(
         me: NodeId,
         cluster: Arc<ClusterState>,
         tuning: Tuning,
         groups: PrefixGroups,
-        nonce: u64,
+        boot_nonce: u64,
         now: SteadyTime,
     ) -> Node {
         let mut node = Node {
@@ -105,7 +105,7 @@ impl Node {
             tuning,
             groups,
             leader: None,
-            nonce,
+            boot_nonce,
             epoch: None,
             has_booted: false,
             next_boot: SteadyTime::ZERO,
@@ -206,7 +206,7 @@ impl Node {
         if self.epoch.is_none() && now >= self.next_boot && self.leader.is_some() {
             self.next_boot = now + RETRY_US;
             let epoch = cx.cluster.member(cx.me).epoch;
-            cx.emit(Output::Propose(Command::Boot { node: cx.me, epoch, nonce: self.nonce }));
+            cx.emit(Output::Propose(Command::Boot { node: cx.me, epoch, nonce: self.boot_nonce }));
         }
         self.failures.tick(cx);
         self.fetcher.tick(cx);

@@ -88,7 +88,7 @@ impl Replication {
         let rule = CopyRule::despite(&cluster, |node| is_slow(slow_disks, node, cx.now));
         if self.groups.iter().all(|group| rule.is_met(&group.holders)) {
             let stored = self.groups.iter_mut().flat_map(|group| {
-                // The first holder that is up publishes, and this node has the bytes in its cache.
+                // The first holder that is up publishes, so this node goes first.
                 group.holders.sort_by_key(|&node| node != cx.me);
                 group.objects.iter().map(|object| (object.id, object.to_ref(group.holders.clone())))
             });

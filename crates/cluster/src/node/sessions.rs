@@ -108,10 +108,10 @@ impl TapSessions {
     pub fn admits(&mut self, cx: &mut Context, id: LinkId, data: &Data, credit: Credit) -> bool {
         let Some(session) = self.sessions.get_mut(&id) else { return false };
         session.ahead.forget_before(credit.analysed_us + 1);
-        let admitted = data.step_us == cx.cluster.layout.floor(data.step_us)
+        let admitted = data.step_start_us == cx.cluster.layout.floor(data.step_start_us)
             && session.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
             && session.ahead.messages() <= CREDIT_SLACK_MESSAGES;
-        session.ahead.push(data.step_us, data.parts.iter().map(|part| part.slice.len() as u64).sum());
+        session.ahead.push(data.step_start_us, data.parts.iter().map(|part| part.slice.len() as u64).sum());
         if !admitted {
             tracing::warn!("tap {} has sent data off the grid, or far past its credit", session.name);
             cx.emit(Output::CloseTap { link: id });

@@ -24,7 +24,7 @@ pub(super) struct Shards {
 }
 
 struct Owned {
-    epoch: u64,
+    assigned_version: u64,
     state: State,
 }
 
@@ -67,8 +67,8 @@ impl Shards {
         self.owned.len()
     }
 
-    pub fn epoch_of(&self, shard: ShardId) -> u64 {
-        self.owned.get(&shard).map_or(0, |owned| owned.epoch)
+    pub fn assigned_version_of(&self, shard: ShardId) -> u64 {
+        self.owned.get(&shard).map_or(0, |owned| owned.assigned_version)
     }
 
     /// Follows the shard map. Returns false if it has changed under a shard that a worker has.
@@ -76,13 +76,15 @@ impl Shards {
         let before = self.owned.len();
         let mut intact = true;
         self.owned.retain(|&id, owned| {
-            let current =
-                cx.cluster.shard(id).owner == Some(cx.me) && cx.cluster.shard(id).epoch == owned.epoch;
+            let current = cx.cluster.shard(id).owner == Some(cx.me)
+                && cx.cluster.shard(id).assigned_version == owned.assigned_version;
             intact &= current || owned.state.worker().is_none();
             current
         });
         for (id, shard) in cx.cluster.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
-            self.owned.entry(id).or_insert(Owned { epoch: shard.epoch, state: State::Queued });
+            self.owned
+                .entry(id)
+                .or_insert(Owned { assigned_version: shard.assigned_version, state: State::Queued });
         }
         if self.owned.len() != before || cx.now >= self.next_budget {
             self.share_memory(cx);
@@ -148,7 +150,7 @@ impl Shards {
         let worker = (0..counts.len()).min_by_key(|&worker| counts[worker]).expect("there is a worker");
         cx.emit(Output::ToWorker {
             worker,
-            job: Job::Load(ShardState {
+            job: Job::LoadShard(ShardState {
                 shard: id,
                 position_us: shard.position_us,
                 deltas,
@@ -170,7 +172,7 @@ impl Shards {
                 State::Serving { worker, committed_us: cx.cluster.shard(id).position_us, ack_states }
             }
             Err(reason) => {
-                tracing::error!("shard {id} has stopped: {reason}");
+                tracing::error!("shard {id} cannot be loaded: {reason}");
                 State::Unreadable
             }
         };
@@ -209,7 +211,7 @@ impl Shards {
 
     /// The ack for one feed, or `None` if the shard is not being served or the feed has been replaced.
     pub fn shard_ack(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
-        let Owned { epoch, state: State::Serving { committed_us, ack_states, .. } } =
+        let Owned { assigned_version, state: State::Serving { committed_us, ack_states, .. } } =
             self.owned.get(&shard)?
         else {
             return None;
@@ -217,7 +219,7 @@ impl Shards {
         let unknown = AckState::default();
         let refused =
             ack_states.get(usize::from(tap)).unwrap_or(&unknown).refused(incarnation, *committed_us)?;
-        Some(ShardAck { shard, epoch: *epoch, committed_us: *committed_us, refused })
+        Some(ShardAck { shard, assigned_version: *assigned_version, committed_us: *committed_us, refused })
     }
 
     pub fn ids(&self) -> Vec<ShardId> {

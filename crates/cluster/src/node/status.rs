@@ -67,7 +67,7 @@ impl Node {
             cluster.shards().all(|(_, shard)| shard.owner.is_some_and(|node| cluster.member(node).up));
         let stopped_shards = cluster.stopped.iter().map(|(&shard, stop)| StoppedShard {
             shard,
-            epoch: cluster.shard(shard).epoch,
+            assigned_version: cluster.shard(shard).assigned_version,
             since_us: stop.since_us,
             reason: stop.reason.clone(),
             frozen: cluster.mode(shard) == ShardMode::Frozen,
@@ -99,7 +99,7 @@ impl Node {
             pieces_short_of_copies: cluster.objects().filter(is_short).count(),
             unreadable_shards: reports()
                 .flat_map(|report| &report.unreadable_shards)
-                .map(|&shard| (shard, cluster.shard(shard).epoch))
+                .map(|&shard| (shard, cluster.shard(shard).assigned_version))
                 .collect(),
             unreadable_files,
             stopped_shards: stopped_shards.collect(),

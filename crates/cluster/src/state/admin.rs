@@ -104,8 +104,8 @@ impl ClusterState {
             Admin::ResetTime(specs) => self.reset_time(specs),
             Admin::Set(change) => self.change_settings(*change),
             Admin::Abandon { shards, files } => {
-                for &(shard, epoch) in shards {
-                    if self.shard(shard).epoch == epoch {
+                for &(shard, assigned_version) in shards {
+                    if self.shard(shard).assigned_version == assigned_version {
                         self.shard_mut(shard).chain.clear();
                         self.stopped.remove(&shard);
                         self.hand_over(shard, self.shard(shard).owner);

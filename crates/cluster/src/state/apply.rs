@@ -88,7 +88,7 @@ impl ClusterState {
     pub(super) fn hand_over(&mut self, shard: ShardId, owner: Option<NodeId>) {
         let version = self.version;
         let shard = self.shard_mut(shard);
-        (shard.owner, shard.epoch, shard.moving_to) = (owner, version, None);
+        (shard.owner, shard.assigned_version, shard.moving_to) = (owner, version, None);
         self.placed_version = version;
     }
 
@@ -126,6 +126,25 @@ impl ClusterState {
         add_gaps(&mut self.gaps_us, commit.gaps_us.clone());
     }
 
+    /// Adds a committed delta to a shard's chain, and drops those that it makes needless.
+    fn append_delta(&mut self, id: ShardId, mut delta: Delta) {
+        let frozen_deltas = self.stopped.get(&id).and_then(|stop| stop.frozen_deltas);
+        let silent_before_us = self.settings.schedule.silent_before_us(delta.position_us);
+        let shard = self.shard_mut(id);
+        if let Some(count) = frozen_deltas {
+            // A frozen shard's delta holds only ack states. It replaces the last such delta, and those with
+            // the connections stay.
+            shard.chain.truncate(count);
+            delta.open_connections = shard.chain.last().map_or(0, |last| last.open_connections);
+        } else {
+            shard.chain.retain(|old| old.position_us >= silent_before_us);
+        }
+        shard.position_us = delta.position_us;
+        // The chain has just been cloned, and `push` alone would double its size.
+        shard.chain.reserve_exact(1);
+        shard.chain.push(delta);
+    }
+
     fn is_valid(&self, commit: &Commit) -> bool {
         let owns = |shard| self.shard(shard).owner == Some(commit.id.node);
         let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.state_version);
@@ -135,7 +154,7 @@ impl ClusterState {
         commit.released.iter().all(|&shard| owns(shard))
             && commit.shards.iter().all(|part| {
                 owns(part.shard)
-                    && self.shard(part.shard).epoch == part.epoch
+                    && self.shard(part.shard).assigned_version == part.assigned_version
                     && part.delta.position_us <= limit_us
             })
     }

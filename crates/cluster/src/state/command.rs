@@ -65,8 +65,8 @@ pub struct Commit {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardCommit {
     pub shard: ShardId,
-    /// The shard's epoch when the node loaded it.
-    pub epoch: u64,
+    /// The shard's `assigned_version` when the node loaded it.
+    pub assigned_version: u64,
     pub delta: Delta,
 }
 

@@ -77,7 +77,7 @@ pub struct Member {
 pub struct Shard {
     pub owner: Option<NodeId>,
     /// The state version from which the owner has to load it. Taps follow the highest.
-    pub epoch: u64,
+    pub assigned_version: u64,
     /// Where second copies go, and so the next owner after a failure.
     pub standby: Option<NodeId>,
     /// Asks the owner to hand the shard over at its next commit.

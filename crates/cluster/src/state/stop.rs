@@ -5,15 +5,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Delta};
+use super::ClusterState;
 use crosstap_protocol::ids::ShardId;
 
 /// A panic, as the shard's owner reports it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShardFailure {
     pub shard: ShardId,
-    /// The shard's epoch when the node loaded it.
-    pub epoch: u64,
+    /// The shard's `assigned_version` when the node loaded it.
+    pub assigned_version: u64,
     pub reason: String,
 }
 
@@ -24,7 +24,7 @@ pub struct Stop {
     /// The message of the latest panic.
     pub reason: String,
     /// Set once it is [`ShardMode::Frozen`]: how many deltas at the start of its chain hold its connections.
-    frozen_deltas: Option<usize>,
+    pub(super) frozen_deltas: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +47,7 @@ impl ClusterState {
 
     pub(super) fn stop_shard(&mut self, failure: &ShardFailure) {
         let shard = self.shard(failure.shard);
-        if shard.epoch != failure.epoch {
+        if shard.assigned_version != failure.assigned_version {
             return;
         }
         let stop = match self.stopped.get(&failure.shard) {
@@ -67,25 +67,6 @@ impl ClusterState {
             self.hand_over(shard, self.shard(shard).owner);
         }
     }
-
-    /// Adds a committed delta to a shard's chain, and drops those that it makes needless.
-    pub(super) fn append_delta(&mut self, id: ShardId, mut delta: Delta) {
-        let frozen_deltas = self.stopped.get(&id).and_then(|stop| stop.frozen_deltas);
-        let silent_before_us = self.settings.schedule.silent_before_us(delta.position_us);
-        let shard = self.shard_mut(id);
-        if let Some(count) = frozen_deltas {
-            // A frozen shard's delta holds only ack states. It replaces the last such delta, and those with
-            // the connections stay.
-            shard.chain.truncate(count);
-            delta.open_connections = shard.chain.last().map_or(0, |last| last.open_connections);
-        } else {
-            shard.chain.retain(|old| old.position_us >= silent_before_us);
-        }
-        shard.position_us = delta.position_us;
-        // The chain has just been cloned, and `push` alone would double its size.
-        shard.chain.reserve_exact(1);
-        shard.chain.push(delta);
-    }
 }
 
 #[cfg(test)]
@@ -100,7 +81,7 @@ mod tests {
         let failure = |cluster: &ClusterState| {
             Command::Stop(vec![ShardFailure {
                 shard: ShardId(1),
-                epoch: cluster.shard(ShardId(1)).epoch,
+                assigned_version: cluster.shard(ShardId(1)).assigned_version,
                 reason: "bug".into(),
             }])
         };

@@ -32,7 +32,7 @@ impl AckState {
 
 /// How far a shard may analyse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Horizon {
+pub enum Reach {
     /// Every tap has covered the time before this, or was given up on.
     Open(u64),
     /// Every tap has ended, the last one here.
@@ -45,7 +45,7 @@ pub struct Coverage {
     received_us: Vec<u64>,
     ack_states: Vec<AckState>,
     /// Gaps that taps have declared, and the shard has not reached yet.
-    declared: Vec<(TapId, Range<u64>)>,
+    pending_gaps: Vec<(TapId, Range<u64>)>,
     /// The tap that held the shard back when it was last asked.
     blocker: usize,
 }
@@ -83,7 +83,7 @@ impl Coverage {
             *ack_state = AckState { incarnation, uncounted: Spans::before(*received_us) };
         }
         let new = std::mem::replace(received_us, span.end)..span.end;
-        self.declared.extend(gaps.within(new.clone()).map(|gap| (tap, gap)));
+        self.pending_gaps.extend(gaps.within(new.clone()).map(|gap| (tap, gap)));
         Some(new)
     }
 
@@ -104,7 +104,7 @@ impl Coverage {
     }
 
     /// Forgets refusals for which the tap has had its ack.
-    pub fn settle(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
+    pub fn forget_refusals(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
         let ack_state = &mut self.ack_states[usize::from(tap)];
         if ack_state.incarnation == incarnation {
             ack_state.uncounted.forget_before(settled_us);
@@ -120,10 +120,10 @@ impl Coverage {
         blocker.is_none() && !taps.is_empty()
     }
 
-    pub fn horizon(&self, taps: &[Tap]) -> Horizon {
+    pub fn reach(&self, taps: &[Tap]) -> Reach {
         match (0..taps.len()).filter_map(|tap| self.reach_us(taps, tap)).min() {
-            Some(reach_us) => Horizon::Open(reach_us),
-            None => Horizon::Ended(taps.iter().filter_map(|tap| tap.until_us).max().unwrap_or(0)),
+            Some(reach_us) => Reach::Open(reach_us),
+            None => Reach::Ended(taps.iter().filter_map(|tap| tap.until_us).max().unwrap_or(0)),
         }
     }
 
@@ -144,7 +144,7 @@ impl Coverage {
                 on_gap(id, gap);
             }
         };
-        self.declared.retain_mut(|(tap, gap)| {
+        self.pending_gaps.retain_mut(|(tap, gap)| {
             report(*tap, gap.clone());
             gap.start = gap.start.max(to_us);
             gap.start < gap.end

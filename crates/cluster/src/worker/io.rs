@@ -15,9 +15,9 @@ use crate::object::Object;
 use crate::state::{ShardMode, Tap};
 
 pub enum Job {
-    /// Forget every shard and every record that is not committed. Later results carry `generation`.
+    /// Forget every shard and every record that is not committed. Later results carry `boot_nonce`.
     Reset {
-        generation: u64,
+        boot_nonce: u64,
     },
     Taps {
         taps: Arc<Vec<Tap>>,
@@ -27,7 +27,7 @@ pub enum Job {
     Budget {
         shard_bytes: usize,
     },
-    Load(ShardState),
+    LoadShard(ShardState),
     Data {
         tap: TapId,
         incarnation: u32,
@@ -57,7 +57,7 @@ pub struct ShardState {
 }
 
 pub struct Done {
-    pub generation: u64,
+    pub boot_nonce: u64,
     pub outcome: Outcome,
 }
 
@@ -80,7 +80,7 @@ pub enum Outcome {
 pub struct Failure {
     pub shard: ShardId,
     pub reason: String,
-    pub step_us: u64,
+    pub step_start_us: u64,
     /// Those of that step, if it was being analysed.
     pub slices: Vec<(TapId, Slice)>,
 }

@@ -35,7 +35,7 @@ pub struct Worker {
     /// Analysis pauses when changes and records that wait for a cut take this much.
     output_budget_bytes: usize,
     shard_budget_bytes: usize,
-    generation: u64,
+    boot_nonce: u64,
     taps: Arc<Vec<Tap>>,
     labels: Arc<Labels>,
     shards: BTreeMap<ShardId, Box<Shard>>,
@@ -65,7 +65,7 @@ impl Worker {
             hash_key,
             output_budget_bytes,
             shard_budget_bytes: usize::MAX,
-            generation: 0,
+            boot_nonce: 0,
             taps: Arc::default(),
             exporter: Exporter::new(labels.clone()),
             labels,
@@ -84,13 +84,13 @@ impl Worker {
 
     pub fn handle(&mut self, job: Job) {
         match job {
-            Job::Reset { generation } => {
+            Job::Reset { boot_nonce } => {
                 self.shards.clear();
                 self.ready.clear();
                 self.oversized.clear();
                 self.loads.clear();
                 self.discard_output();
-                (self.generation, self.has_failed) = (generation, false);
+                (self.boot_nonce, self.has_failed) = (boot_nonce, false);
             }
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Schedule(schedule) => self.set_schedule(schedule),
@@ -99,13 +99,13 @@ impl Worker {
                 self.shards.values_mut().for_each(|shard| shard.tracker.set_budget(shard_bytes));
                 self.oversized = self.shard_ids(|shard| shard.tracker.memory_bytes() > shard_bytes);
             }
-            Job::Load(state) => self.loads.push_back(state),
+            Job::LoadShard(state) => self.loads.push_back(state),
             Job::Data { tap, incarnation, data } => {
                 for part in data.parts {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
-                    shard.receive(&self.taps, tap, incarnation, data.step_us, part);
-                    shard.coverage.settle(tap, incarnation, data.settled_us);
+                    shard.receive(&self.taps, tap, incarnation, data.step_start_us, part);
+                    shard.coverage.forget_refusals(tap, incarnation, data.settled_us);
                     if shard.is_ready(&self.taps) {
                         self.ready.insert((shard.position_us, id));
                     }
@@ -146,7 +146,7 @@ impl Worker {
             return true;
         }
         let Some((position_us, id)) = self.ready.pop_first() else { return false };
-        self.contain(id, |worker| worker.step(id, |step_us| observe(id, step_us)));
+        self.contain(id, |worker| worker.step(id, |step_start_us| observe(id, step_start_us)));
         if self.is_full() || self.ready.first().is_none_or(|&(next_us, _)| next_us > position_us) {
             self.report_progress();
         }
@@ -175,12 +175,12 @@ impl Worker {
             Ok(result) => return Some(result),
             Err(reason) => reason,
         };
-        let (step_us, slices) =
+        let (step_start_us, slices) =
             self.shards.remove(&id).map(|shard| shard.into_current_step()).unwrap_or_default();
         self.ready.retain(|&(_, other)| other != id);
         self.discard_output();
         (self.scratch, self.has_failed) = (Scratch::default(), true);
-        self.emit(Outcome::Failed(Failure { shard: id, reason, step_us, slices }));
+        self.emit(Outcome::Failed(Failure { shard: id, reason, step_start_us, slices }));
         None
     }
 
@@ -201,7 +201,7 @@ impl Worker {
     }
 
     fn emit(&mut self, outcome: Outcome) {
-        self.done.push_back(Done { generation: self.generation, outcome });
+        self.done.push_back(Done { boot_nonce: self.boot_nonce, outcome });
     }
 
     fn set_schedule(&mut self, schedule: Schedule) {

@@ -10,7 +10,7 @@ use crosstap_record::Record;
 use crosstap_slice::Slice;
 
 use super::counters::WorkCounters;
-use super::coverage::{AckState, Coverage, Horizon};
+use super::coverage::{AckState, Coverage, Reach};
 use crate::settings::Layout;
 use crate::state::{ShardMode, Tap, add_gaps};
 use crosstap_protocol::messages::Part;
@@ -84,19 +84,24 @@ impl Shard {
         })
     }
 
-    /// Queues what is new in a tap's part of a data message for the step at `step_us`.
-    pub fn receive(&mut self, taps: &[Tap], tap: TapId, incarnation: u32, step_us: u64, part: Part) {
-        let Some(new) =
-            self.coverage.receive(tap, incarnation, step_us..step_us + part.covers_us, &part.gaps)
-        else {
+    /// Queues what is new in a tap's part of a data message for the step at `step_start_us`.
+    pub fn receive(&mut self, taps: &[Tap], tap: TapId, incarnation: u32, step_start_us: u64, part: Part) {
+        let Some(new) = self.coverage.receive(
+            tap,
+            incarnation,
+            step_start_us..step_start_us + part.covers_us,
+            &part.gaps,
+        ) else {
             return;
         };
         if self.mode != ShardMode::Running {
             return self.coverage.refuse(tap, new);
         }
-        if self.coverage.confine(tap, &taps[usize::from(tap)], new).contains(&step_us) && part.packets > 0 {
+        if self.coverage.confine(tap, &taps[usize::from(tap)], new).contains(&step_start_us)
+            && part.packets > 0
+        {
             self.queued_bytes += part.slice.len() as u64;
-            let step = self.queue.entry(step_us).or_default();
+            let step = self.queue.entry(step_start_us).or_default();
             step.packets += u64::from(part.packets);
             step.slices.push((tap, Slice { shard: part.shard.0, packets: part.packets, bytes: part.slice }));
         }
@@ -108,7 +113,7 @@ impl Shard {
             && self.coverage.reaches(taps, self.position_us + self.layout.step_us)
     }
 
-    /// Analyses the next step that has packets, or else goes on to the horizon.
+    /// Analyses the next step that has packets, or else goes on to the reach.
     pub fn work(
         &mut self,
         taps: &[Tap],
@@ -117,17 +122,18 @@ impl Shard {
         counters: &mut WorkCounters,
         observe: impl FnOnce(u64),
     ) {
-        let horizon = self.coverage.horizon(taps);
-        let (limit_us, quiet_us) = match horizon {
-            Horizon::Open(reach_us) => (self.layout.floor(reach_us), self.layout.floor(reach_us)),
-            Horizon::Ended(end_us) => (u64::MAX, self.layout.ceil(end_us).max(self.position_us)),
+        let reach = self.coverage.reach(taps);
+        let (limit_us, quiet_us) = match reach {
+            Reach::Open(reach_us) => (self.layout.floor(reach_us), self.layout.floor(reach_us)),
+            Reach::Ended(end_us) => (u64::MAX, self.layout.ceil(end_us).max(self.position_us)),
         };
         self.current = self
             .queue
             .first_entry()
             .filter(|entry| *entry.key() < limit_us)
             .map(|entry| entry.remove_entry());
-        let to_us = self.current.as_ref().map_or(quiet_us, |(step_us, _)| step_us + self.layout.step_us);
+        let to_us =
+            self.current.as_ref().map_or(quiet_us, |(step_start_us, _)| step_start_us + self.layout.step_us);
         self.coverage.pass(taps, to_us, |tap, gap| {
             // The time before a tap's first start reaches back to 1970, and is no outage.
             if gap.start > 0 {
@@ -143,16 +149,16 @@ impl Shard {
         let out = &mut export(exporter, counters);
 
         let mut analysed_us = self.position_us;
-        if let Some((step_us, ref mut step)) = self.current {
+        if let Some((step_start_us, ref mut step)) = self.current {
             step.slices.sort_by_key(|&(tap, _)| tap);
             let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
-            self.tracker.analyse(scratch, step_us..to_us, &slices, out);
-            observe(step_us);
+            self.tracker.analyse(scratch, step_start_us..to_us, &slices, out);
+            observe(step_start_us);
             self.queued_bytes -= slices.iter().map(|(_, slice)| slice.len() as u64).sum::<u64>();
-            analysed_us = step_us;
+            analysed_us = step_start_us;
         }
         // The last step and the end go together, or a commit between them would move the end to the grid.
-        if let Horizon::Ended(end_us) = horizon
+        if let Reach::Ended(end_us) = reach
             && self.queue.is_empty()
             && to_us >= end_us
         {
@@ -167,7 +173,8 @@ impl Shard {
 
     /// After a panic: the start of the step that was being analysed, and its slices, if there was one.
     pub fn into_current_step(self) -> (u64, Vec<(TapId, Slice)>) {
-        self.current.map_or((self.position_us, Vec::new()), |(step_us, step)| (step_us, step.slices))
+        self.current
+            .map_or((self.position_us, Vec::new()), |(step_start_us, step)| (step_start_us, step.slices))
     }
 
     /// Evicts what does not fit its budget, without waiting for the next step.
@@ -188,7 +195,7 @@ impl Shard {
         let mut delta = Vec::with_capacity(self.tracker.delta_bytes_estimate() + 4 * ack_states.len());
         delta.push(DELTA_FORMAT);
         let mut delta =
-            postcard::to_extend(&ack_states, delta).expect("accounts have no unserialisable parts");
+            postcard::to_extend(&ack_states, delta).expect("ack states have no unserialisable parts");
         if self.mode != ShardMode::Frozen {
             self.tracker.take_delta(&mut delta);
         }

@@ -92,6 +92,7 @@ impl Tracker {
         }
         for listed in &mut lists {
             self.group(listed, scratch);
+            // Any key will do: it only picks the IP version's store.
             let key = &listed.first().map_or(FlowKey::default(), |listed| listed.run.key);
             self.fill_hints(&mut scratch.groups, |group| (key, &mut group.look_up));
             sort_by_shape::<_, 1024>(&mut scratch.groups, &mut scratch.spare_groups, Group::class);

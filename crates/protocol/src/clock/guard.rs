@@ -5,7 +5,7 @@ use std::num::NonZeroU16;
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Feed, Grid, ParseCounters, Sharding};
 
-use super::{Reading, STEP_US};
+use super::{CLOCK_JUMP_US, Reading};
 
 /// What a live feed has produced since it was last asked.
 pub struct Guarded {
@@ -67,7 +67,8 @@ impl ClockGuard {
 
     pub fn handle_clocks(&mut self, clocks: Reading) {
         let expected_us = self.clocks.wall_us + (clocks.steady - self.clocks.steady);
-        let (stepped, was_skewed) = (clocks.wall_us.abs_diff(expected_us) > STEP_US, self.skew_us.is_some());
+        let (stepped, was_skewed) =
+            (clocks.wall_us.abs_diff(expected_us) > CLOCK_JUMP_US, self.skew_us.is_some());
         self.clocks = clocks;
         // If the cluster's clock has been set back, frames would pile up in one step until it reached the watermark.
         let allowance_us = clocks.latest_us(self.max_skew_us) - clocks.cluster_us() + self.step_us;

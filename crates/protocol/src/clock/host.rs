@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::STEP_US;
+use super::CLOCK_JUMP_US;
 use crosstap_timing::SteadyTime;
 
 /// A host's clocks at one instant.
@@ -28,7 +28,7 @@ pub struct ClockSample {
     pub id: ClockId,
     pub wall_us: u64,
     /// The part of `wall_us` that came from steps which are not believed yet.
-    pub step_us: i64,
+    pub jump_us: i64,
     /// How long the process has watched the clock run without a step.
     pub steady_for_us: u64,
 }
@@ -36,7 +36,7 @@ pub struct ClockSample {
 impl ClockSample {
     /// What the clock would read had it not stepped.
     pub fn unstepped_us(&self) -> u64 {
-        self.wall_us.wrapping_sub(self.step_us as u64)
+        self.wall_us.wrapping_sub(self.jump_us as u64)
     }
 }
 
@@ -72,15 +72,15 @@ impl HostClock {
 
     pub fn sample(&mut self, now: Now) -> ClockSample {
         let offset_us = offset_us(now);
-        if std::mem::replace(&mut self.offset_us, offset_us).abs_diff(offset_us) > STEP_US {
+        if std::mem::replace(&mut self.offset_us, offset_us).abs_diff(offset_us) > CLOCK_JUMP_US {
             (self.stepped_at_us, self.has_stepped) = (now.uptime_us, true);
         }
         let steady_for_us = now.uptime_us.saturating_sub(self.stepped_at_us);
-        if offset_us.abs_diff(self.believed_offset_us) <= steady_for_us.max(STEP_US) {
+        if offset_us.abs_diff(self.believed_offset_us) <= steady_for_us.max(CLOCK_JUMP_US) {
             self.believed_offset_us = offset_us;
         }
-        let step_us = offset_us - self.believed_offset_us;
-        ClockSample { id: self.id, wall_us: now.wall_us, step_us, steady_for_us }
+        let jump_us = offset_us - self.believed_offset_us;
+        ClockSample { id: self.id, wall_us: now.wall_us, jump_us, steady_for_us }
     }
 }
 

@@ -26,7 +26,7 @@ use crosstap_timing::{MILLISECOND, SECOND};
 pub const TAPS_PASSED_ON: usize = 4;
 
 /// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.
-const STEP_US: u64 = 10 * MILLISECOND;
+const CLOCK_JUMP_US: u64 = 10 * MILLISECOND;
 
 /// How far the committed position can be ahead of a right clock, beyond `max-skew`. A tap is declared from a few
 /// seconds ahead, and the position goes there if all other taps end.

@@ -35,7 +35,7 @@ impl RemoteClock {
     pub fn sample_at(&self, steady: SteadyTime) -> ClockSample {
         let unstepped_us = steady.as_micros().wrapping_add_signed(self.best_us[0].max(self.best_us[1]));
         ClockSample {
-            wall_us: unstepped_us.wrapping_add_signed(self.latest.step_us),
+            wall_us: unstepped_us.wrapping_add_signed(self.latest.jump_us),
             steady_for_us: self.latest.steady_for_us.saturating_add(steady.saturating_since(self.heard_at)),
             ..self.latest
         }

@@ -177,7 +177,7 @@ fn a_step_that_an_independent_clock_confirms_is_believed_at_once() {
 fn a_suspended_host_has_not_stepped() {
     let mut clock = right(0).clock(0);
     let resumed = Now { steady: SteadyTime::from_micros(SECOND), ..right(0).now(8 * 3600 * SECOND) };
-    assert_eq!(clock.sample(resumed).step_us, 0);
+    assert_eq!(clock.sample(resumed).jump_us, 0);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use super::{ClockSample, position_ahead_us};
 use crosstap_timing::{LINK_TIMEOUT_US, SECOND};
 
 /// Two processes on one host notice a step within this time of each other.
-const SAME_STEP_US: u64 = 2 * SECOND;
+const SAME_JUMP_US: u64 = 2 * SECOND;
 
 /// Links that hold a message up for longer are closed.
 const RELAY_DELAY_US: u64 = 2 * LINK_TIMEOUT_US;
@@ -60,7 +60,7 @@ pub struct Winner {
 pub fn vote(sources: &[ClockSource], tie_breakers: &TieBreakers) -> Option<Winner> {
     let transit_us = sources.iter().map(|source| source.transit_us).max()?;
     let tolerance_us = tie_breakers.max_skew_us + transit_us;
-    let has_steps = sources.iter().any(|source| source.sample.step_us != 0);
+    let has_steps = sources.iter().any(|source| source.sample.jump_us != 0);
     let time_us = |ClockSource { sample, .. }: &ClockSource| {
         if has_steps { believed_us(sample, sources, tie_breakers, tolerance_us) } else { sample.wall_us }
     };
@@ -112,10 +112,10 @@ fn believed_us(
         samples.filter(|other| other.wall_us.abs_diff(clock.wall_us) <= tolerance_us)
     };
     // A process that started after the step knows nothing of it, but another on its host may.
-    let stepped = || agreeing().filter(|other| other.id.host == clock.id.host && other.step_us != 0);
+    let stepped = || agreeing().filter(|other| other.id.host == clock.id.host && other.jump_us != 0);
     let Some(age_us) = stepped().map(|other| other.steady_for_us).max() else { return clock.wall_us };
     let is_independent = |other: &ClockSample| {
-        other.id.host != clock.id.host || other.steady_for_us > age_us.saturating_add(SAME_STEP_US)
+        other.id.host != clock.id.host || other.steady_for_us > age_us.saturating_add(SAME_JUMP_US)
     };
     if agreeing().any(is_independent) {
         return clock.wall_us;

@@ -108,7 +108,7 @@ impl NodeSession {
 #[derive(Clone, Debug)]
 pub struct Ack {
     /// The start of its grid step.
-    pub step_us: u64,
+    pub step_start_us: u64,
     pub slice: Slice,
     pub status: AckStatus,
 }
@@ -162,9 +162,9 @@ impl TapBuffer {
     pub fn push(&mut self, batch: Batch) {
         assert!(batch.from_us == self.captured_us && batch.to_us > batch.from_us, "batches must tile time");
         self.captured_us = batch.to_us;
-        let step_us = self.step_of(batch.to_us - 1);
+        let step_start_us = self.step_of(batch.to_us - 1);
         if self.lead_in_us.is_none() {
-            self.lead_in_us = Some(if batch.slices.is_empty() { batch.to_us } else { step_us });
+            self.lead_in_us = Some(if batch.slices.is_empty() { batch.to_us } else { step_start_us });
             self.mark_takeover();
         }
         if batch.lossy {
@@ -174,8 +174,8 @@ impl TapBuffer {
             let shard = ShardId(slice.shard);
             self.counters.pending += u64::from(slice.packets);
             self.held_bytes += cost_bytes(&slice);
-            self.queues[shard.index()].hold(step_us, slice);
-            self.settle(shard);
+            self.queues[shard.index()].hold(step_start_us, slice);
+            self.release_acked(shard);
         }
         while self.hello.live && self.held_bytes > self.capacity.bytes {
             let fullest =
@@ -207,7 +207,8 @@ impl TapBuffer {
         self.send_heartbeats();
     }
 
-    /// The driver keeps `read`, `skipped` and `capture_drops`; the buffer keeps the rest.
+    /// The driver keeps `read`, `skipped` and `capture_drops`. It also adds unbatched packets to `pending`, and
+    /// those with impossible times to `dropped`. The buffer keeps the rest.
     pub fn counters_mut(&mut self) -> &mut TapCounters {
         &mut self.counters
     }
@@ -286,7 +287,7 @@ impl TapBuffer {
             if queue.handle_ack(node, ack) {
                 self.reroute(shard, former, node);
             }
-            self.settle(shard);
+            self.release_acked(shard);
         }
         // A file tap that restarts sends all its slices again and needs the same acks, so it never lets nodes
         // forget them.
@@ -329,30 +330,30 @@ impl TapBuffer {
     fn next_data(&mut self, node: usize) -> Option<Data> {
         let session = self.sessions[node].as_mut()?;
         let credit = session.credit?;
-        let step_us = session.sent_us(&self.queues, self.captured_us);
-        if step_us == self.captured_us {
+        let step_start_us = session.sent_us(&self.queues, self.captured_us);
+        if step_start_us == self.captured_us {
             return None;
         }
-        let is_near = step_us < credit.analysed_us + STEPS_AHEAD * self.hello.step_us;
+        let is_near = step_start_us < credit.analysed_us + STEPS_AHEAD * self.hello.step_us;
         let limit_bytes = if is_near { credit.share_bytes } else { credit.share_bytes.min(FAR_AHEAD_BYTES) };
         let has_credit =
             session.waiting.bytes() < limit_bytes && session.waiting.messages() < MAX_MESSAGES_AHEAD;
-        if step_us > credit.analysed_us && !has_credit {
+        if step_start_us > credit.analysed_us && !has_credit {
             session.excused_us = None;
             return None;
         }
         let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
         for &shard in &session.shards {
             let queue = &mut self.queues[shard.index()];
-            if queue.sent_us == step_us && bytes < MESSAGE_BYTES {
+            if queue.sent_us == step_start_us && bytes < MESSAGE_BYTES {
                 let part = queue.next_part(shard, self.captured_us);
                 (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
                 parts.push(part);
             }
         }
-        session.waiting.push(step_us, bytes as u64 + slices * shard_queue::SLICE_OVERHEAD_BYTES);
+        session.waiting.push(step_start_us, bytes as u64 + slices * shard_queue::SLICE_OVERHEAD_BYTES);
         self.counters.sent_bytes += bytes as u64;
-        Some(Data { step_us, settled_us: self.settled_us, parts })
+        Some(Data { step_start_us, settled_us: self.settled_us, parts })
     }
 
     fn step_of(&self, time_us: u64) -> u64 {
@@ -391,7 +392,7 @@ impl TapBuffer {
         }
     }
 
-    fn settle(&mut self, shard: ShardId) {
+    fn release_acked(&mut self, shard: ShardId) {
         while let Some(ack) = self.queues[shard.index()].pop_acked() {
             self.record_ack(ack);
         }

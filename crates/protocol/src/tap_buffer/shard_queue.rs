@@ -20,7 +20,7 @@ pub(super) struct ShardQueue {
     pub gaps: Spans,
     /// The node that owns the shard, while it is connected.
     pub route: Option<usize>,
-    epoch: u64,
+    assigned_version: u64,
     /// The routed node has been sent all time before this.
     pub sent_us: u64,
     /// Some node may have seen the slices before this, so they cannot be dropped.
@@ -34,13 +34,13 @@ pub(super) fn cost_bytes(slice: &Slice) -> u64 {
 }
 
 impl ShardQueue {
-    pub fn hold(&mut self, step_us: u64, slice: Slice) {
+    pub fn hold(&mut self, step_start_us: u64, slice: Slice) {
         self.held_bytes += cost_bytes(&slice);
-        self.held.push_back((step_us, slice));
+        self.held.push_back((step_start_us, slice));
     }
 
     pub fn oldest_us(&self) -> Option<u64> {
-        self.held.front().map(|&(step_us, _)| step_us)
+        self.held.front().map(|&(step_start_us, _)| step_start_us)
     }
 
     /// Returns whether the shard now goes to `node`, which must be sent every slice that has no ack.
@@ -50,9 +50,10 @@ impl ShardQueue {
             (self.committed_us, self.refused) = (ack.committed_us, ack.refused);
             self.gaps.forget_before(self.committed_us);
         }
-        let starts_over = ack.epoch > self.epoch || (ack.epoch == self.epoch && self.route.is_none());
+        let starts_over = ack.assigned_version > self.assigned_version
+            || (ack.assigned_version == self.assigned_version && self.route.is_none());
         if starts_over {
-            (self.route, self.epoch, self.sent_us) = (Some(node), ack.epoch, 0);
+            (self.route, self.assigned_version, self.sent_us) = (Some(node), ack.assigned_version, 0);
         }
         self.sent_us = self.sent_us.max(self.committed_us);
         starts_over
@@ -60,27 +61,33 @@ impl ShardQueue {
 
     /// The oldest slice, if the cluster has decided on it.
     pub fn pop_acked(&mut self) -> Option<Ack> {
-        let step_us = self.oldest_us().filter(|&step_us| step_us < self.committed_us)?;
-        self.remove(0, if self.refused.contains(step_us) { AckStatus::Refused } else { AckStatus::Counted })
+        let step_start_us = self.oldest_us().filter(|&step_start_us| step_start_us < self.committed_us)?;
+        self.remove(
+            0,
+            if self.refused.contains(step_start_us) { AckStatus::Refused } else { AckStatus::Counted },
+        )
     }
 
     pub fn can_drop(&self) -> bool {
-        self.held.back().is_some_and(|&(step_us, _)| step_us >= self.ever_sent_us)
+        self.held.back().is_some_and(|&(step_start_us, _)| step_start_us >= self.ever_sent_us)
     }
 
     /// Drops the oldest slice that was never sent, leaving a gap that reaches to the next one.
     pub fn drop_oldest_unsent(&mut self, captured_us: u64) -> Option<Ack> {
         let index = self.index_from(self.ever_sent_us);
         let ack = self.remove(index, AckStatus::Dropped)?;
-        self.gaps.insert(ack.step_us..self.held.get(index).map_or(captured_us, |&(step_us, _)| step_us));
+        self.gaps.insert(
+            ack.step_start_us..self.held.get(index).map_or(captured_us, |&(step_start_us, _)| step_start_us),
+        );
         Some(ack)
     }
 
     /// Sends the step at `sent_us`, and the quiet time that follows it.
     pub fn next_part(&mut self, shard: ShardId, captured_us: u64) -> Part {
         let mut unsent = self.held.range(self.index_from(self.sent_us)..).peekable();
-        let slice = unsent.next_if(|(step_us, _)| *step_us == self.sent_us).map(|(_, slice)| slice);
-        let to_us = unsent.next().map_or(captured_us, |&(step_us, _)| step_us);
+        let slice =
+            unsent.next_if(|(step_start_us, _)| *step_start_us == self.sent_us).map(|(_, slice)| slice);
+        let to_us = unsent.next().map_or(captured_us, |&(step_start_us, _)| step_start_us);
         let part = Part {
             shard,
             covers_us: to_us - self.sent_us,
@@ -93,12 +100,12 @@ impl ShardQueue {
     }
 
     fn index_from(&self, time_us: u64) -> usize {
-        self.held.partition_point(|&(step_us, _)| step_us < time_us)
+        self.held.partition_point(|&(step_start_us, _)| step_start_us < time_us)
     }
 
     fn remove(&mut self, index: usize, status: AckStatus) -> Option<Ack> {
-        let (step_us, slice) = self.held.remove(index)?;
+        let (step_start_us, slice) = self.held.remove(index)?;
         self.held_bytes -= cost_bytes(&slice);
-        Some(Ack { step_us, slice, status })
+        Some(Ack { step_start_us, slice, status })
     }
 }

@@ -22,7 +22,7 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
         0,
         ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 },
     );
-    let ack = ShardAck { shard: ShardId(0), epoch: 1, committed_us: 0, refused: Spans::default() };
+    let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 0, refused: Spans::default() };
     buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
 
     let mut sent_us = Vec::new();
@@ -30,10 +30,10 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
         buffer.handle_message(0, ToTap::Credit(Credit { analysed_us, share_bytes: 1 << 30 }));
         while let Some(message) = buffer.poll_transmit(0, SteadyTime::ZERO) {
             if let ToNode::Data(data) = message {
-                sent_us.push(data.step_us);
+                sent_us.push(data.step_start_us);
             }
         }
-        let waiting = sent_us.iter().filter(|&&step_us| step_us >= analysed_us).count();
+        let waiting = sent_us.iter().filter(|&&step_start_us| step_start_us >= analysed_us).count();
         assert_eq!(waiting, MAX_MESSAGES_AHEAD.min((STEPS - analysed_us / SECOND) as usize));
     }
     assert!(sent_us.into_iter().eq((0..STEPS).map(|step| step * SECOND)));

@@ -80,7 +80,7 @@ impl Shard {
     fn upgrade(&self) -> state::Shard {
         let Shard { owner, epoch, standby, moving_to, position_us, chain } = self.clone();
         let chain = chain.into_iter().map(Delta::upgrade).collect();
-        state::Shard { owner, epoch, standby, moving_to, position_us, chain }
+        state::Shard { owner, assigned_version: epoch, standby, moving_to, position_us, chain }
     }
 }
 
