@@ -56,7 +56,12 @@ impl Footer {
 
     /// How many of today's columns the file has.
     pub(crate) fn columns(&self) -> usize {
-        if self.value(FORMAT_KEY) == Some("1") { VERSION_1_COLUMN_COUNT } else { COLUMN_COUNT }
+        if self.is_version_1() { VERSION_1_COLUMN_COUNT } else { COLUMN_COUNT }
+    }
+
+    /// Its records do not say which connection they resume.
+    pub fn is_version_1(&self) -> bool {
+        self.value(FORMAT_KEY) == Some("1")
     }
 
     pub fn check_path(&self, path: &str) -> Result<(), FormatError> {

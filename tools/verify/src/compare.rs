@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crosstap_export::Labels;
+use crosstap_export::{Footer, Labels};
 use crosstap_record::Record;
 use crosstap_sink::{Sink, SinkError, off_thread};
 use rayon::slice::ParallelSliceMut;
@@ -49,12 +49,12 @@ struct RecordDigest {
 /// Compares by a 64-bit hash of each record, so it keeps only 24 bytes for each.
 pub async fn compare_sinks(first: &Sink, second: &Sink) -> Result<Difference, SinkError> {
     let scanner = Scanner::new(Labels::default());
-    let (left, left_all) = scanner.collect(first, |record| Some(digest(&record))).await?;
-    let (right, right_all) = scanner.collect(second, |record| Some(digest(&record))).await?;
+    let (left, left_all) = scanner.collect(first, |record, _| Some(digest(&record))).await?;
+    let (right, right_all) = scanner.collect(second, |record, _| Some(digest(&record))).await?;
     let (mut difference, keys) = off_thread(move || subtract(left, right)).await;
     (difference.first.all, difference.second.all) = (left_all, right_all);
     if !keys.is_empty() {
-        let pick = move |record| keys.contains(&hash(key_of(&record))).then_some(record);
+        let pick = move |record, _: &Footer| keys.contains(&hash(key_of(&record))).then_some(record);
         for (sink, side) in [(first, &mut difference.first), (second, &mut difference.second)] {
             side.examples = scanner.collect(sink, pick.clone()).await?.0;
             side.examples.sort_by_key(|record| (key_of(record), record.first_seen_us));

@@ -24,6 +24,9 @@ pub struct Entry {
     pub rtt_min_us: Option<u32>,
     pub first_seen_us: u64,
     pub last_seen_us: u64,
+    pub resumed_from_us: Option<u64>,
+    /// Whether its file has no `resumed_from`.
+    pub version_1: bool,
     /// From the record's client, then from its server.
     pub ways: [Way; 2],
 }
@@ -61,6 +64,8 @@ impl Entry {
             rtt_min_us: record.rtt_min_us,
             first_seen_us: record.first_seen_us,
             last_seen_us: record.last_seen_us,
+            resumed_from_us: record.resumed_from_us,
+            version_1: false,
             ways: [&record.c2s, &record.s2c].map(Way::of),
         })
     }
@@ -107,6 +112,9 @@ impl fmt::Display for Entry {
             None => f.write_str("addresses of two families")?,
         }
         write!(f, " at {}..{}, {}", self.first_seen_us, self.last_seen_us, self.handshake.as_str())?;
+        if let Some(resumed_from_us) = self.resumed_from_us {
+            write!(f, ", resumed from {resumed_from_us}")?;
+        }
         for way in &self.ways {
             let taps: Vec<_> = way.taps().collect();
             write!(f, ", {} sightings of {} B at taps {taps:?}", way.sightings, way.sighted_bytes)?;

@@ -3,6 +3,7 @@
 use crosstap_record::Taps;
 use crosstap_traffic::{DirectionTruth, Truth};
 
+use crate::chain::{Link, link};
 use crate::entry::{Entry, UNKNOWN, Way};
 use crate::{Fault, Measure, Options, Report};
 
@@ -32,6 +33,16 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
             let records = pieces.iter().map(|piece| format!("\n      record: {piece}"));
             describe(truth) + &records.collect::<String>()
         };
+        for (place, piece) in pieces.iter().enumerate() {
+            match link(piece, &pieces[..place], entries, options) {
+                Link::Right => {}
+                Link::Forgotten => report.forgotten += 1,
+                Link::Missed => report.fault(Fault::NotResumed, describe),
+                Link::Stranger if piece.partial => {}
+                Link::Stranger => report.fault(Fault::WronglyResumed, describe),
+                Link::Broken => report.fault(Fault::Chain, describe),
+            }
+        }
         let apart_us = options.idle_timeout.as_micros() as u64;
         let explained = |pair: &[&Entry]| {
             pair[1].first_seen_us >= pair[0].last_seen_us + apart_us || (pair[0].partial && pair[1].partial)
@@ -52,13 +63,11 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
             } else {
                 report.fault(Fault::Counts, describe);
             }
-        } else if let [entry] = pieces[..] {
-            report.exact += 1;
-            if !entry.partial {
-                measure(truth, entry, report);
-            }
         } else {
-            report.in_pieces += 1;
+            *if pieces.len() == 1 { &mut report.exact } else { &mut report.in_pieces } += 1;
+            if pieces.iter().all(|piece| !piece.partial) {
+                measure(truth, &pieces, report);
+            }
         }
     }
 }
@@ -95,25 +104,27 @@ fn adds_up(truth: &Truth, pieces: &[&Entry]) -> bool {
 }
 
 /// Compares what the tracker has to infer, and so may miss.
-fn measure(truth: &Truth, entry: &Entry, report: &mut Report) {
+fn measure(truth: &Truth, pieces: &[&Entry], report: &mut Report) {
     let size = truth.c2s.sightings() + truth.s2c.sightings();
     for (sender, expected) in [&truth.c2s, &truth.s2c].into_iter().enumerate() {
-        let way = way(truth, entry, sender);
-        let known = |count: u32| (count != UNKNOWN).then_some(u64::from(count));
+        let ways = || pieces.iter().map(|piece| way(truth, piece, sender));
+        let known = |count: fn(&Way) -> u32| {
+            ways().map(count).filter(|&count| count != UNKNOWN).map(u64::from).reduce(|a, b| a + b)
+        };
         for (measure, expected, reported) in [
-            (Measure::Packets, expected.packets, Some(way.packets)),
-            (Measure::Bytes, expected.bytes, Some(way.bytes)),
-            (Measure::Retransmissions, expected.retransmissions.into(), known(way.retransmissions)),
+            (Measure::Packets, expected.packets, Some(ways().map(|way| way.packets).sum())),
+            (Measure::Bytes, expected.bytes, Some(ways().map(|way| way.bytes).sum())),
+            (Measure::Retransmissions, expected.retransmissions.into(), known(|way| way.retransmissions)),
             (
                 Measure::EvidentRetransmissions,
                 expected.evident_retransmissions.into(),
-                known(way.retransmissions),
+                known(|way| way.retransmissions),
             ),
-            (Measure::Reordered, expected.reordered.into(), known(way.reordered)),
-            (Measure::Gaps, 0, known(way.gaps)),
-            (Measure::LostBeforeTap, expected.lost_before_tap.into(), known(way.lost_before_tap)),
-            (Measure::LostBetweenTaps, expected.lost_between_taps.into(), known(way.lost_between_taps)),
-            (Measure::LostAfterTap, expected.lost_after_tap.into(), known(way.lost_after_tap)),
+            (Measure::Reordered, expected.reordered.into(), known(|way| way.reordered)),
+            (Measure::Gaps, 0, known(|way| way.gaps)),
+            (Measure::LostBeforeTap, expected.lost_before_tap.into(), known(|way| way.lost_before_tap)),
+            (Measure::LostBetweenTaps, expected.lost_between_taps.into(), known(|way| way.lost_between_taps)),
+            (Measure::LostAfterTap, expected.lost_after_tap.into(), known(|way| way.lost_after_tap)),
         ] {
             report.measures[measure as usize].add(expected, reported, size, || {
                 format!(
@@ -125,8 +136,8 @@ fn measure(truth: &Truth, entry: &Entry, report: &mut Report) {
             });
         }
     }
-    report.handshakes[truth.handshake as usize][entry.handshake as usize] += 1;
-    if let Some(rtt_us) = entry.rtt_min_us {
+    report.handshakes[truth.handshake as usize][pieces[0].handshake as usize] += 1;
+    if let Some(rtt_us) = pieces.iter().filter_map(|piece| piece.rtt_min_us).min() {
         report.with_rtt += 1;
         report.rtt_close += u64::from(rtt_us.abs_diff(truth.rtt_us) <= (truth.rtt_us / 10).max(2000));
     }

@@ -1,5 +1,6 @@
 //! Checks exported records against the truth of generated traffic, or against another run's records.
 
+mod chain;
 mod compare;
 mod entry;
 mod judge;
@@ -12,9 +13,10 @@ use std::time::Duration;
 
 pub use compare::{Difference, Unmatched, compare_sinks};
 use crosstap_analyze::Tap;
-use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
+use crosstap_export::{Exporter, Footer, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_sink::{Sink, SinkError};
+use crosstap_timing::{DEFAULT_IDLE_TIMEOUT_US, DEFAULT_RESUME_WINDOW_US};
 use crosstap_traffic::{Block, Sample, Traffic, key_hash};
 use entry::Entry;
 use rayon::prelude::*;
@@ -27,13 +29,20 @@ pub struct Options {
     pub sample: Sample,
     /// The run's setting. A silence this long may split a connection.
     pub idle_timeout: Duration,
+    /// The run's setting. After a shorter silence, a connection must be known again.
+    pub resume_window: Duration,
     /// Whether feeds had gaps, so that partial records may fall short and connections may be missing.
     pub gaps: bool,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { sample: Sample::ALL, idle_timeout: Duration::from_secs(18), gaps: false }
+        Options {
+            sample: Sample::ALL,
+            idle_timeout: Duration::from_micros(DEFAULT_IDLE_TIMEOUT_US),
+            resume_window: Duration::from_micros(DEFAULT_RESUME_WINDOW_US),
+            gaps: false,
+        }
     }
 }
 
@@ -57,7 +66,10 @@ pub fn taps(traffic: &Traffic) -> Vec<Tap> {
 
 /// Checks every record of a sink, on all cores. It needs up to 400 bytes for each sampled record.
 pub async fn check_sink(sink: &Sink, traffic: &Traffic, options: Options) -> Result<Report, SinkError> {
-    let pick = move |record: Record| Entry::sampled(&record, options.sample);
+    let pick = move |record: Record, footer: &Footer| {
+        Entry::sampled(&record, options.sample)
+            .map(|entry| Entry { version_1: footer.is_version_1(), ..entry })
+    };
     let (entries, all) = Scanner::new(labels(traffic)).collect(sink, pick).await?;
     let traffic = traffic.clone();
     Ok(crosstap_sink::off_thread(move || check(entries, all, &traffic, options)).await)
@@ -79,7 +91,9 @@ pub fn check_records<'a>(
 /// records of `from`. Extracts from many machines, gathered in one sink, can then be checked together.
 pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, SinkError> {
     let scanner = Scanner::new(Labels::default());
-    let pick = move |record| entry::key_of(&record).is_none_or(|key| sample.contains(&key)).then_some(record);
+    let pick = move |record, _: &Footer| {
+        entry::key_of(&record).is_none_or(|key| sample.contains(&key)).then_some(record)
+    };
     let (records, all) = scanner.collect(from, pick).await?;
     let mut exporter = Exporter::new(Arc::new(scanner.labels()));
     records.iter().for_each(|record| exporter.push(record));
@@ -123,6 +137,7 @@ fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Optio
 
     for (entry, claimed) in entries.iter().zip(claimed) {
         report.sampled += entry.totals();
+        report.counted += u64::from(entry.resumed_from_us.is_none());
         if !claimed.into_inner() {
             report.fault(Fault::Extra, || entry.to_string());
         }

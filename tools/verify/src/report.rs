@@ -17,14 +17,24 @@ pub enum Fault {
     Split,
     Roles,
     Counts,
+    Chain,
+    NotResumed,
+    WronglyResumed,
 }
 
-const FAULTS: [&str; 5] = [
+/// Headers do not always tell whether a packet resumes a connection. So the last two faults fail a check only
+/// if together they exceed one in so many connections.
+const CONNECTIONS_PER_MISCOUNT: u64 = 1000;
+
+const FAULTS: [&str; 8] = [
     "connections without a record",
     "records of no connection",
     "connections in several records, with neither a long silence nor partial marks to explain it",
     "connections with client and server swapped, though not marked as guessed",
     "connections with the wrong sightings, sighted bytes or taps",
+    "records whose resumed_from names no first record with their roles and ISN",
+    "later pieces without resumed_from, though within the resume window",
+    "records that resume another connection than their own",
 ];
 
 /// A column that the tracker infers. Differences are reported, and fail no check.
@@ -63,7 +73,7 @@ pub struct Totals {
     pub sighted_bytes: u64,
 }
 
-/// How one column compares with the truth, over whole records with the right sightings.
+/// How one column compares with the truth, over whole connections with the right sightings.
 #[derive(Clone, Debug, Default)]
 pub struct Agreement {
     pub truth: u64,
@@ -83,6 +93,10 @@ pub struct Report {
     pub all: Totals,
     pub sampled: Totals,
     pub connections: u64,
+    /// Records without `resumed_from`, which is how users count connections.
+    pub counted: u64,
+    /// Later pieces among those that could not have had it.
+    pub forgotten: u64,
     pub true_sightings: u64,
     pub true_sighted_bytes: u64,
     /// Connections that are one record with the right sightings, sighted bytes and taps.
@@ -103,8 +117,14 @@ pub struct Report {
 impl Report {
     /// Whether every promise held. If so, and no feed had gaps, the records' totals equal the taps'.
     pub fn passed(&self) -> bool {
-        self.faults.iter().all(|(count, _)| *count == 0)
+        self.faults[..Fault::NotResumed as usize].iter().all(|(count, _)| *count == 0)
+            && self.miscounted() * CONNECTIONS_PER_MISCOUNT <= self.connections
             && (self.sampled.records > 0 || self.connections == 0)
+    }
+
+    /// Connections counted once too often, plus those counted once too seldom.
+    pub fn miscounted(&self) -> u64 {
+        self.faults(Fault::NotResumed) + self.faults(Fault::WronglyResumed)
     }
 
     pub fn faults(&self, fault: Fault) -> u64 {
@@ -120,6 +140,7 @@ impl Report {
         *count += 1;
         if examples.len() < EXAMPLES {
             examples.push(describe());
+            examples.dedup();
         }
     }
 
@@ -128,6 +149,7 @@ impl Report {
         self.connections += other.connections;
         self.true_sightings += other.true_sightings;
         self.true_sighted_bytes += other.true_sighted_bytes;
+        self.forgotten += other.forgotten;
         self.exact += other.exact;
         self.in_pieces += other.in_pieces;
         self.excused += other.excused;
@@ -218,7 +240,16 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "         {exact} exact, {in_pieces} in pieces that add up, {excused} partial or in a gap\n"
+            "         {exact} exact, {in_pieces} in pieces that add up, {excused} partial or in a gap"
+        )?;
+        writeln!(
+            f,
+            "counted  {} connections ({:+.3}%): {} pieces not known again, {} wrongly known, {} that could not be\n",
+            self.counted,
+            100.0 * (self.counted as f64 - *connections as f64) / (*connections).max(1) as f64,
+            self.faults(Fault::NotResumed),
+            self.faults(Fault::WronglyResumed),
+            self.forgotten,
         )?;
 
         writeln!(f, "{:<18}{:>16}{:>16}{:>12}{:>12}", "inferred", "true", "reported", "error", "null")?;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use crosstap_export::{FormatError, Labels, PrefixGroups, RecordFile, layout};
+use crosstap_export::{Footer, FormatError, Labels, PrefixGroups, RecordFile, layout};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_sink::{Sink, SinkError, off_thread};
@@ -31,7 +31,7 @@ impl Scanner {
     pub async fn collect<T: Send + 'static>(
         &self,
         sink: &Sink,
-        pick: impl Fn(Record) -> Option<T> + Clone + Send + Sync + 'static,
+        pick: impl Fn(Record, &Footer) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<(Vec<T>, Totals), SinkError> {
         let mut paths = sink.list(layout::RECORDS).await?;
         paths.retain(|path| path.ends_with(".parquet"));
@@ -63,7 +63,7 @@ impl Scanner {
         &self,
         file: &RecordFile,
         row_group: usize,
-        pick: impl Fn(Record) -> Option<T>,
+        pick: impl Fn(Record, &Footer) -> Option<T>,
     ) -> Result<(Vec<T>, Totals), FormatError> {
         loop {
             let mut labels = self.labels();
@@ -71,7 +71,7 @@ impl Scanner {
             let (mut picked, mut all) = (Vec::new(), Totals::default());
             file.decode(row_group, &mut labels, |record, _| {
                 all += Totals::of(&record);
-                picked.extend(pick(record));
+                picked.extend(pick(record, file.footer()));
             })?;
             if labels.tap_count() == known {
                 return Ok((picked, all));

@@ -29,6 +29,9 @@ pub struct Args {
     /// The run's idle timeout: a silence this long may split a connection [default: 18s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with_all = ["equals", "extract"])]
     idle_timeout: Option<Duration>,
+    /// The run's resume window: after a shorter silence, a connection must be known again [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with_all = ["equals", "extract"])]
+    resume_window: Option<Duration>,
     /// Some feeds had gaps: let partial records fall short, and connections be missing
     #[arg(long, conflicts_with_all = ["equals", "extract"])]
     gaps: bool,
@@ -44,7 +47,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut out = std::io::stdout();
     if let Some(profile) = args.profile {
         let idle_timeout = args.idle_timeout.unwrap_or(Options::default().idle_timeout);
-        let options = Options { sample, idle_timeout, gaps: args.gaps };
+        let resume_window = args.resume_window.unwrap_or(Options::default().resume_window);
+        let options = Options { sample, idle_timeout, resume_window, gaps: args.gaps };
         let report = check_sink(&sink, &Traffic::new(&profile), options).await?;
         let text = if args.examples { format!("{report:#}") } else { report.to_string() };
         let printed = writeln!(out, "{text}");

@@ -35,6 +35,7 @@ fn halves(record: Record, partial: [bool; 2]) -> Vec<Record> {
     pieces[1].first_seen_us += 4_000_000;
     (pieces[0].c2s.sightings, pieces[0].c2s.sighted_bytes, pieces[0].s2c) = (1, 0, Default::default());
     pieces[1].c2s.sightings -= 1;
+    pieces[1].resumed_from_us = Some(pieces[0].first_seen_us);
     for (piece, _) in pieces.iter_mut().zip(partial).filter(|(_, partial)| *partial) {
         piece.partial_reasons.insert(PartialReason::Evicted);
     }
@@ -97,6 +98,41 @@ fn pieces_need_partial_marks_or_a_long_silence() {
     assert!(report.passed() && report.in_pieces == 1 && report.all.partial == 2, "{report}");
     let impatient = Options { idle_timeout: Duration::from_secs(4), ..Options::default() };
     assert!(check_with(impatient, |record| halves(record, [false, false])).passed());
+}
+
+#[test]
+fn a_later_piece_must_name_the_first_and_keep_its_roles_and_isn() {
+    let impatient = Options { idle_timeout: Duration::from_secs(4), ..Options::default() };
+    let later = |options, edit: fn(&mut Record)| {
+        check_with(options, |record| {
+            let mut pieces = halves(record, [false, false]);
+            edit(&mut pieces[1]);
+            pieces
+        })
+    };
+    let report = later(impatient, |_| {});
+    assert!(report.passed() && report.counted == report.connections, "{report}");
+    caught(later(impatient, |piece| piece.resumed_from_us = Some(1)), Fault::Chain);
+    caught(later(impatient, |piece| piece.client_isn = None), Fault::Chain);
+    caught(later(impatient, |piece| piece.roles_guessed = true), Fault::Chain);
+
+    let report = later(impatient, |piece| piece.resumed_from_us = None);
+    assert_eq!((report.faults(Fault::NotResumed), report.counted), (1, report.connections + 1));
+    let forgetful = Options { resume_window: Duration::from_secs(4), ..impatient };
+    let report = later(forgetful, |piece| piece.resumed_from_us = None);
+    assert_eq!((report.miscounted(), report.forgotten), (0, 1));
+}
+
+#[test]
+fn new_connections_taken_for_the_last_on_their_port_fail() {
+    let traffic = traffic();
+    let mut records = perfect_records(&traffic);
+    for pair in records.chunk_by_mut(|a, b| a.client == b.client).filter(|same| same.len() > 1) {
+        pair[1].resumed_from_us = Some(pair[0].first_seen_us);
+        (pair[1].client_isn, pair[1].roles_guessed) = (pair[0].client_isn, pair[0].roles_guessed);
+    }
+    let report = check_records(&records, &traffic, Options::default());
+    assert!(!report.passed() && report.counted + report.faults(Fault::WronglyResumed) == report.connections);
 }
 
 #[test]

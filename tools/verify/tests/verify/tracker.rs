@@ -16,7 +16,7 @@ fn analyse(profile: &str) -> Report {
         Ok(())
     };
     analysis.for_each(keep).unwrap();
-    check_records(&records, &traffic, Options::default())
+    check_records(&records, &traffic, Options { resume_window: Default::default(), ..Options::default() })
 }
 
 #[test]

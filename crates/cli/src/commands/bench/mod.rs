@@ -136,8 +136,11 @@ async fn check(
 ) -> anyhow::Result<String> {
     let one_in =
         NonZeroU64::new(totals.records.div_ceil(MAX_CHECKED_RECORDS)).context("there are no records")?;
-    let options =
-        crosstap_verify::Options { sample: Sample(one_in), idle_timeout: config.idle_timeout, gaps: false };
+    let options = crosstap_verify::Options {
+        sample: Sample(one_in),
+        idle_timeout: config.idle_timeout,
+        ..Default::default()
+    };
     let report = crosstap_verify::check_sink(sink, &Traffic::new(profile), options).await?;
     ensure!(report.passed(), "the records are wrong:\n{report:#}");
     ensure!(

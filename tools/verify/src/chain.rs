@@ -1,0 +1,46 @@
+//! Whether `resumed_from` ties together each connection's pieces, and no others.
+
+use crate::Options;
+use crate::entry::Entry;
+
+/// How a record stands to the earlier records of its true connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// It begins the connection, or names the record that did.
+    Right,
+    /// It begins anew, as it must after a silence beyond the resume window, in version 1, or when marked partial.
+    Forgotten,
+    /// It begins anew with no such reason, so its connection counts twice.
+    Missed,
+    /// It names another connection's record, so its own connection may not count at all.
+    Stranger,
+    /// It names no first record on its key, or one with other roles or another ISN.
+    Broken,
+}
+
+/// `earlier` are the records of `piece`'s true connection before it, and `of_key` all on its key.
+pub fn link(piece: &Entry, earlier: &[&Entry], of_key: &[Entry], options: Options) -> Link {
+    let Some(resumed_from_us) = piece.resumed_from_us else {
+        let Some(previous) = earlier.last() else { return Link::Right };
+        let silence_us = piece.first_seen_us.saturating_sub(previous.last_seen_us);
+        let is_too_late = u128::from(silence_us) >= options.resume_window.as_micros();
+        return if is_too_late || previous.version_1 || piece.partial {
+            Link::Forgotten
+        } else {
+            Link::Missed
+        };
+    };
+    let began_it = |first: &Entry| {
+        first.resumed_from_us.is_none()
+            && first.first_seen_us == resumed_from_us
+            && (first.client_side, first.roles_guessed) == (piece.client_side, piece.roles_guessed)
+            && first.client_isn == piece.client_isn
+    };
+    if earlier.iter().any(|first| began_it(first)) {
+        Link::Right
+    } else if of_key.iter().any(began_it) {
+        Link::Stranger
+    } else {
+        Link::Broken
+    }
+}
