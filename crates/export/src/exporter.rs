@@ -1,12 +1,12 @@
 //! From a worker's records to a commit's files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_packet::TapId;
-use crosstap_record::Record;
+use crosstap_record::{Booking, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
@@ -69,10 +69,21 @@ impl Exporter {
         self.labels = labels;
     }
 
-    /// Every tap that `record` names must be in the labels.
+    /// For a record that no tracker has booked: writes it, and books all of it in its last minute.
     pub fn push(&mut self, record: &Record) {
-        let minute = layout::minute_of(record.last_seen_us);
-        self.summariser.push(minute, record, &self.labels);
+        self.book(&Booking::of(record));
+        self.push_booked(record);
+    }
+
+    /// Every tap that `booking` names must be in the labels.
+    pub fn book(&mut self, booking: &Booking) {
+        self.summariser.book(booking, &self.labels);
+    }
+
+    /// Writes a record whose counts come as bookings. Every tap that it names must be in the labels.
+    pub fn push_booked(&mut self, record: &Record) {
+        self.chunk.record_minutes.insert(layout::minute_of(record.last_seen_us));
+        self.summariser.note_record(record, &self.labels);
         let open = &mut self.open[Shape::of(record) as usize];
         open.get_or_insert_with(RowGroupBuilder::new).push(record, &self.labels, &mut self.scratch);
         if let Some(full) = open.take_if(|builder| builder.is_full()) {
@@ -107,6 +118,8 @@ impl Exporter {
 #[derive(Default)]
 pub struct Chunk {
     row_groups: Vec<RowGroup>,
+    /// The minutes in which the records ended.
+    record_minutes: BTreeSet<u64>,
     /// Summary files with their minutes.
     summaries: Vec<(u64, Vec<u8>)>,
     /// The same, of nothing but the taps' gaps.
@@ -141,19 +154,25 @@ pub fn seal(name: &str, mut chunks: Vec<Chunk>) -> Vec<ExportFile> {
     seal_counted(name, chunks).into_iter().chain(health.into_iter().map(health_file)).collect()
 }
 
-/// One record file, and a summary file for each minute that the records ended in. There are none without records.
+/// A record file if there are records, and a summary file for each minute that they ended in or that has
+/// bookings. Only the former share the record file's name.
 fn seal_counted(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
-    let (mut row_groups, mut minutes) = (Vec::new(), BTreeMap::<u64, Vec<Vec<u8>>>::new());
+    let (mut row_groups, mut record_minutes) = (Vec::new(), BTreeSet::new());
+    let mut minutes = BTreeMap::<u64, Vec<Vec<u8>>>::new();
     for chunk in chunks {
         row_groups.extend(chunk.row_groups);
+        record_minutes.extend(chunk.record_minutes);
         chunk.summaries.into_iter().for_each(|(minute, file)| minutes.entry(minute).or_default().push(file));
     }
-    let Some((&first, &last)) = minutes.keys().next().zip(minutes.keys().next_back()) else {
-        return Vec::new();
+    record_minutes.iter().for_each(|&minute| _ = minutes.entry(minute).or_default());
+    let records = record_minutes.first().zip(record_minutes.last()).map(|(&first, &last)| {
+        let path = layout::record_path(name, first..last + 1);
+        let bytes = write_file(&path, &record_minutes.iter().copied().collect::<Vec<_>>(), row_groups);
+        ExportFile { path, bytes }
+    });
+    let summary = |(minute, files)| {
+        let suffix = if record_minutes.contains(&minute) { "" } else { layout::WITHOUT_RECORDS };
+        commit_file(minute, &format!("{name}{suffix}"), files)
     };
-    let path = layout::record_path(name, first..last + 1);
-    let bytes = write_file(&path, &minutes.keys().copied().collect::<Vec<_>>(), row_groups);
-    let records = ExportFile { path, bytes };
-    let summary = |(minute, files)| commit_file(minute, name, files);
-    [records].into_iter().chain(minutes.into_iter().map(summary)).collect()
+    records.into_iter().chain(minutes.into_iter().map(summary)).collect()
 }

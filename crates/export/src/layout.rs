@@ -13,6 +13,8 @@ pub const RECORDS: &str = "connections";
 pub const LONG_RECORDS: &str = "connections/long";
 const USUAL_SPAN_MINUTES: u64 = 2;
 pub const SUMMARIES: &str = "summaries";
+/// Follows a commit's name in its summary of a minute in which none of its records ended.
+pub const WITHOUT_RECORDS: &str = ".open";
 /// Each node leaves a mark here as it starts, so a new cluster's sink holds only this.
 pub const NODES: &str = "nodes";
 /// A file that is there while `analyze` writes to the sink, and stays if the run is cut short.

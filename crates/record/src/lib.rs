@@ -1,9 +1,13 @@
-//! The quality record of one connection.
+//! The quality record of one connection, and what it adds to the summaries.
+
+mod booking;
 
 use std::net::SocketAddr;
 
 use crosstap_packet::TapId;
 use smallvec::SmallVec;
+
+pub use booking::{Booking, Opening, RttTerms, Traffic};
 
 /// Taps without repeats, in ascending order.
 pub type Taps = SmallVec<[TapId; 8]>;

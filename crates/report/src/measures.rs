@@ -1,6 +1,6 @@
 //! The columns that each report works out from an aggregate.
 
-use crosstap_export::summary::Aggregate;
+use crosstap_export::summary::{Aggregate, Mean};
 use crosstap_record::{Handshake, Path};
 
 use crate::Kind;
@@ -17,24 +17,24 @@ pub fn measures(kind: Kind, aggregate: &Aggregate) -> Cells {
         Kind::Handshakes => handshakes(aggregate),
         Kind::Taps => traffic(aggregate),
     });
-    cells.push(("partial", count(aggregate.partial)));
+    cells.push(("partial", count(aggregate.left_out.get())));
     cells
 }
 
 /// Rows with more of this come first.
 pub fn weight(kind: Kind, aggregate: &Aggregate) -> (u64, u64) {
     match kind {
-        Kind::Asymmetry => (aggregate.paths[Path::Asymmetric as usize], aggregate.connections()),
+        Kind::Asymmetry => (aggregate.paths[Path::Asymmetric as usize].get(), aggregate.connections()),
         Kind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
-        Kind::Rtt => (aggregate.rtts, aggregate.connections()),
+        Kind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
         Kind::Handshakes => (aggregate.connections(), 0),
         Kind::Taps => (0, 0),
     }
 }
 
 fn asymmetry(aggregate: &Aggregate) -> Cells {
-    let paths = |path: Path| aggregate.paths[path as usize];
-    let answered = aggregate.connections() - paths(Path::NoReply);
+    let paths = |path: Path| aggregate.paths[path as usize].get();
+    let answered = aggregate.connections().saturating_sub(paths(Path::NoReply));
     let mut cells: Cells = Path::ALL.iter().map(|&path| (path.as_str(), count(paths(path)))).collect();
     cells.push(("asymmetric_pct", percent(Some(paths(Path::Asymmetric)), answered)));
     cells.push(("bytes", sum(aggregate, "bytes")));
@@ -60,18 +60,18 @@ fn loss(aggregate: &Aggregate) -> Cells {
 fn rtt(aggregate: &Aggregate) -> Cells {
     let extreme = |time_us: Option<u32>| time_us.map_or(Value::Null, |time_us| count(time_us.into()));
     vec![
-        ("measured", count(aggregate.rtts)),
+        ("measured", count(aggregate.rtt_base_us.terms.get())),
         ("rtt_min_us", extreme(aggregate.rtt_min_us)),
-        ("rtt_base_us", mean(aggregate.rtt_min_sum_us, aggregate.rtts)),
-        ("rtt_mean_us", mean(aggregate.rtt_mean_sum_us, aggregate.rtts)),
+        ("rtt_base_us", mean(aggregate.rtt_base_us)),
+        ("rtt_mean_us", mean(aggregate.rtt_mean_us)),
         ("rtt_max_us", extreme(aggregate.rtt_max_us)),
-        ("handshake_rtt_us", mean(aggregate.handshake_rtt_sum_us, aggregate.handshake_rtts)),
+        ("handshake_rtt_us", mean(aggregate.handshake_rtt_us)),
     ]
 }
 
 fn handshakes(aggregate: &Aggregate) -> Cells {
-    let ended = |handshake: Handshake| aggregate.handshakes[handshake as usize];
-    let attempts = aggregate.connections() - ended(Handshake::Midstream);
+    let ended = |handshake: Handshake| aggregate.handshakes[handshake as usize].get();
+    let attempts = aggregate.connections().saturating_sub(ended(Handshake::Midstream));
     let established = ended(Handshake::Complete) + ended(Handshake::Inferred);
     let mut cells =
         vec![("attempts", count(attempts)), ("established_pct", percent(Some(established), attempts))];
@@ -96,9 +96,8 @@ fn sum(aggregate: &Aggregate, column: &str) -> Value {
     aggregate.traffic.sum(column).map_or(Value::Null, count)
 }
 
-/// Rounded down.
-fn mean(sum: u64, terms: u64) -> Value {
-    sum.checked_div(terms).map_or(Value::Null, count)
+fn mean(mean: Mean) -> Value {
+    mean.get().map_or(Value::Null, count)
 }
 
 fn percent(part: Option<u64>, whole: u64) -> Value {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::version_1::AggregateV1;
 use super::{HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Summary, Table, Tables, Wanted};
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -26,6 +27,9 @@ struct FileBody<'a> {
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
     clock_corrections_us: Vec<(NameId, i64)>,
     absences: &'a [u8],
+    /// Says how to read the rows.
+    #[serde(skip)]
+    is_version_1: bool,
 }
 
 /// How a tap's feed is doing. The last three are running totals, which may start again from zero.
@@ -127,7 +131,10 @@ impl Summary {
         }
         for (scope, (table, rows)) in self.tables.aggregates.iter_mut().zip(contents.aggregates).enumerate() {
             if wanted.scope.is_none_or(|wanted| wanted as usize == scope) {
-                add_rows(table, rows, &ids)?;
+                match contents.is_version_1 {
+                    true => add_rows_from::<AggregateV1, _>(table, rows, &ids)?,
+                    false => add_rows(table, rows, &ids)?,
+                }
             }
         }
         if wanted.links {
@@ -170,6 +177,7 @@ fn encode(
         links: &links,
         health: &health,
         absences: &absences,
+        is_version_1: false,
     };
     contents.encode()
 }
@@ -231,6 +239,7 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 health,
                 clock_corrections_us: Vec::new(),
                 absences: &[],
+                is_version_1: true,
             })
         }
         Some([version, ..]) => Err(FormatError::Version(version.to_string())),
@@ -238,13 +247,22 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
     }
 }
 
-fn add_rows<V>(table: &mut Table<V>, mut rows: &[u8], ids: &[NameId]) -> Result<(), FormatError>
+fn add_rows<V>(table: &mut Table<V>, rows: &[u8], ids: &[NameId]) -> Result<(), FormatError>
 where
     V: Merge + DeserializeOwned,
 {
+    add_rows_from::<V, V>(table, rows, ids)
+}
+
+/// For rows that are stored as `S`.
+fn add_rows_from<S, V>(table: &mut Table<V>, mut rows: &[u8], ids: &[NameId]) -> Result<(), FormatError>
+where
+    S: Into<V> + DeserializeOwned,
+    V: Merge,
+{
     while !rows.is_empty() {
-        let ((key, row), rest) = postcard::take_from_bytes::<(Key, V)>(rows).map_err(FormatError::damaged)?;
-        table.row(own_key(key, ids)?).merge(&row);
+        let ((key, row), rest) = postcard::take_from_bytes::<(Key, S)>(rows).map_err(FormatError::damaged)?;
+        table.row(own_key(key, ids)?).merge(&row.into());
         rows = rest;
     }
     Ok(())

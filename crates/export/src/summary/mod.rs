@@ -1,12 +1,13 @@
 //! Per-minute summaries, from which reports are answered without reading records.
 //!
-//! Every commit adds one small file to each minute that its records ended in. A roll-up merges a
+//! Every commit adds one small file to each minute that it has bookings for. A roll-up merges a
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
 mod absence;
 mod file;
 mod rows;
 mod summariser;
+mod version_1;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 pub use absence::Absence;
 pub(crate) use absence::Gaps;
 pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
-pub use rows::{Aggregate, HealthSample, LinkStats, Merge, TrafficSums};
+pub use rows::{Aggregate, Count, HealthSample, LinkStats, Mean, Merge, TrafficSums, Undetermined};
 pub(crate) use summariser::Summariser;
 
 use crate::Problem;

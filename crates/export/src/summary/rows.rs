@@ -1,6 +1,6 @@
 //! What the rows of a summary hold. Their fields and order are part of the file format.
 
-use crosstap_record::{Direction, Handshake, Path, Record};
+use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path, RttTerms, Traffic};
 use serde::{Deserialize, Serialize};
 
 /// Merging is commutative and associative, so files can be combined in any grouping.
@@ -8,152 +8,213 @@ pub trait Merge: Default {
     fn merge(&mut self, other: &Self);
 }
 
-/// Sums over a set of records. Partial records count in `partial` and `made_partial` and nowhere else.
+/// A sum whose terms may be negative, since a booking can take back an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Count(pub i64);
+
+impl Count {
+    /// Zero where more was taken back than booked, as in a range that holds only the correction.
+    pub fn get(self) -> u64 {
+        self.0.max(0).cast_unsigned()
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, term: i64) {
+        self.0 = self.0.wrapping_add(term);
+    }
+}
+
+impl Merge for Count {
+    #[inline(always)]
+    fn merge(&mut self, other: &Count) {
+        self.add(other.0);
+    }
+}
+
+/// The terms of a mean, counted and summed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mean {
+    pub terms: Count,
+    pub sum: Count,
+}
+
+impl Mean {
+    /// Rounded down.
+    pub fn get(self) -> Option<u64> {
+        self.sum.get().checked_div(self.terms.get())
+    }
+
+    #[inline(always)]
+    fn add(&mut self, term: Option<u32>, sign: i64) {
+        if let Some(term) = term {
+            self.merge(&Mean { terms: Count(sign), sum: Count(sign * i64::from(term)) });
+        }
+    }
+}
+
+impl Merge for Mean {
+    #[inline(always)]
+    fn merge(&mut self, other: &Mean) {
+        self.terms.merge(&other.terms);
+        self.sum.merge(&other.sum);
+    }
+}
+
+/// Sums over bookings. Those whose own taps were not whole count only in `partial`, `left_out` and
+/// `left_out_traffic`; the others are *used*.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Aggregate {
     /// By [`Handshake`].
-    pub handshakes: [u64; Handshake::ALL.len()],
+    pub handshakes: [Count; Handshake::ALL.len()],
     /// By [`Path`].
-    pub paths: [u64; Path::ALL.len()],
+    pub paths: [Count; Path::ALL.len()],
+    pub undetermined: Undetermined,
     pub traffic: TrafficSums,
-    pub partial: u64,
+    /// The connections that are partial in any scope.
+    pub partial: Count,
+    pub left_out: Count,
+    pub left_out_traffic: TrafficSums,
     /// For a tap or site: the records that list it in `missing_taps`.
     pub made_partial: u64,
-    pub handshake_rtts: u64,
-    pub handshake_rtt_sum_us: u64,
-    /// The records with an RTT, over which the rest is taken.
-    pub rtts: u64,
-    pub rtt_min_sum_us: u64,
-    pub rtt_mean_sum_us: u64,
+    pub handshake_rtt_us: Mean,
+    /// Of each connection's lowest RTT.
+    pub rtt_base_us: Mean,
+    /// Of [`crosstap_record::RttTerms`].
+    pub rtt_mean_us: Mean,
     pub rtt_min_us: Option<u32>,
     pub rtt_max_us: Option<u32>,
+    /// Whether any of it is from version 1, which booked whole records in their last minutes, left out every
+    /// partial one, and had handshake retries among the retransmissions.
+    pub has_version_1: bool,
+}
+
+/// Of the connections in `handshakes` and `paths`, those whose packets a missing tap may have hidden.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undetermined {
+    pub unanswered: Count,
+    pub half_open: Count,
+    pub one_way: Count,
+    pub no_reply: Count,
 }
 
 impl Aggregate {
-    /// The records that are not partial.
+    /// The connections that are used.
     pub fn connections(&self) -> u64 {
-        self.paths.iter().sum()
+        let mut sum = Count::default();
+        self.paths.iter().for_each(|path| sum.merge(path));
+        sum.get()
     }
 
-    /// Counts the record, but not its directions' traffic.
+    /// Adds all of the booking but its traffic.
     #[inline(always)]
-    pub(super) fn add_connection(&mut self, record: &Record) {
-        if !record.partial_reasons.is_empty() {
-            self.partial += 1;
-            return;
+    pub(super) fn add_connection(&mut self, booking: &Booking) {
+        if let Some(opening) = &booking.counted {
+            self.count(opening, booking.scope, 1);
         }
-        self.handshakes[record.handshake as usize] += 1;
-        self.paths[record.path as usize] += 1;
-        if let Some(rtt_us) = record.handshake_rtt_us {
-            self.handshake_rtts += 1;
-            self.handshake_rtt_sum_us += u64::from(rtt_us);
+        if let Some(opening) = &booking.retracted {
+            self.count(opening, booking.scope, -1);
         }
-        if let (Some(min_us), Some(mean_us)) = (record.rtt_min_us, record.rtt_mean_us) {
-            self.rtts += 1;
-            self.rtt_min_sum_us += u64::from(min_us);
-            self.rtt_mean_sum_us += u64::from(mean_us);
-            self.rtt_min_us = least(self.rtt_min_us, Some(min_us));
-            self.rtt_max_us = self.rtt_max_us.max(record.rtt_max_us);
+        if booking.rtt != RttTerms::default() && booking.scope != Some(PartialScope::OwnTaps) {
+            let RttTerms { count, sum_us, extremes_us } = booking.rtt;
+            self.rtt_mean_us.merge(&Mean { terms: Count(count), sum: Count(sum_us) });
+            let (min_us, max_us) = extremes_us.unzip();
+            (self.rtt_min_us, self.rtt_max_us) =
+                (least(self.rtt_min_us, min_us), self.rtt_max_us.max(max_us));
         }
+    }
+
+    /// Adds the traffic of one direction: 0 is client to server.
+    #[inline(always)]
+    pub(super) fn add_direction(&mut self, booking: &Booking, direction: usize) {
+        let is_used = booking.scope != Some(PartialScope::OwnTaps);
+        if is_used { &mut self.traffic } else { &mut self.left_out_traffic }.add(&booking.traffic[direction]);
+    }
+
+    #[inline(always)]
+    fn count(&mut self, opening: &Opening, scope: Option<PartialScope>, sign: i64) {
+        if let Some(scope) = scope {
+            self.partial.add(sign);
+            match scope {
+                PartialScope::OwnTaps => return self.left_out.add(sign),
+                PartialScope::OtherTaps => self.undetermined.count(opening, sign),
+            }
+        }
+        self.handshakes[opening.handshake as usize].add(sign);
+        self.paths[opening.path as usize].add(sign);
+        self.handshake_rtt_us.add(opening.handshake_rtt_us, sign);
+        self.rtt_base_us.add(opening.rtt_min_us, sign);
     }
 }
 
 impl Merge for Aggregate {
     fn merge(&mut self, other: &Aggregate) {
-        add(&mut self.handshakes, &other.handshakes);
-        add(&mut self.paths, &other.paths);
+        self.handshakes.iter_mut().zip(&other.handshakes).for_each(|(own, other)| own.merge(other));
+        self.paths.iter_mut().zip(&other.paths).for_each(|(own, other)| own.merge(other));
+        self.undetermined.merge(&other.undetermined);
         self.traffic.merge(&other.traffic);
-        self.partial += other.partial;
+        self.partial.merge(&other.partial);
+        self.left_out.merge(&other.left_out);
+        self.left_out_traffic.merge(&other.left_out_traffic);
         self.made_partial += other.made_partial;
-        self.handshake_rtts += other.handshake_rtts;
-        self.handshake_rtt_sum_us += other.handshake_rtt_sum_us;
-        self.rtts += other.rtts;
-        self.rtt_min_sum_us += other.rtt_min_sum_us;
-        self.rtt_mean_sum_us += other.rtt_mean_sum_us;
+        self.handshake_rtt_us.merge(&other.handshake_rtt_us);
+        self.rtt_base_us.merge(&other.rtt_base_us);
+        self.rtt_mean_us.merge(&other.rtt_mean_us);
         self.rtt_min_us = least(self.rtt_min_us, other.rtt_min_us);
         self.rtt_max_us = self.rtt_max_us.max(other.rtt_max_us);
+        self.has_version_1 |= other.has_version_1;
+    }
+}
+
+impl Undetermined {
+    fn count(&mut self, opening: &Opening, sign: i64) {
+        self.unanswered.add(sign * i64::from(opening.handshake == Handshake::Unanswered));
+        self.half_open.add(sign * i64::from(opening.handshake == Handshake::HalfOpen));
+        self.one_way.add(sign * i64::from(opening.path == Path::OneWay));
+        self.no_reply.add(sign * i64::from(opening.path == Path::NoReply));
+    }
+}
+
+impl Merge for Undetermined {
+    fn merge(&mut self, other: &Undetermined) {
+        self.unanswered.merge(&other.unanswered);
+        self.half_open.merge(&other.half_open);
+        self.one_way.merge(&other.one_way);
+        self.no_reply.merge(&other.no_reply);
     }
 }
 
 /// Sums over directions of connections.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TrafficSums {
-    sums: [u64; TrafficSums::COLUMNS.len()],
+    pub(super) sums: [i64; Traffic::COLUMNS.len()],
     /// A bit for each sum that had a term. As in SQL, a sum of nothing but nulls is null.
-    known: u16,
+    pub(super) known: u16,
+    /// A bit for each sum that lacks terms, because version 1 did not keep them.
+    pub(super) lacking: u16,
 }
 
 impl TrafficSums {
-    /// The record's columns that are summed, without their prefix.
-    pub const COLUMNS: [&str; 10] = [
-        "packets",
-        "bytes",
-        "retransmissions",
-        "spurious_retransmissions",
-        "reordered",
-        "gaps",
-        "gap_bytes",
-        "lost_before_tap",
-        "lost_between_taps",
-        "lost_after_tap",
-    ];
-
     #[inline(always)]
-    pub(super) fn add(&mut self, terms: &Terms) {
+    pub(super) fn add(&mut self, terms: &Traffic) {
         self.known |= terms.known;
-        add(&mut self.sums, &terms.sums);
+        self.sums.iter_mut().zip(&terms.counts).for_each(|(sum, term)| *sum = sum.wrapping_add(*term));
     }
 
-    /// The sum of one of [`TrafficSums::COLUMNS`].
+    /// The sum of one of [`Traffic::COLUMNS`], or zero if that is negative.
     pub fn sum(&self, column: &str) -> Option<u64> {
-        let index = TrafficSums::COLUMNS.iter().position(|&name| name == column).expect("one of the columns");
-        (self.known >> index & 1 == 1).then_some(self.sums[index])
-    }
-}
-
-/// What one direction adds to a [`TrafficSums`], worked out once for all the rows that it is in.
-#[derive(Default)]
-pub(super) struct Terms {
-    known: u16,
-    sums: [u64; TrafficSums::COLUMNS.len()],
-}
-
-impl Terms {
-    #[inline(always)]
-    pub(super) fn of(direction: &Direction) -> Terms {
-        let columns = columns_of(direction);
-        let known = columns.iter().rev().fold(0, |known, term| known << 1 | u16::from(term.is_some()));
-        Terms { known, sums: std::array::from_fn(|index| columns[index].unwrap_or(0)) }
+        self.signed_sum(column).map(Count::get)
     }
 
-    /// Whether it adds nothing to sums that have had any other direction added.
-    pub(super) fn is_nothing(&self) -> bool {
-        const ALWAYS_KNOWN: u16 = 0b11;
-        self.known <= ALWAYS_KNOWN && self.sums[0] | self.sums[1] == 0
+    pub fn signed_sum(&self, column: &str) -> Option<Count> {
+        let index = Traffic::COLUMNS.iter().position(|&name| name == column).expect("one of the columns");
+        ((self.known & !self.lacking) >> index & 1 == 1).then_some(Count(self.sums[index]))
     }
-}
-
-#[inline(always)]
-fn columns_of(direction: &Direction) -> [Option<u64>; TrafficSums::COLUMNS.len()] {
-    let wide = |count: Option<u32>| count.map(u64::from);
-    [
-        Some(direction.packets),
-        Some(direction.bytes),
-        wide(direction.retransmissions),
-        wide(direction.spurious_retransmissions),
-        wide(direction.reordered),
-        wide(direction.gaps),
-        direction.gap_bytes,
-        wide(direction.lost_before_tap),
-        wide(direction.lost_between_taps),
-        wide(direction.lost_after_tap),
-    ]
 }
 
 impl Merge for TrafficSums {
     fn merge(&mut self, other: &TrafficSums) {
-        add(&mut self.sums, &other.sums);
-        self.known |= other.known;
+        self.add(&Traffic { counts: other.sums, known: other.known });
+        self.lacking |= other.lacking;
     }
 }
 
@@ -191,11 +252,6 @@ impl Merge for Vec<HealthSample> {
     fn merge(&mut self, other: &Self) {
         self.extend_from_slice(other);
     }
-}
-
-#[inline(always)]
-fn add<const N: usize>(sums: &mut [u64; N], terms: &[u64; N]) {
-    sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum = sum.wrapping_add(*term));
 }
 
 #[inline(always)]

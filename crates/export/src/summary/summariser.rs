@@ -1,18 +1,18 @@
-//! Adds one worker's records to the tables of their minutes.
+//! Adds one worker's bookings to the tables of their minutes.
 
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Direction, Record};
+use crosstap_record::{Booking, PartialScope, Path, Record};
 use smallvec::SmallVec;
 
-use super::rows::Terms;
 use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, file};
 use crate::labels::{Labels, NameIds};
+use crate::layout::minute_of;
 
 /// Tables larger than this are encoded, which makes them ten times smaller, and started afresh.
 const TABLE_BYTES: usize = 1_500_000;
-const RECORDS_BETWEEN_CHECKS: u32 = 256;
+const BOOKINGS_BETWEEN_CHECKS: u32 = 256;
 
 /// Keys are ids in [`Labels::names`].
 #[derive(Default)]
@@ -22,19 +22,27 @@ pub struct Summariser {
     encoded: Vec<(u64, Vec<u8>)>,
     encoded_bytes: usize,
     table_bytes: usize,
-    records: u32,
+    bookings: u32,
 }
 
 impl Summariser {
-    pub fn push(&mut self, minute: u64, record: &Record, labels: &Labels) {
-        self.minutes.entry(minute).or_default().add(record, labels);
-        if self.records.is_multiple_of(RECORDS_BETWEEN_CHECKS) {
+    /// Adds what only a finished record shows.
+    #[inline]
+    pub fn note_record(&mut self, record: &Record, labels: &Labels) {
+        if !record.missing_taps.is_empty() || record.rtt_taps.is_some() || record.path != Path::NoReply {
+            self.minutes.entry(minute_of(record.last_seen_us)).or_default().note_record(record, labels);
+        }
+    }
+
+    pub fn book(&mut self, booking: &Booking, labels: &Labels) {
+        self.minutes.entry(minute_of(booking.time_us)).or_default().book(booking, labels);
+        if self.bookings.is_multiple_of(BOOKINGS_BETWEEN_CHECKS) {
             self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
             if self.table_bytes > TABLE_BYTES {
                 self.encode(labels);
             }
         }
-        self.records = self.records.wrapping_add(1);
+        self.bookings = self.bookings.wrapping_add(1);
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -47,7 +55,7 @@ impl Summariser {
         self.encoded
     }
 
-    /// Encodes the tables, after which records may be pushed with other labels.
+    /// Encodes the tables, after which bookings may come with other labels.
     pub fn encode(&mut self, labels: &Labels) {
         for (minute, tables) in std::mem::take(&mut self.minutes) {
             let file = file::encode_labelled(&tables.finish(labels), labels);
@@ -62,53 +70,61 @@ impl Summariser {
 #[derive(Default)]
 struct Minute {
     tables: Tables,
-    /// By tap: the records of which that tap alone saw the client's packets, and none the server's.
-    /// They are most records, and add the same to four tables, so that is done once for all of them.
+    /// By tap: the bookings of which that tap alone saw the client's packets, and none the server's.
+    /// They are most bookings, and add the same to four tables, so that is done once for all of them.
     unanswered: Vec<Aggregate>,
 }
 
 impl Minute {
-    fn add(&mut self, record: &Record, labels: &Labels) {
+    fn book(&mut self, booking: &Booking, labels: &Labels) {
         let tables = &mut self.tables;
-        let whole = record.partial_reasons.is_empty();
-        let terms = if whole { [Terms::of(&record.c2s), Terms::of(&record.s2c)] } else { Default::default() };
         let add_to = |aggregate: &mut Aggregate| {
-            aggregate.add_connection(record);
-            aggregate.traffic.add(&terms[0]);
-            aggregate.traffic.add(&terms[1]);
+            aggregate.add_connection(booking);
+            aggregate.add_direction(booking, 0);
+            aggregate.add_direction(booking, 1);
         };
         if !labels.groups().names().is_empty() {
             let [client, server] =
-                [record.client, record.server].map(|end| labels.groups().group_of(end.ip()));
+                [booking.client, booking.server].map(|end| labels.groups().group_of(end.ip()));
             for group in client.into_iter().chain(server.filter(|_| server != client)) {
                 add_to(tables.row(Scope::Group, (group.into(), NO_NAME)));
             }
         }
-        let tap_name = |tap: TapId| labels.name_ids(tap).tap;
-        if whole {
-            add_links(&mut tables.links, record, tap_name);
-        }
-        if let ([tap], [], []) = (&record.c2s.taps[..], &record.s2c.taps[..], &record.missing_taps[..])
-            && terms[1].is_nothing()
-        {
+        if let [[tap], []] = booking.taps {
             let tap = usize::from(*tap);
             if tap >= self.unanswered.len() {
                 self.unanswered.resize(tap + 1, Aggregate::default());
             }
-            return add_to(&mut self.unanswered[tap]);
+            // A direction that no tap saw has no traffic.
+            self.unanswered[tap].add_connection(booking);
+            return self.unanswered[tap].add_direction(booking, 0);
         }
         add_to(tables.row(Scope::Total, (NO_NAME, NO_NAME)));
-        let name_at =
-            |direction: &Direction, index| direction.taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
-        for out in 0..record.c2s.taps.len().max(1) {
-            for back in 0..record.s2c.taps.len().max(1) {
-                add_to(tables.row(Scope::Pair, (name_at(&record.c2s, out), name_at(&record.s2c, back))));
+        let tap_name = |tap: TapId| labels.name_ids(tap).tap;
+        let name_at = |taps: &[TapId], index| taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
+        let [c2s, s2c] = booking.taps;
+        for out in 0..c2s.len().max(1) {
+            for back in 0..s2c.len().max(1) {
+                add_to(tables.row(Scope::Pair, (name_at(c2s, out), name_at(s2c, back))));
             }
         }
-        add_places(&mut tables.aggregates[Scope::Tap as usize], record, &terms, tap_name);
-        add_places(&mut tables.aggregates[Scope::Site as usize], record, &terms, |tap| {
-            labels.name_ids(tap).site
-        });
+        add_places(&mut tables.aggregates[Scope::Tap as usize], booking, tap_name);
+        add_places(&mut tables.aggregates[Scope::Site as usize], booking, |tap| labels.name_ids(tap).site);
+    }
+
+    fn note_record(&mut self, record: &Record, labels: &Labels) {
+        let tap_name = |tap: TapId| labels.name_ids(tap).tap;
+        if record.partial_scope() != Some(PartialScope::OwnTaps) {
+            add_links(&mut self.tables.links, record, tap_name);
+        }
+        let mut sites = SmallVec::<[NameId; 8]>::new();
+        for NameIds { tap, site } in record.missing_taps.iter().map(|&tap| labels.name_ids(tap)) {
+            self.tables.row(Scope::Tap, (tap, NO_NAME)).made_partial += 1;
+            if !sites.contains(&site) {
+                sites.push(site);
+                self.tables.row(Scope::Site, (site, NO_NAME)).made_partial += 1;
+            }
+        }
     }
 
     fn memory_bytes(&self) -> usize {
@@ -130,35 +146,22 @@ impl Minute {
     }
 }
 
-/// Adds the record once to each place, a tap or a site, that saw it, with the directions seen there.
+/// Adds the booking once to each place, a tap or a site, that saw it, with the directions seen there.
 #[inline(always)]
-fn add_places(
-    table: &mut Table<Aggregate>,
-    record: &Record,
-    terms: &[Terms; 2],
-    place_of: impl Fn(TapId) -> NameId,
-) {
+fn add_places(table: &mut Table<Aggregate>, booking: &Booking, place_of: impl Fn(TapId) -> NameId) {
     let is_among = |taps: &[TapId], place| taps.iter().any(|&tap| place_of(tap) == place);
-    for (taps, earlier, terms) in
-        [(&record.c2s.taps[..], &[][..], &terms[0]), (&record.s2c.taps, &record.c2s.taps, &terms[1])]
-    {
+    let [c2s, s2c] = booking.taps;
+    for (direction, taps, earlier) in [(0, c2s, &[][..]), (1, s2c, c2s)] {
         for (index, &tap) in taps.iter().enumerate() {
             let place = place_of(tap);
             if !is_among(&taps[..index], place) {
                 let aggregate = table.row((place, NO_NAME));
-                aggregate.traffic.add(terms);
+                aggregate.add_direction(booking, direction);
                 if !is_among(earlier, place) {
-                    aggregate.add_connection(record);
+                    aggregate.add_connection(booking);
                 }
             }
         }
-    }
-    if !record.missing_taps.is_empty() {
-        let mut places: SmallVec<[NameId; 8]> =
-            record.missing_taps.iter().map(|&tap| place_of(tap)).collect();
-        places.sort_unstable();
-        places.dedup();
-        places.into_iter().for_each(|place| table.row((place, NO_NAME)).made_partial += 1);
     }
 }
 

@@ -90,7 +90,7 @@ fn preamble(fixture: &Fixture) -> String {
              WHEN octet(ip, 1) = 100 AND octet(ip, 2) BETWEEN 64 AND 79 THEN 'business'
              WHEN octet(ip, 1) = 100 AND octet(ip, 2) BETWEEN 80 AND 127 THEN 'subscribers'
              WHEN octet(ip, 1) >= 128 THEN '=upper()' END;
-         CREATE TABLE records AS SELECT *, NOT partial AS whole, epoch_us(last_seen) AS last_us,
+         CREATE TABLE records AS SELECT *, partial_scope IS DISTINCT FROM 'own_taps' AS whole, epoch_us(last_seen) AS last_us,
              strftime(make_timestamp(epoch_us(last_seen)), '%Y-%m-%dT%H:%M:00.000000Z') AS minute FROM '{}';",
         fixture.glob()
     )

@@ -132,6 +132,8 @@ async fn a_tap_that_changes_site_within_a_commit_keeps_its_connections() {
     }
     let sites = moved.report(Kind::Handshakes, &options("--by site")).await;
     let at_annex = after.iter().filter(|record| record.c2s.taps.contains(&0) || record.s2c.taps.contains(&0));
-    let whole = at_annex.filter(|record| record.partial_reasons.is_empty()).count();
+    let whole = at_annex
+        .filter(|record| record.partial_scope() != Some(crosstap_record::PartialScope::OwnTaps))
+        .count();
     assert_eq!(sites.iter().find(|row| row["site"] == "annex").unwrap()["connections"], whole);
 }

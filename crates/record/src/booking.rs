@@ -1,0 +1,168 @@
+//! What a connection adds to the summaries of one minute.
+
+use std::net::SocketAddr;
+
+use crosstap_packet::TapId;
+
+use crate::{Direction, Handshake, PartialScope, Path, Record};
+
+/// A change to one minute's sums. Its numbers are signed, since later packets can revise what was booked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Booking<'a> {
+    /// A time in the minute.
+    pub time_us: u64,
+    pub client: SocketAddr,
+    pub server: SocketAddr,
+    /// Client to server, then server to client, as in `traffic`.
+    pub taps: [&'a [TapId]; 2],
+    /// `None` if no tap was missing. What has [`PartialScope::OwnTaps`] is left out of the reports' rates.
+    pub scope: Option<PartialScope>,
+    /// Counts the connection.
+    pub counted: Option<Opening>,
+    /// Takes back an earlier count.
+    pub retracted: Option<Opening>,
+    pub traffic: [Traffic; 2],
+    pub rtt: RttTerms,
+}
+
+impl<'a> Booking<'a> {
+    /// All of a record at once, in the minute of its last packet.
+    #[inline(always)]
+    pub fn of(record: &'a Record) -> Booking<'a> {
+        Booking {
+            time_us: record.last_seen_us,
+            client: record.client,
+            server: record.server,
+            taps: [&record.c2s.taps, &record.s2c.taps],
+            scope: record.partial_scope(),
+            counted: Opening::of(record),
+            retracted: None,
+            traffic: Traffic::of(record),
+            rtt: RttTerms::of(record),
+        }
+    }
+}
+
+/// What is counted once for each connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening {
+    pub handshake: Handshake,
+    pub path: Path,
+    pub handshake_rtt_us: Option<u32>,
+    pub rtt_min_us: Option<u32>,
+}
+
+impl Opening {
+    /// `None` for a later piece, whose connection has been counted.
+    #[inline]
+    pub fn of(record: &Record) -> Option<Opening> {
+        let Record { handshake, path, handshake_rtt_us, rtt_min_us, .. } = *record;
+        record.resumed_from_us.is_none().then_some(Opening { handshake, path, handshake_rtt_us, rtt_min_us })
+    }
+}
+
+/// Terms of the mean RTT, each of which is one connection's mean over one period.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RttTerms {
+    pub count: i64,
+    pub sum_us: i64,
+    /// The lowest and the highest RTT.
+    pub extremes_us: Option<(u32, u32)>,
+}
+
+impl RttTerms {
+    #[inline]
+    pub fn of(record: &Record) -> RttTerms {
+        RttTerms {
+            count: record.rtt_mean_us.is_some().into(),
+            sum_us: record.rtt_mean_us.unwrap_or(0).into(),
+            extremes_us: record.rtt_min_us.zip(record.rtt_max_us),
+        }
+    }
+}
+
+/// Counts of one direction, or sums of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// In the order of [`Traffic::COLUMNS`].
+    pub counts: [i64; Traffic::COLUMNS.len()],
+    /// A bit for each count that is not null.
+    pub known: u16,
+}
+
+impl Traffic {
+    /// The first ten are the record's columns, without their prefix. The last two are the packets and the
+    /// retransmissions of [attempts](Record::is_attempt): the first are in `packets` too, but the second are not
+    /// in `retransmissions`.
+    pub const COLUMNS: [&str; 12] = [
+        "packets",
+        "bytes",
+        "retransmissions",
+        "spurious_retransmissions",
+        "reordered",
+        "gaps",
+        "gap_bytes",
+        "lost_before_tap",
+        "lost_between_taps",
+        "lost_after_tap",
+        "handshake_packets",
+        "handshake_retries",
+    ];
+
+    /// Client to server, then server to client.
+    #[inline(always)]
+    pub fn of(record: &Record) -> [Traffic; 2] {
+        let is_attempt = record.is_attempt();
+        [Traffic::of_direction(&record.c2s, is_attempt), Traffic::of_direction(&record.s2c, is_attempt)]
+    }
+
+    #[inline(always)]
+    fn of_direction(direction: &Direction, is_attempt: bool) -> Traffic {
+        let wide = |count: Option<u32>| count.map(u64::from);
+        let if_attempt = |count: u64| Some(if is_attempt { count } else { 0 });
+        let columns = [
+            Some(direction.packets),
+            Some(direction.bytes),
+            wide(direction.retransmissions).map(|count| if is_attempt { 0 } else { count }),
+            wide(direction.spurious_retransmissions),
+            wide(direction.reordered),
+            wide(direction.gaps),
+            direction.gap_bytes,
+            wide(direction.lost_before_tap),
+            wide(direction.lost_between_taps),
+            wide(direction.lost_after_tap),
+            if_attempt(direction.packets),
+            if_attempt(direction.retransmissions.unwrap_or(0).into()),
+        ];
+        let known = columns.iter().rev().fold(0, |known, count| known << 1 | u16::from(count.is_some()));
+        Traffic { known, counts: std::array::from_fn(|index| columns[index].unwrap_or(0).cast_signed()) }
+    }
+
+    #[inline]
+    pub fn packets(&self) -> i64 {
+        self.counts[0]
+    }
+
+    /// What has been added since it was `earlier`.
+    #[inline]
+    pub fn since(&self, earlier: &Traffic) -> Traffic {
+        let counts = std::array::from_fn(|index| self.counts[index].wrapping_sub(earlier.counts[index]));
+        Traffic { counts, known: self.known }
+    }
+}
+
+impl Record {
+    /// Whether it shows a handshake that did not complete, or in a later piece nothing but the retries of one.
+    #[inline]
+    pub fn is_attempt(&self) -> bool {
+        // Loss is counted only of an established connection.
+        let has_only_retries = |direction: &Direction| {
+            direction.retransmissions.is_some() && direction.lost_before_tap.is_none()
+        };
+        match self.handshake {
+            Handshake::Refused | Handshake::Unanswered | Handshake::HalfOpen => true,
+            Handshake::Complete | Handshake::Inferred => false,
+            Handshake::Midstream => has_only_retries(&self.c2s) || has_only_retries(&self.s2c),
+        }
+    }
+}
