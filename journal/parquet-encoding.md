@@ -42,7 +42,7 @@ each other on a 397,000-record file, checked once.
 
 ## Shapes and compression
 
-`cargo run --release -p crosstap-export --example encode SINK`, on what `analyze` made of three generator profiles, with one
+`cargo run --release -p crosstap-sink --example encode SINK`, on what `analyze` made of three generator profiles, with one
 line changed for each row. Cells are ns and bytes a record; the mean of two runs.
 
 | | `lone-syns` | `full,packets=10` | `nat` |
