@@ -1,6 +1,7 @@
 //! The quality record of one connection, and what it adds to the summaries.
 
 mod booking;
+mod passage;
 
 use std::net::SocketAddr;
 
@@ -8,6 +9,7 @@ use crosstap_packet::TapId;
 use smallvec::SmallVec;
 
 pub use booking::{Booking, Opening, RttTerms, Traffic};
+pub use passage::{Fate, Passage, Passages};
 
 /// Taps without repeats, in ascending order.
 pub type Taps = SmallVec<[TapId; 8]>;

@@ -71,9 +71,10 @@ impl RecordFilter {
             filter.as_ref().is_none_or(|name| taps.iter().any(|&tap| labels.tap_name(tap) == name))
         };
         let lost_on_link = |direction: &Direction| {
-            direction.lost_between.is_some_and(|(up, down)| {
-                self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down)))
-            })
+            // Version 1 names the taps also where nothing was lost.
+            direction.lost_between.filter(|_| direction.lost_between_taps > Some(0)).is_some_and(
+                |(up, down)| self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down))),
+            )
         };
         (holds(0, &client) && holds(1, &server) || holds(0, &server) && holds(1, &client))
             && self.port.is_none_or(|port| port == record.client.port() || port == record.server.port())

@@ -40,6 +40,7 @@ mod stored;
 
 pub use connection::Connection;
 use crosstap_packet::{Segment, TapId};
+pub use dedup::vantages::BookedDirection;
 pub use fit::{Fit, Siblings};
 pub use half_open::HalfOpen;
 

@@ -81,8 +81,7 @@ impl FullState {
             && pair.sender.highest_ack().is_some_and(|ack| segment.ack().distance_to(ack) > MAX_JUMP);
         let handshake_us = pair.handshake_rtt_us(segment).or_else(|| pair.request_rtt_us(segment, first_us));
         let peer_next = pair.peer.has(SeenFlags::POSITION).then_some(pair.peer.stream.next);
-        let retransmissions_before =
-            segment.flags.any(Flags::SYN).then(|| pair.sender.stream.counters().retransmissions);
+        let retransmissions_before = pair.sender.stream.counters().retransmissions;
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
@@ -100,10 +99,12 @@ impl FullState {
             // The server has answered after all, so the reset was someone else's.
             pair.rtt.forget(pair.side.other());
         }
+        let is_retransmission = pair.sender.stream.counters().retransmissions > retransmissions_before;
+        if is_retransmission {
+            pair.note_retransmission(segment);
+        }
         // Karn's algorithm (RFC 6298, section 3), applied to the SYN.
-        if retransmissions_before.is_some_and(|before| {
-            pair.sender.stream.counters().retransmissions > before || segment.marks.any(Marks::RESTAMPED)
-        }) {
+        if segment.flags.any(Flags::SYN) && (is_retransmission || segment.marks.any(Marks::RESTAMPED)) {
             pair.sender.seen.insert(SeenFlags::SYN_UNTIMED);
             pair.rtt.forget(pair.side);
             observed.data = Data::OutOfOrder;

@@ -174,6 +174,14 @@ impl Connection {
         }
     }
 
+    pub(crate) fn full_mut(&mut self) -> Option<&mut FullState> {
+        match &mut self.0 {
+            State::Full(full) => Some(full),
+            State::Intercepted(intercepted) => Some(&mut intercepted.full),
+            State::Opening(_) => None,
+        }
+    }
+
     #[inline]
     pub fn first_seen_us(&self) -> u64 {
         self.full().map_or_else(HalfOpen::first_seen_us, |full| full.first_us)

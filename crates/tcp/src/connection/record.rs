@@ -204,7 +204,8 @@ fn direction(
     let capture_loss = acks_seen
         .then(|| capture_loss(sender, peer))
         .filter(|capture_loss| capture_loss.count == 0 || !gaps_unsure);
-    let between = vantages.and_then(|vantages| vantages.loss_between()).filter(|_| established);
+    let between =
+        vantages.and_then(|vantages| vantages.loss_between(peer.highest_ack())).filter(|_| established);
     if let (Some(vantages), Some(between)) = (vantages, between) {
         counters.unclassified -= vantages.classified_upstream(counters.unclassified, between.lost);
     }
@@ -231,7 +232,7 @@ fn direction(
         lost_before_tap: established.then(|| counters.retransmissions_into_holes()),
         lost_between_taps: between.map(|between| between.lost),
         lost_after_tap: lost_after.filter(|_| established),
-        lost_between: between.map(|between| between.taps),
+        lost_between: between.and_then(|between| between.worst),
         zero_windows: Some(counters.zero_windows),
         first_seq,
         last_seq,

@@ -60,7 +60,8 @@ impl DisputedReset {
             return false;
         }
         // Across parallel taps, the reset may only have been stamped before what it followed.
-        let is_in_order = resetter.vantages.as_ref().is_none_or(|vantages| vantages.loss_between().is_some());
+        let is_in_order =
+            resetter.vantages.as_ref().is_none_or(|vantages| vantages.loss_between(None).is_some());
         let is_one_clock =
             resetter.vantages.is_none() && receiver.vantages.is_none() && resetter.tap == receiver.tap;
         let max_wait_us = match full.rtt.estimate() {

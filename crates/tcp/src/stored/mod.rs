@@ -213,6 +213,17 @@ impl<T: Stored> Stored for VecDeque<T> {
     }
 }
 
+impl<T: Stored> Stored for Vec<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.len() as u64).put(out);
+        self.iter().for_each(|item| item.put(out));
+    }
+
+    fn get(input: &mut Reader) -> Option<Vec<T>> {
+        <VecDeque<T> as Stored>::get(input).map(Vec::from)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,6 +3,7 @@ mod fast_path;
 mod handshakes;
 mod joining;
 mod jumps;
+mod links;
 mod loss;
 mod middleboxes;
 mod random;

@@ -44,6 +44,11 @@ impl Fingerprint {
         Fingerprint { ip_id: segment.ip_id, hash: (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16 }
     }
 
+    #[inline(always)]
+    pub(super) fn bits(self) -> u32 {
+        u32::from(self.ip_id) << 16 | u32::from(self.hash)
+    }
+
     /// Whether the IP IDs show that this packet was sent shortly after `earlier`.
     #[inline]
     pub(super) fn counts_up_from(self, earlier: Fingerprint) -> bool {

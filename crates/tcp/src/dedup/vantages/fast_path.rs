@@ -61,6 +61,7 @@ impl HalfConnection {
         if !is_copy {
             list.iter_mut().for_each(|vantage| vantage.miss(now_us));
         }
+        vantages.probe.time(list, at, segment, fingerprint, !is_copy, lag_us);
         let vantage = &mut list[at];
         vantage.settle(is_copy, true);
         vantage.stream.next = end;

@@ -6,19 +6,49 @@ use crosstap_packet::TapId;
 use smallvec::SmallVec;
 
 use super::{Vantage, Vantages};
+use crate::seq::SeqNumber;
 use crate::sequence::{SequenceCounters, Stream};
-use crate::stored::{Stored, stored_struct};
+use crate::stored::{Reader, Stored, stored_struct};
+
+/// The upstream and the downstream tap.
+pub(super) type Link = (TapId, TapId);
 
 /// Segments that one tap saw and a tap downstream of it did not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LossBetweenTaps {
     pub lost: u32,
-    /// The neighbouring taps with the most loss between them, upstream first.
-    pub taps: (TapId, TapId),
-    lost_at_taps: u32,
+    /// The link that lost the most, if any lost something.
+    pub worst: Option<Link>,
 }
 
-stored_struct!(LossBetweenTaps { lost, taps, lost_at_taps });
+/// What the vantages' counts do not say of a link's loss.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct LinkLoss {
+    pub(super) link: Link,
+    /// Lost before a vantage retired, which resets those counts.
+    settled: u32,
+    pub(super) booked: u32,
+}
+
+stored_struct!(LinkLoss { link, settled, booked });
+
+impl LinkLoss {
+    /// Version 1 kept one sum for all links, with the worst link and its share.
+    pub(super) fn get_v1(input: &mut Reader) -> Option<LinkLoss> {
+        let ((settled, link), _share): (_, u32) = Stored::get(input)?;
+        Some(LinkLoss { link, settled, booked: 0 })
+    }
+
+    /// A link's entry, which is added if need be.
+    pub(super) fn among(links: &mut Vec<LinkLoss>, link: Link) -> &mut LinkLoss {
+        let at = links.iter().position(|entry| entry.link == link).unwrap_or_else(|| {
+            links.reserve_exact(1);
+            links.push(LinkLoss { link, ..LinkLoss::default() });
+            links.len() - 1
+        });
+        &mut links[at]
+    }
+}
 
 /// A vantage that lacks more than one byte in this many is taken to see only a share of the packets, as
 /// behind a load balancer. A lossy mirror port lacks fewer.
@@ -50,39 +80,55 @@ impl Vantages {
         unclassified.saturating_sub(everywhere).min(lost)
     }
 
-    /// `None` unless the direction has crossed two taps in series.
-    pub fn loss_between(&self) -> Option<LossBetweenTaps> {
-        let mut total = self.extras.as_ref().and_then(|extras| extras.settled);
-        if !self.in_series() {
-            return total;
+    /// `None` unless the direction has crossed two taps in series. `ack` is the receiver's acknowledgement.
+    pub fn loss_between(&self, ack: Option<SeqNumber>) -> Option<LossBetweenTaps> {
+        let losses = self.losses(ack);
+        let &(worst, most) = losses.iter().rev().max_by_key(|(_, lost)| lost)?;
+        let lost = losses.iter().fold(0, |sum: u32, &(_, lost)| sum.saturating_add(lost));
+        Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst) })
+    }
+
+    /// Each link that the direction has crossed, with all that it has lost there.
+    pub(super) fn losses(&self, ack: Option<SeqNumber>) -> SmallVec<[(Link, u32); 4]> {
+        let known = self.extras.iter().flat_map(|extras| &extras.links);
+        let mut losses: SmallVec<[_; 4]> = known.map(|entry| (entry.link, entry.settled)).collect();
+        for (up, down) in self.neighbours() {
+            let (link, lost) = ((up.tap, down.tap), lost_from(up, down, ack));
+            match losses.iter_mut().find(|(other, _)| *other == link) {
+                Some((_, sum)) => *sum = sum.saturating_add(lost),
+                None => losses.push((link, lost)),
+            }
         }
+        losses
+    }
+
+    /// Keeps the losses so far, before the counts that they come from are reset.
+    pub(super) fn settle_losses(&mut self, ack: Option<SeqNumber>) {
+        for (link, lost) in self.losses(ack) {
+            self.edit_extras(|extras| LinkLoss::among(&mut extras.links, link).settled = lost);
+        }
+    }
+
+    /// The two ends of each link in the series, from the sender on.
+    pub(super) fn neighbours(&self) -> impl Iterator<Item = (&Vantage, &Vantage)> {
+        let mut chain: SmallVec<[&Vantage; 4]> = self.active().filter(|_| self.in_series()).collect();
         // A higher TTL is upstream. Across a switch the TTLs are equal, and the tap with more repeats is
         // upstream.
-        let mut chain: SmallVec<[&Vantage; 4]> = self.active().collect();
         let ttls_known = chain.iter().all(|vantage| vantage.ttl != 0);
         chain.sort_by_key(|vantage| {
             Reverse((vantage.ttl * u8::from(ttls_known), vantage.stream.counters().repeats))
         });
-        for (up, down) in chain.iter().zip(chain.iter().skip(1)).filter(|(up, down)| up.tap != down.tap) {
-            let (lost, taps) = (lost_from(up, down), (up.tap, down.tap));
-            let total = total.get_or_insert(LossBetweenTaps { taps, ..LossBetweenTaps::default() });
-            total.lost = total.lost.saturating_add(lost);
-            if total.taps == taps {
-                total.lost_at_taps = total.lost_at_taps.saturating_add(lost);
-            } else if lost > total.lost_at_taps {
-                (total.taps, total.lost_at_taps) = (taps, lost);
-            }
-        }
-        total
+        (1..chain.len()).map(move |at| (chain[at - 1], chain[at])).filter(|(up, down)| up.tap != down.tap)
     }
 }
 
 /// If a segment is lost between two taps and retransmitted, the upstream tap sees its bytes twice and the
 /// downstream tap once. So the loss is the difference between their counts of repeats.
-fn lost_from(up: &Vantage, down: &Vantage) -> u32 {
+fn lost_from(up: &Vantage, down: &Vantage, ack: Option<SeqNumber>) -> u32 {
     let (above, below) = (up.stream.counters(), down.stream.counters());
     let unrepeated = above.repeats.saturating_sub(below.repeats);
-    if up.stream.next == down.stream.next {
+    let is_on_route = ack.map_or(down.is_cut_off(), |ack| !ack.is_after(down.stream.next));
+    if up.stream.next == down.stream.next || is_on_route {
         return unrepeated;
     }
     // The downstream tap left the route before the end, so only the holes that it saw filled are evidence.

@@ -10,10 +10,13 @@
 //! same bytes.
 
 mod ack_evidence;
+mod delay;
 mod fast_path;
 mod loss_between;
 mod observe;
+mod passages;
 mod series_score;
+mod stall;
 mod stored;
 
 use crosstap_packet::{Segment, TapId};
@@ -21,8 +24,11 @@ use crosstap_record::Taps;
 use smallvec::{SmallVec, smallvec};
 
 use self::ack_evidence::AckEvidence;
-use self::loss_between::LossBetweenTaps;
+use self::delay::{Probe, Timing};
+use self::loss_between::LinkLoss;
+pub use self::passages::BookedDirection;
 use self::series_score::SeriesScore;
+use self::stall::Progress;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket};
 use crate::rtt::ParallelRtt;
@@ -50,13 +56,13 @@ pub struct Vantages {
     /// The first packet of a vantage that joined ahead of the others, or with a SACK block. If they are in
     /// series, they will see it too.
     joining_packet: Option<Fingerprint>,
+    probe: Probe,
 }
 
-/// What vantages need only if they have not been in series from the start.
+/// What vantages need only after loss between them, or if they have not been in series from the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Extras {
-    /// Loss between vantages of which one has retired since.
-    settled: Option<LossBetweenTaps>,
+    links: Vec<LinkLoss>,
     acks: AckEvidence,
     /// It times both directions, and is kept by the first of the two that has vantages.
     parallel_rtt: Option<ParallelRtt>,
@@ -81,9 +87,14 @@ struct Vantage {
     active: bool,
     has_position: bool,
     has_ack: bool,
+    /// Retransmissions since its latest packet which show that what it missed has not arrived.
+    vain_retries: u8,
+    /// It was retired from a series, and that has yet to be booked.
+    was_bypassed: bool,
+    timing: Timing,
 }
 
-const _: () = assert!(size_of::<Vantages>() <= 144);
+const _: () = assert!(size_of::<Vantages>() <= 168);
 
 impl Vantage {
     fn highest_ack(&self) -> Option<SeqNumber> {
@@ -100,6 +111,7 @@ impl Vantage {
     #[inline]
     fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
         (self.fingerprint, self.since_us, self.missed) = (fingerprint, segment.short_time(), 0);
+        self.vain_retries = 0;
         if Ack::of(segment, self.highest_ack()) == Ack::Advances {
             (self.ack, self.has_ack) = (segment.ack(), true);
         }
@@ -122,9 +134,12 @@ impl Vantage {
 
     /// Whether it has been silent for so long that the route no longer crosses it.
     #[inline]
-    fn is_gone(&self, series_score: SeriesScore, now_us: ShortTime, lag_us: u32) -> bool {
-        let max_missed = if series_score.says_series() { MISSES_TO_RETIRE } else { 1 };
-        self.active && self.missed >= max_missed && self.is_overdue(now_us, lag_us)
+    fn is_gone(&self, series_score: SeriesScore, now_us: ShortTime, progress: &Progress) -> bool {
+        let is_left_out = match series_score.says_series() {
+            true => self.missed >= MISSES_TO_RETIRE && progress.passes(self),
+            false => true,
+        };
+        self.active && is_left_out && self.is_overdue(now_us, progress.lag_us)
     }
 
     /// Whether it should by now have shown a packet that another vantage did.
@@ -160,10 +175,11 @@ impl Vantages {
                 .duplicates
                 .as_ref()
                 .map_or(0, |duplicates| size_of::<DuplicateFilter>() + duplicates.heap_bytes())
-            + self
-                .extras
-                .as_ref()
-                .map_or(0, |_| size_of::<Extras>() + self.parallel_rtt().map_or(0, ParallelRtt::heap_bytes))
+            + self.extras.as_ref().map_or(0, |extras| {
+                size_of::<Extras>()
+                    + size_of_val(&extras.links[..])
+                    + self.parallel_rtt().map_or(0, ParallelRtt::heap_bytes)
+            })
     }
 
     pub fn has_duplicates(&self) -> bool {
@@ -277,9 +293,15 @@ impl Vantages {
 
     /// Makes the other vantages expect a copy of the packet counted at vantage `at`, and retires those that
     /// have fallen silent.
-    fn note_missed_by_others(&mut self, at: usize, now_us: ShortTime, lag_us: u32, sender: &HalfConnection) {
+    fn note_missed_by_others(
+        &mut self,
+        at: usize,
+        now_us: ShortTime,
+        progress: &Progress,
+        sender: &HalfConnection,
+    ) {
         let series_score = self.series_score;
-        let is_gone = |vantage: &Vantage| vantage.is_gone(series_score, now_us, lag_us);
+        let is_gone = |vantage: &Vantage| vantage.is_gone(series_score, now_us, progress);
         for (_, vantage) in
             self.list.iter_mut().enumerate().filter(|(other, vantage)| *other != at && vantage.active)
         {
@@ -288,10 +310,11 @@ impl Vantages {
         if !self.list.iter().any(is_gone) {
             return;
         }
-        let settled = self.loss_between();
-        self.edit_extras(|extras| (extras.settled, extras.acks) = (settled, AckEvidence::default()));
+        self.settle_losses(progress.ack);
+        self.edit_extras(|extras| extras.acks = AckEvidence::default());
+        let was_bypassed = series_score.says_series();
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {
-            *vantage = Vantage { tap: vantage.tap, ttl: vantage.ttl, ..Vantage::default() };
+            *vantage = Vantage { tap: vantage.tap, ttl: vantage.ttl, was_bypassed, ..Vantage::default() };
         }
         let pending_at_all = self.active().map(|vantage| vantage.pending_copies).min().unwrap_or(0);
         self.list.iter_mut().for_each(|vantage| {

@@ -3,8 +3,9 @@
 
 use crosstap_packet::{Flags, Segment, TapId};
 
+use super::stall::Progress;
 use super::{Vantage, Vantages};
-use crate::connection::{HalfConnection, SeenFlags};
+use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dedup::same_tap::{Copied, Fingerprint};
 use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream};
@@ -138,8 +139,12 @@ impl HalfConnection {
         };
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
+        if vantages.in_series() && is_ordinary(segment) {
+            vantages.probe.time(&mut vantages.list, at, segment, fingerprint, counted, context.lag_us);
+        }
         if counted {
-            vantages.note_missed_by_others(at, segment.short_time(), context.lag_us, self);
+            let progress = Progress::of(&sighting, self, context);
+            vantages.note_missed_by_others(at, segment.short_time(), &progress, self);
             if !vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (self.tap, self.ttl)) {
                 observed.moved = tap != self.tap;
                 (self.tap, self.ttl) = (tap, ttl);

@@ -1,6 +1,8 @@
 //! The stored form of vantages. A vantage's numbers are close to its direction's, so their differences are
 //! stored.
 
+use super::delay::{Probe, Timing};
+use super::loss_between::LinkLoss;
 use super::{Extras, Vantage, Vantages};
 use crate::connection::HalfConnection;
 use crate::sequence::Stream;
@@ -8,14 +10,15 @@ use crate::stored::{Reader, Stored};
 
 impl Stored for Extras {
     fn put(&self, out: &mut Vec<u8>) {
-        (self.settled, self.acks).put(out);
+        self.links.put(out);
+        self.acks.put(out);
         self.parallel_rtt.put(out);
     }
 
     fn get(input: &mut Reader) -> Option<Extras> {
         // Version 1 had only the settled loss, and never an empty box.
-        let settled = if input.version == 1 { Some(Stored::get(input)?) } else { Stored::get(input)? };
-        Some(Extras { settled, acks: input.since(2)?, parallel_rtt: input.since(2)? })
+        let links = if input.version == 1 { vec![LinkLoss::get_v1(input)?] } else { Stored::get(input)? };
+        Some(Extras { links, acks: input.since(2)?, parallel_rtt: input.since(2)? })
     }
 }
 
@@ -25,6 +28,7 @@ impl Vantages {
         self.duplicates.put(out);
         self.extras.put(out);
         (self.series_score, self.joining_packet).put(out);
+        self.probe.put_near(sender.last_us, out);
         (self.list.len() as u8).put(out);
         for vantage in &self.list {
             vantage.stream.put_near(sender.stream.start, sender.stream.next, out);
@@ -32,8 +36,11 @@ impl Vantages {
             (vantage.fingerprint, vantage.pending_copies).put(out);
             let states = u8::from(vantage.active)
                 | u8::from(vantage.has_position) << 1
-                | u8::from(vantage.has_ack) << 2;
+                | u8::from(vantage.has_ack) << 2
+                | u8::from(vantage.was_bypassed) << 3
+                | vantage.vain_retries << 4;
             (vantage.tap, ((vantage.ttl, vantage.missed), (vantage.lag, states))).put(out);
+            vantage.timing.put(out);
         }
     }
 
@@ -41,8 +48,10 @@ impl Vantages {
         let (copies, copied_bytes) = Stored::get(input)?;
         let (duplicates, extras) = Stored::get(input)?;
         let (series_score, joining_packet) = Stored::get(input)?;
+        let probe =
+            if input.version == 1 { Probe::default() } else { Probe::get_near(sender.last_us, input)? };
         let list = (0..u8::get(input)?).map(|_| get_vantage(sender, input)).collect::<Option<_>>()?;
-        Some(Vantages { copies, copied_bytes, list, duplicates, extras, series_score, joining_packet })
+        Some(Vantages { copies, copied_bytes, list, duplicates, extras, series_score, joining_packet, probe })
     }
 }
 
@@ -64,5 +73,8 @@ fn get_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantage> {
         active: states & 1 != 0,
         has_position: states & 2 != 0,
         has_ack: states & 4 != 0,
+        was_bypassed: states & 8 != 0,
+        vain_retries: states >> 4,
+        timing: input.since::<Timing>(2)?,
     })
 }
