@@ -1,10 +1,22 @@
 -- The views that the other queries use. First say where the records are:
 --   CREATE VIEW records AS SELECT * FROM file('/var/lib/crosstap/records/**/*.parquet');
--- or s3('https://HOST/BUCKET/PREFIX/**/*.parquet') in place of file().
+-- or s3('https://HOST/BUCKET/PREFIX/**/*.parquet') in place of file(). ClickHouse takes the columns from one file, so
+-- while a sink holds files of both version 1 and version 2, say this instead:
+--   CREATE VIEW records AS SELECT *, _path IN (
+--       SELECT _path FROM file('/var/lib/crosstap/records/**/*.parquet', ParquetMetadata) WHERE num_columns = 63
+--   ) AS version_1 FROM file('/var/lib/crosstap/records/**/*.parquet') SETTINGS schema_inference_mode = 'union';
 
--- One row per connection. A connection that is silent for longer than the idle timeout is exported in
--- pieces. A piece continues the one before it on the same endpoints if its sequence numbers carry on.
-CREATE OR REPLACE VIEW connections AS
+-- COLUMNS() stands for nothing where `records` lacks the column.
+CREATE OR REPLACE VIEW versioned_records AS
+SELECT * EXCEPT '^(resumed_from|version_1)$',
+    coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
+    coalesce(COLUMNS('^version_1$'), empty([COLUMNS('^resumed_from$')])) AS is_version_1
+FROM records;
+
+-- Each record with when its connection began, and whether it has the first piece's roles. Version 1 does not say, so
+-- there a piece continues the one before it on the same endpoints if it has the same ISN, or if its sequence numbers
+-- carry on.
+CREATE OR REPLACE VIEW pieces AS
 WITH
     -- Whether two sequence numbers lie within 1 MiB of each other, across the wrap. Null if either is unknown.
     (a, b) -> bitAnd(a - b + 1048576, 4294967295) <= 2097152 AS seq_near,
@@ -14,7 +26,7 @@ WITH
             assumeNotNull((client_ip, client_port) <= (server_ip, server_port)) AS client_is_low,
             if(client_is_low, (client_ip, client_port, server_ip, server_port),
                               (server_ip, server_port, client_ip, client_port)) AS endpoints
-        FROM records
+        FROM versioned_records WHERE is_version_1
     ),
     linked AS (
         SELECT *,
@@ -26,33 +38,95 @@ WITH
                 OR (handshake = 'midstream' AND coalesce(low_goes_on AND high_goes_on, low_goes_on, high_goes_on, 0))
                 AS continues
         FROM sided WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen)
-    ),
-    numbered AS (
-        SELECT *, countIf(NOT continues) OVER (PARTITION BY endpoints ORDER BY first_seen, last_seen) AS number
-        FROM linked
-    ),
-    oriented AS (
-        SELECT *,
-            client_is_low = first_value(client_is_low) OVER (PARTITION BY endpoints, number ORDER BY first_seen)
-                AS same_roles
-        FROM numbered
     )
+SELECT *, coalesce(resumes, first_seen) AS began, true AS same_roles FROM versioned_records WHERE NOT is_version_1
+UNION ALL
+SELECT * EXCEPT (client_is_low, endpoints, low_goes_on, high_goes_on, continues),
+    anyLast(if(continues, NULL, first_seen)) OVER in_order AS began,
+    anyLast(if(continues, NULL, client_is_low)) OVER in_order = client_is_low AS same_roles
+FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen);
+
+-- One row per connection, as `crosstap records --joined` gives it. docs/record.md has each column's rule.
+CREATE OR REPLACE VIEW connections AS
+WITH
+    taps -> ['none', 'one', 'several'][least(length(taps), 2) + 1] AS visibility_of,
+    (coalesce(p.rtt_min_us, 4294967295), assumeNotNull(p.first_seen)) AS slowness,
+    if(same_roles, p.c2s_lost_between_taps, p.s2c_lost_between_taps) AS c2s_lost,
+    if(same_roles, p.s2c_lost_between_taps, p.c2s_lost_between_taps) AS s2c_lost,
+    coalesce(argMax(nullIf(p.handshake, 'midstream'), p.first_seen), 'midstream') AS seen_handshake,
+    max(p.handshake = 'midstream' AND (p.c2s_bytes + p.s2c_bytes > 0 OR p.ending = 'fin')) AS carries_on
 SELECT
-    argMin(p.client_ip, p.first_seen) AS client_ip,
-    argMin(p.client_port, p.first_seen) AS client_port,
-    argMin(p.server_ip, p.first_seen) AS server_ip,
-    argMin(p.server_port, p.first_seen) AS server_port,
+    if(same_roles, p.client_ip, p.server_ip) AS client_ip,
+    if(same_roles, p.client_port, p.server_port) AS client_port,
+    if(same_roles, p.server_ip, p.client_ip) AS server_ip,
+    if(same_roles, p.server_port, p.client_port) AS server_port,
+    argMin(p.roles_guessed, p.first_seen) AS roles_guessed,
+    argMin(p.client_isn, p.first_seen) AS client_isn,
     min(p.first_seen) AS first_seen,
     max(p.last_seen) AS last_seen,
-    count() AS pieces,
-    coalesce(argMax(nullIf(p.handshake, 'midstream'), p.first_seen), 'midstream') AS handshake,
-    argMax(p.ending, p.last_seen) AS ending,
+    if(seen_handshake IN ('unanswered', 'half_open') AND carries_on, 'inferred', seen_handshake) AS handshake,
+    argMax(p.ending, p.first_seen) AS ending,
+    if(empty(c2s_taps) OR empty(s2c_taps), if(max(p.path != 'no_reply'), 'one_way', 'no_reply'),
+       if(c2s_taps = s2c_taps, 'symmetric', 'asymmetric')) AS path,
     max(p.partial) AS partial,
+    arrayFilter(reason -> has(groupUniqArrayArray(p.partial_reasons), reason),
+        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'clock_skew']) AS partial_reasons,
+    arraySort(groupUniqArrayArray(p.missing_taps)) AS missing_taps,
+    argMin(p.handshake_rtt_us, p.first_seen) AS handshake_rtt_us,
     min(p.rtt_min_us) AS rtt_min_us,
+    intDiv(sum(p.rtt_mean_us * p.rtt_samples), nullIf(sumIf(p.rtt_samples, p.rtt_mean_us IS NOT NULL), 0)) AS rtt_mean_us,
+    max(p.rtt_max_us) AS rtt_max_us,
+    sum(p.rtt_samples) AS rtt_samples,
+    -- A tuple keeps argMin from passing over a null.
+    argMinIf(tuple(if(same_roles, p.client_rtt_us, p.server_rtt_us)), slowness, notEmpty(p.rtt_taps)).1 AS client_rtt_us,
+    argMinIf(tuple(if(same_roles, p.server_rtt_us, p.client_rtt_us)), slowness, notEmpty(p.rtt_taps)).1 AS server_rtt_us,
+    argMinIf(p.rtt_mixes_clocks, slowness, notEmpty(p.rtt_taps)) AS rtt_mixes_clocks,
+    argMinIf(if(same_roles, p.rtt_taps, reverse(p.rtt_taps)), slowness, notEmpty(p.rtt_taps)) AS rtt_taps,
+    sum(if(same_roles, p.c2s_sightings, p.s2c_sightings)) AS c2s_sightings,
+    sum(if(same_roles, p.c2s_sighted_bytes, p.s2c_sighted_bytes)) AS c2s_sighted_bytes,
     sum(if(same_roles, p.c2s_packets, p.s2c_packets)) AS c2s_packets,
     sum(if(same_roles, p.c2s_bytes, p.s2c_bytes)) AS c2s_bytes,
+    arraySort(groupUniqArrayArray(if(same_roles, p.c2s_taps, p.s2c_taps))) AS c2s_taps,
+    visibility_of(c2s_taps) AS c2s_visibility,
     sum(if(same_roles, p.c2s_retransmissions, p.s2c_retransmissions)) AS c2s_retransmissions,
+    sum(if(same_roles, p.c2s_retransmitted_bytes, p.s2c_retransmitted_bytes)) AS c2s_retransmitted_bytes,
+    sum(if(same_roles, p.c2s_spurious_retransmissions, p.s2c_spurious_retransmissions)) AS c2s_spurious_retransmissions,
+    sum(if(same_roles, p.c2s_reordered, p.s2c_reordered)) AS c2s_reordered,
+    sum(if(same_roles, p.c2s_unclassified, p.s2c_unclassified)) AS c2s_unclassified,
+    sum(if(same_roles, p.c2s_gaps, p.s2c_gaps)) AS c2s_gaps,
+    sum(if(same_roles, p.c2s_gap_bytes, p.s2c_gap_bytes)) AS c2s_gap_bytes,
+    sum(if(same_roles, p.c2s_lost_before_tap, p.s2c_lost_before_tap)) AS c2s_lost_before_tap,
+    sum(if(same_roles, p.c2s_lost_between_taps, p.s2c_lost_between_taps)) AS c2s_lost_between_taps,
+    sum(if(same_roles, p.c2s_lost_after_tap, p.s2c_lost_after_tap)) AS c2s_lost_after_tap,
+    argMinIf(if(same_roles, p.c2s_lost_between, p.s2c_lost_between),
+        (-assumeNotNull(c2s_lost), assumeNotNull(p.first_seen)), coalesce(c2s_lost > 0, 0)) AS c2s_lost_between,
+    sum(if(same_roles, p.c2s_zero_windows, p.s2c_zero_windows)) AS c2s_zero_windows,
+    argMin(if(same_roles, p.c2s_first_seq, p.s2c_first_seq), p.first_seen) AS c2s_first_seq,
+    argMax(if(same_roles, p.c2s_last_seq, p.s2c_last_seq), p.first_seen) AS c2s_last_seq,
+    sum(if(same_roles, p.s2c_sightings, p.c2s_sightings)) AS s2c_sightings,
+    sum(if(same_roles, p.s2c_sighted_bytes, p.c2s_sighted_bytes)) AS s2c_sighted_bytes,
     sum(if(same_roles, p.s2c_packets, p.c2s_packets)) AS s2c_packets,
     sum(if(same_roles, p.s2c_bytes, p.c2s_bytes)) AS s2c_bytes,
-    sum(if(same_roles, p.s2c_retransmissions, p.c2s_retransmissions)) AS s2c_retransmissions
-FROM oriented AS p GROUP BY endpoints, number;
+    arraySort(groupUniqArrayArray(if(same_roles, p.s2c_taps, p.c2s_taps))) AS s2c_taps,
+    visibility_of(s2c_taps) AS s2c_visibility,
+    sum(if(same_roles, p.s2c_retransmissions, p.c2s_retransmissions)) AS s2c_retransmissions,
+    sum(if(same_roles, p.s2c_retransmitted_bytes, p.c2s_retransmitted_bytes)) AS s2c_retransmitted_bytes,
+    sum(if(same_roles, p.s2c_spurious_retransmissions, p.c2s_spurious_retransmissions)) AS s2c_spurious_retransmissions,
+    sum(if(same_roles, p.s2c_reordered, p.c2s_reordered)) AS s2c_reordered,
+    sum(if(same_roles, p.s2c_unclassified, p.c2s_unclassified)) AS s2c_unclassified,
+    sum(if(same_roles, p.s2c_gaps, p.c2s_gaps)) AS s2c_gaps,
+    sum(if(same_roles, p.s2c_gap_bytes, p.c2s_gap_bytes)) AS s2c_gap_bytes,
+    sum(if(same_roles, p.s2c_lost_before_tap, p.c2s_lost_before_tap)) AS s2c_lost_before_tap,
+    sum(if(same_roles, p.s2c_lost_between_taps, p.c2s_lost_between_taps)) AS s2c_lost_between_taps,
+    sum(if(same_roles, p.s2c_lost_after_tap, p.c2s_lost_after_tap)) AS s2c_lost_after_tap,
+    argMinIf(if(same_roles, p.s2c_lost_between, p.c2s_lost_between),
+        (-assumeNotNull(s2c_lost), assumeNotNull(p.first_seen)), coalesce(s2c_lost > 0, 0)) AS s2c_lost_between,
+    sum(if(same_roles, p.s2c_zero_windows, p.c2s_zero_windows)) AS s2c_zero_windows,
+    argMin(if(same_roles, p.s2c_first_seq, p.c2s_first_seq), p.first_seen) AS s2c_first_seq,
+    argMax(if(same_roles, p.s2c_last_seq, p.c2s_last_seq), p.first_seen) AS s2c_last_seq,
+    argMin(tuple(p.resumes), assumeNotNull(p.first_seen)).1 AS resumed_from,
+    multiIf(empty(partial_reasons), NULL,
+        partial_reasons = ['tap_gap'] AND NOT hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps)), 'other_taps',
+        'own_taps') AS partial_scope,
+    count() AS pieces
+FROM pieces AS p GROUP BY client_ip, client_port, server_ip, server_port, began;

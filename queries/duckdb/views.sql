@@ -1,21 +1,37 @@
 -- The views that the other queries use. First say where the records are:
 --   SET VARIABLE records = '/var/lib/crosstap/records/**/*.parquet';
 
-CREATE OR REPLACE VIEW records AS FROM read_parquet(getvariable('records'));
+CREATE OR REPLACE MACRO scope_of(reasons, missing_taps, own_taps) AS CASE
+    WHEN reasons = [] THEN NULL
+    WHEN reasons = ['tap_gap'] AND NOT list_has_any(missing_taps, own_taps) THEN 'other_taps'
+    ELSE 'own_taps' END;
+
+-- The files' rows. Those of version 1 get the two columns that they lack.
+CREATE OR REPLACE VIEW versioned_records AS
+SELECT * EXCLUDE (filename)
+        REPLACE (scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps) AS partial_scope),
+    filename NOT IN (SELECT file_name FROM parquet_schema(getvariable('records')) WHERE name = 'resumed_from')
+        AS version_1
+FROM (
+    FROM read_parquet(getvariable('records'), union_by_name = true, filename = true)
+    UNION ALL BY NAME SELECT NULL::TIMESTAMPTZ AS resumed_from, NULL::VARCHAR AS partial_scope WHERE false
+);
+
+CREATE OR REPLACE VIEW records AS SELECT * EXCLUDE (version_1) FROM versioned_records;
 
 -- Whether two sequence numbers lie within 1 MiB of each other, across the wrap. Null if either is unknown.
 CREATE OR REPLACE MACRO seq_near(a, b) AS (a - b + 1048576) & 4294967295 <= 2097152;
 
--- One row per connection. A connection that is silent for longer than the idle timeout is exported in
--- pieces. A piece continues the one before it on the same endpoints if its sequence numbers carry on.
-CREATE OR REPLACE VIEW connections AS
+-- Version 1 records, with when their connection began and with its first piece's roles. A piece continues the one
+-- before it on the same endpoints if it has the same ISN, or if its sequence numbers carry on.
+CREATE OR REPLACE VIEW version_1_pieces AS
 WITH sided AS (
     -- A later piece only guesses which end is the client, so order the ends by address.
     SELECT *,
         (client_ip, client_port) <= (server_ip, server_port) AS client_is_low,
         if(client_is_low, (client_ip, client_port, server_ip, server_port),
                           (server_ip, server_port, client_ip, client_port)) AS endpoints
-    FROM records
+    FROM versioned_records WHERE version_1
 ), linked AS (
     SELECT *,
         seq_near(if(client_is_low, c2s_first_seq, s2c_first_seq),
@@ -26,30 +42,80 @@ WITH sided AS (
             OR (handshake = 'midstream' AND coalesce(low_goes_on AND high_goes_on, low_goes_on, high_goes_on, false))
             AS continues
     FROM sided WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen)
-), numbered AS (
-    SELECT *, count(*) FILTER (NOT continues) OVER (PARTITION BY endpoints ORDER BY first_seen, last_seen) AS number
-    FROM linked
 ), oriented AS (
     SELECT *,
-        client_is_low = first(client_is_low) OVER (PARTITION BY endpoints, number ORDER BY first_seen) AS same_roles
-    FROM numbered
+        last(if(continues, NULL, first_seen) IGNORE NULLS) OVER in_order AS began,
+        last(if(continues, NULL, client_is_low) IGNORE NULLS) OVER in_order = client_is_low AS same_roles
+    FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen)
 )
-SELECT
-    arg_min(client_ip, first_seen) AS client_ip,
-    arg_min(client_port, first_seen) AS client_port,
-    arg_min(server_ip, first_seen) AS server_ip,
-    arg_min(server_port, first_seen) AS server_port,
-    min(first_seen) AS first_seen,
-    max(last_seen) AS last_seen,
-    count(*) AS pieces,
-    coalesce(arg_max(handshake, first_seen) FILTER (handshake != 'midstream'), 'midstream') AS handshake,
-    arg_max(ending, last_seen) AS ending,
-    bool_or(partial) AS partial,
-    min(rtt_min_us) AS rtt_min_us,
-    sum(if(same_roles, c2s_packets, s2c_packets))::BIGINT AS c2s_packets,
-    sum(if(same_roles, c2s_bytes, s2c_bytes))::BIGINT AS c2s_bytes,
-    sum(if(same_roles, c2s_retransmissions, s2c_retransmissions))::BIGINT AS c2s_retransmissions,
-    sum(if(same_roles, s2c_packets, c2s_packets))::BIGINT AS s2c_packets,
-    sum(if(same_roles, s2c_bytes, c2s_bytes))::BIGINT AS s2c_bytes,
-    sum(if(same_roles, s2c_retransmissions, c2s_retransmissions))::BIGINT AS s2c_retransmissions
-FROM oriented GROUP BY endpoints, number;
+FROM oriented WHERE same_roles
+UNION ALL BY NAME
+SELECT COLUMNS(lambda name: NOT regexp_matches(name, '^(c2s|s2c)_|^(client|server)_(ip|port|rtt_us)|^rtt_taps')),
+    COLUMNS('^c2s_(.*)') AS 's2c_\1', COLUMNS('^s2c_(.*)') AS 'c2s_\1',
+    COLUMNS('^client_(ip|port|rtt_us)') AS 'server_\1', COLUMNS('^server_(ip|port|rtt_us)') AS 'client_\1',
+    if(rtt_taps IS NULL, NULL, list_reverse(rtt_taps)) AS rtt_taps
+FROM oriented WHERE NOT same_roles;
+
+CREATE OR REPLACE MACRO union_of(lists) AS list_sort(list_distinct(flatten(list(lists))));
+CREATE OR REPLACE MACRO visibility_of(taps) AS ['none', 'one', 'several'][least(len(taps), 2) + 1];
+
+-- One row per connection, as `crosstap records --joined` gives it. docs/record.md has each column's rule.
+CREATE OR REPLACE VIEW connections AS
+WITH pieces AS (
+    SELECT *, coalesce(resumed_from, first_seen) AS began FROM versioned_records WHERE NOT version_1
+    UNION ALL BY NAME FROM version_1_pieces
+), ranked AS (
+    SELECT *, if(rtt_taps IS NULL, NULL, (coalesce(rtt_min_us, 4294967295), first_seen)) AS slowness,
+        if(c2s_lost_between_taps > 0, (-c2s_lost_between_taps, first_seen), NULL) AS c2s_loss_rank,
+        if(s2c_lost_between_taps > 0, (-s2c_lost_between_taps, first_seen), NULL) AS s2c_loss_rank
+    FROM pieces
+), joined AS (
+    SELECT client_ip, client_port, server_ip, server_port,
+        arg_min(roles_guessed, first_seen) AS roles_guessed,
+        arg_min(client_isn, first_seen) AS client_isn,
+        min(first_seen) AS first_seen,
+        max(last_seen) AS last_seen,
+        coalesce(arg_max(handshake, first_seen) FILTER (handshake != 'midstream'), 'midstream') AS handshake,
+        arg_max(ending, first_seen) AS ending,
+        if(bool_or(path != 'no_reply'), 'one_way', 'no_reply') AS path,
+        bool_or(partial) AS partial,
+        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'clock_skew'],
+            lambda reason: reason IN flatten(list(partial_reasons))) AS partial_reasons,
+        union_of(missing_taps) AS missing_taps,
+        arg_min(handshake_rtt_us, first_seen) AS handshake_rtt_us,
+        min(rtt_min_us) AS rtt_min_us,
+        (sum(rtt_mean_us * rtt_samples) // sum(rtt_samples) FILTER (rtt_mean_us IS NOT NULL))::BIGINT AS rtt_mean_us,
+        max(rtt_max_us) AS rtt_max_us,
+        sum(rtt_samples)::BIGINT AS rtt_samples,
+        arg_min_null(client_rtt_us, slowness) AS client_rtt_us,
+        arg_min_null(server_rtt_us, slowness) AS server_rtt_us,
+        arg_min_null(rtt_mixes_clocks, slowness) AS rtt_mixes_clocks,
+        arg_min_null(rtt_taps, slowness) AS rtt_taps,
+        sum(COLUMNS('^c2s_(sight.*|packets|bytes)$'))::BIGINT,
+        union_of(c2s_taps) AS c2s_taps,
+        visibility_of(union_of(c2s_taps)) AS c2s_visibility,
+        sum(COLUMNS('^c2s_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'))::BIGINT,
+        arg_min(c2s_lost_between, c2s_loss_rank) AS c2s_lost_between,
+        sum(c2s_zero_windows)::BIGINT AS c2s_zero_windows,
+        arg_min(c2s_first_seq, first_seen) AS c2s_first_seq,
+        arg_max(c2s_last_seq, first_seen) AS c2s_last_seq,
+        sum(COLUMNS('^s2c_(sight.*|packets|bytes)$'))::BIGINT,
+        union_of(s2c_taps) AS s2c_taps,
+        visibility_of(union_of(s2c_taps)) AS s2c_visibility,
+        sum(COLUMNS('^s2c_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'))::BIGINT,
+        arg_min(s2c_lost_between, s2c_loss_rank) AS s2c_lost_between,
+        sum(s2c_zero_windows)::BIGINT AS s2c_zero_windows,
+        arg_min(s2c_first_seq, first_seen) AS s2c_first_seq,
+        arg_max(s2c_last_seq, first_seen) AS s2c_last_seq,
+        arg_min_null(resumed_from, first_seen) AS resumed_from,
+        NULL AS partial_scope,
+        count(*) AS pieces,
+        bool_or(handshake = 'midstream' AND (c2s_bytes + s2c_bytes > 0 OR ending = 'fin')) AS carries_on
+    FROM ranked GROUP BY client_ip, client_port, server_ip, server_port, began
+)
+SELECT * EXCLUDE (carries_on) REPLACE (
+    if(handshake IN ('unanswered', 'half_open') AND carries_on, 'inferred', handshake) AS handshake,
+    CASE WHEN c2s_taps = [] OR s2c_taps = [] THEN path WHEN c2s_taps = s2c_taps THEN 'symmetric' ELSE 'asymmetric' END
+        AS path,
+    scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps) AS partial_scope)
+FROM joined;

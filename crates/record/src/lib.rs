@@ -172,6 +172,19 @@ text_enum! {
     }
 }
 
+impl Path {
+    /// `acknowledged` says that some segment acknowledged another, which proves that both directions existed.
+    #[inline]
+    pub fn of(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
+        match (c2s.is_empty() || s2c.is_empty(), acknowledged) {
+            (true, true) => Path::OneWay,
+            (true, false) => Path::NoReply,
+            _ if c2s == s2c => Path::Symmetric,
+            _ => Path::Asymmetric,
+        }
+    }
+}
+
 impl Direction {
     pub fn visibility(&self) -> Visibility {
         match self.taps.len() {

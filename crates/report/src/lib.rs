@@ -3,6 +3,7 @@
 mod clocks;
 mod community_id;
 mod health;
+mod joined;
 mod load;
 mod lookup;
 mod measures;
@@ -12,6 +13,7 @@ pub mod text;
 mod time;
 
 pub use community_id::community_id;
+pub use joined::{JoinLimits, Joined, find_connections};
 pub use load::latest_minute_us;
 pub use lookup::{Found, RecordFilter, find_records};
 pub use query::{By, Kind, Query};

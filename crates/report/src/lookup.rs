@@ -63,7 +63,18 @@ fn one_of<T: Copy + Send + Sync>(
 }
 
 impl RecordFilter {
-    fn passes(&self, record: &Record, labels: &Labels) -> bool {
+    /// Refuses a filter that makes no sense.
+    pub fn check(&self) -> Result<(), ReportError> {
+        if self.time.is_backwards() {
+            Err(ReportError::Question(query::BACKWARDS))
+        } else if self.addresses.len() > 2 {
+            Err(ReportError::Question("a connection has two endpoints, so give at most two addresses"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn passes(&self, record: &Record, labels: &Labels) -> bool {
         let (client, server) = (record.client.ip(), record.server.ip());
         let holds =
             |index: usize, address| self.addresses.get(index).is_none_or(|prefix| prefix.contains(address));
@@ -90,7 +101,7 @@ impl RecordFilter {
     }
 
     fn search(&self, file: &RecordFile, row_group: usize) -> Result<Found, FormatError> {
-        let mut found = Found::default();
+        let mut found = Found { is_version_1: file.footer().is_version_1(), ..Found::default() };
         if let Some(narrowest) = self.addresses.iter().max_by_key(|prefix| prefix.prefix_len())
             && !file.has_address(row_group, |address: &IpAddr| narrowest.contains(address))?
         {
@@ -110,6 +121,8 @@ impl RecordFilter {
 pub struct Found {
     pub records: Vec<Record>,
     pub labels: Labels,
+    /// Whether their file is of version 1, where no record has `resumed_from`.
+    pub is_version_1: bool,
     /// Why the answer may not be whole.
     pub problems: Vec<Problem>,
 }
@@ -124,13 +137,21 @@ pub fn find_records(
     filter: RecordFilter,
     order: Order,
 ) -> Result<impl Stream<Item = Result<Found, SinkError>>, ReportError> {
-    if filter.time.is_backwards() {
-        return Err(ReportError::Question(query::BACKWARDS));
-    } else if filter.addresses.len() > 2 {
-        return Err(ReportError::Question("a connection has two endpoints, so give at most two addresses"));
-    }
+    filter.check()?;
     let minutes = filter.time.minutes();
-    let walk = RecordWalk::new(sink, minutes.clone(), order);
+    let missing = async move {
+        Ok(Found { problems: audit(sink, minutes, Source::Records).await?, ..Found::default() })
+    };
+    Ok(search_files(sink, filter, order).chain(stream::once(missing)))
+}
+
+/// Searches the files that are there.
+pub(crate) fn search_files(
+    sink: &Sink,
+    filter: RecordFilter,
+    order: Order,
+) -> impl Stream<Item = Result<Found, SinkError>> {
+    let walk = RecordWalk::new(sink, filter.time.minutes(), order);
     let filter = Arc::new(filter);
     let open = move |file: RecordPath| async move {
         let (source, path) = (sink.clone(), file.path.clone());
@@ -162,10 +183,7 @@ pub fn find_records(
     });
     let parts =
         files.map_ok(open).try_buffered(FILES_AT_ONCE).map_err(|error: SinkError| error).try_flatten();
-    let missing = async move {
-        Ok(Found { problems: audit(sink, minutes, Source::Records).await?, ..Found::default() })
-    };
-    Ok(parts.map_ok(search).try_buffered(ROW_GROUPS_AT_ONCE).chain(stream::once(missing)))
+    parts.map_ok(search).try_buffered(ROW_GROUPS_AT_ONCE)
 }
 
 /// Lets a request finish while nobody reads the stream. Left to a slow reader, it would time out.

@@ -1,9 +1,13 @@
 //! `crosstap records`: looks up exported records.
 
 use std::io::BufWriter;
+use std::ops::ControlFlow;
+use std::time::Duration;
 
+use crosstap_export::{Labels, Problem};
+use crosstap_record::Record;
 use crosstap_report::text::{Format, RecordPrinter, Value};
-use crosstap_report::{RecordFilter, community_id, find_records};
+use crosstap_report::{JoinLimits, Joined, RecordFilter, community_id, find_connections, find_records};
 use crosstap_sink::{Order, Sink};
 use futures::TryStreamExt;
 
@@ -15,10 +19,17 @@ pub struct Args {
     sink: String,
     #[command(flatten)]
     filter: RecordFilter,
+    /// Show each connection as one row, however many pieces it was exported in. It is shown whole if any piece
+    /// lies in the time range
+    #[arg(long)]
+    joined: bool,
+    /// Seek pieces no further than this outside the time range, to read less [default: the whole sink]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, requires = "joined")]
+    margin: Option<Duration>,
     /// Add a column with each connection's Community ID
     #[arg(long)]
     community_id: bool,
-    /// Stop after N records
+    /// Stop after N rows
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
     /// How records are printed; a table shows the main columns only
@@ -29,27 +40,51 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
-    let mut search = std::pin::pin!(find_records(&sink, args.filter, Order::OldestFirst)?);
-    let extra: &[&str] = if args.community_id { &["community_id"] } else { &[] };
+    args.filter.check()?;
+    let extra = [args.joined.then_some("pieces"), args.community_id.then_some("community_id")];
+    let extra: Vec<_> = extra.into_iter().flatten().collect();
     let mut printer =
-        RecordPrinter::with_extra(BufWriter::new(std::io::stdout().lock()), args.format, extra)?;
+        RecordPrinter::with_extra(BufWriter::new(std::io::stdout().lock()), args.format, &extra)?;
     printer.fit(output::screen_width());
     let limit = args.limit.unwrap_or(usize::MAX);
-    let (mut wanted, mut problems) = (limit, Vec::new());
-    while wanted > 0
-        && let Some(found) = search.try_next().await?
-    {
-        problems.extend(found.problems);
-        for record in found.records.iter().take(wanted) {
-            let id = args.community_id.then(|| Value::Text(community_id(record.client, record.server)));
-            printer.print_with_extra(record, &found.labels, id)?;
-            wanted -= 1;
-        }
-    }
+    let (mut printed, mut outcome) = (0, Ok(()));
+    let mut print = |record: &Record, pieces: Option<usize>, labels: &Labels| {
+        let pieces = pieces.map(|pieces| Value::Number(pieces as i64));
+        let id = args.community_id.then(|| Value::Text(community_id(record.client, record.server)));
+        outcome = printer.print_with_extra(record, labels, pieces.into_iter().chain(id));
+        printed += 1;
+        if outcome.is_ok() && printed < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    };
+    let problems = if limit == 0 {
+        Vec::new()
+    } else if args.joined {
+        let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
+        let each = |found: Joined| print(&found.record, Some(found.pieces), found.labels);
+        find_connections(&sink, args.filter, limits, each).await?
+    } else {
+        each_record(&sink, args.filter, |record, labels| print(record, None, labels)).await?
+    };
+    outcome?;
     printer.finish()?;
     output::check_whole(problems)?;
-    if wanted == limit && limit > 0 {
+    if printed == 0 && limit > 0 {
         output::explain_empty(&sink, &args.sink).await?;
     }
     Ok(())
+}
+
+async fn each_record(
+    sink: &Sink,
+    filter: RecordFilter,
+    mut each: impl FnMut(&Record, &Labels) -> ControlFlow<()>,
+) -> anyhow::Result<Vec<Problem>> {
+    let mut search = std::pin::pin!(find_records(sink, filter, Order::OldestFirst)?);
+    let mut problems = Vec::new();
+    while let Some(found) = search.try_next().await? {
+        problems.extend(found.problems);
+        if found.records.iter().try_for_each(|record| each(record, &found.labels)).is_break() {
+            break;
+        }
+    }
+    Ok(problems)
 }

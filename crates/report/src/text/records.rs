@@ -9,7 +9,7 @@ use crosstap_export::columns::{COLUMNS, Cell, Visitor};
 use crosstap_export::{Labels, columns};
 
 /// The columns that a table has room for.
-const TABLE_COLUMNS: [&str; 17] = [
+const TABLE_COLUMNS: [&str; 18] = [
     "client_ip",
     "client_port",
     "server_ip",
@@ -27,6 +27,7 @@ const TABLE_COLUMNS: [&str; 17] = [
     "s2c_bytes",
     "s2c_taps",
     "s2c_retransmissions",
+    "resumed_from",
 ];
 
 /// Prints records: every column of the Parquet file as JSON lines or CSV, and the main ones as a table.

@@ -1,76 +1,85 @@
-//! The ready queries give the same answers in DuckDB and in ClickHouse.
+//! DuckDB and ClickHouse see the same records and connections as `records`, and answer the ready queries alike.
 
 use std::process::Command;
 
 use crosstap_export::{Exporter, seal};
-use crosstap_record::{Ending, Handshake, Record};
+use crosstap_record::{Handshake, PartialScope};
+use crosstap_report::JoinLimits;
 use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_testkit::{DuckDb, RecordMaker, find_program};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
+use joined::{add_version_1_files, joined_rows, sink_with_pieces};
+
+#[path = "joined.rs"]
+mod joined;
 
 const QUERIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../queries");
-
-/// Adds a connection in three pieces, one with its roles the wrong way round, and then a stranger on its ports.
-async fn with_a_long_silent_connection() -> (Fixture, Record) {
-    let mut fixture = Fixture::empty();
-    let is_plain =
-        |record: &&mut Record| record.handshake == Handshake::Complete && record.partial_reasons.is_empty();
-    let first = fixture.records.iter_mut().find(is_plain).unwrap();
-    (first.ending, first.c2s.last_seq) = (Ending::Idle, Some(u32::MAX));
-    let first = first.clone();
-    let mut piece = first.clone();
-    for (swap, jump) in [(true, 1), (false, 0), (false, 1 << 30)] {
-        piece.first_seen_us = piece.last_seen_us + 30_000_000;
-        piece.last_seen_us = piece.first_seen_us + 1000;
-        (piece.handshake, piece.client_isn, piece.roles_guessed) = (Handshake::Midstream, None, true);
-        for direction in [&mut piece.c2s, &mut piece.s2c] {
-            direction.first_seq = direction.last_seq.map(|seq| seq.wrapping_add(jump));
-            direction.last_seq = direction.first_seq.map(|seq| seq.wrapping_add(5_000_000));
-        }
-        let mut record = piece.clone();
-        if swap {
-            std::mem::swap(&mut record.client, &mut record.server);
-            std::mem::swap(&mut record.c2s, &mut record.s2c);
-        }
-        fixture.records.push(record);
-    }
-    fixture.publish(&fixture.commits().concat()).await;
-    (fixture, first)
-}
 
 fn sql(engine: &str, name: &str) -> String {
     std::fs::read_to_string(format!("{QUERIES}/{engine}/{name}")).unwrap()
 }
 
-fn ask_duckdb(duckdb: &DuckDb, fixture: &Fixture, query: &str) -> Vec<Value> {
-    duckdb.query(&format!(
-        "SET VARIABLE records = '{}';\n{}{query}",
-        fixture.glob(),
-        sql("duckdb", "views.sql")
-    ))
+fn ask_duckdb(fixture: &Fixture, query: &str) -> Option<Vec<Value>> {
+    let views = sql("duckdb", "views.sql");
+    Some(DuckDb::find()?.query(&format!("SET VARIABLE records = '{}';\n{views}{query}", fixture.glob())))
+}
+
+#[derive(Clone, Copy)]
+enum Versions {
+    One,
+    Both,
+}
+
+/// Defines `records` as the comment at the top of the views says.
+fn ask_clickhouse(fixture: &Fixture, versions: Versions, query: &str) -> Option<Vec<Value>> {
+    let views = sql("clickhouse", "views.sql");
+    let examples: String = views.lines().filter_map(|line| line.strip_prefix("--   ")).collect();
+    let records = examples.split_inclusive(';').nth(versions as usize).unwrap();
+    let records = records.replace("/var/lib/crosstap/records/**/*.parquet", &fixture.glob());
+    let settings =
+        "SET max_threads = 2, date_time_output_format = 'iso', output_format_json_quote_64bit_integers = 0;";
+    let all = format!("{settings}{records}\n{views}{query}");
+    let output =
+        Command::new(find_program("chdb")?).current_dir(&fixture.dir).args([&all, "JSONEachRow"]).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{query}\n{}", String::from_utf8_lossy(&output.stderr));
+    Some(serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect())
+}
+
+async fn check_connections(fixture: &Fixture, versions: Versions) {
+    let expected = joined_rows(fixture, "", JoinLimits::default()).await;
+    let times = ["first_seen", "last_seen", "resumed_from"]
+        .map(|name| format!("strftime({name}, '%Y-%m-%dT%H:%M:%S.%fZ') AS {name}"))
+        .join(", ");
+    let duckdb = ask_duckdb(fixture, &format!("SELECT * REPLACE ({times}) FROM connections"));
+    let clickhouse = ask_clickhouse(fixture, versions, "SELECT * FROM connections");
+    duckdb.iter().chain(&clickhouse).for_each(|rows| assert_same_rows(rows, &expected));
 }
 
 #[tokio::test]
-async fn the_view_joins_the_pieces_of_a_long_silent_connection() {
-    let Some(duckdb) = DuckDb::find() else { return };
-    let (fixture, first) = with_a_long_silent_connection().await;
-    let joined = json!({
-        "client_ip": first.client.ip(), "client_port": first.client.port(),
-        "server_ip": first.server.ip(), "server_port": first.server.port(),
-        "pieces": 3, "handshake": "complete", "ending": "idle", "partial": "false",
-        "c2s_bytes": 3 * first.c2s.bytes, "s2c_bytes": 3 * first.s2c.bytes,
-    });
-    assert_eq!(ask_duckdb(&duckdb, &fixture, &sql("duckdb", "long-silent-connections.sql")), [joined]);
-    let all = ask_duckdb(&duckdb, &fixture, "SELECT count(*) AS n FROM connections");
-    assert_eq!(all[0]["n"], fixture.records.len() - 2);
+async fn the_views_join_version_2_as_the_look_up_does() {
+    check_connections(&sink_with_pieces().await, Versions::One).await;
 }
 
 #[tokio::test]
-async fn clickhouse_reads_every_value_and_answers_as_duckdb_does() {
-    let (Some(duckdb), Some(chdb)) = (DuckDb::find(), find_program("chdb")) else { return };
-    let (mut fixture, _) = with_a_long_silent_connection().await;
+async fn the_views_join_version_1_as_the_look_up_does() {
+    let fixture = Fixture::empty();
+    add_version_1_files(&fixture);
+    check_connections(&fixture, Versions::One).await;
+}
+
+#[tokio::test]
+async fn the_views_join_a_sink_of_both_versions_as_the_look_up_does() {
+    let fixture = sink_with_pieces().await;
+    add_version_1_files(&fixture);
+    check_connections(&fixture, Versions::Both).await;
+}
+
+#[tokio::test]
+async fn clickhouse_reads_every_value() {
+    let mut fixture = sink_with_pieces().await;
     // Enough alike for pages of one repeated value.
     let mut maker = RecordMaker::new(4, TAPS);
     maker.unanswered = 1.0;
@@ -79,15 +88,7 @@ async fn clickhouse_reads_every_value_and_answers_as_duckdb_does() {
     burst.iter().for_each(|record| exporter.push(record));
     fixture.publish(&seal("burst", vec![exporter.cut()])).await;
     fixture.records.extend(burst);
-    let ask_clickhouse = |query: &str| -> Vec<Value> {
-        let settings = "SET max_threads = 2, date_time_output_format = 'iso', output_format_json_quote_64bit_integers = 0;";
-        let records = format!("CREATE VIEW records AS SELECT * FROM file('{}');", fixture.glob());
-        let all = format!("{settings}{records}\n{}{query}", sql("clickhouse", "views.sql"));
-        let output =
-            Command::new(&chdb).current_dir(&fixture.dir).args([&all, "JSONEachRow"]).output().unwrap();
-        assert!(output.status.success(), "{query}\n{}", String::from_utf8_lossy(&output.stderr));
-        serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
-    };
+    let Some(read) = ask_clickhouse(&fixture, Versions::One, "SELECT * FROM records") else { return };
 
     let mut text = Vec::new();
     let mut printer = RecordPrinter::new(&mut text, Format::Jsonl).unwrap();
@@ -95,21 +96,51 @@ async fn clickhouse_reads_every_value_and_answers_as_duckdb_does() {
     printer.finish().unwrap();
     let printed: Vec<Value> =
         serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect();
-    let (mut printed, mut read) =
-        (comparable(&printed), comparable(&ask_clickhouse("SELECT * FROM records")));
-    printed.sort();
-    read.sort();
-    assert_eq!(printed.len(), read.len());
-    printed.iter().zip(&read).for_each(|(printed, read)| assert_eq!(printed, read));
+    assert_same_rows(&read, &printed);
+}
 
+#[tokio::test]
+async fn the_ready_queries_answer_alike_on_a_sink_of_both_versions() {
+    let fixture = sink_with_pieces().await;
+    add_version_1_files(&fixture);
     for file in std::fs::read_dir(format!("{QUERIES}/duckdb")).unwrap() {
         let name = file.unwrap().file_name().into_string().unwrap();
-        if name != "views.sql" {
-            let expected = comparable(&ask_duckdb(&duckdb, &fixture, &sql("duckdb", &name)));
+        if name != "views.sql"
+            && let Some(expected) = ask_duckdb(&fixture, &sql("duckdb", &name))
+            && let Some(found) = ask_clickhouse(&fixture, Versions::Both, &sql("clickhouse", &name))
+        {
             assert!(!expected.is_empty(), "{name}");
-            assert_eq!(comparable(&ask_clickhouse(&sql("clickhouse", &name))), expected, "{name}");
+            assert_eq!(comparable(&found), comparable(&expected), "{name}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_missing_tap_leaves_only_conclusions_from_absence_open() {
+    let fixture = Fixture::full().await;
+    let all_services = sql("duckdb", "failing-services.sql").replace("LIMIT 20", "");
+    let Some(rows) = ask_duckdb(&fixture, &all_services) else { return };
+    let found = ["refused", "unanswered", "undetermined"]
+        .map(|name| rows.iter().map(|row| row[name].as_u64().unwrap() as usize).sum::<usize>());
+    let count = |handshake, scope| {
+        fixture.records.iter().filter(|r| r.handshake == handshake && r.partial_scope() == scope).count()
+    };
+    let others = Some(PartialScope::OtherTaps);
+    let expected = [
+        count(Handshake::Refused, None) + count(Handshake::Refused, others),
+        count(Handshake::Unanswered, None),
+        count(Handshake::Unanswered, others) + count(Handshake::HalfOpen, others),
+    ];
+    assert!(found == expected && count(Handshake::Refused, others) > 0, "{found:?} {expected:?}");
+}
+
+#[track_caller]
+fn assert_same_rows(found: &[Value], expected: &[Value]) {
+    let (mut found, mut expected) = (comparable(found), comparable(expected));
+    found.sort();
+    expected.sort();
+    found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+    assert_eq!(found.len(), expected.len());
 }
 
 /// ClickHouse has no null lists and writes a whole float as an integer; DuckDB quotes booleans.

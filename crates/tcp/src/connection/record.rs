@@ -52,7 +52,7 @@ impl FullState {
             last_seen_us: self.last_us,
             handshake,
             ending: self.ending(),
-            path: path(&c2s.taps, &s2c.taps, client.has(SeenFlags::ACK) || server.has(SeenFlags::ACK)),
+            path: Path::of(&c2s.taps, &s2c.taps, client.has(SeenFlags::ACK) || server.has(SeenFlags::ACK)),
             partial_reasons,
             missing_taps: Taps::new(),
             handshake_rtt_us,
@@ -113,16 +113,6 @@ impl FullState {
     fn guess_client(&self, key: &FlowKey) -> Side {
         let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(SeenFlags::SENT_FIRST));
         if rank(Side::Low) > rank(Side::High) { Side::Low } else { Side::High }
-    }
-}
-
-/// `acknowledged` says that some segment acknowledged another, which proves that both directions existed.
-pub fn path(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
-    match (c2s.is_empty() || s2c.is_empty(), acknowledged) {
-        (true, true) => Path::OneWay,
-        (true, false) => Path::NoReply,
-        _ if c2s == s2c => Path::Symmetric,
-        _ => Path::Asymmetric,
     }
 }
 

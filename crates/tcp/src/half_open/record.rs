@@ -1,12 +1,11 @@
 //! A half-open connection's record, without the detour through the full state.
 
 use crosstap_packet::{FlowKey, TapId};
-use crosstap_record::{Direction, Ending, Handshake, Record, Taps};
+use crosstap_record::{Direction, Ending, Handshake, Path, Record, Taps};
 
 use super::packing::PackedHalf;
 use super::{HalfOpen, UNTIMED};
 use crate::Rules;
-use crate::connection::record;
 use crate::seq::SeqNumber;
 
 impl HalfOpen {
@@ -33,7 +32,7 @@ impl HalfOpen {
                 (true, false) => Handshake::HalfOpen,
             },
             ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
-            path: record::path(&taps(client), &taps(server), answered),
+            path: Path::of(&taps(client), &taps(server), answered),
             partial_reasons: Default::default(),
             resumed_from_us: None,
             missing_taps: Taps::new(),

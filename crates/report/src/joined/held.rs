@@ -1,0 +1,117 @@
+//! Pieces that wait in memory for the rest of their connections.
+
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use crosstap_export::Labels;
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+
+use super::version_1;
+
+/// What the pieces of a connection have in common. The order is that of their beginning.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Family {
+    /// Version 1 does not say, so there all connections of a key are one family.
+    pub began_us: Option<u64>,
+    endpoints: [SocketAddr; 2],
+}
+
+impl Family {
+    pub fn of(record: &Record, is_version_1: bool) -> Family {
+        Family {
+            began_us: (!is_version_1).then(|| record.resumed_from_us.unwrap_or(record.first_seen_us)),
+            endpoints: [record.client.min(record.server), record.client.max(record.server)],
+        }
+    }
+
+    pub fn digest(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.hash(&mut hasher);
+        hasher.finish()
+    }
+}
+
+pub struct Piece {
+    pub record: Record,
+    pub is_version_1: bool,
+    /// Its family's.
+    pub digest: u64,
+}
+
+impl Piece {
+    pub fn new(record: Record, is_version_1: bool) -> Piece {
+        Piece { digest: Family::of(&record, is_version_1).digest(), record, is_version_1 }
+    }
+
+    pub fn family(&self) -> Family {
+        Family::of(&self.record, self.is_version_1)
+    }
+}
+
+/// The pieces of the families whose digests lie in one share of all digests.
+pub struct Held {
+    pub share: RangeInclusive<u64>,
+    /// Names the taps of all its pieces.
+    pub labels: Labels,
+    pieces: Vec<Piece>,
+    digests: HashSet<u64>,
+}
+
+impl Held {
+    pub fn new(share: RangeInclusive<u64>) -> Held {
+        Held { share, labels: Labels::default(), pieces: Vec::new(), digests: HashSet::new() }
+    }
+
+    pub fn has_family_of(&self, piece: &Piece) -> bool {
+        self.digests.contains(&piece.digest)
+    }
+
+    /// `tap_ids` gives the id in [`Held::labels`] for each id in the piece.
+    pub fn add(&mut self, mut piece: Piece, tap_ids: &[TapId]) {
+        let (record, id) = (&mut piece.record, |tap: TapId| tap_ids[usize::from(tap)]);
+        for taps in [&mut record.missing_taps, &mut record.c2s.taps, &mut record.s2c.taps] {
+            taps.iter_mut().for_each(|tap| *tap = id(*tap));
+        }
+        for pair in [&mut record.rtt_taps, &mut record.c2s.lost_between, &mut record.s2c.lost_between] {
+            *pair = pair.map(|(first, second)| (id(first), id(second)));
+        }
+        self.digests.insert(piece.digest);
+        self.pieces.push(piece);
+    }
+
+    /// With more than `most` pieces, it narrows its share until about three quarters of that are left.
+    pub fn shrink_to(&mut self, most: usize) {
+        if self.pieces.len() > most {
+            let mut digests: Vec<_> = self.pieces.iter().map(|piece| piece.digest).collect();
+            let last = *digests.select_nth_unstable(most / 4 * 3).1;
+            self.share = *self.share.start()..=last;
+            self.pieces.retain(|piece| piece.digest <= last);
+            self.digests.retain(|&digest| digest <= last);
+        }
+    }
+
+    /// Each connection's pieces, in time order and with the same roles.
+    pub fn take_connections(&mut self) -> impl Iterator<Item = Vec<Record>> + use<> {
+        let mut pieces = std::mem::take(&mut self.pieces);
+        pieces.sort_by_cached_key(|piece| {
+            (piece.family(), piece.record.first_seen_us, piece.record.last_seen_us)
+        });
+        let mut pieces = pieces.into_iter().peekable();
+        std::iter::from_fn(move || {
+            let first = pieces.next()?;
+            let (family, mut connection) = (first.family(), vec![first.record]);
+            while let Some(next) = pieces.next_if(|next| {
+                next.family() == family
+                    && (!next.is_version_1
+                        || version_1::continues(&connection[connection.len() - 1], &next.record))
+            }) {
+                connection.push(next.record);
+            }
+            version_1::align_roles(&mut connection);
+            Some(connection)
+        })
+    }
+}

@@ -1,0 +1,212 @@
+//! Finds whole connections: one row for all the records of each.
+//!
+//! A first piece does not say that more will come, so the later pieces are gathered first, and a second reading
+//! passes on every record that none of them resumes. If they are too many to hold, this is repeated in rounds,
+//! each for a share of the connections.
+
+mod combine;
+mod held;
+mod version_1;
+
+use std::ops::ControlFlow;
+use std::pin::pin;
+use std::time::Duration;
+
+use combine::combine;
+use crosstap_export::columns::Vocabulary;
+use crosstap_export::{FormatError, Labels, Problem};
+use crosstap_record::{Ending, Record};
+use crosstap_sink::{Order, Sink, SinkError, Source, audit};
+use futures::TryStreamExt;
+use held::{Held, Piece};
+
+use crate::lookup::search_files;
+use crate::{RecordFilter, ReportError, TimeRange};
+
+/// What a search for whole connections may use.
+#[derive(Clone, Copy, Debug)]
+pub struct JoinLimits {
+    /// How far outside the time range pieces are sought.
+    pub margin: Duration,
+    /// How many pieces may wait in memory, at about 500 bytes each. Their first pieces come on top.
+    pub held_pieces: usize,
+}
+
+impl Default for JoinLimits {
+    fn default() -> JoinLimits {
+        JoinLimits { margin: Duration::MAX, held_pieces: 500_000 }
+    }
+}
+
+/// A connection that was found.
+pub struct Joined<'a> {
+    pub record: Record,
+    pub pieces: usize,
+    pub labels: &'a Labels,
+}
+
+/// Calls `each` with the connections that pass `filter`, until it breaks. The time range and the link need hold
+/// for only one piece, and the other filters judge the joined row. Returns why the answer may not be whole.
+pub async fn find_connections(
+    sink: &Sink,
+    filter: RecordFilter,
+    limits: JoinLimits,
+    each: impl FnMut(Joined) -> ControlFlow<()>,
+) -> Result<Vec<Problem>, ReportError> {
+    filter.check()?;
+    let mut reader = Reader { sink, filter: &filter, read: filter.time, problems: Vec::new() };
+    let mut output = Output {
+        time: filter.time,
+        of_a_piece: RecordFilter { link: filter.link.clone(), ..RecordFilter::default() },
+        of_the_row: RecordFilter { link: None, time: TimeRange::default(), ..filter.clone() },
+        each,
+    };
+    let mut next_digest = Some(0);
+    while let Some(first_digest) = next_digest {
+        let mut held = Held::new(first_digest..=u64::MAX);
+        reader.gather_later_pieces(&mut held, limits).await?;
+        if reader.pass_on(&mut held, &mut output).await?.is_break() {
+            return Ok(reader.problems);
+        }
+        next_digest = held.share.end().checked_add(1);
+    }
+    reader.problems.extend(audit(sink, reader.read.minutes(), Source::Records).await?);
+    Ok(reader.problems)
+}
+
+struct Output<F> {
+    time: TimeRange,
+    of_a_piece: RecordFilter,
+    of_the_row: RecordFilter,
+    each: F,
+}
+
+impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
+    fn offer(&mut self, pieces: &[Record], labels: &Labels) -> ControlFlow<()> {
+        if pieces.iter().any(|piece| self.time.contains(piece.last_seen_us))
+            && pieces.iter().any(|piece| self.of_a_piece.passes(piece, labels))
+        {
+            let record = combine(pieces);
+            if self.of_the_row.passes(&record, labels) {
+                return (self.each)(Joined { record, pieces: pieces.len(), labels });
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+struct Reader<'a> {
+    sink: &'a Sink,
+    filter: &'a RecordFilter,
+    /// Covers all that has been read.
+    read: TimeRange,
+    problems: Vec<Problem>,
+}
+
+/// What to do with a piece that was read.
+enum Choice {
+    Hold,
+    Skip,
+    Stop,
+}
+
+impl Reader<'_> {
+    /// Holds every piece of the connections in the time range, except version 2's first pieces within it.
+    async fn gather_later_pieces(&mut self, held: &mut Held, limits: JoinLimits) -> Result<(), SinkError> {
+        let (TimeRange { from_us, to_us }, most) = (self.filter.time, limits.held_pieces);
+        let margin_us = u64::try_from(limits.margin.as_micros()).unwrap_or(u64::MAX);
+        let hold_if = |wanted| if wanted { Choice::Hold } else { Choice::Skip };
+        // The earliest beginning of a connection with a piece before the range, and of one that may go on after it.
+        let (mut resumed_us, mut open_us) = (u64::MAX, u64::MAX);
+        self.scan(self.filter.time, held, most, |piece, _, _| {
+            let began_us = piece.family().began_us.unwrap_or(0);
+            let may_be_later = piece.is_version_1 || piece.record.resumed_from_us.is_some();
+            if may_be_later {
+                resumed_us = resumed_us.min(began_us);
+            }
+            if piece.is_version_1 || !matches!(piece.record.ending, Ending::Fin | Ending::Reset) {
+                open_us = open_us.min(began_us);
+            }
+            hold_if(may_be_later)
+        })
+        .await?;
+        if let Some(from_us) = from_us {
+            let before = TimeRange {
+                from_us: Some(resumed_us.max(from_us.saturating_sub(margin_us))),
+                to_us: Some(from_us),
+            };
+            self.scan(before, held, most, |piece, held, _| hold_if(held.has_family_of(piece))).await?;
+        }
+        if let Some(to_us) = to_us.filter(|&to_us| open_us < to_us) {
+            let after = TimeRange { from_us: Some(to_us), to_us: to_us.checked_add(margin_us) };
+            self.scan(after, held, most, |piece, held, _| {
+                let resumes =
+                    piece.record.resumed_from_us.is_some_and(|began_us| (open_us..to_us).contains(&began_us));
+                hold_if(resumes || held.has_family_of(piece))
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Offers the connections that are one record as they are read, and then the others.
+    async fn pass_on(
+        &mut self,
+        held: &mut Held,
+        output: &mut Output<impl FnMut(Joined) -> ControlFlow<()>>,
+    ) -> Result<ControlFlow<()>, SinkError> {
+        let mut flow = ControlFlow::Continue(());
+        self.scan(self.filter.time, held, usize::MAX, |piece, held, labels| {
+            if piece.is_version_1 || piece.record.resumed_from_us.is_some() {
+                return Choice::Skip;
+            } else if held.has_family_of(piece) {
+                return Choice::Hold;
+            }
+            flow = output.offer(std::slice::from_ref(&piece.record), labels);
+            if flow.is_break() { Choice::Stop } else { Choice::Skip }
+        })
+        .await?;
+        if flow.is_continue() {
+            flow = held.take_connections().try_for_each(|pieces| output.offer(&pieces, &held.labels));
+        }
+        Ok(flow)
+    }
+
+    /// Lets `choose` judge each piece in `held`'s share that has the wanted endpoints and was last seen in `time`.
+    async fn scan(
+        &mut self,
+        time: TimeRange,
+        held: &mut Held,
+        most_held: usize,
+        mut choose: impl FnMut(&Piece, &Held, &Labels) -> Choice,
+    ) -> Result<(), SinkError> {
+        if time.is_backwards() {
+            return Ok(());
+        }
+        self.read.from_us = self.read.from_us.min(time.from_us);
+        self.read.to_us = self.read.to_us.zip(time.to_us).map(|(read_us, to_us)| read_us.max(to_us));
+        let RecordFilter { addresses, port, .. } = self.filter.clone();
+        let filter = RecordFilter { addresses, port, time, ..RecordFilter::default() };
+        let mut search = pin!(search_files(self.sink, filter, Order::OldestFirst));
+        while let Some(found) = search.try_next().await? {
+            self.problems.extend(found.problems);
+            let names = (0..found.labels.tap_count()).map(|tap| found.labels.tap_name(tap as _));
+            let tap_ids: Option<Vec<_>> =
+                names.map(|name| Vocabulary::Tap.number(name, &mut held.labels)).collect();
+            let tap_ids = tap_ids
+                .ok_or_else(|| self.sink.unreadable("", FormatError::damaged("it names too many taps")))?;
+            for record in found.records {
+                let piece = Piece::new(record, found.is_version_1);
+                if held.share.contains(&piece.digest) {
+                    match choose(&piece, held, &found.labels) {
+                        Choice::Hold => held.add(piece, &tap_ids),
+                        Choice::Skip => {}
+                        Choice::Stop => return Ok(()),
+                    }
+                }
+            }
+            held.shrink_to(most_held);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,182 @@
+//! A connection's pieces as one row.
+
+use std::ops::ControlFlow;
+use std::process::Command;
+use std::time::Duration;
+
+use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_report::text::{Format, RecordPrinter, Value as Cell};
+use crosstap_report::{JoinLimits, Joined, find_connections};
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, options};
+
+const SECOND: u64 = 1_000_000;
+
+/// The fixture's records, of which over half are now pieces of the same endpoints, with anything in their columns.
+pub async fn sink_with_pieces() -> Fixture {
+    let mut fixture = Fixture::empty();
+    const APART: usize = 1400;
+    for first in 0..APART {
+        let Record { client, server, client_isn, roles_guessed, first_seen_us, .. } = fixture.records[first];
+        for later in (first + APART..).step_by(APART).take(first % 6) {
+            fixture.records[later - APART].ending = Ending::Idle;
+            let piece = &mut fixture.records[later];
+            (piece.client, piece.server, piece.client_isn, piece.roles_guessed) =
+                (client, server, client_isn, roles_guessed);
+            (piece.handshake, piece.handshake_rtt_us) = (Handshake::Midstream, None);
+            piece.first_seen_us = piece.first_seen_us.max(piece.last_seen_us - 10 * SECOND);
+            piece.resumed_from_us = Some(first_seen_us);
+        }
+    }
+    // Some lose their beginning, as when old files expire.
+    fixture.records.drain(..30);
+    fixture.publish(&fixture.commits().concat()).await;
+    fixture
+}
+
+/// Adds what `analyze` of ea96e91 made of `silences,seed=5,taps=7,scale=0.002,loss=4%,start=2027-01-15T07:40:00Z`:
+/// 1,101 records of 425 connections.
+pub fn add_version_1_files(fixture: &Fixture) {
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version-1/.");
+    assert!(Command::new("cp").args(["-r", sample]).arg(fixture.dir.path()).status().unwrap().success());
+}
+
+/// The rows as `records --joined` prints them, in the order of their beginning.
+pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) -> Vec<Value> {
+    let mut text = Vec::new();
+    let mut printer = RecordPrinter::with_extra(&mut text, Format::Jsonl, &["pieces"]).unwrap();
+    let print = |found: Joined| {
+        printer.print_with_extra(&found.record, found.labels, [Cell::Number(found.pieces as i64)]).unwrap();
+        ControlFlow::Continue(())
+    };
+    assert_eq!(find_connections(&fixture.sink, options(filter), limits, print).await.unwrap(), []);
+    printer.finish().unwrap();
+    let mut rows: Vec<Value> =
+        serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect();
+    rows.sort_by_cached_key(|row| format!("{} {}", row["first_seen"], row["client_port"]));
+    rows
+}
+
+/// One connection whose SYN went unanswered at 08:00, that carried data at 08:02 and was closed at 08:04.
+async fn three_pieces() -> Fixture {
+    let mut fixture = Fixture::empty();
+    let at = |minute: u64| 1_800_000_000 * SECOND + minute * 60 * SECOND;
+    let is_lone_syn =
+        |record: &&Record| record.handshake == Handshake::Unanswered && record.partial_reasons.is_empty();
+    let mut first = fixture.records.iter().find(is_lone_syn).unwrap().clone();
+    (first.first_seen_us, first.last_seen_us) = (at(0), at(0) + SECOND);
+    (first.c2s.taps, first.c2s.first_seq, first.c2s.retransmissions) =
+        ([0].into_iter().collect(), Some(7), Some(4));
+    let later = |minute, rtt_us: u32, rtt_samples, tap: u16, lost| {
+        let mut piece =
+            Record { handshake: Handshake::Midstream, resumed_from_us: Some(at(0)), ..first.clone() };
+        (piece.first_seen_us, piece.last_seen_us) = (at(minute), at(minute) + SECOND);
+        (piece.rtt_min_us, piece.rtt_mean_us, piece.rtt_max_us) =
+            (Some(rtt_us), Some(rtt_us + 10), Some(rtt_us + 20));
+        (piece.rtt_samples, piece.server_rtt_us, piece.rtt_taps) =
+            (rtt_samples, Some(rtt_us as i32 / 2), Some((0, tap)));
+        (piece.c2s.retransmissions, piece.c2s.first_seq, piece.c2s.last_seq) =
+            (Some(0), Some(8), Some(minute as u32));
+        (piece.s2c.taps, piece.s2c.bytes) = ([1, tap].into_iter().collect(), 1000);
+        (piece.s2c.lost_between_taps, piece.s2c.lost_between) = (Some(lost), Some((1, tap)));
+        piece
+    };
+    let (mut second, mut third) = (later(2, 100, 1, 2, 5), later(4, 500, 3, 3, 2));
+    second.partial_reasons.insert(PartialReason::TapGap);
+    second.missing_taps.push(5);
+    third.ending = Ending::Fin;
+    fixture.records = vec![third, first, second];
+    fixture.publish(&fixture.commits().concat()).await;
+    fixture
+}
+
+#[tokio::test]
+async fn each_column_follows_its_rule() {
+    let rows = joined_rows(&three_pieces().await, "", JoinLimits::default()).await;
+    let expected = json!({
+        "pieces": 3, "resumed_from": null,
+        "first_seen": "2027-01-15T08:00:00.000000Z", "last_seen": "2027-01-15T08:04:01.000000Z",
+        "handshake": "inferred", "ending": "fin", "path": "asymmetric",
+        "partial": true, "partial_scope": "other_taps", "missing_taps": ["dc6-tap01"],
+        "rtt_min_us": 100, "rtt_mean_us": 410, "rtt_max_us": 520, "rtt_samples": 4,
+        "server_rtt_us": 50, "rtt_taps": ["dc1-tap01", "dc3-tap01"],
+        "c2s_packets": 3, "c2s_retransmissions": 4, "c2s_first_seq": 7, "c2s_last_seq": 4, "c2s_gaps": null,
+        "s2c_bytes": 2000, "s2c_taps": ["dc2-tap01", "dc3-tap01", "dc4-tap01"], "s2c_visibility": "several",
+        "s2c_lost_between_taps": 7, "s2c_lost_between": ["dc2-tap01", "dc3-tap01"],
+    });
+    assert_eq!(rows.len(), 1);
+    expected
+        .as_object()
+        .unwrap()
+        .iter()
+        .for_each(|(name, value)| assert_eq!(&rows[0][name], value, "{name}"));
+}
+
+#[tokio::test]
+async fn a_connection_is_found_whole_though_only_some_pieces_match() {
+    let fixture = three_pieces().await;
+    let whole = joined_rows(&fixture, "", JoinLimits::default()).await;
+    for filter in [
+        "--to 2027-01-15T08:01",
+        "--from 2027-01-15T08:02 --to 2027-01-15T08:03",
+        "--from 2027-01-15T08:04",
+        "--handshake inferred --retransmitted --partial --tap dc4-tap01",
+        "--link dc2-tap01>dc4-tap01 --to 2027-01-15T08:01",
+    ] {
+        assert_eq!(joined_rows(&fixture, filter, JoinLimits::default()).await, whole, "{filter}");
+    }
+    for filter in [
+        "--from 2027-01-15T08:01 --to 2027-01-15T08:02",
+        "--handshake midstream",
+        "--handshake unanswered",
+        "--path no_reply",
+        "--link dc2-tap01>dc5-tap01",
+    ] {
+        assert!(joined_rows(&fixture, filter, JoinLimits::default()).await.is_empty(), "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn a_row_whose_beginning_lies_beyond_the_margin_keeps_resumed_from() {
+    let limits = JoinLimits { margin: Duration::from_secs(150), ..JoinLimits::default() };
+    let rows = joined_rows(&three_pieces().await, "--from 2027-01-15T08:04", limits).await;
+    assert_eq!(
+        [&rows[0]["pieces"], &rows[0]["resumed_from"]],
+        [&json!(2), &json!("2027-01-15T08:00:00.000000Z")]
+    );
+}
+
+#[tokio::test]
+async fn neither_a_time_range_nor_little_memory_changes_a_row() {
+    let fixture = sink_with_pieces().await;
+    add_version_1_files(&fixture);
+    let all = joined_rows(&fixture, "", JoinLimits::default()).await;
+    let pieces: u64 = all.iter().map(|row| row["pieces"].as_u64().unwrap()).sum();
+    assert_eq!(pieces as usize, fixture.records.len() + 1101);
+
+    let tight = JoinLimits { held_pieces: 400, ..JoinLimits::default() };
+    assert!(joined_rows(&fixture, "", tight).await == all);
+    let mut seen = Vec::new();
+    for range in ["--to T07:46", "--from T07:46 --to T08:01", "--from T08:01 --to T08:03", "--from T08:03"] {
+        let rows = joined_rows(&fixture, &range.replace('T', "2027-01-15T"), tight).await;
+        assert!(rows.len() < all.len() && rows.iter().any(|row| row["pieces"] != 1), "{range}");
+        seen.extend(rows.iter().map(Value::to_string));
+    }
+    let mut all: Vec<_> = all.iter().map(Value::to_string).collect();
+    all.sort();
+    seen.sort();
+    seen.dedup();
+    assert!(seen == all);
+}
+
+#[tokio::test]
+async fn version_1_pieces_are_joined_by_their_numbers_and_get_their_roles_back() {
+    let fixture = Fixture::empty();
+    add_version_1_files(&fixture);
+    let rows = joined_rows(&fixture, "", JoinLimits::default()).await;
+    assert!(rows.len().abs_diff(425) <= 4, "{}", rows.len());
+    let high_servers = rows.iter().filter(|row| row["server_port"] == 61_616 && row["pieces"] != 1);
+    assert!(high_servers.count() > 10);
+    assert!(rows.iter().all(|row| row["client_port"] != 61_616 || row["roles_guessed"] == true));
+}
