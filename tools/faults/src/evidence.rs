@@ -8,11 +8,11 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use crosstap_agent::history::{self, Event};
 use crosstap_config::{Config, Identity};
-use crosstap_export::decode_records;
+use crosstap_export::{Labels, decode_records};
 use crosstap_packet::TapId;
 use crosstap_protocol::status::Status;
 use crosstap_record::Record;
-use crosstap_slice::Sharding;
+use crosstap_slice::{Sharding, Slice, SpoolError, SpoolReader};
 use crosstap_traffic::{Profile, Traffic};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 pub const VERSION: u32 = 1;
 /// The configuration and the administrator's credentials, which hold the hash key.
 pub const CLUSTER: &str = "cluster";
+/// The taps' spools, where agents put them by default.
+const SPOOLS: &str = "cluster/spool";
 /// The taps' `--history` files, under any names.
 pub const HISTORIES: &str = "histories";
 /// Each record file as it first appeared in the sink.
@@ -52,6 +54,14 @@ pub enum Note {
     StateLost { from_us: u64, until_us: u64 },
     /// The nodes had too little memory for the traffic.
     MemoryShort,
+    /// `admin set` was run. `from_us` is the capture time from which `status` says that the timeouts hold.
+    Set {
+        wall_us: u64,
+        from_us: u64,
+        idle_timeout_us: Option<u64>,
+        resume_window_us: Option<u64>,
+        max_lag_us: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +86,14 @@ pub struct Agent {
     pub events: Vec<Event>,
 }
 
+/// A slice that an agent has kept because it was refused or dropped.
+#[derive(Clone, Debug)]
+pub struct Spooled {
+    pub tap: TapId,
+    pub step_us: u64,
+    pub slice: Slice,
+}
+
 /// Tap ids are the traffic's tap indices throughout.
 #[derive(Clone)]
 pub struct Evidence {
@@ -88,6 +106,7 @@ pub struct Evidence {
     /// Each with the time at which its file reached the sink.
     pub records: Vec<(Record, u64)>,
     pub altered_files: Vec<String>,
+    pub spooled: Vec<Spooled>,
     pub samples: Vec<Sample>,
 }
 
@@ -130,16 +149,64 @@ impl Evidence {
         }
         let sharding = Sharding::new(config.credentials(&Identity::Admin)?.hash_key(), config.shards);
         let samples = read_lines(&dir.join(STATUSES))?;
-        Ok(Evidence { config, sharding, profile, traffic, notes, agents, records, altered_files, samples })
+        let spooled = read_spools(&dir.join(SPOOLS), &labels).context(SPOOLS)?;
+        Ok(Evidence {
+            config,
+            sharding,
+            profile,
+            traffic,
+            notes,
+            agents,
+            records,
+            altered_files,
+            spooled,
+            samples,
+        })
     }
 
     pub fn step_us(&self) -> u64 {
         self.config.batch.as_micros() as u64
     }
 
+    /// The `max-lag` that was last set before `time_us`.
+    pub fn max_lag_us(&self, time_us: u64) -> u64 {
+        let set_us = self.notes.iter().rev().find_map(|note| match *note {
+            Note::Set { wall_us, max_lag_us, .. } if wall_us < time_us => max_lag_us,
+            _ => None,
+        });
+        set_us.unwrap_or(self.config.max_lag.as_micros() as u64)
+    }
+
     pub fn idle_us(&self) -> u64 {
         self.config.idle_timeout.as_micros() as u64
     }
+}
+
+fn read_spools(dir: &Path, labels: &Labels) -> anyhow::Result<Vec<Spooled>> {
+    let mut spooled = Vec::new();
+    for file in fs::read_dir(dir)? {
+        let file = file?;
+        let name = file.file_name().to_string_lossy().into_owned();
+        let Some((tap, _time)) = name.strip_suffix(".lost.spool").and_then(|stem| stem.rsplit_once('.'))
+        else {
+            continue;
+        };
+        let tap = labels.tap_id(tap).with_context(|| format!("{name} is of no tap"))?;
+        let mut read = || {
+            let mut reader = SpoolReader::new(File::open(file.path())?)?;
+            while let Some(entry) = reader.next_entry()? {
+                let slices = reader.read(&entry)?.slices.into_iter();
+                spooled.extend(slices.map(|slice| Spooled { tap, step_us: entry.from_us, slice }));
+            }
+            Ok(())
+        };
+        match read() {
+            // Its agent was killed as it wrote. What that cost is for the checks to find.
+            Err(SpoolError::Truncated(_)) => {}
+            read => read.context(name)?,
+        }
+    }
+    Ok(spooled)
 }
 
 pub fn append_line(path: &Path, line: &impl Serialize) -> anyhow::Result<()> {

@@ -8,13 +8,19 @@ use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::tap_buffer::AckStatus;
 
 use super::{Check, Verdict, into_run};
-use crate::evidence::{Agent, Evidence};
+use crate::evidence::{Agent, Evidence, Spooled};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SliceId {
     pub tap: TapId,
     pub shard: u16,
     pub step_us: u64,
+}
+
+impl SliceId {
+    pub fn of(spooled: &Spooled) -> SliceId {
+        SliceId { tap: spooled.tap, shard: spooled.slice.shard, step_us: spooled.step_us }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -13,7 +13,7 @@ pub const UNCOMMITTED_US: u64 = 5 * SECOND;
 /// How long a tap or shard may take to get back in.
 const RETURN_US: u64 = 3 * SECOND;
 /// How far from `max-lag` the cluster may give up: a watermark moves by batches, and the news takes time.
-const GIVE_UP_SLACK_US: u64 = SECOND;
+pub const GIVE_UP_SLACK_US: u64 = SECOND;
 /// The traffic must go on for this long after a fault.
 const AFTER_FAULT_US: u64 = 10 * SECOND;
 
@@ -35,7 +35,8 @@ pub struct Silence {
     pub span_us: Range<u64>,
     /// Until when the cluster had to wait: to its end, or until the tap was `max-lag` behind.
     pub waited_us: u64,
-    may_be_given_up: bool,
+    pub may_be_given_up: bool,
+    pub must_be_given_up: bool,
 }
 
 impl Excuses {
@@ -43,17 +44,20 @@ impl Excuses {
         let labels = crosstap_verify::labels(&evidence.traffic);
         let id =
             |tap: &str| labels.tap_id(tap).with_context(|| format!("a note names the unknown tap {tap}"));
-        let max_lag_us = evidence.config.max_lag.as_micros() as u64;
-        let silence = |tap, from_us: u64, until_us: u64| Silence {
-            tap,
-            span_us: from_us..until_us,
-            waited_us: until_us.min(from_us + max_lag_us + GIVE_UP_SLACK_US),
-            may_be_given_up: until_us + GIVE_UP_SLACK_US > from_us + max_lag_us,
+        let silence = |tap, from_us: u64, until_us: u64| {
+            let due_us = from_us + evidence.max_lag_us(from_us);
+            Silence {
+                tap,
+                span_us: from_us..until_us,
+                waited_us: until_us.min(due_us + GIVE_UP_SLACK_US),
+                may_be_given_up: until_us + GIVE_UP_SLACK_US > due_us,
+                must_be_given_up: until_us > due_us + GIVE_UP_SLACK_US + RETURN_US,
+            }
         };
         let mut excuses = Excuses::default();
         for note in &evidence.notes {
             match note {
-                Note::Traffic { .. } => {}
+                Note::Traffic { .. } | Note::Set { .. } => {}
                 Note::Fault { what, wall_us, .. } => ensure!(
                     (evidence.profile.start_us()..evidence.profile.end_us() - AFTER_FAULT_US)
                         .contains(wall_us),

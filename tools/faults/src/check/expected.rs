@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use crosstap_analyze::{Analysis, Rules, Settings, Tap};
-use crosstap_packet::{FlowKey, Packet, TapId};
+use crosstap_packet::{FlowKey, Packet, Segment, TapId};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
-use crosstap_slice::{Grid, Intake};
+use crosstap_slice::{Grid, Intake, Slice, runs};
 use crosstap_traffic::Block;
 
 use super::acks::{Sent, SliceId, name};
@@ -50,10 +50,19 @@ impl Expected {
         let mut expected = Expected::default();
         let mut unseen = slices.clone();
         let mut taps = Vec::new();
+        let mut spooled: HashMap<_, Vec<_>> = HashMap::new();
+        evidence.spooled.iter().for_each(|one| spooled.entry(SliceId::of(one)).or_default().push(&one.slice));
         for (tap, name) in (0..).zip(evidence.traffic.tap_names()) {
             let declared_us = declared_us(evidence, tap, slices, excuses);
             for_each_slice(evidence, tap, |id, packets| {
                 let sent = unseen.remove(&id);
+                for slice in spooled.remove(&id).unwrap_or_default() {
+                    verdict.require(
+                        is_among(slice, id.step_us..id.step_us + evidence.step_us(), packets),
+                        Check::Spool,
+                        || format!("{} has other packets in the spool", self::name(evidence, id)),
+                    );
+                }
                 if declared_us.contains(&id.step_us) || sent.is_some_and(|sent| sent.ack.is_none()) {
                     expected.take_slice(evidence, id, packets, sent, excuses, verdict);
                 }
@@ -114,6 +123,18 @@ impl Expected {
             }
         }
     }
+}
+
+/// Whether each packet of the slice is one of `packets`, by its key, time, sequence number and length.
+fn is_among(slice: &Slice, step_us: Range<u64>, packets: &[Packet]) -> bool {
+    let mark = |key, segment: &Segment| (key, segment.time_us, segment.sender, segment.seq, segment.len);
+    let mut left: Vec<_> = packets.iter().map(|packet| mark(packet.key, &packet.segment)).collect();
+    runs(&slice.bytes, step_us).all(|run| {
+        let key = run.key;
+        run.segments().all(|segment| {
+            left.iter().position(|&one| one == mark(key, &segment)).map(|at| left.swap_remove(at)).is_some()
+        })
+    })
 }
 
 /// The time in which the cluster was meant to hear the tap.

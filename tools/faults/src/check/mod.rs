@@ -3,6 +3,7 @@
 mod acks;
 mod excuses;
 mod expected;
+mod losses;
 mod records;
 mod status;
 mod timing;
@@ -33,6 +34,10 @@ pub enum Check {
     GapIsMarked,
     /// Only a tap that was down or `max-lag` behind loses packets or is given up on, and only near its gap are records partial.
     PartialHasCause,
+    /// A tap that stayed silent for longer than `max-lag` is given up on, and has packets refused.
+    GiveUp,
+    /// The spools of lost packets hold exactly those that were refused or dropped.
+    Spool,
     /// Evictions happen only when memory is short, and show in the record and in `status`.
     Evictions,
     /// The totals in `status` are those of the sink, late records included.
@@ -52,6 +57,9 @@ pub struct Verdict {
     pub worst_delay_us: u64,
     /// Records that were open when a tap fell silent, and missed their deadline by the wait for it.
     pub held_records: u64,
+    /// As `status` counts them.
+    pub late_records: u64,
+    pub spooled_packets: u64,
     pub faults: Vec<Recovery>,
     /// For each check that failed: how often, and the first few cases.
     pub failures: BTreeMap<Check, (u64, Vec<String>)>,
@@ -73,6 +81,8 @@ pub fn check(evidence: &Evidence) -> anyhow::Result<Verdict> {
     let slices = acks::check_counters(evidence, &mut verdict);
     let expected = Expected::regenerate(evidence, &slices, &excuses, &mut verdict)?;
     records::check(evidence, &expected, &excuses, &mut verdict);
+    losses::check_give_ups(evidence, &slices, &excuses, &mut verdict);
+    losses::check_spools(evidence, &mut verdict);
     timing::check_deadline(evidence, &excuses, &mut verdict);
     timing::check_failover(evidence, &mut verdict);
     status::check(evidence, &excuses, &mut verdict);
@@ -102,6 +112,9 @@ impl fmt::Display for Verdict {
             if self.passed() { "passed" } else { "FAILED" },
             seconds(self.worst_delay_us)
         )?;
+        if self.late_records + self.spooled_packets > 0 {
+            write!(f, "\n  {} records late, {} packets spooled", self.late_records, self.spooled_packets)?;
+        }
         if self.held_records > 0 {
             write!(f, "\n  {} records were open when a tap fell silent, and late for it", self.held_records)?;
         }

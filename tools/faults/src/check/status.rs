@@ -1,15 +1,19 @@
 //! Whether `status` tells the operator the truth about the sink.
 
+use std::ops::RangeInclusive;
+
 use crosstap_record::Ending;
 use crosstap_timing::SECOND;
 
-use super::excuses::Excuses;
-use super::timing::{ClockStarts, DEADLINE_US};
+use super::excuses::{Excuses, GIVE_UP_SLACK_US};
+use super::timing::{CATCH_UP_US, ClockStarts, DEADLINE_US};
 use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// The watcher sees a file a little after the node has written it.
 const WATCHER_DELAY_US: u64 = SECOND;
+/// A node counts last packets in buckets, and learns of an arrival a little after it.
+const NODE_ERROR_US: u64 = SECOND;
 
 pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
     let totals = evidence.samples.last().map(|sample| sample.status.totals).unwrap_or_default();
@@ -42,12 +46,28 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
         });
     }
 
+    verdict.late_records = totals.late_records;
+    let possible = late_records(evidence, excuses);
+    verdict.require(possible.contains(&totals.late_records), Check::Status, || {
+        format!("status counts {} late records, and the sink shows {possible:?}", totals.late_records)
+    });
+}
+
+/// From those that were surely late to those that may have been.
+fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
     let starts = ClockStarts::new(evidence, excuses);
-    let late = evidence.records.iter().filter(|(record, arrival_us)| {
-        *arrival_us > starts.of(record.last_seen_us) + DEADLINE_US + WATCHER_DELAY_US
-    });
-    let late = late.count() as u64;
-    verdict.require(totals.late_records >= late, Check::Status, || {
-        format!("status counts {} late records, and at least {late} were late", totals.late_records)
-    });
+    // A start after a give-up is the latest that is allowed, and the cluster's own is earlier.
+    let early_us = NODE_ERROR_US
+        + if excuses.silences.iter().any(|one| one.may_be_given_up) { GIVE_UP_SLACK_US } else { 0 };
+    let (mut surely, mut maybe) = (0, 0);
+    for (record, arrival_us) in &evidence.records {
+        let due_us = starts.of(record.last_seen_us) + DEADLINE_US;
+        // If the cluster went down before it knew of a file's arrival, it dates that by a second upload.
+        let mut outages = excuses.outages.iter();
+        let unnoticed = outages.find(|outage| outage.start.abs_diff(*arrival_us) <= WATCHER_DELAY_US);
+        let known_us = unnoticed.map_or(*arrival_us, |outage| outage.end + CATCH_UP_US);
+        surely += u64::from(*arrival_us > due_us + WATCHER_DELAY_US);
+        maybe += u64::from(known_us + early_us > due_us);
+    }
+    surely..=maybe
 }

@@ -14,7 +14,7 @@ use crate::evidence::{Evidence, Note};
 pub const DEADLINE_US: u64 = 30 * SECOND;
 const FAILOVER_US: u64 = 4 * SECOND;
 /// How long after an outage or a wait for a tap the records that it held up may take.
-const CATCH_UP_US: u64 = 12 * SECOND;
+pub const CATCH_UP_US: u64 = 12 * SECOND;
 
 pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
     let starts = ClockStarts::new(evidence, excuses);

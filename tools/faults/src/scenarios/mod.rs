@@ -4,6 +4,7 @@ mod disks;
 mod nodes;
 mod partitions;
 mod series;
+mod settings;
 mod strangers;
 mod taps;
 
@@ -58,6 +59,10 @@ pub const ALL: &[Scenario] = &[
     scenario("site-20s-leader", SITE, |rig| partitions::cut_site_with_taps(rig, Leader, 20)),
     scenario("site-20s-follower", SITE, |rig| partitions::cut_site_with_taps(rig, Follower, 20)),
     scenario("tap-stalled-45s", LONG, |rig| taps::stall(rig, 45)),
+    scenario("set-max-lag-longer", Setup { max_lag: Duration::from_secs(10), ..USUAL }, |rig| {
+        settings::max_lag(rig, "40s", 25)
+    }),
+    scenario("set-max-lag-shorter", USUAL, |rig| settings::max_lag(rig, "8s", 20)),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),

@@ -34,8 +34,8 @@ fn assert_right(name: &str, evidence: &Evidence) -> Verdict {
 /// One test, so that the scenarios, which mostly wait, run side by side on any number of cores.
 #[test]
 fn promises_hold_through_crashes_and_a_tampered_history_is_caught() {
-    let names = ["restart-leader", "kill-all", "tap-and-owner-die", "tap-stalled-12s"];
-    let [leader, all, tap, stalled] = std::thread::scope(|scope| {
+    let names = ["restart-leader", "kill-all", "tap-and-owner-die", "tap-stalled-12s", "set-max-lag-shorter"];
+    let [leader, all, tap, stalled, refused] = std::thread::scope(|scope| {
         names.map(|name| scope.spawn(move || play(name))).map(|run| run.join().unwrap().unwrap())
     });
     assert_eq!(assert_right(names[0], &leader).partial_records, 0);
@@ -43,5 +43,7 @@ fn promises_hold_through_crashes_and_a_tampered_history_is_caught() {
     assert_eq!(assert_right(names[3], &stalled).partial_records, 0);
     let verdict = assert_right(names[2], &tap);
     assert!((1..verdict.records).contains(&verdict.partial_records), "{verdict}");
-    tampered::each_tampering_is_caught(&tap);
+    assert!(assert_right(names[4], &refused).spooled_packets > 0);
+    tampered::each_is_caught(tampered::OF_RECORDS, &tap);
+    tampered::each_is_caught(tampered::OF_SPOOLS, &refused);
 }

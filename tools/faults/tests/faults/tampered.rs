@@ -1,4 +1,4 @@
-//! Changes to the evidence of a real run in which a tap died, each of which one checker must catch.
+//! Changes to the evidence of real runs, each of which one checker must catch.
 
 use crosstap_agent::history::Event;
 use crosstap_faults::check::{Check, check};
@@ -7,9 +7,10 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_timing::SECOND;
 
-type Tampering = (&'static str, Check, fn(&mut Evidence));
+pub type Tampering = (&'static str, Check, fn(&mut Evidence));
 
-const TAMPERINGS: &[Tampering] = &[
+/// These need a run in which a tap died.
+pub const OF_RECORDS: &[Tampering] = &[
     ("a record is lost", Check::CountedOnce, |evidence| drop(evidence.records.pop())),
     ("a packet moves to another connection", Check::CountedOnce, |evidence| {
         records(evidence, true).next().unwrap().c2s.sightings += 1;
@@ -77,6 +78,13 @@ const TAMPERINGS: &[Tampering] = &[
     ("status miscounts", Check::Status, |evidence| {
         evidence.samples.last_mut().unwrap().status.totals.records += 1
     }),
+    ("status counts records as late that were not", Check::Status, |evidence| {
+        evidence.samples.last_mut().unwrap().status.totals.late_records = evidence.records.len() as u64 / 2
+    }),
+    ("a tap stays away and is not given up on", Check::GiveUp, |evidence| {
+        let (tap, from_us) = (evidence.config.taps[0].name.clone(), evidence.profile.start_us() + SECOND);
+        evidence.notes.push(Note::TapSilent { tap, from_us, until_us: from_us + 45 * SECOND });
+    }),
     ("a record is late", Check::Deadline, |evidence| evidence.records[0].1 += 30 * SECOND),
     ("a failover is slow", Check::Failover, |evidence| {
         let from_us = evidence.profile.start_us() + 10 * SECOND;
@@ -91,11 +99,26 @@ const TAMPERINGS: &[Tampering] = &[
     }),
 ];
 
-pub fn each_tampering_is_caught(honest: &Evidence) {
+/// These need a run in which packets were refused.
+pub const OF_SPOOLS: &[Tampering] = &[
+    ("a refused slice is in no spool", Check::Spool, |evidence| drop(evidence.spooled.remove(0))),
+    ("a slice is spooled twice", Check::Spool, |evidence| evidence.spooled.push(evidence.spooled[0].clone())),
+    ("a spool holds other packets", Check::Spool, |evidence| {
+        let first = evidence.spooled[0].slice.clone();
+        let mut others = evidence.spooled.iter_mut().skip(1).map(|spooled| &mut spooled.slice);
+        others.find(|slice| slice.packets == first.packets).unwrap().bytes = first.bytes;
+    }),
+    ("status never shows the tap as given up on", Check::GiveUp, |evidence| {
+        let taps = evidence.samples.iter_mut().flat_map(|sample| &mut sample.status.taps);
+        taps.for_each(|tap| tap.waived_us = None);
+    }),
+];
+
+pub fn each_is_caught(tamperings: &[Tampering], honest: &Evidence) {
     let failures =
         |evidence: &Evidence, by| check(evidence).unwrap().failures.get(&by).map_or(0, |(count, _)| *count);
     let before = check(honest).unwrap().failures;
-    for (lie, checker, tell) in TAMPERINGS {
+    for (lie, checker, tell) in tamperings {
         let mut evidence = honest.clone();
         tell(&mut evidence);
         let honest_failures = before.get(checker).map_or(0, |(count, _)| *count);

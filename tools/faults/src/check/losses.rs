@@ -1,0 +1,71 @@
+//! Whether a tap that stayed away was given up on, and whether what was not counted is in its spool.
+
+use std::collections::HashMap;
+
+use crosstap_agent::history::Event;
+use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_timing::SECOND;
+
+use super::acks::{Sent, SliceId, name};
+use super::excuses::Excuses;
+use super::{Check, Verdict, into_run};
+use crate::evidence::Evidence;
+
+/// An agent that is killed may not have spooled what was refused this recently.
+const UNSPOOLED_US: u64 = SECOND;
+
+/// The other checks allow a gap and never demand one, so a fault that did not bite would pass them.
+pub fn check_give_ups(
+    evidence: &Evidence,
+    slices: &HashMap<SliceId, Sent>,
+    excuses: &Excuses,
+    verdict: &mut Verdict,
+) {
+    let names = evidence.traffic.tap_names();
+    for silence in excuses.silences.iter().filter(|silence| silence.must_be_given_up) {
+        let (tap, span_us) = (&names[usize::from(silence.tap)], &silence.span_us);
+        let during = evidence.samples.iter().filter(|sample| span_us.contains(&sample.wall_us));
+        let mut statuses = during.flat_map(|sample| &sample.status.taps).filter(|status| status.name == *tap);
+        let was_shown =
+            statuses.any(|status| status.waived_us.is_some_and(|until_us| until_us > span_us.start));
+        let was_refused = slices.iter().any(|(id, sent)| {
+            id.tap == silence.tap && span_us.contains(&id.step_us) && sent.ack == Some(AckStatus::Refused)
+        });
+        verdict.require(was_shown && was_refused, Check::GiveUp, || {
+            let from = into_run(evidence, span_us.start);
+            format!("{tap} was silent from {from}; given up on: {was_shown}, refused: {was_refused}")
+        });
+    }
+}
+
+/// [`Expected`](super::expected::Expected) compares the spooled packets with the traffic.
+pub fn check_spools(evidence: &Evidence, verdict: &mut Verdict) {
+    let mut unclaimed: HashMap<_, u32> = HashMap::new();
+    for spooled in &evidence.spooled {
+        *unclaimed.entry((SliceId::of(spooled), spooled.slice.packets)).or_default() += 1;
+    }
+    verdict.spooled_packets = evidence.spooled.iter().map(|spooled| u64::from(spooled.slice.packets)).sum();
+    for agent in &evidence.agents {
+        let killed_us = match agent.events.last() {
+            Some(&(Event::Ack { wall_us, .. } | Event::Pushed { wall_us, .. })) => wall_us,
+            _ => u64::MAX,
+        };
+        for event in &agent.events {
+            if let Event::Ack { shard, step_us, packets, status, wall_us } = *event
+                && status != AckStatus::Counted
+            {
+                let id = SliceId { tap: agent.tap, shard, step_us };
+                let copies = unclaimed.get_mut(&(id, packets)).filter(|copies| **copies > 0);
+                let is_kept = copies.map(|copies| *copies -= 1).is_some();
+                verdict.require(is_kept || wall_us > killed_us - UNSPOOLED_US, Check::Spool, || {
+                    format!("{} was {status:?}, and is in no spool", name(evidence, id))
+                });
+            }
+        }
+    }
+    for ((id, _), copies) in unclaimed {
+        verdict.require(copies == 0, Check::Spool, || {
+            format!("{} is spooled as lost more often than it was lost", name(evidence, id))
+        });
+    }
+}

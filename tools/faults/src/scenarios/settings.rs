@@ -1,0 +1,39 @@
+//! An operator changes settings under load.
+
+use anyhow::ensure;
+use crosstap_agent::wall_us;
+
+use super::{FAULT_AT, taps};
+use crate::evidence::Note;
+use crate::rig::Rig;
+
+/// The nodes restart with their old files, and then a tap stalls for a time between the two values.
+pub fn max_lag(rig: &mut Rig, max_lag: &str, stall_seconds: u64) -> anyhow::Result<()> {
+    rig.at(FAULT_AT - 15);
+    set(rig, &["--max-lag", max_lag])?;
+    let from_us = rig.fault("kill all nodes, and start them")?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
+    rig.note(Note::Outage { from_us, until_us: wall_us() })?;
+    taps::stall(rig, stall_seconds)
+}
+
+/// Notes the options as they were given, and from the cluster only the time from which they hold.
+fn set(rig: &Rig, options: &[&str]) -> anyhow::Result<()> {
+    let value_us = |name: &str| {
+        let given = options.chunks(2).find(|pair| pair[0] == name);
+        given.map(|pair| humantime::parse_duration(pair[1]).map(|value| value.as_micros() as u64)).transpose()
+    };
+    let wall_us = wall_us();
+    rig.operate(&[&["admin", "set"], options].concat())?;
+    let shown = rig.wait_for("answer", |status| status.is_leaders_view())?.settings;
+    let [idle_timeout_us, resume_window_us, max_lag_us] =
+        [value_us("--idle-timeout")?, value_us("--resume-window")?, value_us("--max-lag")?];
+    ensure!(
+        idle_timeout_us.is_none_or(|us| us == shown.idle_timeout_us)
+            && resume_window_us.is_none_or(|us| us == shown.resume_window_us)
+            && max_lag_us.is_none_or(|us| us == shown.max_lag_us),
+        "after {options:?}, status shows {shown:?}"
+    );
+    rig.note(Note::Set { wall_us, from_us: shown.from_us, idle_timeout_us, resume_window_us, max_lag_us })
+}
