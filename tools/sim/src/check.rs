@@ -10,16 +10,13 @@ use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::runs;
 use crosstap_timing::SECOND;
 
-use crate::agent::Agent;
+use crate::gaps::{Gap, UNCOMMITTED_US, every_give_up_has_a_cause, possible_gaps};
 use crate::reference::Reference;
-use crate::scenario::{Fault, Kind};
+use crate::scenario::Kind;
 use crate::world::World;
 
 /// What the promised 30 s leave after the default idle timeout and batch length.
 const ALLOWANCE_US: u64 = 30 * SECOND - 18 * SECOND - SECOND / 4;
-
-/// How much of what a tap has sent may not be committed yet, and so be needed from it again.
-const UNCOMMITTED_US: u64 = 4 * SECOND;
 
 #[derive(Debug)]
 pub enum Violation {
@@ -31,6 +28,10 @@ pub enum Violation {
     SilentlyWrong(String),
     /// A record is partial although nothing was missing.
     NeedlesslyPartial(String),
+    /// A tap was given up on before it was due, or after it was back.
+    NeedlessGiveUp(String),
+    /// The timeouts are not those that were ordered, or hold from the wrong time.
+    WrongSettings(String),
     UncountedEviction(String),
     UncountedLateness(String),
     Stuck(String),
@@ -144,8 +145,12 @@ fn whole_records_are_right(world: &World, exported: &Exported) -> Result<(), Vio
     records.iter().for_each(|record| reference.entry(key_of(record)).or_default().push(record));
     for (key, records) in exported.iter().filter(|(key, _)| !undecided.contains(key)) {
         let right = reference.get(key).map_or(&[][..], Vec::as_slice);
-        let mut whole =
-            records.iter().map(|(record, _)| record).filter(|record| record.partial_reasons.is_empty());
+        // These two come from the packets themselves, so the reference has them too.
+        let is_inherent = |reason| matches!(reason, PartialReason::Overflow | PartialReason::Ambiguous);
+        let mut whole = records
+            .iter()
+            .map(|(record, _)| record)
+            .filter(|record| record.partial_reasons.iter().all(is_inherent));
         let is_right = |record: &Record| {
             let closed_early = ends_in_the_past && record.ending == Ending::Idle;
             right.contains(&record)
@@ -158,89 +163,19 @@ fn whole_records_are_right(world: &World, exported: &Exported) -> Result<(), Vio
     Ok(())
 }
 
-/// Each tap with the capture time in which the scenario may have made it a gap.
-fn possible_gaps(world: &World) -> Vec<(usize, Range<u64>)> {
-    let scenario = world.scenario;
-    let silences = world.silences();
-    let around = |tap: usize, mut span_us: Range<u64>| {
-        // A tap that was given up on is back only when it is heard, which it cannot be while no node runs.
-        let audible_us = |from_us: u64| {
-            let blackout_us = world.blackouts_us.iter().find(|blackout_us| blackout_us.contains(&from_us));
-            blackout_us.map_or(from_us, |blackout_us| blackout_us.end)
-        };
-        for silence in silences.iter().filter(|silence| silence.tap == tap) {
-            if silence.span_us.start < audible_us(span_us.end) + 2 * SECOND {
-                span_us.end = span_us.end.max(silence.span_us.end);
-            }
-        }
-        // Slices that were not yet committed may be lost with the tap, and it may have been late.
-        let lag_us = world.tap_lag_us.iter().max().copied().unwrap_or(0);
-        let from_us =
-            if scenario.storm { 0 } else { world.capture_time_us(span_us.start) - lag_us - UNCOMMITTED_US };
-        (tap, from_us..world.capture_time_us(span_us.end) + 2 * SECOND)
-    };
-    let mut gaps = Vec::new();
-    for fault in &scenario.faults {
-        if scenario.live && fault.kind.can_make_a_gap() {
-            gaps.push(around(fault.tap, fault.at_us..fault.at_us + fault.for_us));
-        }
-        let taps = (0..scenario.taps).filter(|&tap| tap == fault.tap || fault.kind == Kind::AllTapsDie);
-        gaps.extend(taps.filter_map(|tap| Some((tap, gap_of_fate(world, fault)?))));
-    }
-    let too_long = silences.iter().filter(|silence| silence.is_too_long);
-    gaps.extend(too_long.map(|silence| around(silence.tap, silence.span_us.clone())));
-    gaps.extend(world.agents.iter().flat_map(|agent| gaps_of_overflow(agent).map(|gap| (agent.tap, gap))));
-    gaps
-}
-
-fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
-    let scenario = world.scenario;
-    let after_us = match fault.kind {
-        Kind::TapAbsent => return Some(0..u64::MAX / 2),
-        Kind::TapDies | Kind::AllTapsDie | Kind::TapEndsAndDies => u64::MAX / 2,
-        // No new agent starts once the other traffic has ended.
-        Kind::TapBreaks if fault.at_us + fault.for_us > 80 * SECOND => u64::MAX / 2,
-        Kind::TapBreaks | Kind::TapRetired | Kind::TapAdded => fault.for_us + 8 * SECOND,
-        // A tap on a narrow link falls behind by half of the time that passes.
-        Kind::TapNarrow
-            if scenario.is_live(fault.tap) && fault.for_us / 2 + 2 * SECOND > scenario.tuning.max_lag_us =>
-        {
-            fault.for_us + 2 * SECOND
-        }
-        _ => return None,
-    };
-    // Recorded traffic and storms tie capture time only loosely to the clock.
-    if scenario.storm || !scenario.live {
-        return Some(0..u64::MAX / 2);
-    }
-    let (at_us, slack_us) = (world.capture_time_us(fault.at_us), 2 * scenario.layout.step_us);
-    Some(at_us - UNCOMMITTED_US - slack_us..at_us + after_us + slack_us)
-}
-
-/// A dropped slice leaves a gap that reaches to the next slice of its shard.
-fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
-    agent.acks.iter().filter(|ack| ack.status == AckStatus::Dropped).map(|dropped| {
-        let mut later = agent.pushed.iter().filter(|batch| batch.from_us > dropped.step_start_us);
-        let next = later.find(|batch| batch.slices.iter().any(|slice| slice.shard == dropped.slice.shard));
-        dropped.step_start_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
-    })
-}
-
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
-    let (gaps, idle_us) = (possible_gaps(world), world.scenario.rules.idle_timeout_us);
-    // A node that hears a tap ignores its give-up, so a wrong one need not show in any record.
-    for (id, tap) in world.raft.cluster.taps.iter().enumerate() {
-        if tap.given_up_us > 0 && !tap.retired && gaps.iter().all(|(of, _)| *of != id) {
-            return Err(Violation::NeedlesslyPartial(format!("a healthy tap was given up on: {tap:?}")));
-        }
-    }
+    let (gaps, schedule) = (possible_gaps(world), world.schedule_of_timeouts());
+    every_give_up_has_a_cause(world, &gaps)?;
     for records in exported.values() {
         let has_gap = |tap: usize| {
             let is_near = |gap: &Range<u64>, r: &Record| {
-                gap.start < r.last_seen_us + idle_us && r.first_seen_us < gap.end + idle_us
+                gap.start < schedule.deadline_us(r.last_seen_us)
+                    && r.first_seen_us < schedule.deadline_us(gap.end)
             };
-            gaps.iter().any(|(of, gap)| *of == tap && records.iter().any(|(record, _)| is_near(gap, record)))
+            gaps.iter().any(|Gap { tap: of, span_us, .. }| {
+                *of == tap && records.iter().any(|(record, _)| is_near(span_us, record))
+            })
         };
         let mut named = records.iter().flat_map(|(record, _)| record.missing_taps.iter());
         let names_a_healthy_tap = named.any(|&tap| !has_gap(tap.into()));
@@ -248,6 +183,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             PartialReason::TapGap => names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap),
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
             PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
+            // Alone, these are compared with the reference.
             PartialReason::Overflow | PartialReason::Ambiguous => false,
             PartialReason::ClockSkew => true,
         };
@@ -286,15 +222,17 @@ fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violat
     let narrow = scenario.faults.iter().filter(|fault| fault.kind == Kind::TapNarrow);
     let lags_us = world.tap_lag_us.iter().copied().chain(narrow.map(|fault| fault.for_us / 2));
     let (lag_us, mut worst_us) = (lags_us.max().unwrap_or(0), 0);
-    let closing_us = scenario.rules.idle_timeout_us + scenario.layout.step_us;
+    let schedule = world.schedule_of_timeouts();
     let waits_us = world.silences().into_iter().map(|silence| {
-        let until_us = silence.span_us.end.min(silence.span_us.start + scenario.tuning.max_lag_us + SECOND);
+        let until_us = silence.span_us.end.min(world.max_lag_reached_us(silence.span_us.start, 0).1 + SECOND);
         world.capture_time_us(silence.span_us.start) - scenario.layout.step_us
             ..world.capture_time_us(until_us)
     });
     let waits_us: Vec<_> = waits_us.collect();
     for (record, arrived_us) in exported.values().flatten() {
         let arrived_us = world.capture_time_us(*arrived_us);
+        let closing_us =
+            schedule.deadline_us(record.last_seen_us) - record.last_seen_us + scenario.layout.step_us;
         let passed_us = record.last_seen_us + lag_us;
         let start_after = |wait_us: &Range<u64>| match wait_us.start {
             from_us if from_us <= passed_us => wait_us.end,

@@ -21,7 +21,8 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
         return Ok(());
     }
     let error_us = scenario.layout.step_us + 2 * HEARTBEAT_US + SECOND / 4;
-    let least = expected(world, times_us.map(|(seen_us, at_us)| at_us.saturating_sub(seen_us + error_us)));
+    let least =
+        expected(world, times_us.map(|(seen_us, at_us)| (seen_us, at_us.saturating_sub(seen_us + error_us))));
     let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
     if late_records < least.0 || worst_delay_us < least.1 {
         return Err(Violation::UncountedLateness(format!(
@@ -32,10 +33,15 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
     Ok(())
 }
 
-/// The number of late records and the worst delay.
-fn expected(world: &World, delays_us: impl Iterator<Item = u64>) -> (u64, u64) {
-    let deadline_us = world.scenario.rules.idle_timeout_us + EXPORT_ALLOWANCE_US;
-    delays_us.fold((0, 0), |(late, worst_us), us| (late + u64::from(us > deadline_us), worst_us.max(us)))
+/// The number of late records and the worst delay, from each record's last packet and delay.
+fn expected(world: &World, delays_us: impl Iterator<Item = (u64, u64)>) -> (u64, u64) {
+    let schedule = world.schedule_of_timeouts();
+    delays_us.fold((0, 0), |(late, worst_us), (seen_us, us)| {
+        (
+            late + u64::from(seen_us + us > schedule.deadline_us(seen_us) + EXPORT_ALLOWANCE_US),
+            worst_us.max(us),
+        )
+    })
 }
 
 #[cfg(test)]
@@ -78,11 +84,16 @@ mod tests {
         let mut delays_us = Vec::new();
         for (_, (bytes, at_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
             let at_us = world.capture_time_us(*at_us);
-            let keep = |record: crosstap_record::Record| delays_us.push(delay_us(record.last_seen_us, at_us));
+            let keep = |record: crosstap_record::Record| {
+                delays_us.push((record.last_seen_us, delay_us(record.last_seen_us, at_us)))
+            };
             decode_records(bytes.clone(), &mut Labels::default(), keep).unwrap();
         }
-        let least = expected(world, delays_us.iter().map(|us| us.saturating_sub(SECOND * 3 / 4)));
-        let most = expected(world, delays_us.iter().map(|us| us + SECOND * 3 / 4));
+        let least = expected(
+            world,
+            delays_us.iter().map(|&(seen_us, us)| (seen_us, us.saturating_sub(SECOND * 3 / 4))),
+        );
+        let most = expected(world, delays_us.iter().map(|&(seen_us, us)| (seen_us, us + SECOND * 3 / 4)));
         assert!((least.0..=most.0).contains(&totals.late_records), "{totals:?} {least:?} {most:?}");
         assert!((least.1..=most.1).contains(&totals.worst_delay_us), "{totals:?} {least:?} {most:?}");
         totals.late_records

@@ -11,6 +11,7 @@ mod clocks;
 mod copies;
 mod disk;
 mod faults;
+mod gaps;
 mod host;
 mod lateness;
 mod network;
@@ -21,6 +22,7 @@ mod raft;
 mod reference;
 mod repeats;
 mod scenario;
+mod settings;
 mod silence;
 mod sink;
 #[cfg(test)]
@@ -29,7 +31,9 @@ mod workload;
 mod world;
 
 pub use check::Violation;
-pub use scenario::{FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario};
+pub use scenario::{
+    FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED, Scenario,
+};
 pub use world::Figures;
 
 /// Plays a scenario to its end. With `trace`, prints what happens.

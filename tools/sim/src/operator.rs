@@ -25,6 +25,7 @@ impl World<'_> {
         }
         let next = self.orders.iter().enumerate().position(|(index, order)| match order {
             Admin::AddTaps(_) | Admin::RetireTap(_) => cluster.refusal_reason(order).is_none(),
+            Admin::Set(_) => true,
             _ if index > 0 => false,
             Admin::RetireNode(name) => cluster.node_named(name).is_some_and(|node| cluster.is_drained(node)),
             _ => true,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crosstap_cluster::node::Input;
 use crosstap_cluster::state::{ClusterState, Command};
+use crosstap_protocol::admin::{Admin, AdminCommand};
 use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
@@ -121,7 +122,17 @@ impl World<'_> {
         }
         self.figures.log_entries += 1;
         self.figures.log_bytes += crosstap_protocol::messages::encode(command).len() as u64;
+        let (taps, sequence) = (self.raft.cluster.taps.clone(), self.raft.cluster.admin_log.next_sequence());
         Arc::make_mut(&mut self.raft.cluster).apply(command);
+        match command {
+            Command::Taps { .. } => self.note_give_ups(&taps),
+            Command::Admin(AdminCommand { sequence: own, change: Admin::Set(change), .. })
+                if *own == sequence =>
+            {
+                self.note_change(*change)
+            }
+            _ => {}
+        }
         if matches!(command, Command::Taps { .. } | Command::Admin(_)) {
             self.declarations.follow(&self.raft.cluster);
         }

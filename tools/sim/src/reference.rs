@@ -10,7 +10,6 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_slice::runs;
 
-use crate::scenario::FIRST_OPERATIONS_SEED;
 use crate::workload::HASH_KEY;
 use crate::world::World;
 
@@ -48,7 +47,7 @@ impl Reference {
     /// declared, except what they were told was counted.
     pub fn new(world: &World) -> Reference {
         let (layout, batches) = (world.scenario.layout, &world.workload.batches);
-        let taps_stay = world.scenario.seed < FIRST_OPERATIONS_SEED;
+        let taps_stay = !world.scenario.taps_change;
         let (mut counted, mut unacked) = (BTreeSet::new(), BTreeSet::new());
         for agent in &world.agents {
             let acks = agent.acks.iter().filter(|ack| ack.status == AckStatus::Counted);
@@ -78,7 +77,8 @@ impl Reference {
         } else {
             world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
         };
-        let (mut tracker, mut scratch) = (Tracker::new(world.scenario.rules, HASH_KEY), Scratch::default());
+        let (mut tracker, mut scratch) =
+            (Tracker::new(world.schedule_of_timeouts(), HASH_KEY), Scratch::default());
         let mut records = Vec::new();
         let out = &mut |record: &Record| records.push(record.clone());
         for (step_us, slices) in steps.into_iter().filter(|(_, slices)| !slices.is_empty()) {

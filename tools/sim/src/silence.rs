@@ -9,7 +9,7 @@ use crate::scenario::{Fault, Kind};
 use crate::world::{TRAFFIC_STARTS_US, World};
 
 /// A watermark trails the clock by up to a batch, and then it takes this long to be heard again.
-const RECONNECT_US: u64 = SECOND;
+pub const RECONNECT_US: u64 = SECOND;
 /// A link that a fault has broken can stay silent for this long into the next.
 const LINK_TIMEOUT_US: u64 = 6 * SECOND;
 
@@ -17,8 +17,8 @@ pub struct Silence {
     pub tap: usize,
     /// On the simulation's clock.
     pub span_us: Range<u64>,
-    /// Whether the tap may fall `max-lag` behind, and so be given up on.
-    pub is_too_long: bool,
+    /// When the tap may fall `max-lag` behind, and so be given up on, if it stays silent for so long.
+    pub too_long_us: Option<u64>,
 }
 
 impl World<'_> {
@@ -33,13 +33,14 @@ impl World<'_> {
                     Some(last) if last.tap == tap && span_us.start < last.span_us.end + LINK_TIMEOUT_US => {
                         last.span_us.end = last.span_us.end.max(span_us.end)
                     }
-                    _ => silences.push(Silence { tap, span_us, is_too_long: false }),
+                    _ => silences.push(Silence { tap, span_us, too_long_us: None }),
                 }
             }
         }
-        for Silence { tap, span_us, is_too_long } in &mut silences {
-            let behind_us = self.tap_lag_us[*tap] + scenario.layout.step_us + span_us.end - span_us.start;
-            *is_too_long = behind_us + RECONNECT_US > scenario.tuning.max_lag_us;
+        for Silence { tap, span_us, too_long_us } in &mut silences {
+            let behind_us = self.tap_lag_us[*tap] + scenario.layout.step_us + RECONNECT_US;
+            let (reached_us, _) = self.max_lag_reached_us(span_us.start, behind_us);
+            *too_long_us = (reached_us < span_us.end).then_some(reached_us);
         }
         silences
     }

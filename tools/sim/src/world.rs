@@ -17,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use crate::Violation;
 use crate::agent::Agent;
 use crate::disk::Call;
+use crate::gaps::GiveUp;
 use crate::host::{Bug, Host};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
@@ -24,6 +25,7 @@ use crate::raft::Raft;
 use crate::reference::Declarations;
 use crate::repeats::Repeats;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::settings::AppliedChange;
 use crate::sink::{SinkLink, Upload};
 use crate::workload::Workload;
 
@@ -66,6 +68,10 @@ pub struct World<'a> {
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub last_link: LinkId,
     pub orders: Vec<Admin>,
+    pub changes: Vec<AppliedChange>,
+    pub give_ups: Vec<GiveUp>,
+    /// By tap, when its latest feed was registered.
+    pub registered_us: Vec<u64>,
     /// Each file, with the time at which it first arrived.
     pub sink: BTreeMap<String, (Bytes, u64)>,
     pub sink_down_until_us: u64,
@@ -94,6 +100,7 @@ pub enum Event {
     Begin(Fault),
     End(Fault),
     StartAgent(usize),
+    Order(Admin),
     Append(Command),
     Sync(Call, Vec<Object>),
     Read(Call, ObjectId),
@@ -132,6 +139,9 @@ impl<'a> World<'a> {
             links: BTreeMap::new(),
             last_link: 0,
             orders: Vec::new(),
+            changes: Vec::new(),
+            give_ups: Vec::new(),
+            registered_us: vec![0; scenario.taps],
             sink: BTreeMap::new(),
             sink_down_until_us: 0,
             sink_link: SinkLink::default(),
@@ -152,6 +162,10 @@ impl<'a> World<'a> {
             world.schedule(start_us, Event::StartAgent(tap));
         }
         scenario.faults.iter().for_each(|&fault| world.schedule(fault.at_us, Event::Begin(fault)));
+        scenario
+            .changes
+            .iter()
+            .for_each(|&(at_us, change)| world.schedule(at_us, Event::Order(Admin::Set(change))));
         world
     }
 
@@ -253,6 +267,7 @@ impl<'a> World<'a> {
             Event::Begin(fault) => self.begin(fault),
             Event::End(fault) => self.end(fault),
             Event::StartAgent(tap) => self.start_agent(tap),
+            Event::Order(order) => self.orders.push(order),
             Event::Append(command) => self.append(&command),
             Event::Sync(call, objects) => self.sync(call, objects),
             Event::Read(call, object_id) => self.read(call, object_id),

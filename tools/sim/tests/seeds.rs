@@ -1,4 +1,6 @@
-use crosstap_sim::{FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_WAITING_SEED, Scenario, run};
+use crosstap_sim::{
+    FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED, Scenario, run,
+};
 
 fn check(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
@@ -31,6 +33,11 @@ fn the_promises_hold_while_taps_are_silent_for_long() {
 #[test]
 fn one_wrong_clock_costs_only_its_own_taps_packets() {
     check(FIRST_CLOCKS_SEED..FIRST_CLOCKS_SEED + 120);
+}
+
+#[test]
+fn the_promises_hold_while_connections_resume_and_settings_change() {
+    check(FIRST_SETTINGS_SEED..FIRST_SETTINGS_SEED + 40);
 }
 
 #[test]

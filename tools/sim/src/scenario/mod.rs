@@ -2,10 +2,12 @@
 
 mod clocks;
 mod operations;
+mod settings;
 mod waiting;
 
 use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
+use crosstap_protocol::admin::SettingsChange;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -17,6 +19,8 @@ pub const FIRST_OPERATIONS_SEED: u64 = 1_000_000;
 pub const FIRST_WAITING_SEED: u64 = 2_000_000;
 /// Seeds from this one on give one host a wrong clock.
 pub const FIRST_CLOCKS_SEED: u64 = 3_000_000;
+/// Seeds from this one on add silent connections and changes of settings.
+pub const FIRST_SETTINGS_SEED: u64 = 4_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -39,6 +43,10 @@ pub struct Scenario {
     /// Faults that overlap may delay records past their deadline, but never make one wrong.
     pub storm: bool,
     pub faults: Vec<Fault>,
+    /// Each with the time at which the operator asks for it.
+    pub changes: Vec<(u64, SettingsChange)>,
+    /// Whether taps may be added, retired or cut short.
+    pub taps_change: bool,
     pub wrong_clock: Option<WrongClock>,
 }
 
@@ -153,12 +161,17 @@ impl Kind {
 
 impl Scenario {
     pub fn from_seed(seed: u64) -> Scenario {
-        if seed >= FIRST_CLOCKS_SEED {
-            return clocks::scenario(seed);
+        match seed {
+            ..FIRST_OPERATIONS_SEED => Scenario::ordinary(seed),
+            FIRST_OPERATIONS_SEED..FIRST_WAITING_SEED => operations::scenario(Scenario::ordinary(seed)),
+            FIRST_WAITING_SEED..FIRST_CLOCKS_SEED => waiting::scenario(seed),
+            FIRST_CLOCKS_SEED..FIRST_SETTINGS_SEED => clocks::scenario(seed),
+            _ if seed.is_multiple_of(4) => settings::scenario(waiting::scenario(seed)),
+            _ => settings::scenario(Scenario::ordinary(seed)),
         }
-        if seed >= FIRST_WAITING_SEED {
-            return waiting::scenario(seed);
-        }
+    }
+
+    fn ordinary(seed: u64) -> Scenario {
         let rng = &mut StdRng::seed_from_u64(seed);
         let nodes = *[1, 3, 3, 3, 4, 5, 6, 7].choose(rng).expect("there are sizes");
         let taps = rng.random_range(3..=6);
@@ -201,7 +214,7 @@ impl Scenario {
                 };
             }
         }
-        if seed < FIRST_OPERATIONS_SEED { scenario } else { operations::scenario(scenario) }
+        scenario
     }
 
     pub fn is_live(&self, tap: usize) -> bool {
@@ -259,6 +272,8 @@ impl Scenario {
             cramped: false,
             storm: false,
             faults: Vec::new(),
+            changes: Vec::new(),
+            taps_change: seed >= FIRST_OPERATIONS_SEED,
             wrong_clock: None,
         }
     }

@@ -1,0 +1,86 @@
+//! The settings over a run, as the operator's orders have made them.
+
+use crosstap_conntrack::{Period, Schedule};
+use crosstap_protocol::admin::{MaxLag, SettingsChange};
+use crosstap_timing::SECOND;
+
+use crate::Violation;
+use crate::silence::RECONNECT_US;
+use crate::world::World;
+
+/// New timeouts hold no later than this after what is committed, apart from the rest of a batch.
+const TIMEOUTS_DELAY_US: u64 = 5 * SECOND;
+/// Nodes learn of an order within this time, also from a slow disk.
+const NEWS_US: u64 = 2 * SECOND;
+
+/// An order that has been applied.
+pub struct AppliedChange {
+    at_us: u64,
+    change: SettingsChange,
+    /// The capture time from which the cluster state says that the timeouts hold.
+    from_us: u64,
+}
+
+impl World<'_> {
+    pub fn note_change(&mut self, change: SettingsChange) {
+        let (cluster, before) = (self.raft.cluster.clone(), self.schedule_of_timeouts().latest());
+        let (from_us, committed_us) =
+            (cluster.settings.schedule.latest().from_us, cluster.highest_position_us());
+        self.changes.push(AppliedChange { at_us: self.now_us, change, from_us });
+        let allowed_us = committed_us..committed_us + TIMEOUTS_DELAY_US + cluster.layout.step_us;
+        let ordered = self.schedule_of_timeouts();
+        if ordered != cluster.settings.schedule
+            || (ordered.latest() != before && !allowed_us.contains(&from_us))
+        {
+            let shown = format!("after {change:?} at {committed_us}: {:?}", cluster.settings.schedule);
+            self.violation = Some(Violation::WrongSettings(shown));
+        }
+    }
+
+    pub fn schedule_of_timeouts(&self) -> Schedule {
+        let mut schedule = Schedule::from(self.scenario.rules);
+        for &AppliedChange { change, from_us, .. } in &self.changes {
+            let old = schedule.latest();
+            schedule.change(Period {
+                from_us,
+                idle_timeout_us: change.idle_timeout_us.unwrap_or(old.idle_timeout_us),
+                resume_window_us: change.resume_window_us.unwrap_or(old.resume_window_us),
+            });
+        }
+        schedule
+    }
+
+    /// Each value of `max-lag`, with the time from which it held.
+    fn max_lags_us(&self) -> Vec<(u64, u64)> {
+        let configured_us = self.scenario.tuning.max_lag_us;
+        let changed = self.changes.iter().filter_map(|applied| match applied.change.max_lag? {
+            MaxLag::Micros(max_lag_us) => Some((applied.at_us, max_lag_us)),
+            MaxLag::FromFile => Some((applied.at_us, configured_us)),
+        });
+        [(0, configured_us)].into_iter().chain(changed).collect()
+    }
+
+    pub fn shortest_max_lag_us(&self) -> u64 {
+        self.max_lags_us().into_iter().map(|(_, max_lag_us)| max_lag_us).fold(u64::MAX, u64::min)
+    }
+
+    /// When a tap that falls silent at `from_us`, and is `behind_us` late already, reaches `max-lag`: at the
+    /// earliest and at the latest, since nodes take a moment to learn of a change.
+    pub fn max_lag_reached_us(&self, from_us: u64, behind_us: u64) -> (u64, u64) {
+        let due_us = |max_lag_us: u64| (from_us + max_lag_us).saturating_sub(behind_us);
+        let values = self.max_lags_us();
+        let (mut earliest_us, mut latest_us) = (u64::MAX, u64::MAX);
+        for (at, &(since_us, max_lag_us)) in values.iter().enumerate() {
+            let until_us = values.get(at + 1).map_or(u64::MAX / 2, |&(next_us, _)| next_us);
+            let reached_us = due_us(max_lag_us).max(since_us.saturating_sub(RECONNECT_US));
+            if reached_us < until_us + NEWS_US {
+                earliest_us = earliest_us.min(reached_us);
+            }
+            let known_us = reached_us.max(since_us + NEWS_US * u64::from(at > 0));
+            if known_us + NEWS_US < until_us {
+                latest_us = latest_us.min(known_us);
+            }
+        }
+        (earliest_us, latest_us)
+    }
+}
