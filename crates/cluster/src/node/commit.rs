@@ -49,7 +49,7 @@ impl InFlight {
             released,
             shards: Vec::new(),
             files: Vec::new(),
-            counters: WorkCounters::default(),
+            counters: WorkCounters::new(cx.cluster.layout.step_us),
             phase: Phase::Cutting { awaited: workers, chunks: Vec::new() },
         }
     }
@@ -151,7 +151,7 @@ impl InFlight {
                 open_connections: cut.open_connections,
             },
         });
-        let bucket_us = self.counters.bucket_us();
+        let bucket_us = self.counters.bucket_us;
         let deadline = |(seen_us, records): (u64, u64)| {
             // Around a change of the timeout, one bucket can hold records of both.
             let [first, last] =

@@ -4,27 +4,39 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Record};
+use crosstap_slice::Grid;
+use crosstap_timing::MILLISECOND;
 
 use crate::state::add_gaps;
 use crosstap_protocol::status::Totals;
 
-/// Last packets are counted in buckets of about a quarter of a second.
-const BUCKET_BITS: u32 = 18;
+/// Longer steps are cut into several buckets of last packets.
+const BUCKET_US: u64 = 250 * MILLISECOND;
 
 /// Over half a minute's worth. A commit that spans more gets wider buckets, since the cluster state holds them all.
 const MAX_BUCKETS: usize = 128;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct WorkCounters {
     pub totals: Totals,
     pub gaps_us: BTreeMap<TapId, u64>,
     /// Pairs of a time and a number of records, oldest first.
     pub last_seen: Vec<(u64, u64)>,
-    /// How often the buckets' width has been doubled.
-    doublings: u32,
+    /// How much time one of those stands for.
+    pub bucket_us: u64,
 }
 
 impl WorkCounters {
+    /// The buckets follow the grid, as watermarks do. Where a tap fell silent, deadlines on the two sides of a
+    /// grid line begin far apart.
+    pub fn new(step_us: u64) -> WorkCounters {
+        let mut bucket_us = step_us;
+        while bucket_us > BUCKET_US && bucket_us.is_multiple_of(2) {
+            bucket_us /= 2;
+        }
+        WorkCounters { totals: Totals::default(), gaps_us: BTreeMap::new(), last_seen: Vec::new(), bucket_us }
+    }
+
     #[inline]
     pub fn count(&mut self, record: &Record) {
         self.totals.records += 1;
@@ -39,25 +51,20 @@ impl WorkCounters {
         other.last_seen.iter().for_each(|&(bucket_us, records)| self.count_last_seen(bucket_us, records));
     }
 
-    /// How much time one entry of `last_seen` stands for.
-    pub fn bucket_us(&self) -> u64 {
-        1 << (BUCKET_BITS + self.doublings)
-    }
-
     #[inline]
     fn count_last_seen(&mut self, time_us: u64, records: u64) {
-        let bucket_us = time_us & u64::MAX << (BUCKET_BITS + self.doublings);
-        match self.last_seen.binary_search_by_key(&bucket_us, |&(time_us, _)| time_us) {
-            Ok(index) => self.last_seen[index].1 += records,
-            Err(index) => self.add_bucket(index, bucket_us, records),
+        let index = self.last_seen.partition_point(|&(start_us, _)| start_us + self.bucket_us <= time_us);
+        match self.last_seen.get_mut(index).filter(|(start_us, _)| *start_us <= time_us) {
+            Some((_, count)) => *count += records,
+            None => self.add_bucket(index, time_us, records),
         }
     }
 
     #[cold]
-    fn add_bucket(&mut self, index: usize, bucket_us: u64, records: u64) {
-        self.last_seen.insert(index, (bucket_us, records));
+    fn add_bucket(&mut self, index: usize, time_us: u64, records: u64) {
+        self.last_seen.insert(index, (Grid::new(self.bucket_us).floor(time_us), records));
         if self.last_seen.len() > MAX_BUCKETS {
-            self.doublings += 1;
+            self.bucket_us *= 2;
             for (time_us, records) in std::mem::take(&mut self.last_seen) {
                 self.count_last_seen(time_us, records);
             }
@@ -68,11 +75,22 @@ impl WorkCounters {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crosstap_timing::{MILLISECOND, SECOND};
+    use crosstap_timing::SECOND;
+
+    #[test]
+    fn no_bucket_holds_packets_of_two_steps() {
+        for step_us in [100, 250, 2000].map(|ms| ms * MILLISECOND) {
+            let mut counters = WorkCounters::new(step_us);
+            [7 * step_us, 7 * step_us - 1, 7 * step_us + 1]
+                .into_iter()
+                .for_each(|us| counters.count_last_seen(us, 1));
+            assert_eq!(counters.last_seen, [(7 * step_us - step_us.min(BUCKET_US), 1), (7 * step_us, 2)]);
+        }
+    }
 
     #[test]
     fn every_record_of_a_file_can_be_counted_late() {
-        let (mut first, mut second) = (WorkCounters::default(), WorkCounters::default());
+        let (mut first, mut second) = (WorkCounters::new(BUCKET_US), WorkCounters::new(BUCKET_US));
         (0..60_000).for_each(|ms| first.count_last_seen(ms * MILLISECOND, 1));
         (0..100).for_each(|second_of| second.count_last_seen(second_of * SECOND, 1));
         first.add(&second);

@@ -74,7 +74,7 @@ impl Worker {
             oversized: Vec::new(),
             loads: VecDeque::new(),
             scratch: Scratch::default(),
-            counters: WorkCounters::default(),
+            counters: WorkCounters::new(cluster.layout.step_us),
             delta_bytes: 0,
             packets: 0,
             has_failed: false,
@@ -186,7 +186,7 @@ impl Worker {
 
     fn discard_output(&mut self) {
         self.exporter = Exporter::new(self.labels.clone());
-        (self.counters, self.delta_bytes) = (WorkCounters::default(), 0);
+        (self.counters, self.delta_bytes) = (WorkCounters::new(self.layout.step_us), 0);
     }
 
     fn shard_ids(&self, is_chosen: impl Fn(&Shard) -> bool) -> Vec<ShardId> {
@@ -282,7 +282,8 @@ impl Worker {
         self.ready.retain(|(_, id)| !release.contains(id));
         self.delta_bytes = 0;
         self.packets += self.counters.totals.packets;
-        let cut = Cut { shards, chunk: self.exporter.cut(), counters: std::mem::take(&mut self.counters) };
+        let counters = std::mem::replace(&mut self.counters, WorkCounters::new(self.layout.step_us));
+        let cut = Cut { shards, chunk: self.exporter.cut(), counters };
         self.emit(Outcome::Cut(Box::new(cut)));
         self.report_progress();
     }
