@@ -4,7 +4,7 @@ import { connections } from "./connections.js";
 import { card, hideTip, html } from "./dom.js";
 import { health } from "./health.js";
 import { overview } from "./overview.js";
-import { MINUTE_MS, ask, cancelRequests, changed, go, linkTo, minuteText, problems, state } from "./query.js";
+import { MINUTE_MS, ask, cancelRequests, changed, go, linkTo, minuteText, notes, problems, state } from "./query.js";
 
 const VIEWS = new Map([["overview", overview], ["health", health], ["connections", connections]]);
 const RANGE_MINUTES = new Map([["15m", 15], ["1h", 60], ["6h", 360], ["24h", 1440]]);
@@ -45,6 +45,12 @@ function problemCard() {
     [...problems].slice(0, PROBLEMS_SHOWN).map((problem) => html("p", { class: "bad" }, problem)));
 }
 
+function noteCard() {
+  const [taps, others] = [true, false].map((wanted) => [...notes].filter((note) => note.startsWith("Tap ") === wanted));
+  return card("What this view leaves open", "",
+    taps.map((note) => html("div", { class: "warn" }, note)), html("div", { class: "note" }, others.sort().join(" ")));
+}
+
 async function show() {
   const main = document.getElementById("main");
   const view = VIEWS.has(state().view) ? state().view : "overview";
@@ -61,7 +67,7 @@ async function show() {
   }
   showHeader(view, time);
   hideTip();
-  main.replaceChildren(...(problems.size ? [problemCard()] : []), ...content);
+  main.replaceChildren(...(problems.size ? [problemCard()] : []), ...(notes.size ? [noteCard()] : []), ...content);
   main.removeAttribute("aria-busy");
   if (view !== "connections" && !state().to) refresh = setTimeout(showWhenVisible, REFRESH_MS);
 }

@@ -14,7 +14,7 @@ function roundUp(value) {
 
 // `series` holds [name, row => value] pairs, and `link` makes the link for one minute's range.
 export function chart(rows, series, format, link) {
-  if (!rows.length) return html("p", {}, "None.");
+  if (!rows.length) return html("p", {}, "Nothing was measured.");
   const times = rows.map((row) => Date.parse(row.minute));
   const minutes = (times.at(-1) - times[0]) / MINUTE_MS + 1;
   const slot = (WIDTH - LEFT) / minutes;
@@ -44,11 +44,13 @@ export function chart(rows, series, format, link) {
   const targets = rows.map((row, at) => {
     const range = { range: null, from: minuteText(times[at]), to: minuteText(times[at] + MINUTE_MS) };
     const tip = [range.from.replace("T", " "), ...series.map(([name, value]) => `${name}: ${format(value(row))}`)];
-    const area = { class: "minute", x: x(times[at]) - slot / 2, y: TOP, width: slot, height: HEIGHT - BOTTOM - TOP };
+    if (row.missing_taps.length) tip.push(`missing: ${row.missing_taps.join(", ")}`);
+    const area = { class: row.missing_taps.length ? "minute missing" : "minute", x: x(times[at]) - slot / 2, y: TOP, width: slot, height: HEIGHT - BOTTOM - TOP };
     return svg("a", { href: link(range), tabindex: -1 }, svg("rect", { ...area, mousemove: (event) => showTip(event, tip) }));
   });
 
   const legend = series.map(([name], index) => html("span", { class: `state ${TONES[index]}` }, name));
+  if (rows.some((row) => row.missing_taps.length)) legend.push(html("span", {}, "shaded: a tap was missing"));
   const label = `${series.map(([name]) => name).join(" and ")} by minute`;
   return html("div", {},
     svg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label, mouseleave: hideTip }, grid, lines, targets),

@@ -55,21 +55,25 @@ const endpoint = (address, port) => (address.includes(":") ? `[${address}]:${por
 const plain = (value) => (value == null ? null : [value].flat().join(", ") || "none");
 const lines = (items, tone) => items.map((item) => html("div", { class: tone }, item));
 
+// A missing tap may have seen what a record lacks.
+const concluded = (record, column) =>
+  record.partial && ["unanswered", "half_open", "one_way", "no_reply"].includes(record[column]) ? `maybe ${record[column]}` : record[column];
+
 function recordTable(records) {
   const resent = ({ c2s_retransmissions: out, s2c_retransmissions: back }) => `${exact(out)} / ${exact(back)}`;
   return table([
     ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 23).replace("T", " "))],
     ["Client", (r) => endpoint(r.client_ip, r.client_port)],
     ["Server", (r) => endpoint(r.server_ip, r.server_port)],
-    ["Handshake", (r) => r.handshake],
-    ["Path", (r) => r.path],
+    ["Handshake", (r) => (r.resumed_from ? `continues from ${r.resumed_from.slice(5, 19).replace("T", " ")}` : concluded(r, "handshake"))],
+    ["Path", (r) => concluded(r, "path")],
     ["Out at", (r) => lines(r.c2s_taps)],
     ["Back at", (r) => lines(r.s2c_taps)],
     ["#Payload", (r) => bytes(r.c2s_bytes + r.s2c_bytes)],
     ["#Resent", resent],
     ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
-    ["Partial", (r) => lines(r.partial_reasons, "warn")],
-  ], records);
+    ["Partial", (r) => (r.partial_scope === "other_taps" ? "other taps only" : lines(r.partial_reasons, "warn"))],
+  ], records, "No record matches. A connection has one only once it has ended or fallen silent.");
 }
 
 function showRecord(record) {

@@ -21,11 +21,12 @@ export const tile = (title, value, note, tone) =>
   html("div", { class: "tile" }, html("span", {}, title), html("b", { class: tone }, value), html("small", {}, note));
 
 // Each column is [heading, row => content]; a heading that starts with # is aligned as a number.
-export function table(columns, rows) {
+// `empty` is what it means to have no rows.
+export function table(columns, rows, empty) {
   const align = (heading) => ({ class: heading.startsWith("#") && "number" });
   const head = columns.map(([heading]) => html("th", align(heading), heading.replace(/^#/, "")));
   const line = (row) => html("tr", {}, columns.map(([heading, cell]) => html("td", align(heading), cell(row) ?? "–")));
-  if (!rows.length) return html("p", {}, "None.");
+  if (!rows.length) return html("p", {}, empty);
   return html("div", { class: "scroll" },
     html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, rows.map(line))));
 }

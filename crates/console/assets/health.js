@@ -5,15 +5,17 @@ import { ask, linkTo, report } from "./query.js";
 
 const TAP_TONES = { live: "good", file: "good", silent: "warn", awaited: "warn", missing: "bad" };
 
+const GAPS_LISTED = 10;
+
 const stateOf = (text, tone = "") => html("span", { class: `state ${tone}` }, text);
 const flagged = (value, text) => html("span", { class: value > 0 && "warn" }, text);
 
 export async function health(time) {
-  const [taps, status] = await Promise.all([report("taps", time), ask("status").catch((error) => ({ error }))]);
-  const tapCard = tapHealth(taps, status?.taps);
-  if (!status) return [card("Cluster", "", "Start the console with --config to see the nodes and the taps' present state."), tapCard];
-  if (status.error) return [card("Cluster", "", html("p", { class: "bad" }, status.error.message)), tapCard];
-  return [clusterTiles(status), nodeHealth(status), tapCard];
+  const [taps, gaps, status] = await Promise.all([report("taps", time), report("gaps", time), ask("status").catch((error) => ({ error }))]);
+  const tapCards = [...(gaps.length ? [gapList(gaps)] : []), tapHealth(taps, status?.taps)];
+  if (!status) return [card("Cluster", "", "Start the console with --config to see the nodes and the taps' present state."), ...tapCards];
+  if (status.error) return [card("Cluster", "", html("p", { class: "bad" }, status.error.message)), ...tapCards];
+  return [clusterTiles(status), nodeHealth(status), ...tapCards];
 }
 
 function clusterTiles({ ready, leader, nodes, taps, totals, outbox_files, outbox_bytes }) {
@@ -46,7 +48,17 @@ function nodeHealth({ nodes, leader }) {
     ["#Established", (node) => exact(node.load?.established)],
     ["#Tables", (node) => bytes(node.load?.table_bytes)],
     ["#Budget", (node) => bytes(node.load?.budget_bytes)],
-  ], nodes));
+  ], nodes, "The cluster has no nodes."));
+}
+
+function gapList(gaps) {
+  const when = (column) => (gap) => `${gap.exact ? "" : "about "}${gap[column].slice(0, 19).replace("T", " ")}`;
+  return card("Gaps", gaps.length > GAPS_LISTED ? `The latest of ${gaps.length}. crosstap report gaps lists them all.` : "", table([
+    ["Tap", (gap) => gap.tap],
+    ["State", (gap) => stateOf(gap.state, TAP_TONES[gap.state])],
+    ["From", when("from")],
+    ["To", when("to")],
+  ], gaps.slice(-GAPS_LISTED).reverse()));
 }
 
 function tapHealth(reported, present) {
@@ -72,5 +84,5 @@ function tapHealth(reported, present) {
     ["#Dropped", (tap) => flagged(tap.dropped, exact(tap.dropped))],
     ["#Made partial", (tap) => flagged(tap.made_partial, exact(tap.made_partial))],
     ["#Clock offset", clock],
-  ], [...taps.values()].sort((a, b) => trouble(b) - trouble(a))));
+  ], [...taps.values()].sort((a, b) => trouble(b) - trouble(a)), "No tap was heard in this range."));
 }

@@ -14,14 +14,14 @@ function colour(level) {
   return `rgb(${RAMP[low].map((from, channel) => from + (RAMP[low + 1][channel] - from) * (place - low))})`;
 }
 
-function legend(most) {
+function legend(most, isShaded) {
   const canvas = html("canvas", { width: 64, height: 1 });
   const pen = canvas.getContext("2d");
   for (let at = 0; at < 64; at++) {
     pen.fillStyle = colour(at / 63);
     pen.fillRect(at, 0, 1, 1);
   }
-  return html("div", { class: "legend" }, "grey: none asymmetric; connections, log scale:", html("span", {}, "1"), canvas, compact(most));
+  return html("div", { class: "legend" }, isShaded > 0 && "shaded: a tap was away; ", "grey: none asymmetric; connections, log scale:", html("span", {}, "1"), canvas, compact(most));
 }
 
 // Runs of taps under one label: [label, first, count].
@@ -40,12 +40,13 @@ function bands(taps) {
 export const pairLink = ({ c2s_tap, s2c_tap }) =>
   linkTo("connections", { "c2s-tap": c2s_tap, "s2c-tap": s2c_tap, path: "asymmetric" });
 
-export function heatmap(allTaps, pairs) {
+// `absent` holds the names of the taps that were missing or retired.
+export function heatmap(allTaps, pairs, absent) {
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   const taps = allTaps.toSorted((a, b) => byName(a.site ?? "", b.site ?? "") || byName(a.tap, b.tap));
   const places = new Map(taps.map(({ tap }, index) => [tap, index]));
   const known = pairs.filter((pair) => places.has(pair.c2s_tap) && places.has(pair.s2c_tap));
-  if (!known.length) return html("p", {}, "No connection was seen in both directions.");
+  if (!known.length) return html("p", {}, `No connection was seen in both directions${absent.size ? " by the taps that were there" : ""}.`);
   const cells = new Map(known.map((pair) => [places.get(pair.c2s_tap) * taps.length + places.get(pair.s2c_tap), pair]));
   const most = known.reduce((most, pair) => Math.max(most, pair.asymmetric), 2);
 
@@ -73,6 +74,11 @@ export function heatmap(allTaps, pairs) {
     ];
   });
 
+  const shades = taps.flatMap(({ tap }, index) => !absent.has(tap) ? [] : [
+    svg("rect", { class: "missing", y: index * side, width: SIZE, height: side }),
+    svg("rect", { class: "missing", x: index * side, width: side, height: SIZE }),
+  ]);
+
   const cursor = svg("rect", { class: "cursor", width: side, height: side, visibility: "hidden" });
   const under = (event) => {
     const box = canvas.getBoundingClientRect();
@@ -85,7 +91,9 @@ export function heatmap(allTaps, pairs) {
     const { row, column, pair } = under(event);
     Object.entries({ x: column * side, y: row * side, visibility: "visible" }).forEach((entry) => cursor.setAttribute(...entry));
     const part = pair.connections ? ` of ${exact(pair.connections)} (${percent(share(pair.asymmetric, pair.connections))})` : "";
-    showTip(event, [`out at ${pair.c2s_tap}, back at ${pair.s2c_tap}`, `${exact(pair.asymmetric)} asymmetric${part}`]);
+    const away = [...new Set([pair.c2s_tap, pair.s2c_tap])].filter((tap) => absent.has(tap));
+    const doubt = away.length ? [`unknown while ${away.join(" or ")} was away`] : [];
+    showTip(event, [`out at ${pair.c2s_tap}, back at ${pair.s2c_tap}`, `${exact(pair.asymmetric)} seen asymmetric${part}`, ...doubt]);
   };
   canvas.onmouseleave = () => {
     cursor.setAttribute("visibility", "hidden");
@@ -97,6 +105,6 @@ export function heatmap(allTaps, pairs) {
   return html("div", {},
     svg("svg", { viewBox, role: "img", "aria-label": `Heat map of ${taps.length} taps` },
       svg("foreignObject", { width: SIZE, height: SIZE }, canvas),
-      frame, svg("rect", { class: "grid", width: SIZE, height: SIZE }), cursor),
-    legend(most));
+      shades, frame, svg("rect", { class: "grid", width: SIZE, height: SIZE }), cursor),
+    legend(most, shades.length));
 }

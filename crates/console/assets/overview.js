@@ -13,16 +13,23 @@ export async function overview(time, sink) {
   }
   const { tap } = state();
   const ask = (kind, by, limit) => report(kind, { ...time, tap, by, limit });
-  const [pairs, taps, links, lossByMinute, rttByMinute, [paths], [loss], [rtt], [handshakes]] = await Promise.all([
+  const servers = Promise.all((tap ? [] : ["loss", "rtt", "handshakes"]).map((kind) => ask(kind, "server", ROWS_LISTED)));
+  const [pairs, taps, gaps, worstServers, links, lossByMinute, rttByMinute, [paths], [loss], [rtt], [handshakes]] = await Promise.all([
     ask("asymmetry", "pair"),
     report("taps", time),
+    report("gaps", time),
+    servers,
     ask("loss", "link", ROWS_LISTED),
     ask("loss", "minute"),
     ask("rtt", "minute"),
     ...["asymmetry", "loss", "rtt", "handshakes"].map((kind) => ask(kind, "total")),
   ]);
   const only = tap ? [html("div", {}, "Only what ", html("b", {}, tap), " saw. ", html("a", { href: changed({ tap: null }) }, "Show all taps"))] : [];
-  if (!paths) return [...only, card("No connections", "", "None ended in this range.")];
+  const absent = new Set(gaps.map((gap) => gap.tap));
+  // An empty list speaks only for the taps that were there, and for the traffic that was used.
+  const isWhole = !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
+  const empty = isWhole ? "None seen." : "Unknown for what is missing or left out. None seen in the rest.";
+  if (!paths) return [...only, card("No traffic", "", empty)];
 
   const lossSeries = [["retransmitted", (row) => row.retransmitted_pct], ["capture gaps", (row) => share(row.capture_gaps, row.packets)]];
   const rttSeries = [["mean", (row) => row.rtt_mean_us], ["base", (row) => row.rtt_base_us]];
@@ -31,41 +38,66 @@ export async function overview(time, sink) {
     tiles(paths, loss, rtt, handshakes),
     html("div", { class: "columns" },
       card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
-        heatmap(taps, pairs)),
+        heatmap(taps, pairs, absent)),
       html("div", { class: "stack" },
-        card("Loss", "Per 100 packets. Capture gaps are what the taps missed, not what the network lost.",
+        card("Loss", "Per 100 packets, without handshake retries. Capture gaps are what the taps missed, not what the network lost.",
           chart(lossByMinute, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, retransmitted: "on" }))),
         card("Round-trip time", "Means over connections. Base is each one's lowest, so the rest is queueing and delayed ACKs.",
           chart(rttByMinute, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, handshake: "complete" }))),
-        html("div", { class: "columns" }, worstPairs(pairs), worstLinks(links)))),
+        html("div", { class: "columns" }, worstPairs(pairs, paths.asymmetric_pct == null ? "Unknown." : empty), worstLinks(links, empty)))),
+    ...(tap ? [] : [serverCards(worstServers, empty)]),
   ];
 }
 
 function tiles(paths, loss, rtt, handshakes) {
+  const also = (count, text) => (count ? `; ${compact(count)} ${text}` : "");
+  const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = paths;
+  const asymmetricNote = least === most ? `of ${compact(paths.symmetric + paths.asymmetric + paths.one_way)} answered`
+    : `between ${percent(least ?? 0)} and ${percent(most)}, as a tap was away`;
+  const leftOut = loss.left_out_packets == null ? share(paths.partial, paths.partial + paths.connections)
+    : share(loss.left_out_packets, loss.left_out_packets + loss.packets);
   return html("div", { class: "tiles" },
     tile("Connections", compact(paths.connections), `${bytes(paths.bytes)} of payload`),
-    tile("Established", percent(handshakes.established_pct), `of ${compact(handshakes.attempts)} attempts`),
-    tile("Asymmetric", percent(paths.asymmetric_pct), `of ${compact(paths.connections - paths.no_reply)} answered`),
-    tile("Retransmitted", percent(loss.retransmitted_pct), `of ${compact(loss.packets)} packets`),
+    tile("Established", percent(handshakes.established_pct),
+      `of ${compact(handshakes.attempts)} attempts${also(handshakes.undetermined, "undetermined")}`),
+    tile("Asymmetric", asymmetric == null && least !== most ? "Unknown" : percent(asymmetric), asymmetricNote, asymmetric == null && "warn"),
+    tile("Retransmitted", percent(loss.retransmitted_pct),
+      `of ${compact(loss.packets)} packets${also(loss.handshake_retries, "handshake retries apart")}`),
     tile("Round trip", millis(rtt.rtt_mean_us), `base ${millis(rtt.rtt_base_us)}`),
-    tile("Partial records", percent(share(paths.partial, paths.partial + paths.connections)),
-      html("a", { href: linkTo("connections", { tap: state().tap, partial: "on" }) }, `${compact(paths.partial)}, kept out of rates`),
-      paths.partial ? "warn" : "good"));
+    tile(loss.left_out_packets == null ? "Connections left out" : "Packets left out", percent(leftOut),
+      html("a", { href: linkTo("connections", { tap: state().tap, partial: "on" }) }, `${compact(paths.partial)} partial connections`),
+      leftOut ? "warn" : "good"));
 }
 
-function worstPairs(pairs) {
+function worstPairs(pairs, empty) {
   const columns = [
     ["Out, back", (pair) => html("a", { href: pairLink(pair) }, `${pair.c2s_tap}, ${pair.s2c_tap}`)],
     ["#Connections", (pair) => exact(pair.asymmetric)],
   ];
-  return card("Most asymmetric pairs", "", table(columns, pairs.filter((pair) => pair.asymmetric).slice(0, ROWS_LISTED)));
+  return card("Most asymmetric pairs", "", table(columns, pairs.filter((pair) => pair.asymmetric).slice(0, ROWS_LISTED), empty));
 }
 
-function worstLinks(links) {
+function worstLinks(links, empty) {
   const href = (link) => linkTo("connections", { link: `${link.upstream_tap}>${link.downstream_tap}` });
   const columns = [
     ["Link", (link) => html("a", { href: href(link) }, `${link.upstream_tap} → ${link.downstream_tap}`)],
     ["#Segments", (link) => exact(link.lost_between_taps)],
   ];
-  return card("Loss between taps", "", table(columns, links));
+  return card("Loss between taps", "", table(columns, links, empty));
+}
+
+function serverCards([loss, rtt, handshakes], empty) {
+  const list = (title, rows, filter, ...columns) => {
+    const name = (row) => html("a", { href: linkTo("connections", { address: row.server, ...filter }) }, row.server);
+    const error = Math.max(0, ...rows.map((row) => row.error_pct));
+    return card(title, error >= 1 ? `Counts may be off by up to ${percent(error)}.` : "", table([["Server", name], ...columns], rows, empty));
+  };
+  const failed = (row) => row.attempts - row.complete - row.inferred;
+  return html("div", { class: "columns three" },
+    list("Servers with the most loss", loss, { retransmitted: "on" },
+      ["#Resent", (row) => exact(row.retransmissions)], ["#Of packets", (row) => percent(row.retransmitted_pct)]),
+    list("Servers with the most delay", rtt, {},
+      ["#Round trip", (row) => millis(row.rtt_mean_us)], ["#Connections", (row) => exact(row.connections)]),
+    list("Servers with the most failed handshakes", handshakes, {},
+      ["#Failed", (row) => exact(failed(row))], ["#Established", (row) => percent(row.established_pct)]));
 }

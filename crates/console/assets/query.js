@@ -30,11 +30,15 @@ let requests = new AbortController();
 // Why the answers for the current view may not be whole.
 export const problems = new Set();
 
+// Which taps were missing, and what that leaves open.
+export const notes = new Set();
+
 // Drops the requests of a view that is no longer wanted.
 export function cancelRequests() {
   requests.abort();
   requests = new AbortController();
   problems.clear();
+  notes.clear();
 }
 
 export async function ask(path, parameters = {}) {
@@ -44,6 +48,7 @@ export async function ask(path, parameters = {}) {
   if (!response.ok) throw new Error(await response.text());
   const answer = await response.json();
   answer?.problems?.forEach((problem) => problems.add(problem));
+  answer?.notes?.forEach((note) => notes.add(note));
   return answer;
 }
 

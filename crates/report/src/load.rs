@@ -24,14 +24,6 @@ pub fn each_minute(
         .try_buffered(MINUTES_AT_ONCE)
 }
 
-pub async fn merged(sink: &Sink, minutes: Range<u64>, wanted: Wanted) -> Result<Summary, SinkError> {
-    let merge = |mut all: Summary, (_, summary): (u64, Summary)| async move {
-        all.merge(&summary);
-        Ok(all)
-    };
-    each_minute(sink, minutes, wanted).try_fold(Summary::default(), merge).await
-}
-
 /// The summary of the latest minute before `minute` that has one.
 pub async fn latest_before(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Option<Summary>, SinkError> {
     match MinuteWalk::new(sink, SUMMARIES, 0..minute, Order::NewestFirst).next().await? {

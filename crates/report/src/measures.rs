@@ -1,6 +1,6 @@
 //! The columns that each report works out from an aggregate.
 
-use crosstap_export::summary::{Aggregate, Mean};
+use crosstap_export::summary::{Aggregate, Mean, Undetermined};
 use crosstap_record::{Handshake, Path};
 
 use crate::Kind;
@@ -8,16 +8,52 @@ use crate::text::Value;
 
 pub type Cells = Vec<(&'static str, Value)>;
 
-pub fn measures(kind: Kind, aggregate: &Aggregate) -> Cells {
+/// `asymmetric_pct` is unknown once there is an open `one_way` connection for this many asymmetric ones.
+const ASYMMETRIC_PER_OPEN: u64 = 4;
+
+/// `has_retired` says whether a tap was retired in the aggregate's time.
+pub fn measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
     let mut cells = vec![("connections", count(aggregate.connections()))];
     cells.extend(match kind {
-        Kind::Asymmetry => asymmetry(aggregate),
+        Kind::Asymmetry => asymmetry(aggregate, has_retired),
         Kind::Loss => loss(aggregate),
         Kind::Rtt => rtt(aggregate),
         Kind::Handshakes => handshakes(aggregate),
-        Kind::Taps => traffic(aggregate),
+        Kind::Taps | Kind::Gaps => traffic(aggregate),
     });
     cells.push(("partial", count(aggregate.left_out.get())));
+    cells
+}
+
+/// The columns that follow the first release's, so that those keep their places in CSV.
+pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
+    let Undetermined { unanswered, half_open, one_way, no_reply } = aggregate.undetermined;
+    let mut cells = match kind {
+        Kind::Asymmetry => {
+            let Routes { asymmetric, answered, open_one_way, open_no_reply } =
+                Routes::of(aggregate, has_retired);
+            let most = asymmetric + open_one_way + open_no_reply;
+            vec![
+                ("undetermined", count(one_way.get() + no_reply.get())),
+                ("maybe_one_way", count(one_way.get())),
+                ("maybe_no_reply", count(no_reply.get())),
+                ("asymmetric_min_pct", percent(Some(asymmetric), answered)),
+                ("asymmetric_max_pct", percent(Some(most), answered + open_no_reply)),
+            ]
+        }
+        Kind::Handshakes => vec![
+            ("undetermined", count(unanswered.get() + half_open.get())),
+            ("maybe_unanswered", count(unanswered.get())),
+            ("maybe_half_open", count(half_open.get())),
+            ("handshake_retries", sum(aggregate, "handshake_retries")),
+        ],
+        Kind::Loss => vec![
+            ("handshake_retries", sum(aggregate, "handshake_retries")),
+            ("left_out_packets", left_out_packets(aggregate)),
+        ],
+        Kind::Rtt | Kind::Taps | Kind::Gaps => Vec::new(),
+    };
+    cells.push(("other_taps", count(aggregate.partial.get().saturating_sub(aggregate.left_out.get()))));
     cells
 }
 
@@ -28,15 +64,52 @@ pub fn weight(kind: Kind, aggregate: &Aggregate) -> (u64, u64) {
         Kind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
         Kind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
         Kind::Handshakes => (aggregate.connections(), 0),
-        Kind::Taps => (0, 0),
+        Kind::Taps | Kind::Gaps => (0, 0),
     }
 }
 
-fn asymmetry(aggregate: &Aggregate) -> Cells {
-    let paths = |path: Path| aggregate.paths[path as usize].get();
-    let answered = aggregate.connections().saturating_sub(paths(Path::NoReply));
-    let mut cells: Cells = Path::ALL.iter().map(|&path| (path.as_str(), count(paths(path)))).collect();
-    cells.push(("asymmetric_pct", percent(Some(paths(Path::Asymmetric)), answered)));
+/// The counts behind the asymmetric share.
+struct Routes {
+    asymmetric: u64,
+    answered: u64,
+    /// These are asymmetric too if their other direction crossed a missing or retired tap.
+    open_one_way: u64,
+    open_no_reply: u64,
+}
+
+impl Routes {
+    fn of(aggregate: &Aggregate, has_retired: bool) -> Routes {
+        let paths = |path: Path| aggregate.paths[path as usize].get();
+        let open = |path, undetermined: u64| if has_retired { paths(path) } else { undetermined };
+        Routes {
+            asymmetric: paths(Path::Asymmetric),
+            answered: paths(Path::Symmetric) + paths(Path::Asymmetric) + paths(Path::OneWay),
+            open_one_way: open(Path::OneWay, aggregate.undetermined.one_way.get()),
+            open_no_reply: open(Path::NoReply, aggregate.undetermined.no_reply.get()),
+        }
+    }
+
+    /// A lone SYN is usually just that, so open `no_reply` connections only keep the share from being zero.
+    fn is_share_known(&self) -> bool {
+        self.open_one_way * ASYMMETRIC_PER_OPEN <= self.asymmetric
+            && (self.asymmetric > 0 || self.open_no_reply == 0)
+    }
+}
+
+fn asymmetry(aggregate: &Aggregate, has_retired: bool) -> Cells {
+    let certain = |path: Path| {
+        aggregate.paths[path as usize].get().saturating_sub(match path {
+            Path::OneWay => aggregate.undetermined.one_way.get(),
+            Path::NoReply => aggregate.undetermined.no_reply.get(),
+            Path::Symmetric | Path::Asymmetric => 0,
+        })
+    };
+    let routes = Routes::of(aggregate, has_retired);
+    let mut cells: Cells = Path::ALL.iter().map(|&path| (path.as_str(), count(certain(path)))).collect();
+    cells.push((
+        "asymmetric_pct",
+        percent(routes.is_share_known().then_some(routes.asymmetric), routes.answered),
+    ));
     cells.push(("bytes", sum(aggregate, "bytes")));
     cells
 }
@@ -75,7 +148,14 @@ fn handshakes(aggregate: &Aggregate) -> Cells {
     let established = ended(Handshake::Complete) + ended(Handshake::Inferred);
     let mut cells =
         vec![("attempts", count(attempts)), ("established_pct", percent(Some(established), attempts))];
-    cells.extend(Handshake::ALL.iter().map(|&handshake| (handshake.as_str(), count(ended(handshake)))));
+    let certain = |handshake| {
+        ended(handshake).saturating_sub(match handshake {
+            Handshake::Unanswered => aggregate.undetermined.unanswered.get(),
+            Handshake::HalfOpen => aggregate.undetermined.half_open.get(),
+            _ => 0,
+        })
+    };
+    cells.extend(Handshake::ALL.iter().map(|&handshake| (handshake.as_str(), count(certain(handshake)))));
     cells
 }
 
@@ -86,6 +166,13 @@ fn traffic(aggregate: &Aggregate) -> Cells {
         ("capture_gaps", sum(aggregate, "gaps")),
         ("made_partial", count(aggregate.made_partial)),
     ]
+}
+
+/// Version 1 did not count them.
+fn left_out_packets(aggregate: &Aggregate) -> Value {
+    let packets = aggregate.left_out_traffic.sum("packets");
+    let is_known = !aggregate.has_version_1 || aggregate.left_out.get() == 0;
+    if is_known { count(packets.unwrap_or(0)) } else { Value::Null }
 }
 
 pub fn count(count: u64) -> Value {
@@ -100,6 +187,6 @@ fn mean(mean: Mean) -> Value {
     mean.get().map_or(Value::Null, count)
 }
 
-fn percent(part: Option<u64>, whole: u64) -> Value {
+pub fn percent(part: Option<u64>, whole: u64) -> Value {
     part.filter(|_| whole > 0).map_or(Value::Null, |part| Value::Decimal(100.0 * part as f64 / whole as f64))
 }

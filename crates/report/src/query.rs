@@ -17,6 +17,8 @@ pub enum Kind {
     Handshakes,
     /// Each tap's traffic, gaps, lag, drops and clock offset
     Taps,
+    /// When each tap was missing or retired
+    Gaps,
 }
 
 /// What a report's rows stand for.
@@ -31,8 +33,10 @@ pub enum By {
     Site,
     /// A group of the prefix list
     Group,
-    /// Two taps in series (loss only)
+    /// Two taps in series (loss and rtt)
     Link,
+    /// The server addresses with the most loss, delay or failed handshakes
+    Server,
 }
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -52,6 +56,9 @@ pub struct Query {
     /// Only connections with an endpoint in this prefix group
     #[arg(long, value_name = "NAME")]
     pub group: Option<String>,
+    /// Only the way between two taps in series (loss and rtt)
+    #[arg(long, value_name = "UPSTREAM>DOWNSTREAM", value_parser = parse_link)]
+    pub link: Option<String>,
     /// Only the first N rows
     #[arg(long, value_name = "N")]
     pub limit: Option<usize>,
@@ -63,18 +70,28 @@ impl Query {
         let refuse = |problem| Err(ReportError::Question(problem));
         let by = self.by.unwrap_or(match kind {
             _ if self.group.is_some() => By::Group,
+            _ if self.link.is_some() => By::Link,
             Kind::Asymmetry => By::Pair,
             _ => By::Tap,
         });
+        let is_narrowed = self.tap.is_some() || self.site.is_some() || self.group.is_some();
         if self.time.is_backwards() {
             return refuse(BACKWARDS);
-        } else if kind == Kind::Taps && by != By::Tap {
-            return refuse("the taps report has a row for each tap, so it takes neither --by nor --group");
-        } else if by == By::Link && kind != Kind::Loss {
-            return refuse("only the loss report has rows by link");
+        } else if matches!(kind, Kind::Taps | Kind::Gaps) && by != By::Tap {
+            return refuse("this report has its rows by tap, so it takes none of --by, --group and --link");
+        } else if (by == By::Link || self.link.is_some()) && !matches!(kind, Kind::Loss | Kind::Rtt) {
+            return refuse("only the loss and rtt reports know links");
+        } else if self.link.is_some() && (is_narrowed || !matches!(by, By::Link | By::Total | By::Minute)) {
+            return refuse("--link goes with --by link, total or minute, and with no other filter");
+        } else if by == By::Server && kind == Kind::Asymmetry {
+            return refuse("only the loss, rtt and handshakes reports have rows by server");
+        } else if by == By::Server && is_narrowed {
+            return refuse("summaries do not split servers by tap, site or group; ask the records instead");
         }
         let scope = match (by, self.tap.is_some(), self.site.is_some(), self.group.is_some()) {
-            (By::Total | By::Minute, false, false, false) | (By::Link, _, _, false) => Scope::Total,
+            (By::Total | By::Minute, false, false, false) | (By::Link | By::Server, _, _, false) => {
+                Scope::Total
+            }
             (By::Total | By::Minute, true, _, false) | (By::Tap, _, _, false) => Scope::Tap,
             (By::Total | By::Minute, false, true, false) | (By::Site, false, _, false) => Scope::Site,
             (By::Total | By::Minute, false, false, true) | (By::Group, false, false, _) => Scope::Group,
@@ -88,6 +105,10 @@ impl Query {
         };
         Ok((by, scope))
     }
+}
+
+fn parse_link(text: &str) -> Result<String, &'static str> {
+    text.contains('>').then(|| text.to_owned()).ok_or("write two taps as 'A>B', in quotes for the shell")
 }
 
 pub(crate) const BACKWARDS: &str = "--from must be earlier than --to";

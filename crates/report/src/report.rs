@@ -1,27 +1,17 @@
-//! Builds a report's rows from summaries.
+//! Reads the summaries that a question needs, and builds its table.
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
-use std::io::{self, Write};
-
-use crate::text::{Format, RowPrinter, Value};
 use crosstap_export::Problem;
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{
-    Aggregate, HealthSample, Key, LinkStats, NO_NAME, NameId, Scope, Summary, Wanted,
-};
+use crosstap_export::summary::{Aggregate, LinkStats, NO_NAME, Summary, Wanted};
 use crosstap_sink::{Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 
-use crate::measures::{Cells, count, measures, weight};
-use crate::{By, Kind, Query, clocks, health, load};
-
-/// How many of a row's lossiest links the loss report names.
-const LINKS_NAMED: usize = 3;
-
-/// The columns that say what a row stands for.
-const KEY_COLUMNS: [&str; 8] =
-    ["minute", "tap", "c2s_tap", "s2c_tap", "upstream_tap", "downstream_tap", "site", "group"];
+use crate::measures::Cells;
+use crate::missing::MissingTaps;
+use crate::notes::Doubts;
+use crate::text::Value;
+use crate::view::{NO_KEY, View};
+use crate::{By, Kind, Query, Table, load};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReportError {
@@ -32,217 +22,85 @@ pub enum ReportError {
     Sink(#[from] SinkError),
 }
 
-#[derive(Clone, Debug, PartialEq, serde::Serialize)]
-pub struct Table {
-    pub columns: Vec<&'static str>,
-    pub rows: Vec<Vec<Value>>,
-    /// Why the rows may not be the whole answer.
-    pub problems: Vec<Problem>,
-}
-
-impl Table {
-    /// `width` is the screen's, if a table has to fit one.
-    pub fn print(&self, out: impl Write, format: Format, width: Option<usize>) -> io::Result<()> {
-        let columns = self.columns.iter().map(|&name| name.to_owned()).collect();
-        let mut printer = RowPrinter::new(io::BufWriter::new(out), format, columns)?;
-        printer.fit(width, self.columns.iter().take_while(|name| KEY_COLUMNS.contains(name)).count());
-        self.rows.iter().try_for_each(|row| printer.print(row))?;
-        printer.finish()
-    }
-}
-
 /// Answers from the sink's summaries alone. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
-    let plan = query.plan(kind)?;
-    let missing = audit(sink, query.time.minutes(), Source::Summaries);
-    let (mut table, missing) = futures::try_join!(tabulate(sink, kind, query, plan), missing)?;
-    table.problems.extend(missing);
+    let (by, scope) = query.plan(kind)?;
+    let blank = View { summary: &Summary::default(), kind, by, scope, query, has_retired: false };
+    let unpaired = audit(sink, query.time.minutes(), Source::Summaries);
+    let (mut table, unpaired) = futures::try_join!(tabulate(sink, blank), unpaired)?;
+    table.problems.extend(unpaired);
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
 }
 
-async fn tabulate(
-    sink: &Sink,
-    kind: Kind,
-    query: &Query,
-    (by, scope): (By, Scope),
-) -> Result<Table, SinkError> {
-    let mut problems = Vec::new();
-    let links = kind == Kind::Taps || (kind == Kind::Loss && matches!(by, By::Total | By::Tap | By::Link));
-    let (minutes, wanted) = (query.time.minutes(), Wanted { scope: Some(scope), links });
-    let nothing = Summary::default();
-    let blank = View { summary: &nothing, kind, by, scope, query };
-    let (header, rows) = if by == By::Minute {
-        let row = |minute: u64, aggregate: &Aggregate| {
-            [vec![("minute", Value::Time((minute * MINUTE_US) as i64))], measures(kind, aggregate)].concat()
-        };
-        let rows = load::each_minute(sink, minutes, wanted).try_filter_map(|(minute, summary)| {
-            problems.extend_from_slice(&summary.problems);
-            let aggregate = View { summary: &summary, ..blank }.aggregates().next();
-            std::future::ready(Ok(aggregate.map(|(_, aggregate)| row(minute, aggregate))))
-        });
-        (row(0, &Aggregate::default()), rows.try_collect().await?)
-    } else {
-        let summary = load::merged(sink, minutes.clone(), wanted).await?;
-        problems.extend_from_slice(&summary.problems);
-        let view = View { summary: &summary, ..blank };
-        match (kind, by) {
-            (Kind::Taps, _) => {
-                let before =
-                    load::latest_before(sink, minutes.start, Wanted { links: false, ..wanted }).await?;
-                problems.extend(before.iter().flat_map(|before| before.problems.clone()));
-                (blank.tap_row(NO_NAME, None, None), view.tap_rows(before.as_ref()))
-            }
-            (_, By::Link) => (blank.link_row(NO_KEY, &LinkStats::default()), view.link_rows()),
-            _ => (blank.aggregate_row(NO_KEY, &Aggregate::default(), &[]), view.aggregate_rows()),
+/// `blank` is the question's view of an empty summary.
+async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
+    let View { kind, by, scope, query, .. } = blank;
+    let is_of_links = by == By::Link || query.link.is_some();
+    let links =
+        is_of_links || kind == Kind::Taps || (kind == Kind::Loss && matches!(by, By::Total | By::Tap));
+    let wanted = Wanted { scope: Some(scope), links, servers: by == By::Server };
+
+    let (mut all, mut missing, mut doubts) = (Summary::default(), MissingTaps::default(), Doubts::default());
+    let mut rows = Vec::new();
+    let mut minutes = std::pin::pin!(load::each_minute(sink, query.time.minutes(), wanted));
+    while let Some((minute, summary)) = minutes.try_next().await? {
+        missing.add(minute, &summary);
+        doubts.add(&summary);
+        if by == By::Minute {
+            rows.extend(minute_row(minute, View { summary: &summary, ..blank }));
+            all.problems.extend(summary.problems);
+        } else {
+            all.merge(&summary);
         }
+    }
+
+    let mut problems = std::mem::take(&mut all.problems);
+    let view = View { summary: &all, has_retired: missing.has_retired(), ..blank };
+    let nothing = Aggregate::default();
+    let (mut header, mut rows) = match (kind, by) {
+        (Kind::Gaps, _) => (MissingTaps::blank_row(), missing.rows(query)),
+        (Kind::Taps, _) => {
+            let wanted = Wanted { links: false, ..wanted };
+            let before = load::latest_before(sink, query.time.minutes().start, wanted).await?;
+            problems.extend(before.iter().flat_map(|before| before.problems.clone()));
+            (blank.tap_row(NO_NAME, None, None), view.tap_rows(before.as_ref()))
+        }
+        (_, By::Minute) => (minute_cells(0, blank, &MissingTaps::default()), rows),
+        _ if is_of_links => (blank.link_row(NO_KEY, &LinkStats::default()), view.link_rows()),
+        (_, By::Server) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
+        _ => (blank.aggregate_row(NO_KEY, &nothing, &[]), view.aggregate_rows()),
     };
-    let rows = rows.into_iter().take(query.limit.unwrap_or(usize::MAX));
+    rows.truncate(query.limit.unwrap_or(usize::MAX));
+    if kind != Kind::Gaps && by != By::Minute {
+        let cells = missing.cells();
+        rows.iter_mut().chain([&mut header]).for_each(|row| row.extend_from_slice(&cells));
+    }
     Ok(Table {
         columns: header.into_iter().map(|(name, _)| name).collect(),
-        rows: rows.map(|row: Cells| row.into_iter().map(|(_, value)| value).collect()).collect(),
+        rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
+        notes: doubts.notes(kind, by, is_of_links, &missing),
         problems,
     })
 }
 
-const NO_KEY: Key = (NO_NAME, NO_NAME);
-
-/// A summary as one question sees it.
-#[derive(Clone, Copy)]
-struct View<'a> {
-    summary: &'a Summary,
-    kind: Kind,
-    by: By,
-    scope: Scope,
-    query: &'a Query,
+/// A minute has a row if it has traffic that passes the filters, or if a missing tap leaves that open.
+fn minute_row(minute: u64, view: View) -> Option<Cells> {
+    let mut missing = MissingTaps::default();
+    missing.add(minute, view.summary);
+    let has_traffic = match view.query.link {
+        Some(_) => view.links().next().is_some(),
+        None => view.aggregates().next().is_some(),
+    };
+    (has_traffic || missing.has_missing())
+        .then(|| minute_cells(minute, View { has_retired: missing.has_retired(), ..view }, &missing))
 }
 
-impl<'a> View<'a> {
-    fn name(self, id: NameId) -> Option<&'a str> {
-        self.summary.names.get(id)
-    }
-
-    fn names(self, (first, second): Key) -> [Option<&'a str>; 2] {
-        [self.name(first), self.name(second)]
-    }
-
-    fn site_of(self, tap: NameId) -> NameId {
-        self.summary.sites.get(&tap).copied().unwrap_or(NO_NAME)
-    }
-
-    fn text(self, id: NameId) -> Value {
-        self.name(id).filter(|name| !name.is_empty()).map_or(Value::Null, |name| Value::Text(name.to_owned()))
-    }
-
-    fn passes(self, filter: &Option<String>, id: NameId) -> bool {
-        filter.is_none() || filter.as_deref() == self.name(id)
-    }
-
-    fn is_wanted_tap(self, tap: NameId) -> bool {
-        self.passes(&self.query.tap, tap) && self.passes(&self.query.site, self.site_of(tap))
-    }
-
-    /// The rows that pass the filters.
-    fn aggregates(self) -> impl Iterator<Item = &'a (Key, Aggregate)> {
-        self.summary.tables.aggregates(self.scope).rows().iter().filter(move |&&((first, second), _)| {
-            match self.scope {
-                Scope::Total => true,
-                Scope::Tap => self.is_wanted_tap(first),
-                Scope::Pair => self.is_wanted_tap(first) || self.is_wanted_tap(second),
-                Scope::Site => self.passes(&self.query.site, first),
-                Scope::Group => self.passes(&self.query.group, first),
-            }
-        })
-    }
-
-    /// The links that lost segments and pass the filters, worst first.
-    fn lossy_links(self) -> Vec<&'a (Key, LinkStats)> {
-        let wanted = |&&((up, down), ref link): &&(Key, LinkStats)| {
-            link.lost > 0 && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
-        };
-        let mut links: Vec<_> = self.summary.tables.links.rows().iter().filter(wanted).collect();
-        links.sort_by_key(|(key, link)| (Reverse(link.lost), self.names(*key)));
-        links
-    }
-
-    fn aggregate_rows(self) -> Vec<Cells> {
-        let mut aggregates: Vec<_> = self.aggregates().collect();
-        aggregates
-            .sort_by_cached_key(|(key, aggregate)| (Reverse(weight(self.kind, aggregate)), self.names(*key)));
-        let links = self.lossy_links();
-        aggregates.into_iter().map(|(key, aggregate)| self.aggregate_row(*key, aggregate, &links)).collect()
-    }
-
-    fn aggregate_row(
-        self,
-        (first, second): Key,
-        aggregate: &Aggregate,
-        links: &[&(Key, LinkStats)],
-    ) -> Cells {
-        let mut cells = match self.by {
-            By::Tap => vec![("tap", self.text(first))],
-            By::Pair => vec![("c2s_tap", self.text(first)), ("s2c_tap", self.text(second))],
-            By::Site => vec![("site", self.text(first))],
-            By::Group => vec![("group", self.text(first))],
-            By::Total | By::Minute | By::Link => Vec::new(),
-        };
-        cells.extend(measures(self.kind, aggregate));
-        if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && self.scope != Scope::Group {
-            let keys = links.iter().map(|(key, _)| *key);
-            let own = keys.filter(|&(up, down)| self.by == By::Total || up == first || down == first);
-            let named =
-                own.take(LINKS_NAMED).map(|key| self.names(key).map(Option::unwrap_or_default).join(">"));
-            cells.push(("lossy_links", Value::List(named.collect())));
-        }
-        cells
-    }
-
-    fn link_rows(self) -> Vec<Cells> {
-        self.lossy_links().into_iter().map(|(key, link)| self.link_row(*key, link)).collect()
-    }
-
-    fn link_row(self, (up, down): Key, link: &LinkStats) -> Cells {
-        vec![
-            ("upstream_tap", self.text(up)),
-            ("downstream_tap", self.text(down)),
-            ("lost_between_taps", count(link.lost)),
-            ("directions", count(link.lossy_directions)),
-        ]
-    }
-
-    /// Includes the taps that saw nothing, if the cluster reported their health.
-    fn tap_rows(self, before: Option<&Summary>) -> Vec<Cells> {
-        let sampled = self.summary.tables.health.rows().iter().map(|(key, _)| key.0);
-        let taps =
-            self.aggregates().map(|(key, _)| key.0).chain(sampled.filter(|&tap| self.is_wanted_tap(tap)));
-        let taps: BTreeSet<_> = taps.map(|tap| (self.name(tap), tap)).collect();
-        let offsets = clocks::offsets(self.summary);
-        taps.into_iter().map(|(_, tap)| self.tap_row(tap, before, offsets.get(&tap))).collect()
-    }
-
-    fn tap_row(self, tap: NameId, before: Option<&Summary>, offset: Option<&clocks::Offset>) -> Cells {
-        let aggregate =
-            self.summary.tables.aggregates(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
-        let name = self.name(tap).unwrap_or_default();
-        let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
-        cells.extend(measures(Kind::Taps, &aggregate));
-        // A tap that was not sampled when others were is new, so its totals began in the range.
-        let before = before.map(|before| (samples(before, name), before.tables.health.rows()));
-        let before = before.filter(|(own, all)| !own.is_empty() || all.is_empty()).map(|(own, _)| own);
-        cells.extend(health::feed_health(samples(self.summary, name), before));
-        cells.push(("clock_offset_us", offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us))));
-        cells.push((
-            "clock_error_us",
-            offset.and_then(|offset| offset.error_us).map_or(Value::Null, Value::Number),
-        ));
-        cells
-    }
-}
-
-fn samples<'a>(summary: &'a Summary, tap: &str) -> &'a [HealthSample] {
-    summary
-        .names
-        .find(tap)
-        .and_then(|tap| summary.tables.health.get((tap, NO_NAME)))
-        .map_or(&[], Vec::as_slice)
+fn minute_cells(minute: u64, view: View, missing: &MissingTaps) -> Cells {
+    let nothing = Aggregate::default();
+    let measures = match view.query.link {
+        Some(_) => view.link_measures(view.links().next().map(|(_, link)| link)),
+        None => view.aggregate_row(NO_KEY, view.aggregates().next().map_or(&nothing, |(_, row)| row), &[]),
+    };
+    [vec![("minute", Value::Time((minute * MINUTE_US) as i64))], measures, missing.cells()].concat()
 }

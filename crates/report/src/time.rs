@@ -6,13 +6,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use chrono::{DateTime, NaiveDateTime};
 use crosstap_export::layout::{MINUTE_US, minute_of};
 
-/// A range of `last_seen`, in microseconds since the Unix epoch.
+/// A range of time, in microseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct TimeRange {
-    /// Only connections last seen at or after TIME: "2027-01-05 09:30" (UTC), RFC 3339, or an age such as 15m
+    /// Only events, or records last seen, at or after TIME: "2027-01-05 09:30" (UTC), RFC 3339, or an age such as 15m
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]
     pub from_us: Option<u64>,
-    /// Only connections last seen before TIME
+    /// Only events, or records last seen, before TIME
     #[arg(long = "to", value_name = "TIME", value_parser = parse_time)]
     pub to_us: Option<u64>,
 }

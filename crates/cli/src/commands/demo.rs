@@ -120,6 +120,8 @@ async fn reports(sink: &Sink) -> anyhow::Result<String> {
         let mut table = crosstap_report::report(sink, kind, &Query { by, ..Query::default() }).await?;
         let more = table.rows.len().saturating_sub(ROWS_SHOWN);
         table.rows.truncate(ROWS_SHOWN);
+        // The first table's notes name the missing taps for all.
+        table.notes.retain(|_| kind == Kind::Handshakes);
         table.print(&mut text, Format::Table, output::screen_width())?;
         if more > 0 {
             writeln!(text, "and {}", output::counted(more as u64, "more row"))?;

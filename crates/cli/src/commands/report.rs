@@ -24,6 +24,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
     let table = report(&sink, args.kind, &args.query).await?;
     table.print(std::io::stdout().lock(), args.format, output::screen_width())?;
+    if args.format != Format::Table {
+        table.print_notes(std::io::stderr().lock(), "crosstap: ", None)?;
+    }
     output::check_whole(table.problems)?;
     if table.rows.is_empty() {
         output::explain_empty(&sink, &args.sink).await?;

@@ -69,7 +69,7 @@ async fn a_bad_parameter_is_named() {
         ("/api/records?address=10.0.0.300", "10.0.0.300"),
         ("/api/report/loss?from=yesterday", "yesterday"),
         ("/api/report/loss?help", "--help"),
-        ("/api/report/rtt?by=link", "only the loss report"),
+        ("/api/report/handshakes?by=link", "only the loss and rtt reports"),
     ] {
         let (status, answer) = server.get(path, "Host: localhost").await;
         assert!(status == 400 && answer.contains(cause), "{answer}");

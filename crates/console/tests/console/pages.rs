@@ -1,9 +1,13 @@
 //! Each view, as headless Chromium renders it.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_record::Path as Route;
+use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
+use crosstap_record::{Direction, Handshake, PartialReason, Path as Route, Record};
+use crosstap_report::parse_time;
+use crosstap_sink::Sink;
 use crosstap_testkit::find_program;
 use serde_json::json;
 
@@ -80,4 +84,48 @@ async fn damaged_files_are_named_above_the_rest_of_the_view() {
         assert!(page.contains(&format!("{path}: it is damaged")), "{page}");
         assert!(page.matches("<section>").count() > 1, "{page}");
     }
+}
+
+#[tokio::test]
+async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    let taps = vec![("east".to_owned(), String::new()), ("west".to_owned(), String::new())];
+    let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
+    let time_us = parse_time("2027-01-15 10:00:20").unwrap();
+    let mut record = Record {
+        last_seen_us: time_us,
+        handshake: Handshake::Inferred,
+        path: Route::OneWay,
+        missing_taps: [1][..].into(),
+        rtt_taps: None,
+        c2s: Direction {
+            packets: 50,
+            retransmissions: Some(1),
+            taps: [0][..].into(),
+            ..Direction::default()
+        },
+        s2c: Direction::default(),
+        ..server.records[0].clone()
+    };
+    record.partial_reasons.insert(PartialReason::TapGap);
+    exporter.push(&record);
+    exporter.note_gap(1, time_us..time_us + 10_000_000);
+    let sink = Sink::open(server.dir.path().to_str().unwrap()).unwrap();
+    for file in seal("n2", vec![exporter.cut()]) {
+        sink.put(&file.path, file.bytes).await.unwrap();
+    }
+
+    let overview = render(&chromium, &server, "?range=15m").await;
+    for truth in [
+        "Tap west was missing from 2027-01-15T10:00:20Z to 2027-01-15T10:00:30Z.",
+        "<span>Asymmetric</span><b class=\"warn\">Unknown</b>",
+        "<span>Retransmitted</span><b>2%</b>",
+        "Loss between taps</h2><p class=\"note\"></p><p>Unknown",
+        "minute missing",
+    ] {
+        assert!(overview.contains(truth), "{truth}: {overview}");
+    }
+    assert!(render(&chromium, &server, "?view=connections&range=15m").await.contains("maybe one_way"));
+    assert!(render(&chromium, &server, "?view=health&range=15m").await.contains(">2027-01-15 10:00:30<"));
 }

@@ -6,7 +6,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::version_1::AggregateV1;
-use super::{HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Summary, Table, Tables, Wanted};
+use super::{
+    HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Scope, Summary, Table, Tables, Wanted,
+};
 use crate::{ExportFile, FormatError, Labels, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
@@ -27,6 +29,7 @@ struct FileBody<'a> {
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
     clock_corrections_us: Vec<(NameId, i64)>,
     absences: &'a [u8],
+    servers: &'a [u8],
     /// Says how to read the rows.
     #[serde(skip)]
     is_version_1: bool,
@@ -130,7 +133,7 @@ impl Summary {
             self.clock_corrections_us.insert(own_key((place, 0), &ids)?.0, correction_us);
         }
         for (scope, (table, rows)) in self.tables.aggregates.iter_mut().zip(contents.aggregates).enumerate() {
-            if wanted.scope.is_none_or(|wanted| wanted as usize == scope) {
+            if wanted.scope.is_none_or(|wanted| wanted as usize == scope) || scope == Scope::Tap as usize {
                 match contents.is_version_1 {
                     true => add_rows_from::<AggregateV1, _>(table, rows, &ids)?,
                     false => add_rows(table, rows, &ids)?,
@@ -142,6 +145,9 @@ impl Summary {
         }
         add_rows(&mut self.tables.health, contents.health, &ids)?;
         add_rows(&mut self.tables.absences, contents.absences, &ids)?;
+        if wanted.servers {
+            self.tables.servers.add_encoded(contents.servers).map_err(FormatError::damaged)?;
+        }
         Ok(contents.covers)
     }
 }
@@ -177,6 +183,7 @@ fn encode(
         links: &links,
         health: &health,
         absences: &absences,
+        servers: &tables.servers.encode().expect(PLAIN_DATA),
         is_version_1: false,
     };
     contents.encode()
@@ -239,6 +246,7 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 health,
                 clock_corrections_us: Vec::new(),
                 absences: &[],
+                servers: &[],
                 is_version_1: true,
             })
         }

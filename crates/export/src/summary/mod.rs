@@ -6,6 +6,7 @@
 mod absence;
 mod file;
 mod rows;
+mod servers;
 mod summariser;
 mod version_1;
 
@@ -16,6 +17,7 @@ pub use absence::Absence;
 pub(crate) use absence::Gaps;
 pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
 pub use rows::{Aggregate, Count, HealthSample, LinkStats, Mean, Merge, TrafficSums, Undetermined};
+pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
 
 use crate::Problem;
@@ -45,13 +47,14 @@ const SCOPES: usize = 5;
 /// Which tables to read from files.
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {
-    /// `None` is all of them.
+    /// `None` is all of them. The small table of taps is always read.
     pub scope: Option<Scope>,
     pub links: bool,
+    pub servers: bool,
 }
 
 impl Wanted {
-    pub const ALL: Wanted = Wanted { scope: None, links: true };
+    pub const ALL: Wanted = Wanted { scope: None, links: true, servers: true };
 }
 
 /// Tables whose keys are numbered names.
@@ -76,6 +79,7 @@ pub struct Tables {
     pub health: Table<Vec<HealthSample>>,
     /// By tap. It means something only within one minute.
     pub absences: Table<Absence>,
+    pub servers: Servers,
 }
 
 impl Tables {
@@ -89,7 +93,9 @@ impl Tables {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.aggregates.iter().map(Table::memory_bytes).sum::<usize>() + self.links.memory_bytes()
+        self.aggregates.iter().map(Table::memory_bytes).sum::<usize>()
+            + self.links.memory_bytes()
+            + self.servers.memory_bytes()
     }
 }
 
@@ -106,6 +112,7 @@ impl Summary {
         self.tables.links.merge(&other.tables.links, own);
         self.tables.health.merge(&other.tables.health, own);
         self.tables.absences.merge(&other.tables.absences, own);
+        self.tables.servers.merge(&other.tables.servers);
     }
 }
 

@@ -83,6 +83,7 @@ impl Minute {
             aggregate.add_direction(booking, 0);
             aggregate.add_direction(booking, 1);
         };
+        add_to(tables.servers.row(booking.server.ip()));
         if !labels.groups().names().is_empty() {
             let [client, server] =
                 [booking.client, booking.server].map(|end| labels.groups().group_of(end.ip()));

@@ -62,7 +62,7 @@ impl Value {
         if is_text && runs { format!("'{text}") } else { text }
     }
 
-    pub(super) fn for_table(&self) -> String {
+    pub(crate) fn for_table(&self) -> String {
         let text = match self {
             Value::Decimal(decimal) => format!("{decimal:.3}"),
             Value::Time(time_us) => time_text(*time_us).replace(".000000Z", "Z"),

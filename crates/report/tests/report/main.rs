@@ -1,5 +1,6 @@
 mod fixture;
 mod lookup;
+mod missing;
 mod queries;
 mod reports;
 mod roll_ups;

@@ -19,19 +19,37 @@ fn measures(kind: Kind) -> String {
         columns.iter().map(|(column, name)| format!("{} AS {name}", sum(column))).collect()
     };
     let count = |condition: &str| format!("count(*) FILTER (whole AND {condition})");
+    // The last two values are conclusions from absence.
     let counts = |column: &str, values: &[&str]| -> Vec<String> {
-        values
-            .iter()
-            .map(|value| format!("{} AS \"{value}\"", count(&format!("{column} = '{value}'"))))
+        let (seen, absent) = values.split_at(values.len() - 2);
+        let named = |condition: String, name: &str| format!("{} AS \"{name}\"", count(&condition));
+        let absent_columns = absent.iter().flat_map(|value| {
+            [
+                named(format!("{column} = '{value}' AND NOT r.partial"), value),
+                named(format!("{column} = '{value}' AND r.partial"), &format!("maybe_{value}")),
+            ]
+        });
+        (seen.iter().map(|value| named(format!("{column} = '{value}'"), value)).chain(absent_columns))
+            .chain([named(format!("{column} IN ('{}') AND r.partial", absent.join("', '")), "undetermined")])
             .collect()
     };
+    let retries = format!("{} AS handshake_retries", sum("retries"));
     let percent =
         |part: String, whole: String, name: &str| format!("100.0 * {part} / nullif({whole}, 0) AS {name}");
     let mean = |column: &str, name: &str| format!("floor(avg(r.{column}) FILTER (whole))::BIGINT AS {name}");
     let mut columns = match kind {
         Kind::Asymmetry => [
             counts("path", &["symmetric", "asymmetric", "one_way", "no_reply"]),
-            vec![percent(count("path = 'asymmetric'"), count("path != 'no_reply'"), "asymmetric_pct")],
+            {
+                let [asymmetric, answered] = ["path = 'asymmetric'", "path != 'no_reply'"].map(count);
+                let [one_way, no_reply] = ["one_way", "no_reply"].map(|path| count(&format!("r.partial AND path = '{path}'")));
+                let is_known = format!("4 * {one_way} <= {asymmetric} AND ({asymmetric} > 0 OR {no_reply} = 0)");
+                vec![
+                    percent(format!("if({is_known}, {asymmetric}, NULL)"), answered.clone(), "asymmetric_pct"),
+                    percent(asymmetric.clone(), answered.clone(), "asymmetric_min_pct"),
+                    percent(format!("({asymmetric} + {one_way} + {no_reply})"), format!("{answered} + {no_reply}"), "asymmetric_max_pct"),
+                ]
+            },
             sums(&[("bytes", "bytes")]),
         ]
         .concat(),
@@ -43,7 +61,8 @@ fn measures(kind: Kind) -> String {
                 ("gaps", "capture_gaps"),
                 ("gap_bytes", "capture_gap_bytes"),
             ]),
-            vec![percent(sum("retransmissions"), sum("packets"), "retransmitted_pct")],
+            vec![percent(sum("retransmissions"), sum("packets"), "retransmitted_pct"), retries],
+            vec!["coalesce(sum(c2s_packets * c::INT + s2c_packets * s::INT) FILTER (NOT whole), 0)::BIGINT AS left_out_packets".into()],
         ]
         .concat(),
         Kind::Rtt => vec![
@@ -59,14 +78,15 @@ fn measures(kind: Kind) -> String {
             let established = count("handshake IN ('complete', 'inferred')");
             let ends = counts(
                 "handshake",
-                &["complete", "inferred", "refused", "unanswered", "half_open", "midstream"],
+                &["complete", "inferred", "refused", "midstream", "unanswered", "half_open"],
             );
-            [ends, vec![format!("{attempts} AS attempts"), percent(established, attempts, "established_pct")]]
+            [ends, vec![format!("{attempts} AS attempts"), percent(established, attempts, "established_pct"), retries]]
                 .concat()
         }
-        Kind::Taps => sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")]),
+        Kind::Taps | Kind::Gaps => sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")]),
     };
     columns.push("count(*) FILTER (whole) AS connections, count(*) FILTER (NOT whole) AS partial".into());
+    columns.push(format!("{} AS other_taps", count("r.partial")));
     columns.join(", ")
 }
 
@@ -78,6 +98,7 @@ const BY_SITE: &str =
     FROM (SELECT *, unnest(list_distinct(sites(c2s_taps || s2c_taps))) AS site FROM records)";
 const BY_PAIR: &str = "SELECT *, true AS c, true AS s, unnest(or_none(s2c_taps)) AS s2c_tap
     FROM (SELECT *, unnest(or_none(c2s_taps)) AS c2s_tap FROM records)";
+const BY_SERVER: &str = "SELECT *, true AS c, true AS s, server_ip AS server FROM records";
 const BY_GROUP: &str = "SELECT *, true AS c, true AS s,
     unnest(list_distinct([group_of(client_ip), group_of(server_ip)])) AS \"group\" FROM records";
 
@@ -91,16 +112,25 @@ fn preamble(fixture: &Fixture) -> String {
              WHEN octet(ip, 1) = 100 AND octet(ip, 2) BETWEEN 80 AND 127 THEN 'subscribers'
              WHEN octet(ip, 1) >= 128 THEN '=upper()' END;
          CREATE TABLE records AS SELECT *, partial_scope IS DISTINCT FROM 'own_taps' AS whole, epoch_us(last_seen) AS last_us,
+             if(handshake IN ('refused', 'unanswered', 'half_open'), coalesce(c2s_retransmissions, 0), 0) AS c2s_retries,
+             0 AS s2c_retries,
              strftime(make_timestamp(epoch_us(last_seen)), '%Y-%m-%dT%H:%M:00.000000Z') AS minute FROM '{}';",
         fixture.glob()
     )
 }
 
+/// They have tests of their own.
+const MISSING_COLUMNS: usize = 4;
+
 /// Compares the columns that `expected` has, and ignores the order of rows.
 fn assert_same(question: &str, actual: Vec<Value>, expected: &[Value], unchecked: usize) {
     assert!(!expected.is_empty(), "{question}");
     let columns: Vec<&String> = expected[0].as_object().unwrap().keys().collect();
-    assert_eq!(actual[0].as_object().unwrap().len(), columns.len() + unchecked, "{question}");
+    assert_eq!(
+        actual[0].as_object().unwrap().len(),
+        columns.len() + unchecked + MISSING_COLUMNS,
+        "{question}"
+    );
     let show = |rows: &[Value]| {
         let cell = |value: &Value| {
             if value.is_f64() { format!("{:.6}", value.as_f64().unwrap()) } else { value.to_string() }
@@ -161,7 +191,9 @@ async fn every_report_equals_duckdb_on_the_records() {
            FROM (SELECT c2s_lost_between AS link, c2s_lost_between_taps AS lost FROM records WHERE whole UNION ALL
                  SELECT s2c_lost_between, s2c_lost_between_taps FROM records WHERE whole)
            WHERE lost > 0 GROUP BY ALL ORDER BY 3 DESC, 1, 2"));
-    assert_eq!(fixture.report(Kind::Loss, &options("--by link")).await, links);
+    let actual = fixture.report(Kind::Loss, &options("--by link")).await;
+    assert!(actual.is_sorted_by_key(|link| -link["lost_between_taps"].as_i64().unwrap()));
+    assert_same("links", actual, &links, 0);
     let worst = links[..3]
         .iter()
         .map(|link| format!("{}>{}", link["upstream_tap"], link["downstream_tap"]).replace('"', ""));
@@ -179,6 +211,44 @@ async fn every_report_equals_duckdb_on_the_records() {
     ));
     let health_and_clock = 6;
     assert_same("taps", fixture.report(Kind::Taps, &Query::default()).await, &taps, health_and_clock);
+}
+
+#[tokio::test]
+async fn the_worst_servers_lead_and_equal_duckdb_on_the_records() {
+    let Some(duckdb) = DuckDb::find() else { return };
+    let mut fixture = Fixture::empty();
+    // Five busy servers, among more than the table holds.
+    for (record, number) in fixture.records.iter_mut().step_by(2).zip((0..5).cycle()) {
+        record.server.set_ip([192, 0, 2, number].into());
+    }
+    fixture.publish(&fixture.commits().concat()).await;
+    roll_up(&fixture.sink).await.unwrap();
+    for (kind, rank) in
+        [(Kind::Loss, "retransmissions"), (Kind::Handshakes, "attempts"), (Kind::Rtt, "rtt_mean_us")]
+    {
+        let mut rows = fixture.report(kind, &options("--by server")).await;
+        assert!(rows[..5].is_sorted_by_key(|row| -row[rank].as_i64().unwrap()) || kind == Kind::Handshakes);
+        let is_busy = |row: &Value| row["server"].as_str().unwrap().starts_with("192.0.2.");
+        assert!(rows[..5].iter().all(is_busy) || kind == Kind::Rtt, "{kind:?}");
+        rows.retain(is_busy);
+        let expected = duckdb.query(&format!(
+            "{} SELECT server, {} FROM ({BY_SERVER}) r WHERE server LIKE '192.0.2.%' GROUP BY ALL",
+            preamble(&fixture),
+            measures(kind)
+        ));
+        assert_same(&format!("{kind:?}"), rows, &expected, 1);
+    }
+}
+
+#[tokio::test]
+async fn a_links_minutes_add_up_to_its_row() {
+    let fixture = Fixture::full().await;
+    let worst = fixture.report(Kind::Loss, &options("--by link")).await.remove(0);
+    let link = format!("--link {}>{}", worst["upstream_tap"], worst["downstream_tap"]).replace('"', "");
+    let minutes = fixture.report(Kind::Loss, &options(&format!("{link} --by minute"))).await;
+    let lost: Vec<u64> = minutes.iter().filter_map(|row| row["lost_between_taps"].as_u64()).collect();
+    assert!(lost.len() > 1 && worst["lost_between_taps"] == lost.iter().sum::<u64>(), "{minutes:?}");
+    assert_eq!(fixture.report(Kind::Loss, &options(&link)).await, [worst]);
 }
 
 #[tokio::test]
@@ -201,7 +271,13 @@ async fn a_question_that_summaries_cannot_answer_is_refused() {
         (Kind::Loss, "--by tap --group business"),
         (Kind::Loss, "--group business --site dc1"),
         (Kind::Loss, "--by site --tap dc1-tap01"),
-        (Kind::Rtt, "--by link"),
+        (Kind::Handshakes, "--by link"),
+        (Kind::Handshakes, "--link a>b --by minute"),
+        (Kind::Loss, "--link a>b --by tap"),
+        (Kind::Loss, "--link a>b --site dc1"),
+        (Kind::Asymmetry, "--by server"),
+        (Kind::Loss, "--by server --tap dc1-tap01"),
+        (Kind::Gaps, "--by minute"),
         (Kind::Taps, "--by pair"),
         (Kind::Rtt, "--from 2027-01-02 --to 2027-01-01"),
     ] {

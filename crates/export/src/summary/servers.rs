@@ -1,0 +1,193 @@
+//! The sums of the servers that matter most, in bounded room.
+//!
+//! When the table is full, the servers that lead by no [`Measure`] are dropped. The most that any of them had is
+//! remembered, which bounds what a server's row can lack.
+
+use std::net::IpAddr;
+
+use crosstap_record::Handshake;
+use serde::{Deserialize, Serialize};
+
+use super::{Aggregate, Merge};
+
+/// The most rows that a worker holds for a minute, and that a file has.
+const WRITTEN_ROWS: usize = 1024;
+/// The most that a reader holds between two files.
+const MERGED_ROWS: usize = 16 * WRITTEN_ROWS;
+
+/// What a server can lead by. The last two are what the rates are taken of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Measure {
+    Retransmissions,
+    RttSum,
+    FailedHandshakes,
+    Packets,
+    Connections,
+}
+
+/// By [`Measure`].
+type Amounts = [u64; 5];
+
+/// Corrections are negative, and count by their size.
+fn amounts(aggregate: &Aggregate) -> Amounts {
+    let traffic = |column| aggregate.traffic.signed_sum(column).unwrap_or_default().0;
+    let failed = [Handshake::Refused, Handshake::Unanswered, Handshake::HalfOpen];
+    [
+        traffic("retransmissions"),
+        aggregate.rtt_mean_us.sum.0,
+        failed.iter().map(|&handshake| aggregate.handshakes[handshake as usize].0).fold(0, i64::wrapping_add),
+        traffic("packets"),
+        aggregate.paths.iter().map(|count| count.0).fold(0, i64::wrapping_add),
+    ]
+    .map(i64::unsigned_abs)
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Servers {
+    #[serde(skip)]
+    indexes: foldhash::HashMap<IpAddr, u32>,
+    rows: Vec<Server>,
+    /// Summed over every time that rows were dropped: the most that one of them had.
+    dropped: Amounts,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Server {
+    pub address: IpAddr,
+    pub aggregate: Aggregate,
+    /// The part of [`Servers::dropped`] from the times at which this row was kept.
+    survived: Amounts,
+}
+
+impl Server {
+    pub fn amount(&self, measure: Measure) -> u64 {
+        amounts(&self.aggregate)[measure as usize]
+    }
+}
+
+impl Servers {
+    pub fn rows(&self) -> &[Server] {
+        &self.rows
+    }
+
+    /// The most by which the server's amount can differ from the truth.
+    pub fn error(&self, server: &Server, measure: Measure) -> u64 {
+        self.dropped[measure as usize].saturating_sub(server.survived[measure as usize])
+    }
+
+    #[inline]
+    pub(super) fn row(&mut self, address: IpAddr) -> &mut Aggregate {
+        let index = self.indexes.get(&address).copied().unwrap_or_else(|| {
+            self.limit(WRITTEN_ROWS - 1);
+            self.append(address)
+        });
+        &mut self.rows[index as usize].aggregate
+    }
+
+    pub(super) fn merge(&mut self, other: &Servers) {
+        add(&mut self.dropped, &other.dropped);
+        for server in &other.rows {
+            let index =
+                self.indexes.get(&server.address).copied().unwrap_or_else(|| self.append(server.address));
+            let own = &mut self.rows[index as usize];
+            own.aggregate.merge(&server.aggregate);
+            add(&mut own.survived, &server.survived);
+        }
+        self.limit(MERGED_ROWS);
+    }
+
+    pub(super) fn encode(&self) -> postcard::Result<Vec<u8>> {
+        let mut written = self.clone();
+        written.limit(WRITTEN_ROWS);
+        postcard::to_extend(&written, Vec::new())
+    }
+
+    /// A version 1 file has no bytes for this table.
+    pub(super) fn add_encoded(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if !bytes.is_empty() {
+            self.merge(&postcard::from_bytes(bytes)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.rows.capacity() * size_of::<Server>() + self.indexes.capacity() * size_of::<(IpAddr, u32)>()
+    }
+
+    fn append(&mut self, address: IpAddr) -> u32 {
+        let index = self.rows.len() as u32;
+        self.rows.push(Server { address, aggregate: Aggregate::default(), survived: Amounts::default() });
+        self.indexes.insert(address, index);
+        index
+    }
+
+    /// If there are over `max_rows`, keeps up to an eighth as many by each measure. Equals are kept or dropped
+    /// together, so the order of the rows does not matter.
+    fn limit(&mut self, max_rows: usize) {
+        if self.rows.len() <= max_rows {
+            return;
+        }
+        let all: Vec<Amounts> = self.rows.iter().map(|server| amounts(&server.aggregate)).collect();
+        let bars: Amounts = std::array::from_fn(|measure| {
+            let mut column: Vec<u64> = all.iter().map(|amounts| amounts[measure]).collect();
+            *column.select_nth_unstable_by(max_rows / 8, |a, b| b.cmp(a)).1
+        });
+        let (mut all, mut dropped) = (all.iter(), Amounts::default());
+        self.rows.retain(|_| {
+            let amounts = all.next().expect("one for each row");
+            let leads = amounts.iter().zip(&bars).any(|(amount, bar)| amount > bar);
+            if !leads {
+                dropped.iter_mut().zip(amounts).for_each(|(most, &amount)| *most = amount.max(*most));
+            }
+            leads
+        });
+        add(&mut self.dropped, &dropped);
+        self.indexes.clear();
+        for (server, index) in self.rows.iter_mut().zip(0..) {
+            add(&mut server.survived, &dropped);
+            self.indexes.insert(server.address, index);
+        }
+    }
+}
+
+fn add(sums: &mut Amounts, terms: &Amounts) {
+    sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum = sum.saturating_add(*term));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    /// Server n fails every nth handshake, beside a scan of 30,000 addresses.
+    #[test]
+    fn beside_a_scan_the_worst_servers_are_exact_and_the_others_within_their_error() {
+        let (mut all, mut truth) = (Servers::default(), BTreeMap::<IpAddr, u64>::new());
+        for commit in 0..10 {
+            let mut servers = Servers::default();
+            for turn in commit * 3000 + 1..=(commit + 1) * 3000 {
+                for number in (1..2000).filter(|number| turn % number == 0).chain([1_000_000 + turn]) {
+                    let address = Ipv4Addr::from_bits(number).into();
+                    servers.row(address).handshakes[Handshake::Unanswered as usize].add(1);
+                    *truth.entry(address).or_default() += 1;
+                }
+                assert!(servers.rows.len() <= WRITTEN_ROWS);
+            }
+            all.add_encoded(&servers.encode().unwrap()).unwrap();
+        }
+        let mut rolled_up = Servers::default();
+        rolled_up.add_encoded(&all.encode().unwrap()).unwrap();
+        assert!(rolled_up.rows.len() <= WRITTEN_ROWS);
+        let measure = Measure::FailedHandshakes;
+        for server in &rolled_up.rows {
+            let error = rolled_up.error(server, measure);
+            assert!(truth[&server.address] - server.amount(measure) <= error, "{}", server.address);
+        }
+        for (address, &failed) in truth.iter().take(20) {
+            let server = &rolled_up.rows[rolled_up.indexes[address] as usize];
+            assert_eq!(server.amount(measure), failed);
+        }
+    }
+}

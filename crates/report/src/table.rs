@@ -1,0 +1,58 @@
+//! A report's answer, and how it is printed.
+
+use std::io::{self, Write};
+
+use crosstap_export::Problem;
+
+use crate::text::{Format, RowPrinter, Value};
+
+/// The columns that say what a row stands for.
+const KEY_COLUMNS: [&str; 9] =
+    ["minute", "tap", "c2s_tap", "s2c_tap", "upstream_tap", "downstream_tap", "site", "group", "server"];
+/// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are minutes.
+const NOTED_COLUMNS: [&str; 3] = ["missing_from", "missing_to", "retired_taps"];
+
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct Table {
+    pub columns: Vec<&'static str>,
+    pub rows: Vec<Vec<Value>>,
+    /// Sentences on the taps that were missing, and on what the rows leave open.
+    pub notes: Vec<String>,
+    /// The files because of which the rows may not be the whole answer.
+    pub problems: Vec<Problem>,
+}
+
+impl Table {
+    /// `width` is the screen's, if a table has to fit one. Only [`Format::Table`] has the notes.
+    pub fn print(&self, out: impl Write, format: Format, width: Option<usize>) -> io::Result<()> {
+        let is_noted =
+            |name| NOTED_COLUMNS.contains(&name) || (name == "missing_taps" && self.columns[0] != "minute");
+        let shown = self.columns.iter().take_while(|name| format != Format::Table || !is_noted(name));
+        let columns: Vec<String> = shown.map(|&name| name.to_owned()).collect();
+        let (count, mut out) = (columns.len(), io::BufWriter::new(out));
+        let mut printer = RowPrinter::new(&mut out, format, columns)?;
+        printer.fit(width, self.columns.iter().take_while(|name| KEY_COLUMNS.contains(name)).count());
+        self.rows.iter().try_for_each(|row| printer.print(&row[..count]))?;
+        printer.finish()?;
+        if format == Format::Table && !self.notes.is_empty() {
+            writeln!(out)?;
+            self.print_notes(&mut out, "", width)?;
+        }
+        out.flush()
+    }
+
+    /// Each note begins a line with `prefix`.
+    pub fn print_notes(&self, mut out: impl Write, prefix: &str, width: Option<usize>) -> io::Result<()> {
+        for note in &self.notes {
+            let mut line = prefix.to_owned();
+            for word in Value::Text(note.clone()).for_table().split_inclusive(' ') {
+                if width.is_some_and(|width| line.len() + word.trim_end().len() > width) {
+                    writeln!(out, "{}", std::mem::take(&mut line).trim_end())?;
+                }
+                line.push_str(word);
+            }
+            writeln!(out, "{line}")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! A summary as one question sees it, and the rows of its aggregates, servers and taps.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use crosstap_export::summary::{
+    Aggregate, HealthSample, Key, Measure, NO_NAME, NameId, Scope, Server, Summary,
+};
+
+use crate::measures::{Cells, later_measures, measures, weight};
+use crate::text::Value;
+use crate::{By, Kind, Query, clocks, health};
+
+/// How many of a row's lossiest links the loss report names.
+const LINKS_NAMED: usize = 3;
+
+pub const NO_KEY: Key = (NO_NAME, NO_NAME);
+
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub summary: &'a Summary,
+    pub kind: Kind,
+    pub by: By,
+    pub scope: Scope,
+    pub query: &'a Query,
+    /// Whether a tap was retired in the summary's time.
+    pub has_retired: bool,
+}
+
+impl<'a> View<'a> {
+    pub fn name(self, id: NameId) -> Option<&'a str> {
+        self.summary.names.get(id)
+    }
+
+    pub fn names(self, (first, second): Key) -> [Option<&'a str>; 2] {
+        [self.name(first), self.name(second)]
+    }
+
+    fn site_of(self, tap: NameId) -> NameId {
+        self.summary.sites.get(&tap).copied().unwrap_or(NO_NAME)
+    }
+
+    pub fn text(self, id: NameId) -> Value {
+        self.name(id).filter(|name| !name.is_empty()).map_or(Value::Null, |name| Value::Text(name.to_owned()))
+    }
+
+    fn passes(self, filter: &Option<String>, id: NameId) -> bool {
+        filter.is_none() || filter.as_deref() == self.name(id)
+    }
+
+    pub fn is_wanted_tap(self, tap: NameId) -> bool {
+        self.passes(&self.query.tap, tap) && self.passes(&self.query.site, self.site_of(tap))
+    }
+
+    /// The rows that pass the filters.
+    pub fn aggregates(self) -> impl Iterator<Item = &'a (Key, Aggregate)> {
+        self.summary.tables.aggregates(self.scope).rows().iter().filter(move |&&((first, second), _)| {
+            match self.scope {
+                Scope::Total => true,
+                Scope::Tap => self.is_wanted_tap(first),
+                Scope::Pair => self.is_wanted_tap(first) || self.is_wanted_tap(second),
+                Scope::Site => self.passes(&self.query.site, first),
+                Scope::Group => self.passes(&self.query.group, first),
+            }
+        })
+    }
+
+    pub fn aggregate_rows(self) -> Vec<Cells> {
+        let mut aggregates: Vec<_> = self.aggregates().collect();
+        aggregates
+            .sort_by_cached_key(|(key, aggregate)| (Reverse(weight(self.kind, aggregate)), self.names(*key)));
+        let links: Vec<Key> = self.lossy_links().into_iter().map(|(key, _)| *key).collect();
+        aggregates.into_iter().map(|(key, aggregate)| self.aggregate_row(*key, aggregate, &links)).collect()
+    }
+
+    /// `links` are the lossy ones, worst first.
+    pub fn aggregate_row(self, (first, second): Key, aggregate: &Aggregate, links: &[Key]) -> Cells {
+        let mut cells = match self.by {
+            By::Tap => vec![("tap", self.text(first))],
+            By::Pair => vec![("c2s_tap", self.text(first)), ("s2c_tap", self.text(second))],
+            By::Site => vec![("site", self.text(first))],
+            By::Group => vec![("group", self.text(first))],
+            By::Total | By::Minute | By::Link | By::Server => Vec::new(),
+        };
+        cells.extend(measures(self.kind, aggregate, self.has_retired));
+        if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && self.scope != Scope::Group {
+            let own =
+                links.iter().filter(|&&(up, down)| self.by == By::Total || up == first || down == first);
+            let named = own.take(LINKS_NAMED).map(|&key| self.link_name(key));
+            cells.push(("lossy_links", Value::List(named.collect())));
+        }
+        cells.extend(later_measures(self.kind, aggregate, self.has_retired));
+        cells
+    }
+
+    /// The servers that have any of what the report is about, worst first.
+    pub fn server_rows(self) -> Vec<Cells> {
+        let [measure, whole] = match self.kind {
+            Kind::Loss => [Measure::Retransmissions, Measure::Packets],
+            Kind::Rtt => [Measure::RttSum; 2],
+            _ => [Measure::FailedHandshakes, Measure::Connections],
+        };
+        let rank = |server: &Server| match self.kind {
+            Kind::Rtt => server.aggregate.rtt_mean_us.get().unwrap_or(0),
+            Kind::Loss => server.aggregate.traffic.sum("retransmissions").unwrap_or(0),
+            _ => server.amount(measure),
+        };
+        let table = &self.summary.tables.servers;
+        let mut servers: Vec<_> = table.rows().iter().filter(|server| rank(server) > 0).collect();
+        servers.sort_by_cached_key(|server| (Reverse(rank(server)), server.address));
+        let row = |server: &Server| {
+            let error = |measure| table.error(server, measure) as f64 / server.amount(measure).max(1) as f64;
+            self.server_row(server.address.to_string(), &server.aggregate, error(measure).max(error(whole)))
+        };
+        servers.into_iter().map(row).collect()
+    }
+
+    pub fn server_row(self, address: String, aggregate: &Aggregate, error: f64) -> Cells {
+        let mut cells = vec![("server", Value::Text(address))];
+        cells.extend(self.aggregate_row(NO_KEY, aggregate, &[]));
+        cells.push(("error_pct", Value::Decimal(100.0 * error)));
+        cells
+    }
+
+    /// Includes the taps that saw nothing, if their health or their gaps were noted.
+    pub fn tap_rows(self, before: Option<&Summary>) -> Vec<Cells> {
+        let tables = &self.summary.tables;
+        let missing = tables.absences.rows().iter().filter(|(_, absence)| absence.missing_seconds != 0);
+        let noted = tables.health.rows().iter().map(|(key, _)| key.0).chain(missing.map(|(key, _)| key.0));
+        let taps =
+            self.aggregates().map(|(key, _)| key.0).chain(noted.filter(|&tap| self.is_wanted_tap(tap)));
+        let taps: BTreeSet<_> = taps.map(|tap| (self.name(tap), tap)).collect();
+        let offsets = clocks::offsets(self.summary);
+        taps.into_iter().map(|(_, tap)| self.tap_row(tap, before, offsets.get(&tap))).collect()
+    }
+
+    pub fn tap_row(self, tap: NameId, before: Option<&Summary>, offset: Option<&clocks::Offset>) -> Cells {
+        let aggregate =
+            self.summary.tables.aggregates(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
+        let name = self.name(tap).unwrap_or_default();
+        let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
+        cells.extend(measures(Kind::Taps, &aggregate, false));
+        // A tap that was not sampled when others were is new, so its totals began in the range.
+        let before = before.map(|before| (samples(before, name), before.tables.health.rows()));
+        let before = before.filter(|(own, all)| !own.is_empty() || all.is_empty()).map(|(own, _)| own);
+        cells.extend(health::feed_health(samples(self.summary, name), before));
+        cells.push(("clock_offset_us", offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us))));
+        cells.push((
+            "clock_error_us",
+            offset.and_then(|offset| offset.error_us).map_or(Value::Null, Value::Number),
+        ));
+        cells.extend(later_measures(Kind::Taps, &aggregate, false));
+        cells
+    }
+}
+
+fn samples<'a>(summary: &'a Summary, tap: &str) -> &'a [HealthSample] {
+    summary
+        .names
+        .find(tap)
+        .and_then(|tap| summary.tables.health.get((tap, NO_NAME)))
+        .map_or(&[], Vec::as_slice)
+}

@@ -1,0 +1,200 @@
+//! What reports say while a tap is missing or retired.
+
+use crosstap_export::{Exporter, TapHealth, health_file, seal};
+use crosstap_record::{Direction, Handshake, PartialReason, Path, Record};
+use crosstap_report::text::Format;
+use crosstap_report::{Kind, parse_time, report};
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, options};
+
+const MISSING: u16 = 1;
+
+fn at(time: &str) -> u64 {
+    parse_time(&format!("2027-01-15 {time}")).unwrap()
+}
+
+/// An established connection that lost one segment in a hundred, with its directions at these taps.
+fn connection(fixture: &Fixture, time: &str, c2s: &[u16], s2c: &[u16]) -> Record {
+    let direction = |taps: &[u16]| match taps {
+        [] => Direction::default(),
+        _ => Direction { packets: 100, retransmissions: Some(1), taps: taps.into(), ..Direction::default() },
+    };
+    Record {
+        first_seen_us: at(time),
+        last_seen_us: at(time),
+        handshake: Handshake::Inferred,
+        path: match s2c {
+            [] => Path::OneWay,
+            _ if s2c == c2s => Path::Symmetric,
+            _ => Path::Asymmetric,
+        },
+        partial_reasons: Default::default(),
+        missing_taps: Default::default(),
+        c2s: direction(c2s),
+        s2c: direction(s2c),
+        ..fixture.records[0].clone()
+    }
+}
+
+fn in_gap(mut record: Record) -> Record {
+    record.partial_reasons.insert(PartialReason::TapGap);
+    record.missing_taps.push(MISSING);
+    record
+}
+
+/// Half of the connections come back through a tap that is missing from 08:01:10 to 08:03:05. In the last minute
+/// of that, no tap saw anything.
+async fn with_a_tap_down() -> Fixture {
+    let fixture = Fixture::empty();
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    let lone_syn = Record {
+        handshake: Handshake::Unanswered,
+        path: Path::NoReply,
+        ..connection(&fixture, "08:02:30", &[0], &[])
+    };
+    let records = [
+        connection(&fixture, "08:00:10", &[0], &[0]),
+        connection(&fixture, "08:00:10", &[0], &[MISSING]),
+        in_gap(connection(&fixture, "08:01:05", &[0], &[MISSING])),
+        in_gap(connection(&fixture, "08:02:30", &[0], &[0])),
+        in_gap(connection(&fixture, "08:02:30", &[0], &[])),
+        in_gap(lone_syn),
+    ];
+    records.iter().for_each(|record| exporter.push(record));
+    exporter.note_gap(MISSING, at("08:01:10")..at("08:03:05"));
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    fixture
+}
+
+fn column(rows: &[Value], name: &str) -> Value {
+    rows.iter().map(|row| row.get(name).expect(name).clone()).collect()
+}
+
+async fn printed(fixture: &Fixture, kind: Kind, line: &str, format: Format) -> String {
+    let (table, mut text) = (report(&fixture.sink, kind, &options(line)).await.unwrap(), Vec::new());
+    assert_eq!(table.problems, []);
+    table.print(&mut text, format, None).unwrap();
+    String::from_utf8(text).unwrap()
+}
+
+#[tokio::test]
+async fn loss_uses_what_whole_taps_saw_and_is_null_where_there_is_none() {
+    let rows = with_a_tap_down().await.report(Kind::Loss, &options("--by minute")).await;
+    assert_eq!(column(&rows, "connections"), json!([2, 0, 3, 0]));
+    assert_eq!(column(&rows, "partial"), json!([0, 1, 0, 0]));
+    assert_eq!(column(&rows, "other_taps"), json!([0, 0, 3, 0]));
+    assert_eq!(column(&rows, "retransmitted_pct"), json!([1.0, null, 0.75, null]));
+    assert_eq!(column(&rows, "handshake_retries"), json!([0, null, 1, null]));
+    assert_eq!(column(&rows, "left_out_packets"), json!([0, 200, 0, 0]));
+}
+
+#[tokio::test]
+async fn every_format_names_the_missing_tap_and_its_time() {
+    let fixture = with_a_tap_down().await;
+    let tap = fixture.labels.tap_name(MISSING);
+    let (from, to) = ("2027-01-15T08:01:10.000000Z", "2027-01-15T08:03:05.000000Z");
+    assert_eq!(
+        fixture.report(Kind::Gaps, &options("")).await,
+        [json!({"tap": tap, "site": "dc2", "state": "missing", "from": from, "to": to, "exact": true})]
+    );
+    assert!(fixture.report(Kind::Gaps, &options("--site dc1")).await.is_empty());
+    let note = format!("Tap {tap} was missing from 2027-01-15T08:01:10Z to 2027-01-15T08:03:05Z.\n");
+    for kind in [Kind::Asymmetry, Kind::Loss, Kind::Rtt, Kind::Handshakes, Kind::Taps] {
+        let row = &fixture.report(kind, &options("")).await[0];
+        assert_eq!(
+            json!([row["missing_taps"], row["missing_from"], row["missing_to"]]),
+            json!([[tap], from, to])
+        );
+        assert!(printed(&fixture, kind, "", Format::Csv).await.ends_with(&format!(",{tap},{from},{to},\n")));
+        assert!(printed(&fixture, kind, "", Format::Table).await.contains(&note));
+        assert!(!printed(&fixture, kind, "--to 2027-01-15T08:01", Format::Table).await.contains("issing"));
+    }
+    let rows = fixture.report(Kind::Rtt, &options("--by minute")).await;
+    assert_eq!(column(&rows, "missing_taps"), json!([[], [tap], [tap], [tap]]));
+    let no_links = printed(&fixture, Kind::Loss, "--by link", Format::Table).await;
+    assert!(no_links.contains(&note) && no_links.contains("Nothing is known of a link"), "{no_links}");
+}
+
+#[tokio::test]
+async fn conclusions_from_absence_are_undetermined() {
+    let fixture = with_a_tap_down().await;
+    let rows = fixture.report(Kind::Asymmetry, &options("--by minute --to 2027-01-15T08:03")).await;
+    assert_eq!(column(&rows, "asymmetric_pct"), json!([50.0, null, null]));
+    assert_eq!(column(&rows, "asymmetric_min_pct"), json!([50.0, null, 0.0]));
+    assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, null, 200.0 / 3.0]));
+    assert_eq!(json!([rows[2]["one_way"], rows[2]["no_reply"], rows[2]["undetermined"]]), json!([0, 0, 2]));
+
+    let row = &fixture.report(Kind::Handshakes, &options("--by minute")).await[2];
+    assert_eq!(json!([row["attempts"], row["unanswered"], row["maybe_unanswered"]]), json!([3, 0, 1]));
+    assert_eq!(row["established_pct"], 200.0 / 3.0);
+}
+
+#[tokio::test]
+async fn retiring_a_tap_does_not_make_its_routes_symmetric() {
+    let fixture = Fixture::empty();
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    for (time, back) in [("08:00", &[0][..]), ("08:00", &[MISSING]), ("08:01", &[0]), ("08:01", &[])] {
+        exporter.push(&connection(&fixture, time, &[0], back));
+    }
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    let tap = fixture.labels.tap_name(MISSING);
+    let retired = TapHealth { tap: tap.into(), retired: true, ..TapHealth::default() };
+    fixture.publish(&[health_file("n1-1", at("08:01:10"), &[retired])]).await;
+
+    let rows = fixture.report(Kind::Asymmetry, &options("--by minute")).await;
+    assert_eq!(column(&rows, "asymmetric_pct"), json!([50.0, null]));
+    assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, 50.0]));
+    assert_eq!(column(&rows, "retired_taps"), json!([[], [tap]]));
+    let table = printed(&fixture, Kind::Asymmetry, "", Format::Table).await;
+    assert!(table.contains(&format!("Tap {tap} was retired from 2027-01-15T08:01:00Z")), "{table}");
+}
+
+#[tokio::test]
+async fn a_gap_of_unknown_time_is_named_for_the_minutes_that_it_made_partial() {
+    let fixture = Fixture::empty();
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    exporter.push(&in_gap(connection(&fixture, "08:02:30", &[0], &[0])));
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    let rows = fixture.report(Kind::Gaps, &options("")).await;
+    assert_eq!(column(&rows, "from"), json!(["2027-01-15T08:02:00.000000Z"]));
+    assert_eq!(column(&rows, "exact"), json!([false]));
+}
+
+#[tokio::test]
+async fn the_first_releases_columns_keep_their_places() {
+    let fixture = Fixture::empty();
+    for (kind, line, released) in [
+        (
+            Kind::Asymmetry,
+            "",
+            "c2s_tap,s2c_tap,connections,symmetric,asymmetric,one_way,no_reply,asymmetric_pct,bytes,partial,",
+        ),
+        (Kind::Loss, "--by link", "upstream_tap,downstream_tap,lost_between_taps,directions,"),
+        (
+            Kind::Loss,
+            "--by total",
+            "connections,packets,retransmissions,retransmitted_pct,spurious,reordered,lost_before_tap,\
+            lost_between_taps,lost_after_tap,capture_gaps,capture_gap_bytes,partial,lossy_links,",
+        ),
+        (
+            Kind::Rtt,
+            "--by minute",
+            "minute,connections,measured,rtt_min_us,rtt_base_us,rtt_mean_us,rtt_max_us,handshake_rtt_us,partial,",
+        ),
+        (
+            Kind::Handshakes,
+            "",
+            "tap,connections,attempts,established_pct,complete,inferred,refused,unanswered,half_open,midstream,partial,",
+        ),
+        (
+            Kind::Taps,
+            "",
+            "tap,site,connections,packets,bytes,capture_gaps,made_partial,partial,max_lag_ms,feed_gap_ms,refused,\
+            dropped,clock_offset_us,clock_error_us,",
+        ),
+    ] {
+        let header = printed(&fixture, kind, line, Format::Csv).await;
+        assert!(header.starts_with(released), "{header}");
+    }
+}
