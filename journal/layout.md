@@ -28,6 +28,7 @@ several groups of modules write `HalfConnection` and `FullState`, and closing th
 | slices and deltas | the hashes of 420,155 and 88,413 |
 | the cluster's logic | the simulator's traces of 300 seeds, 94,196 lines |
 | speed | instructions of `analyze`: 3,402.5 M before and 3,403.0 M after |
+| `bench`, four runs each in turn on an idle EPYC | 4.46 to 4.77 M packets per CPU-second before, and 4.29 to 4.75 M after; the medians differ by 1% |
 
 Renaming by pattern nearly changed a released format: `Event::Answer` is also a key in a tap's history. It also turned "their" into
 "tsuccessor" in a comment.
