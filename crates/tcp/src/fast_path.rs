@@ -120,7 +120,7 @@ impl HalfConnection {
             && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
             && segment.window != 0
             && !self.is_first_to_follow_syn(segment)
-            && (is_settled(SeenFlags::FIN | SeenFlags::QUICK_RETRY)
+            && (is_settled(SeenFlags::FIN | SeenFlags::DOUBTED_COPY)
                 || (is_settled(SeenFlags::empty()) && !passes_fin() && !self.awaits_late_copy()))
     }
 

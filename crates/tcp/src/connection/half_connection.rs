@@ -4,7 +4,7 @@ use crosstap_packet::{Flags, Marks, Segment, TapId};
 use crosstap_record::Taps;
 
 use super::SeenFlags;
-use crate::dedup::same_tap::{Fingerprint, LatestPacket};
+use crate::dedup::same_tap::{Fingerprint, LATE_COPY_US, LatestPacket};
 use crate::dedup::vantages::Vantages;
 use crate::rtt::{RttSample, TIMEOUT_US};
 use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
@@ -12,8 +12,8 @@ use crate::sequence::{Ack, Context, Coverage, Data, Mss, Observation, Stream, is
 
 /// A direction that has shown this many packets and no copy is unlikely to cross a mirror.
 const PACKETS_WITHOUT_COPIES: u64 = 8;
-/// A SYN and its copy, an ACK, and an initial window (RFC 6928) with room to spare.
-const PACKETS_BEFORE_LATE_COPY: u64 = 32;
+/// A SYN and its copy, an ACK and an initial window (RFC 6928), at three taps and with room to spare.
+const PACKETS_BEFORE_LATE_COPY: u64 = 48;
 
 /// What one endpoint has sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,11 +78,11 @@ impl HalfConnection {
             && self.stream.next - self.stream.start < MAX_WINDOW
     }
 
-    /// Whether its second SYN may have been a mirror's late copy, and it is early enough for another copy to
-    /// confirm that.
+    /// Whether one of its first packets may have been a mirror's late copy, and it is early enough for another
+    /// copy to confirm that.
     #[inline(always)]
     pub fn awaits_late_copy(&self) -> bool {
-        self.has(SeenFlags::QUICK_RETRY) && self.sightings <= PACKETS_BEFORE_LATE_COPY
+        self.has(SeenFlags::DOUBTED_COPY) && self.sightings <= PACKETS_BEFORE_LATE_COPY
     }
 
     #[inline]
@@ -138,6 +138,9 @@ impl HalfConnection {
         } else {
             self.observe_in_vantages(tap, segment, fingerprint, context)
         };
+        if counted && segment.flags.any(Flags::SYN) {
+            self.check_quick_retry(segment, observed, context);
+        }
         self.count_sighting(segment);
         self.note_flags(segment);
         if counted {
@@ -145,6 +148,20 @@ impl HalfConnection {
             self.note_latest(segment, fingerprint);
         }
         observed
+    }
+
+    /// Notes a SYN or SYN-ACK that was counted as a retransmission, and came soon enough to be a late copy.
+    #[inline]
+    fn check_quick_retry(&mut self, segment: &Segment, observed: Observation, context: &Context) {
+        // A TTL of zero marks a round that the compact state plays back.
+        if observed.data == Data::OutOfOrder
+            && self.has(SeenFlags::ANY_SYN)
+            && segment.ttl != 0
+            && context.silence_us <= LATE_COPY_US
+            && !self.vantages.as_ref().is_some_and(|vantages| vantages.has_duplicates())
+        {
+            self.seen.insert(SeenFlags::QUICK_RETRY);
+        }
     }
 
     /// Without an IP ID, a retransmission that queued behind its original looks like a copy. A mirror would

@@ -57,6 +57,8 @@ bitflags! {
         const QUICK_RETRY = 1 << 25;
         /// Picked up midway, it skipped sequence numbers at once.
         const EARLY_JUMP = 1 << 26;
+        /// Parallel taps have shown its segments by turns, and out of sequence.
+        const SPRAYED = 1 << 27;
         /// Its acknowledgements are in another numbering than the peer's segments, by an offset that was
         /// assumed.
         const ASSUMED_SHIFT = 1 << 28;
@@ -68,5 +70,6 @@ bitflags! {
         const OUTLIER_FIN = 1 << 31;
 
         const ANY_SYN = SeenFlags::SYN.bits() | SeenFlags::SYN_ACK.bits();
+        const DOUBTED_COPY = SeenFlags::QUICK_RETRY.bits() | SeenFlags::SUSPECTED_DUPLICATE.bits();
     }
 }

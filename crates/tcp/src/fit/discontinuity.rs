@@ -23,7 +23,8 @@ pub enum Discontinuity {
     None,
     /// Both of its timestamps are the connection's.
     Proved,
-    /// The connection's SYN was seen, so the SYN of a new connection would have been seen too.
+    /// The SYN of a new connection would have been seen: this one's was, or the same vantage has shown the
+    /// packets just before.
     Likely,
     /// It is counted here, and the record is marked.
     Doubtful,
@@ -60,6 +61,7 @@ impl FullState {
             && sender.ttl != 0
             && segment.ttl.abs_diff(sender.ttl) > MOST_DETOUR_HOPS;
         let follows_reset = sender.has(SeenFlags::RESET) || peer.has(SeenFlags::RESET);
+        let has_ended = follows_reset || sender.has(SeenFlags::FIN) || peer.has(SeenFlags::FIN);
         match timestamps {
             Timestamps::Agree => Discontinuity::Proved,
             _ if timestamps.disagree() || is_other_host => Discontinuity::Refuted,
@@ -69,6 +71,9 @@ impl FullState {
                 Discontinuity::Unproved
             }
             _ if sender.has(SeenFlags::ANY_SYN) && distance <= CLOSE && !follows_reset => {
+                Discontinuity::Likely
+            }
+            _ if distance <= IN_SEQUENCE && !has_ended && sender.has_vantage(tap, segment.ttl) => {
                 Discontinuity::Likely
             }
             _ => Discontinuity::Doubtful,

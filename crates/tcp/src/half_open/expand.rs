@@ -16,13 +16,18 @@ impl HalfOpen {
         let mut full = FullState::starting_at(self.first_seen_us());
         let first = head.server_first() as usize;
         let reply_at_us = self.first_seen_us() + self.reply_us();
-        for (at, time_us) in [(first, self.first_seen_us()), (1 - first, reply_at_us)] {
-            if halves[at].packets() > 0 {
-                self.replay_round(&mut full, at, 0, time_us, rules);
-            }
+        self.replay_round(&mut full, first, 0, self.first_seen_us(), rules);
+        let mut replayed = [1; 2];
+        if self.answers_a_retry() {
+            replayed[CLIENT] = halves[CLIENT].packets().saturating_sub(head.client_reset()).max(1);
+            (1..replayed[CLIENT])
+                .for_each(|round| self.replay_round(&mut full, CLIENT, round, reply_at_us, rules));
+        }
+        if halves[1 - first].packets() > 0 {
+            self.replay_round(&mut full, 1 - first, 0, reply_at_us, rules);
         }
         for (at, half) in halves.iter().enumerate() {
-            (1..half.packets())
+            (replayed[at]..half.packets())
                 .for_each(|round| self.replay_round(&mut full, at, round, self.last_seen_us(), rules));
             let side = if at == CLIENT { self.client() } else { self.client().other() };
             let sender = &mut full.halves[side as usize];
@@ -32,11 +37,22 @@ impl HalfOpen {
                 half.header_hash() == HeaderHash::QUICK_RETRY && half.mirrored() == 0,
             );
             if half.sightings() > sender.sightings {
+                // Only one TTL was kept, so among several a mirror's copy may have passed for a router's.
+                let had_several_ttls = half.sightings() > 2 * half.packets();
+                sender.seen.set(SeenFlags::SUSPECTED_DUPLICATE, had_several_ttls && half.mirrored() == 0);
                 sender.add_mirror_copies(half.sightings() - sender.sightings, half.mirrored() == 1);
             }
         }
         full.last_us = self.last_seen_us();
         full
+    }
+
+    /// Whether the SYN's retries came before its answer, so that they were not spurious. Their times are not
+    /// kept, but an answer to the last of them is nearer to the last packet than to the first.
+    fn answers_a_retry(&self) -> bool {
+        let (head, reply_us) = (self.head, self.reply_us());
+        let is_late = reply_us == UNTIMED || 2 * reply_us > self.last_seen_us() - self.first_seen_us();
+        head.server_first() == 0 && is_late
     }
 
     fn replay_round(&self, full: &mut FullState, at: usize, round: u64, time_us: u64, rules: &Rules) {

@@ -59,6 +59,8 @@ enum Repeat {
     },
     /// It counts as a retry until a mirror shows itself.
     QuickRetry,
+    /// A later retry has come twice as well, so both that and the earlier quick one were copies.
+    SecondQuickRetry,
     Retry,
 }
 
@@ -241,12 +243,16 @@ impl HalfOpen {
         if repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
             return Repeat::Copy { same_ttl };
         }
+        if repeat_us <= LATE_COPY_US.into() && half.has_retried_since_quick_retry() {
+            return Repeat::SecondQuickRetry;
+        }
         if repeat_us > LATE_COPY_US.into() || half.header_hash() != HeaderHash::of(segment) {
             return Repeat::Retry;
         }
         // Without IP ID or timestamp, a retry looks like a copy. One comes this soon only from a client that
         // got a challenge ACK, or from a server whose timer fires just as a retransmitted SYN arrives.
-        let may_be_one_syn = client.packets() <= 1 || client.header_hash() == HeaderHash::QUICK_RETRY;
+        let may_be_one_syn =
+            client.packets() <= 1 + u64::from(client.header_hash() == HeaderHash::QUICK_RETRY);
         let is_first_answer = at == SERVER && (may_be_one_syn || client.mirrored() > half.mirrored());
         let lacks_copy = half.mirrored() == 1 && half.sightings() < 2 * half.packets() * half.tap_count();
         match half.header_hash() != HeaderHash::NEITHER
@@ -254,7 +260,7 @@ impl HalfOpen {
             || lacks_copy
         {
             true => Repeat::Copy { same_ttl },
-            false if at == CLIENT && half.packets() == 1 && half.mirrored() == 0 => Repeat::QuickRetry,
+            false if half.packets() == 1 && half.mirrored() == 0 => Repeat::QuickRetry,
             false => Repeat::Retry,
         }
     }
@@ -298,9 +304,10 @@ impl HalfOpen {
             // The time since this direction's last sighting is only known if the other direction has not come
             // between. At a known mirror, a matching header hash shows that the round is the latest all the
             // same.
-            let is_latest_round = halves[at].mirrored() == 1
-                && !lacks_id_and_timestamp(segment)
-                && halves[at].header_hash() == HeaderHash::of(segment);
+            let is_latest_round = halves[at].has_retried_since_quick_retry()
+                || (halves[at].mirrored() == 1
+                    && !lacks_id_and_timestamp(segment)
+                    && halves[at].header_hash() == HeaderHash::of(segment));
             let repeat_us =
                 if head.server_last() == at as u64 || is_latest_round { since_us } else { half_age_us };
             let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, repeat_us) };
@@ -357,17 +364,21 @@ fn next_sighting(
         }
     } else if let Repeat::Copy { same_ttl } = repeat {
         half.set_mirrored(half.mirrored() | u64::from(same_ttl));
+    } else if repeat == Repeat::SecondQuickRetry {
+        half.set_packets(half.packets() - 1);
+        half.set_mirrored(1);
+        half.set_header_hash(HeaderHash::of(segment));
     } else {
         if !half.is_seen_everywhere() || half.packets() == MAX_PACKETS {
             return None;
         }
         half.set_packets(half.packets() + 1);
         half.set_seen_at(0);
-        half.set_header_hash(if repeat == Repeat::QuickRetry {
-            HeaderHash::QUICK_RETRY
-        } else {
-            HeaderHash::of(segment)
-        });
+        let is_in_doubt = repeat == Repeat::QuickRetry
+            || (repeat == Repeat::Retry
+                && half.header_hash() == HeaderHash::QUICK_RETRY
+                && half.mirrored() == 0);
+        half.set_header_hash(if is_in_doubt { HeaderHash::QUICK_RETRY } else { HeaderHash::of(segment) });
     }
     half.set_seen_at(half.seen_at() | 1 << index);
     half.set_sightings(half.sightings() + 1);

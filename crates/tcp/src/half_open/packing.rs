@@ -89,7 +89,8 @@ impl HeaderHash {
     pub const UNKNOWN: HeaderHash = HeaderHash(0);
     /// The round had neither an IP ID nor a timestamp.
     pub const NEITHER: HeaderHash = HeaderHash(1);
-    /// Such a SYN came again so soon that it may have been a late copy. It was counted as a retry.
+    /// Such a SYN came again so soon that it may have been a late copy. It was counted as a retry. Later
+    /// retries keep this value.
     pub const QUICK_RETRY: HeaderHash = HeaderHash(2);
 
     #[inline]
@@ -127,6 +128,11 @@ impl PackedHalf {
     pub fn set_tap(&mut self, index: u64, tap: u16) {
         let shift = index as u32 * TAP_BITS;
         self.set_taps(self.taps() & !(((1 << TAP_BITS) - 1) << shift) | u64::from(tap) << shift);
+    }
+
+    #[inline]
+    pub fn has_retried_since_quick_retry(self) -> bool {
+        self.header_hash() == HeaderHash::QUICK_RETRY && self.packets() > 2
     }
 
     #[inline]

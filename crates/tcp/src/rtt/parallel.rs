@@ -9,24 +9,26 @@ use std::collections::VecDeque;
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
 use super::sample::{Awaits, RttSample};
-use super::sampling::{TIMEOUT_US, fits_closely};
+use super::sampling::TIMEOUT_US;
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{Data, Observation};
+use crate::sequence::{Ack, Data, Observation};
 use crate::stored::{Stored, stored_struct};
 
 /// Two packets that were sent together cross parallel taps at most this far apart.
 pub const BACK_TO_BACK_US: u32 = 3_000;
 /// After this many measurements the minimum has settled, and the connection goes back to the fast path.
 const ENOUGH_TIMES: u8 = 48;
-/// Bounds the samples, and the pairs of taps.
-const MAX_ENTRIES: usize = 16;
+const MAX_PAIRS: usize = 16;
+/// Of one direction's segments at one tap, and of its acknowledgements.
+const SAMPLES_PER_TAP: usize = 8;
+const MAX_SAMPLES: usize = 64;
 
 /// The samples in progress at each tap, and the least time for each pair of taps.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ParallelRtt {
-    /// At most one for each direction and tap.
+    /// Oldest first.
     samples: VecDeque<TapSample>,
     pairs: VecDeque<Pair>,
     times: u8,
@@ -38,6 +40,7 @@ pub struct ParallelRtt {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct TapSample {
+    /// The sender of the data, also in the sample of an acknowledgement.
     from_high: bool,
     tap: TapId,
     sample: RttSample,
@@ -87,7 +90,7 @@ impl FullState {
     ) {
         let mut parallel_rtt =
             self.take_parallel_rtt().unwrap_or_else(|| self.start_parallel_rtt(segment.sender, before));
-        parallel_rtt.observe(tap, segment, observed, before, self.pair(segment.sender).1, rules);
+        parallel_rtt.observe(tap, segment, observed, before, rules);
         let is_parallel =
             self.halves.iter().any(|sender| sender.vantages.as_ref().is_some_and(|l| l.in_parallel()));
         let is_series =
@@ -126,7 +129,8 @@ impl FullState {
         for (side, (tap, sample), (ack_tap, _)) in [(side, own, peer), (side.other(), peer, own)] {
             let from_high = side == Side::High;
             *pick(&mut parallel_rtt.latest_taps, from_high) = tap;
-            if sample.awaits == Awaits::Ack {
+            if !sample.is_free() {
+                let tap = if sample.awaits == Awaits::Ack { tap } else { ack_tap };
                 parallel_rtt.samples.push_back(TapSample { from_high, tap, sample });
             }
             if let Some(least_us) = self.rtt.side_us(side) {
@@ -152,7 +156,6 @@ impl ParallelRtt {
         segment: &Segment,
         observed: Observation,
         before: PriorState,
-        peer: &HalfConnection,
         rules: &Rules,
     ) {
         let from_high = segment.sender == Side::High;
@@ -164,32 +167,61 @@ impl ParallelRtt {
             && observed.data == Data::InOrder
             && segment.short_time() - before.last_us <= BACK_TO_BACK_US;
 
-        if segment.flags.any(Flags::ACK) {
-            let is_covered = |own: &TapSample| {
-                own.from_high != from_high && !own.sample.awaited_ack().is_after(segment.ack())
-            };
-            // The acknowledgement answers the last of the segments that it covers.
-            let answered = self.samples.iter().filter(|own| is_covered(own));
-            let answered = answered.min_by_key(|own| segment.ack() - own.sample.awaited_ack()).copied();
-            self.samples.retain(|own| !is_covered(own));
-            if let Some(TapSample { tap: data_tap, sample, .. }) = answered
-                && usable
-                && !segment.marks.any(Marks::SACK)
-                && fits_closely(segment, &sample, peer)
-                && sample.age_us(segment) <= TIMEOUT_US + rules.lag_us()
-                && let Some(least_us) = sample.side_us(segment)
-            {
-                self.add(Pair { from_high: !from_high, data_tap, ack_tap: tap, least_us });
-            }
+        let max_age_us = TIMEOUT_US + rules.lag_us();
+        self.samples.retain(|own| own.sample.age_us(segment) <= max_age_us);
+        // A reply that carries data may have waited for its application.
+        let is_answer = usable
+            && observed.ack == Ack::Advances
+            && (segment.span() == 0 || segment.flags.any(Flags::SYN))
+            && !segment.marks.any(Marks::SACK);
+        if is_answer {
+            self.pair_or_keep(!from_high, tap, RttSample::of_early_ack(segment), segment, rules);
         }
-        let is_taken = self.samples.iter().any(|own| (own.from_high, own.tap) == (from_high, tap));
-        let is_unanswered = peer.highest_ack().is_none_or(|ack| segment.end().is_after(ack));
         match observed.data {
-            Data::OutOfOrder => self.samples.retain(|own| own.from_high != from_high),
-            Data::InOrder if usable && is_unanswered && !is_taken && self.samples.len() < MAX_ENTRIES => {
-                self.samples.push_back(TapSample { from_high, tap, sample: RttSample::of_data(segment) })
+            Data::OutOfOrder => {
+                self.samples.retain(|own| own.from_high != from_high);
+                // An early clock may have shown the answer to this SYN before it.
+                if segment.flags.any(Flags::SYN) {
+                    self.pairs.retain(|pair| pair.from_high != from_high);
+                }
+            }
+            Data::InOrder if usable => {
+                self.pair_or_keep(from_high, tap, RttSample::of_data(segment), segment, rules)
             }
             _ => {}
+        }
+    }
+
+    /// Pairs a segment with the acknowledgement of exactly its end. A clock that is ahead may show either one
+    /// first, and many others between them, so each tap keeps a few of both kinds.
+    fn pair_or_keep(
+        &mut self,
+        from_high: bool,
+        tap: TapId,
+        sample: RttSample,
+        segment: &Segment,
+        rules: &Rules,
+    ) {
+        let is_counterpart = |own: &TapSample| {
+            (own.from_high, own.sample.awaited_ack()) == (from_high, sample.awaited_ack())
+                && own.sample.awaits != sample.awaits
+        };
+        if let Some(other) =
+            self.samples.iter().position(is_counterpart).and_then(|at| self.samples.remove(at))
+        {
+            let is_data = sample.awaits == Awaits::Ack;
+            let (data_tap, ack_tap) = if is_data { (tap, other.tap) } else { (other.tap, tap) };
+            let earliest_us = if tap == other.tap { 0 } else { -i64::from(rules.lag_us()) };
+            if let Some(least_us) = other.sample.side_us(segment).filter(|&us| i64::from(us) >= earliest_us) {
+                self.add(Pair { from_high, data_tap, ack_tap, least_us });
+            }
+            return;
+        }
+        let is_alike =
+            |own: &&TapSample| (own.from_high, own.tap, own.sample.awaits) == (from_high, tap, sample.awaits);
+        if self.samples.iter().filter(is_alike).count() < SAMPLES_PER_TAP && self.samples.len() < MAX_SAMPLES
+        {
+            self.samples.push_back(TapSample { from_high, tap, sample });
         }
     }
 
@@ -198,7 +230,7 @@ impl ParallelRtt {
         let is_same = |known: &Pair| Pair { least_us: pair.least_us, ..*known } == pair;
         if let Some(known) = self.pairs.iter_mut().find(|known| is_same(known)) {
             known.least_us = known.least_us.min(pair.least_us);
-        } else if self.pairs.len() < MAX_ENTRIES {
+        } else if self.pairs.len() < MAX_PAIRS {
             self.pairs.push_back(pair);
         }
     }

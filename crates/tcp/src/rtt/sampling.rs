@@ -7,7 +7,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 
 use super::sample::{Awaits, RttSample};
 use crate::Rules;
-use crate::connection::{HalfConnection, PairMut, SeenFlags, is_refusal};
+use crate::connection::{HalfConnection, PairMut, SeenFlags, is_ordinary, is_refusal};
 use crate::seq::SegmentExt;
 use crate::sequence::{Ack, Data, Observation};
 
@@ -21,6 +21,14 @@ pub const TIMEOUT_US: u32 = 1_000_000;
 const JITTER_US: u32 = 10_000;
 /// A delayed acknowledgement covers a full segment or two beyond the timed one (RFC 9293, section 3.8.6.3).
 const MAX_DELAYED_ACK_BYTES: u32 = 3_000;
+/// No common stack's timer sends a delayed acknowledgement sooner than this.
+const LEAST_ACK_TIMER_US: i32 = 40_000;
+/// A reply that comes this soon has not waited long for its application.
+const AT_ONCE_US: i32 = 2_000;
+/// An echo times a side if it bounds it this closely.
+const ECHO_SLACK_US: u32 = 5_000;
+/// A TCP timestamp that ticks more slowly than this is too coarse to time a side.
+const SLOWEST_TICK_US: u32 = 2_000;
 /// A sender has built no queue before it has sent more than its initial window (RFC 6928).
 const BULK_BYTES: u64 = 16_000;
 
@@ -68,7 +76,12 @@ impl PairMut<'_> {
             Awaits::Ack if self.peer.sample.awaited_ack().is_after(segment.ack()) => {}
             Awaits::Ack => self.complete(segment, usable, silence_us, rules),
             Awaits::Data => {}
-            _ if usable && self.acks_unseen(segment) => self.peer.sample = RttSample::of_early_ack(segment),
+            _ if usable && self.acks_unseen(segment) => {
+                self.peer.sample = RttSample::of_early_ack(segment);
+                if self.peer.sightings == 0 {
+                    self.time_handshake_in_series(segment);
+                }
+            }
             _ => {}
         }
         self.sender.seen.remove(SeenFlags::DUPLICATE_ACK);
@@ -109,7 +122,30 @@ impl PairMut<'_> {
             Ok(queue_us) => queue_us.min(sample.queue_us()),
             Err(_) => 0,
         };
+        if i64::from(sample.age_us(segment)) < least_us.into() && ticks == 0 && self.is_midstream() {
+            self.bound_side_by_echo(segment, silence_us);
+        }
         self.peer.sample = RttSample::after_echo(queue_us);
+    }
+
+    #[inline(always)]
+    fn is_midstream(&self) -> bool {
+        !(self.sender.seen | self.peer.seen).intersects(SeenFlags::ANY_SYN)
+    }
+
+    /// Without a handshake, the first echo of a pure ACK is often all that times a bulk sender's side. It is
+    /// used if it cannot have waited long: the packet just before it lacked the echo, or it lacks the
+    /// timestamp of an ACK that came just after.
+    #[inline(never)]
+    fn bound_side_by_echo(&mut self, segment: &Segment, silence_us: u32) {
+        let sample = &self.peer.sample;
+        let age_us = sample.age_us(segment);
+        let acks_us = age_us.saturating_sub(segment.short_time() - self.peer.last_us);
+        let later_ticks = self.peer.ts_val.offset_from(segment.ts_ecr());
+        let ticks_finely = later_ticks > 0 && acks_us / SLOWEST_TICK_US <= later_ticks.cast_unsigned();
+        if ticks_finely && silence_us.min(acks_us) <= ECHO_SLACK_US && age_us <= TIMEOUT_US {
+            self.rtt.add_side(self.side.other(), age_us.cast_signed(), 0, false);
+        }
     }
 
     /// Cancels the peer's sample: the receiver is missing something, so the ACK that follows will be late.
@@ -148,10 +184,31 @@ impl PairMut<'_> {
                 of_handshake && !self.peer.has(SeenFlags::SYN_ACK)
             }
             Some(least_us) => self.is_prompt(segment, &sample, side_us.saturating_sub(least_us), silence_us),
-            None => self.can_be_first_answer(segment, &sample, rules),
+            None => self.can_be_first_answer(segment, &sample, side_us, rules),
         };
         if is_answer {
             self.rtt.add_side(self.side.other(), side_us, self.sender.sample.queue_us(), of_handshake);
+            if of_handshake {
+                self.time_handshake_in_series(segment);
+            }
+        }
+    }
+
+    /// Of taps in series, the first to show the SYN need not be the first to show the client's ACK. Then the
+    /// time between the two at the timing tap is the sum of both sides, or the age of the SYN's sample if the
+    /// SYN-ACK is yet to be shown.
+    #[inline(never)]
+    fn time_handshake_in_series(&mut self, segment: &Segment) {
+        let (sender, sample) = (&*self.sender, &self.sender.sample);
+        let is_clients_ack = sender.vantages.as_ref().is_some_and(|vantages| vantages.in_series())
+            && sender.seen & SeenFlags::ANY_SYN == SeenFlags::SYN
+            && is_ordinary(segment)
+            && (segment.seq(), segment.len) == (sender.stream.start + 1, 0);
+        if is_clients_ack && self.rtt.handshake_us().is_none() {
+            let is_unanswered = sample.awaits == Awaits::Ack && times_syn(sender, sample);
+            let rtt_us =
+                if is_unanswered { Some(sample.age_us(segment)) } else { self.rtt.sum_of_sides_us() };
+            rtt_us.into_iter().for_each(|rtt_us| self.rtt.note_handshake(rtt_us, true));
         }
     }
 
@@ -174,11 +231,28 @@ impl PairMut<'_> {
             || (is_for_sample && excess_us <= TIMEOUT_US.saturating_add(self.rtt.stats.max_us))
     }
 
-    /// With nothing to compare it with, a side is only timed by a pure ACK that fits the sample closely.
+    /// With nothing to compare it with, a side is only timed by an acknowledgement that fits the sample
+    /// closely, and has waited for neither an application nor a timer.
     #[inline(never)]
-    fn can_be_first_answer(&self, segment: &Segment, sample: &RttSample, rules: &Rules) -> bool {
-        let offset_us = if self.sender.tap == self.peer.tap { 0 } else { rules.lag_us() };
-        segment.span() == 0
+    fn can_be_first_answer(
+        &self,
+        segment: &Segment,
+        sample: &RttSample,
+        side_us: i32,
+        rules: &Rules,
+    ) -> bool {
+        let is_one_clock = self.sender.tap == self.peer.tap;
+        let offset_us = if is_one_clock { 0 } else { rules.lag_us() };
+        // Only a segment that none followed waits for the timer, and a new connection's first ones do not.
+        let may_be_delayed = self.is_midstream() && sample.awaited_ack() == self.peer.stream.next;
+        let is_too_soon_for_timer = match self.rtt.side_us(self.side) {
+            _ if is_one_clock => side_us < LEAST_ACK_TIMER_US,
+            Some(other_us) if side_us.saturating_add(other_us) < LEAST_ACK_TIMER_US => true,
+            // This leaves the other half for the clocks' offset.
+            _ => side_us < LEAST_ACK_TIMER_US / 2,
+        };
+        (segment.span() == 0 || (is_one_clock && side_us <= AT_ONCE_US))
+            && (!may_be_delayed || is_too_soon_for_timer)
             && !segment.ack().is_after(self.peer.stream.next)
             && fits_closely(segment, sample, self.peer)
             && sample.age_us(segment) <= TIMEOUT_US + offset_us
@@ -207,7 +281,7 @@ impl PairMut<'_> {
 }
 
 /// Whether an acknowledgement covers no more beyond `sender`'s sample than one answer to it would.
-pub fn fits_closely(segment: &Segment, sample: &RttSample, sender: &HalfConnection) -> bool {
+fn fits_closely(segment: &Segment, sample: &RttSample, sender: &HalfConnection) -> bool {
     let stretch = segment.ack() - sample.awaited_ack();
     let is_echoed = sample.ticks_to(segment.ts_ecr(), segment).is_some();
     stretch == 0 || (!times_syn(sender, sample) && (is_echoed || stretch <= MAX_DELAYED_ACK_BYTES))

@@ -108,6 +108,14 @@ impl SequenceCounters {
                 }
                 if is_original { Cause::Reordered } else { Cause::Retransmitted }
             }
+            // In a split handshake, the server's ACK comes first and may carry the number after its SYN.
+            Some(_)
+                if segment.flags.any(Flags::SYN)
+                    && !segment.flags.any(Flags::ACK)
+                    && segment.end() == next =>
+            {
+                return;
+            }
             Some(opener) => match Cause::by_headers(segment, &opener) {
                 Some(Cause::Retransmitted) => Cause::Retransmitted,
                 // Clocks and path lengths differ between taps, so their relative order proves nothing.

@@ -94,8 +94,11 @@ impl Holes {
         self.list.iter()
     }
 
-    pub(super) fn overlap(&self, start: SeqNumber, end: SeqNumber) -> bool {
-        self.list.get(self.first_ending_after(start)).is_some_and(|hole| end.is_after(hole.start))
+    pub(super) fn first_in(&self, start: SeqNumber, end: SeqNumber) -> Option<SeqNumber> {
+        self.list
+            .get(self.first_ending_after(start))
+            .map(|hole| hole.start)
+            .filter(|&first| end.is_after(first))
     }
 
     pub(super) fn is_idle(&self) -> bool {

@@ -136,12 +136,13 @@ impl Stream {
     /// Whether a segment ends at or before `next`, and touches no hole.
     #[inline]
     pub fn holds(&self, segment: &Segment) -> bool {
-        !segment.end().is_after(self.next) && !self.has_hole_in(segment.seq(), segment.end())
+        !segment.end().is_after(self.next) && self.first_hole_in(segment.seq(), segment.end()).is_none()
     }
 
+    /// Where the first hole that overlaps `start..end` begins.
     #[inline]
-    pub fn has_hole_in(&self, start: SeqNumber, end: SeqNumber) -> bool {
-        self.loss.boxed().is_some_and(|boxed| boxed.holes.overlap(start, end))
+    pub fn first_hole_in(&self, start: SeqNumber, end: SeqNumber) -> Option<SeqNumber> {
+        self.loss.boxed()?.holes.first_in(start, end)
     }
 
     #[inline]

@@ -129,6 +129,65 @@ fn late_copies_are_found_after_a_retransmitted_syn() {
 }
 
 #[test]
+fn a_syn_acks_copy_may_follow_the_clients_ack_after_a_retransmitted_syn() {
+    for (headers, offset_ms) in ALL_HEADERS.into_iter().flat_map(|headers| [(headers, 0.0), (headers, 250.0)])
+    {
+        let reply = |index: u32| server(71.0 + f64::from(index) * 0.01, "A", 5_000 + index * 100, 1_100, 100);
+        let opening = [handshake()[0].later(-1_000.0), data(60.0, 0), ack(70.0, 1)];
+        let rest = opening.into_iter().chain((0..10).map(reply)).chain([client(101.0, "A", 1_100, 6_000, 0)]);
+        let sent = shifted(&dressed(after_handshake(rest), headers), B, offset_ms);
+        for late_ms in [20.0, 35.0, 48.0] {
+            let copies = sent.iter().map(|sighting| sighting.later(late_ms));
+            let (plain, mirrored) =
+                (record(&sent), record(&sent.iter().copied().chain(copies).collect::<Vec<_>>()));
+            assert_eq!(
+                [&mirrored.c2s, &mirrored.s2c].map(counts),
+                [&plain.c2s, &plain.s2c].map(counts),
+                "{headers:?}, {offset_ms} ms off, {late_ms} ms late"
+            );
+        }
+    }
+}
+
+#[test]
+fn late_copies_are_found_when_the_syn_ack_was_missed() {
+    for headers in [Headers::Ids, Headers::Timestamps] {
+        let reply = |index: u32| server(51.0 + f64::from(index) * 0.01, "A", 5_000 + index * 100, 1_100, 100);
+        let opening = [handshake()[0], handshake()[2], data(40.1, 0), ack(50.5, 1)];
+        let rest = (0..10).map(reply).chain([client(60.0, "A", 1_100, 6_000, 0)]);
+        let sent = dressed(opening.into_iter().chain(rest).collect(), headers);
+        let copies: Vec<_> = sent.iter().map(|sighting| sighting.later(25.0)).collect();
+        assert_copies_vanish(&sent, &copies, &format!("{headers:?}"));
+    }
+}
+
+#[test]
+fn unanswered_syns_that_each_come_twice_are_mirrored() {
+    let syns: Vec<_> = [0.0, 1_000.0, 3_000.0].map(|ms| handshake()[0].later(ms)).into();
+    let copies: Vec<_> = syns.iter().map(|sighting| sighting.later(48.0)).collect();
+    assert_copies_vanish(&syns, &copies, "bare SYNs");
+}
+
+#[test]
+fn late_copies_of_a_bare_sender_are_found_at_taps_in_series() {
+    let sent = upload(10, Headers::Bare);
+    let both: Vec<_> =
+        sent.iter().flat_map(|s| [Some(*s), (s.tap == A).then(|| s.routed(C, 2.6))]).flatten().collect();
+    let copies = both.iter().map(|sighting| sighting.later(10.0));
+    let found = record(&both.iter().copied().chain(copies).collect::<Vec<_>>());
+    assert_eq!((found.c2s.bytes, found.c2s.retransmissions), (5_100, Some(1)));
+}
+
+#[test]
+fn a_copy_may_be_merged_with_a_segment_that_fills_a_hole() {
+    let rest = [data(50.0, 2), data(90.0, 0), data(90.01, 1)];
+    let sent = dressed(after_handshake(rest), Headers::Ids);
+    let frames = sent[..4].iter().flat_map(|sighting| [*sighting, sighting.later(0.001)]);
+    let frames = frames.chain([sent[4], merged(&sent[4], 2).later(0.001), sent[5]]);
+    assert_eq!(counts(&record(&frames.collect::<Vec<_>>()).c2s), counts(&record(&sent).c2s));
+}
+
+#[test]
 fn late_copies_may_trail_by_thousands_of_packets_and_by_varying_times() {
     for headers in [Headers::Ids, Headers::Timestamps] {
         let sent = upload(2_000, headers);
@@ -149,6 +208,14 @@ fn late_copies_are_found_in_midstream() {
             let copies: Vec<_> = sent.iter().map(|sighting| sighting.later(late_ms)).collect();
             assert_copies_vanish(sent, &copies, &format!("{headers:?}, {late_ms} ms"));
         }
+    }
+}
+
+#[test]
+fn a_syn_that_was_lost_after_the_tap_is_not_spurious_on_any_clock() {
+    for offset_ms in [0.0, -250.0, 250.0] {
+        let c2s = record(&shifted(&after_handshake([handshake()[0].later(-1_000.0)]), B, offset_ms)).c2s;
+        assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(0), Some(1)), "{offset_ms}");
     }
 }
 
@@ -243,5 +310,21 @@ fn pure_acks_that_are_sprayed_all_count() {
             }]
         });
         assert!(direction.packets.abs_diff(3_002) <= 3, "{offset_ms}: {direction:?}");
+    }
+}
+
+#[test]
+fn loss_between_taps_counts_although_the_downstream_one_shows_the_retransmission_just_before() {
+    let dress = |sightings| dressed(sightings, Headers::Timestamps);
+    let lost_syn = dress(after_handshake([handshake()[0].later(-1_000.0), data(50.0, 0), ack(60.0, 1)]));
+    let lost_data = dress(after_handshake([data(50.0, 0), data(300.0, 0), ack(310.0, 1)]));
+    for (sent, lost) in [(lost_syn, 0), (lost_data, 3)] {
+        for distance_ms in [2.0, 0.1, -0.1, -2.0, -250.0] {
+            let behind = sent.iter().enumerate().filter(|&(at, sighting)| at != lost && sighting.tap == A);
+            let behind = behind.map(|(_, sighting)| sighting.routed(C, distance_ms));
+            let c2s = record(&sent.iter().copied().chain(behind).collect::<Vec<_>>()).c2s;
+            let found = (c2s.retransmissions, c2s.lost_between_taps, c2s.lost_after_tap);
+            assert_eq!(found, (Some(1), Some(1), Some(0)), "{lost} at {distance_ms} ms");
+        }
     }
 }

@@ -129,7 +129,12 @@ fn timestamps_part_two_connections_whose_handshakes_were_missed() {
 #[test]
 fn without_timestamps_a_jump_in_both_numbers_is_marked_unless_a_syn_would_have_shown() {
     let jump = |by: u32| client(60.0, "A", 1_000 + by, 5_000 + by, 100);
-    assert_eq!(outline(&[handshake()[2], jump(2_000)]), [(Handshake::Midstream, 2, 0, true)]);
+    assert_eq!(outline(&[handshake()[2], jump(2_000).at(C)]), [(Handshake::Midstream, 2, 0, true)]);
+    let fin = client(40.0, "FA", 1_000, 5_000, 0);
+    assert!(outline(&[server(30.0, "FA", 4_999, 1_000, 0), handshake()[2], jump(2_000)]).iter().all(|r| r.3));
+    assert_eq!(outline(&[fin, jump(2_000)]).len(), 2);
+    // In the one direction that is seen, the first segment of a reply was lost before the tap.
+    assert_eq!(outline(&[handshake()[2], jump(2_000)]), [(Handshake::Midstream, 2, 0, false)]);
     assert_eq!(outline(&after_handshake([jump(2_000)])), [(Handshake::Complete, 3, 1, false)]);
     assert_eq!(
         outline(&after_handshake([jump(5_000_000)])),

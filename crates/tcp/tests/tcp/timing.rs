@@ -203,3 +203,57 @@ fn sprayed_packets_are_timed_free_of_the_clocks_offsets() {
         assert_eq!(rtts(&record(&skewed[..5])), (None, None, 0), "{offset_ms}");
     }
 }
+
+#[test]
+fn the_handshake_is_timed_whichever_tap_in_series_shows_its_ack_first() {
+    for server_offset_ms in [0.0, -250.0, 250.0] {
+        let [syn, syn_ack, ack] = handshake()[..] else { unreachable!() };
+        let request = data(40.01, 0);
+        let behind = [syn.routed(C, 0.05), ack.routed(C, -0.05), request.routed(C, -0.05)];
+        let sightings = [&[syn, syn_ack.later(server_offset_ms), ack, request], &behind[..]].concat();
+        assert_eq!(record(&sightings).handshake_rtt_us, Some(40_000), "{server_offset_ms}");
+    }
+}
+
+#[test]
+fn in_midstream_an_ack_that_may_have_waited_for_a_timer_times_nothing() {
+    let exchange = |delay_ms: f64, reply_segments: u32| {
+        let replies = (0..reply_segments)
+            .map(|at| server(11.0 + f64::from(at) * 0.01, "A", 5_000 + at * 100, 1_100, 100));
+        let last = client(11.0 + delay_ms, "A", 1_100, 5_000 + reply_segments * 100, 0);
+        record(&[data(0.0, 0), ack(10.0, 1), last].into_iter().chain(replies).collect::<Vec<_>>()).rtt_min_us
+    };
+    assert_eq!(exchange(45.0, 1), None);
+    assert_eq!(exchange(15.0, 1), Some(25_000));
+    assert_eq!(exchange(45.0, 2), Some(55_000));
+}
+
+#[test]
+fn in_midstream_an_echo_times_the_senders_side_unless_it_may_have_waited() {
+    let upload = |echo: u32| {
+        let first = (0..200).map(|at| data(f64::from(at) * 0.01, at).stamped(100, 700));
+        let acks =
+            [(10.0, 2, 900), (12.0, 200, 902)].map(|(ms, count, ts_val)| ack(ms, count).stamped(ts_val, 100));
+        record(&first.chain(acks).chain([data(40.0, 200).stamped(140, echo)]).collect::<Vec<_>>()).rtt_min_us
+    };
+    assert_eq!(upload(900), Some(40_000));
+    assert_eq!(upload(902), None);
+}
+
+#[test]
+fn sprayed_packets_are_timed_whichever_clock_is_ahead() {
+    const D: u16 = 3;
+    for offset_ms in [-250.0, -25.0, 25.0, 250.0] {
+        let reply = |at: u32| {
+            server(450.0 + f64::from(at) * 0.1, "A", 5_000 + at * 100, 1_000, 100).at([B, D][at as usize % 2])
+        };
+        let acked = |at: u32| {
+            client(480.0 + f64::from(at) * 0.1, "A", 1_000, 5_100 + at * 100, 0)
+                .at([A, C][at as usize / 2 % 2])
+        };
+        let opening = [handshake()[0], handshake()[1].at(D), handshake()[2].at(C)];
+        let sent: Vec<_> = opening.into_iter().chain((0..8).map(reply)).chain((0..8).map(acked)).collect();
+        let sightings = shifted(&shifted(&sent, C, offset_ms), D, offset_ms);
+        assert_eq!(record(&sightings).rtt_min_us, Some(40_000), "{offset_ms}");
+    }
+}

@@ -263,5 +263,9 @@ fn a_split_handshakes_ack_may_carry_the_number_after_the_syn() {
         let records = setting.records(&[opening.clone(), setting.transfer(0)].concat());
         let found: Vec<_> = records.iter().map(|r| (r.handshake, r.client.port(), r.s2c.gaps)).collect();
         assert_eq!(found, [(Handshake::Complete, 40_000, Some(0))], "{setting:?}");
+        let ordinary = setting.records(&[handshake(), setting.transfer(0)].concat());
+        let counts =
+            |record: &Record| (record.s2c.retransmissions, record.s2c.reordered, record.s2c.unclassified);
+        assert_eq!(counts(&records[0]), counts(&ordinary[0]), "{setting:?}");
     }
 }

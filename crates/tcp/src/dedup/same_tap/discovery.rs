@@ -51,7 +51,7 @@ impl LatestPacket<'_> {
         let interleaves = silence_us <= LATE_COPY_US
             && ((segment.len > 0 && self.repeats_timed_segment(segment))
                 || (segment.seq() == self.stream.start && self.repeats_first_packet(segment))
-                || self.confirms_late_syn(segment))
+                || self.confirms_late_syn(segment, fingerprint))
             && !self.is_older_than(segment);
         interleaves.then_some(CopyPattern::Interleaved)
     }
@@ -60,12 +60,12 @@ impl LatestPacket<'_> {
         segment.short_time() - self.time_us
     }
 
-    /// How much of a segment the vantage has shown: all, none, or its head up to the stream's `next`.
+    /// How much of a segment the vantage has shown: all, none, or its head up to a hole or the stream's `next`.
     #[inline]
     pub(super) fn seen_span(&self, segment: &Segment) -> u32 {
         let end = segment.end().earlier(self.stream.next);
-        let is_seen = end.is_after(segment.seq()) && !self.stream.has_hole_in(segment.seq(), end);
-        if is_seen { end - segment.seq() } else { 0 }
+        let end = self.stream.first_hole_in(segment.seq(), end).unwrap_or(end);
+        if end.is_after(segment.seq()) { end - segment.seq() } else { 0 }
     }
 
     /// Whether a segment's IP ID, acknowledgement or timestamp shows that it was sent after the latest
@@ -84,8 +84,8 @@ impl LatestPacket<'_> {
     /// The segment being timed, usually the first of its burst, comes again: at once, or with its old
     /// timestamp.
     fn repeats_timed_segment(&self, segment: &Segment) -> bool {
-        self.sender.sample.age_of(segment).is_some_and(|age_us| {
-            let outlasts_tick = self.is_timed && segment.marks.any(Marks::TIMESTAMPS) && age_us > COPY_US;
+        self.sender.sample.age_of(segment).filter(|_| self.is_timed).is_some_and(|age_us| {
+            let outlasts_tick = segment.marks.any(Marks::TIMESTAMPS) && age_us > COPY_US;
             age_us <= BURST_COPY_US
                 || (outlasts_tick && age_us <= LATE_COPY_US && !self.may_be_late_original(segment))
         })
@@ -109,7 +109,7 @@ impl LatestPacket<'_> {
         let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
         let has_old_headers = has_old_id || (is_stamped && sender.ts_val.is_after(segment.ts_val()));
         if segment.span() == 0 {
-            return (has_old_id || is_stamped) && self.ack != Some(segment.ack());
+            return (has_old_id || is_stamped) && self.has_passed(segment);
         }
         let is_at_once = segment.short_time() - self.context.origin.time_us <= BURST_COPY_US
             || (self.is_first() && silence_us <= BURST_COPY_US);
@@ -123,8 +123,11 @@ impl LatestPacket<'_> {
         let sender = self.sender;
         // A TTL of zero marks a round that the compact state plays back.
         let is_plain = !self.context.handshake_retried && segment.ttl != 0;
-        // A sender that has sent data and an acknowledgement no longer retransmits its SYN.
-        if segment.ttl != 0 && self.stream.next.is_after(segment.end()) && self.ack.is_some() {
+        // A sender that has acknowledged the other's SYN, or a server that has sent data, no longer
+        // retransmits its own.
+        let is_clients = !segment.flags.any(Flags::ACK) && sender.has(SeenFlags::SYN);
+        if segment.ttl != 0 && self.ack.is_some() && (is_clients || self.stream.next.is_after(segment.end()))
+        {
             return true;
         }
         match segment.flags.any(Flags::ACK) {
@@ -138,14 +141,25 @@ impl LatestPacket<'_> {
         }
     }
 
-    /// After a SYN that may have been a late copy, the client's next packet comes twice too.
+    /// After a SYN or SYN-ACK that may have been a late copy, the sender's next packet comes twice too.
     #[inline]
-    fn confirms_late_syn(&self, segment: &Segment) -> bool {
+    fn confirms_late_syn(&self, segment: &Segment, fingerprint: Fingerprint) -> bool {
+        let is_no_duplicate_ack = || {
+            segment.span() > 0
+                || self.has_passed(segment)
+                || (segment.ack() == self.sender.first_ack && !segment.marks.any(Marks::SACK))
+                || (fingerprint == self.fingerprint && !lacks_id_and_timestamp(segment))
+        };
         self.sender.awaits_late_copy()
             && self.sender.has(SeenFlags::PLAIN_ACK)
-            && !segment.flags.any(Flags::RST)
-            && (segment.seq(), segment.ack()) == (self.stream.start + 1, self.sender.first_ack)
-            && (segment.span() > 0 || !segment.marks.any(Marks::SACK))
+            && !segment.flags.any(Flags::RST | Flags::SYN)
+            && segment.seq() == self.stream.start + 1
+            && is_no_duplicate_ack()
+    }
+
+    /// Whether the vantage has shown later numbers than those of a pure ACK.
+    fn has_passed(&self, segment: &Segment) -> bool {
+        self.ack != Some(segment.ack()) || self.stream.next.is_after(segment.seq())
     }
 
     /// Whether a repeat may be a delayed first transmission that its retransmission overtook. Without an IP

@@ -8,7 +8,6 @@ use super::{
     BURST_COPY_US, COPY_US, CopyPattern, LATE_COPY_US, LatestPacket, hash, is_distinctive,
     lacks_id_and_timestamp,
 };
-use crate::connection::SeenFlags;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::stored::{Stored, stored_struct};
 
@@ -130,7 +129,7 @@ impl DuplicateFilter {
     }
 
     pub fn found_by(copy: &Segment, pattern: CopyPattern, latest: &LatestPacket) -> DuplicateFilter {
-        let follows_syn = copy.flags.any(Flags::SYN) || latest.sender.has(SeenFlags::QUICK_RETRY);
+        let follows_syn = copy.flags.any(Flags::SYN) || latest.sender.awaits_late_copy();
         let is_sure = pattern == CopyPattern::Interleaved && (follows_syn || !lacks_id_and_timestamp(copy));
         let is_late = is_sure || (!lacks_id_and_timestamp(copy) && latest.silence_us(copy) > BURST_COPY_US);
         DuplicateFilter {

@@ -99,11 +99,16 @@ impl Vantages {
         if self.in_series() && before <= 0 {
             // In parallel the vantages kept neither holes nor counts, so they start from the direction's. A
             // vantage that is only now seeing the SYN will see every event itself, and starts from zero.
+            let repeats_own_syn = is_syn && !joins && self.list[sighting.at].stream.start == segment.seq();
             for (at, vantage) in self.list.iter_mut().enumerate().filter(|(_, vantage)| vantage.active) {
                 let leads = at != sighting.at && vantage.missed == 0;
                 vantage.pending_copies *= u32::from(!leads);
                 if leads && vantage.stream.next == sender.stream.next {
                     vantage.stream = sender.stream.clone();
+                    // The leader joined with this retransmission, and never saw the first SYN.
+                    vantage.stream.edit_counters(|counters| {
+                        counters.repeats = counters.repeats.saturating_sub(repeats_own_syn.into())
+                    });
                 } else if !is_syn {
                     vantage.stream.edit_counters(|counters| *counters = sender.stream.counters());
                 }
@@ -139,9 +144,10 @@ impl Vantages {
                     vantage.stream.next == segment.end() && fingerprint.counts_up_from(vantage.fingerprint)
                 });
             let maybe_original = self.series_score.0 < -MISSED_SYN && sighting.may_be_late_original(sender);
-            let follows = in_order_on_vantage
-                || repeats_fingerprint
-                || (segment.flags.any(Flags::SYN) && own.missed > 0);
+            // In a split handshake, a vantage shows an ACK before the SYN.
+            let lacks_syn = own.missed > 0 || own.stream.start == segment.end();
+            let follows =
+                in_order_on_vantage || repeats_fingerprint || (segment.flags.any(Flags::SYN) && lacks_syn);
             return if coverage.repeated > 0 && follows && !retransmitted_later && !maybe_original {
                 MATCH
             } else {
