@@ -115,6 +115,7 @@ fn bad_input_is_refused_by_name_before_anything_is_written() {
         ("--memory 1KiB", "--memory"),
         ("--threads 0", "--threads"),
         ("--idle-timeout 0s", "--idle-timeout"),
+        ("--resume-window 2d", "--resume-window"),
         ("--max-skew 20s", "--max-skew"),
         ("--prefix-groups notes.txt", "notes.txt"),
     ] {

@@ -54,6 +54,7 @@ fn bad_input_is_named_before_anything_is_created() {
         ("demo --dir run --nodes 0", "--nodes"),
         ("demo --dir run --memory 1MiB", "memory"),
         ("demo --dir run --idle-timeout 0s", "idle"),
+        ("up --dir run --resume-window 2d", "resume-window"),
         ("demo --dir notes.txt/run", "notes.txt/run"),
         ("up --dir run --taps a/b", "a/b"),
         ("bench --dir run --packets 0", "packets=0"),

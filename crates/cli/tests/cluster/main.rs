@@ -11,4 +11,5 @@ mod lab;
 mod live;
 mod monitoring;
 mod privacy;
+mod settings;
 mod sink;

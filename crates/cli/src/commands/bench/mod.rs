@@ -139,6 +139,7 @@ async fn check(
     let options = crosstap_verify::Options {
         sample: Sample(one_in),
         idle_timeout: config.idle_timeout,
+        resume_window: config.resume_window,
         ..Default::default()
     };
     let report = crosstap_verify::check_sink(sink, &Traffic::new(profile), options).await?;

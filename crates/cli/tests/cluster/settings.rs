@@ -1,0 +1,92 @@
+//! Settings that change while the cluster runs, and what the configuration file has to say about them.
+
+use std::io::Write;
+use std::process::Stdio;
+use std::time::Duration;
+use std::{fs, thread};
+
+use crosstap_agent::wall_us;
+use crosstap_protocol::status::{SettingsStatus, Status};
+use crosstap_timing::SECOND;
+
+use crate::harness::*;
+use crate::live::{PCAP_HEADER, pcap_syn};
+
+fn settings(rig: &mut Rig) -> SettingsStatus {
+    rig.cluster.wait_for("be ready", LIMIT, |status| status.ready).unwrap().settings
+}
+
+fn restart_with(rig: &mut Rig, line: &str) {
+    let (path, key) = (rig.cluster.config_path(), line.split(' ').next().unwrap());
+    let text = fs::read_to_string(&path).unwrap();
+    let lines: Vec<_> = text.lines().map(|old| if old.starts_with(key) { line } else { old }).collect();
+    fs::write(path, lines.join("\n")).unwrap();
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+}
+
+#[test]
+fn the_file_counts_until_a_setting_is_set() {
+    let mut rig = Rig::start(1, &["a"], Duration::from_secs(2));
+    for (options, expected) in [
+        ("", "required"),
+        ("--idle-timeout 100ms", "max-skew (250ms) must be shorter than idle-timeout (100ms)"),
+        ("--max-lag 600ms --idle-timeout 5s", "shorter than max-lag (600ms) by over 500ms"),
+        ("--max-lag 2h", "max-lag: 2h is not from 1ms to 1h"),
+        ("--resume-window 2d", "resume-window: 2days is not from 0s to 1day"),
+        ("--idle-timeout 1000000y", "too long"),
+    ] {
+        fail_with(&mut rig.command(format!("admin set {options}").trim()), expected);
+    }
+    let values_s = |rig: &mut Rig| {
+        let shown = settings(rig);
+        [shown.idle_timeout_us, shown.resume_window_us, shown.max_lag_us].map(|us| us / SECOND)
+    };
+    assert_eq!(values_s(&mut rig), [2, 600, 30]);
+    restart_with(&mut rig, "max-lag = '45s'");
+    assert_eq!(values_s(&mut rig), [2, 600, 45]);
+
+    restart_with(&mut rig, "resume-window = '5m'");
+    let node = &mut rig.cluster.nodes[0];
+    assert!(!node.wait(LIMIT).unwrap().unwrap().success());
+    assert!(node.last_line().contains("change it with `crosstap admin set`"), "{}", node.last_line());
+    restart_with(&mut rig, "resume-window = '10m'");
+    settings(&mut rig);
+
+    succeed(&mut rig.command("admin set --idle-timeout 40s --resume-window 0 --max-lag 1m"));
+    restart_with(&mut rig, "idle-timeout = '7s'");
+    assert_eq!(values_s(&mut rig), [40, 0, 60]);
+    assert!(rig.cluster.nodes[0].output().contains("the configuration's 7s is ignored"));
+    let status = succeed(&mut rig.command("status"));
+    assert!(status.contains("idle-timeout 40s and resume-window 0s; max-lag 1m by `admin set`"), "{status}");
+
+    succeed(&mut rig.command("admin set --max-lag file"));
+    assert_eq!(values_s(&mut rig), [40, 0, 45]);
+}
+
+#[test]
+fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
+    let mut rig = Rig::start(3, &["a"], Duration::from_secs(1));
+    let mut tap = Job::start(rig.command("tap --name a --read -").stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    pipe.write_all(&[PCAP_HEADER.map(u32::to_le_bytes).concat(), pcap_syn(wall_us(), 0)].concat()).unwrap();
+    rig.wait_for_export(1);
+
+    succeed(&mut rig.command("admin set --idle-timeout 1h"));
+    let from_us = settings(&mut rig).from_us;
+    // Each of these waits for its own time. The first is overdue when the change comes, and the second not.
+    for (time_us, port) in [(from_us - SECOND * 3 / 2, 1), (from_us - SECOND / 2, 2)] {
+        thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
+        pipe.write_all(&pcap_syn(time_us, port)).unwrap();
+    }
+    let is_past = |status: &Status| status.committed_us > from_us + 3 * SECOND;
+    assert_eq!(rig.cluster.wait_for("go on", LIMIT, is_past).unwrap().totals.records, 2);
+
+    for node in &mut rig.cluster.nodes {
+        node.kill().and_then(|()| node.start()).unwrap();
+    }
+    settings(&mut rig);
+    succeed(&mut rig.command("admin set --idle-timeout 2s"));
+    assert_eq!(rig.wait_for_export(3).len(), 3);
+    assert_eq!(rig.cluster.status().unwrap().totals.late_records, 0);
+}
