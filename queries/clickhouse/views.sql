@@ -6,14 +6,30 @@
 --       SELECT _path FROM file('/var/lib/crosstap/records/**/*.parquet', ParquetMetadata) WHERE num_columns = 63
 --   ) AS version_1 FROM file('/var/lib/crosstap/records/**/*.parquet') SETTINGS schema_inference_mode = 'union';
 
--- COLUMNS() stands for nothing where `records` lacks the column.
+-- The records, where those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
-SELECT * EXCEPT '^(resumed_from|version_1)$',
-    coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
-    coalesce(COLUMNS('^version_1$'), empty([COLUMNS('^resumed_from$')])) AS is_version_1
-FROM records;
+SELECT * EXCEPT (resumes, is_old), resumes AS resumed_from,
+    multiIf(NOT partial, NULL, partial_reasons != ['tap_gap'] OR hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps)),
+        'own_taps', 'other_taps') AS partial_scope,
+    is_old AS version_1
+FROM (
+    -- COLUMNS() stands for nothing where `records` lacks the column.
+    SELECT * EXCEPT '^(resumed_from|partial_scope|version_1)$',
+        coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
+        coalesce(COLUMNS('^version_1$'), empty([COLUMNS('^resumed_from$')])) AS is_old
+    FROM records
+);
 
--- Each record with when its connection began, and whether it has the first piece's roles. Version 1 does not say, so
+-- Version 2 records, with when their connection began and whether it has a later piece.
+CREATE OR REPLACE VIEW version_2_records AS
+SELECT *, coalesce(resumed_from, first_seen) AS began,
+    (client_ip, client_port, server_ip, server_port, began) IN (
+        SELECT client_ip, client_port, server_ip, server_port, resumed_from FROM versioned_records
+        WHERE resumed_from IS NOT NULL
+    ) AS is_piece
+FROM versioned_records WHERE NOT version_1;
+
+-- Each piece with when its connection began, and whether it has the first piece's roles. Version 1 does not say, so
 -- there a piece continues the one before it on the same endpoints if it has the same ISN, or if its sequence numbers
 -- carry on.
 CREATE OR REPLACE VIEW pieces AS
@@ -26,7 +42,7 @@ WITH
             assumeNotNull((client_ip, client_port) <= (server_ip, server_port)) AS client_is_low,
             if(client_is_low, (client_ip, client_port, server_ip, server_port),
                               (server_ip, server_port, client_ip, client_port)) AS endpoints
-        FROM versioned_records WHERE is_version_1
+        FROM versioned_records WHERE version_1
     ),
     linked AS (
         SELECT *,
@@ -39,15 +55,15 @@ WITH
                 AS continues
         FROM sided WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen)
     )
-SELECT *, coalesce(resumes, first_seen) AS began, true AS same_roles FROM versioned_records WHERE NOT is_version_1
+SELECT * EXCEPT is_piece, true AS same_roles FROM version_2_records WHERE is_piece
 UNION ALL
 SELECT * EXCEPT (client_is_low, endpoints, low_goes_on, high_goes_on, continues),
     anyLast(if(continues, NULL, first_seen)) OVER in_order AS began,
     anyLast(if(continues, NULL, client_is_low)) OVER in_order = client_is_low AS same_roles
 FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen);
 
--- One row per connection, as `crosstap records --joined` gives it. docs/record.md has each column's rule.
-CREATE OR REPLACE VIEW connections AS
+-- docs/sink.md has each column's rule.
+CREATE OR REPLACE VIEW joined_pieces AS
 WITH
     taps -> ['none', 'one', 'several'][least(length(taps), 2) + 1] AS visibility_of,
     (coalesce(p.rtt_min_us, 4294967295), assumeNotNull(p.first_seen)) AS slowness,
@@ -70,7 +86,8 @@ SELECT
        if(c2s_taps = s2c_taps, 'symmetric', 'asymmetric')) AS path,
     max(p.partial) AS partial,
     arrayFilter(reason -> has(groupUniqArrayArray(p.partial_reasons), reason),
-        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'clock_skew']) AS partial_reasons,
+        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'clock_skew',
+            'earlier_tap_gap']) AS partial_reasons,
     arraySort(groupUniqArrayArray(p.missing_taps)) AS missing_taps,
     argMin(p.handshake_rtt_us, p.first_seen) AS handshake_rtt_us,
     min(p.rtt_min_us) AS rtt_min_us,
@@ -124,9 +141,14 @@ SELECT
     sum(if(same_roles, p.s2c_zero_windows, p.c2s_zero_windows)) AS s2c_zero_windows,
     argMin(if(same_roles, p.s2c_first_seq, p.c2s_first_seq), p.first_seen) AS s2c_first_seq,
     argMax(if(same_roles, p.s2c_last_seq, p.c2s_last_seq), p.first_seen) AS s2c_last_seq,
-    argMin(tuple(p.resumes), assumeNotNull(p.first_seen)).1 AS resumed_from,
-    multiIf(empty(partial_reasons), NULL,
-        partial_reasons = ['tap_gap'] AND NOT hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps)), 'other_taps',
-        'own_taps') AS partial_scope,
+    argMin(tuple(p.resumed_from), assumeNotNull(p.first_seen)).1 AS resumed_from,
+    multiIf(NOT partial, NULL, countIf(p.partial_scope = 'own_taps') OR hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps)),
+        'own_taps', 'other_taps') AS partial_scope,
     count() AS pieces
 FROM pieces AS p GROUP BY client_ip, client_port, server_ip, server_port, began;
+
+-- One row per connection, as `crosstap records --joined` gives it. Most are one record, and grouping them would take
+-- most of the time and memory.
+CREATE OR REPLACE VIEW connections AS
+SELECT * EXCEPT (version_1, began, is_piece), 1::UInt64 AS pieces FROM version_2_records WHERE NOT is_piece
+UNION ALL SELECT * FROM joined_pieces;

@@ -59,10 +59,18 @@ FROM oriented WHERE NOT same_roles;
 CREATE OR REPLACE MACRO union_of(lists) AS list_sort(list_distinct(flatten(list(lists))));
 CREATE OR REPLACE MACRO visibility_of(taps) AS ['none', 'one', 'several'][least(len(taps), 2) + 1];
 
--- One row per connection, as `crosstap records --joined` gives it. docs/record.md has each column's rule.
+-- One row per connection, as `crosstap records --joined` gives it. docs/sink.md has each column's rule.
 CREATE OR REPLACE VIEW connections AS
-WITH pieces AS (
-    SELECT *, coalesce(resumed_from, first_seen) AS began FROM versioned_records WHERE NOT version_1
+WITH resumed AS (
+    SELECT (client_ip, client_port, server_ip, server_port, resumed_from) AS identity
+    FROM records WHERE resumed_from IS NOT NULL
+), version_2 AS NOT MATERIALIZED (
+    SELECT * EXCLUDE (version_1), coalesce(resumed_from, first_seen) AS began,
+        (client_ip, client_port, server_ip, server_port, coalesce(resumed_from, first_seen))
+            IN (SELECT identity FROM resumed) AS is_piece
+    FROM versioned_records WHERE NOT version_1
+), pieces AS (
+    FROM version_2 WHERE is_piece
     UNION ALL BY NAME FROM version_1_pieces
 ), ranked AS (
     SELECT *, if(rtt_taps IS NULL, NULL, (coalesce(rtt_min_us, 4294967295), first_seen)) AS slowness,
@@ -79,7 +87,8 @@ WITH pieces AS (
         arg_max(ending, first_seen) AS ending,
         if(bool_or(path != 'no_reply'), 'one_way', 'no_reply') AS path,
         bool_or(partial) AS partial,
-        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'clock_skew'],
+        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'clock_skew',
+            'earlier_tap_gap'],
             lambda reason: reason IN flatten(list(partial_reasons))) AS partial_reasons,
         union_of(missing_taps) AS missing_taps,
         arg_min(handshake_rtt_us, first_seen) AS handshake_rtt_us,
@@ -113,6 +122,9 @@ WITH pieces AS (
         bool_or(handshake = 'midstream' AND (c2s_bytes + s2c_bytes > 0 OR ending = 'fin')) AS carries_on
     FROM ranked GROUP BY client_ip, client_port, server_ip, server_port, began
 )
+-- Most connections are one record, and grouping them would take most of the time and memory.
+SELECT * EXCLUDE (began, is_piece), 1::BIGINT AS pieces FROM version_2 WHERE NOT is_piece
+UNION ALL BY NAME
 SELECT * EXCLUDE (carries_on) REPLACE (
     if(handshake IN ('unanswered', 'half_open') AND carries_on, 'inferred', handshake) AS handshake,
     CASE WHEN c2s_taps = [] OR s2c_taps = [] THEN path WHEN c2s_taps = s2c_taps THEN 'symmetric' ELSE 'asymmetric' END

@@ -1,4 +1,4 @@
-//! How each column of a connection follows from its pieces. `docs/record.md` has the rules as a table, and the
+//! How each column of a connection follows from its pieces. `docs/sink.md` has the rules as a table, and the
 //! `connections` views in `queries/` are tested against this.
 
 use std::cmp::Reverse;

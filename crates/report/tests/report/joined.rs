@@ -27,6 +27,9 @@ pub async fn sink_with_pieces() -> Fixture {
             (piece.handshake, piece.handshake_rtt_us) = (Handshake::Midstream, None);
             piece.first_seen_us = piece.first_seen_us.max(piece.last_seen_us - 10 * SECOND);
             piece.resumed_from_us = Some(first_seen_us);
+            if let Some(&reason) = PartialReason::ALL.get(later % 97) {
+                piece.partial_reasons.insert(reason);
+            }
         }
     }
     // Some lose their beginning, as when old files expire.

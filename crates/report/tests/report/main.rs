@@ -1,4 +1,5 @@
 mod fixture;
+mod joined;
 mod lookup;
 mod missing;
 mod queries;

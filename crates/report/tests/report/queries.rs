@@ -10,10 +10,7 @@ use crosstap_testkit::{DuckDb, RecordMaker, find_program};
 use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
-use joined::{add_version_1_files, joined_rows, sink_with_pieces};
-
-#[path = "joined.rs"]
-mod joined;
+use crate::joined::{add_version_1_files, joined_rows, sink_with_pieces};
 
 const QUERIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../queries");
 
