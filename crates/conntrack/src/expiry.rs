@@ -19,7 +19,10 @@ impl Tracker {
         self.v4.close_before(cutoff_us, CloseCause::Idle, state, out);
         self.v6.close_before(cutoff_us, CloseCause::Idle, state, out);
         state.filter.forget(horizon_us);
-        state.outages.forget(horizon_us, state.clock_us, &state.timeouts);
+        state.sweep_dormant();
+        state
+            .outages
+            .forget(horizon_us, state.clock_us, &state.timeouts, || state.dormant.earliest_exposure_us());
     }
 }
 

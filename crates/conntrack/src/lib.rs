@@ -5,10 +5,12 @@
 //!
 //! A step's segments pass through `merge`, which groups them by key and orders them in time, and `siblings`,
 //! which gives each to its connection in `table`. Connections leave through `expiry` or `eviction`, and
-//! `state` turns each into a record, which `outages` may mark as partial. `delta` stores and restores it all.
+//! `state` turns each into a record, which `outages` may mark as partial. `dormant` remembers those that may
+//! resume. `delta` stores and restores it all.
 
 mod cpu;
 mod delta;
+mod dormant;
 mod eviction;
 mod expiry;
 mod hash;
@@ -55,6 +57,10 @@ pub struct Stats {
     pub established: u64,
     /// Connections evicted over the shard's whole life. It survives a restore.
     pub evicted: u64,
+    /// Silent connections that are remembered.
+    pub dormant: u64,
+    /// Those of them that were evicted over the shard's whole life.
+    pub evicted_dormant: u64,
 }
 
 impl Tracker {
@@ -71,6 +77,7 @@ impl Tracker {
             filter: Default::default(),
             removals: Default::default(),
             evicted: 0,
+            dormant: Default::default(),
         };
         Tracker {
             v4: Store::default(),
@@ -85,6 +92,7 @@ impl Tracker {
     /// within `bytes`, or else with no connection left to evict.
     pub fn set_budget(&mut self, bytes: usize) {
         self.budget_bytes = bytes;
+        self.fit_attempt_filter();
     }
 
     /// Everything allocated, whether in use or not.
@@ -94,6 +102,7 @@ impl Tracker {
             + self.v4.memory_bytes()
             + self.v6.memory_bytes()
             + self.state.outages.memory_bytes()
+            + self.state.dormant.memory_bytes()
             + self.state.filter.memory_bytes()
             + self.state.removals.memory_bytes()
     }
@@ -103,6 +112,8 @@ impl Tracker {
             half_open: (self.v4.tables.compact.len() + self.v6.tables.compact.len()) as u64,
             established: (self.v4.tables.full.len() + self.v6.tables.full.len()) as u64,
             evicted: self.state.evicted,
+            dormant: self.state.dormant.len() as u64,
+            evicted_dormant: self.state.dormant.evicted,
         }
     }
 

@@ -82,14 +82,23 @@ impl FeedOutages {
         self.round_exposure_us = self.round_exposure_us.min(since_us);
     }
 
-    /// Forgets the outages that no open or future connection can overlap. Every open connection has had a
-    /// packet within the idle timeout, so a round of that length sees them all.
+    /// Forgets the outages that no open, dormant or future connection can overlap. Every open connection has had a
+    /// packet within the idle timeout, so a round of that length sees them all. `dormant_us` gives the earliest
+    /// exposure of the dormant ones.
     #[inline]
-    pub fn forget(&mut self, horizon_us: u64, clock_us: u64, timeouts: &Timeouts) {
+    pub fn forget(
+        &mut self,
+        horizon_us: u64,
+        clock_us: u64,
+        timeouts: &Timeouts,
+        dormant_us: impl FnOnce() -> u64,
+    ) {
         if horizon_us < timeouts.deadline_us(self.round_start_us) {
             return;
         }
-        let needed_us = timeouts.silent_before_us(self.round_exposure_us.min(horizon_us)).saturating_sub(1);
+        let since_us = timeouts.resumable_since_us(self.round_exposure_us.min(horizon_us));
+        let since_us = if self.outages.is_empty() { since_us } else { since_us.min(dormant_us()) };
+        let needed_us = timeouts.silent_before_us(since_us).saturating_sub(1);
         self.outages.retain(|outage| outage.end_us > needed_us);
         self.outages.shrink_to_fit();
         self.cached = CachedOverlap::default();
@@ -110,6 +119,12 @@ impl FeedOutages {
             self.compute_overlap(window);
         }
         !self.cached.reasons.is_empty()
+    }
+
+    /// Whether one of `taps` had a gap in `window`, which ends at or after the horizon.
+    #[inline]
+    pub fn touch<'a>(&mut self, mut taps: impl Iterator<Item = &'a TapId>, window: Range<u64>) -> bool {
+        self.overlap(window) && taps.any(|tap| self.cached.taps.binary_search(tap).is_ok())
     }
 
     /// Hands `record` to `out`, marked with the outages that overlap `window`.

@@ -167,9 +167,16 @@ impl Timeouts {
     }
 
     #[inline]
-    #[allow(dead_code)]
     pub fn forgotten_before_us(&self, now_us: u64) -> u64 {
         self.lapsed_before_us(now_us, self.forgotten_before_us, Period::remembered_us)
+    }
+
+    /// The earliest last packet of an earlier piece that a packet at `now_us` could resume; `now_us` if
+    /// nothing is remembered.
+    pub fn resumable_since_us(&self, now_us: u64) -> u64 {
+        Some(self.forgotten_before_us(now_us))
+            .filter(|&since_us| since_us < self.silent_before_us(now_us))
+            .unwrap_or(now_us)
     }
 
     #[inline]

@@ -154,24 +154,35 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     #[inline]
     fn insert(&mut self, tap: TapId, segment: &Segment) {
-        let TrackerState { rules, hasher, filter, outages, .. } = &mut *self.state;
+        let resumed = self.state.resume(self.key, self.hash, tap, segment);
+        let follows_eviction = self.state.filter.contains(self.hash, segment.time_us);
+        if follows_eviction && segment.flags.any(Flags::SYN) {
+            // Eviction has cut its back-off into parts, none of which may show that a late retry is due.
+            self.state.note_evicted_attempt(self.hash, segment.time_us);
+        }
+        let is_after_eviction = follows_eviction
+            || match &resumed {
+                Some(piece) => piece.connection.inherited_reasons().contains(PartialReason::AfterEviction),
+                None => self.state.may_resume_evicted(self.hash, segment),
+            };
+        let TrackerState { rules, hasher, outages, .. } = &mut *self.state;
         let id_of = |slot| in_table!(&self.store.tables, slot, |table| table.get(slot).sibling_id);
         let sibling_id =
             self.slots.iter().fold(0u64, |used, &slot| used | 1 << id_of(slot)).trailing_ones() as u8;
         let mut reasons = EarlyReasons::default();
-        if filter.contains(self.hash, segment.time_us) {
+        if is_after_eviction {
             reasons.insert(only_reason(PartialReason::AfterEviction));
         }
         outages.note_exposure(segment.time_us);
         let key = *self.key;
-        self.slots.push(match HalfOpen::open(tap, segment, rules) {
+        self.slots.push(match HalfOpen::open(tap, segment, rules).filter(|_| resumed.is_none()) {
             Some(half_open) => self.store.insert(
                 self.hash,
                 Entry { key, sibling_id, reasons, conn: Compact(half_open) },
                 hasher,
             ),
             None => {
-                let conn = Full::new(Connection::open(tap, segment, rules));
+                let conn = resumed.unwrap_or_else(|| Full::new(Connection::open(tap, segment, rules)));
                 self.store.insert(self.hash, Entry { key, sibling_id, reasons, conn }, hasher)
             }
         });
@@ -314,11 +325,7 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
     #[inline]
     fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
         let slot = self.slots[member];
-        if is_compact(slot) {
-            read(&{ self.store.tables.compact.get(slot).conn.0 }.promote(&self.state.rules))
-        } else {
-            read(&self.store.tables.full.get(slot).conn.connection)
-        }
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.read(&self.state.rules, read))
     }
 
     fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection)) {

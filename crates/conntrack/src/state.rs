@@ -4,6 +4,7 @@ use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_tcp::Rules;
 
 use crate::delta::Removals;
+use crate::dormant::Dormant;
 use crate::eviction::filter::EvictionFilter;
 use crate::hash::KeyHasher;
 use crate::outages::FeedOutages;
@@ -26,6 +27,7 @@ pub(crate) struct TrackerState {
     pub filter: EvictionFilter,
     pub removals: Removals,
     pub evicted: u64,
+    pub dormant: Dormant,
 }
 
 /// Why a record closes.
@@ -56,7 +58,7 @@ impl TrackerState {
         self.timeouts.silent_before_us(now_us)
     }
 
-    /// Emits an entry's record, with its ending and its reasons for being partial.
+    /// Emits an entry's record, with its ending and its reasons for being partial, and remembers it if it may resume.
     #[inline]
     pub fn close<const N: usize, S: Tracked>(
         &mut self,
@@ -68,6 +70,7 @@ impl TrackerState {
         let mut record = entry.conn.record(&flow_key(&entry.key), &self.rules);
         record.partial_reasons.0 |= entry.reasons.get().0;
         let deadline_us = self.deadline_us(entry.conn.last_seen_us());
+        let has_ended = record.ending != Ending::Idle;
         let closed_us = match cause {
             CloseCause::Idle => deadline_us,
             CloseCause::Displaced(now_us) => now_us + 1,
@@ -90,7 +93,13 @@ impl TrackerState {
             self.removals.note(entry);
         }
         // An outage anywhere in this window may have hidden one of its packets.
-        let window = self.silent_before_us(entry.conn.exposed_since_us())..closed_us;
+        let window = self.silent_before_us(self.exposure_us(&entry.conn, &record))..closed_us;
+        if !has_ended && self.can_resume(&entry.conn, &record, window.clone()) {
+            self.fall_silent(entry, hash, cause, &record);
+        }
+        if record.resumed_from_us.is_some() {
+            self.mark_earlier_taps(&entry.conn, &mut record, window.clone());
+        }
         self.outages.export(&mut record, window, out);
     }
 }

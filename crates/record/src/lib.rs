@@ -161,6 +161,7 @@ text_enum! {
         StateLost = "state_lost",
         Ambiguous = "ambiguous",
         ClockSkew = "clock_skew",
+        EarlierTapGap = "earlier_tap_gap",
     }
 }
 

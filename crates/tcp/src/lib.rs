@@ -13,7 +13,7 @@
 //! | `rtt` | Does it time a round trip? |
 //!
 //! `connection` holds the state that they share, calls them, and makes the record. `stored` encodes that
-//! state, and `seq` has the numbers that wrap.
+//! state, `dormant` keeps a little of it through a silence, and `seq` has the numbers that wrap.
 //!
 //! # Words
 //!
@@ -29,6 +29,7 @@
 
 mod connection;
 mod dedup;
+mod dormant;
 mod fast_path;
 mod fit;
 mod half_open;
@@ -38,9 +39,10 @@ mod seq;
 mod sequence;
 mod stored;
 
-pub use connection::Connection;
+pub use connection::{Connection, is_refusal};
 use crosstap_packet::{Segment, TapId};
 pub use dedup::vantages::BookedDirection;
+pub use dormant::{MAX_RETRY_SILENCE_US, Pieces, is_retry_due};
 pub use fit::{Fit, Siblings};
 pub use half_open::HalfOpen;
 
@@ -65,8 +67,7 @@ fn block_of<T>(value: &T) -> (*const u8, usize) {
 pub struct Rules {
     /// Silence this long ends a record.
     pub idle_timeout_us: u64,
-    /// A connection that is silent for less than this, counted from its last packet, is known again when it
-    /// resumes. Nothing is remembered unless this is longer than the idle timeout.
+    /// For this long after that, the connection is known again if it resumes.
     pub resume_window_us: u64,
     /// How far any tap's clock may be from true time.
     pub max_skew_us: u64,

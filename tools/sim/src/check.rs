@@ -180,7 +180,9 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
         let mut named = records.iter().flat_map(|(record, _)| record.missing_taps.iter());
         let names_a_healthy_tap = named.any(|&tap| !has_gap(tap.into()));
         let lacks_cause = |reason| match reason {
-            PartialReason::TapGap => names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap),
+            PartialReason::TapGap | PartialReason::EarlierTapGap => {
+                names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap)
+            }
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
             PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
             // Alone, these are compared with the reference.

@@ -11,7 +11,7 @@ use crosstap_traffic::{Block, Traffic};
 
 /// Short, so that short traffic has connections that close, and some that resume.
 pub const RULES: Rules =
-    Rules { idle_timeout_us: 1_500_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+    Rules { idle_timeout_us: 1_500_000, resume_window_us: 3_000_000, max_skew_us: 250_000 };
 pub const AMPLE_BYTES: usize = 1 << 30;
 
 pub fn traffic(profile: &str) -> Traffic {

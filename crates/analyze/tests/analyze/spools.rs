@@ -48,7 +48,8 @@ fn records_near_what_a_spool_lacks_are_partial_and_the_others_are_right() {
     let (records, _) = read(vec![write(&dir.path().join("1"), &batches)]);
     let (whole, partial): (Vec<_>, Vec<_>) = records.iter().partition(|r| r.partial_reasons.is_empty());
     let expected = analyse(taps(&traffic), 1, AMPLE_BYTES).0;
-    assert!(!partial.is_empty() && !whole.is_empty() && whole.iter().all(|record| expected.contains(record)));
+    assert!(!partial.is_empty() && !whole.is_empty());
+    whole.iter().for_each(|record| assert!(expected.contains(record), "{record:?}"));
 }
 
 #[test]

@@ -55,15 +55,22 @@ pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, out: &mut
         entry.sibling_id | (u8::from(has_reasons) * HAS_REASONS) | (u8::from(has_exposure) * HAS_EXPOSURE),
     );
     out.extend_from_slice(&entry.key);
+    put_with_length(out, |out| {
+        if has_reasons {
+            out.push(entry.reasons.0);
+        }
+        if has_exposure {
+            put(out, [entry.conn.exposed_since_us()]);
+        }
+        entry.conn.encode(out);
+    });
+}
+
+#[inline]
+pub(super) fn put_with_length(out: &mut Vec<u8>, put_body: impl FnOnce(&mut Vec<u8>)) {
     out.push(LONG);
     let body = out.len();
-    if has_reasons {
-        out.push(entry.reasons.0);
-    }
-    if has_exposure {
-        put(out, [entry.conn.exposed_since_us()]);
-    }
-    entry.conn.encode(out);
+    put_body(out);
     match out.len() - body {
         len if len < usize::from(LONG) => out[body - 1] = len as u8,
         len => drop(out.splice(body..body, (len as u64).to_le_bytes())),
@@ -81,11 +88,7 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
     pub fn take(input: &mut &'a [u8]) -> Option<Self> {
         let head = *input.split_off_first()?;
         let key = take_key(input)?;
-        let len = match *input.split_off_first()? {
-            LONG => take::<1>(input)?[0].try_into().ok()?,
-            len => usize::from(len),
-        };
-        Some(CodedEntry { key, head, body: input.split_off(..len)? })
+        Some(CodedEntry { key, head, body: take_with_length(input)? })
     }
 
     pub fn sibling_id(&self) -> u8 {
@@ -99,6 +102,14 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
         let conn = S::decode(body, version, exposed_since_us)?;
         body.is_empty().then_some(Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn })
     }
+}
+
+pub(super) fn take_with_length<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let len = match *input.split_off_first()? {
+        LONG => take::<1>(input)?[0].try_into().ok()?,
+        len => usize::from(len),
+    };
+    input.split_off(..len)
 }
 
 pub(super) fn take_key<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {

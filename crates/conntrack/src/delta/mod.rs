@@ -8,21 +8,24 @@
 //! | filter | the generations that changed |
 //! | IPv4 | the changed compact and full entries, whole; then key and sibling id of those that left early |
 //! | IPv6 | the same |
+//! | dormant | from version 2 on: see `dormant` |
 //!
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
 //! this module only promises not to panic on it.
 
 mod coding;
+mod dormant;
+mod filter;
 mod removals;
 mod restore;
 
 use crosstap_tcp::STATE_VERSION;
 
 use self::coding::{Coded, put, put_entry};
+use self::filter::put_filter;
 pub(crate) use self::removals::Removals;
 pub use self::restore::RestoreError;
 use crate::Tracker;
-use crate::eviction::filter::Generation;
 use crate::state::TrackerState;
 use crate::table::Store;
 use crate::table::entry::{Entry, Tracked};
@@ -43,9 +46,9 @@ impl Tracker {
             table.changed() * (2 + N + S::TYPICAL_BYTES)
         }
         let TrackerState { outages, filter, removals, .. } = &self.state;
-        let changed = filter.generations.iter().filter(|generation| generation.changed);
         128 + size_of_val(outages.all())
-            + changed.map(|generation| size_of_val(&*generation.blocks)).sum::<usize>()
+            + filter.changed_bytes()
+            + self.state.dormant_bytes_estimate()
             + removals.memory_bytes()
             + entries(&self.v4.tables.compact)
             + entries(&self.v4.tables.full)
@@ -71,18 +74,10 @@ impl Tracker {
         for outage in outages.all() {
             put(out, [outage.tap.map_or(u64::MAX, u64::from), outage.start_us, outage.end_us]);
         }
-        let changed = filter.generations.iter().filter(|generation| generation.changed).count();
-        put(out, [filter.next_id, changed as u64]);
-        for generation in &mut filter.generations {
-            if generation.changed {
-                generation.changed = generation.outlives(deleted_us);
-                let Generation { id, begun_us, until_us, keys, ref blocks, .. } = *generation;
-                put(out, [id, begun_us, until_us, keys, blocks.len() as u64]);
-                blocks.iter().for_each(|&block| put(out, block));
-            }
-        }
+        put_filter(filter, deleted_us, out);
         put_store(&mut self.v4, &removals.named[0], *horizon_us, out);
         put_store(&mut self.v6, &removals.named[1], *horizon_us, out);
+        self.state.put_dormant(out);
     }
 }
 

@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use crosstap_tcp::STATE_VERSION;
 
 use super::coding::{Coded, CodedEntry, take, take_key};
+use super::dormant::GoneDormant;
+use super::filter::load_filter;
 use super::{VERSION, outlives_delta};
 use crate::Tracker;
-use crate::eviction::filter::{Block, Generation};
 use crate::outages::Outage;
 use crate::schedule::{Schedule, Timeouts};
 use crate::state::TrackerState;
@@ -53,7 +54,8 @@ impl Tracker {
         state.outages.begin_round(newest.clock_us);
 
         let overdue_before_us = state.silent_before_us(newest.horizon_us);
-        let mut gone = (Gone::before(overdue_before_us), Gone::before(overdue_before_us));
+        let mut gone =
+            (Gone::before(overdue_before_us), Gone::before(overdue_before_us), GoneDormant::new(state));
         for (age, header) in headers.iter().rev().enumerate() {
             tracker.load(header, age == 0, &mut gone).ok_or(RestoreError::Damaged)?;
         }
@@ -62,7 +64,12 @@ impl Tracker {
         Ok(tracker)
     }
 
-    fn load(&mut self, header: &Header, is_newest: bool, gone: &mut (Gone<12>, Gone<36>)) -> Option<()> {
+    fn load<'a>(
+        &mut self,
+        header: &Header<'a>,
+        is_newest: bool,
+        gone: &mut (Gone<12>, Gone<36>, GoneDormant<'a>),
+    ) -> Option<()> {
         let (input, state) = (&mut &*header.body, &mut self.state);
         for _ in 0..take::<1>(input)?[0] {
             let [tap, start_us, end_us] = take(input)?;
@@ -72,29 +79,22 @@ impl Tracker {
                     .declare(Outage { tap: tap.try_into().ok(), start_us, end_us }, state.horizon_us);
             }
         }
-        let [next_id, generations] = take(input)?;
-        state.filter.next_id = state.filter.next_id.max(next_id);
-        for _ in 0..generations {
-            let [id, begun_us, until_us, keys, blocks] = take(input)?;
-            let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
-            if blocks.is_empty() {
-                return None;
-            }
-            let until_us =
-                state.timeouts.moved_deadline_us(until_us, state.timeouts.schedule().at(header.horizon_us));
-            let mut generation = Generation { id, begun_us, until_us, keys, blocks, changed: false };
-            generation.changed = generation.outlives(state.deadline_us(state.horizon_us));
-            if generation.outlives(state.horizon_us) {
-                state.filter.add(generation);
-            }
-        }
+        let lifetime_us = state.horizon_us..state.deadline_us(state.horizon_us);
+        let then = state.timeouts.schedule().at(header.horizon_us);
+        load_filter(&mut state.filter, input, lifetime_us, |until_us| {
+            state.timeouts.moved_deadline_us(until_us, then)
+        })?;
         self.v4.load(input, header, &mut gone.0, state)?;
         self.v6.load(input, header, &mut gone.1, state)?;
+        if header.version >= 2 {
+            gone.2.load(input, header.horizon_us, state)?;
+        }
         input.is_empty().then_some(())
     }
 }
 
 struct Header<'a> {
+    version: u8,
     state_version: u8,
     horizon_us: u64,
     clock_us: u64,
@@ -106,10 +106,10 @@ struct Header<'a> {
 
 impl Header<'_> {
     fn read(mut input: &[u8]) -> Result<Header<'_>, RestoreError> {
-        match *input.split_off_first().ok_or(RestoreError::Damaged)? {
-            1..=VERSION => {}
+        let version = match *input.split_off_first().ok_or(RestoreError::Damaged)? {
+            known @ 1..=VERSION => known,
             other => return Err(RestoreError::UnknownVersion(other)),
-        }
+        };
         let state_version = match *input.split_off_first().ok_or(RestoreError::Damaged)? {
             known @ 1..=STATE_VERSION => known,
             other => return Err(RestoreError::UnknownStateVersion(other)),
@@ -117,6 +117,7 @@ impl Header<'_> {
         let [horizon_us, clock_us, evicted, compact_us, full_us] =
             take(&mut input).ok_or(RestoreError::Damaged)?;
         Ok(Header {
+            version,
             state_version,
             horizon_us,
             clock_us,

@@ -4,6 +4,8 @@ pub(crate) mod filter;
 
 use std::ops::Range;
 
+use crosstap_tcp::MAX_RETRY_SILENCE_US;
+
 use crate::Tracker;
 use crate::state::{CloseCause, Emit};
 use crate::table::entry::{Compact, EvictionRank, Full};
@@ -14,6 +16,12 @@ use crate::table::{Store, in_table};
 const SLACK_SHARE: usize = 128;
 /// The most connections chosen at once, which bounds the working memory after a large cut of the budget.
 const ROUND_LIMIT: usize = 1 << 16;
+/// Dormant connections may keep one part in this many of the budget while handshakes are evicted. With no limit,
+/// they could leave no room for any new connection.
+const DORMANT_SHARE: usize = 4;
+/// The share of the filter of evicted attempts.
+const ATTEMPT_FILTER_SHARE: usize = 64;
+const MAX_ATTEMPT_FILTER_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Victim {
@@ -39,11 +47,17 @@ impl Tracker {
                 let Some(excess_bytes @ 1..) = self.memory_bytes().checked_sub(self.budget_bytes) else {
                     return;
                 };
+                let wanted_bytes = excess_bytes + self.budget_bytes / SLACK_SHARE;
+                let kept_bytes =
+                    if rank == EvictionRank::Open { 0 } else { self.budget_bytes / DORMANT_SHARE };
+                if self.state.evict_dormant(wanted_bytes, kept_bytes) {
+                    continue;
+                }
                 let entry_bytes = match rank {
                     EvictionRank::HalfOpen => Table::<36, Compact>::ENTRY_BYTES,
                     _ => Table::<36, Full>::ENTRY_BYTES,
                 };
-                let wanted = (excess_bytes + self.budget_bytes / SLACK_SHARE).div_ceil(entry_bytes);
+                let wanted = wanted_bytes.div_ceil(entry_bytes);
                 if !self.evict_oldest(rank, wanted.min(ROUND_LIMIT), out) {
                     break;
                 }
@@ -57,6 +71,12 @@ impl Tracker {
         let full_bytes = self.v4.tables.full.memory_bytes() + self.v6.tables.full.memory_bytes();
         let bytes = (self.budget_bytes.saturating_sub(full_bytes) / 2).max(self.budget_bytes / 16);
         self.state.filter.allow(bytes, self.state.clock_us, self.state.rules.idle_timeout_us);
+        self.fit_attempt_filter();
+    }
+
+    pub(crate) fn fit_attempt_filter(&mut self) {
+        let attempt_bytes = (self.budget_bytes / ATTEMPT_FILTER_SHARE).min(MAX_ATTEMPT_FILTER_BYTES);
+        self.state.dormant.evicted_attempts.allow(attempt_bytes, self.state.clock_us, MAX_RETRY_SILENCE_US);
     }
 
     /// Evicts the `wanted` longest silent connections of `rank`, or all. False if there was none.

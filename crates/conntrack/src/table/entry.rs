@@ -56,12 +56,13 @@ pub(crate) trait Tracked: Sized {
     fn first_seen_us(&self) -> u64;
     fn last_seen_us(&self) -> u64;
     /// An outage that ends within one idle timeout before this time, or later, may have changed the record.
-    /// It is the time of the first packet, unless a sibling's taint moved it back.
+    /// It is the time of the first packet, unless a sibling's taint or an earlier piece moved it back.
     fn exposed_since_us(&self) -> u64;
     fn rank(&self) -> EvictionRank;
     fn heap_bytes(&self) -> usize;
     fn prefetch_heap(&self) {}
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record;
+    fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Connection) -> T) -> T;
 }
 
 /// A half-open connection. Packed, so that an IPv4 entry needs no padding.
@@ -101,12 +102,17 @@ impl Tracked for Compact {
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
         { self.0 }.record(key, rules)
     }
+
+    #[inline]
+    fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Connection) -> T) -> T {
+        read(&{ self.0 }.promote(rules))
+    }
 }
 
 /// A connection with all its state.
 pub(crate) struct Full {
     pub connection: Connection,
-    /// Earlier than the first packet if an older connection on its key has tainted it.
+    /// Earlier than the first packet if it is a later piece, or an older connection on its key has tainted it.
     pub exposed_since_us: u64,
 }
 
@@ -159,6 +165,11 @@ impl Tracked for Full {
     #[inline]
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
         self.connection.record(key, rules)
+    }
+
+    #[inline]
+    fn read<T>(&self, _: &Rules, read: impl FnOnce(&Connection) -> T) -> T {
+        read(&self.connection)
     }
 }
 

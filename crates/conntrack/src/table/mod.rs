@@ -1,7 +1,7 @@
 //! The connections of one IP version: two tables behind one index.
 
 pub(crate) mod entry;
-mod index;
+pub(crate) mod index;
 pub(crate) mod paged;
 
 use crosstap_record::{PartialReason, PartialReasons};

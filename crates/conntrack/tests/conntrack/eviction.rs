@@ -111,7 +111,7 @@ fn a_burst_with_a_quarter_of_its_memory_spares_real_connections() {
     shard.feed(rising);
     shard.fail_over();
     shard.feed(falling);
-    shard.commit(START_US + 60 * SECOND);
+    shard.commit(START_US + 150 * SECOND);
     assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
 
     assert_eq!(sightings_in(&shard.records), sightings.len());

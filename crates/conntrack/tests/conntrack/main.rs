@@ -17,7 +17,8 @@ const MS: u64 = 1_000;
 const SECOND: u64 = 1_000_000;
 const START_US: u64 = 1_800_000_000 * SECOND;
 const IDLE_US: u64 = 2 * SECOND;
-const RULES: Rules = Rules { idle_timeout_us: IDLE_US, resume_window_us: 600_000_000, max_skew_us: 50 * MS };
+const WINDOW_US: u64 = 4 * SECOND;
+const RULES: Rules = Rules { idle_timeout_us: IDLE_US, resume_window_us: WINDOW_US, max_skew_us: 50 * MS };
 const HASH_KEY: [u8; 16] = *b"a secret of ours";
 
 /// `SEEDS=100000 cargo test --release` makes a longer search.

@@ -4,21 +4,24 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::FlowKey;
 use crosstap_record::{Ending, Record};
-use crosstap_tcp::{Connection, Siblings};
+use crosstap_tcp::{Pieces, Siblings};
 
 use crate::drive::sorted;
 use crate::traffic::Sighting;
 use crate::{IDLE_US, RULES};
 
 pub fn records(sightings: &[Sighting], end_us: u64) -> Vec<Record> {
-    let mut by_key: BTreeMap<FlowKey, Vec<Connection>> = BTreeMap::new();
+    let mut by_key: BTreeMap<FlowKey, Pieces> = BTreeMap::new();
     for &(tap, packet) in sightings {
-        by_key.entry(packet.key).or_default().place(tap, &packet.segment, &RULES);
+        by_key.entry(packet.key).or_insert_with(|| Pieces::new(packet.key)).place(
+            tap,
+            &packet.segment,
+            &RULES,
+        );
     }
     let mut records = Vec::new();
-    for (key, connections) in &by_key {
-        for connection in connections {
-            let mut record = connection.record(key, &RULES);
+    for pieces in by_key.values() {
+        for mut record in pieces.records(&RULES) {
             if record.ending == Ending::Idle && record.last_seen_us + IDLE_US > end_us {
                 record.ending = Ending::EndOfFeed;
             }

@@ -129,7 +129,7 @@ fn flapping_taps_cost_a_fixed_amount_and_nothing_once_they_are_back() {
         shard.feed(&at_one_tap([ends.data(now_us)]));
         assert!(shard.tracker.memory_bytes() < empty_bytes + 20_000);
     }
-    (301..310).for_each(|second| shard.advance(START_US + second * SECOND));
+    (301..320).for_each(|second| shard.advance(START_US + second * SECOND));
     assert_eq!(shard.records[0].missing_taps[..], (0..140).collect::<Vec<_>>());
     assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
 }

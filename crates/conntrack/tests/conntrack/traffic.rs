@@ -1,11 +1,12 @@
-//! Small, unruly traffic: few keys, much reuse, stragglers, and silences around the idle timeout.
+//! Small, unruly traffic: few keys, much reuse, stragglers, and silences around the idle timeout and the
+//! resume window.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side, TapId};
 use rand::prelude::*;
 
-use crate::{IDLE_US, MS, START_US};
+use crate::{IDLE_US, MS, START_US, WINDOW_US};
 
 pub const TAPS: TapId = 4;
 
@@ -130,6 +131,8 @@ fn connection(rng: &mut StdRng, ends: &mut Endpoints) -> Vec<Packet> {
     for _ in 0..rng.random_range(1..25) {
         now_us += match rng.random_range(0..60) {
             0 => IDLE_US - MS + MS * rng.random_range(0..3),
+            1 => IDLE_US + MS * rng.random_range(0..WINDOW_US / MS),
+            2 => IDLE_US + WINDOW_US - MS + MS * rng.random_range(0..3),
             _ => MS * rng.random_range(0..pace_ms),
         };
         let sender = *[Side::Low, Side::High].choose(rng).unwrap();

@@ -4,6 +4,7 @@ use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
 use crate::Rules;
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
+use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
 use crate::seq::{MAX_JUMP, SegmentExt, ShortTime};
 use crate::sequence::{Context, Data, HoleOpener, Mss, StreamFront};
@@ -19,6 +20,8 @@ pub struct FullState {
     pub halves: [HalfConnection; 2],
     pub rtt: Rtt,
     pub first_us: u64,
+    /// Present in a later piece. Its halves then have positions before they have sightings.
+    pub resumed: Option<Box<Resumed>>,
 }
 
 /// A connection's two halves, as the sender of the segment in hand and its peer.
@@ -119,7 +122,8 @@ impl FullState {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.halves.iter().map(HalfConnection::heap_bytes).sum()
+        self.halves.iter().map(HalfConnection::heap_bytes).sum::<usize>()
+            + self.resumed.as_deref().map_or(0, Resumed::heap_bytes)
     }
 }
 
@@ -133,7 +137,10 @@ impl PairMut<'_> {
             rtt: self.rtt.estimate(),
             mss: if peer.mss == Mss::default() { sender.mss } else { peer.mss },
             ack: peer.highest_ack(),
-            ack_is_timely: sender.tap == peer.tap || self.rtt.side_us(self.side) > Some(TIMELY_SIDE_US),
+            // A peer without sightings can only have acknowledged before a silence.
+            ack_is_timely: sender.tap == peer.tap
+                || peer.sightings == 0
+                || self.rtt.side_us(self.side) > Some(TIMELY_SIDE_US),
             clocks_agree: sender.tap == peer.tap
                 || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
             peer_lacks_sack: peer.lacks_sack(),

@@ -32,7 +32,7 @@ enum State {
     Intercepted(Box<Intercepted>),
 }
 
-const _: () = assert!(size_of::<Connection>() <= 224);
+const _: () = assert!(size_of::<Connection>() <= 232);
 
 impl Connection {
     pub fn open(tap: TapId, segment: &Segment, rules: &Rules) -> Connection {
@@ -145,6 +145,29 @@ impl Connection {
         matches!(self.0, State::Intercepted(_))
     }
 
+    /// Appends what it knows of a middlebox's shifts, for [`Connection::with_shifts`].
+    pub(crate) fn put_shifts(&self, out: &mut Vec<u8>) {
+        match &self.0 {
+            State::Intercepted(intercepted) => intercepted.shifts.put(out),
+            _ => false.put(out),
+        }
+    }
+
+    pub(crate) fn with_shifts(full: FullState, input: &mut Reader) -> Option<Connection> {
+        Some(Connection(match Stored::get(input)? {
+            None => State::Full(full),
+            shifts => State::Intercepted(Box::new(Intercepted::with_shifts(full, shifts))),
+        }))
+    }
+
+    /// The segment in the numbering that the connection is tracked in.
+    pub(crate) fn translate(&self, tap: TapId, segment: &Segment) -> Segment {
+        match &self.0 {
+            State::Intercepted(intercepted) => intercepted.translate(tap, segment),
+            _ => *segment,
+        }
+    }
+
     pub(crate) fn read<T>(&self, rules: &Rules, read: impl FnOnce(&FullState) -> T) -> T {
         match self.full() {
             Ok(full) => read(full),
@@ -166,7 +189,7 @@ impl Connection {
 
     /// The full state, or else the compact one.
     #[inline(always)]
-    fn full(&self) -> Result<&FullState, &HalfOpen> {
+    pub(crate) fn full(&self) -> Result<&FullState, &HalfOpen> {
         match &self.0 {
             State::Full(full) => Ok(full),
             State::Intercepted(intercepted) => Ok(&intercepted.full),

@@ -12,7 +12,8 @@ use crate::sequence::{CaptureLoss, Hole};
 impl FullState {
     pub fn record(&self, key: &FlowKey) -> Record {
         let known_client = self.client();
-        let side = known_client.unwrap_or_else(|| self.guess_client(key));
+        let resumed_client = self.resumed.as_ref().map(|resumed| resumed.origin.client);
+        let side = resumed_client.or(known_client).unwrap_or_else(|| self.guess_client(key));
         let (client, server) = self.pair(side);
         let handshake = if known_client.is_some() { handshake(client, server) } else { Handshake::Midstream };
         let established =
@@ -40,7 +41,7 @@ impl FullState {
         if client.has(SeenFlags::AMBIGUOUS) || server.has(SeenFlags::AMBIGUOUS) {
             partial_reasons.insert(PartialReason::Ambiguous);
         }
-        Record {
+        let mut record = Record {
             client: key.endpoint(side),
             server: key.endpoint(side.other()),
             roles_guessed: known_client.is_none(),
@@ -67,7 +68,11 @@ impl FullState {
             c2s,
             s2c,
             resumed_from_us: None,
+        };
+        if let Some(resumed) = &self.resumed {
+            resumed.amend(self, &mut record);
         }
+        record
     }
 
     pub fn ending(&self) -> Ending {
@@ -75,8 +80,9 @@ impl FullState {
         let reset = low.has(SeenFlags::RESET) || high.has(SeenFlags::RESET);
         // A FIN that no tap showed is proved by its acknowledgement, and assumed of a direction that none
         // sees.
+        let is_unseen = |sender: &HalfConnection| sender.sightings == 0 && !sender.has(SeenFlags::POSITION);
         let closes = |sender: &HalfConnection, peer: &HalfConnection| {
-            sender.has(SeenFlags::FIN) || (!reset && (sender.sightings == 0 || has_unseen_fin(sender, peer)))
+            sender.has(SeenFlags::FIN) || (!reset && (is_unseen(sender) || has_unseen_fin(sender, peer)))
         };
         if (low.has(SeenFlags::FIN) || high.has(SeenFlags::FIN)) && closes(low, high) && closes(high, low) {
             Ending::Fin

@@ -169,10 +169,13 @@ fn rejecting_client(
     };
     let is_rejected = |full: &FullState| {
         let (_, server) = full.pair(reset.sender);
-        shows_only(full, reset.sender.other(), SeenFlags::SYN_ACK) && server.first_ack == reset.seq()
+        full.resumed.is_none()
+            && shows_only(full, reset.sender.other(), SeenFlags::SYN_ACK)
+            && server.first_ack == reset.seq()
     };
     let awaits_answer = |full: &FullState| {
-        shows_only(full, reset.sender, SeenFlags::SYN)
+        full.resumed.is_none()
+            && shows_only(full, reset.sender, SeenFlags::SYN)
             && reset.time_us.saturating_sub(full.last_us) <= ANSWER_US
     };
     siblings.read(answer, |connection| connection.read(rules, is_rejected)).then_some(())?;
@@ -196,10 +199,12 @@ impl FullState {
 }
 
 impl Connection {
-    /// The side whose segments are all that it has seen, in their own numbering.
+    /// The side whose segments are all that it has ever seen, in their own numbering.
     fn only_direction(&self, rules: &Rules) -> Option<Side> {
         let only = |full: &FullState| {
-            [Side::Low, Side::High].into_iter().find(|&side| full.pair(side).1.sightings == 0)
+            [Side::Low, Side::High]
+                .into_iter()
+                .find(|&side| full.pair(side).1.sightings == 0 && full.resumed.is_none())
         };
         if self.is_intercepted() { None } else { self.read(rules, only) }
     }

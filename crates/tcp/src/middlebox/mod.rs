@@ -19,7 +19,7 @@ use crate::{Fit, Rules};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Intercepted {
     pub full: FullState,
-    shifts: Option<Shifts>,
+    pub shifts: Option<Shifts>,
     reset: Option<DisputedReset>,
 }
 
@@ -40,7 +40,11 @@ impl FullState {
 
 impl Intercepted {
     pub fn new(full: FullState) -> Intercepted {
-        Intercepted { full, shifts: None, reset: None }
+        Intercepted::with_shifts(full, None)
+    }
+
+    pub fn with_shifts(full: FullState, shifts: Option<Shifts>) -> Intercepted {
+        Intercepted { full, shifts, reset: None }
     }
 
     /// Whether nothing is left to remember of the middlebox, so that the full state alone will do.
@@ -49,8 +53,11 @@ impl Intercepted {
     }
 
     pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
-        let translate = |shifts: &Shifts| shifts.translate(&self.full, tap, segment);
-        self.full.fit(tap, &self.shifts.as_ref().map_or(*segment, translate), rules)
+        self.full.fit(tap, &self.translate(tap, segment), rules)
+    }
+
+    pub fn translate(&self, tap: TapId, segment: &Segment) -> Segment {
+        self.shifts.as_ref().map_or(*segment, |shifts| shifts.translate(&self.full, tap, segment))
     }
 
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {

@@ -7,6 +7,7 @@
 
 mod cause;
 mod counters;
+mod dormant;
 mod holes;
 mod jump;
 mod loss_state;

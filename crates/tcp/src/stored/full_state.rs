@@ -3,6 +3,7 @@
 use super::{Reader, Stored, get_array};
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::dedup::vantages::Vantages;
+use crate::dormant::Resumed;
 use crate::rtt::{Rtt, RttSample};
 use crate::seq::{SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{Mss, Stream};
@@ -17,6 +18,8 @@ impl Stored for FullState {
         high.stream.put(out);
         low.put(ShortTime::of(self.last_us), &high.stream, out);
         high.put(ShortTime::of(self.last_us), &low.stream, out);
+        self.resumed.is_some().put(out);
+        self.resumed.iter().for_each(|resumed| resumed.put_before(self.first_us, out));
     }
 
     fn get(input: &mut Reader) -> Option<FullState> {
@@ -27,7 +30,9 @@ impl Stored for FullState {
         let (low_ends, high_ends) = ((low.start, low.next), (high.start, high.next));
         let low = HalfConnection::get(ShortTime::of(last_us), low, high_ends, input)?;
         let high = HalfConnection::get(ShortTime::of(last_us), high, low_ends, input)?;
-        Some(FullState { first_us, last_us, rtt, halves: [low, high] })
+        let resumed =
+            if input.since(2)? { Some(Box::new(Resumed::get_before(first_us, input)?)) } else { None };
+        Some(FullState { first_us, last_us, rtt, resumed, halves: [low, high] })
     }
 }
 

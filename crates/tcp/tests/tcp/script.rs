@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
-use crosstap_tcp::{Connection, Rules, Siblings};
+use crosstap_tcp::{Pieces, Rules, Siblings};
 
 pub const RULES: Rules =
     Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
@@ -100,11 +100,11 @@ pub fn records(sightings: &[Sighting]) -> Vec<Record> {
 pub fn records_of(key: &FlowKey, sightings: &[Sighting]) -> Vec<Record> {
     let mut sightings = sightings.to_vec();
     sightings.sort_by_key(|sighting| (sighting.segment.time_us, sighting.tap));
-    let mut connections = Vec::<Connection>::new();
+    let mut pieces = Pieces::new(*key);
     for Sighting { tap, segment } in &sightings {
-        connections.place(*tap, segment, &RULES);
+        pieces.place(*tap, segment, &RULES);
     }
-    connections.iter().map(|connection| connection.record(key, &RULES)).collect()
+    pieces.records(&RULES).collect()
 }
 
 #[track_caller]

@@ -130,7 +130,7 @@ impl Judge<'_> {
         }
         for reason in record.partial_reasons.iter() {
             let (check, has_cause) = match reason {
-                PartialReason::TapGap => {
+                PartialReason::TapGap | PartialReason::EarlierTapGap => {
                     let named = &record.missing_taps;
                     (
                         Check::PartialHasCause,

@@ -11,6 +11,7 @@
 
 mod ack_evidence;
 mod delay;
+mod dormant;
 mod fast_path;
 mod loss_between;
 mod observe;
@@ -28,7 +29,7 @@ use self::delay::{Probe, Timing};
 use self::loss_between::LinkLoss;
 pub use self::passages::BookedDirection;
 use self::series_score::SeriesScore;
-use self::stall::Progress;
+use self::stall::{Progress, Silence};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket};
 use crate::rtt::ParallelRtt;
@@ -87,8 +88,7 @@ struct Vantage {
     active: bool,
     has_position: bool,
     has_ack: bool,
-    /// Retransmissions since its latest packet which show that what it missed has not arrived.
-    vain_retries: u8,
+    silence: Silence,
     /// It was retired from a series, and that has yet to be booked.
     was_bypassed: bool,
     timing: Timing,
@@ -111,7 +111,7 @@ impl Vantage {
     #[inline]
     fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
         (self.fingerprint, self.since_us, self.missed) = (fingerprint, segment.short_time(), 0);
-        self.vain_retries = 0;
+        self.silence = Silence::default();
         if Ack::of(segment, self.highest_ack()) == Ack::Advances {
             (self.ack, self.has_ack) = (segment.ack(), true);
         }
@@ -161,7 +161,12 @@ impl Vantage {
 
 impl Vantages {
     pub fn taps(&self) -> Taps {
-        let mut taps: Taps = self.list.iter().map(|vantage| vantage.tap).collect();
+        let mut taps: Taps = self
+            .list
+            .iter()
+            .filter(|vantage| !vantage.silence.is_since_earlier_piece())
+            .map(|vantage| vantage.tap)
+            .collect();
         taps.sort_unstable();
         taps.dedup();
         taps
@@ -314,7 +319,13 @@ impl Vantages {
         self.edit_extras(|extras| extras.acks = AckEvidence::default());
         let was_bypassed = series_score.says_series();
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {
-            *vantage = Vantage { tap: vantage.tap, ttl: vantage.ttl, was_bypassed, ..Vantage::default() };
+            *vantage = Vantage {
+                tap: vantage.tap,
+                ttl: vantage.ttl,
+                was_bypassed,
+                silence: vantage.silence.without_retries(),
+                ..Vantage::default()
+            };
         }
         let pending_at_all = self.active().map(|vantage| vantage.pending_copies).min().unwrap_or(0);
         self.list.iter_mut().for_each(|vantage| {

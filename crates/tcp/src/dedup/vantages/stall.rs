@@ -15,6 +15,34 @@ use crate::sequence::Context;
 /// So many retransmissions in a row are not lost by chance on a link that still works.
 const VAIN_RETRIES: u8 = 3;
 
+/// What has happened since a vantage's latest packet, in three bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Silence(pub(super) u8);
+
+impl Silence {
+    const EARLIER_PIECE: u8 = 4;
+
+    /// Retransmissions which show that what it missed has not arrived.
+    fn vain_retries(self) -> u8 {
+        self.0 % Silence::EARLIER_PIECE
+    }
+
+    pub(super) fn without_retries(self) -> Silence {
+        Silence(self.0 & Silence::EARLIER_PIECE)
+    }
+
+    /// Whether the vantage is only remembered, and has shown nothing of this piece.
+    pub(super) fn is_since_earlier_piece(self) -> bool {
+        self.0 & Silence::EARLIER_PIECE != 0
+    }
+
+    pub(super) fn since_earlier_piece(self) -> Silence {
+        Silence(self.0 | Silence::EARLIER_PIECE)
+    }
+}
+
+const _: () = assert!(VAIN_RETRIES < Silence::EARLIER_PIECE);
+
 /// What a counted packet, and the receiver's acknowledgement at its time, say of the direction's progress.
 pub(super) struct Progress {
     pub(super) ack: Option<SeqNumber>,
@@ -42,11 +70,11 @@ impl Progress {
 impl Vantage {
     /// Whether retransmissions have shown that what it missed did not arrive either.
     pub(super) fn is_cut_off(&self) -> bool {
-        self.vain_retries >= VAIN_RETRIES
+        self.silence.vain_retries() == VAIN_RETRIES
     }
 
     fn count_vain_retry(&mut self, is_vain: bool) {
-        self.vain_retries = VAIN_RETRIES.min(self.vain_retries + u8::from(is_vain && self.missed > 0));
+        self.silence.0 += u8::from(is_vain && self.missed > 0 && !self.is_cut_off());
     }
 }
 

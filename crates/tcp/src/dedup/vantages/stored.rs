@@ -3,6 +3,7 @@
 
 use super::delay::{Probe, Timing};
 use super::loss_between::LinkLoss;
+use super::stall::Silence;
 use super::{Extras, Vantage, Vantages};
 use crate::connection::HalfConnection;
 use crate::sequence::Stream;
@@ -38,7 +39,7 @@ impl Vantages {
                 | u8::from(vantage.has_position) << 1
                 | u8::from(vantage.has_ack) << 2
                 | u8::from(vantage.was_bypassed) << 3
-                | vantage.vain_retries << 4;
+                | vantage.silence.0 << 4;
             (vantage.tap, ((vantage.ttl, vantage.missed), (vantage.lag, states))).put(out);
             vantage.timing.put(out);
         }
@@ -74,7 +75,7 @@ fn get_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantage> {
         has_position: states & 2 != 0,
         has_ack: states & 4 != 0,
         was_bypassed: states & 8 != 0,
-        vain_retries: states >> 4,
+        silence: Silence(states >> 4),
         timing: input.since::<Timing>(2)?,
     })
 }

@@ -1,0 +1,73 @@
+//! Evicts dormant connections, and says which new records may be their later pieces.
+//!
+//! A filter that lasted for the whole resume window would take much of the memory that eviction frees. But a later
+//! piece of an established connection begins without a handshake, which few others do, so all such records are
+//! marked. Only attempts, whose later pieces begin like any new connection, need a filter.
+
+use crosstap_packet::{Flags, Segment};
+use crosstap_tcp::MAX_RETRY_SILENCE_US;
+
+use super::Dormant;
+use crate::state::TrackerState;
+
+impl TrackerState {
+    /// Evicts the longest silent ones, attempts first, until they have freed `wanted_bytes` or are down to
+    /// `kept_bytes`. False if there was none to evict.
+    pub fn evict_dormant(&mut self, wanted_bytes: usize, kept_bytes: usize) -> bool {
+        let Dormant { established, attempts, evicted_attempts, .. } = &mut self.dormant;
+        let held_bytes = established.memory_bytes() + attempts.memory_bytes();
+        let bytes = wanted_bytes.min(held_bytes.saturating_sub(kept_bytes));
+        let count = established.len() + attempts.len();
+        if bytes == 0 || count == 0 {
+            return false;
+        }
+        if attempts.len() > 0 {
+            attempts.evict(bytes, &self.hasher, |entry| {
+                evicted_attempts.insert(entry.hash(&self.hasher), retries_until_us(entry.last_seen_us));
+            });
+        } else {
+            let (mut first_us, mut last_us) = (u64::MAX, 0);
+            established.evict(bytes, &self.hasher, |entry| {
+                (first_us, last_us) = (first_us.min(entry.last_seen_us), last_us.max(entry.last_seen_us));
+            });
+            [first_us, last_us].into_iter().for_each(|last_seen_us| self.note_evicted(last_seen_us));
+        }
+        self.dormant.evicted = self.dormant.evicted.saturating_add((count - self.dormant.len()) as u64);
+        true
+    }
+
+    /// Notes the eviction of an established connection, which will not be known again.
+    pub fn note_evicted(&mut self, last_seen_us: u64) {
+        // What follows within the idle timeout would have kept it remembered for longer.
+        let until_us = self.deadline_us(last_seen_us);
+        let seen_us = &mut self.dormant.evicted_seen_us;
+        if seen_us.end <= self.timeouts.forgotten_before_us(self.horizon_us) {
+            seen_us.start = last_seen_us;
+        }
+        *seen_us = seen_us.start.min(last_seen_us)..seen_us.end.max(until_us);
+    }
+
+    pub fn note_evicted_attempt(&mut self, hash: u64, last_seen_us: u64) {
+        self.dormant.evicted_attempts.insert(hash, retries_until_us(last_seen_us));
+    }
+
+    /// Whether `opener` might have resumed a connection, had that not been evicted.
+    #[inline]
+    pub fn may_resume_evicted(&self, hash: u64, opener: &Segment) -> bool {
+        let (seen_us, now_us) = (&self.dormant.evicted_seen_us, opener.time_us);
+        let may_be_established = || {
+            let from_us = seen_us.start.max(self.timeouts.forgotten_before_us(now_us));
+            from_us < seen_us.end.min(self.silent_before_us(now_us))
+        };
+        self.dormant.evicted_attempts.contains(hash, now_us)
+            || (seen_us.end > 0 && !is_of_handshake(opener) && may_be_established())
+    }
+}
+
+fn retries_until_us(last_seen_us: u64) -> u64 {
+    last_seen_us.saturating_add(MAX_RETRY_SILENCE_US + 1)
+}
+
+fn is_of_handshake(segment: &Segment) -> bool {
+    segment.flags.any(Flags::SYN) || crosstap_tcp::is_refusal(segment)
+}

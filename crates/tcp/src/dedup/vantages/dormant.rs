@@ -1,0 +1,68 @@
+//! What a dormant direction keeps of its vantages: where each one in a series stands, and whether a mirror
+//! copies its packets. Vantages in parallel have nothing of their own to remember.
+
+use super::series_score::SeriesScore;
+use super::stall::Silence;
+use super::{Vantage, Vantages};
+use crate::connection::HalfConnection;
+use crate::dedup::same_tap::DuplicateFilter;
+use crate::dormant::{Revival, Standing};
+use crate::sequence::Stream;
+use crate::stored::{Reader, Stored};
+
+impl Vantages {
+    pub fn put_dormant(sender: &HalfConnection, standing: Standing, out: &mut Vec<u8>) {
+        let is_needed = |vantages: &&Vantages| {
+            vantages.has_duplicates() || (vantages.in_series() && vantages.active().count() > 1)
+        };
+        let Some(vantages) = sender.vantages.as_deref().filter(is_needed) else { return 0u8.put(out) };
+        let is_timing = |vantage: &Vantage| (vantage.tap, vantage.ttl) == (sender.tap, sender.ttl);
+        let kept = || vantages.active().filter(|vantage| vantages.in_series() || is_timing(vantage));
+        let count = kept().count() as u8;
+        count.put(out);
+        if count == 0 {
+            return;
+        }
+        (sender.ttl, (vantages.series_score, vantages.has_duplicates())).put(out);
+        for vantage in kept() {
+            let states =
+                u8::from(vantage.has_position) | u8::from(vantage.has_ack) << 1 | vantage.silence.0 << 2;
+            (vantage.tap, (vantage.ttl, (vantage.missed, states))).put(out);
+            // A vantage that is alone keeps no stream of its own.
+            let is_level = count == 1 || vantage.stream.next == sender.stream.next;
+            let next = if is_level { standing.next } else { vantage.stream.next };
+            (next.offset_from(standing.next), vantage.ack.offset_from(sender.ack)).put(out);
+            vantage.stream.put_open_holes(next, standing.ack, out);
+        }
+    }
+
+    pub fn get_dormant(sender: &mut HalfConnection, revival: Revival, input: &mut Reader) -> Option<()> {
+        let count = u8::get(input)?;
+        if count == 0 {
+            return Some(());
+        }
+        let (ttl, (series_score, is_mirrored)): (_, (SeriesScore, bool)) = Stored::get(input)?;
+        let mut get_vantage = |_| {
+            let (tap, (ttl, (missed, states))): (_, (_, (_, u8))) = Stored::get(input)?;
+            let (next, ack) = Stored::get(input)?;
+            Some(Vantage {
+                stream: Stream::get_open_holes(sender.stream.next.offset_by(next), revival, input)?,
+                ack: sender.ack.offset_by(ack),
+                since_us: revival.last_us,
+                tap,
+                ttl,
+                missed,
+                active: true,
+                has_position: states & 1 != 0,
+                has_ack: states & 2 != 0,
+                silence: Silence(states >> 2 & 7).since_earlier_piece(),
+                ..Vantage::default()
+            })
+        };
+        let list = (0..count).map(&mut get_vantage).collect::<Option<_>>()?;
+        let duplicates = is_mirrored.then(|| Box::new(DuplicateFilter::with_multiplicity(2)));
+        sender.ttl = ttl;
+        sender.vantages = Some(Box::new(Vantages { list, series_score, duplicates, ..Vantages::default() }));
+        Some(())
+    }
+}

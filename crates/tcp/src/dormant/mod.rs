@@ -1,0 +1,99 @@
+//! What is remembered of a silent connection, and how a later piece of it starts from there.
+//!
+//! A *dormant* connection is a few dozen bytes: who its client is, when it began, and where its numbers stand at
+//! each tap. It has no counts, so the *piece* that resumes it counts from zero, and yet judges its segments
+//! against what came before.
+
+mod evidence;
+mod half;
+mod origin;
+mod pieces;
+
+use crosstap_packet::{FlowKey, Segment, Side, TapId};
+use crosstap_record::{PartialReasons, Record};
+
+pub use self::half::{Revival, Standing};
+use self::origin::Origin;
+pub use self::origin::Resumed;
+pub use self::pieces::Pieces;
+use crate::connection::FullState;
+use crate::rtt::Estimate;
+use crate::stored::{Reader, Stored};
+use crate::{Connection, Rules};
+
+/// No stack waits longer between two SYNs or SYN-ACKs: Linux caps its timer at 120 s, and fires it a little late.
+pub const MAX_RETRY_SILENCE_US: u64 = 130_000_000;
+
+/// Whether an attempt's next retry can come after its `record` has closed. Its timer doubles (RFC 6298, section
+/// 5.5), so no wait is more than twice as long as all those before it.
+#[inline]
+pub fn is_retry_due(record: &Record, rules: &Rules) -> bool {
+    let span_us = record.last_seen_us.saturating_sub(record.resumed_from_us.unwrap_or(record.first_seen_us));
+    span_us.saturating_mul(2).min(MAX_RETRY_SILENCE_US) >= rules.idle_timeout_us
+}
+
+impl Connection {
+    /// Appends its dormant form, in the format of [`crate::STATE_VERSION`]. `record` is its own, and it is not
+    /// closed.
+    pub fn encode_dormant(&self, key: &FlowKey, record: &Record, rules: &Rules, out: &mut Vec<u8>) {
+        self.read(rules, |full| {
+            Origin::of(key, record).put_before(full.last_us, out);
+            match full.rtt.estimate() {
+                Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us.saturating_add(1).put(out),
+                Estimate::Unknown => 0u32.put(out),
+            }
+            full.put_dormant_halves(out);
+        });
+        let mut taps: Vec<TapId> = self.earlier_taps().collect();
+        taps.extend(record.c2s.taps.iter().chain(&record.s2c.taps));
+        taps.sort_unstable();
+        taps.dedup();
+        taps.put(out);
+        self.put_shifts(out);
+    }
+
+    /// The piece that begins with `segment`, if that proves to belong to a `dormant` connection. That one's last
+    /// packet was at `last_seen_us`, and `version` is the one in which it was encoded.
+    pub fn resume(
+        dormant: &[u8],
+        version: u8,
+        last_seen_us: u64,
+        (tap, segment): (TapId, &Segment),
+        rules: &Rules,
+    ) -> Option<Connection> {
+        let input = &mut Reader { bytes: dormant, version };
+        let origin = Origin::get_before(last_seen_us, input)?;
+        let mut full = FullState::starting_at(segment.time_us);
+        if let Some(rtt_us) = u32::get(input)?.checked_sub(1) {
+            // The route may have changed, so it is not a sample.
+            full.rtt.note_handshake(rtt_us, false);
+        }
+        let silence_us = segment.time_us.saturating_sub(last_seen_us);
+        full.get_dormant_halves(silence_us, input)?;
+        let positions = [Side::Low, Side::High].map(|side| full.position(side));
+        let earlier_taps = Stored::get(input)?;
+        full.resumed = Some(Box::new(Resumed { origin, positions, earlier_taps }));
+
+        let mut connection = Connection::with_shifts(full, input)?;
+        let translated = connection.translate(tap, segment);
+        let is_own = connection.read(rules, |full| full.is_resumed_by(tap, &translated, silence_us, rules));
+        is_own.then(|| {
+            connection.observe_by_general_path(tap, segment, rules);
+            connection
+        })
+    }
+
+    /// Why the pieces before this one were partial, apart from outages.
+    pub fn inherited_reasons(&self) -> PartialReasons {
+        self.resumed().map_or_else(PartialReasons::default, |resumed| resumed.origin.reasons)
+    }
+
+    /// The taps that saw the pieces before this one.
+    pub fn earlier_taps(&self) -> impl Iterator<Item = TapId> {
+        self.resumed().into_iter().flat_map(|resumed| resumed.earlier_taps.iter().copied())
+    }
+
+    fn resumed(&self) -> Option<&Resumed> {
+        self.full().ok()?.resumed.as_deref()
+    }
+}

@@ -1,0 +1,89 @@
+//! What all pieces of a connection share, and how it shows in a later piece's record.
+
+use crosstap_packet::{FlowKey, Side, TapId};
+use crosstap_record::{Handshake, PartialReasons, Path, Record};
+
+use crate::connection::{FullState, SeenFlags};
+use crate::seq::SeqNumber;
+use crate::stored::{Reader, Stored};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// When the first piece began.
+    first_us: u64,
+    pub client: Side,
+    /// `None` if the roles are guessed.
+    client_isn: Option<u32>,
+    /// A piece builds on those before it, so it shares their doubts.
+    pub(super) reasons: PartialReasons,
+}
+
+/// What a later piece knows of those before it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Resumed {
+    pub origin: Origin,
+    /// By side: where its stream stood when this piece began.
+    pub(super) positions: [Option<SeqNumber>; 2],
+    pub(super) earlier_taps: Vec<TapId>,
+}
+
+impl Origin {
+    pub(super) fn of(key: &FlowKey, record: &Record) -> Origin {
+        Origin {
+            first_us: record.resumed_from_us.unwrap_or(record.first_seen_us),
+            client: if record.client == key.endpoint(Side::Low) { Side::Low } else { Side::High },
+            client_isn: record.client_isn,
+            reasons: record.partial_reasons,
+        }
+    }
+
+    pub(super) fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
+        (now_us.wrapping_sub(self.first_us), self.client).put(out);
+        (self.client_isn, u32::from(self.reasons.0)).put(out);
+    }
+
+    pub(super) fn get_before(now_us: u64, input: &mut Reader) -> Option<Origin> {
+        let (age_us, client) = Stored::get(input)?;
+        let (client_isn, reasons): (_, u32) = Stored::get(input)?;
+        let reasons = PartialReasons(reasons.try_into().ok()?);
+        Some(Origin { first_us: now_us.wrapping_sub(age_us), client, client_isn, reasons })
+    }
+}
+
+impl Resumed {
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Resumed>() + self.earlier_taps.capacity() * size_of::<TapId>()
+    }
+
+    pub fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
+        self.origin.put_before(now_us, out);
+        self.positions.iter().for_each(|position| position.put(out));
+        self.earlier_taps.put(out);
+    }
+
+    pub fn get_before(now_us: u64, input: &mut Reader) -> Option<Resumed> {
+        let origin = Origin::get_before(now_us, input)?;
+        let positions = [Stored::get(input)?, Stored::get(input)?];
+        Some(Resumed { origin, positions, earlier_taps: Stored::get(input)? })
+    }
+
+    /// Turns the record of `full`, whose client is the origin's, into a later piece's.
+    #[cold]
+    pub fn amend(&self, full: &FullState, record: &mut Record) {
+        let Origin { first_us, client, client_isn, reasons } = self.origin;
+        (record.resumed_from_us, record.handshake) = (Some(first_us), Handshake::Midstream);
+        (record.client_isn, record.roles_guessed) = (client_isn, client_isn.is_none());
+        record.partial_reasons.0 |= reasons.0;
+        for (side, direction) in [(client, &mut record.c2s), (client.other(), &mut record.s2c)] {
+            if let Some(position) = self.positions[side as usize] {
+                direction.first_seq = Some(position.0);
+            }
+            // A direction that the taps saw before, and that is not acknowledged any further, has just been silent.
+            let (sender, peer) = full.pair(side);
+            let has_sent = peer.highest_ack().is_some_and(|ack| ack.is_after(sender.stream.next));
+            if sender.sightings == 0 && sender.has(SeenFlags::POSITION) && !has_sent {
+                record.path = Path::NoReply;
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! The plainest way to keep connections through silences. Tests hold the tracker against it.
+
+use crosstap_packet::{FlowKey, Segment, TapId};
+use crosstap_record::Record;
+
+use super::is_retry_due;
+use crate::{Connection, Rules, STATE_VERSION, Siblings};
+
+/// Every piece that there has been on one key, oldest first.
+pub struct Pieces {
+    key: FlowKey,
+    /// Each with whether a later piece has resumed it.
+    all: Vec<(Connection, bool)>,
+}
+
+impl Pieces {
+    pub fn new(key: FlowKey) -> Pieces {
+        Pieces { key, all: Vec::new() }
+    }
+
+    pub fn records(&self, rules: &Rules) -> impl Iterator<Item = Record> {
+        self.all.iter().map(|(piece, _)| piece.record(&self.key, rules))
+    }
+
+    /// A piece's dormant form, if it is dormant at `now_us`.
+    fn dormant(&self, member: usize, now_us: u64, rules: &Rules) -> Option<Vec<u8>> {
+        let (piece, is_resumed) = &self.all[member];
+        let closed_for_us = now_us.checked_sub(piece.last_seen_us().saturating_add(rules.idle_timeout_us))?;
+        let record = piece.record(&self.key, rules);
+        let can_resume = !piece.is_closed() && (!piece.is_half_open() || is_retry_due(&record, rules));
+        (can_resume && !is_resumed && closed_for_us < rules.resume_window_us).then(|| {
+            let mut bytes = Vec::new();
+            piece.encode_dormant(&self.key, &record, rules, &mut bytes);
+            bytes
+        })
+    }
+}
+
+impl Siblings for Pieces {
+    fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    fn last_seen_us(&self, member: usize) -> u64 {
+        self.all[member].0.last_seen_us()
+    }
+
+    fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
+        read(&self.all[member].0)
+    }
+
+    fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection)) {
+        edit(&mut self.all[member].0);
+    }
+
+    fn remove(&mut self, member: usize, _target: usize, _now_us: u64) -> Connection {
+        self.all.remove(member).0
+    }
+
+    fn open(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> usize {
+        let dormant =
+            |member| Some((self.last_seen_us(member), self.dormant(member, segment.time_us, rules)?, member));
+        let mut dormant: Vec<_> = (0..self.all.len()).filter_map(dormant).collect();
+        dormant.sort();
+        let resumed = dormant.into_iter().rev().find_map(|(last_seen_us, bytes, member)| {
+            let piece = Connection::resume(&bytes, STATE_VERSION, last_seen_us, (tap, segment), rules)?;
+            self.all[member].1 = true;
+            Some(piece)
+        });
+        self.all.push((resumed.unwrap_or_else(|| Connection::open(tap, segment, rules)), false));
+        self.all.len() - 1
+    }
+
+    fn observe(&mut self, member: usize, _is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules) {
+        self.all[member].0.observe(tap, segment, rules);
+    }
+}
