@@ -20,6 +20,9 @@ use crate::table::entry::{Entry, EvictionRank, Full, Tracked, flow_key};
 /// Forgotten entries are swept out at multiples of this time.
 const SWEEP_US: u64 = 1 << 22;
 
+/// The place of attempts in what is listed by table. Established connections come first.
+const ATTEMPTS: usize = 1;
+
 #[derive(Default)]
 pub(crate) struct Dormant {
     pub established: DormantTable,
@@ -128,12 +131,18 @@ impl TrackerState {
         for (kind, table) in tables.iter().enumerate() {
             table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
         }
-        known.retain(|(entry, ..)| entry.last_seen_us >= forgotten_before_us);
         known.sort_unstable_by_key(|(entry, ..)| (entry.last_seen_us, entry.state()));
         let (connection, kind, slot) = known.into_iter().rev().find_map(|(entry, kind, slot)| {
             let (version, state) = entry.state();
             let resumed = Connection::resume(state, version, entry.last_seen_us, (tap, segment), &self.rules);
-            Some((resumed?, kind, slot))
+            let resumed = resumed?;
+            // A retry that a gap hid would have kept an attempt remembered. Its next one looks like a new
+            // connection, so nothing else would mark it.
+            let taps: Vec<TapId> = resumed.earlier_taps().collect();
+            let is_remembered = entry.last_seen_us >= forgotten_before_us
+                || (kind == ATTEMPTS
+                    && self.outages.touch(taps.iter(), entry.last_seen_us..segment.time_us + 1));
+            is_remembered.then_some((resumed, kind, slot))
         })?;
         let exposed_since_us = tables[kind].remove(hash, slot, &self.hasher).exposed_since_us();
         self.outages.note_exposure(exposed_since_us);
@@ -167,7 +176,6 @@ impl TrackerState {
     #[inline]
     pub fn swept_before_us(&self) -> [u64; 2] {
         let swept_us = self.horizon_us / SWEEP_US * SWEEP_US;
-        let forgotten_before_us = self.timeouts.forgotten_before_us(swept_us);
-        [forgotten_before_us, forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US))]
+        [self.timeouts.forgotten_before_us(swept_us), swept_us.saturating_sub(MAX_RETRY_SILENCE_US)]
     }
 }
