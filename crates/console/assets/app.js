@@ -9,7 +9,7 @@ import { MINUTE_MS, ask, cancelRequests, changed, go, linkTo, minuteText, notes,
 const VIEWS = new Map([["overview", overview], ["health", health], ["connections", connections]]);
 const RANGE_MINUTES = new Map([["15m", 15], ["1h", 60], ["6h", 360], ["24h", 1440]]);
 const PROBLEMS_SHOWN = 10;
-const REFRESH_MS = 30_000;
+const REFRESH_MS = 10_000;
 
 let refresh;
 
@@ -45,10 +45,13 @@ function problemCard() {
     [...problems].slice(0, PROBLEMS_SHOWN).map((problem) => html("p", { class: "bad" }, problem)));
 }
 
-function noteCard() {
-  const [taps, others] = [true, false].map((wanted) => [...notes].filter((note) => note.startsWith("Tap ") === wanted));
-  return card("What this view leaves open", "",
+function noteCards() {
+  const topic = (note) => note.match(/^(Link|Tap)/)?.[0];
+  const [links, taps, others] = ["Link", "Tap", undefined].map((wanted) => [...notes].filter((note) => topic(note) === wanted));
+  const dead = card("Dead links", "", links.map((note) => html("div", { class: "bad" }, note)));
+  const open = card("What this view leaves open", "",
     taps.map((note) => html("div", { class: "warn" }, note)), html("div", { class: "note" }, others.sort().join(" ")));
+  return [...(links.length ? [dead] : []), ...(notes.size > links.length ? [open] : [])];
 }
 
 async function show() {
@@ -67,7 +70,7 @@ async function show() {
   }
   showHeader(view, time);
   hideTip();
-  main.replaceChildren(...(problems.size ? [problemCard()] : []), ...(notes.size ? [noteCard()] : []), ...content);
+  main.replaceChildren(...(problems.size ? [problemCard()] : []), ...noteCards(), ...content);
   main.removeAttribute("aria-busy");
   if (view !== "connections" && !state().to) refresh = setTimeout(showWhenVisible, REFRESH_MS);
 }

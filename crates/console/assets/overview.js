@@ -9,7 +9,7 @@ const ROWS_LISTED = 5;
 
 export async function overview(time, sink) {
   if (!sink.latest_minute) {
-    return [card("No records yet", "", `Nothing has been exported to ${sink.address}. This page looks again every 30 s.`)];
+    return [card("No records yet", "", `Nothing has been exported to ${sink.address}. This page looks again every 10 s.`)];
   }
   const { tap } = state();
   const ask = (kind, by, limit) => report(kind, { ...time, tap, by, limit });
@@ -78,10 +78,12 @@ function worstPairs(pairs, empty) {
 }
 
 function worstLinks(links, empty) {
-  const href = (link) => linkTo("connections", { link: `${link.upstream_tap}>${link.downstream_tap}` });
+  const href = ({ upstream_tap: up, downstream_tap: down }) =>
+    linkTo("connections", down ? { link: `${up}>${down}` } : { tap: up, handshake: "half_open" });
   const columns = [
-    ["Link", (link) => html("a", { href: href(link) }, `${link.upstream_tap} → ${link.downstream_tap}`)],
+    ["Link", (link) => html("a", { href: href(link) }, `${link.upstream_tap} → ${link.downstream_tap ?? "?"}`)],
     ["#Segments", (link) => exact(link.lost_between_taps)],
+    ["#Of packets", (link) => (link.dead_since && !link.dead_until ? html("span", { class: "bad" }, "dead") : percent(link.lost_pct))],
   ];
   return card("Loss between taps", "", table(columns, links, empty));
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, Record};
+use crosstap_record::{Booking, LinkBooking, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
@@ -72,12 +72,17 @@ impl Exporter {
     /// For a record that no tracker has booked: writes it, and books all of it in its last minute.
     pub fn push(&mut self, record: &Record) {
         self.book(&Booking::of(record));
+        LinkBooking::of(record).inspect(|links| self.book_links(links));
         self.push_booked(record);
     }
 
     /// Every tap that `booking` names must be in the labels.
     pub fn book(&mut self, booking: &Booking) {
         self.summariser.book(booking, &self.labels);
+    }
+
+    pub fn book_links(&mut self, booking: &LinkBooking) {
+        self.summariser.book_links(booking, &self.labels);
     }
 
     /// Writes a record whose counts come as bookings. Every tap that it names must be in the labels.

@@ -9,7 +9,7 @@ use crosstap_packet::TapId;
 use smallvec::SmallVec;
 
 pub use booking::{Booking, Opening, RttTerms, Traffic};
-pub use passage::{Fate, Passage, Passages};
+pub use passage::{Fate, LinkBooking, Passage, Passages};
 
 /// Taps without repeats, in ascending order.
 pub type Taps = SmallVec<[TapId; 8]>;

@@ -3,6 +3,50 @@
 use crosstap_packet::TapId;
 use smallvec::SmallVec;
 
+use crate::{Direction, PartialScope, Record, RttTerms};
+
+/// What a connection adds to the summaries of links, in the minute of its latest packet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkBooking<'a> {
+    /// The connection so far.
+    pub record: &'a Record,
+    /// Since the last booking: client to server, then server to client.
+    pub passages: [Passages; 2],
+    pub packets: [u64; 2],
+    pub rtt: RttTerms,
+    pub scope: Option<PartialScope>,
+}
+
+impl<'a> LinkBooking<'a> {
+    /// Whether a connection can say anything about a link. A lone SYN cannot.
+    #[inline]
+    pub fn concerns(record: &Record) -> bool {
+        record.c2s.packets > 1 || record.s2c.packets > 0
+    }
+
+    /// All of a record at once. It names only each direction's worst link.
+    pub fn of(record: &'a Record) -> Option<LinkBooking<'a>> {
+        let worst = |direction: &Direction| {
+            let ((up, down), lost) = direction.lost_between.zip(direction.lost_between_taps)?;
+            let (packets, lossy_directions) = (direction.packets, (lost > 0).into());
+            Some(Passage {
+                packets,
+                lost: lost.cast_signed(),
+                lossy_directions,
+                ..Passage::between(up, down)
+            })
+        };
+        let directions = [&record.c2s, &record.s2c];
+        LinkBooking::concerns(record).then(|| LinkBooking {
+            record,
+            passages: directions.map(|direction| worst(direction).into_iter().collect()),
+            packets: directions.map(|direction| direction.packets),
+            rtt: RttTerms::of(record),
+            scope: record.partial_scope(),
+        })
+    }
+}
+
 /// A direction's links, from its sender on.
 pub type Passages = SmallVec<[Passage; 2]>;
 

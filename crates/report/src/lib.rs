@@ -2,6 +2,7 @@
 
 mod clocks;
 mod community_id;
+mod dead_links;
 mod health;
 mod joined;
 mod links;

@@ -1,12 +1,18 @@
-//! The rows of links: two taps in series.
+//! The rows of links, which are two taps in series, and the columns that name dead ones.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use crosstap_export::summary::{Key, LinkStats};
 
-use crate::measures::{Cells, count};
+use crate::dead_links::DeadLink;
+use crate::measures::{Cells, count, percent};
 use crate::text::Value;
 use crate::view::View;
+use crate::{By, Kind};
+
+/// How many dead links get a note.
+const DEAD_LINKS_NOTED: usize = 10;
 
 impl<'a> View<'a> {
     /// As `--link` takes it.
@@ -14,39 +20,127 @@ impl<'a> View<'a> {
         self.names(key).map(Option::unwrap_or_default).join(">")
     }
 
-    /// The links that pass the filters.
+    /// The links that pass the filters. Other pairs of taps are in the table only for their clocks.
     pub fn links(self) -> impl Iterator<Item = &'a (Key, LinkStats)> {
-        self.summary.tables.links.rows().iter().filter(move |&&(key @ (up, down), _)| {
-            (self.is_wanted_tap(up) || self.is_wanted_tap(down))
+        self.summary.tables.links.rows().iter().filter(move |&&(key @ (up, down), ref link)| {
+            (link.packets.get() > 0 || link.lost.get() > 0)
+                && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
                 && self.query.link.as_ref().is_none_or(|name| *name == self.link_name(key))
         })
     }
 
     /// Those that lost segments, worst first.
     pub fn lossy_links(self) -> Vec<&'a (Key, LinkStats)> {
-        let mut links: Vec<_> = self.links().filter(|(_, link)| link.lost > 0).collect();
-        links.sort_by_key(|(key, link)| (Reverse(link.lost), self.names(*key)));
+        let mut links: Vec<_> = self.links().filter(|(_, link)| link.lost.get() > 0).collect();
+        links.sort_by_key(|(key, link)| (Reverse(link.lost.get()), self.names(*key)));
         links
     }
 
-    /// A link that was asked for by name has a row also if it lost nothing.
+    /// The worst first, and of those the ones that are still dead. The loss report leaves out links that lost
+    /// nothing, unless one was asked for by name.
     pub fn link_rows(self) -> Vec<Cells> {
-        let links = if self.query.link.is_some() { self.links().collect() } else { self.lossy_links() };
-        links.into_iter().map(|(key, link)| self.link_row(*key, link)).collect()
+        let lists_all = self.query.link.is_some() || self.kind == Kind::Rtt;
+        let listed = self.links().filter(|(_, link)| lists_all || link.lost.get() > 0);
+        let mut links: BTreeMap<_, _> = listed.map(|(key, link)| (self.names(*key), Some(link))).collect();
+        for dead in self.dead_links.iter().filter(|_| self.kind == Kind::Loss) {
+            let ends = [Some(&*dead.up), dead.down.as_deref()];
+            links
+                .entry(ends)
+                .or_insert_with(|| self.links().find(|row| self.names(row.0) == ends).map(|row| &row.1));
+        }
+        let mut links: Vec<_> = links.into_iter().collect();
+        links.sort_by_key(|&(ends, link)| {
+            Reverse(match self.kind {
+                Kind::Rtt => (false, link.and_then(delay_mean_us)),
+                _ => (
+                    self.latest_outage(ends).is_some_and(|dead| dead.until_us.is_none()),
+                    link.map(|link| link.lost.0),
+                ),
+            })
+        });
+        links.into_iter().map(|(ends, link)| self.link_row(ends, link)).collect()
     }
 
-    pub fn link_row(self, (up, down): Key, link: &LinkStats) -> Cells {
-        let mut cells = vec![("upstream_tap", self.text(up)), ("downstream_tap", self.text(down))];
-        cells.extend(self.link_measures(Some(link)));
-        cells
+    pub fn link_row(self, ends: [Option<&str>; 2], link: Option<&LinkStats>) -> Cells {
+        let [up, down] = ends.map(|tap| tap.map_or(Value::Null, |tap| Value::Text(tap.to_owned())));
+        let names = vec![("upstream_tap", up), ("downstream_tap", down)];
+        [names, self.link_measures(link), self.outage_cells(self.latest_outage(ends))].concat()
     }
 
     /// Without a link, as in a minute in which one of its taps was missing, nothing is known.
     pub fn link_measures(self, link: Option<&LinkStats>) -> Cells {
-        let known = |value: fn(&LinkStats) -> Value| link.map_or(Value::Null, value);
+        let known =
+            |value: fn(&LinkStats) -> Option<i64>| link.and_then(value).map_or(Value::Null, Value::Number);
+        let packets = link.filter(|link| !link.has_version_1).map(|link| link.packets.get());
+        let packets_cell = ("packets", packets.map_or(Value::Null, count));
+        if self.kind == Kind::Rtt {
+            return vec![
+                packets_cell,
+                ("delay_min_us", known(|link| Some(link.delay_extremes_us?.0.into()))),
+                ("delay_mean_us", known(delay_mean_us)),
+                ("delay_max_us", known(|link| Some(link.delay_extremes_us?.1.into()))),
+                ("rtt_min_us", known(|link| Some(link.rtt_extremes_us?.0.into()))),
+                ("rtt_mean_us", known(|link| link.rtt_us.get()?.try_into().ok())),
+                ("rtt_max_us", known(|link| Some(link.rtt_extremes_us?.1.into()))),
+            ];
+        }
+        // A segment counts as lost when it is retransmitted, which can be in a later minute than it was sent.
+        let lost = link.zip(packets).map(|(link, packets)| link.lost.get().min(packets));
         vec![
-            ("lost_between_taps", known(|link| count(link.lost))),
-            ("directions", known(|link| count(link.lossy_directions))),
+            ("lost_between_taps", known(|link| Some(link.lost.0.max(0)))),
+            ("directions", known(|link| Some(link.lossy_directions.0.max(0)))),
+            packets_cell,
+            ("lost_pct", percent(lost, packets.unwrap_or(0))),
         ]
     }
+
+    /// What a row that is no link's says of dead links, if it is of one `tap` or of all. With `--link`, the
+    /// row is that link's.
+    pub fn dead_link_cells(self, tap: Option<&str>) -> Cells {
+        if self.query.link.is_some() {
+            return self.outage_cells(self.dead_links.last());
+        }
+        if self.kind != Kind::Loss
+            || !matches!(self.by, By::Total | By::Minute | By::Tap)
+            || self.query.group.is_some()
+        {
+            return Vec::new();
+        }
+        let is_own =
+            |dead: &&DeadLink| tap.is_none_or(|tap| dead.up == tap || dead.down.as_deref() == Some(tap));
+        let mut names: Vec<_> = self.dead_links.iter().filter(is_own).map(DeadLink::name).collect();
+        names.sort();
+        names.dedup();
+        vec![("dead_links", Value::List(names))]
+    }
+
+    /// Those that are still dead come first, and then the latest.
+    pub fn dead_link_notes(self) -> Vec<String> {
+        let mut links: Vec<_> = self.dead_links.iter().collect();
+        links.sort_by_key(|dead| (dead.until_us.is_some(), Reverse(dead.since_us)));
+        let mut notes: Vec<_> = links.iter().take(DEAD_LINKS_NOTED).map(|dead| dead.note()).collect();
+        if let more @ 1.. = links.len() - notes.len() {
+            notes.push(format!("Links were dead {more} more times: see `crosstap report loss --by link`."));
+        }
+        notes
+    }
+
+    fn latest_outage(self, ends: [Option<&str>; 2]) -> Option<&'a DeadLink> {
+        self.dead_links.iter().rfind(|dead| [Some(&*dead.up), dead.down.as_deref()] == ends)
+    }
+
+    fn outage_cells(self, dead: Option<&DeadLink>) -> Cells {
+        let time = |time_us: Option<u64>| time_us.map_or(Value::Null, |time_us| Value::Time(time_us as i64));
+        match self.kind {
+            Kind::Loss => vec![
+                ("dead_since", time(dead.map(|dead| dead.since_us))),
+                ("dead_until", time(dead.and_then(|dead| dead.until_us))),
+            ],
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn delay_mean_us(link: &LinkStats) -> Option<i64> {
+    link.delay_us.sum.0.checked_div(link.delay_us.terms.0)
 }

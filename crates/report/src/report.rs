@@ -2,10 +2,11 @@
 
 use crosstap_export::Problem;
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{Aggregate, LinkStats, NO_NAME, Summary, Wanted};
+use crosstap_export::summary::{Aggregate, NO_NAME, Scope, Summary, Wanted};
 use crosstap_sink::{Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 
+use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::measures::Cells;
 use crate::missing::MissingTaps;
 use crate::notes::Doubts;
@@ -25,7 +26,8 @@ pub enum ReportError {
 /// Answers from the sink's summaries alone. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
     let (by, scope) = query.plan(kind)?;
-    let blank = View { summary: &Summary::default(), kind, by, scope, query, has_retired: false };
+    let blank =
+        View { summary: &Summary::default(), kind, by, scope, query, has_retired: false, dead_links: &[] };
     let unpaired = audit(sink, query.time.minutes(), Source::Summaries);
     let (mut table, unpaired) = futures::try_join!(tabulate(sink, blank), unpaired)?;
     table.problems.extend(unpaired);
@@ -37,9 +39,13 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
 async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     let View { kind, by, scope, query, .. } = blank;
     let is_of_links = by == By::Link || query.link.is_some();
-    let links =
-        is_of_links || kind == Kind::Taps || (kind == Kind::Loss && matches!(by, By::Total | By::Tap));
+    let names_dead_links = is_of_links || matches!(kind, Kind::Loss | Kind::Handshakes);
+    let links = names_dead_links || kind == Kind::Taps;
     let wanted = Wanted { scope: Some(scope), links, servers: by == By::Server };
+    let mut finder = DeadLinkFinder::default();
+    if names_dead_links {
+        look_back(sink, query.time.minutes().start, &mut finder).await?;
+    }
 
     let (mut all, mut missing, mut doubts) = (Summary::default(), MissingTaps::default(), Doubts::default());
     let mut rows = Vec::new();
@@ -47,8 +53,11 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     while let Some((minute, summary)) = minutes.try_next().await? {
         missing.add(minute, &summary);
         doubts.add(&summary);
+        if names_dead_links {
+            finder.add(minute, &summary);
+        }
         if by == By::Minute {
-            rows.extend(minute_row(minute, View { summary: &summary, ..blank }));
+            rows.push(MinuteRow::of(minute, View { summary: &summary, ..blank }));
             all.problems.extend(summary.problems);
         } else {
             all.merge(&summary);
@@ -56,7 +65,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     }
 
     let mut problems = std::mem::take(&mut all.problems);
-    let view = View { summary: &all, has_retired: missing.has_retired(), ..blank };
+    let dead_links = &finder.finish(query);
+    let view = View { summary: &all, has_retired: missing.has_retired(), dead_links, ..blank };
     let nothing = Aggregate::default();
     let (mut header, mut rows) = match (kind, by) {
         (Kind::Gaps, _) => (MissingTaps::blank_row(), missing.rows(query)),
@@ -66,10 +76,19 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
             problems.extend(before.iter().flat_map(|before| before.problems.clone()));
             (blank.tap_row(NO_NAME, None, None), view.tap_rows(before.as_ref()))
         }
-        (_, By::Minute) => (minute_cells(0, blank, &MissingTaps::default()), rows),
-        _ if is_of_links => (blank.link_row(NO_KEY, &LinkStats::default()), view.link_rows()),
+        (_, By::Minute) => {
+            let rows = rows.into_iter().map(|row| row.finish(view));
+            (
+                MinuteRow::of(0, blank).finish(blank).0,
+                rows.filter_map(|(cells, is_shown)| is_shown.then_some(cells)).collect(),
+            )
+        }
+        _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
         (_, By::Server) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
-        _ => (blank.aggregate_row(NO_KEY, &nothing, &[]), view.aggregate_rows()),
+        _ => (
+            [blank.aggregate_row(NO_KEY, &nothing, &[]), blank.dead_link_cells(None)].concat(),
+            view.aggregate_rows(),
+        ),
     };
     rows.truncate(query.limit.unwrap_or(usize::MAX));
     if kind != Kind::Gaps && by != By::Minute {
@@ -79,28 +98,57 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     Ok(Table {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
-        notes: doubts.notes(kind, by, is_of_links, &missing),
+        notes: [view.dead_link_notes(), doubts.notes(kind, by, is_of_links, &missing)].concat(),
         problems,
     })
 }
 
-/// A minute has a row if it has traffic that passes the filters, or if a missing tap leaves that open.
-fn minute_row(minute: u64, view: View) -> Option<Cells> {
-    let mut missing = MissingTaps::default();
-    missing.add(minute, view.summary);
-    let has_traffic = match view.query.link {
-        Some(_) => view.links().next().is_some(),
-        None => view.aggregates().next().is_some(),
+/// Gives the finder the minutes before a range. What is wrong with their files is no problem of the range's.
+async fn look_back(sink: &Sink, first_minute: u64, finder: &mut DeadLinkFinder) -> Result<(), SinkError> {
+    let minutes = first_minute.saturating_sub(LOOK_BACK_MINUTES)..first_minute;
+    let wanted = Wanted { scope: Some(Scope::Total), links: true, servers: false };
+    let add = |(minute, summary): (u64, Summary)| {
+        finder.add(minute, &summary);
+        std::future::ready(Ok(()))
     };
-    (has_traffic || missing.has_missing())
-        .then(|| minute_cells(minute, View { has_retired: missing.has_retired(), ..view }, &missing))
+    load::each_minute(sink, minutes, wanted).try_for_each(add).await
 }
 
-fn minute_cells(minute: u64, view: View, missing: &MissingTaps) -> Cells {
-    let nothing = Aggregate::default();
-    let measures = match view.query.link {
-        Some(_) => view.link_measures(view.links().next().map(|(_, link)| link)),
-        None => view.aggregate_row(NO_KEY, view.aggregates().next().map_or(&nothing, |(_, row)| row), &[]),
-    };
-    [vec![("minute", Value::Time((minute * MINUTE_US) as i64))], measures, missing.cells()].concat()
+/// A minute's cells, but for the dead links, which only later minutes may show.
+struct MinuteRow {
+    start_us: u64,
+    measures: Cells,
+    missing: Cells,
+    /// It has traffic that passes the filters, or a missing tap leaves that open.
+    is_shown: bool,
+}
+
+impl MinuteRow {
+    fn of(minute: u64, view: View) -> MinuteRow {
+        let mut missing = MissingTaps::default();
+        missing.add(minute, view.summary);
+        let view = View { has_retired: missing.has_retired(), ..view };
+        let (has_traffic, measures) = if view.query.link.is_some() {
+            let link = view.links().next().map(|(_, link)| link);
+            (link.is_some(), view.link_measures(link))
+        } else {
+            let aggregate = view.aggregates().next().map(|(_, aggregate)| aggregate);
+            (aggregate.is_some(), view.aggregate_row(NO_KEY, aggregate.unwrap_or(&Aggregate::default()), &[]))
+        };
+        let is_shown = has_traffic || missing.has_missing();
+        MinuteRow { start_us: minute * MINUTE_US, measures, missing: missing.cells(), is_shown }
+    }
+
+    /// Also returns whether the row is shown. `view` has the whole range's dead links.
+    fn finish(self, view: View) -> (Cells, bool) {
+        let in_minute =
+            view.dead_links.iter().filter(|dead| dead.overlaps(self.start_us, self.start_us + MINUTE_US));
+        let dead_links = &in_minute.cloned().collect::<Vec<_>>();
+        let dead = View { dead_links, ..view }.dead_link_cells(None);
+        let is_shown = self.is_shown || !(dead.is_empty() || dead_links.is_empty());
+        (
+            [vec![("minute", Value::Time(self.start_us as i64))], self.measures, dead, self.missing].concat(),
+            is_shown,
+        )
+    }
 }

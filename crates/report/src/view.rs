@@ -7,6 +7,7 @@ use crosstap_export::summary::{
     Aggregate, HealthSample, Key, Measure, NO_NAME, NameId, Scope, Server, Summary,
 };
 
+use crate::dead_links::DeadLink;
 use crate::measures::{Cells, later_measures, measures, weight};
 use crate::text::Value;
 use crate::{By, Kind, Query, clocks, health};
@@ -25,6 +26,8 @@ pub struct View<'a> {
     pub query: &'a Query,
     /// Whether a tap was retired in the summary's time.
     pub has_retired: bool,
+    /// The links that were dead in that time, and pass the filters.
+    pub dead_links: &'a [DeadLink],
 }
 
 impl<'a> View<'a> {
@@ -70,7 +73,14 @@ impl<'a> View<'a> {
         aggregates
             .sort_by_cached_key(|(key, aggregate)| (Reverse(weight(self.kind, aggregate)), self.names(*key)));
         let links: Vec<Key> = self.lossy_links().into_iter().map(|(key, _)| *key).collect();
-        aggregates.into_iter().map(|(key, aggregate)| self.aggregate_row(*key, aggregate, &links)).collect()
+        let row = |(key, aggregate): &(Key, Aggregate)| {
+            [
+                self.aggregate_row(*key, aggregate, &links),
+                self.dead_link_cells(self.name(key.0).filter(|_| self.by == By::Tap)),
+            ]
+            .concat()
+        };
+        aggregates.into_iter().map(row).collect()
     }
 
     /// `links` are the lossy ones, worst first.

@@ -183,6 +183,8 @@ const _: () = {
 
 pub const DEFAULT_IDLE_TIMEOUT_US: u64 = 18 * SECOND;
 pub const DEFAULT_RESUME_WINDOW_US: u64 = 600 * SECOND;
+/// How often an open connection adds what it has done to the summaries. It divides the minute.
+pub const BOOKING_PERIOD_US: u64 = 10 * SECOND;
 /// How long after its idle timeout a record is late.
 pub const EXPORT_ALLOWANCE_US: u64 = 12 * SECOND;
 /// From the leader's death until its shards run elsewhere, with a split vote on the way.

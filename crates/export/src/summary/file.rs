@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::version_1::AggregateV1;
+use super::version_1::{AggregateV1, LinkStatsV1};
 use super::{
     HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Scope, Summary, Table, Tables, Wanted,
 };
@@ -30,6 +30,7 @@ struct FileBody<'a> {
     clock_corrections_us: Vec<(NameId, i64)>,
     absences: &'a [u8],
     servers: &'a [u8],
+    onward: &'a [u8],
     /// Says how to read the rows.
     #[serde(skip)]
     is_version_1: bool,
@@ -141,7 +142,11 @@ impl Summary {
             }
         }
         if wanted.links {
-            add_rows(&mut self.tables.links, contents.links, &ids)?;
+            match contents.is_version_1 {
+                true => add_rows_from::<LinkStatsV1, _>(&mut self.tables.links, contents.links, &ids)?,
+                false => add_rows(&mut self.tables.links, contents.links, &ids)?,
+            }
+            add_rows(&mut self.tables.onward, contents.onward, &ids)?;
         }
         add_rows(&mut self.tables.health, contents.health, &ids)?;
         add_rows(&mut self.tables.absences, contents.absences, &ids)?;
@@ -170,6 +175,7 @@ fn encode(
     let aggregates = tables.aggregates.each_ref().map(|table| encode_rows(table, &mut used));
     let (links, health) = (encode_rows(&tables.links, &mut used), encode_rows(&tables.health, &mut used));
     let absences = encode_rows(&tables.absences, &mut used);
+    let onward = encode_rows(&tables.onward, &mut used);
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
@@ -183,6 +189,7 @@ fn encode(
         links: &links,
         health: &health,
         absences: &absences,
+        onward: &onward,
         servers: &tables.servers.encode().expect(PLAIN_DATA),
         is_version_1: false,
     };
@@ -246,6 +253,7 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 health,
                 clock_corrections_us: Vec::new(),
                 absences: &[],
+                onward: &[],
                 servers: &[],
                 is_version_1: true,
             })

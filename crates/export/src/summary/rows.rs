@@ -218,26 +218,6 @@ impl Merge for TrafficSums {
     }
 }
 
-/// What whole records show about the way from one tap to another.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LinkStats {
-    /// Segments lost on the way.
-    pub lost: u64,
-    /// The directions of connections that lost them.
-    pub lossy_directions: u64,
-    /// The shortest time from a packet at the first tap to its answer at the second, each by its own clock.
-    /// The second tap's clock is ahead of the first's by at most this.
-    pub least_delay_us: Option<i32>,
-}
-
-impl Merge for LinkStats {
-    fn merge(&mut self, other: &LinkStats) {
-        self.lost += other.lost;
-        self.lossy_directions += other.lossy_directions;
-        self.least_delay_us = least(self.least_delay_us, other.least_delay_us);
-    }
-}
-
 /// The numbers of a [`super::TapHealth`] at one time. Samples sort into the order in which they were taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HealthSample {
@@ -255,6 +235,6 @@ impl Merge for Vec<HealthSample> {
 }
 
 #[inline(always)]
-fn least<T: Ord + Copy>(a: Option<T>, b: Option<T>) -> Option<T> {
+pub(super) fn least<T: Ord + Copy>(a: Option<T>, b: Option<T>) -> Option<T> {
     a.zip(b).map(|(a, b)| a.min(b)).or(a).or(b)
 }

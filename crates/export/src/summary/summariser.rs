@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, PartialScope, Path, Record};
+use crosstap_record::{Booking, LinkBooking, PartialScope, Path, Record};
 use smallvec::SmallVec;
 
-use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, file};
+use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, file, links};
 use crate::labels::{Labels, NameIds};
 use crate::layout::minute_of;
 
@@ -43,6 +43,11 @@ impl Summariser {
             }
         }
         self.bookings = self.bookings.wrapping_add(1);
+    }
+
+    pub fn book_links(&mut self, booking: &LinkBooking, labels: &Labels) {
+        let tables = &mut self.minutes.entry(minute_of(booking.record.last_seen_us)).or_default().tables;
+        links::book(tables, booking, |tap| labels.name_ids(tap).tap);
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -116,7 +121,7 @@ impl Minute {
     fn note_record(&mut self, record: &Record, labels: &Labels) {
         let tap_name = |tap: TapId| labels.name_ids(tap).tap;
         if record.partial_scope() != Some(PartialScope::OwnTaps) {
-            add_links(&mut self.tables.links, record, tap_name);
+            add_clock_bounds(&mut self.tables.links, record, tap_name);
         }
         let mut sites = SmallVec::<[NameId; 8]>::new();
         for NameIds { tap, site } in record.missing_taps.iter().map(|&tap| labels.name_ids(tap)) {
@@ -166,13 +171,7 @@ fn add_places(table: &mut Table<Aggregate>, booking: &Booking, place_of: impl Fn
     }
 }
 
-fn add_links(links: &mut Table<LinkStats>, record: &Record, name: impl Fn(TapId) -> NameId) {
-    for direction in [&record.c2s, &record.s2c] {
-        if let (Some((up, down)), Some(lost @ 1..)) = (direction.lost_between, direction.lost_between_taps) {
-            let link = LinkStats { lost: lost.into(), lossy_directions: 1, least_delay_us: None };
-            links.row((name(up), name(down))).merge(&link);
-        }
-    }
+fn add_clock_bounds(links: &mut Table<LinkStats>, record: &Record, name: impl Fn(TapId) -> NameId) {
     if let Some((out, back)) = record.rtt_taps.filter(|(out, back)| out != back) {
         for (from, to, delay_us) in [(out, back, record.server_rtt_us), (back, out, record.client_rtt_us)] {
             if delay_us.is_some() {

@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 
+use super::LinkStats;
 use super::rows::{Aggregate, Count, Mean, TrafficSums};
 
 /// Sums over whole records. Partial records counted in `partial` and `made_partial` and nowhere else.
@@ -51,6 +52,25 @@ impl From<AggregateV1> for Aggregate {
             rtt_min_us: old.rtt_min_us,
             rtt_max_us: old.rtt_max_us,
             has_version_1: true,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct LinkStatsV1 {
+    lost: u64,
+    lossy_directions: u64,
+    least_delay_us: Option<i32>,
+}
+
+impl From<LinkStatsV1> for LinkStats {
+    fn from(old: LinkStatsV1) -> LinkStats {
+        LinkStats {
+            lost: Count(old.lost.cast_signed()),
+            lossy_directions: Count(old.lossy_directions.cast_signed()),
+            has_version_1: old.lost > 0,
+            least_delay_us: old.least_delay_us,
+            ..LinkStats::default()
         }
     }
 }
