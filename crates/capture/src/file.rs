@@ -6,6 +6,7 @@ use std::path::Path;
 
 use crosstap_packet::Frame;
 
+use crate::overlap::Overlap;
 use crate::records::{Record, Records, When};
 use crate::sorter::Seam;
 use crate::timeline::{Patience, Repair, Timeline};
@@ -20,6 +21,7 @@ pub struct CaptureFile {
     name: String,
     records: Records,
     timeline: Timeline,
+    overlap: Overlap,
     input_ended: bool,
     /// Why the input ended, kept until the frames before it are out.
     fault: Option<Fault>,
@@ -96,6 +98,7 @@ impl CaptureFile {
                 name,
                 records,
                 timeline: Timeline::new(patience),
+                overlap: Overlap::default(),
                 input_ended: false,
                 fault: None,
                 continues: false,
@@ -114,17 +117,20 @@ impl CaptureFile {
     pub fn expect_file(&mut self, first_us: Option<u64>) {
         self.continues = first_us.is_some();
         self.timeline.hold_from(first_us);
+        self.overlap.expect_file(first_us);
     }
 
     pub fn expects_file(&self) -> bool {
         self.continues
     }
 
-    /// Goes on with an unread file once this one has ended, on the same clock.
+    /// Goes on with an unread file once this one has ended, on the same clock. Frames that both hold are given
+    /// out once.
     pub fn go_on_with(&mut self, next: CaptureFile, after_gap: bool) {
         (self.name, self.records, self.seam) = (next.name, next.records, Seam::NextFile);
         (self.input_ended, self.wanted, self.dropped) = (false, Vec::new(), 0);
         self.after_gap |= after_gap;
+        self.overlap.change_file();
     }
 
     /// The next frame. A truncated or damaged stream gives all its whole frames, one error, then `None`.
@@ -219,9 +225,11 @@ impl CaptureFile {
         }
         match found {
             Ok(Some(record)) if self.is_wanted(record.interface) => {
-                let after_gap = std::mem::take(&mut self.after_gap) || record.dropped > 0;
-                let seam = std::mem::take(&mut self.seam);
-                self.timeline.hold(&record, self.records.take(&record), seam, after_gap);
+                let bytes = self.records.take(&record);
+                if !self.overlap.repeats(&record, bytes) {
+                    let after_gap = std::mem::take(&mut self.after_gap) || record.dropped > 0;
+                    self.timeline.hold(&record, bytes, std::mem::take(&mut self.seam), after_gap);
+                }
             }
             Ok(Some(record)) => _ = self.records.take(&record),
             Ok(None) => self.input_ended = true,

@@ -7,6 +7,7 @@ mod file;
 mod input;
 #[cfg(target_os = "linux")]
 mod live;
+mod overlap;
 mod records;
 mod sorter;
 mod timeline;
@@ -17,4 +18,5 @@ pub use file::{CaptureFile, Interfaces, STDIN};
 pub use input::Compression;
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};
+pub use overlap::MAX_OVERLAP_US;
 pub use timeline::Repair;

@@ -71,7 +71,7 @@ pub(crate) struct Timeline {
     pub has_restarted: bool,
     /// Between two frames that were given out with no gap between them.
     pub longest_silence_us: u64,
-    /// Frames with later timestamps are held, because the next file may have some to go between them.
+    /// Frames from this timestamp on are held, because the next file may have some to go between them.
     hold_from_us: u64,
     /// Where the clock stood when it stepped back a little. Frames keep that time until it is back there.
     floor_us: u64,
@@ -151,7 +151,7 @@ impl Timeline {
         let stamp_us = stamp_us?;
         let time_us = stamp_us + self.shift_us;
         let silence_us = time_us.wrapping_sub(self.given_us);
-        if !self.passing || silence_us > JUMP_US || time_us > self.hold_from_us {
+        if !self.passing || silence_us > JUMP_US || time_us >= self.hold_from_us {
             return None;
         }
         self.longest_silence_us = self.longest_silence_us.max(silence_us);
@@ -175,7 +175,7 @@ impl Timeline {
         } else {
             self.calm_needed.saturating_sub(1)
         };
-        if now_us > self.hold_from_us {
+        if now_us >= self.hold_from_us {
             self.calm_needed = self.calm_needed.max(CALM_AFTER_JUMP);
         }
         self.taken_us = now_us;

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use crosstap_capture::{CaptureFile, Interfaces};
+use crosstap_capture::{CaptureFile, Interfaces, MAX_OVERLAP_US};
 use rayon::prelude::*;
 
 use crate::arguments::List;
 use crate::clocks;
 use crate::input::Input;
 use crate::names::{self, Numbered};
-use crate::reader::MAX_OVERLAP_US;
 use crate::tap::CapturedTap;
 
 type Files = Vec<Arc<Input>>;
@@ -44,6 +43,7 @@ pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: i64) -> anyhow::Result<
         }
         taps.extend(by_interface(name, files));
     }
+    grouper.warn_of_successors(&taps);
     for (name, files) in named {
         taps.push(CapturedTap::new(name, without_copies(files)?, Interfaces::All, true));
     }
@@ -77,7 +77,7 @@ struct Grouper {
 }
 
 impl Grouper {
-    /// Files are one tap's if their names differ only in numbers, and each follows the one before.
+    /// Files are one tap's if their names differ only in numbers and dates, and each follows the one before.
     fn add_rotations(&self, files: Files, found: &mut BTreeMap<String, Vec<Files>>) {
         let alike = split_by(files, |file| {
             (file.is_pipe().then(|| file.path.clone()), Numbered::of(&file.path).texts)
@@ -85,6 +85,24 @@ impl Grouper {
         for files in alike.into_iter().flat_map(|files| self.sequences(files)) {
             let name = names::rotation_name(&Vec::from_iter(files.iter().map(|file| &*file.path)));
             found.entry(name).or_default().push(files);
+        }
+    }
+
+    /// Files whose names differ in other letters may be a rotation too, or two taps across a route change.
+    fn warn_of_successors(&self, taps: &[CapturedTap]) {
+        let mut taps = Vec::from_iter(taps.iter().filter(|tap| tap.files[0].head.first_us.is_some()));
+        taps.sort_by_key(|tap| tap.files[0].head.first_us);
+        let succeeds = |pair: &&[&CapturedTap]| {
+            let last = pair[0].files.iter().rfind(|file| file.head.first_us.is_some());
+            last.is_some_and(|last| self.is_sequence(&[last.clone(), pair[1].files[0].clone()]))
+        };
+        if let Some([earlier, later]) = taps.windows(2).find(succeeds) {
+            tracing::warn!(
+                "tap {} begins after tap {} has ended; if their files are one tap's, write the same NAME= \
+                 before each",
+                later.name,
+                earlier.name
+            );
         }
     }
 
@@ -145,7 +163,7 @@ impl Grouper {
         let (Some(earlier_us), Some(later_us)) = (earlier.head.first_us, later.head.first_us) else {
             // Nothing tells an idle tap from an idle part of a rotation, but a counter or a date does.
             let has_long_number =
-                |file: &Input| Numbered::of(&file.path).numbers.iter().any(|n| n.len() >= 4);
+                |file: &Input| Numbered::of(&file.path).numbers.iter().any(|n| names::digits(n) >= 4);
             return has_long_number(later)
                 || names::default_name(&earlier.path) == names::default_name(&later.path);
         };

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::path::Path;
 
 use crosstap_capture::STDIN;
@@ -10,6 +11,9 @@ const COMPRESSED: [&str; 4] = [".gz", ".zst", ".xz", ".lz4"];
 /// A number with this many digits is a date or a time, and no counter.
 const DATE_DIGITS: usize = 6;
 const SEPARATORS: [char; 5] = ['-', '_', '.', ':', ' '];
+/// What `strftime` writes as words, in English. Their first three letters count too.
+const CALENDAR_WORDS: &str = "january february march april may june july august september october november \
+    december monday tuesday wednesday thursday friday saturday sunday am pm";
 
 /// The file's name up to the first dot.
 pub fn default_name(path: &Path) -> String {
@@ -29,7 +33,7 @@ pub fn is_date(name: &str) -> bool {
         && name.parse::<Ipv4Addr>().is_err()
 }
 
-/// A file name, split at its numbers. It always ends in one, which may be empty: `tcpdump -C` writes
+/// A file name, split at its numbers, of which a month's or a weekday's name is one. It always ends in one, which may be empty: `tcpdump -C` writes
 /// `tap.pcap` and then `tap.pcap1`.
 pub struct Numbered {
     /// The text before each number. The files of one rotation have it in common.
@@ -43,14 +47,34 @@ impl Numbered {
         let mut rest = COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(&name);
         let (mut texts, mut numbers) = (Vec::new(), Vec::new());
         while !rest.is_empty() {
-            for (is_digit, parts) in [(false, &mut texts), (true, &mut numbers)] {
-                let len = rest.find(|c: char| c.is_ascii_digit() != is_digit).unwrap_or(rest.len());
-                parts.push(rest[..len].to_owned());
-                rest = &rest[len..];
-            }
+            let number = first_number(rest);
+            texts.push(rest[..number.start].to_owned());
+            numbers.push(rest[number.clone()].to_owned());
+            rest = &rest[number.end..];
         }
         Numbered { texts, numbers }
     }
+}
+
+/// The place of the first run of digits or calendar word, or else the text's end.
+fn first_number(text: &str) -> Range<usize> {
+    let kind = |byte: &u8| (byte.is_ascii_digit(), byte.is_ascii_alphabetic());
+    let mut start = 0;
+    for run in text.as_bytes().chunk_by(|a, b| kind(a) == kind(b)) {
+        let is_word = |word: &str| {
+            [word, word.get(..3).unwrap_or(word)].iter().any(|form| form.as_bytes().eq_ignore_ascii_case(run))
+        };
+        if run[0].is_ascii_digit() || CALENDAR_WORDS.split(' ').any(is_word) {
+            return start..start + run.len();
+        }
+        start += run.len();
+    }
+    start..start
+}
+
+/// How many digits a number has. A calendar word has none.
+pub fn digits(number: &str) -> usize {
+    number.bytes().filter(u8::is_ascii_digit).count()
 }
 
 /// The places at which the numbers of names with the same texts differ.
@@ -71,7 +95,7 @@ pub fn rotation_name(paths: &[&Path]) -> String {
         if let Some((stem, _)) = text.split_once('.') {
             name += stem;
             break;
-        } else if varying.contains(&at) || number.len() >= DATE_DIGITS {
+        } else if varying.contains(&at) || digits(number) >= DATE_DIGITS {
             name += text.trim_end_matches(SEPARATORS).trim_end_matches(|c| c == 'T' && text.len() == 1);
         } else {
             name += &format!("{text}{number}");
@@ -141,6 +165,8 @@ mod tests {
             ("ring_00001_20260101000000.pcapng ring_00002_20260101000030.pcapng", "ring"),
             ("20260101T1000-eth1.pcap 20260101T1005-eth1.pcap", "eth1"),
             ("1.pcap 2.pcap", "capture"),
+            ("core-31Jan-Sat.pcap core-01Feb-Sun.pcap", "core"),
+            ("august-1.pcap august-2.pcap", "august"),
         ] {
             assert_eq!(rotation_name(&paths(files)), name);
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use crosstap_capture::{CaptureFile, Interfaces};
+use crosstap_capture::{CaptureFile, Interfaces, MAX_OVERLAP_US};
 use crosstap_packet::{Frame, TcpSearch};
 
 use crate::input::Input;
@@ -13,9 +13,6 @@ use crate::tap::{CapturedTap, End};
 use crate::tap_clock::TapClock;
 use crate::{missing_file, names, seconds, unreadable};
 
-/// A file may begin this long before its predecessor ends, as when a capture from several queues is
-/// rotated. Any more, and the two are not one tap's consecutive files.
-pub const MAX_OVERLAP_US: u64 = 1_000_000;
 /// A silence is unusual if it is this many times as long as any that the tap had before.
 const UNUSUAL: u64 = 4;
 /// How many frames are read between two looks at how near the end is.

@@ -17,6 +17,8 @@ fn rotated_files_equal_the_one_file_as_a_list_a_folder_or_a_pattern() {
         (["r/tap.pcap2", "r/tap.pcap0", "r/tap.pcap1"], "tap"),
         (["r/eth1-20260101-2355.pcap", "r/eth1-20260102-0000.pcap", "r/eth1-20260102-0005.pcap"], "eth1"),
         (["r/part1", "r/part2", "r/part3"], "part"),
+        (["r/core-31Jan.pcap", "r/core-01Feb.pcap", "r/core-02Feb.pcap"], "core"),
+        (["r/core_Sunday_11PM.pcap", "r/core_Monday_12AM.pcap", "r/core_Monday_01AM.pcap"], "core"),
     ] {
         let folder = Folder::of(&Vec::from_iter(names.into_iter().zip(thirds(&frames))));
         let backwards = [names[2], names[1], names[0]].join(" ");
@@ -62,6 +64,29 @@ fn frames_are_sorted_across_the_change_of_file() {
     let (early, late): (Vec<_>, Vec<_>) = frames.iter().cloned().partition(is_early);
     let folder = Folder::of(&[("t.pcap0", pcap(&early)), ("t.pcap1", pcap(&late)), ("whole", pcap(&frames))]);
     assert_eq!(folder.run("t.pcap*").totals(), folder.run("whole").totals());
+}
+
+#[test]
+fn frames_that_two_files_of_a_rotation_both_hold_count_once() {
+    let frames = download(40_000, 0, 30_000, 400);
+    let whole = Folder::of(&[("t", pcap(&frames))]).run("t").records;
+    for overlap in [1, 30, 1_500] {
+        let parts = [&frames[..20_000 + overlap], &frames[20_000..40_000 + overlap], &frames[40_000..]];
+        for (names, arguments) in
+            [(["t.pcap", "t.pcap1", "t.pcap2"], "*"), (["t1", "t2", "t3"], "*"), (["a", "b", "c"], "t=*")]
+        {
+            let run = Folder::of(&Vec::from_iter(names.into_iter().zip(parts.map(pcap)))).run(arguments);
+            assert_eq!((&run.taps[..], &run.records), (&["t".to_owned()][..], &whole), "{overlap} {names:?}");
+        }
+    }
+}
+
+#[test]
+fn taps_that_are_named_like_months_stay_apart() {
+    let (a, b) = split(&download(40_000, 0, 100, 100_000));
+    let names = ["jun-1.pcap", "jun-2.pcap", "jun-3.pcap", "mar-1.pcap", "mar-2.pcap", "mar-3.pcap"];
+    let run = Folder::of(&Vec::from_iter(names.into_iter().zip([thirds(&a), thirds(&b)].concat()))).run("*");
+    assert_eq!(run.taps, ["jun", "mar"]);
 }
 
 #[test]

@@ -58,6 +58,16 @@ fn a_pipe_and_consecutive_files_in_any_order_equal_the_one_file() {
 }
 
 #[test]
+fn taps_that_follow_each_other_in_time_draw_a_warning() {
+    let dir = folder(&[("xaa", &capture(0, 3000)), ("xab", &capture(3000, 3000)), ("b", &capture(1, 3000))]);
+    let warns = |words| {
+        let errors = analyze(&dir, words).output().unwrap().stderr;
+        String::from_utf8_lossy(&errors).contains("begins after tap xaa has ended")
+    };
+    assert_eq!(["xaa xab", "xaa b", "t=xaa t=xab"].map(warns), [true, false, false]);
+}
+
+#[test]
 fn files_are_never_mixed_up_in_silence() {
     let dir = folder(&[("a.1.pcap", &capture(0, 3000)), ("a.2.pcap", &capture(10, 3000))]);
     fail_with(&mut analyze(&dir, "a.1.pcap a.2.pcap"), "a.1.pcap and a.2.pcap would both be tap \"a\"");

@@ -1,0 +1,53 @@
+//! Frames that the end of one file and the start of the next both hold.
+
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use crate::records::Record;
+
+/// A file may begin this long before its predecessor ends, as when a capture from several queues is
+/// rotated. Any more, and the two are not one tap's consecutive files.
+pub const MAX_OVERLAP_US: u64 = 1_000_000;
+
+/// Frames by the hash of their timestamp and bytes, each with how often it came.
+type Frames = HashMap<u64, u32>;
+
+#[derive(Default)]
+pub(crate) struct Overlap {
+    /// The previous file's frames from the time of this one's first, less those that have been repeated.
+    previous: Frames,
+    /// This file's frames from the time of the next one's first.
+    current: Frames,
+    next_file_us: Option<u64>,
+}
+
+impl Overlap {
+    pub fn expect_file(&mut self, first_us: Option<u64>) {
+        self.next_file_us = first_us;
+    }
+
+    pub fn change_file(&mut self) {
+        self.previous = std::mem::take(&mut self.current);
+    }
+
+    /// Notes a frame, and says whether the previous file held it too.
+    pub fn repeats(&mut self, record: &Record, bytes: &[u8]) -> bool {
+        let Some(time_us) = record.time_us.filter(|&time_us| time_us > 0) else { return false };
+        let may_recur =
+            self.next_file_us.is_some_and(|first_us| time_us.wrapping_sub(first_us) <= MAX_OVERLAP_US);
+        if self.previous.is_empty() && !may_recur {
+            return false;
+        }
+        let mut hasher = DefaultHasher::new();
+        (time_us, record.wire_len, bytes).hash(&mut hasher);
+        let hash = hasher.finish();
+        if may_recur {
+            *self.current.entry(hash).or_default() += 1;
+        }
+        let Some(count) = self.previous.remove(&hash) else { return false };
+        if count > 1 {
+            self.previous.insert(hash, count - 1);
+        }
+        true
+    }
+}
