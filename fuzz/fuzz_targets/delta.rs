@@ -35,7 +35,7 @@ fn analyse(tracker: &mut Tracker, packets: &[(TapId, Packet)], records: &mut Vec
 fn run_to_end(mut tracker: Tracker, steps: &[&[(TapId, Packet)]], end_us: u64) -> Vec<String> {
     let mut records = Vec::new();
     steps.iter().for_each(|packets| analyse(&mut tracker, packets, &mut records));
-    tracker.finish(end_us, &mut |record| records.push(format!("{record:?}")));
+    tracker.finish(end_us, &mut |record: &_| records.push(format!("{record:?}")));
     records.sort();
     records
 }

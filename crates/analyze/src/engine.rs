@@ -4,8 +4,8 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
-use crosstap_conntrack::PacketScratch;
-use crosstap_record::Record;
+use crosstap_conntrack::{Output, PacketScratch};
+use crosstap_record::{Booking, Record};
 use crosstap_slice::ParseCounters;
 
 use crate::block::{Block, SHARDS};
@@ -18,6 +18,7 @@ use crate::{Analysis, Outcome, Progress, Tap};
 /// wait for an earlier one without deadlock.
 pub trait RecordWriter: Send {
     fn push(&mut self, record: &Record);
+    fn book(&mut self, _: &Booking) {}
     /// Also reports an error that `push` met.
     fn end_round(&mut self) -> anyhow::Result<()>;
 }
@@ -26,6 +27,22 @@ enum Task<'a, W> {
     Read { tap: &'a mut Tap, packets: usize, prepares: bool },
     Prepare(&'a Block),
     Analyse(&'a mut [Shard], &'a mut W),
+}
+
+struct Counted<'a, W> {
+    writer: &'a mut W,
+    records: u64,
+}
+
+impl<W: RecordWriter> Output for Counted<'_, W> {
+    fn record(&mut self, record: &Record) {
+        self.records += 1;
+        self.writer.push(record);
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.writer.book(booking);
+    }
 }
 
 /// How many records the writers have taken, and the first error that one met.
@@ -118,13 +135,9 @@ impl<W: RecordWriter> Task<'_, W> {
             Task::Read { tap, packets, prepares } => tap.read(packets, prepares),
             Task::Prepare(block) => block.prepare(),
             Task::Analyse(shards, writer) => {
-                let mut records = 0;
-                for shard in shards {
-                    shard.run(round, scratch, &mut |record| {
-                        records += 1;
-                        writer.push(record);
-                    });
-                }
+                let mut out = Counted { writer, records: 0 };
+                shards.iter_mut().for_each(|shard| shard.run(round, scratch, &mut out));
+                let Counted { writer, records } = out;
                 let error = writer.end_round().err();
                 let mut written = written.lock().unwrap();
                 written.records += records;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use crosstap_export::{Chunk, Exporter, Labels, layout, seal};
 use crosstap_packet::TapId;
-use crosstap_record::Record;
+use crosstap_record::{Booking, Record};
 use crosstap_sink::{MinuteWalk, Order, Sink, roll_up};
 use tokio::runtime::Runtime;
 
@@ -22,8 +22,8 @@ const MAX_WRITER_BYTES: usize = 32 << 20;
 /// A writer's first records wait unencoded, so that a small run gives a few row groups in all, and not a few
 /// per writer.
 const HELD_RECORDS: u64 = 512;
-/// Records between two looks at a writer's memory.
-const CHECK_RECORDS: u64 = 256;
+/// Records and bookings between two looks at a writer's memory.
+const CHECK_CALLS: u64 = 256;
 const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
 
 pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
@@ -40,6 +40,7 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
             held: Vec::new(),
             exporter: Exporter::new(labels.clone()),
             records: 0,
+            calls: 0,
             files: 0,
             limit_bytes: (room_bytes / count).clamp(MIN_WRITER_BYTES / 2, MAX_WRITER_BYTES),
             destination: &destination,
@@ -48,7 +49,7 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
         .collect();
     let outcome = engine::run(analysis, budget, &mut writers)?;
     let mut exporter = Exporter::new(labels.clone());
-    writers.iter().flat_map(|writer| &writer.held).for_each(|record| exporter.push(record));
+    writers.iter().flat_map(|writer| &writer.held).for_each(|record| exporter.push_booked(record));
     let chunks = writers.iter_mut().map(|writer| writer.exporter.cut()).chain([exporter.cut()]);
     destination.write("analyze", chunks.collect())?;
     if !outcome.gaps.is_empty() {
@@ -128,10 +129,26 @@ struct SinkWriter<'a> {
     held: Vec<Record>,
     exporter: Exporter,
     records: u64,
+    calls: u64,
     files: u64,
     limit_bytes: usize,
     destination: &'a Destination,
     outcome: anyhow::Result<()>,
+}
+
+impl SinkWriter<'_> {
+    #[inline]
+    fn write_if_full(&mut self) {
+        self.calls += 1;
+        if self.calls.is_multiple_of(CHECK_CALLS) && self.exporter.memory_bytes() > self.limit_bytes {
+            let chunk = self.exporter.cut();
+            self.files += 1;
+            if self.outcome.is_ok() {
+                self.outcome =
+                    self.destination.write(&format!("analyze-{}-{}", self.index, self.files), vec![chunk]);
+            }
+        }
+    }
 }
 
 impl RecordWriter for SinkWriter<'_> {
@@ -142,17 +159,16 @@ impl RecordWriter for SinkWriter<'_> {
             return self.held.push(record.clone());
         }
         if !self.held.is_empty() {
-            std::mem::take(&mut self.held).iter().for_each(|record| self.exporter.push(record));
+            std::mem::take(&mut self.held).iter().for_each(|record| self.exporter.push_booked(record));
         }
-        self.exporter.push(record);
-        if self.records.is_multiple_of(CHECK_RECORDS) && self.exporter.memory_bytes() > self.limit_bytes {
-            let chunk = self.exporter.cut();
-            self.files += 1;
-            if self.outcome.is_ok() {
-                self.outcome =
-                    self.destination.write(&format!("analyze-{}-{}", self.index, self.files), vec![chunk]);
-            }
-        }
+        self.exporter.push_booked(record);
+        self.write_if_full();
+    }
+
+    #[inline]
+    fn book(&mut self, booking: &Booking) {
+        self.exporter.book(booking);
+        self.write_if_full();
     }
 
     fn end_round(&mut self) -> anyhow::Result<()> {

@@ -1,8 +1,7 @@
 //! One shard's work in a round.
 
-use crosstap_conntrack::{PacketScratch, Rules, Tracker};
+use crosstap_conntrack::{Output, PacketScratch, Rules, Tracker};
 use crosstap_packet::{Packet, TapId};
-use crosstap_record::Record;
 use crosstap_slice::Grid;
 
 use crate::round::Round;
@@ -25,7 +24,7 @@ impl Shard {
         self.tracker.stats().evicted
     }
 
-    pub fn run(&mut self, round: &Round, scratch: &mut PacketScratch, out: &mut impl FnMut(&Record)) {
+    pub fn run(&mut self, round: &Round, scratch: &mut PacketScratch, out: &mut impl Output) {
         for (tap, gap) in &round.gaps {
             self.tracker.declare_gap(*tap, gap.clone());
         }

@@ -1,6 +1,7 @@
 //! Closes the connections that have been silent for the idle timeout.
 
 use crate::Tracker;
+use crate::booking::next_line_us;
 use crate::state::{CloseCause, Emit, TrackerState};
 use crate::table::entry::{Compact, Full};
 use crate::table::{Store, Stored};
@@ -12,6 +13,10 @@ impl Tracker {
         let state = &mut self.state;
         if horizon_us <= state.horizon_us {
             return;
+        }
+        if next_line_us(state.horizon_us) <= horizon_us {
+            self.v4.book_due(horizon_us, state, out);
+            self.v6.book_due(horizon_us, state, out);
         }
         state.horizon_us = horizon_us;
         state.clock_us = state.clock_us.max(horizon_us);

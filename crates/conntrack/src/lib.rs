@@ -6,8 +6,9 @@
 //! A step's segments pass through `merge`, which groups them by key and orders them in time, and `siblings`,
 //! which gives each to its connection in `table`. Connections leave through `expiry` or `eviction`, and
 //! `state` turns each into a record, which `outages` may mark as partial. `dormant` remembers those that may
-//! resume. `delta` stores and restores it all.
+//! resume. `booking` tells the summaries what they do meanwhile. `delta` stores and restores it all.
 
+mod booking;
 mod cpu;
 mod delta;
 mod dormant;
@@ -24,7 +25,7 @@ mod table;
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_record::Record;
+use crosstap_record::{Booking, Record};
 pub use crosstap_tcp::Rules;
 
 pub use delta::RestoreError;
@@ -47,6 +48,21 @@ pub struct Tracker {
     state: TrackerState,
     budget_bytes: usize,
     keeps_deltas: bool,
+}
+
+/// Takes what a tracker produces. A closure takes the records alone.
+pub trait Output {
+    fn record(&mut self, record: &Record);
+    /// Over a finished run, the bookings add up to the records.
+    fn book(&mut self, booking: &Booking);
+}
+
+impl<F: FnMut(&Record)> Output for F {
+    fn record(&mut self, record: &Record) {
+        self(record);
+    }
+
+    fn book(&mut self, _: &Booking) {}
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -141,7 +157,7 @@ impl Tracker {
         scratch: &mut Scratch,
         step: Range<u64>,
         slices: &[(TapId, &[u8])],
-        out: &mut impl FnMut(&Record),
+        out: &mut impl Output,
     ) {
         debug_assert!(slices.is_sorted_by_key(|(tap, _)| tap));
         self.begin_step(&step, out);
@@ -150,20 +166,20 @@ impl Tracker {
 
     /// Says that everything before `horizon_us` has been analysed, and closes every record that has been
     /// silent for the idle timeout by then.
-    pub fn advance(&mut self, horizon_us: u64, out: &mut impl FnMut(&Record)) {
+    pub fn advance(&mut self, horizon_us: u64, out: &mut impl Output) {
         self.expire(horizon_us, out);
         self.enforce_budget(out);
     }
 
     /// Advances to `end_us` and closes all the rest. The tracker can be used again afterwards.
-    pub fn finish(&mut self, end_us: u64, out: &mut impl FnMut(&Record)) {
+    pub fn finish(&mut self, end_us: u64, out: &mut impl Output) {
         self.expire(end_us, out);
         self.state.removals.gone_before(EvictionRank::Open, u64::MAX);
         self.v4.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
         self.v6.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
     }
 
-    fn begin_step(&mut self, step: &Range<u64>, out: &mut impl FnMut(&Record)) {
+    fn begin_step(&mut self, step: &Range<u64>, out: &mut impl Output) {
         self.advance(step.start, out);
         self.follow_schedule(step.end, out);
         self.state.clock_us = self.state.clock_us.max(step.end);

@@ -8,7 +8,6 @@ use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
 
 use crate::schedule::Timeouts;
-use crate::state::Emit;
 
 /// The outages that can still affect a record.
 ///
@@ -127,16 +126,24 @@ impl FeedOutages {
         self.overlap(window) && taps.any(|tap| self.cached.taps.binary_search(tap).is_ok())
     }
 
-    /// Hands `record` to `out`, marked with the outages that overlap `window`.
+    /// Shows `record` to `read`, marked with the outages that overlap `window`.
     #[inline]
-    pub fn export(&mut self, record: &mut Record, window: Range<u64>, out: Emit) {
+    pub fn with_marks<R>(
+        &mut self,
+        record: &mut Record,
+        window: Range<u64>,
+        read: impl FnOnce(&Record) -> R,
+    ) -> R {
         if !self.overlap(window) {
-            return out(record);
+            return read(record);
         }
+        let own_reasons = record.partial_reasons;
         record.partial_reasons.0 |= self.cached.reasons.0;
         std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
-        out(record);
+        let result = read(record);
         std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
+        record.partial_reasons = own_reasons;
+        result
     }
 
     fn compute_overlap(&mut self, window: Range<u64>) {

@@ -8,6 +8,7 @@ use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting};
 
+use crate::booking::next_line_us;
 use crate::merge::LookUp;
 use crate::state::{CloseCause, Emit, TrackerState};
 use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, flow_key, only_reason};
@@ -54,6 +55,21 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Takes the key's next segments, in (time, tap, position) order.
     #[inline]
     pub fn absorb(&mut self, mut sightings: &[Sighting]) {
+        while let Some(((_, first), (_, last))) = sightings.first().zip(sightings.last()) {
+            let (now_us, line_us) = (first.time_us, next_line_us(first.time_us));
+            let count = match last.time_us < line_us {
+                true => sightings.len(),
+                false => sightings.partition_point(|(_, segment)| segment.time_us < line_us).max(1),
+            };
+            self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now_us, self.state, self.out));
+            self.absorb_period(&sightings[..count]);
+            sightings = &sightings[count..];
+        }
+    }
+
+    /// As [`absorb`](Self::absorb), for segments between two lines.
+    #[inline]
+    fn absorb_period(&mut self, mut sightings: &[Sighting]) {
         loop {
             if let [only] = self.slots[..] {
                 sightings = &sightings[self.extend(only, sightings)..];
@@ -76,6 +92,9 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     fn extend(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
         let rules = &self.state.rules;
         let (taken, since_us) = if is_compact(slot) {
+            if self.store.tables.compact.get(slot).reasons.booked_scope().is_some() {
+                return self.extend_booked(slot, sightings);
+            }
             self.store.tables.compact.update(slot, |entry| {
                 let mut half_open = entry.conn.0;
                 let refused =
@@ -84,6 +103,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                 (refused.unwrap_or(sightings.len()), entry.conn.exposed_since_us())
             })
         } else {
+            let is_new_baseline = self.store.keep_baseline(slot, self.state);
             let table = &mut self.store.tables.full;
             let (mut taken, since_us) = table.update_same_rank(slot, |conn| {
                 (conn.connection.observe_ordinary(sightings, rules), conn.exposed_since_us)
@@ -92,10 +112,38 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                 taken += table
                     .update(slot, |entry| entry.conn.connection.observe_fitting(&sightings[taken..], rules));
             }
+            if is_new_baseline && taken == 0 {
+                table.update(slot, |entry| entry.conn.drop_baseline());
+            }
             (taken, since_us)
         };
         self.state.outages.note_exposure(since_us);
         taken
+    }
+
+    /// As [`extend`](Self::extend), for a compact entry that has been booked, and so books each segment.
+    #[inline(never)]
+    fn extend_booked(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
+        self.store.tables.compact.update(slot, |entry| {
+            self.state.outages.note_exposure(entry.conn.exposed_since_us());
+            let takes = |(tap, segment): &&Sighting| {
+                let mut half_open = entry.conn.0;
+                let is_taken = half_open.try_observe(*tap, segment, &self.state.rules);
+                if is_taken {
+                    let before = entry.as_baseline(self.state);
+                    entry.conn = Compact(half_open);
+                    self.state.book(entry, Some(before), segment.time_us + 1, self.out);
+                }
+                is_taken
+            };
+            sightings.iter().take_while(takes).count()
+        })
+    }
+
+    /// Makes a member ready to take packets in its full state.
+    fn prepare_full(&mut self, member: usize) {
+        let slot = self.promote(member);
+        self.store.keep_baseline(slot, self.state);
     }
 
     /// Called before `taker` takes a segment. A tainted rival that also fits may be its true owner, which
@@ -341,6 +389,9 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
             self.propagate(taint, successor, now_us);
         }
         let connection = self.read(member, Connection::clone);
+        self.prepare_full(successor);
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| self.state.retract(table.get(slot), now_us, self.out));
         let moved = self.store.discard(self.hash, self.slots.remove(member), self.state);
         self.follow(moved);
         connection
@@ -355,6 +406,7 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
             self.spread_taint(member, is_contested, tap, segment);
         }
         if !is_compact(self.slots[member]) || self.extend(self.slots[member], &[(tap, segment)]) == 0 {
+            self.prepare_full(member);
             self.edit(member, |connection| connection.observe(tap, segment, rules));
         }
     }

@@ -1,18 +1,18 @@
 //! Everything a tracker knows apart from its tables, and how a connection becomes a record.
 
-use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_record::{Ending, PartialReason};
 use crosstap_tcp::Rules;
 
+use crate::Output;
 use crate::delta::Removals;
 use crate::dormant::Dormant;
 use crate::eviction::filter::EvictionFilter;
 use crate::hash::KeyHasher;
 use crate::outages::FeedOutages;
 use crate::schedule::Timeouts;
-use crate::table::entry::{Entry, Tracked, flow_key};
+use crate::table::entry::{Entry, Tracked};
 
-/// Takes each record as it closes.
-pub(crate) type Emit<'a, 'b> = &'a mut (dyn FnMut(&Record) + 'b);
+pub(crate) type Emit<'a, 'b> = &'a mut (dyn Output + 'b);
 
 pub(crate) struct TrackerState {
     /// Those of the current period of `timeouts`.
@@ -67,8 +67,7 @@ impl TrackerState {
         cause: CloseCause,
         out: Emit,
     ) {
-        let mut record = entry.conn.record(&flow_key(&entry.key), &self.rules);
-        record.partial_reasons.0 |= entry.reasons.get().0;
+        let mut record = entry.record(self);
         let deadline_us = self.deadline_us(entry.conn.last_seen_us());
         let has_ended = record.ending != Ending::Idle;
         let closed_us = match cause {
@@ -100,6 +99,10 @@ impl TrackerState {
         if record.resumed_from_us.is_some() {
             self.mark_earlier_taps(&entry.conn, &mut record, window.clone());
         }
-        self.outages.export(&mut record, window, out);
+        let scope = self.outages.with_marks(&mut record, window, |record| {
+            out.record(record);
+            record.partial_scope()
+        });
+        self.book_closed(entry, &mut record, scope, closed_us, out);
     }
 }

@@ -143,6 +143,12 @@ impl Traffic {
         self.counts[0]
     }
 
+    #[inline(always)]
+    pub fn add(&mut self, terms: &Traffic) {
+        self.known |= terms.known;
+        self.counts.iter_mut().zip(&terms.counts).for_each(|(sum, term)| *sum = sum.wrapping_add(*term));
+    }
+
     /// What has been added since it was `earlier`.
     #[inline]
     pub fn since(&self, earlier: &Traffic) -> Traffic {

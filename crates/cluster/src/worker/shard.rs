@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use crosstap_conntrack::{Schedule, Scratch, Tracker};
+use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
-use crosstap_record::Record;
+use crosstap_record::{Booking, Record};
 use crosstap_slice::Slice;
 
 use super::counters::WorkCounters;
@@ -146,7 +146,7 @@ impl Shard {
             self.tracker.declare_state_lost(self.position_us..to_us);
         }
         counters.totals.packets += self.current.as_ref().map_or(0, |(_, step)| step.packets);
-        let out = &mut export(exporter, counters);
+        let out = &mut Export { exporter, counters };
 
         let mut analysed_us = self.position_us;
         if let Some((step_start_us, ref mut step)) = self.current {
@@ -180,7 +180,7 @@ impl Shard {
     /// Evicts what does not fit its budget, without waiting for the next step.
     pub fn evict(&mut self, exporter: &mut Exporter, counters: &mut WorkCounters) {
         let records = counters.totals.records;
-        self.tracker.advance(self.position_us, &mut export(exporter, counters));
+        self.tracker.advance(self.position_us, &mut Export { exporter, counters });
         self.changed |= counters.totals.records > records;
     }
 
@@ -204,10 +204,19 @@ impl Shard {
     }
 }
 
-#[inline]
-fn export(exporter: &mut Exporter, counters: &mut WorkCounters) -> impl FnMut(&Record) {
-    |record| {
-        counters.count(record);
-        exporter.push(record);
+/// Hands a tracker's output to the exporter.
+struct Export<'a> {
+    exporter: &'a mut Exporter,
+    counters: &'a mut WorkCounters,
+}
+
+impl Output for Export<'_> {
+    fn record(&mut self, record: &Record) {
+        self.counters.count(record);
+        self.exporter.push_booked(record);
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.exporter.book(booking);
     }
 }

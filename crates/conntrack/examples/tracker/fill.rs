@@ -49,10 +49,13 @@ pub fn run(args: &Args) {
         let slice = encoder.encode(&packets, start_us);
         for tracker in &mut trackers {
             cost.add(|| {
-                tracker.analyse(&mut scratch, start_us..start_us + STEP_US, &[(0, slice)], &mut |_| {
-                    records += 1
-                });
-                tracker.advance(start_us + STEP_US, &mut |_| records += 1);
+                tracker.analyse(
+                    &mut scratch,
+                    start_us..start_us + STEP_US,
+                    &[(0, slice)],
+                    &mut |_: &crosstap_record::Record| records += 1,
+                );
+                tracker.advance(start_us + STEP_US, &mut |_: &crosstap_record::Record| records += 1);
                 if start_us.is_multiple_of(8 * STEP_US) {
                     delta.clear();
                     tracker.take_delta(&mut delta);
@@ -72,7 +75,7 @@ pub fn run(args: &Args) {
         cost.total_ns as f64 / (open + records) as f64,
         cost.worst_ns as f64 / 1e6,
     );
-    trackers.iter_mut().for_each(|tracker| tracker.advance(u64::MAX, &mut |_| {}));
+    trackers.iter_mut().for_each(|tracker| tracker.advance(u64::MAX, &mut |_: &crosstap_record::Record| {}));
     println!(
         "after expiry: {} B counted a shard, {} MB still resident",
         trackers[0].memory_bytes(),

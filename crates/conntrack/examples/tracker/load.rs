@@ -81,7 +81,7 @@ pub fn run(args: &Args) {
             }
         }
         for shard in &mut node.shards {
-            shard.tracker.finish(u64::MAX, &mut |record| node.sightings += sightings(record));
+            shard.tracker.finish(u64::MAX, &mut |record: &Record| node.sightings += sightings(record));
         }
         assert_eq!(node.sightings, packets, "every packet is in one record");
     }

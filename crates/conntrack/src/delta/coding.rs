@@ -2,6 +2,7 @@
 
 use crosstap_tcp::{Connection, HalfOpen};
 
+use crate::booking::CodedBaseline;
 use crate::table::Stored;
 use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS};
 
@@ -38,11 +39,23 @@ impl Coded for Full {
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         self.connection.encode(out);
+        if let Some(baseline) = &self.baseline {
+            out.extend_from_slice(baseline.bytes());
+        }
     }
 
     fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Full> {
         let connection = Connection::decode(input, version)?;
-        Some(Full { exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()), connection })
+        // The rest of the body is the baseline.
+        let baseline = match std::mem::take(input) {
+            [] => None,
+            bytes => Some(CodedBaseline::from_bytes(bytes)?),
+        };
+        Some(Full {
+            exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()),
+            connection,
+            baseline,
+        })
     }
 }
 

@@ -3,13 +3,12 @@
 use std::ops::Range;
 
 use crosstap_packet::{FlowKey, KeyWords, Packet, TapId};
-use crosstap_record::Record;
 use crosstap_slice::RunIndex;
 use crosstap_tcp::Sighting;
 
-use crate::Tracker;
 use crate::cpu::prefetch;
 use crate::merge::{LookUp, sort_by_shape};
+use crate::{Output, Tracker};
 
 /// How many packets ahead memory is fetched.
 const LOOK_AHEAD: usize = 20;
@@ -44,7 +43,7 @@ impl Tracker {
         scratch: &mut PacketScratch,
         step: Range<u64>,
         packets: &[(TapId, &Packet)],
-        out: &mut impl FnMut(&Record),
+        out: &mut impl Output,
     ) {
         self.begin_step(&step, out);
         let mut sightings = self.sort_by_key(packets, scratch);

@@ -1,10 +1,11 @@
 //! What a table holds for one connection.
 
 use crosstap_packet::FlowKey;
-use crosstap_record::{PartialReason, PartialReasons, Record};
+use crosstap_record::{PartialReason, PartialReasons, PartialScope, Record};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
 
-use crate::cpu::prefetch_bytes;
+use crate::booking::CodedBaseline;
+use crate::cpu::{prefetch, prefetch_bytes};
 
 /// The most connections that can be open on one key at once.
 pub(crate) const MAX_SIBLINGS: usize = 64;
@@ -20,11 +21,28 @@ pub(crate) struct Entry<const N: usize, S> {
 }
 
 /// Reasons for `partial` that are known before the record closes. They are among the first eight, so that an
-/// entry spends only a byte on them.
+/// entry spends only a byte on them. The two lowest bits, whose reasons arise only as it closes, say instead
+/// whether it has been booked, and in which scope.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct EarlyReasons(pub u8);
 
 impl EarlyReasons {
+    const BOOKED: u8 = 1 << PartialReason::TapGap as u8 | 1 << PartialReason::Evicted as u8;
+    const BOOKED_SCOPES: [Option<Option<PartialScope>>; Self::BOOKED as usize + 1] =
+        [None, Some(None), Some(Some(PartialScope::OwnTaps)), Some(Some(PartialScope::OtherTaps))];
+
+    /// `None` if nothing has been booked.
+    #[inline]
+    pub fn booked_scope(self) -> Option<Option<PartialScope>> {
+        Self::BOOKED_SCOPES[usize::from(self.0 & Self::BOOKED)]
+    }
+
+    pub fn set_booked_scope(&mut self, scope: Option<PartialScope>) {
+        let bits =
+            Self::BOOKED_SCOPES.iter().position(|&known| known == Some(scope)).expect("all are listed");
+        self.0 = self.0 & !Self::BOOKED | bits as u8;
+    }
+
     #[inline]
     pub fn insert(&mut self, reasons: PartialReasons) {
         self.0 |= u8::try_from(reasons.0).expect("only the first eight reasons are kept in an entry");
@@ -32,7 +50,7 @@ impl EarlyReasons {
 
     #[inline]
     pub fn get(self) -> PartialReasons {
-        PartialReasons(self.0.into())
+        PartialReasons((self.0 & !Self::BOOKED).into())
     }
 }
 
@@ -63,6 +81,17 @@ pub(crate) trait Tracked: Sized {
     fn prefetch_heap(&self) {}
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record;
     fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Connection) -> T) -> T;
+
+    /// The sum of its RTT samples, and their number.
+    fn rtt_samples(&self) -> (u64, u32) {
+        (0, 0)
+    }
+
+    fn baseline(&self) -> Option<&CodedBaseline> {
+        None
+    }
+
+    fn drop_baseline(&mut self) {}
 }
 
 /// A half-open connection. Packed, so that an IPv4 entry needs no padding.
@@ -114,12 +143,14 @@ pub(crate) struct Full {
     pub connection: Connection,
     /// Earlier than the first packet if it is a later piece, or an older connection on its key has tainted it.
     pub exposed_since_us: u64,
+    /// Present if it has been booked, and has had a packet since.
+    pub baseline: Option<Box<CodedBaseline>>,
 }
 
 impl Full {
     #[inline]
     pub fn new(connection: Connection) -> Full {
-        Full { exposed_since_us: connection.first_seen_us(), connection }
+        Full { exposed_since_us: connection.first_seen_us(), connection, baseline: None }
     }
 }
 
@@ -154,17 +185,32 @@ impl Tracked for Full {
 
     #[inline]
     fn heap_bytes(&self) -> usize {
-        allocated_bytes(self.connection.heap_bytes())
+        allocated_bytes(self.connection.heap_bytes()) + self.baseline().map_or(0, CodedBaseline::memory_bytes)
     }
 
     #[inline]
     fn prefetch_heap(&self) {
         self.connection.heap_blocks(prefetch_bytes);
+        self.baseline().into_iter().for_each(prefetch);
     }
 
     #[inline]
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
         self.connection.record(key, rules)
+    }
+
+    #[inline]
+    fn rtt_samples(&self) -> (u64, u32) {
+        self.connection.rtt_samples()
+    }
+
+    #[inline]
+    fn baseline(&self) -> Option<&CodedBaseline> {
+        self.baseline.as_deref()
+    }
+
+    fn drop_baseline(&mut self) {
+        self.baseline = None;
     }
 
     #[inline]

@@ -51,9 +51,9 @@ fn damaged_bytes_never_cause_a_panic() {
         match restore(&deltas) {
             Ok(mut tracker) => {
                 tracker.set_budget(10_000);
-                tracker.advance(START_US + 9 * SECOND, &mut |_| {});
+                tracker.advance(START_US + 9 * SECOND, &mut |_: &crosstap_record::Record| {});
                 tracker.take_delta(&mut Vec::new());
-                tracker.finish(START_US + 10 * SECOND, &mut |_| {});
+                tracker.finish(START_US + 10 * SECOND, &mut |_: &crosstap_record::Record| {});
                 accepted += 1;
             }
             Err(_) => refused += 1,

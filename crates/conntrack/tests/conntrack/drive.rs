@@ -3,32 +3,53 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{Output, Rules, Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
-use crosstap_record::Record;
+use crosstap_record::{Booking, Record};
 use crosstap_slice::{Encoder, Grid, Sharding};
 use rand::prelude::*;
 
+use crate::sums::Sums;
 use crate::traffic::Sighting;
 use crate::{HASH_KEY, IDLE_US, MS, RULES};
 
-/// One tracker, the deltas that a cluster would still hold, and its records so far.
+/// One tracker, the deltas that a cluster would still hold, and its records and bookings so far.
 pub struct Shard {
     pub tracker: Tracker,
     pub deltas: VecDeque<(u64, Vec<u8>)>,
     pub records: Vec<Record>,
+    pub sums: Sums,
+    rules: Rules,
     budget_bytes: usize,
     scratch: Scratch,
 }
 
+struct Collect<'a>(&'a mut Vec<Record>, &'a mut Sums);
+
+impl Output for Collect<'_> {
+    fn record(&mut self, record: &Record) {
+        self.0.push(record.clone());
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.1.book(booking);
+    }
+}
+
 impl Shard {
     pub fn new() -> Shard {
-        let mut tracker = Tracker::new(RULES, HASH_KEY);
+        Shard::with_rules(RULES)
+    }
+
+    pub fn with_rules(rules: Rules) -> Shard {
+        let mut tracker = Tracker::new(rules, HASH_KEY);
         tracker.keep_deltas();
         Shard {
             tracker,
             deltas: VecDeque::new(),
             records: Vec::new(),
+            sums: Sums::default(),
+            rules,
             budget_bytes: usize::MAX,
             scratch: Scratch::default(),
         }
@@ -48,8 +69,12 @@ impl Shard {
             .map(|(&tap, packets)| (tap, encoder.encode(packets, step.start).to_vec()))
             .collect();
         let slices: Vec<_> = encoded.iter().map(|(tap, bytes)| (*tap, &bytes[..])).collect();
-        self.tracker
-            .analyse(&mut self.scratch, step, &slices, &mut |record| self.records.push(record.clone()));
+        self.tracker.analyse(
+            &mut self.scratch,
+            step,
+            &slices,
+            &mut Collect(&mut self.records, &mut self.sums),
+        );
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
     }
 
@@ -62,7 +87,7 @@ impl Shard {
     }
 
     pub fn advance(&mut self, horizon_us: u64) {
-        self.tracker.advance(horizon_us, &mut |record| self.records.push(record.clone()));
+        self.tracker.advance(horizon_us, &mut Collect(&mut self.records, &mut self.sums));
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
     }
 
@@ -71,27 +96,28 @@ impl Shard {
         let mut delta = Vec::new();
         self.tracker.take_delta(&mut delta);
         self.deltas.push_back((horizon_us, delta));
-        self.deltas.retain(|(taken_us, _)| taken_us + IDLE_US > horizon_us);
+        self.deltas.retain(|(taken_us, _)| taken_us + self.rules.idle_timeout_us > horizon_us);
     }
 
     /// Replaces the tracker by one restored from the deltas. Call it right after a commit.
     pub fn fail_over(&mut self) {
         let deltas: Vec<&[u8]> = self.deltas.iter().map(|(_, delta)| &delta[..]).collect();
-        let restored = Tracker::restore(RULES, HASH_KEY, &deltas).unwrap();
+        let restored = Tracker::restore(self.rules, HASH_KEY, &deltas).unwrap();
         assert_eq!(restored.stats(), self.tracker.stats());
         self.tracker = restored;
         self.tracker.set_budget(self.budget_bytes);
     }
 
     pub fn finish(&mut self, end_us: u64) -> Vec<Record> {
-        self.tracker.finish(end_us, &mut |record| self.records.push(record.clone()));
+        self.tracker.finish(end_us, &mut Collect(&mut self.records, &mut self.sums));
         std::mem::take(&mut self.records)
     }
 }
 
-/// Everything about a run that must not change its records.
+/// A run's rules, and everything about it that must not change its records.
 #[derive(Clone, Debug)]
 pub struct Plan {
+    pub rules: Rules,
     pub step_us: u64,
     pub shards: u16,
     /// The chances, after each step, of an advance, of a commit, and of a failover after that commit.
@@ -105,6 +131,7 @@ pub struct Plan {
 impl Plan {
     pub fn random(rng: &mut StdRng) -> Plan {
         Plan {
+            rules: RULES,
             step_us: *[7 * MS, 100 * MS, 250 * MS, 333_333, IDLE_US, 7_000 * MS].choose(rng).unwrap(),
             shards: rng.random_range(1..4),
             chances: [rng.random(), rng.random(), rng.random::<f64>().powi(3)],
@@ -116,16 +143,26 @@ impl Plan {
 
     /// The records in the order in which they came out, shard after shard.
     pub fn run(&self, sightings: &[Sighting], outages: &[(TapId, Range<u64>)], end_us: u64) -> Vec<Record> {
+        self.run_booking(sightings, outages, end_us).0
+    }
+
+    /// The records, and the bookings, which must add up to them.
+    pub fn run_booking(
+        &self,
+        sightings: &[Sighting],
+        outages: &[(TapId, Range<u64>)],
+        end_us: u64,
+    ) -> (Vec<Record>, Sums) {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let sharding = Sharding::new(HASH_KEY, self.shards);
-        let mut records = Vec::new();
+        let (mut records, mut sums) = (Vec::new(), Sums::default());
         for number in 0..self.shards {
             let own: Vec<_> = sightings
                 .iter()
                 .copied()
                 .filter(|(_, packet)| sharding.shard_of(&packet.key) == number)
                 .collect();
-            let mut shard = Shard::new();
+            let mut shard = Shard::with_rules(self.rules);
             shard.set_budget(self.budget_bytes);
             let mut undeclared = outages.to_vec();
             let mut declare = |shard: &mut Shard, before_us: u64| {
@@ -153,8 +190,10 @@ impl Plan {
             }
             declare(&mut shard, end_us);
             records.extend(shard.finish(end_us));
+            sums.merge(&shard.sums);
         }
-        records
+        assert_eq!(sums.totals(), Sums::of(&records).totals(), "{self:?}");
+        (records, sums)
     }
 }
 

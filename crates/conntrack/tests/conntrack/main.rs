@@ -1,5 +1,6 @@
 //! Seeded property tests of the tracker, and the situations that its promises name.
 
+mod booking;
 mod closing;
 mod deltas;
 mod drive;
@@ -9,6 +10,7 @@ mod model;
 mod outages;
 mod scope;
 mod siblings;
+mod sums;
 mod traffic;
 
 use crosstap_conntrack::Rules;

@@ -81,6 +81,24 @@ pub fn at_one_tap(packets: impl IntoIterator<Item = Packet>) -> Vec<Sighting> {
     in_order(packets.into_iter().map(|packet| (0, packet)).collect())
 }
 
+/// What the taps see of one of the generator's profiles.
+pub fn generated(profile: &str) -> Vec<Sighting> {
+    let profile: crosstap_traffic::Profile = profile.parse().unwrap();
+    let traffic = crosstap_traffic::Traffic::new(&profile);
+    let (mut sightings, mut block) = (Vec::new(), crosstap_traffic::Block::default());
+    for tap in 0..profile.taps() {
+        let (mut source, mut intake) = (traffic.tap(tap), crosstap_slice::Intake::default());
+        while source.fill(&mut block) {
+            for frame in block.frames() {
+                let mut packet = Packet::default();
+                assert!(intake.admit(&frame, false, &mut packet));
+                sightings.push((tap as TapId, packet));
+            }
+        }
+    }
+    in_order(sightings)
+}
+
 /// Times are whole milliseconds, so that ties and exact timeouts are common.
 pub fn random(rng: &mut StdRng, connections: u32) -> Vec<Sighting> {
     let keys = rng.random_range(connections / 12..=connections).max(1);

@@ -215,6 +215,12 @@ impl Connection {
         self.full().map_or_else(HalfOpen::last_seen_us, |full| full.last_us)
     }
 
+    /// The sum of the RTT samples that data has given, and their number.
+    #[inline]
+    pub fn rtt_samples(&self) -> (u64, u32) {
+        self.full().map_or((0, 0), |full| (full.rtt.stats.sum_us, full.rtt.stats.count))
+    }
+
     /// Whether it was reset, or closed by both sides.
     #[inline]
     pub fn is_closed(&self) -> bool {

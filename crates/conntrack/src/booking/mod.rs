@@ -1,0 +1,233 @@
+//! Books what connections do into the summaries of the minute in which they do it.
+//!
+//! Capture time is cut into periods by *lines*. Once a period is over, each connection that had packets in it
+//! books the difference between its record now and its [`Baseline`], the record as it was last booked. That
+//! happens in a sweep at the line, or before the connection's next packet or as it closes if that comes first.
+//!
+//! A connection that is booked up to date keeps no baseline, since its state gives one. A compact entry has no
+//! room for one, so once booked it books every packet at once.
+
+mod baseline;
+mod difference;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crosstap_record::{Booking, PartialReason, PartialScope, Record};
+use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US, SECOND};
+
+pub(crate) use self::baseline::{Baseline, CodedBaseline};
+use self::difference::{Scopes, is_same_minute};
+use crate::state::{Emit, TrackerState};
+use crate::table::entry::{Compact, Entry, Full, Tracked, flow_key, only_reason};
+use crate::table::{Store, Stored, in_table};
+
+/// The sweep skips a connection that will close, and book then, within this time of its first unbooked packet.
+/// So a lone SYN is booked only once.
+const LONGEST_WAIT_US: u64 = DEFAULT_IDLE_TIMEOUT_US + SECOND;
+
+/// The latest line up to `time_us`.
+#[inline]
+fn line_us(time_us: u64) -> u64 {
+    time_us - time_us % BOOKING_PERIOD_US
+}
+
+/// The first line after `time_us`.
+#[inline]
+pub(crate) fn next_line_us(time_us: u64) -> u64 {
+    line_us(time_us).saturating_add(BOOKING_PERIOD_US)
+}
+
+impl<const N: usize, S: Tracked> Entry<N, S> {
+    #[inline]
+    fn has_unbooked(&self) -> bool {
+        self.reasons.booked_scope().is_none() || self.conn.baseline().is_some()
+    }
+
+    /// Its record as it stands, with the reasons to be partial that it carries itself.
+    #[inline]
+    pub fn record(&self, state: &TrackerState) -> Record {
+        let mut record = self.conn.record(&flow_key(&self.key), &state.rules);
+        record.partial_reasons.0 |= self.reasons.get().0;
+        record
+    }
+
+    /// The baseline of an entry that is booked up to date.
+    pub fn as_baseline(&self, state: &TrackerState) -> Baseline {
+        Baseline::of(&self.record(state), self.conn.rtt_samples())
+    }
+
+    /// What it has booked, if anything. `record` is its own.
+    fn booked(&self, record: &Record) -> Option<(Baseline, Option<PartialScope>)> {
+        let scope = self.reasons.booked_scope()?;
+        let baseline = self.conn.baseline().map(CodedBaseline::decode);
+        Some((baseline.unwrap_or_else(|| Baseline::of(record, self.conn.rtt_samples())), scope))
+    }
+}
+
+impl TrackerState {
+    /// The line beyond the horizon at which the sweep books an entry, unless it closes soon enough.
+    #[inline]
+    fn sweep_line_us<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>) -> Option<u64> {
+        let last_seen_us = entry.conn.last_seen_us();
+        let since_us = match entry.reasons.booked_scope() {
+            None => entry.conn.first_seen_us(),
+            Some(_) => entry.conn.baseline().map(|_| line_us(last_seen_us))?,
+        };
+        let deadline_us = self.deadline_us(last_seen_us);
+        if deadline_us <= since_us.saturating_add(LONGEST_WAIT_US) {
+            return None;
+        }
+        Some(next_line_us(last_seen_us.max(self.horizon_us))).filter(|&line_us| line_us < deadline_us)
+    }
+
+    /// Brings an open entry's bookings up to date at `now_us`. `before` stands in for a compact entry's baseline.
+    pub fn book<const N: usize, S: Tracked>(
+        &mut self,
+        entry: &mut Entry<N, S>,
+        before: Option<Baseline>,
+        now_us: u64,
+        out: Emit,
+    ) {
+        let mut record = entry.record(self);
+        let booked = before.zip(entry.reasons.booked_scope()).or_else(|| entry.booked(&record));
+        let window = self.silent_before_us(self.exposure_us(&entry.conn, &record))..now_us;
+        let whole = self.scope_during(window, &entry.conn, &mut record);
+        let scope = self.book_difference(&entry.conn, &mut record, booked, whole, now_us, out);
+        entry.reasons.set_booked_scope(scope);
+        entry.conn.drop_baseline();
+    }
+
+    /// Books the rest of an entry that closes at `closed_us`. `whole` is the scope of its exported record.
+    #[inline]
+    pub fn book_closed<const N: usize, S: Tracked>(
+        &mut self,
+        entry: &Entry<N, S>,
+        record: &mut Record,
+        whole: Option<PartialScope>,
+        closed_us: u64,
+        out: Emit,
+    ) {
+        match entry.reasons.booked_scope() {
+            None if is_same_minute(record.first_seen_us, record.last_seen_us) => {
+                out.book(&Booking { scope: whole, ..Booking::of(record) });
+            }
+            Some(scope) if scope == whole && !entry.has_unbooked() => {}
+            _ => {
+                let booked = entry.booked(record);
+                self.book_difference(&entry.conn, record, booked, whole, closed_us, out);
+            }
+        }
+    }
+
+    /// Returns the scope under which the connection is counted from now on.
+    fn book_difference(
+        &mut self,
+        conn: &impl Tracked,
+        record: &mut Record,
+        booked: Option<(Baseline, Option<PartialScope>)>,
+        whole: Option<PartialScope>,
+        now_us: u64,
+        out: Emit,
+    ) -> Option<PartialScope> {
+        let Some((baseline, counted)) = booked else {
+            difference::book_first(record, whole, out);
+            return whole;
+        };
+        // What a gap hid shows at the next packet, so the period reaches back to the last one that was booked.
+        let window = record.first_seen_us.saturating_add(baseline.age_us)..now_us;
+        let period = whole.and_then(|_| self.scope_during(window, conn, record));
+        difference::book(record, conn.rtt_samples(), baseline, Scopes { counted, whole, period }, out)
+    }
+
+    /// The record's scope if only the outages in `window` counted.
+    #[inline]
+    fn scope_during(
+        &mut self,
+        window: Range<u64>,
+        conn: &impl Tracked,
+        record: &mut Record,
+    ) -> Option<PartialScope> {
+        if record.resumed_from_us.is_some() {
+            record.partial_reasons.0 &= !only_reason(PartialReason::EarlierTapGap).0;
+            self.mark_earlier_taps(conn, record, window.clone());
+        }
+        self.outages.with_marks(record, window, Record::partial_scope)
+    }
+
+    /// Takes back what an entry has booked, because another connection takes over its packets at `now_us`.
+    pub fn retract<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>, now_us: u64, out: Emit) {
+        let record = entry.record(self);
+        if let Some((baseline, scope)) = entry.booked(&record) {
+            difference::retract(&record, &baseline, scope, now_us, out);
+        }
+    }
+}
+
+impl<const N: usize> Store<N> {
+    /// Runs the sweeps of the lines after `state.horizon_us`, up to `horizon_us`.
+    pub fn book_due(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
+        self.book_table::<Compact>(horizon_us, state, out);
+        self.book_table::<Full>(horizon_us, state, out);
+    }
+
+    fn book_table<S: Stored>(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
+        /// Entries between the fetching of one's heap and its booking.
+        const LOOK_AHEAD: usize = 4;
+        let table = S::table(&mut self.tables);
+        let (mut slots, mut due) = (S::FIRST_SLOT..table.next_slot(), VecDeque::new());
+        loop {
+            while due.len() <= LOOK_AHEAD
+                && let Some(slot) = slots.next()
+            {
+                let entry = table.get(slot);
+                if let Some(line_us) = state.sweep_line_us(entry).filter(|&line_us| line_us <= horizon_us) {
+                    entry.conn.prefetch_heap();
+                    due.push_back((slot, line_us));
+                }
+            }
+            let Some((slot, line_us)) = due.pop_front() else { return };
+            table.update(slot, |entry| state.book(entry, None, line_us, out));
+        }
+    }
+
+    /// Books what an entry has from earlier periods, before its key gets a packet at `now_us`.
+    #[inline]
+    pub fn book_earlier(&mut self, slot: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
+        let is_due = in_table!(&self.tables, slot, |table| {
+            let entry = table.get(slot);
+            entry.conn.last_seen_us() < line_us(now_us) && entry.has_unbooked()
+        });
+        if is_due {
+            self.book_overdue(slot, now_us, state, out);
+        }
+    }
+
+    #[inline(never)]
+    fn book_overdue(&mut self, slot: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
+        in_table!(&mut self.tables, slot, |table| {
+            let entry = table.get(slot);
+            // A step may reach past a line whose sweep is still to come. The result must be that sweep's.
+            let line_us = state.sweep_line_us(entry).filter(|&line_us| line_us <= now_us);
+            let is_open = now_us < state.deadline_us(entry.conn.last_seen_us());
+            if let Some(at_us) = line_us.or(is_open.then_some(now_us + 1)) {
+                table.update(slot, |entry| state.book(entry, None, at_us, out));
+            }
+        });
+    }
+
+    /// Gives a full entry that is booked up to date its baseline, before it takes a packet. False if it needs none.
+    #[inline]
+    pub fn keep_baseline(&mut self, slot: u32, state: &TrackerState) -> bool {
+        let lacks_it = !self.tables.full.get(slot).has_unbooked();
+        if lacks_it {
+            self.add_baseline(slot, state);
+        }
+        lacks_it
+    }
+
+    #[inline(never)]
+    fn add_baseline(&mut self, slot: u32, state: &TrackerState) {
+        self.tables.full.update(slot, |entry| entry.conn.baseline = Some(entry.as_baseline(state).encode()));
+    }
+}
