@@ -127,7 +127,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {job: crosstap, tap: t, severity: critical}
-            exp_annotations: {summary: "Tap t is not feeding. All records are partial or held up until it is back or retired."}
+            exp_annotations: {summary: "Tap t is not feeding. Reports go on with the other taps once it is given up on. Retire it only if it is gone for good."}
       - alertname: CrosstapTapLagging
         eval_time: 150s
 

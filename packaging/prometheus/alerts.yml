@@ -117,7 +117,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Tap {{ $labels.tap }} is not feeding. All records are partial or held up until it is back or retired.
+          summary: Tap {{ $labels.tap }} is not feeding. Reports go on with the other taps once it is given up on. Retire it only if it is gone for good.
 
       - alert: CrosstapTapRefused
         expr: max by (job, tap) (crosstap_tap_all_refused) == 1

@@ -197,7 +197,7 @@ pub fn read_pipe(pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyh
     if ended {
         tracing::warn!(
             tap = shared.name,
-            "the live input has ended; records are partial until this tap is back or retired"
+            "the live input has ended; reports name this tap as missing until it is back"
         );
         reader.join().expect("the pipe's reader panicked")?;
         if let Some(obstacle) = obstacle {

@@ -40,7 +40,7 @@ enum Action {
         #[arg(long)]
         site: Option<String>,
     },
-    /// Stop waiting for a tap, so that its absence no longer makes records partial
+    /// Remove a tap for good, so that records are no longer partial for it. For maintenance, just stop its agent
     RetireTap { name: String },
     /// Change settings. From then on, the configuration files' values for them are ignored
     #[command(group(clap::ArgGroup::new("settings").required(true).multiple(true)))]

@@ -73,7 +73,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     for (state, effect) in [
         (TapState::Awaited, "no agent has connected yet"),
         (TapState::Silent, "records are held back"),
-        (TapState::Missing, "all records are partial until each is back or retired"),
+        (TapState::Missing, "records are partial; reports use what the other taps saw"),
     ] {
         let taps: Vec<_> =
             status.taps.iter().filter(|tap| tap.state == state).map(|tap| &*tap.name).collect();

@@ -1,0 +1,86 @@
+//! Reports name the taps that were missing, in a cluster's sink and in that of `analyze`.
+
+use std::io::Write;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use crosstap_agent::wall_us;
+use crosstap_protocol::status::{Status, TapState};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::live::{PCAP_HEADER, pcap_syn};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// 2026-01-01 00:00.
+const START_US: u64 = 1_767_225_600_000_000;
+
+fn report(sink: &Path, words: &str) -> Vec<Value> {
+    let output = crosstap(&format!("report {words} --format jsonl")).arg(sink).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+}
+
+fn pcap(times_us: impl Iterator<Item = u64>, port: u8) -> Vec<u8> {
+    let header = PCAP_HEADER.map(u32::to_le_bytes).concat();
+    header.into_iter().chain(times_us.flat_map(|time_us| pcap_syn(time_us, port))).collect()
+}
+
+fn spells(sink: &Path) -> Value {
+    let rows = report(sink, "gaps");
+    rows.iter().map(|row| json!([row["tap"], row["from"], row["to"], row["exact"]])).collect()
+}
+
+#[test]
+fn a_gap_is_reported_to_the_second() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    let write = |name: &str, port: u8, seconds: u64| {
+        let times_us = (0..10 * seconds).map(|tenth| START_US + tenth * 100_000);
+        std::fs::write(rig.dir.path().join(name), pcap(times_us, port)).unwrap();
+    };
+    write("a.pcap", 1, 200);
+    write("b.pcap", 2, 200);
+    write("short.pcap", 2, 50);
+
+    succeed(crosstap("analyze --out analysed a.pcap b=short.pcap").current_dir(&rig.dir));
+    let analysed = spells(&rig.dir.path().join("analysed"));
+    assert_eq!(analysed, json!([["b", "2026-01-01T00:00:49.000000Z", "2026-01-01T00:03:20.000000Z", true]]));
+
+    succeed(&mut rig.command("replay a.pcap b.pcap --outage b=50s+80s"));
+    rig.cluster.wait_until_finished().unwrap();
+    let replayed = spells(&rig.sink());
+    assert_eq!(replayed, json!([["b", "2026-01-01T00:00:50.000000Z", "2026-01-01T00:02:10.000000Z", true]]));
+}
+
+#[test]
+fn a_stopped_tap_needs_no_retiring_and_a_retired_one_is_still_named() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    let [(_a, mut pipe), (mut b, _pipe)] = ["a", "b"].map(|name| {
+        let mut tap = Job::start(rig.command(&format!("tap --name {name} --live --read -")).stdin(Stdio::piped()));
+        let mut pipe = tap.process.take_stdin().unwrap();
+        pipe.write_all(&pcap(std::iter::empty(), 0)).unwrap();
+        (tap, pipe)
+    });
+    let all_live = |status: &Status| status.taps.iter().all(|tap| tap.state == TapState::Live);
+    rig.cluster.wait_for("hear its taps", LIMIT, all_live).unwrap();
+    b.terminate();
+    rig.cluster.wait_for("miss b", LIMIT, |status| status.taps[1].state == TapState::Missing).unwrap();
+    // Until then, the time before its own start would leave the SYN out.
+    std::thread::sleep(2 * IDLE_TIMEOUT);
+    pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
+    rig.wait_for_export(1);
+
+    let wait_for_row = |words: &str, is_wanted: &dyn Fn(&Value) -> bool| {
+        let began = Instant::now();
+        while !report(&rig.sink(), words).iter().any(is_wanted) {
+            assert!(began.elapsed() < LIMIT, "{words}: {:?}", report(&rig.sink(), words));
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    };
+    wait_for_row("handshakes --by total", &|row| {
+        json!([row["attempts"], row["unanswered"], row["undetermined"], row["missing_taps"][0]]) == json!([1, 0, 1, "b"])
+    });
+    succeed(&mut rig.command("admin retire-tap b"));
+    wait_for_row("asymmetry --by total", &|row| row["retired_taps"] == json!(["b"]));
+}
