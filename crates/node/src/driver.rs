@@ -217,6 +217,8 @@ fn log_changes(old: &ClusterState, new: &ClusterState, me: NodeId) {
     let names: Vec<_> = given_up.map(|(_, tap)| tap.spec.name.as_str()).collect();
     if !names.is_empty() {
         let names = crosstap_config::some_of(&names);
-        tracing::warn!("going on without tap {names}; records are partial, and reports use what the others saw");
+        tracing::warn!(
+            "going on without tap {names}; records are partial, and reports use what the others saw"
+        );
     }
 }

@@ -98,7 +98,7 @@ impl MissingTaps {
     /// The columns that every report's rows end with.
     pub fn cells(&self) -> Cells {
         let (missing, retired) = (self.spells(&[Cause::Gap, Cause::Partial]), self.spells(&[Cause::Retired]));
-        let times_us = || missing.iter().flat_map(|(_, spells)| spells).map(|(_, spell_us)| spell_us);
+        let times_us = || self.taps.values().filter_map(|tap| tap.spells_us.get(&Cause::Gap)).flatten();
         let names = |taps: &[(&str, _)]| {
             Value::List(taps.iter().take(TAPS_NAMED).map(|&(name, _)| name.to_owned()).collect())
         };

@@ -9,6 +9,7 @@ mod generated;
 mod harness;
 mod lab;
 mod live;
+mod missing_taps;
 mod monitoring;
 mod privacy;
 mod settings;

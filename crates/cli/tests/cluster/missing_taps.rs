@@ -57,7 +57,8 @@ fn a_gap_is_reported_to_the_second() {
 fn a_stopped_tap_needs_no_retiring_and_a_retired_one_is_still_named() {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
     let [(_a, mut pipe), (mut b, _pipe)] = ["a", "b"].map(|name| {
-        let mut tap = Job::start(rig.command(&format!("tap --name {name} --live --read -")).stdin(Stdio::piped()));
+        let mut tap =
+            Job::start(rig.command(&format!("tap --name {name} --live --read -")).stdin(Stdio::piped()));
         let mut pipe = tap.process.take_stdin().unwrap();
         pipe.write_all(&pcap(std::iter::empty(), 0)).unwrap();
         (tap, pipe)
@@ -79,7 +80,8 @@ fn a_stopped_tap_needs_no_retiring_and_a_retired_one_is_still_named() {
         }
     };
     wait_for_row("handshakes --by total", &|row| {
-        json!([row["attempts"], row["unanswered"], row["undetermined"], row["missing_taps"][0]]) == json!([1, 0, 1, "b"])
+        json!([row["attempts"], row["unanswered"], row["undetermined"], row["missing_taps"][0]])
+            == json!([1, 0, 1, "b"])
     });
     succeed(&mut rig.command("admin retire-tap b"));
     wait_for_row("asymmetry --by total", &|row| row["retired_taps"] == json!(["b"]));

@@ -119,6 +119,36 @@ fn summaries_and_roll_ups_give_the_same_reports() {
 }
 
 #[test]
+fn a_report_spans_summaries_of_both_versions() {
+    let samples = Samples::copy();
+    // The new summaries begin in the old ones' minute, and go on into the next.
+    succeed(&mut samples.command("gen demo,taps=2,pps=1k,start=2026-01-01T00:00:50Z,duration=20s --out new"));
+    succeed(&mut samples.command("analyze new/dc1-tap1.pcap new/dc2-tap2.pcap --out new/records"));
+    let total =
+        |report: &str, sink: &str| samples.print(&format!("report {report} {sink} --by total")).0.remove(0);
+    let reports = ["asymmetry", "handshakes", "loss"];
+    let apart = reports.map(|report| [total(report, "cluster/records"), total(report, "new/records")]);
+    let servers = samples.print("report loss new/records --by server");
+    succeed(Command::new("cp").args(["-r", "new/records/.", "cluster/records"]).current_dir(&samples.0));
+
+    for (report, [old, new]) in reports.into_iter().zip(apart) {
+        for (column, both) in total(report, "cluster/records") {
+            if let (Ok(old), Ok(new)) = (old[&column].parse::<u64>(), new[&column].parse::<u64>())
+                && !column.ends_with("_pct")
+            {
+                assert_eq!(both, (old + new).to_string(), "{report} {column}");
+            }
+        }
+    }
+    let minutes = samples.print("report loss cluster/records --by minute");
+    let is_known = |minute: &BTreeMap<String, String>| !minute["handshake_retries"].is_empty();
+    assert_eq!(Vec::from_iter(minutes.0.iter().rev().take(2).map(is_known)), [true, false]);
+    samples.print("report loss cluster/records --by server").assert_equals(&servers, &servers.columns());
+    assert!(succeed(&mut samples.command("report loss cluster/records")).contains("summaries of version 1"));
+    assert!(!succeed(&mut samples.command("report loss new/records")).contains("version 1"));
+}
+
+#[test]
 fn a_spool_is_analysed() {
     let spool = Path::new(SAMPLES).join("spool").read_dir().unwrap().next().unwrap().unwrap().file_name();
     let found = Samples::copy().print(&format!("analyze spool/{}", spool.display()));
