@@ -42,8 +42,10 @@ fn a_gap_is_reported_to_the_second() {
     write("a.pcap", 1, 200);
     write("b.pcap", 2, 200);
     write("short.pcap", 2, 50);
+    let short = std::fs::File::options().write(true).open(rig.dir.path().join("short.pcap")).unwrap();
+    short.set_len(short.metadata().unwrap().len() - 1).unwrap();
 
-    succeed(crosstap("analyze --out analysed a.pcap b=short.pcap").current_dir(&rig.dir));
+    fail_with(crosstap("analyze --out analysed a.pcap b=short.pcap").current_dir(&rig.dir), "truncated");
     let analysed = spells(&rig.dir.path().join("analysed"));
     assert_eq!(analysed, json!([["b", "2026-01-01T00:00:49.000000Z", "2026-01-01T00:03:20.000000Z", true]]));
 

@@ -121,8 +121,8 @@ fn summaries_and_roll_ups_give_the_same_reports() {
 #[test]
 fn a_report_spans_summaries_of_both_versions() {
     let samples = Samples::copy();
-    // The new summaries begin in the old ones' minute, and go on into the next.
-    succeed(&mut samples.command("gen demo,taps=2,pps=1k,start=2026-01-01T00:00:50Z,duration=20s --out new"));
+    // The new summaries begin in the old ones' last minute, and go on into the next.
+    succeed(&mut samples.command("gen demo,taps=2,pps=1k,start=2026-01-01T00:02:50Z,duration=20s --out new"));
     succeed(&mut samples.command("analyze new/dc1-tap1.pcap new/dc2-tap2.pcap --out new/records"));
     let total =
         |report: &str, sink: &str| samples.print(&format!("report {report} {sink} --by total")).0.remove(0);

@@ -102,7 +102,6 @@ impl Tables {
         self.aggregates.iter().map(Table::memory_bytes).sum::<usize>()
             + self.links.memory_bytes()
             + self.onward.memory_bytes()
-            + self.servers.memory_bytes()
     }
 }
 

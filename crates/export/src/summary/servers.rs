@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 
-use crosstap_record::Handshake;
+use crosstap_record::{Booking, Handshake};
 use serde::{Deserialize, Serialize};
 
 use super::{Aggregate, Merge};
@@ -76,7 +76,17 @@ impl Servers {
     }
 
     #[inline]
-    pub(super) fn row(&mut self, address: IpAddr) -> &mut Aggregate {
+    pub(super) fn book(&mut self, booking: &Booking) {
+        let row = self.row(booking.server.ip());
+        row.add_connection(booking);
+        // A direction that no tap saw has no traffic.
+        for direction in (0..2).filter(|&direction| !booking.taps[direction].is_empty()) {
+            row.add_direction(booking, direction);
+        }
+    }
+
+    #[inline]
+    fn row(&mut self, address: IpAddr) -> &mut Aggregate {
         let index = self.indexes.get(&address).copied().unwrap_or_else(|| {
             self.limit(WRITTEN_ROWS - 1);
             self.append(address)
@@ -97,6 +107,9 @@ impl Servers {
     }
 
     pub(super) fn encode(&self) -> postcard::Result<Vec<u8>> {
+        if self.rows.len() <= WRITTEN_ROWS {
+            return postcard::to_extend(self, Vec::new());
+        }
         let mut written = self.clone();
         written.limit(WRITTEN_ROWS);
         postcard::to_extend(&written, Vec::new())

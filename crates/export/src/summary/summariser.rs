@@ -6,7 +6,7 @@ use crosstap_packet::TapId;
 use crosstap_record::{Booking, LinkBooking, PartialScope, Path, Record};
 use smallvec::SmallVec;
 
-use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, file, links};
+use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Servers, Table, Tables, file, links};
 use crate::labels::{Labels, NameIds};
 use crate::layout::minute_of;
 
@@ -18,6 +18,8 @@ const BOOKINGS_BETWEEN_CHECKS: u32 = 256;
 #[derive(Default)]
 pub struct Summariser {
     minutes: BTreeMap<u64, Minute>,
+    /// By minute. Each is bounded, so they need not be encoded whenever the pairs of taps fill the other tables.
+    servers: BTreeMap<u64, Servers>,
     /// A minute, and a summary file for it.
     encoded: Vec<(u64, Vec<u8>)>,
     encoded_bytes: usize,
@@ -35,10 +37,14 @@ impl Summariser {
     }
 
     pub fn book(&mut self, booking: &Booking, labels: &Labels) {
-        self.minutes.entry(minute_of(booking.time_us)).or_default().book(booking, labels);
+        let minute = minute_of(booking.time_us);
+        self.minutes.entry(minute).or_default().book(booking, labels);
+        self.servers.entry(minute).or_default().book(booking);
         if self.bookings.is_multiple_of(BOOKINGS_BETWEEN_CHECKS) {
             self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
-            if self.table_bytes > TABLE_BYTES {
+            if self.server_bytes() > TABLE_BYTES {
+                self.encode_all(labels);
+            } else if self.table_bytes > TABLE_BYTES {
                 self.encode(labels);
             }
         }
@@ -51,13 +57,24 @@ impl Summariser {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.table_bytes + self.encoded_bytes
+        self.table_bytes + self.server_bytes() + self.encoded_bytes
+    }
+
+    fn server_bytes(&self) -> usize {
+        self.servers.values().map(Servers::memory_bytes).sum()
     }
 
     /// Summary files with their minutes; a minute may have several.
     pub fn finish(mut self, labels: &Labels) -> Vec<(u64, Vec<u8>)> {
-        self.encode(labels);
+        self.encode_all(labels);
         self.encoded
+    }
+
+    fn encode_all(&mut self, labels: &Labels) {
+        for (minute, servers) in std::mem::take(&mut self.servers) {
+            self.minutes.entry(minute).or_default().tables.servers = servers;
+        }
+        self.encode(labels);
     }
 
     /// Encodes the tables, after which bookings may come with other labels.
@@ -88,7 +105,6 @@ impl Minute {
             aggregate.add_direction(booking, 0);
             aggregate.add_direction(booking, 1);
         };
-        add_to(tables.servers.row(booking.server.ip()));
         if !labels.groups().names().is_empty() {
             let [client, server] =
                 [booking.client, booking.server].map(|end| labels.groups().group_of(end.ip()));
