@@ -1,7 +1,7 @@
 //! Everything a tracker knows apart from its tables, and how a connection becomes a record.
 
 use crosstap_record::{Ending, PartialReason};
-use crosstap_tcp::Rules;
+use crosstap_tcp::{Rules, may_go_on};
 
 use crate::Output;
 use crate::delta::Removals;
@@ -69,7 +69,7 @@ impl TrackerState {
     ) {
         let mut record = entry.record(self);
         let deadline_us = self.deadline_us(entry.conn.last_seen_us());
-        let has_ended = record.ending != Ending::Idle;
+        let may_go_on = may_go_on(&record);
         let closed_us = match cause {
             CloseCause::Idle => deadline_us,
             CloseCause::Displaced(now_us) => now_us + 1,
@@ -93,7 +93,7 @@ impl TrackerState {
         }
         // An outage anywhere in this window may have hidden one of its packets.
         let window = self.silent_before_us(self.exposure_us(&entry.conn, &record))..closed_us;
-        if !has_ended && self.can_resume(&entry.conn, &record, window.clone()) {
+        if self.can_resume(&entry.conn, &record, may_go_on, window.clone()) {
             self.fall_silent(entry, hash, cause, &record);
         }
         if record.resumed_from_us.is_some() {

@@ -46,6 +46,7 @@ function nodeHealth({ nodes, leader }) {
     ["#Shards", (node) => exact(node.shards)],
     ["#Half-open", (node) => exact(node.load?.half_open)],
     ["#Established", (node) => exact(node.load?.established)],
+    ["#Dormant", (node) => exact(node.load?.dormant)],
     ["#Tables", (node) => bytes(node.load?.table_bytes)],
     ["#Budget", (node) => bytes(node.load?.budget_bytes)],
   ], nodes, "The cluster has no nodes."));

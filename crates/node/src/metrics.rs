@@ -135,6 +135,7 @@ impl Page {
         let by_state = [("half_open", load.half_open), ("established", load.established)];
         let by_state = by_state.map(|(state, count)| (vec![("state", state.into())], count as f64));
         self.gauges("node_connections", "Open connections", by_state);
+        self.gauge("node_dormant_connections", "Silent connections that are remembered", load.dormant as f64);
         self.gauge("node_table_bytes", "Memory in connection tables", load.table_bytes as f64);
         self.gauge("node_queued_bytes", "Memory in slices that await analysis", load.queued_bytes as f64);
         self.gauge("node_budget_bytes", "The memory budget", load.budget_bytes as f64);
@@ -147,6 +148,11 @@ impl Page {
         self.counter("cluster_records", "Records committed", totals.records);
         self.counter("cluster_partial_records", "Records marked partial", totals.partial_records);
         self.counter("cluster_evicted_records", "Records closed by eviction", totals.evicted_records);
+        self.counter(
+            "cluster_evicted_dormant",
+            "Silent connections forgotten by eviction",
+            totals.evicted_dormant,
+        );
         // A file that seems overdue may just have arrived in time, and a counter must not fall.
         let arrived_late = totals.late_records - status.overdue_records;
         self.counter(

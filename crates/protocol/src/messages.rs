@@ -197,6 +197,7 @@ pub struct LagReport {
 pub struct Load {
     pub half_open: u64,
     pub established: u64,
+    pub dormant: u64,
     pub table_bytes: u64,
     pub queued_bytes: u64,
     pub budget_bytes: u64,
@@ -208,6 +209,7 @@ impl Load {
     pub fn add(&mut self, other: &Load) {
         self.half_open += other.half_open;
         self.established += other.established;
+        self.dormant += other.dormant;
         self.table_bytes += other.table_bytes;
         self.queued_bytes += other.queued_bytes;
         self.budget_bytes += other.budget_bytes;

@@ -186,6 +186,8 @@ pub struct Totals {
     pub records: u64,
     pub partial_records: u64,
     pub evicted_records: u64,
+    /// Dormant connections that were forgotten early, for want of memory.
+    pub evicted_dormant: u64,
     /// Records of live taps that reached the sink after their deadline.
     pub late_records: u64,
     /// The longest that a record of live taps took from its last packet to the sink.
@@ -200,6 +202,7 @@ impl Totals {
         self.records += other.records;
         self.partial_records += other.partial_records;
         self.evicted_records += other.evicted_records;
+        self.evicted_dormant += other.evicted_dormant;
         self.late_records += other.late_records;
         self.worst_delay_us = self.worst_delay_us.max(other.worst_delay_us);
         self.committed_bytes += other.committed_bytes;

@@ -306,6 +306,7 @@ impl Worker {
             let stats = shard.tracker.stats();
             load.half_open += stats.half_open;
             load.established += stats.established;
+            load.dormant += stats.dormant;
             load.table_bytes += shard.tracker.memory_bytes() as u64;
             load.queued_bytes += shard.queued_bytes;
         }

@@ -146,6 +146,7 @@ impl Shard {
             self.tracker.declare_state_lost(self.position_us..to_us);
         }
         counters.totals.packets += self.current.as_ref().map_or(0, |(_, step)| step.packets);
+        let evicted_dormant = self.tracker.stats().evicted_dormant;
         let out = &mut Export { exporter, counters };
 
         let mut analysed_us = self.position_us;
@@ -167,6 +168,7 @@ impl Shard {
             self.ended = true;
         }
         self.tracker.advance(to_us, out);
+        self.count_evicted_dormant(evicted_dormant, counters);
         self.changed |= to_us > self.position_us;
         (self.position_us, self.current) = (to_us, None);
     }
@@ -179,9 +181,17 @@ impl Shard {
 
     /// Evicts what does not fit its budget, without waiting for the next step.
     pub fn evict(&mut self, exporter: &mut Exporter, counters: &mut WorkCounters) {
-        let records = counters.totals.records;
+        let (records, evicted_dormant) = (counters.totals.records, self.tracker.stats().evicted_dormant);
         self.tracker.advance(self.position_us, &mut Export { exporter, counters });
         self.changed |= counters.totals.records > records;
+        self.count_evicted_dormant(evicted_dormant, counters);
+    }
+
+    /// They leave no record that could be counted, so this counts those since the tracker's total was `before`.
+    fn count_evicted_dormant(&mut self, before: u64, counters: &mut WorkCounters) {
+        let evicted = self.tracker.stats().evicted_dormant - before;
+        counters.totals.evicted_dormant += evicted;
+        self.changed |= evicted > 0;
     }
 
     pub fn open_connections(&self) -> u64 {

@@ -9,7 +9,7 @@ pub(crate) mod table;
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
-use crosstap_record::{Handshake, PartialReason, Record};
+use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
 
 use self::table::{DormantEntry, DormantTable};
@@ -70,13 +70,31 @@ impl TrackerState {
         }
     }
 
-    /// Whether a connection that has not ended is worth remembering. An attempt is only if a late retry is due, or
-    /// if a gap of its own taps in `window` may have hidden the retries that would show that.
+    /// Whether a connection is worth remembering, or would be if a gap in `window` had hidden nothing. `may_go_on`
+    /// is what its own ending says.
     #[inline]
-    pub fn can_resume(&mut self, conn: &impl Tracked, record: &Record, window: Range<u64>) -> bool {
+    pub fn can_resume(
+        &mut self,
+        conn: &impl Tracked,
+        record: &Record,
+        may_go_on: bool,
+        window: Range<u64>,
+    ) -> bool {
+        if !may_go_on {
+            return record.ending == Ending::Fin
+                && self.outages.overlap(window.clone())
+                && self.old_gap_may_have_closed(conn, window.end);
+        }
         conn.rank() != EvictionRank::HalfOpen
             || is_retry_due(record, &self.rules)
             || self.outages.touch(record.c2s.taps.iter().chain(&record.s2c.taps), window)
+    }
+
+    /// A gap can make one FIN pass for the end. If the gap is recent, it marks whatever follows by itself.
+    #[inline(never)]
+    fn old_gap_may_have_closed(&mut self, conn: &impl Tracked, closed_us: u64) -> bool {
+        !conn.read(&self.rules, Connection::has_shown_both_fins)
+            && !self.outages.overlap(self.silent_before_us(conn.last_seen_us())..closed_us)
     }
 
     /// Takes a connection that can resume, and whose `record` has just closed.

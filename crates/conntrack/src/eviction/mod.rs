@@ -20,7 +20,7 @@ const ROUND_LIMIT: usize = 1 << 16;
 /// they could leave no room for any new connection.
 const DORMANT_SHARE: usize = 4;
 /// The share of the filter of evicted attempts.
-const ATTEMPT_FILTER_SHARE: usize = 64;
+const ATTEMPT_FILTER_SHARE: usize = 16;
 const MAX_ATTEMPT_FILTER_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -3,6 +3,7 @@
 mod booking;
 mod closing;
 mod deltas;
+mod dormant;
 mod drive;
 mod equivalence;
 mod eviction;

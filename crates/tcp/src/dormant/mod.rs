@@ -7,6 +7,7 @@
 mod evidence;
 mod half;
 mod origin;
+mod outlook;
 mod pieces;
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
@@ -15,26 +16,15 @@ use crosstap_record::{PartialReasons, Record};
 pub use self::half::{Revival, Standing};
 use self::origin::Origin;
 pub use self::origin::Resumed;
+pub use self::outlook::{MAX_RETRY_SILENCE_US, is_retry_due, may_go_on};
 pub use self::pieces::Pieces;
 use crate::connection::FullState;
 use crate::rtt::Estimate;
 use crate::stored::{Reader, Stored};
 use crate::{Connection, Rules};
 
-/// No stack waits longer between two SYNs or SYN-ACKs: Linux caps its timer at 120 s, and fires it a little late.
-pub const MAX_RETRY_SILENCE_US: u64 = 130_000_000;
-
-/// Whether an attempt's next retry can come after its `record` has closed. Its timer doubles (RFC 6298, section
-/// 5.5), so no wait is more than twice as long as all those before it.
-#[inline]
-pub fn is_retry_due(record: &Record, rules: &Rules) -> bool {
-    let span_us = record.last_seen_us.saturating_sub(record.resumed_from_us.unwrap_or(record.first_seen_us));
-    span_us.saturating_mul(2).min(MAX_RETRY_SILENCE_US) >= rules.idle_timeout_us
-}
-
 impl Connection {
-    /// Appends its dormant form, in the format of [`crate::STATE_VERSION`]. `record` is its own, and it is not
-    /// closed.
+    /// Appends its dormant form, in the format of [`crate::STATE_VERSION`]. `record` is its own.
     pub fn encode_dormant(&self, key: &FlowKey, record: &Record, rules: &Rules, out: &mut Vec<u8>) {
         self.read(rules, |full| {
             Origin::of(key, record).put_before(full.last_us, out);

@@ -3,7 +3,7 @@
 use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::Record;
 
-use super::is_retry_due;
+use super::{is_retry_due, may_go_on};
 use crate::{Connection, Rules, STATE_VERSION, Siblings};
 
 /// Every piece that there has been on one key, oldest first.
@@ -27,7 +27,7 @@ impl Pieces {
         let (piece, is_resumed) = &self.all[member];
         let closed_for_us = now_us.checked_sub(piece.last_seen_us().saturating_add(rules.idle_timeout_us))?;
         let record = piece.record(&self.key, rules);
-        let can_resume = !piece.is_closed() && (!piece.is_half_open() || is_retry_due(&record, rules));
+        let can_resume = may_go_on(&record) && (!piece.is_half_open() || is_retry_due(&record, rules));
         (can_resume && !is_resumed && closed_for_us < rules.resume_window_us).then(|| {
             let mut bytes = Vec::new();
             piece.encode_dormant(&self.key, &record, rules, &mut bytes);

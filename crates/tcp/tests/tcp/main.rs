@@ -8,6 +8,7 @@ mod loss;
 mod middleboxes;
 mod random;
 mod resets;
+mod resuming;
 mod reuse;
 mod script;
 mod taps;

@@ -98,6 +98,7 @@ impl Totals {
             records: self.records,
             partial_records: self.partial_records,
             evicted_records: self.evicted_records,
+            evicted_dormant: 0,
             late_records: self.late_records,
             worst_delay_us: self.worst_delay_us,
             committed_bytes: self.committed_bytes,

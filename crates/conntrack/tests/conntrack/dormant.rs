@@ -1,0 +1,201 @@
+//! Silent connections are known again through failovers, and say so when a gap or an eviction leaves that open.
+
+use crosstap_packet::{Packet, Side};
+use crosstap_record::{Ending, PartialReason, PartialScope, Record};
+
+use crate::drive::Shard;
+use crate::traffic::{Endpoints, at_one_tap};
+use crate::{IDLE_US, MS, SECOND, START_US, WINDOW_US};
+
+fn syn_at(key_number: u32, time_us: u64) -> Packet {
+    Endpoints::new(key_number, 7).syn(time_us)
+}
+
+/// `count` connections, a millisecond apart, whose records have closed.
+fn silent(count: u32) -> (Shard, Vec<Endpoints>) {
+    let mut ends: Vec<_> = (0..count).map(|number| Endpoints::new(number, 7)).collect();
+    let mut shard = Shard::new();
+    let starts_us = (START_US..).step_by(MS as usize);
+    shard.feed(&at_one_tap(ends.iter_mut().zip(starts_us).flat_map(|(ends, us)| ends.establish(us, 0))));
+    shard.commit(START_US + IDLE_US + SECOND);
+    assert_eq!([shard.records.drain(..).count() as u64, shard.tracker.stats().dormant], [count.into(); 2]);
+    (shard, ends)
+}
+
+fn reasons(record: &Record) -> Vec<PartialReason> {
+    record.partial_reasons.iter().collect()
+}
+
+#[test]
+fn it_outlives_many_deltas_and_is_in_exactly_one_of_those_needed() {
+    let (mut shard, mut ends) = silent(100);
+    let stored_bytes = shard.deltas.back().unwrap().1.len();
+    let resume_us = START_US + IDLE_US + WINDOW_US - 1;
+    for now_us in (START_US + IDLE_US + SECOND..resume_us).step_by(300 * MS as usize) {
+        shard.commit(now_us);
+        shard.fail_over();
+        assert_eq!(shard.deltas.iter().filter(|(_, delta)| delta.len() > stored_bytes / 2).count(), 1);
+    }
+    shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(resume_us))));
+    shard.fail_over();
+    assert_eq!(shard.tracker.stats().dormant, 0);
+    let records = shard.finish(START_US + 60 * SECOND);
+    assert_eq!(records.iter().filter(|record| record.resumed_from_us.is_some()).count(), 100);
+}
+
+#[test]
+fn lone_syns_and_closed_connections_leave_nothing_behind() {
+    let mut shard = Shard::new();
+    let empty_bytes = shard.tracker.memory_bytes();
+    let mut ends = Endpoints::new(1, 7);
+    let closed = ends.establish(START_US, MS).into_iter().chain(ends.close(START_US + 9 * MS));
+    shard.feed(&at_one_tap(closed.chain([syn_at(2, START_US)])));
+    shard.commit(START_US + IDLE_US + SECOND);
+    assert_eq!((shard.records.len(), shard.tracker.memory_bytes()), (2, empty_bytes));
+}
+
+#[test]
+fn a_gap_in_the_silence_marks_the_later_piece_with_its_scope() {
+    for (tap, scope) in [(0, PartialScope::OwnTaps), (5, PartialScope::OtherTaps)] {
+        let (mut shard, mut ends) = silent(1);
+        shard.tracker.declare_gap(tap, START_US + 3 * SECOND..START_US + 3 * SECOND + MS);
+        for second in (5..60).step_by(5) {
+            shard.feed(&at_one_tap([ends[0].data(START_US + second * SECOND + 500 * MS)]));
+            shard.commit(START_US + (second + 4) * SECOND);
+            shard.fail_over();
+        }
+        assert_eq!(shard.records.len(), 11);
+        for record in &shard.records {
+            assert_eq!((record.resumed_from_us, record.partial_scope()), (Some(START_US), Some(scope)));
+        }
+    }
+}
+
+#[test]
+fn a_gap_at_a_tap_that_saw_only_an_earlier_piece_touches_its_counts() {
+    let (mut shard, mut ends) = silent(1);
+    shard.tracker.declare_gap(0, START_US + 3 * SECOND..u64::MAX);
+    shard.feed(&[(1, ends[0].data(START_US + 4 * SECOND))]);
+    let record = &shard.finish(START_US + 60 * SECOND)[0];
+    assert_eq!(reasons(record), [PartialReason::TapGap, PartialReason::EarlierTapGap]);
+    assert_eq!(record.partial_scope(), Some(PartialScope::OwnTaps));
+}
+
+#[test]
+fn a_gap_that_may_hide_an_earlier_piece_marks_only_what_is_picked_up_midway() {
+    for (after_us, is_marked) in [(IDLE_US + WINDOW_US - 1, true), (2 * IDLE_US + WINDOW_US, false)] {
+        let mut shard = Shard::new();
+        shard.tracker.declare_gap(0, START_US - SECOND..START_US + 1);
+        (1..after_us / SECOND).for_each(|second| shard.commit(START_US + second * SECOND));
+        shard.fail_over();
+        let now_us = START_US + after_us;
+        shard.feed(&at_one_tap([Endpoints::new(1, 7).data(now_us), syn_at(2, now_us)]));
+        for record in shard.finish(START_US + 60 * SECOND) {
+            assert_eq!(!record.partial_reasons.is_empty(), is_marked && record.roles_guessed);
+        }
+    }
+}
+
+#[test]
+fn a_fin_that_an_old_gap_makes_pass_for_the_end_does_not_hide_what_follows() {
+    let mut ends = Endpoints::new(1, 7);
+    let mut packets = ends.establish(START_US, MS).to_vec();
+    packets.extend((1..30).map(|second| ends.data(START_US + second * SECOND)));
+    let [fin, _] = ends.close(START_US + 30 * SECOND);
+    let mut again = fin;
+    again.segment.time_us += 3 * SECOND;
+    packets.extend([fin, again]);
+    packets.retain(|packet| packet.segment.sender == Side::Low);
+    let mut shard = Shard::new();
+    shard.tracker.declare_gap(1, START_US..START_US + SECOND);
+    shard.feed(&at_one_tap(packets));
+    let records = shard.finish(START_US + 60 * SECOND);
+    assert_eq!((records[0].ending, records[1].resumed_from_us), (Ending::Fin, Some(START_US)));
+    assert_eq!(reasons(&records[1]), [PartialReason::TapGap]);
+}
+
+#[test]
+fn an_attempt_whose_retries_a_gap_hid_counts_once() {
+    // It tried at 0, 1, 3 and 7 s.
+    for (seen, hidden) in [([0, 3], 1), ([0, 7], 1)] {
+        let mut shard = Shard::new();
+        shard.tracker.declare_gap(0, START_US + hidden * SECOND..START_US + (seen[1] - 2) * SECOND + 1);
+        shard.feed(&at_one_tap(seen.map(|second| syn_at(1, START_US + second * SECOND))));
+        let records = shard.finish(START_US + 60 * SECOND);
+        assert_eq!(
+            (records[1].resumed_from_us, reasons(&records[1])),
+            (Some(START_US), vec![PartialReason::TapGap])
+        );
+    }
+}
+
+#[test]
+fn the_longest_silent_are_evicted_before_any_open_one_and_their_later_pieces_say_so() {
+    let (mut shard, mut ends) = silent(600);
+    let now_us = START_US + IDLE_US + SECOND;
+    shard.feed(&at_one_tap((1000..1300).flat_map(|number| Endpoints::new(number, 7).establish(now_us, 0))));
+    shard.set_budget(shard.tracker.memory_bytes() - 50_000);
+    shard.commit(now_us + 200 * MS);
+    let evicted = shard.tracker.stats().evicted_dormant;
+    assert!((300..600).contains(&evicted) && shard.records.is_empty(), "{evicted}");
+    shard.set_budget(usize::MAX);
+    shard.commit(now_us + IDLE_US + 500 * MS);
+    shard.fail_over();
+    shard.records.clear();
+
+    let resume_us = now_us + IDLE_US + 600 * MS;
+    let mut packets: Vec<_> = ends.iter_mut().zip(resume_us..).map(|(ends, us)| ends.data(us)).collect();
+    packets.push(syn_at(2000, resume_us + 600));
+    shard.feed(&at_one_tap(packets));
+    let records = shard.finish(START_US + 60 * SECOND);
+    assert_eq!(records.len(), 601);
+    for record in records {
+        let number = record.first_seen_us - resume_us;
+        assert_eq!(reasons(&record) == [PartialReason::AfterEviction], number < evicted);
+        assert_eq!(record.resumed_from_us.is_some(), (evicted..600).contains(&number));
+    }
+}
+
+#[test]
+fn they_leave_room_for_new_connections() {
+    let (mut shard, _) = silent(900);
+    let now_us = START_US + IDLE_US + SECOND;
+    shard.set_budget(shard.tracker.memory_bytes());
+    shard.feed(&at_one_tap((1000..1500).map(|number| syn_at(number, now_us))));
+    assert!(shard.records.is_empty() && shard.tracker.stats().evicted_dormant > 0);
+
+    shard.feed(&at_one_tap((2000..20_000).map(|number| syn_at(number, now_us + 100 * MS))));
+    assert!(
+        shard.records.iter().all(|record| record.ending == Ending::Evicted) && shard.records.len() > 10_000
+    );
+    assert!(shard.tracker.stats().dormant > 150, "{:?}", shard.tracker.stats());
+}
+
+#[test]
+fn an_evicted_attempts_late_retry_says_so_and_new_connections_do_not() {
+    let mut shard = Shard::new();
+    let tries = |second| {
+        (0..4000).map(move |number| syn_at(number, START_US + second * SECOND + 2 * u64::from(number)))
+    };
+    shard.feed(&at_one_tap(tries(0).chain(tries(1))));
+    shard.commit(START_US + 3100 * MS);
+    shard.set_budget(shard.tracker.memory_bytes() * 4 / 5);
+    shard.commit(START_US + 4 * SECOND);
+    let evicted = shard.tracker.stats().evicted_dormant;
+    shard.set_budget(usize::MAX);
+    shard.commit(START_US + 6 * SECOND);
+    shard.fail_over();
+    shard.records.clear();
+
+    shard.feed(&at_one_tap(
+        tries(6).chain((5000..6000).map(|number| syn_at(number, START_US + 6 * SECOND + 1))),
+    ));
+    let records = shard.finish(START_US + 60 * SECOND);
+    let marked = |is_new: bool| {
+        let of_kind = records.iter().filter(|record| (record.first_seen_us % SECOND == 1) == is_new);
+        of_kind.filter(|record| reasons(record) == [PartialReason::AfterEviction]).count()
+    };
+    let resumed = records.iter().filter(|record| record.resumed_from_us.is_some()).count();
+    assert!(evicted > 500 && marked(false) >= evicted as usize && resumed == 4000 - evicted as usize);
+    assert!(marked(true) < 20, "{}", marked(true));
+}
