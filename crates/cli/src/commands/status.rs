@@ -32,7 +32,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     print_summary(&mut out, &status)?;
-    let columns = "node site address role state shards half_open established tables budget";
+    let columns = "node site address role state shards half_open established dormant tables budget";
     print_table(&mut out, columns, status.nodes.iter().map(|node| node_row(node, &status)))?;
     let columns = "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops";
     Ok(print_table(&mut out, columns, status.taps.iter().map(tap_row))?)
@@ -61,6 +61,9 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         totals.late_records,
         totals.worst_delay_us as f64 / 1e6
     )?;
+    if totals.evicted_dormant > 0 {
+        writeln!(out, "dormant    {} evicted, so their connections may count again", totals.evicted_dormant)?;
+    }
     write!(out, "outbox     {} files, {}", status.outbox_files, ByteSize(status.outbox_bytes))?;
     match status.overdue_records {
         0 => writeln!(out)?,
@@ -173,7 +176,13 @@ fn node_row(node: &NodeStatus, status: &Status) -> Vec<Value> {
     let mut row = Vec::from([&*node.name, &node.site, &node.address, role, state].map(text));
     let load = node.load.as_ref();
     row.extend(
-        [Some(node.shards as u64), load.map(|l| l.half_open), load.map(|l| l.established)].map(number),
+        [
+            Some(node.shards as u64),
+            load.map(|l| l.half_open),
+            load.map(|l| l.established),
+            load.map(|l| l.dormant),
+        ]
+        .map(number),
     );
     let sizes = [load.map(|l| l.table_bytes), load.map(|l| l.budget_bytes)];
     row.extend(sizes.map(|bytes| bytes.map_or(Value::Null, |bytes| text(&ByteSize(bytes).to_string()))));

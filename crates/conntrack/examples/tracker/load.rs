@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{Rules, Scratch, Tracker};
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_slice::{Feed, Sharding, Slice};
@@ -27,6 +27,8 @@ pub struct Args {
     step: Duration,
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     warm_up: Duration,
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    resume_window: Duration,
     /// Per shard.
     #[arg(long)]
     budget: Option<ByteSize>,
@@ -126,6 +128,7 @@ fn generate(args: &Args, thread: usize, starts_us: Vec<u64>) -> Receiver<StepSli
 }
 
 struct Node {
+    rules: Rules,
     commit_us: u64,
     shards: Vec<Shard>,
     sightings: u64,
@@ -175,13 +178,15 @@ fn sightings(record: &Record) -> u64 {
 
 impl Node {
     fn new(args: &Args, commit: Duration) -> Node {
+        let rules = Rules { resume_window_us: args.resume_window.as_micros() as u64, ..RULES };
         let shards = (0..args.shards).map(|_| {
-            let mut tracker = Tracker::new(RULES, HASH_KEY);
+            let mut tracker = Tracker::new(rules, HASH_KEY);
             tracker.keep_deltas();
             tracker.set_budget(args.budget.map_or(usize::MAX, |budget| budget.as_u64() as usize));
             Shard { tracker, deltas: VecDeque::new() }
         });
         Node {
+            rules,
             commit_us: commit.as_micros() as u64,
             shards: shards.collect(),
             sightings: 0,
@@ -242,7 +247,7 @@ impl Node {
         let first = &self.shards[0];
         let deltas: Vec<&[u8]> = first.deltas.iter().map(|(_, delta)| &delta[..]).collect();
         let mut restore = Cost::default();
-        restore.add(|| Tracker::restore(RULES, HASH_KEY, &deltas).unwrap());
+        restore.add(|| Tracker::restore(self.rules, HASH_KEY, &deltas).unwrap());
         println!(
             "  first shard: {:?} in {} B (peak of any: {} B); restore of {:.1} MB takes {:.0} ms",
             first.tracker.stats(),
