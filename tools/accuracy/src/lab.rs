@@ -57,7 +57,8 @@ pub struct Counts<T> {
     pub zero_windows: T,
 }
 
-/// One column, summed over connections and directions. A null counts as zero, but a null `lost_after_tap` is left out.
+/// One column, summed over connections and directions. A null counts as zero, but a null `reordered` or
+/// `lost_after_tap` is left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Measure {
     pub truth: u64,
@@ -133,8 +134,11 @@ impl Scenario {
                 score.wrong_taps += usize::from(way.taps != names.collect());
                 // Where the record says that it cannot know, it is neither right nor wrong.
                 let lost_after = direction.lost_after_tap.map_or(0, |_| way.counts.lost_after);
-                let pairs =
-                    Counts { lost_after, ..way.counts }.each().into_iter().zip(Counts::of(direction).each());
+                let reordered = direction.reordered.map_or(0, |_| way.counts.reordered);
+                let pairs = Counts { lost_after, reordered, ..way.counts }
+                    .each()
+                    .into_iter()
+                    .zip(Counts::of(direction).each());
                 for (measure, (truth, reported)) in score.counts.each_mut().into_iter().zip(pairs) {
                     measure.add(truth, reported);
                 }

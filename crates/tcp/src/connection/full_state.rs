@@ -132,6 +132,12 @@ impl PairMut<'_> {
     fn context(&self, segment: &Segment, first_us: ShortTime, rules: &Rules) -> Context {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
+        let silence_us = segment.short_time() - sender.last_us;
+        // On any clock, the answer to a SYN is nearer to it than to the SYN before or after.
+        let is_timely = |side_us: i32| match segment.flags.any(Flags::SYN) {
+            true => 2 * i64::from(side_us) <= silence_us.into(),
+            false => side_us > TIMELY_SIDE_US,
+        };
         Context {
             lag_us: rules.lag_us(),
             rtt: self.rtt.estimate(),
@@ -140,7 +146,7 @@ impl PairMut<'_> {
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap
                 || peer.sightings == 0
-                || self.rtt.side_us(self.side) > Some(TIMELY_SIDE_US),
+                || self.rtt.side_us(self.side).is_some_and(is_timely),
             clocks_agree: sender.tap == peer.tap
                 || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
             peer_lacks_sack: peer.lacks_sack(),
@@ -151,7 +157,7 @@ impl PairMut<'_> {
             }),
             peer_is_established: peer.seen.contains(SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK),
             start_is_comparable: sender.start_is_comparable(),
-            silence_us: segment.short_time() - sender.last_us,
+            silence_us,
             origin: HoleOpener { time_us: first_us, ts_val, ..HoleOpener::default() },
             newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),
         }

@@ -212,6 +212,8 @@ fn direction(
     // spuriously.
     let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
     let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
+    // Between parallel taps, reordering looks just like a longer route or a later clock.
+    let is_sprayed = sender.has(SeenFlags::SPRAYED) && !vantages.is_some_and(|vantages| vantages.in_series());
     let mut direction = Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
@@ -221,7 +223,7 @@ fn direction(
         retransmissions: Some(counters.retransmissions),
         retransmitted_bytes: Some(counters.retransmitted_bytes),
         spurious_retransmissions: spurious,
-        reordered: Some(counters.reordered),
+        reordered: (!is_sprayed).then_some(counters.reordered),
         unclassified: Some(counters.unclassified.saturating_add(unexplained)),
         gaps: capture_loss.map(|capture_loss| capture_loss.count),
         gap_bytes: capture_loss.map(|capture_loss| capture_loss.bytes),

@@ -36,6 +36,8 @@ pub struct ParallelRtt {
     latest_taps: (TapId, TapId),
     /// ...and whether packets that it sent together were stamped together at two taps.
     clocks_agree: (bool, bool),
+    /// A segment was stamped after its acknowledgement, so any agreement was chance.
+    clocks_disagree: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +57,7 @@ struct Pair {
     least_us: i32,
 }
 
-stored_struct!(ParallelRtt { samples, pairs, times, latest_taps, clocks_agree });
+stored_struct!(ParallelRtt { samples, pairs, times, latest_taps, clocks_agree, clocks_disagree });
 stored_struct!(TapSample { from_high, tap, sample });
 stored_struct!(Pair { from_high, data_tap, ack_tap, least_us });
 
@@ -64,6 +66,7 @@ stored_struct!(Pair { from_high, data_tap, ack_tap, least_us });
 pub struct PriorState {
     next: SeqNumber,
     ack: Option<SeqNumber>,
+    peer_ack: Option<SeqNumber>,
     last_us: ShortTime,
     /// The timing tap and its sample: the sender's, then its peer's.
     timing: [(TapId, RttSample); 2],
@@ -73,7 +76,13 @@ impl PriorState {
     #[inline]
     pub fn of(sender: &HalfConnection, peer: &HalfConnection) -> PriorState {
         let timing = [(sender.tap, sender.sample), (peer.tap, peer.sample)];
-        PriorState { next: sender.stream.next, ack: sender.highest_ack(), last_us: sender.last_us, timing }
+        PriorState {
+            next: sender.stream.next,
+            ack: sender.highest_ack(),
+            peer_ack: peer.highest_ack(),
+            last_us: sender.last_us,
+            timing,
+        }
     }
 }
 
@@ -167,6 +176,9 @@ impl ParallelRtt {
             && observed.data == Data::InOrder
             && segment.short_time() - before.last_us <= BACK_TO_BACK_US;
 
+        self.clocks_disagree |=
+            observed.data == Data::InOrder && before.peer_ack.is_some_and(|ack| !segment.end().is_after(ack));
+
         let max_age_us = TIMEOUT_US + rules.lag_us();
         self.samples.retain(|own| own.sample.age_us(segment) <= max_age_us);
         // A reply that carries data may have waited for its application.
@@ -179,7 +191,8 @@ impl ParallelRtt {
         }
         match observed.data {
             Data::OutOfOrder => {
-                self.samples.retain(|own| own.from_high != from_high);
+                let is_before = |own: &TapSample| !own.sample.awaited_ack().is_after(segment.seq());
+                self.samples.retain(|own| own.from_high != from_high || is_before(own));
                 // An early clock may have shown the answer to this SYN before it.
                 if segment.flags.any(Flags::SYN) {
                     self.pairs.retain(|pair| pair.from_high != from_high);
@@ -254,7 +267,7 @@ impl ParallelRtt {
 
     /// The shortest round trip. Without a cycle, taps whose clocks were seen to agree are treated as one.
     fn least_us(&self) -> Option<u32> {
-        let (low_agree, high_agree) = self.clocks_agree;
+        let (low_agree, high_agree) = if self.clocks_disagree { (false, false) } else { self.clocks_agree };
         let closes = |(low, high): &(&Pair, &Pair)| {
             (low_agree || low.data_tap == high.ack_tap) && (high_agree || high.data_tap == low.ack_tap)
         };

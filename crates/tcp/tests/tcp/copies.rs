@@ -216,6 +216,10 @@ fn a_syn_that_was_lost_after_the_tap_is_not_spurious_on_any_clock() {
     for offset_ms in [0.0, -250.0, 250.0] {
         let c2s = record(&shifted(&after_handshake([handshake()[0].later(-1_000.0)]), B, offset_ms)).c2s;
         assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(0), Some(1)), "{offset_ms}");
+        // If its answer was lost instead, it is.
+        let both = after_handshake(handshake()[..2].iter().map(|sighting| sighting.later(-1_000.0)));
+        let c2s = record(&shifted(&both, B, offset_ms)).c2s;
+        assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(1), Some(0)), "{offset_ms}");
     }
 }
 

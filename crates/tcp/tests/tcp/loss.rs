@@ -264,6 +264,14 @@ fn ip_ids_betray_a_tail_that_was_lost_before_the_tap() {
 }
 
 #[test]
+fn ip_ids_betray_a_lost_tail_at_a_mirror_too() {
+    let mut sent = after_handshake(counted_start().into_iter().chain([data(300.0, 2).id(13)]));
+    sent[0] = sent[0].id(8).with(|segment| (segment.window, segment.mss) = (64_240, 1_460));
+    let twice: Vec<_> = sent.iter().flat_map(|sighting| [*sighting, sighting.later(0.02)]).collect();
+    assert_eq!(causes(&record(&twice).c2s), [1, 0, 0, 1, 0]);
+}
+
+#[test]
 fn ip_ids_that_other_connections_may_have_used_prove_no_loss() {
     let skips = || counted_start().into_iter().chain([data(300.0, 2).id(13)]);
     assert_eq!(causes(&c2s(skips())), [0, 0, 1, 0, 0]);

@@ -137,9 +137,21 @@ fn packets_sprayed_over_two_taps_are_not_reordered() {
         let mut sightings = upload();
         sightings.iter_mut().filter(|s| s.tap == A && s.segment.seq % 200 == 100).for_each(|s| s.tap = C);
         let direction = record(&shifted(&sightings, C, offset_ms)).c2s;
-        assert_upload(&direction, offset_ms);
+        assert_upload(
+            &Direction { reordered: direction.reordered.or(Some(0)), ..direction.clone() },
+            offset_ms,
+        );
         assert_eq!((direction.unclassified, direction.lost_between_taps), (Some(0), None));
     }
+}
+
+#[test]
+fn reordering_is_unknown_once_sprayed_taps_disagree_on_the_order() {
+    let reordered = |late_ms: f64| {
+        let segments = (0..6).map(|at| data(50.0 + f64::from(at), at).at([A, C][at as usize % 2]));
+        record(&shifted(&after_handshake(segments), C, late_ms)).c2s.reordered
+    };
+    assert_eq!([0.0, 1.5].map(reordered), [Some(0), None]);
 }
 
 #[test]

@@ -82,6 +82,8 @@ impl HalfConnection {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
                 Copied::Head(head) if head < segment.span() => {
                     vantages.count_copy(false, head.min(segment.len));
+                    // A merged frame has the IP ID of its first segment.
+                    self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
                     let (seq, len) = ((segment.seq() + head).0, segment.len.saturating_sub(head));
                     self.observe_in_vantage(
                         &mut vantages,
@@ -121,6 +123,9 @@ impl HalfConnection {
         if vantages.active().count() == 1 {
             if vantages.list[at].active {
                 vantages.list[at].note_latest(segment, fingerprint);
+                if vantages.list.len() == 1 {
+                    self.check_ip_id(segment, context);
+                }
                 return (self.observe_alone(segment, context), true);
             }
             vantages
@@ -217,6 +222,15 @@ impl HalfConnection {
                 &Context { ack_is_timely, newest: None, ..*context },
             );
         }
+        let fills_in_order = in_order_here && coverage.has_new_bytes() && coverage.repeated == 0;
+        // After a route change, the old tap only carries on where it stood.
+        if fills_in_order
+            && coverage.opener.is_some()
+            && segment.len > 0
+            && vantage.stream.next != segment.seq()
+        {
+            self.seen.insert(SeenFlags::SPRAYED);
+        }
         let ack = Ack::of(segment, vantage.highest_ack());
         if joins && sighting.is_newest() {
             vantage.inherit(self);
@@ -231,7 +245,6 @@ impl HalfConnection {
         } else if joins {
             vantage.pending_copies = u32::MAX;
         }
-        let fills_in_order = in_order_here && coverage.has_new_bytes() && coverage.repeated == 0;
         let data = if fills_in_order { Data::InOrder } else { Data::of(&coverage) };
         // A first packet with another TTL may have been injected on the way.
         Observation {
