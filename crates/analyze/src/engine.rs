@@ -58,13 +58,13 @@ pub fn run<W: RecordWriter>(
     budget: &Budget,
     writers: &mut [W],
 ) -> anyhow::Result<Outcome> {
-    let Analysis { mut taps, settings, mut progress, stop } = analysis;
+    let Analysis { mut taps, schedule, mut progress, stop, .. } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", budget.threads))?;
     let scratches: Vec<Mutex<PacketScratch>> =
         (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
     let mut shards: Vec<_> =
-        (0..SHARDS).map(|index| Shard::new(index, settings.rules, budget.table_bytes / SHARDS)).collect();
+        (0..SHARDS).map(|index| Shard::new(index, schedule.clone(), budget.table_bytes / SHARDS)).collect();
     let shards_per_writer = SHARDS / writers.len();
     // With few taps for the threads, reading is what everything waits for.
     let prepares = budget.threads <= 2 * taps.len();

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{bail, ensure};
-pub use crosstap_conntrack::Rules;
+pub use crosstap_conntrack::{Rules, Schedule};
 use crosstap_export::{Labels, PrefixGroups};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
@@ -67,6 +67,7 @@ pub struct Outcome {
 pub struct Analysis {
     taps: Vec<Tap>,
     settings: Settings,
+    schedule: Schedule,
     progress: Box<dyn FnMut(Progress) + Send>,
     stop: Arc<AtomicBool>,
 }
@@ -79,7 +80,18 @@ impl Analysis {
         if let Some(pair) = taps.windows(2).find(|pair| pair[0].name == pair[1].name) {
             bail!("two taps are named {:?}", pair[0].name);
         }
-        Ok(Analysis { taps, settings, progress: Box::new(|_| ()), stop: Arc::default() })
+        Ok(Analysis {
+            taps,
+            settings,
+            schedule: settings.rules.into(),
+            progress: Box::new(|_| ()),
+            stop: Arc::default(),
+        })
+    }
+
+    /// Replaces the settings' rules, to match a cluster whose timeouts were changed.
+    pub fn set_schedule(&mut self, schedule: Schedule) {
+        self.schedule = schedule;
     }
 
     /// Calls `progress` after every round.

@@ -3,6 +3,7 @@
 //! There is one rule: a silence ends a record at the first instant at which it is as long as the timeout of
 //! that instant. So a longer timeout spares what is still open, and a shorter one closes the overdue at once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_tcp::Rules;
@@ -48,6 +49,16 @@ impl Schedule {
     /// The period under which a tracker reaches `horizon_us`.
     pub fn at(&self, horizon_us: u64) -> Period {
         self.periods[begun(&self.periods, horizon_us).len() - 1]
+    }
+
+    pub fn rules_at(&self, horizon_us: u64) -> Rules {
+        self.rules(self.at(horizon_us))
+    }
+
+    /// The period of a packet at `time_us`. No step may reach beyond it.
+    pub fn period_around(&self, time_us: u64) -> Range<u64> {
+        let next = self.periods.partition_point(|period| period.from_us <= time_us);
+        self.periods[next - 1].from_us..self.periods.get(next).map_or(u64::MAX, |period| period.from_us)
     }
 
     /// The first instant at which a packet can no longer join a connection.

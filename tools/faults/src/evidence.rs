@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use crosstap_agent::history::{self, Event};
 use crosstap_config::{Config, Identity};
+use crosstap_conntrack::{Period, Rules, Schedule};
 use crosstap_export::{Labels, decode_records};
 use crosstap_packet::TapId;
 use crosstap_protocol::status::Status;
@@ -24,7 +25,7 @@ pub const CLUSTER: &str = "cluster";
 const SPOOLS: &str = "cluster/spool";
 /// The taps' `--history` files, under any names.
 pub const HISTORIES: &str = "histories";
-/// Each record file as it first appeared in the sink.
+/// Each record file and summary as it first appeared in the sink.
 pub const ARRIVED: &str = "arrived";
 pub const NOTES: &str = "notes.jsonl";
 pub const ARRIVALS: &str = "arrivals.jsonl";
@@ -105,6 +106,8 @@ pub struct Evidence {
     pub agents: Vec<Agent>,
     /// Each with the time at which its file reached the sink.
     pub records: Vec<(Record, u64)>,
+    /// Each with its path and the time at which it reached the sink.
+    pub summaries: Vec<(String, Vec<u8>, u64)>,
     pub altered_files: Vec<String>,
     pub spooled: Vec<Spooled>,
     pub samples: Vec<Sample>,
@@ -137,13 +140,17 @@ impl Evidence {
             }
         }
 
-        let (mut records, mut altered_files) = (Vec::new(), Vec::new());
+        let (mut records, mut summaries, mut altered_files) = (Vec::new(), Vec::new(), Vec::new());
         for Arrival { path, wall_us, altered } in read_lines(&dir.join(ARRIVALS))? {
             if altered {
                 altered_files.push(path);
                 continue;
             }
             let bytes = fs::read(dir.join(ARRIVED).join(&path)).context(path.clone())?;
+            if path.ends_with(".summary") {
+                summaries.push((path, bytes, wall_us));
+                continue;
+            }
             decode_records(bytes.into(), &mut labels, |record| records.push((record, wall_us)))
                 .context(path)?;
         }
@@ -158,6 +165,7 @@ impl Evidence {
             notes,
             agents,
             records,
+            summaries,
             altered_files,
             spooled,
             samples,
@@ -177,8 +185,23 @@ impl Evidence {
         set_us.unwrap_or(self.config.max_lag.as_micros() as u64)
     }
 
-    pub fn idle_us(&self) -> u64 {
-        self.config.idle_timeout.as_micros() as u64
+    /// The configuration's timeouts, and those that were set since.
+    pub fn schedule(&self) -> Schedule {
+        let Config { idle_timeout, resume_window, max_skew, .. } = self.config;
+        let [idle_timeout_us, resume_window_us, max_skew_us] =
+            [idle_timeout, resume_window, max_skew].map(|duration| duration.as_micros() as u64);
+        let mut schedule = Schedule::from(Rules { idle_timeout_us, resume_window_us, max_skew_us });
+        for note in &self.notes {
+            if let Note::Set { from_us, idle_timeout_us, resume_window_us, .. } = *note {
+                let old = schedule.latest();
+                schedule.change(Period {
+                    from_us,
+                    idle_timeout_us: idle_timeout_us.unwrap_or(old.idle_timeout_us),
+                    resume_window_us: resume_window_us.unwrap_or(old.resume_window_us),
+                });
+            }
+        }
+        schedule
     }
 }
 

@@ -1,4 +1,4 @@
-//! Records, from outside the cluster, when each record file reaches the sink and what `status` says.
+//! Records, from outside the cluster, when each record file and summary reaches the sink and what `status` says.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -67,8 +67,11 @@ impl Copier<'_> {
 
     async fn copy_new_files(&mut self) -> anyhow::Result<()> {
         let mut paths = self.sink.list(layout::RECORDS).await?;
+        paths.extend(self.sink.list(layout::SUMMARIES).await?);
         let wall_us = wall_us();
-        paths.retain(|path| path.ends_with(".parquet") && !self.copied.contains(path));
+        paths.retain(|path| {
+            (path.ends_with(".parquet") || path.ends_with(".summary")) && !self.copied.contains(path)
+        });
         for path in paths {
             let (bytes, copy) = (self.sink.get(&path).await?, self.dir.join(ARRIVED).join(&path));
             copy.parent().map(fs::create_dir_all).transpose()?;

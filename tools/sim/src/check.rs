@@ -3,20 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crosstap_export::{Labels, decode_records};
+use crosstap_export::decode_records;
 use crosstap_packet::FlowKey;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::runs;
-use crosstap_timing::SECOND;
+use crosstap_verify::{exposure_us, lost_tries_us};
 
-use crate::gaps::{Gap, UNCOMMITTED_US, every_give_up_has_a_cause, possible_gaps};
+use crate::deadlines::Deadlines;
+use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
 use crate::reference::Reference;
-use crate::scenario::Kind;
+use crate::summaries::is_inherent;
 use crate::world::World;
-
-/// What the promised 30 s leave after the default idle timeout and batch length.
-const ALLOWANCE_US: u64 = 30 * SECOND - 18 * SECOND - SECOND / 4;
 
 #[derive(Debug)]
 pub enum Violation {
@@ -24,6 +22,9 @@ pub enum Violation {
     Miscounted(String),
     Duplicate(String),
     Late(String),
+    /// The summaries differ from the records, or from those of the run without faults.
+    Misbooked(String),
+    LateSummary(String),
     /// A record that is not partial differs from the run without faults.
     SilentlyWrong(String),
     /// A record is partial although nothing was missing.
@@ -47,22 +48,23 @@ pub enum Violation {
 type Exported = BTreeMap<FlowKey, Vec<(Record, u64)>>;
 
 pub fn promises(world: &mut World) -> Result<(), Violation> {
-    let taps = world.workload.tap_names.iter().map(|name| (name.clone(), String::new()));
-    let mut labels = Labels::new(taps.collect(), Default::default());
+    let mut labels = world.workload.labels();
     let mut exported = Exported::new();
     for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let keep = |record| exported.entry(key_of(&record)).or_default().push((record, *arrived_us));
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
     }
     let records = || exported.values().flatten().map(|(record, _)| record);
+    world.figures.resumed_records = records().filter(|record| record.resumed_from_us.is_some()).count();
     world.figures.records = records().count();
     world.figures.partial_records = records().filter(|record| !record.partial_reasons.is_empty()).count();
 
     one_record_each(&exported)?;
     acknowledged_packets_count_once(world, &exported)?;
     // Its first packets bear the wrong time, and nothing can know.
-    if !world.scenario.misleads_a_tap() {
-        whole_records_are_right(world, &exported)?;
+    let reference = (!world.scenario.misleads_a_tap()).then(|| Reference::new(world));
+    if let Some(reference) = &reference {
+        whole_records_are_right(world, reference, &exported)?;
     }
     if world.scenario.wrong_clock.is_some() {
         world.only_wrong_clocks_cost_packets()?;
@@ -74,7 +76,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         exported.values().flatten().map(|(r, at_us)| (r.last_seen_us, world.capture_time_us(*at_us)));
     crate::lateness::none_is_uncounted(world, times_us)?;
     world.figures.worst_delay_us = records_are_on_time(world, &exported)?;
-    Ok(())
+    crate::summaries::check(world, &records().collect::<Vec<_>>(), reference.as_ref())
 }
 
 fn key_of(record: &Record) -> FlowKey {
@@ -139,14 +141,22 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
     Ok(())
 }
 
-fn whole_records_are_right(world: &World, exported: &Exported) -> Result<(), Violation> {
-    let mut reference: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    let Reference { records, undecided, ends_in_the_past } = Reference::new(world);
+fn whole_records_are_right(
+    world: &World,
+    reference: &Reference,
+    exported: &Exported,
+) -> Result<(), Violation> {
+    let &Reference { ref records, ref undecided, ends_in_the_past, .. } = reference;
+    let (mut reference, gaps) = (BTreeMap::<_, Vec<_>>::new(), possible_gaps(world));
+    let may_be_lost = |span_us: Range<u64>| {
+        world.scenario.cramped
+            || world.scenario.wrong_clock.is_some()
+            || span_us.start < world.abandoned_before_us
+            || gaps.iter().any(|gap| overlap(&gap.span_us, &span_us))
+    };
     records.iter().for_each(|record| reference.entry(key_of(record)).or_default().push(record));
     for (key, records) in exported.iter().filter(|(key, _)| !undecided.contains(key)) {
         let right = reference.get(key).map_or(&[][..], Vec::as_slice);
-        // These two come from the packets themselves, so the reference has them too.
-        let is_inherent = |reason| matches!(reason, PartialReason::Overflow | PartialReason::Ambiguous);
         let mut whole = records
             .iter()
             .map(|(record, _)| record)
@@ -154,6 +164,7 @@ fn whole_records_are_right(world: &World, exported: &Exported) -> Result<(), Vio
         let is_right = |record: &Record| {
             let closed_early = ends_in_the_past && record.ending == Ending::Idle;
             right.contains(&record)
+                || lost_tries_us(record, right).is_some_and(may_be_lost)
                 || (closed_early && right.contains(&&Record { ending: Ending::EndOfFeed, ..record.clone() }))
         };
         if let Some(record) = whole.find(|record| !is_right(record)) {
@@ -169,10 +180,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
     every_give_up_has_a_cause(world, &gaps)?;
     for records in exported.values() {
         let has_gap = |tap: usize| {
-            let is_near = |gap: &Range<u64>, r: &Record| {
-                gap.start < schedule.deadline_us(r.last_seen_us)
-                    && r.first_seen_us < schedule.deadline_us(gap.end)
-            };
+            let is_near = |gap: &Range<u64>, record| overlap(gap, &exposure_us(record, &schedule));
             gaps.iter().any(|Gap { tap: of, span_us, .. }| {
                 *of == tap && records.iter().any(|(record, _)| is_near(span_us, record))
             })
@@ -213,44 +221,13 @@ fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Viola
     Ok(())
 }
 
-/// A deadline runs from when the slowest tap was heard past the last packet, or was due to be given up on. A
-/// killed agent extends none. A record that could not be committed before a silence has the allowance after it.
 fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violation> {
-    let scenario = world.scenario;
-    if !scenario.live || scenario.storm {
-        return Ok(0);
-    }
-    // A tap on a narrow link falls behind by half of the time that passes.
-    let narrow = scenario.faults.iter().filter(|fault| fault.kind == Kind::TapNarrow);
-    let lags_us = world.tap_lag_us.iter().copied().chain(narrow.map(|fault| fault.for_us / 2));
-    let (lag_us, mut worst_us) = (lags_us.max().unwrap_or(0), 0);
-    let schedule = world.schedule_of_timeouts();
-    let waits_us = world.silences().into_iter().map(|silence| {
-        let until_us = silence.span_us.end.min(world.max_lag_reached_us(silence.span_us.start, 0).1 + SECOND);
-        world.capture_time_us(silence.span_us.start) - scenario.layout.step_us
-            ..world.capture_time_us(until_us)
-    });
-    let waits_us: Vec<_> = waits_us.collect();
+    let Some(deadlines) = Deadlines::of(world) else { return Ok(0) };
+    let (schedule, mut worst_us) = (world.schedule_of_timeouts(), 0);
     for (record, arrived_us) in exported.values().flatten() {
-        let arrived_us = world.capture_time_us(*arrived_us);
-        let closing_us =
-            schedule.deadline_us(record.last_seen_us) - record.last_seen_us + scenario.layout.step_us;
-        let passed_us = record.last_seen_us + lag_us;
-        let start_after = |wait_us: &Range<u64>| match wait_us.start {
-            from_us if from_us <= passed_us => wait_us.end,
-            from_us if from_us <= passed_us + closing_us + UNCOMMITTED_US => wait_us.end - closing_us,
-            _ => 0,
-        };
-        let start_us = waits_us.iter().map(start_after).fold(passed_us, u64::max);
-        let was_held = scenario.faults.iter().filter(|fault| fault.kind.stops_export()).any(|fault| {
-            let from_us = world.capture_time_us(fault.at_us);
-            (from_us..from_us + fault.for_us + 10 * SECOND).contains(&arrived_us)
-        });
-        let delay_us = if was_held { 0 } else { arrived_us.saturating_sub(start_us) };
-        if delay_us > closing_us + ALLOWANCE_US {
-            return Err(Violation::Late(format!("{delay_us} us after its deadline began: {record:?}")));
-        }
-        worst_us = worst_us.max(delay_us);
+        let idle_us = schedule.deadline_us(record.last_seen_us) - record.last_seen_us;
+        let late = |delay_us| Violation::Late(format!("{delay_us} us after its deadline began: {record:?}"));
+        worst_us = worst_us.max(deadlines.delay_us(record.last_seen_us, idle_us, *arrived_us).map_err(late)?);
     }
     Ok(worst_us)
 }

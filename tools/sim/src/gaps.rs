@@ -146,3 +146,7 @@ fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
         dropped.step_start_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
     })
 }
+
+pub fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+    a.start < b.end && b.start < a.end
+}

@@ -9,6 +9,7 @@ mod backlog;
 mod check;
 mod clocks;
 mod copies;
+mod deadlines;
 mod disk;
 mod faults;
 mod gaps;
@@ -25,6 +26,7 @@ mod scenario;
 mod settings;
 mod silence;
 mod sink;
+mod summaries;
 #[cfg(test)]
 mod waiting;
 mod workload;

@@ -28,14 +28,18 @@ fn main() -> ExitCode {
 }
 
 fn seeds(first: u64, count: u64) -> ExitCode {
-    let [taken, failed, worst_delay_us] = [0; 3].map(AtomicU64::new);
+    let [taken, failed, worst_delay_us, resumed, whole] = [0; 5].map(AtomicU64::new);
     let work = || {
         while let offset = taken.fetch_add(1, Relaxed)
             && offset < count
         {
             let seed = first + offset;
             match check(seed) {
-                Ok(figures) => _ = worst_delay_us.fetch_max(figures.worst_delay_us, Relaxed),
+                Ok(figures) => {
+                    worst_delay_us.fetch_max(figures.worst_delay_us, Relaxed);
+                    resumed.fetch_add(figures.resumed_records as u64, Relaxed);
+                    whole.fetch_add(figures.is_whole.into(), Relaxed);
+                }
                 Err(failure) => {
                     failed.fetch_add(1, Relaxed);
                     println!("seed {seed}: {failure:.200}");
@@ -47,6 +51,7 @@ fn seeds(first: u64, count: u64) -> ExitCode {
     std::thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
     let failed = failed.into_inner();
     println!("the worst record's delay was {:.1} s", worst_delay_us.into_inner() as f64 / 1e6);
+    println!("{resumed:?} records resumed a connection; in {whole:?} seeds nothing was missing");
     println!("{} passed, {failed} failed", count - failed);
     ExitCode::from(u8::from(failed > 0))
 }

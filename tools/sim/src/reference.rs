@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_cluster::state::ClusterState;
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{Output, Scratch, Tracker};
+use crosstap_export::{Exporter, seal};
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::Record;
+use crosstap_record::{Booking, Record};
 use crosstap_slice::runs;
+use crosstap_verify::Summaries;
 
 use crate::workload::HASH_KEY;
 use crate::world::World;
@@ -36,6 +38,7 @@ impl Declarations {
 
 pub struct Reference {
     pub records: Vec<Record>,
+    pub summaries: Summaries,
     /// Keys with packets that a tap sent after the time of its retirement, and that got no answer.
     pub undecided: BTreeSet<FlowKey>,
     /// Whether an order put the end of all feeds in time that shards had already passed.
@@ -79,8 +82,8 @@ impl Reference {
         };
         let (mut tracker, mut scratch) =
             (Tracker::new(world.schedule_of_timeouts(), HASH_KEY), Scratch::default());
-        let mut records = Vec::new();
-        let out = &mut |record: &Record| records.push(record.clone());
+        let mut kept = Kept { records: Vec::new(), exporter: Exporter::new(world.workload.labels().into()) };
+        let out = &mut kept;
         for (step_us, slices) in steps.into_iter().filter(|(_, slices)| !slices.is_empty()) {
             tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, &slices, out);
         }
@@ -89,6 +92,30 @@ impl Reference {
             world.raft.cluster.taps.iter().any(|tap| {
                 !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
             });
-        Reference { records, undecided, ends_in_the_past }
+        let Kept { records, mut exporter } = kept;
+        let files = seal("reference", vec![exporter.cut()]);
+        let summaries = Summaries::of(files.iter().map(|file| (file.path.as_str(), &file.bytes[..], 0)));
+        Reference {
+            records,
+            summaries: summaries.expect("they were just written"),
+            undecided,
+            ends_in_the_past,
+        }
+    }
+}
+
+struct Kept {
+    records: Vec<Record>,
+    exporter: Exporter,
+}
+
+impl Output for Kept {
+    fn record(&mut self, record: &Record) {
+        self.records.push(record.clone());
+        self.exporter.push_booked(record);
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.exporter.book(booking);
     }
 }

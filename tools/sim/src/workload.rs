@@ -1,5 +1,6 @@
 //! The taps' batches.
 
+use crosstap_export::Labels;
 use crosstap_packet::{Frame, Parser};
 use crosstap_slice::{Batch, Batcher, Sharding};
 use crosstap_traffic::{Block, Profile, Traffic};
@@ -41,6 +42,13 @@ impl Workload {
             .map(|tap| scenario.wrong_clock.as_ref().map_or(Vec::new(), |_| frames(&traffic, tap)));
         let (start_us, end_us) = (profile.start_us(), profile.end_us());
         Workload { start_us, end_us, tap_names: traffic.tap_names(), batches, frames: frames.collect() }
+    }
+
+    pub fn labels(&self) -> Labels {
+        Labels::new(
+            self.tap_names.iter().map(|name| (name.clone(), String::new())).collect(),
+            Default::default(),
+        )
     }
 }
 

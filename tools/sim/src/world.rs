@@ -85,6 +85,9 @@ pub struct Figures {
     pub simulated_us: u64,
     pub records: usize,
     pub partial_records: usize,
+    pub resumed_records: usize,
+    /// Whether nothing was missing, so that every row of the summaries was compared.
+    pub is_whole: bool,
     pub worst_delay_us: u64,
     /// The longest time for which some shard had no running owner.
     pub longest_failover_us: u64,

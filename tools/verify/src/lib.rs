@@ -5,7 +5,9 @@ mod compare;
 mod entry;
 mod judge;
 mod report;
+mod resumption;
 mod scan;
+mod summaries;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,7 +23,9 @@ use crosstap_traffic::{Block, Sample, Traffic, key_hash};
 use entry::Entry;
 use rayon::prelude::*;
 pub use report::{Agreement, Fault, Measure, Report, Totals};
+pub use resumption::{exposure_us, lost_tries_us};
 use scan::Scanner;
+pub use summaries::Summaries;
 
 /// What to check, and what the run allows.
 #[derive(Clone, Copy, Debug)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crosstap_conntrack::{Output, Rules, Scratch, Tracker};
+use crosstap_conntrack::{Output, Rules, Period, Schedule, Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::{Booking, Record};
 use crosstap_slice::{Encoder, Grid, Sharding};
@@ -19,7 +19,7 @@ pub struct Shard {
     pub deltas: VecDeque<(u64, Vec<u8>)>,
     pub records: Vec<Record>,
     pub sums: Sums,
-    rules: Rules,
+    schedule: Schedule,
     budget_bytes: usize,
     scratch: Scratch,
 }
@@ -41,15 +41,16 @@ impl Shard {
         Shard::with_rules(RULES)
     }
 
-    pub fn with_rules(rules: Rules) -> Shard {
-        let mut tracker = Tracker::new(rules, HASH_KEY);
+    pub fn with_rules(rules: impl Into<Schedule>) -> Shard {
+        let schedule = rules.into();
+        let mut tracker = Tracker::new(schedule.clone(), HASH_KEY);
         tracker.keep_deltas();
         Shard {
             tracker,
+            schedule,
             deltas: VecDeque::new(),
             records: Vec::new(),
             sums: Sums::default(),
-            rules,
             budget_bytes: usize::MAX,
             scratch: Scratch::default(),
         }
@@ -96,13 +97,13 @@ impl Shard {
         let mut delta = Vec::new();
         self.tracker.take_delta(&mut delta);
         self.deltas.push_back((horizon_us, delta));
-        self.deltas.retain(|(taken_us, _)| taken_us + self.rules.idle_timeout_us > horizon_us);
+        self.deltas.retain(|(taken_us, _)| *taken_us >= self.schedule.silent_before_us(horizon_us));
     }
 
     /// Replaces the tracker by one restored from the deltas. Call it right after a commit.
     pub fn fail_over(&mut self) {
         let deltas: Vec<&[u8]> = self.deltas.iter().map(|(_, delta)| &delta[..]).collect();
-        let restored = Tracker::restore(self.rules, HASH_KEY, &deltas).unwrap();
+        let restored = Tracker::restore(self.schedule.clone(), HASH_KEY, &deltas).unwrap();
         assert_eq!(restored.stats(), self.tracker.stats());
         self.tracker = restored;
         self.tracker.set_budget(self.budget_bytes);
@@ -125,6 +126,8 @@ pub struct Plan {
     /// How long before it begins an outage is declared.
     pub notice_us: u64,
     pub budget_bytes: usize,
+    /// Later timeouts, each from a time between steps.
+    pub changes: Vec<Period>,
     pub seed: u64,
 }
 
@@ -137,6 +140,7 @@ impl Plan {
             chances: [rng.random(), rng.random(), rng.random::<f64>().powi(3)],
             notice_us: *[0, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
             budget_bytes: usize::MAX,
+            changes: Vec::new(),
             seed: rng.random(),
         }
     }
@@ -156,13 +160,15 @@ impl Plan {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let sharding = Sharding::new(HASH_KEY, self.shards);
         let (mut records, mut sums) = (Vec::new(), Sums::default());
+        let mut schedule = Schedule::from(self.rules);
+        self.changes.iter().for_each(|&period| schedule.change(period));
         for number in 0..self.shards {
             let own: Vec<_> = sightings
                 .iter()
                 .copied()
                 .filter(|(_, packet)| sharding.shard_of(&packet.key) == number)
                 .collect();
-            let mut shard = Shard::with_rules(self.rules);
+            let mut shard = Shard::with_rules(schedule.clone());
             shard.set_budget(self.budget_bytes);
             let mut undeclared = outages.to_vec();
             let mut declare = |shard: &mut Shard, before_us: u64| {
@@ -182,7 +188,8 @@ impl Plan {
                 }
                 if commits {
                     // Now and then the horizon is a little behind what has been analysed.
-                    shard.commit(if advances || rng.random() { step.end } else { step.start });
+                    let is_change = schedule.period_around(step.start).start == step.start;
+                    shard.commit(if advances || rng.random() || is_change { step.end } else { step.start });
                     if fails {
                         shard.fail_over();
                     }

@@ -82,11 +82,15 @@ impl Excuses {
         Ok(excuses)
     }
 
+    /// The capture time that each tap may have lost.
+    pub fn gaps_us(&self) -> impl Iterator<Item = (TapId, Range<u64>)> {
+        let silences = self.silences.iter().filter(|silence| silence.may_be_given_up);
+        let given_up = silences.map(|Silence { tap, span_us, .. }| (*tap, widen(span_us.start, span_us.end)));
+        self.gaps.iter().cloned().chain(given_up)
+    }
+
     pub fn allows_gap(&self, tap: TapId, window: &Range<u64>) -> bool {
-        let mut silences =
-            self.silences.iter().filter(|silence| silence.tap == tap && silence.may_be_given_up);
-        self.was_down(tap, window)
-            || silences.any(|Silence { span_us, .. }| overlap(&widen(span_us.start, span_us.end), window))
+        self.gaps_us().any(|(of, gap)| of == tap && overlap(&gap, window))
     }
 
     pub fn was_down(&self, tap: TapId, window: &Range<u64>) -> bool {

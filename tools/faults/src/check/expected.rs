@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use crosstap_analyze::{Analysis, Rules, Settings, Tap};
+use crosstap_analyze::{Analysis, Settings, Tap};
+use crosstap_conntrack::Schedule;
+use crosstap_export::decode_records;
 use crosstap_packet::{FlowKey, Packet, Segment, TapId};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
+use crosstap_sink::Sink;
 use crosstap_slice::{Grid, Intake, Slice, runs};
 use crosstap_traffic::Block;
+use crosstap_verify::Summaries;
 
 use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
@@ -31,13 +35,14 @@ pub struct ExpectedSightings {
     pub abandoned: bool,
 }
 
-#[derive(Default)]
 pub struct Expected {
+    pub schedule: Schedule,
     pub owed: HashMap<FlowKey, ExpectedSightings>,
     /// By shard and tap, in order: for each slice that lost packets, the time of one of them.
     pub lost_us: BTreeMap<(u16, TapId), Vec<u64>>,
-    /// The records of the fault-free run.
+    /// The records and summaries of the fault-free run.
     pub reference: Vec<Record>,
+    pub summaries: Summaries,
 }
 
 impl Expected {
@@ -47,7 +52,13 @@ impl Expected {
         excuses: &Excuses,
         verdict: &mut Verdict,
     ) -> anyhow::Result<Expected> {
-        let mut expected = Expected::default();
+        let mut expected = Expected {
+            schedule: evidence.schedule(),
+            owed: HashMap::new(),
+            lost_us: BTreeMap::new(),
+            reference: Vec::new(),
+            summaries: Summaries::default(),
+        };
         let mut unseen = slices.clone();
         let mut taps = Vec::new();
         let mut spooled: HashMap<_, Vec<_>> = HashMap::new();
@@ -72,18 +83,32 @@ impl Expected {
         for id in unseen.into_keys() {
             verdict.require(false, Check::Books, || format!("{} is not in the traffic", name(evidence, id)));
         }
-        let max_skew_us = evidence.config.max_skew.as_micros() as u64;
-        let rules = Rules {
-            idle_timeout_us: evidence.idle_us(),
-            resume_window_us: evidence.config.resume_window.as_micros() as u64,
-            max_skew_us,
-        };
-        let settings = Settings { rules, threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };
-        Analysis::new(taps, settings)?.for_each(|record| {
-            expected.reference.push(record.clone());
-            Ok(())
-        })?;
+        expected.analyse(evidence, taps)?;
         Ok(expected)
+    }
+
+    /// Takes the records and summaries that `analyze` writes.
+    fn analyse(&mut self, evidence: &Evidence, taps: Vec<Tap>) -> anyhow::Result<()> {
+        let settings =
+            Settings { rules: self.schedule.rules_at(0), threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };
+        let (mut analysis, dir) = (Analysis::new(taps, settings)?, tempfile::tempdir()?);
+        analysis.set_schedule(self.schedule.clone());
+        let (address, mut labels) =
+            (dir.path().to_string_lossy(), crosstap_verify::labels(&evidence.traffic));
+        analysis.export(&address, labels.clone())?;
+        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+        let mut files = Vec::new();
+        for path in runtime.block_on(Sink::open_existing(&address)?.list(""))? {
+            let bytes = std::fs::read(dir.path().join(&path))?;
+            match path.ends_with(".parquet") {
+                true => decode_records(bytes.into(), &mut labels, |record| self.reference.push(record))?,
+                false => files.push((path, bytes)),
+            }
+        }
+        self.reference.sort_by_key(|record| record.first_seen_us);
+        let summaries = Summaries::of(files.iter().map(|(path, bytes)| (path.as_str(), &bytes[..], 0)));
+        self.summaries = summaries.map_err(anyhow::Error::msg)?;
+        Ok(())
     }
 
     fn take_slice(
@@ -114,7 +139,7 @@ impl Expected {
         }
         for Packet { key, segment } in kept {
             let owed = self.owed.entry(*key).or_default();
-            let open_us = segment.time_us..segment.time_us + evidence.idle_us();
+            let open_us = segment.time_us..self.schedule.deadline_us(segment.time_us);
             owed.abandoned |= excuses.allows_lost_state(&open_us);
             let side = segment.sender as usize;
             for tally in [Some(&mut owed.most), ack.map(|_| &mut owed.least)].into_iter().flatten() {

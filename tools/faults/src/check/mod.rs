@@ -6,6 +6,7 @@ mod expected;
 mod losses;
 mod records;
 mod status;
+mod summaries;
 mod timing;
 
 use std::collections::BTreeMap;
@@ -44,6 +45,10 @@ pub enum Check {
     Status,
     /// Every record is in the sink on time.
     Deadline,
+    /// The summaries add up to the records, and equal the fault-free run's where no tap had a gap.
+    Summaries,
+    /// Packets and connections are in a summary in the sink on time.
+    SummaryDeadline,
     /// Every shard answers taps again soon after a node has failed.
     Failover,
 }
@@ -55,6 +60,9 @@ pub struct Verdict {
     pub partial_records: u64,
     /// From a record's last packet to the sink.
     pub worst_delay_us: u64,
+    /// From a packet to its summary in the sink.
+    pub worst_booking_delay_us: u64,
+    pub resumed_records: u64,
     /// Records that were open when a tap fell silent, and missed their deadline by the wait for it.
     pub held_records: u64,
     /// As `status` counts them.
@@ -85,6 +93,7 @@ pub fn check(evidence: &Evidence) -> anyhow::Result<Verdict> {
     losses::check_spools(evidence, &mut verdict);
     timing::check_deadline(evidence, &excuses, &mut verdict);
     timing::check_failover(evidence, &mut verdict);
+    summaries::check(evidence, &expected, &excuses, &mut verdict)?;
     status::check(evidence, &excuses, &mut verdict);
     Ok(verdict)
 }
@@ -108,9 +117,11 @@ impl fmt::Display for Verdict {
         let Verdict { acknowledged_packets, records, partial_records, .. } = self;
         write!(
             f,
-            "{}: {acknowledged_packets} packets, {records} records, {partial_records} partial, worst delay {:.1} s",
+            "{}: {acknowledged_packets} packets, {records} records, {partial_records} partial, {} resumed, worst delay {:.1} s, of a summary {:.1} s",
             if self.passed() { "passed" } else { "FAILED" },
-            seconds(self.worst_delay_us)
+            self.resumed_records,
+            seconds(self.worst_delay_us),
+            seconds(self.worst_booking_delay_us)
         )?;
         if self.late_records + self.spooled_packets > 0 {
             write!(f, "\n  {} records late, {} packets spooled", self.late_records, self.spooled_packets)?;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_verify::{exposure_us, lost_tries_us};
 
 use super::excuses::Excuses;
 use super::expected::{Expected, ExpectedSightings, Sightings};
@@ -28,6 +29,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
     for (record, _) in &evidence.records {
         keys.entry(key_of(record).0).or_default().exported.push(record);
         verdict.records += 1;
+        verdict.resumed_records += u64::from(record.resumed_from_us.is_some());
         verdict.partial_records += u64::from(!record.partial_reasons.is_empty());
     }
     for record in &expected.reference {
@@ -42,10 +44,10 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         exported.sort_by_key(|record| record.first_seen_us);
         judge.counted_once(key, exported);
         judge.one_record(exported, reference);
-        for record in exported {
+        for record in exported.iter() {
             judge.whole_is_right(record, reference);
             judge.gap_is_marked(key, record);
-            judge.partial_has_cause(record, reference);
+            judge.partial_has_cause(record, exported, reference);
         }
     }
 }
@@ -75,7 +77,7 @@ impl Judge<'_> {
             let is_copy = exported[..=at].contains(&later);
             let is_split = reference.len() == 1
                 && earlier.ending != Ending::Evicted
-                && later.first_seen_us < earlier.last_seen_us + self.evidence.idle_us();
+                && later.first_seen_us < self.expected.schedule.deadline_us(earlier.last_seen_us);
             self.verdict.require(!is_copy && !is_split, Check::OneRecord, || {
                 format!(
                     "one connection is {} and {}",
@@ -87,7 +89,15 @@ impl Judge<'_> {
     }
 
     fn whole_is_right(&mut self, record: &Record, reference: &[&Record]) {
-        let is_right = !record.partial_reasons.is_empty() || reference.contains(&record);
+        let may_be_lost = |span_us| {
+            let (excuses, mut taps) = (self.excuses, 0..self.evidence.profile.taps() as TapId);
+            excuses.memory_short
+                || excuses.allows_lost_state(&span_us)
+                || taps.any(|tap| excuses.allows_gap(tap, &span_us))
+        };
+        let is_right = !record.partial_reasons.is_empty()
+            || reference.contains(&record)
+            || lost_tries_us(record, reference).is_some_and(may_be_lost);
         self.verdict.require(is_right, Check::WholeIsRight, || {
             let nearest =
                 reference.iter().min_by_key(|other| other.first_seen_us.abs_diff(record.first_seen_us));
@@ -102,10 +112,13 @@ impl Judge<'_> {
     fn gap_is_marked(&mut self, key: &FlowKey, record: &Record) {
         let shard = self.evidence.sharding.shard_of(key);
         // An evicted record is partial as it is, and closes before it can know of a later gap.
-        let until_us =
-            record.last_seen_us + if record.ending == Ending::Evicted { 0 } else { self.evidence.idle_us() };
+        let until_us = match record.ending {
+            Ending::Evicted => record.last_seen_us,
+            _ => self.expected.schedule.deadline_us(record.last_seen_us),
+        };
+        let from_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
         for (&(_, tap), lost_us) in self.expected.lost_us.range((shard, 0)..=(shard, TapId::MAX)) {
-            let next_us = lost_us.get(lost_us.partition_point(|&time_us| time_us < record.first_seen_us));
+            let next_us = lost_us.get(lost_us.partition_point(|&time_us| time_us < from_us));
             let is_marked =
                 record.partial_reasons.contains(PartialReason::TapGap) && record.missing_taps.contains(&tap);
             self.verdict.require(
@@ -116,17 +129,20 @@ impl Judge<'_> {
         }
     }
 
-    fn partial_has_cause(&mut self, record: &Record, reference: &[&Record]) {
+    fn partial_has_cause(&mut self, record: &Record, exported: &[&Record], reference: &[&Record]) {
         let Judge { evidence, excuses, .. } = *self;
         // The packets of a connection whose port was reused could have joined its neighbours too.
-        let reach_us = |record: &Record| {
-            record.first_seen_us - evidence.idle_us()..record.last_seen_us + evidence.idle_us()
-        };
+        let reach_us = |record: &Record| exposure_us(record, &self.expected.schedule);
         let mut window = reach_us(record);
         for neighbour in reference.iter().rev().filter(|_| reference.len() > 1) {
             if window.contains(&neighbour.last_seen_us) {
                 window.start = window.start.min(reach_us(neighbour).start);
             }
+        }
+        // A later piece is as exposed as the first.
+        if let Some(first) = exported.iter().find(|first| Some(first.first_seen_us) == record.resumed_from_us)
+        {
+            window.start = window.start.min(reach_us(first).start);
         }
         for reason in record.partial_reasons.iter() {
             let (check, has_cause) = match reason {

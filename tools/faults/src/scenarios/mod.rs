@@ -36,6 +36,8 @@ const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
 const SITE: Setup = Setup { tap_site: true, seconds: 85, ..ISOLATED };
 const SITE_AWAY: Setup = Setup { seconds: 125, ..SITE };
 const SERIES: Setup = Setup { seconds: series::SECONDS, ..ISOLATED };
+/// 100 connections a second fall silent, each time for up to 50 s.
+const SILENCES: Setup = Setup { traffic: ",silent=100,silence=50s", ..LONG };
 /// The budget leaves the tables 12 MiB.
 const SYN_BURST: Setup =
     Setup { nodes: 3, memory: "82MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
@@ -63,6 +65,19 @@ pub const ALL: &[Scenario] = &[
         settings::max_lag(rig, "40s", 25)
     }),
     scenario("set-max-lag-shorter", USUAL, |rig| settings::max_lag(rig, "8s", 20)),
+    scenario("set-timeouts-longer", SILENCES, |rig| settings::timeouts(rig, [["40s", "5s"], ["45s", "10m"]])),
+    scenario("set-timeouts-shorter", SILENCES, |rig| settings::timeouts(rig, [["5s", "20s"], ["2s", "0s"]])),
+    scenario("resume-and-kill", SILENCES, nodes::kill_while_dormant),
+    scenario("resume-after-gap", SILENCES, |rig| taps::die_with(rig, Leader)),
+    scenario(
+        "resume-after-eviction",
+        Setup {
+            traffic: ",silent=100,silence=50s,burst=60k,burst-at=25s,burst-for=20s",
+            seconds: 105,
+            ..SYN_BURST
+        },
+        nodes::kill_while_dormant,
+    ),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),

@@ -33,6 +33,17 @@ pub fn restart(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
     await_return(rig, &node)
 }
 
+/// By then silent connections have outlived the deltas that they were last open in.
+pub fn kill_while_dormant(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT + 20);
+    let node = kill_now(rig, Role::Leader)?;
+    rig.at(FAULT_AT + 30);
+    rig.process(&node).start()?;
+    await_return(rig, &node)?;
+    rig.at(FAULT_AT + 50);
+    kill_now(rig, Role::Follower).map(drop)
+}
+
 pub fn pause(rig: &mut Rig, role: Role, seconds: u64) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let node = pick(rig, role)?;

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use crosstap_agent::wall_us;
 
-use super::{FAULT_AT, taps};
+use super::{FAULT_AT, Role, await_return, nodes, taps};
 use crate::evidence::Note;
 use crate::rig::Rig;
 
@@ -16,6 +16,23 @@ pub fn max_lag(rig: &mut Rig, max_lag: &str, stall_seconds: u64) -> anyhow::Resu
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
     rig.note(Note::Outage { from_us, until_us: wall_us() })?;
     taps::stall(rig, stall_seconds)
+}
+
+/// Each change is an idle timeout and a resume window. The leader dies before the first holds, and another node
+/// just after the second has begun to.
+pub fn timeouts(rig: &mut Rig, changes: [[&str; 2]; 2]) -> anyhow::Result<()> {
+    for ([idle_timeout, resume_window], (second, delay, role)) in
+        changes.into_iter().zip([(FAULT_AT + 8, 1, Role::Leader), (FAULT_AT + 40, 5, Role::Follower)])
+    {
+        rig.at(second);
+        set(rig, &["--idle-timeout", idle_timeout, "--resume-window", resume_window])?;
+        rig.at(second + delay);
+        let node = nodes::kill_now(rig, role)?;
+        rig.at(second + delay + 6);
+        rig.process(&node).start()?;
+        await_return(rig, &node)?;
+    }
+    Ok(())
 }
 
 /// Notes the options as they were given, and from the cluster only the time from which they hold.

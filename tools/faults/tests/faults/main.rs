@@ -9,7 +9,7 @@ use crosstap_faults::scenarios;
 
 const TRAFFIC: &str = "carrier,taps=4,skew=0,pps=5k,packets=30";
 /// A busy machine can fail these, so only `crosstap-faults run` holds the cluster to them.
-const TIMED: [Check; 2] = [Check::Deadline, Check::Failover];
+const TIMED: [Check; 3] = [Check::Deadline, Check::SummaryDeadline, Check::Failover];
 
 fn play(name: &str) -> anyhow::Result<Evidence> {
     let (scenario, folder) = (scenarios::find(name)?, tempfile::tempdir()?);
@@ -34,8 +34,15 @@ fn assert_right(name: &str, evidence: &Evidence) -> Verdict {
 /// One test, so that the scenarios, which mostly wait, run side by side on any number of cores.
 #[test]
 fn promises_hold_through_crashes_and_a_tampered_history_is_caught() {
-    let names = ["restart-leader", "kill-all", "tap-and-owner-die", "tap-stalled-12s", "set-max-lag-shorter"];
-    let [leader, all, tap, stalled, refused] = std::thread::scope(|scope| {
+    let names = [
+        "restart-leader",
+        "kill-all",
+        "tap-and-owner-die",
+        "tap-stalled-12s",
+        "set-max-lag-shorter",
+        "set-timeouts-shorter",
+    ];
+    let [leader, all, tap, stalled, refused, resumed] = std::thread::scope(|scope| {
         names.map(|name| scope.spawn(move || play(name))).map(|run| run.join().unwrap().unwrap())
     });
     assert_eq!(assert_right(names[0], &leader).partial_records, 0);
@@ -44,6 +51,8 @@ fn promises_hold_through_crashes_and_a_tampered_history_is_caught() {
     let verdict = assert_right(names[2], &tap);
     assert!((1..verdict.records).contains(&verdict.partial_records), "{verdict}");
     assert!(assert_right(names[4], &refused).spooled_packets > 0);
+    assert!(assert_right(names[5], &resumed).resumed_records > 100);
+    tampered::each_is_caught(tampered::OF_WHOLE_RUNS, &resumed);
     tampered::each_is_caught(tampered::OF_RECORDS, &tap);
     tampered::each_is_caught(tampered::OF_SPOOLS, &refused);
 }

@@ -1,6 +1,8 @@
 //! Changes to the evidence of real runs, each of which one checker must catch.
 
 use crosstap_agent::history::Event;
+use crosstap_export::layout::minute_of;
+use crosstap_export::summary::commit_file;
 use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Evidence, Note};
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -113,6 +115,32 @@ pub const OF_SPOOLS: &[Tampering] = &[
         taps.for_each(|tap| tap.waived_us = None);
     }),
 ];
+
+/// These need a run with nothing missing, in which connections resumed.
+pub const OF_WHOLE_RUNS: &[Tampering] = &[
+    ("a connection is not known again", Check::WholeIsRight, |evidence| {
+        records(evidence, false).find_map(|record| record.resumed_from_us.take()).unwrap();
+    }),
+    ("a summary is lost", Check::Summaries, |evidence| {
+        _ = evidence.summaries.remove(largest_summary(evidence))
+    }),
+    ("a summary is there twice", Check::Summaries, |evidence| {
+        evidence.summaries.push(evidence.summaries[largest_summary(evidence)].clone())
+    }),
+    ("a summary is in the wrong minute", Check::Summaries, |evidence| {
+        let (at, minute) = (largest_summary(evidence), minute_of(evidence.profile.end_us()) + 1);
+        let file = commit_file(minute, "moved", vec![evidence.summaries[at].1.clone()]);
+        (evidence.summaries[at].0, evidence.summaries[at].1) = (file.path, file.bytes.into());
+    }),
+    ("a summary is late", Check::SummaryDeadline, |evidence| {
+        let at = largest_summary(evidence);
+        evidence.summaries[at].2 += 90 * SECOND;
+    }),
+];
+
+fn largest_summary(evidence: &Evidence) -> usize {
+    (0..evidence.summaries.len()).max_by_key(|&at| evidence.summaries[at].1.len()).unwrap()
+}
 
 pub fn each_is_caught(tamperings: &[Tampering], honest: &Evidence) {
     let failures =

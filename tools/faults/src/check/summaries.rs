@@ -1,0 +1,46 @@
+//! Whether the summaries count everything once, in the right minute, and in time.
+
+use crosstap_verify::Summaries;
+
+use super::excuses::Excuses;
+use super::expected::Expected;
+use super::timing::{DEFAULT_IDLE_US, Deadlines};
+use super::{Check, Verdict, into_run};
+use crate::evidence::Evidence;
+
+pub fn check(
+    evidence: &Evidence,
+    expected: &Expected,
+    excuses: &Excuses,
+    verdict: &mut Verdict,
+) -> anyhow::Result<()> {
+    let files =
+        evidence.summaries.iter().map(|(path, bytes, arrival_us)| (path.as_str(), &bytes[..], *arrival_us));
+    let summaries = Summaries::of(files).map_err(anyhow::Error::msg)?;
+    // What an operator has given up was booked in part.
+    if !excuses.lost_state.is_empty() {
+        return Ok(());
+    }
+    let records = || evidence.records.iter().map(|(record, _)| record);
+    let gaps_us: Vec<_> = excuses.gaps_us().map(|(_, gap)| gap).chain(excuses.memory_short.then_some(0..u64::MAX)).collect();
+    let differences = match gaps_us.is_empty() {
+        true => summaries.differences(&expected.summaries),
+        false => summaries.differences_in_traffic(&expected.summaries, &gaps_us, &records().collect::<Vec<_>>()),
+    };
+    for difference in summaries.differences_from_records(records()).into_iter().chain(differences) {
+        verdict.require(false, Check::Summaries, || difference);
+    }
+
+    // Unlike a record's, this deadline does not move with the idle timeout.
+    let deadlines = Deadlines::new(evidence, excuses);
+    for (time_us, arrival_us) in summaries.arrivals_us(records()) {
+        verdict.worst_booking_delay_us =
+            verdict.worst_booking_delay_us.max(arrival_us.saturating_sub(time_us));
+        let (_, held_us) = deadlines.due_us(time_us, DEFAULT_IDLE_US, arrival_us);
+        verdict.require(arrival_us <= held_us, Check::SummaryDeadline, || {
+            let [time, arrival] = [time_us, arrival_us].map(|us| into_run(evidence, us));
+            format!("what happened by {time} was in a summary only at {arrival}")
+        });
+    }
+    Ok(())
+}
