@@ -69,11 +69,19 @@ impl Summaries {
 
     /// Where the packets and bytes differ in a minute that none of `gaps_us` can have changed. A later gap only
     /// moves them from what is used to what is left out. After one, partial connections may be misjudged.
-    pub fn differences_in_traffic(&self, reference: &Summaries, gaps_us: &[Range<u64>], records: &[&Record]) -> Vec<String> {
+    pub fn differences_in_traffic(
+        &self,
+        reference: &Summaries,
+        gaps_us: &[Range<u64>],
+        records: &[&Record],
+    ) -> Vec<String> {
         let is_clear = |minute: &u64| {
-            let span_us = (minute * MINUTE_US).saturating_sub(COPIES_APART_US)..(minute + 1) * MINUTE_US + COPIES_APART_US;
-            let is_alive = |record: &Record| record.first_seen_us < span_us.end && record.last_seen_us >= span_us.start;
-            let has_partial = || records.iter().any(|record| !record.missing_taps.is_empty() && is_alive(record));
+            let span_us = (minute * MINUTE_US).saturating_sub(COPIES_APART_US)
+                ..(minute + 1) * MINUTE_US + COPIES_APART_US;
+            let is_alive =
+                |record: &Record| record.first_seen_us < span_us.end && record.last_seen_us >= span_us.start;
+            let has_partial =
+                || records.iter().any(|record| !record.missing_taps.is_empty() && is_alive(record));
             let mut earlier = gaps_us.iter().filter(|gap| gap.start < span_us.end);
             earlier.all(|gap| gap.end <= span_us.start && !has_partial())
         };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crosstap_conntrack::{Output, Rules, Period, Schedule, Scratch, Tracker};
+use crosstap_conntrack::{Output, Period, Rules, Schedule, Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::{Booking, Record};
 use crosstap_slice::{Encoder, Grid, Sharding};

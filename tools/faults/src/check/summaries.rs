@@ -22,10 +22,13 @@ pub fn check(
         return Ok(());
     }
     let records = || evidence.records.iter().map(|(record, _)| record);
-    let gaps_us: Vec<_> = excuses.gaps_us().map(|(_, gap)| gap).chain(excuses.memory_short.then_some(0..u64::MAX)).collect();
+    let gaps_us: Vec<_> =
+        excuses.gaps_us().map(|(_, gap)| gap).chain(excuses.memory_short.then_some(0..u64::MAX)).collect();
     let differences = match gaps_us.is_empty() {
         true => summaries.differences(&expected.summaries),
-        false => summaries.differences_in_traffic(&expected.summaries, &gaps_us, &records().collect::<Vec<_>>()),
+        false => {
+            summaries.differences_in_traffic(&expected.summaries, &gaps_us, &records().collect::<Vec<_>>())
+        }
     };
     for difference in summaries.differences_from_records(records()).into_iter().chain(differences) {
         verdict.require(false, Check::Summaries, || difference);
