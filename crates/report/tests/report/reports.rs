@@ -181,8 +181,9 @@ async fn every_report_equals_duckdb_on_the_records() {
     assert_eq!(answers.len(), asked.len());
     for ((kind, (line, ..)), answer) in asked.into_iter().zip(answers) {
         let actual = fixture.report(kind, &options(line)).await;
-        let lossy_links = usize::from(actual[0].get("lossy_links").is_some());
-        assert_same(&format!("{kind:?} {line}"), actual, answer["rows"].as_array().unwrap(), lossy_links);
+        let of_links =
+            ["lossy_links", "dead_links"].iter().filter(|&name| actual[0].get(name).is_some()).count();
+        assert_same(&format!("{kind:?} {line}"), actual, answer["rows"].as_array().unwrap(), of_links);
     }
 
     let links = duckdb.query(&(preamble(&fixture)
