@@ -64,8 +64,9 @@ function tiles(paths, loss, rtt, handshakes) {
     tile("Retransmitted", percent(loss.retransmitted_pct),
       `of ${compact(loss.packets)} packets${also(loss.handshake_retries, "handshake retries apart")}`),
     tile("Round trip", millis(rtt.rtt_mean_us), `base ${millis(rtt.rtt_base_us)}`),
-    tile(loss.left_out_packets == null ? "Connections left out" : "Packets left out", percent(leftOut),
-      html("a", { href: linkTo("connections", { tap: state().tap, partial: "on" }) }, `${compact(paths.partial)} partial connections`),
+    tile("Left out", percent(leftOut),
+      html("a", { href: linkTo("connections", { tap: state().tap, partial: "on" }) }, 
+        loss.left_out_packets == null ? "of connections" : `of packets, and ${compact(paths.partial)} connections`),
       leftOut ? "warn" : "good"));
 }
 
@@ -99,7 +100,7 @@ function serverCards([loss, rtt, handshakes], empty) {
     list("Servers with the most loss", loss, { retransmitted: "on" },
       ["#Resent", (row) => exact(row.retransmissions)], ["#Of packets", (row) => percent(row.retransmitted_pct)]),
     list("Servers with the most delay", rtt, {},
-      ["#Round trip", (row) => millis(row.rtt_mean_us)], ["#Connections", (row) => exact(row.connections)]),
+      ["#Round trip", (row) => millis(row.rtt_mean_us)], ["#Base", (row) => millis(row.rtt_base_us)]),
     list("Servers with the most failed handshakes", handshakes, {},
       ["#Failed", (row) => exact(failed(row))], ["#Established", (row) => percent(row.established_pct)]));
 }

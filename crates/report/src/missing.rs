@@ -44,6 +44,16 @@ struct Tap {
 }
 
 impl MissingTaps {
+    /// Without the taps whose gaps lie in other minutes, unless the summaries are too old to tell.
+    pub fn in_minute(minute: u64, summary: &Summary) -> MissingTaps {
+        let mut missing = MissingTaps::default();
+        missing.add(minute, summary);
+        if !summary.tables.aggregates(Scope::Tap).rows().iter().any(|(_, row)| row.has_version_1) {
+            missing.taps.values_mut().for_each(|tap| _ = tap.spells_us.remove(&Cause::Partial));
+        }
+        missing
+    }
+
     /// Minutes come in order.
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         let start_us = minute * MINUTE_US;

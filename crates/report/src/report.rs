@@ -125,8 +125,7 @@ struct MinuteRow {
 
 impl MinuteRow {
     fn of(minute: u64, view: View) -> MinuteRow {
-        let mut missing = MissingTaps::default();
-        missing.add(minute, view.summary);
+        let missing = MissingTaps::in_minute(minute, view.summary);
         let view = View { has_retired: missing.has_retired(), ..view };
         let (has_traffic, measures) = if view.query.link.is_some() {
             let link = view.links().next().map(|(_, link)| link);

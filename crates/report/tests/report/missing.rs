@@ -159,6 +159,10 @@ async fn a_gap_of_unknown_time_is_named_for_the_minutes_that_it_made_partial() {
     let rows = fixture.report(Kind::Gaps, &options("")).await;
     assert_eq!(column(&rows, "from"), json!(["2027-01-15T08:02:00.000000Z"]));
     assert_eq!(column(&rows, "exact"), json!([false]));
+    let tap = fixture.labels.tap_name(MISSING);
+    for (line, taps) in [("--by total", json!([tap])), ("--by minute", json!([]))] {
+        assert_eq!(fixture.report(Kind::Loss, &options(line)).await[0]["missing_taps"], taps);
+    }
 }
 
 #[tokio::test]

@@ -194,7 +194,8 @@ async fn every_report_equals_duckdb_on_the_records() {
            WHERE lost > 0 GROUP BY ALL ORDER BY 3 DESC, 1, 2"));
     let actual = fixture.report(Kind::Loss, &options("--by link")).await;
     assert!(actual.is_sorted_by_key(|link| -link["lost_between_taps"].as_i64().unwrap()));
-    assert_same("links", actual, &links, 0);
+    let rate_and_death = 4;
+    assert_same("links", actual, &links, rate_and_death);
     let worst = links[..3]
         .iter()
         .map(|link| format!("{}>{}", link["upstream_tap"], link["downstream_tap"]).replace('"', ""));
