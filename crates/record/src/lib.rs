@@ -6,6 +6,7 @@ mod passage;
 use std::net::SocketAddr;
 
 use crosstap_packet::TapId;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use booking::{Booking, Opening, RttTerms, Traffic};
@@ -15,7 +16,7 @@ pub use passage::{Fate, LinkBooking, Passage, Passages};
 pub type Taps = SmallVec<[TapId; 8]>;
 
 /// One connection. `docs/record.md` defines the columns; `None` means "cannot be known".
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     pub client: SocketAddr,
     pub server: SocketAddr,
@@ -62,7 +63,7 @@ impl Record {
 }
 
 /// What one endpoint sent.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Direction {
     pub sightings: u64,
     pub sighted_bytes: u64,
@@ -90,7 +91,7 @@ pub struct Direction {
 macro_rules! text_enum {
     ($(#[$doc:meta])* $name:ident { $($variant:ident = $text:literal,)* }) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub enum $name {
             $($variant,)*
         }
@@ -197,7 +198,7 @@ impl Direction {
 }
 
 /// A set of [`PartialReason`]s.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartialReasons(pub u16);
 
 const _: () = assert!(PartialReason::ALL.len() <= u16::BITS as usize);

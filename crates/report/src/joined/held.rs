@@ -11,7 +11,7 @@ use crosstap_record::Record;
 
 use super::version_1;
 
-/// What the pieces of a connection have in common. The order is that of their beginning.
+/// What the pieces of a connection have in common.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Family {
     /// Version 1 does not say, so there all connections of a key are one family.
@@ -51,18 +51,40 @@ impl Piece {
     }
 }
 
+/// A piece in a third of the memory.
+struct Packed {
+    digest: u64,
+    /// Its family's, or 0 in version 1.
+    began_us: u64,
+    bytes: Box<[u8]>,
+}
+
+impl Packed {
+    fn unpack(self) -> Piece {
+        let (record, is_version_1) = postcard::from_bytes(&self.bytes).expect("it was packed here");
+        Piece { record, is_version_1, digest: self.digest }
+    }
+}
+
 /// The pieces of the families whose digests lie in one share of all digests.
 pub struct Held {
     pub share: RangeInclusive<u64>,
     /// Names the taps of all its pieces.
     pub labels: Labels,
-    pieces: Vec<Piece>,
+    pieces: Vec<Packed>,
     digests: HashSet<u64>,
+    scratch: Vec<u8>,
 }
 
 impl Held {
     pub fn new(share: RangeInclusive<u64>) -> Held {
-        Held { share, labels: Labels::default(), pieces: Vec::new(), digests: HashSet::new() }
+        Held {
+            share,
+            labels: Labels::default(),
+            pieces: Vec::new(),
+            digests: HashSet::new(),
+            scratch: Vec::new(),
+        }
     }
 
     pub fn has_family_of(&self, piece: &Piece) -> bool {
@@ -79,7 +101,11 @@ impl Held {
             *pair = pair.map(|(first, second)| (id(first), id(second)));
         }
         self.digests.insert(piece.digest);
-        self.pieces.push(piece);
+        self.scratch.clear();
+        postcard::to_io(&(&piece.record, piece.is_version_1), &mut self.scratch)
+            .expect("memory takes any record");
+        let began_us = piece.family().began_us.unwrap_or(0);
+        self.pieces.push(Packed { digest: piece.digest, began_us, bytes: self.scratch[..].into() });
     }
 
     /// With more than `most` pieces, it narrows its share until about three quarters of that are left.
@@ -95,23 +121,34 @@ impl Held {
 
     /// Each connection's pieces, in time order and with the same roles.
     pub fn take_connections(&mut self) -> impl Iterator<Item = Vec<Record>> + use<> {
-        let mut pieces = std::mem::take(&mut self.pieces);
-        pieces.sort_by_cached_key(|piece| {
-            (piece.family(), piece.record.first_seen_us, piece.record.last_seen_us)
+        let mut packed = std::mem::take(&mut self.pieces);
+        packed.sort_unstable_by_key(|piece| (piece.began_us, piece.digest));
+        let mut packed = packed.into_iter().peekable();
+        let alike = std::iter::from_fn(move || {
+            let digest = packed.peek()?.digest;
+            Some(
+                std::iter::from_fn(|| packed.next_if(|piece| piece.digest == digest))
+                    .map(Packed::unpack)
+                    .collect(),
+            )
         });
-        let mut pieces = pieces.into_iter().peekable();
-        std::iter::from_fn(move || {
-            let first = pieces.next()?;
-            let (family, mut connection) = (first.family(), vec![first.record]);
-            while let Some(next) = pieces.next_if(|next| {
-                next.family() == family
-                    && (!next.is_version_1
-                        || version_1::continues(&connection[connection.len() - 1], &next.record))
-            }) {
-                connection.push(next.record);
-            }
-            version_1::align_roles(&mut connection);
-            Some(connection)
-        })
+        alike.flat_map(connections)
     }
+}
+
+/// Sorts pieces into their connections.
+fn connections(mut pieces: Vec<Piece>) -> Vec<Vec<Record>> {
+    pieces.sort_unstable_by_key(|piece| {
+        (piece.family(), piece.record.first_seen_us, piece.record.last_seen_us)
+    });
+    let connections = pieces.chunk_by(|previous, next| {
+        previous.family() == next.family()
+            && (!next.is_version_1 || version_1::continues(&previous.record, &next.record))
+    });
+    let records = |pieces: &[Piece]| {
+        let mut records: Vec<_> = pieces.iter().map(|piece| piece.record.clone()).collect();
+        version_1::align_roles(&mut records);
+        records
+    };
+    connections.map(records).collect()
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use combine::combine;
 use crosstap_export::columns::Vocabulary;
 use crosstap_export::{FormatError, Labels, Problem};
-use crosstap_record::{Ending, Record};
+use crosstap_record::{Ending, Path, Record};
 use crosstap_sink::{Order, Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 use held::{Held, Piece};
@@ -28,13 +28,13 @@ use crate::{RecordFilter, ReportError, TimeRange};
 pub struct JoinLimits {
     /// How far outside the time range pieces are sought.
     pub margin: Duration,
-    /// How many pieces may wait in memory, at about 500 bytes each. Their first pieces come on top.
+    /// How many pieces may wait in memory, at about 200 bytes each. Their first pieces come on top.
     pub held_pieces: usize,
 }
 
 impl Default for JoinLimits {
     fn default() -> JoinLimits {
-        JoinLimits { margin: Duration::MAX, held_pieces: 500_000 }
+        JoinLimits { margin: Duration::MAX, held_pieces: 2_000_000 }
     }
 }
 
@@ -72,6 +72,13 @@ pub async fn find_connections(
     }
     reader.problems.extend(audit(sink, reader.read.minutes(), Source::Records).await?);
     Ok(reader.problems)
+}
+
+/// Whether no piece can follow. A close that was seen from one side only, or through a gap, may not have been one.
+fn is_last(piece: &Record) -> bool {
+    matches!(piece.ending, Ending::Fin | Ending::Reset)
+        && matches!(piece.path, Path::Symmetric | Path::Asymmetric)
+        && piece.partial_reasons.is_empty()
 }
 
 struct Output<F> {
@@ -124,7 +131,7 @@ impl Reader<'_> {
             if may_be_later {
                 resumed_us = resumed_us.min(began_us);
             }
-            if piece.is_version_1 || !matches!(piece.record.ending, Ending::Fin | Ending::Reset) {
+            if piece.is_version_1 || !is_last(&piece.record) {
                 open_us = open_us.min(began_us);
             }
             hold_if(may_be_later)
