@@ -37,7 +37,7 @@ impl PairMut<'_> {
     #[inline(always)]
     pub fn time(&mut self, segment: &Segment, observed: Observation, silence_us: u32, rules: &Rules) {
         if self.peer.sample.awaits == Awaits::Echo && observed.timed {
-            self.time_echo(segment, silence_us);
+            self.time_echo(segment, observed.data, silence_us);
         }
         match observed.data {
             // Karn's algorithm (RFC 6298, section 3): after a retransmission, it is not known which
@@ -109,7 +109,7 @@ impl PairMut<'_> {
     /// The first packet with the echo may have waited for its application. But the one before it left before
     /// the acknowledgement arrived, so that one's time is a lower bound that holds no idle time.
     #[inline(always)]
-    fn time_echo(&mut self, segment: &Segment, silence_us: u32) {
+    fn time_echo(&mut self, segment: &Segment, data: Data, silence_us: u32) {
         let sample = &self.peer.sample;
         let Some(ticks @ 0..) = sample.ticks_to(segment.ts_ecr(), segment) else { return };
         let bound_us = i64::from(sample.age_us(segment)) - i64::from(silence_us);
@@ -122,7 +122,11 @@ impl PairMut<'_> {
             Ok(queue_us) => queue_us.min(sample.queue_us()),
             Err(_) => 0,
         };
-        if i64::from(sample.age_us(segment)) < least_us.into() && ticks == 0 && self.is_midstream() {
+        // A retransmission may lack a later ACK's timestamp because that ACK was lost.
+        if i64::from(sample.age_us(segment)) < least_us.into()
+            && (ticks, data) == (0, Data::InOrder)
+            && self.is_midstream()
+        {
             self.bound_side_by_echo(segment, silence_us);
         }
         self.peer.sample = RttSample::after_echo(queue_us);

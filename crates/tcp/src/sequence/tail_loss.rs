@@ -67,15 +67,13 @@ impl HalfConnection {
             && self.sightings >= PACKETS_TO_TRUST_IP_IDS
             && segment.ttl <= LINUX_TTL
             && fits_timer(context.silence_us, context.rtt);
-        if is_retransmitted && self.has(SeenFlags::PER_CONNECTION_IP_IDS) {
+        if !is_retransmitted {
+            self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
+        } else if self.has(SeenFlags::PER_CONNECTION_IP_IDS) {
             self.stream.edit_counters(|counters| counters.count_retransmissions(1, segment.len.into()));
         } else {
-            if is_retransmitted {
-                self.stream.edit_counters(|counters| {
-                    counters.unclassified = counters.unclassified.saturating_add(1)
-                });
-            }
-            self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
+            self.stream
+                .edit_counters(|counters| counters.unclassified = counters.unclassified.saturating_add(1));
         }
     }
 }

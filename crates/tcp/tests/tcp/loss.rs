@@ -275,6 +275,7 @@ fn ip_ids_betray_a_lost_tail_at_a_mirror_too() {
 fn ip_ids_that_other_connections_may_have_used_prove_no_loss() {
     let skips = || counted_start().into_iter().chain([data(300.0, 2).id(13)]);
     assert_eq!(causes(&c2s(skips())), [0, 0, 1, 0, 0]);
+    assert_eq!(causes(&c2s(skips().chain([data(600.0, 3).id(15)]))), [0, 0, 2, 0, 0]);
     // A SYN-ACK from the same counter as the data is not Linux's.
     for (syn_ack_id, expected) in [(0, [1, 0, 0, 1, 0]), (9, [0, 0, 1, 0, 0])] {
         let reply = |ms, index: u32, id| server(ms, "A", 5_000 + index * 100, 1_000, 100).id(id);

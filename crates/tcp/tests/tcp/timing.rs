@@ -230,14 +230,15 @@ fn in_midstream_an_ack_that_may_have_waited_for_a_timer_times_nothing() {
 
 #[test]
 fn in_midstream_an_echo_times_the_senders_side_unless_it_may_have_waited() {
-    let upload = |echo: u32| {
+    let upload = |next: u32, echo: u32| {
         let first = (0..200).map(|at| data(f64::from(at) * 0.01, at).stamped(100, 700));
         let acks =
             [(10.0, 2, 900), (12.0, 200, 902)].map(|(ms, count, ts_val)| ack(ms, count).stamped(ts_val, 100));
-        record(&first.chain(acks).chain([data(40.0, 200).stamped(140, echo)]).collect::<Vec<_>>()).rtt_min_us
+        record(&first.chain(acks).chain([data(40.0, next).stamped(140, echo)]).collect::<Vec<_>>()).rtt_min_us
     };
-    assert_eq!(upload(900), Some(40_000));
-    assert_eq!(upload(902), None);
+    assert_eq!(upload(200, 900), Some(40_000));
+    assert_eq!(upload(200, 902), None);
+    assert_eq!(upload(2, 900), None, "the later ACK was lost");
 }
 
 #[test]
