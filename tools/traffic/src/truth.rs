@@ -52,6 +52,8 @@ pub struct Truth {
     pub last_seen_us: u64,
     /// What the sighted packets prove.
     pub handshake: Handshake,
+    /// Whether its first sighted packet repeats a SYN or SYN-ACK, as when the run begins during a back-off.
+    pub starts_with_retry: bool,
     /// The path's round-trip time without queues.
     pub rtt_us: u32,
     pub c2s: DirectionTruth,
@@ -147,6 +149,7 @@ struct TruthCounter<'a> {
     later: [bool; 2],
     /// Whether a tap saw the RST that answers a SYN.
     refusal: bool,
+    starts_with_retry: Option<bool>,
     /// For each direction, the end of the highest segment seen.
     edges: [Option<u32>; 2],
 }
@@ -162,6 +165,7 @@ impl<'a> TruthCounter<'a> {
             syn: no,
             later: no,
             refusal: false,
+            starts_with_retry: None,
             edges: [None; 2],
         }
     }
@@ -186,6 +190,7 @@ impl<'a> TruthCounter<'a> {
             first_seen_us: start_us + (first_ns / US) as u64,
             last_seen_us: start_us + (last_ns / US) as u64,
             handshake,
+            starts_with_retry: self.starts_with_retry?,
             rtt_us: (connection.rtt_ns() / US) as u32,
             c2s,
             s2c,
@@ -211,6 +216,7 @@ impl Observer for TruthCounter<'_> {
             seen = true;
         }
         if seen {
+            self.starts_with_retry.get_or_insert(sent.resent && flags.any(Flags::SYN));
             way.packets += 1;
             way.bytes += len;
             way.retransmissions += u32::from(sent.resent);

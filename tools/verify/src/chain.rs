@@ -1,7 +1,13 @@
 //! Whether `resumed_from` ties together each connection's pieces, and no others.
 
+use crosstap_record::Handshake;
+use crosstap_traffic::Truth;
+
 use crate::Options;
 use crate::entry::Entry;
+
+/// No stack repeats a SYN sooner.
+const FIRST_RETRY_US: u64 = 1_000_000;
 
 /// How a record stands to the earlier records of its true connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,6 +16,9 @@ pub enum Link {
     Right,
     /// It begins anew, as it must after a silence beyond the resume window, in version 1, or when marked partial.
     Forgotten,
+    /// It begins anew after single tries of a handshake whose first tries no tap saw. Each looked like a lone SYN,
+    /// and those are too many to remember.
+    UnseenTries,
     /// It begins anew with no such reason, so its connection counts twice.
     Missed,
     /// It names another connection's record, so its own connection may not count at all.
@@ -18,14 +27,20 @@ pub enum Link {
     Broken,
 }
 
-/// `earlier` are the records of `piece`'s true connection before it, and `of_key` all on its key.
-pub fn link(piece: &Entry, earlier: &[&Entry], of_key: &[Entry], options: Options) -> Link {
+/// `earlier` are the records of `truth` before `piece`, and `of_key` all on its key.
+pub fn link(truth: &Truth, piece: &Entry, earlier: &[&Entry], of_key: &[Entry], options: Options) -> Link {
     let Some(resumed_from_us) = piece.resumed_from_us else {
         let Some(previous) = earlier.last() else { return Link::Right };
         let silence_us = piece.first_seen_us.saturating_sub(previous.last_seen_us);
         let is_too_late = u128::from(silence_us) >= options.resume_window.as_micros();
+        let is_one_try = |record: &&Entry| {
+            matches!(record.handshake, Handshake::Unanswered | Handshake::HalfOpen)
+                && record.last_seen_us < record.first_seen_us + FIRST_RETRY_US
+        };
         return if is_too_late || previous.version_1 || piece.partial {
             Link::Forgotten
+        } else if truth.starts_with_retry && earlier.iter().all(is_one_try) {
+            Link::UnseenTries
         } else {
             Link::Missed
         };

@@ -34,9 +34,10 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
             describe(truth) + &records.collect::<String>()
         };
         for (place, piece) in pieces.iter().enumerate() {
-            match link(piece, &pieces[..place], entries, options) {
+            match link(truth, piece, &pieces[..place], entries, options) {
                 Link::Right => {}
                 Link::Forgotten => report.forgotten += 1,
+                Link::UnseenTries => report.after_unseen_tries += 1,
                 Link::Missed => report.fault(Fault::NotResumed, describe),
                 Link::Stranger if piece.partial => {}
                 Link::Stranger => report.fault(Fault::WronglyResumed, describe),

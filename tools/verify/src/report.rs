@@ -97,6 +97,8 @@ pub struct Report {
     pub counted: u64,
     /// Later pieces among those that could not have had it.
     pub forgotten: u64,
+    /// And those that follow single tries of a handshake whose first tries no tap saw.
+    pub after_unseen_tries: u64,
     pub true_sightings: u64,
     pub true_sighted_bytes: u64,
     /// Connections that are one record with the right sightings, sighted bytes and taps.
@@ -150,6 +152,7 @@ impl Report {
         self.true_sightings += other.true_sightings;
         self.true_sighted_bytes += other.true_sighted_bytes;
         self.forgotten += other.forgotten;
+        self.after_unseen_tries += other.after_unseen_tries;
         self.exact += other.exact;
         self.in_pieces += other.in_pieces;
         self.excused += other.excused;
@@ -244,11 +247,13 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "counted  {} connections ({:+.3}%): {} pieces not known again, {} wrongly known, {} that could not be\n",
+            "counted  {} connections ({:+.3}%): {} pieces not known again, {} wrongly known, \
+             {} after unseen tries, {} forgotten\n",
             self.counted,
             100.0 * (self.counted as f64 - *connections as f64) / (*connections).max(1) as f64,
             self.faults(Fault::NotResumed),
             self.faults(Fault::WronglyResumed),
+            self.after_unseen_tries,
             self.forgotten,
         )?;
 

@@ -13,4 +13,5 @@ mod missing_taps;
 mod monitoring;
 mod privacy;
 mod settings;
+mod silences;
 mod sink;

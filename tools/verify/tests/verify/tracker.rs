@@ -16,7 +16,7 @@ fn analyse(profile: &str) -> Report {
         Ok(())
     };
     analysis.for_each(keep).unwrap();
-    check_records(&records, &traffic, Options { resume_window: Default::default(), ..Options::default() })
+    check_records(&records, &traffic, Options::default())
 }
 
 #[test]
@@ -41,4 +41,14 @@ fn every_preset_gives_one_whole_record_a_connection() {
 fn the_pieces_of_long_silent_connections_add_up() {
     let report = analyse("demo,pps=2k,packets=300,established=500,keepalive=25s,duration=80s");
     assert!(report.passed() && report.in_pieces > 50, "{report}");
+}
+
+#[test]
+fn connections_with_silences_of_five_minutes_are_counted_to_one_in_a_thousand() {
+    let report = analyse("silences,seed=3,taps=14,scale=0.2");
+    assert!(report.passed() && report.in_pieces > 20_000 && report.forgotten == 0, "{report}");
+    // The run begins while some handshakes are backing off.
+    assert!(report.after_unseen_tries * 250 <= report.connections, "{report}");
+    let counted = report.counted - report.after_unseen_tries;
+    assert!(counted.abs_diff(report.connections) * 1000 <= report.connections, "{report}");
 }
