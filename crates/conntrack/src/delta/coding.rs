@@ -80,7 +80,7 @@ pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, out: &mut
 }
 
 #[inline]
-pub(super) fn put_with_length(out: &mut Vec<u8>, put_body: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn put_with_length(out: &mut Vec<u8>, put_body: impl FnOnce(&mut Vec<u8>)) {
     out.push(LONG);
     let body = out.len();
     put_body(out);
@@ -117,7 +117,8 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
     }
 }
 
-pub(super) fn take_with_length<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+#[inline]
+pub(crate) fn take_with_length<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len = match *input.split_off_first()? {
         LONG => take::<1>(input)?[0].try_into().ok()?,
         len => usize::from(len),
@@ -129,7 +130,7 @@ pub(super) fn take_key<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     input.split_off(..N)?.try_into().ok()
 }
 
-pub(super) fn put<const COUNT: usize>(out: &mut Vec<u8>, numbers: [u64; COUNT]) {
+pub(crate) fn put<const COUNT: usize>(out: &mut Vec<u8>, numbers: [u64; COUNT]) {
     out.extend_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
 }
 

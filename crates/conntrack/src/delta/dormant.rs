@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 use super::coding::{put, put_with_length, take, take_with_length};
 use super::filter::{load_filter, put_filter};
 use crate::dormant::Dormant;
-use crate::dormant::table::{Changes, DormantEntry, DormantTable, UNSTORED};
+use crate::dormant::entry::{DormantEntry, take_name};
+use crate::dormant::table::{Changes, DormantTable};
 use crate::hash::KeyHasher;
 use crate::state::TrackerState;
 
@@ -24,8 +25,7 @@ impl TrackerState {
         let elapsed_us = self.horizon_us.saturating_sub(self.removals.stored_before_us);
         let rewritten = (elapsed_us as f64 / self.rules.idle_timeout_us as f64).min(1.0);
         let of_table = |table: &DormantTable| {
-            // About two thirds of an entry's memory are its bytes.
-            let stored_bytes = (table.memory_bytes() * 2 / 3).saturating_sub(table.changes.added_bytes);
+            let stored_bytes = table.page_bytes().saturating_sub(table.changes.added_bytes);
             table.changes.added_bytes
                 + table.changes.resumed.len()
                 + (stored_bytes as f64 * rewritten) as usize
@@ -42,16 +42,9 @@ impl TrackerState {
         put_filter(evicted_attempts, deleted_us, out);
         for table in [established, attempts] {
             let Changes { resumed, evicted_before_us, .. } = std::mem::take(&mut table.changes);
-            put(out, [evicted_before_us, resumed.len() as u64]);
-            out.extend_from_slice(&resumed);
-            let is_due =
-                |entry: &DormantEntry| entry.stored_us == UNSTORED || entry.stored_us < needed_from_us;
-            put(out, [table.entries().iter().filter(|entry| is_due(entry)).count() as u64]);
-            for entry in table.entries_mut().iter_mut().filter(|entry| is_due(entry)) {
-                entry.stored_us = self.horizon_us;
-                put(out, [entry.last_seen_us]);
-                put_with_length(out, |out| out.extend_from_slice(entry.bytes()));
-            }
+            put(out, [evicted_before_us]);
+            put_with_length(out, |out| out.extend_from_slice(&resumed));
+            put_with_length(out, |out| table.store_due(needed_from_us, self.horizon_us, out));
         }
     }
 }
@@ -60,7 +53,7 @@ impl TrackerState {
 pub(super) struct GoneDormant<'a> {
     /// For established connections and for attempts: those last seen before these times.
     before_us: [u64; 2],
-    resumed: BTreeSet<(u64, &'a [u8])>,
+    resumed: BTreeSet<&'a [u8]>,
 }
 
 impl<'a> GoneDormant<'a> {
@@ -93,21 +86,17 @@ impl<'a> GoneDormant<'a> {
         table: &mut DormantTable,
         hasher: &KeyHasher,
     ) -> Option<()> {
-        let [evicted_before_us, resumed_bytes] = take(input)?;
-        let mut resumed = input.split_off(..usize::try_from(resumed_bytes).ok()?)?;
-        for _ in 0..take::<1>(input)?[0] {
-            let [last_seen_us] = take(input)?;
-            let bytes = take_with_length(input).filter(|bytes| DormantEntry::is_whole(bytes))?;
-            let name = &bytes[..DormantEntry::name_len(bytes)];
-            if last_seen_us >= self.before_us[kind] && !self.resumed.contains(&(last_seen_us, name)) {
-                let mut entry = DormantEntry::new(bytes, last_seen_us);
-                entry.stored_us = stored_us;
-                table.insert(entry.hash(hasher), entry, hasher);
+        let [evicted_before_us] = take(input)?;
+        let (mut resumed, mut entries) = (take_with_length(input)?, take_with_length(input)?);
+        while !entries.is_empty() {
+            let entry = DormantEntry::take(&mut entries)
+                .filter(|entry| !entry.is_gone() && entry.last_seen_us() < u64::MAX)?;
+            if entry.last_seen_us() >= self.before_us[kind] && !self.resumed.contains(entry.name) {
+                table.insert(entry, Some(stored_us), hasher);
             }
         }
         while !resumed.is_empty() {
-            let name = resumed.split_off(..DormantEntry::name_len(resumed))?;
-            self.resumed.insert((take::<1>(&mut resumed)?[0], name));
+            self.resumed.insert(take_name(&mut resumed)?);
         }
         self.before_us[kind] = self.before_us[kind].max(evicted_before_us);
         Some(())

@@ -13,7 +13,7 @@
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
 //! this module only promises not to panic on it.
 
-mod coding;
+pub(crate) mod coding;
 mod dormant;
 mod filter;
 mod removals;

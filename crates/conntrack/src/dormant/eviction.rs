@@ -23,12 +23,12 @@ impl TrackerState {
         }
         if attempts.len() > 0 {
             attempts.evict(bytes, &self.hasher, |entry| {
-                evicted_attempts.insert(entry.hash(&self.hasher), retries_until_us(entry.last_seen_us));
+                evicted_attempts.insert(entry.hash(&self.hasher), retries_until_us(entry.last_seen_us()));
             });
         } else {
             let (mut first_us, mut last_us) = (u64::MAX, 0);
             established.evict(bytes, &self.hasher, |entry| {
-                (first_us, last_us) = (first_us.min(entry.last_seen_us), last_us.max(entry.last_seen_us));
+                (first_us, last_us) = (first_us.min(entry.last_seen_us()), last_us.max(entry.last_seen_us()));
             });
             [first_us, last_us].into_iter().for_each(|last_seen_us| self.note_evicted(last_seen_us));
         }

@@ -3,6 +3,7 @@
 //! Whether a segment resumes one is `crosstap_tcp`'s decision. This module keeps them, and sees to it that a piece
 //! is partial if it would have been known as a later one with more memory or with nothing missing.
 
+pub(crate) mod entry;
 mod eviction;
 pub(crate) mod table;
 
@@ -12,7 +13,8 @@ use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
 
-use self::table::{DormantEntry, DormantTable};
+use self::entry::DormantEntry;
+use self::table::DormantTable;
 use crate::eviction::filter::EvictionFilter;
 use crate::state::{CloseCause, TrackerState};
 use crate::table::entry::{Entry, EvictionRank, Full, Tracked, flow_key};
@@ -51,8 +53,8 @@ impl Dormant {
     }
 
     pub fn earliest_exposure_us(&self) -> u64 {
-        let entries = self.established.entries().iter().chain(self.attempts.entries());
-        entries.map(DormantEntry::exposed_since_us).min().unwrap_or(u64::MAX)
+        let entries = self.established.entries().chain(self.attempts.entries());
+        entries.map(|entry| entry.exposed_since_us()).min().unwrap_or(u64::MAX)
     }
 }
 
@@ -107,7 +109,7 @@ impl TrackerState {
         record: &Record,
     ) {
         match cause {
-            CloseCause::Idle => self.remember(entry, hash, record),
+            CloseCause::Idle => self.remember(entry, record),
             CloseCause::Evicted if entry.conn.rank() == EvictionRank::HalfOpen => {
                 self.note_evicted_attempt(hash, record.last_seen_us)
             }
@@ -116,7 +118,7 @@ impl TrackerState {
         }
     }
 
-    fn remember<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>, hash: u64, record: &Record) {
+    fn remember<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>, record: &Record) {
         let (exposure_us, last_seen_us) = (self.exposure_us(&entry.conn, record), record.last_seen_us);
         let kind = usize::from(entry.conn.rank() == EvictionRank::HalfOpen);
         let is_wanted = self.timeouts.forgotten_before_us(self.deadline_us(last_seen_us)) <= last_seen_us;
@@ -124,11 +126,15 @@ impl TrackerState {
             return;
         }
         let Dormant { established, attempts, scratch, .. } = &mut self.dormant;
-        DormantEntry::begin(&entry.key, entry.sibling_id, exposure_us, scratch);
-        entry.conn.read(&self.rules, |connection| {
-            connection.encode_dormant(&flow_key(&entry.key), record, &self.rules, scratch)
+        scratch.clear();
+        DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, |out| {
+            let key = flow_key(&entry.key);
+            entry
+                .conn
+                .read(&self.rules, |connection| connection.encode_dormant(&key, record, &self.rules, out))
         });
-        [established, attempts][kind].insert(hash, DormantEntry::new(scratch, last_seen_us), &self.hasher);
+        let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
+        [established, attempts][kind].insert(dormant, None, &self.hasher);
     }
 
     /// The later piece that `segment` begins, if it resumes a dormant connection. Of several, the one that was
@@ -149,20 +155,27 @@ impl TrackerState {
         for (kind, table) in tables.iter().enumerate() {
             table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
         }
-        known.sort_unstable_by_key(|(entry, ..)| (entry.last_seen_us, entry.state()));
-        let (connection, kind, slot) = known.into_iter().rev().find_map(|(entry, kind, slot)| {
-            let (version, state) = entry.state();
-            let resumed = Connection::resume(state, version, entry.last_seen_us, (tap, segment), &self.rules);
-            let resumed = resumed?;
-            // A retry that a gap hid would have kept an attempt remembered. Its next one looks like a new
-            // connection, so nothing else would mark it.
-            let taps: Vec<TapId> = resumed.earlier_taps().collect();
-            let is_remembered = entry.last_seen_us >= forgotten_before_us
-                || (kind == ATTEMPTS
-                    && self.outages.touch(taps.iter(), entry.last_seen_us..segment.time_us + 1));
-            is_remembered.then_some((resumed, kind, slot))
-        })?;
-        let exposed_since_us = tables[kind].remove(hash, slot, &self.hasher).exposed_since_us();
+        known.sort_unstable_by_key(|(entry, ..)| (entry.last_seen_us(), entry.state));
+        let (connection, exposed_since_us, kind, slot) =
+            known.into_iter().rev().find_map(|(entry, kind, slot)| {
+                let last_seen_us = entry.last_seen_us();
+                let resumed = Connection::resume(
+                    entry.state,
+                    entry.version,
+                    last_seen_us,
+                    (tap, segment),
+                    &self.rules,
+                )?;
+                // A retry that a gap hid would have kept an attempt remembered. Its next one looks like a new
+                // connection, so nothing else would mark it.
+                let is_remembered = last_seen_us >= forgotten_before_us
+                    || (kind == ATTEMPTS
+                        && self
+                            .outages
+                            .touch(resumed.earlier_taps().iter(), last_seen_us..segment.time_us + 1));
+                is_remembered.then_some((resumed, entry.exposed_since_us(), kind, slot))
+            })?;
+        tables[kind].remove(hash, slot, &self.hasher);
         self.outages.note_exposure(exposed_since_us);
         Some(Full { exposed_since_us, ..Full::new(connection) })
     }
@@ -170,10 +183,10 @@ impl TrackerState {
     /// A later piece's counts also depend on the taps that saw only the pieces before it.
     #[cold]
     pub fn mark_earlier_taps(&mut self, conn: &impl Tracked, record: &mut Record, window: Range<u64>) {
-        let earlier: Vec<TapId> = conn.read(&self.rules, |connection| connection.earlier_taps().collect());
-        let silent =
-            earlier.iter().filter(|tap| !record.c2s.taps.contains(tap) && !record.s2c.taps.contains(tap));
-        if self.outages.touch(silent, window) {
+        let is_silent = |tap: &&TapId| !record.c2s.taps.contains(tap) && !record.s2c.taps.contains(tap);
+        let touches =
+            |piece: &Connection| self.outages.touch(piece.earlier_taps().iter().filter(is_silent), window);
+        if conn.read(&self.rules, touches) {
             record.partial_reasons.insert(PartialReason::EarlierTapGap);
         }
     }

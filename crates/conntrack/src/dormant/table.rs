@@ -1,116 +1,92 @@
-//! Dormant connections of both IP versions, held as the bytes in which they are stored.
+//! Dormant connections of both IP versions, packed end to end in small pages.
+//!
+//! A page's entries fell silent together, so they are also stored and forgotten together.
 
-use crosstap_tcp::STATE_VERSION;
-
+use super::entry::DormantEntry;
 use crate::cpu::prefetch;
 use crate::hash::KeyHasher;
 use crate::table::entry::allocated_bytes;
 use crate::table::index::{Hashes, Index};
 
-/// Set beside the sibling id.
-const IS_V6: u8 = 0x80;
-/// In place of the time at which an entry was stored.
-pub(crate) const UNSTORED: u64 = u64::MAX;
-
-pub(crate) struct DormantEntry {
-    /// Its sibling id and IP version, its key, its exposure, the version of its state, and that state.
-    bytes: Box<[u8]>,
-    pub last_seen_us: u64,
-    /// The horizon of the latest delta that holds it.
-    pub stored_us: u64,
-}
-
-impl DormantEntry {
-    /// Starts an entry's bytes afresh. Its state comes next.
-    pub fn begin<const N: usize>(key: &[u8; N], sibling_id: u8, exposed_since_us: u64, out: &mut Vec<u8>) {
-        out.clear();
-        out.push(sibling_id | if N > 12 { IS_V6 } else { 0 });
-        out.extend_from_slice(key);
-        out.extend_from_slice(&exposed_since_us.to_le_bytes());
-        out.push(STATE_VERSION);
-    }
-
-    pub fn new(bytes: &[u8], last_seen_us: u64) -> DormantEntry {
-        DormantEntry { bytes: bytes.into(), last_seen_us, stored_us: UNSTORED }
-    }
-
-    /// The length of the name with which `bytes` start.
-    pub fn name_len(bytes: &[u8]) -> usize {
-        1 + if bytes.first().is_some_and(|head| head & IS_V6 != 0) { 36 } else { 12 }
-    }
-
-    /// Whether stored bytes hold all that comes before the state.
-    pub fn is_whole(bytes: &[u8]) -> bool {
-        bytes.len() > DormantEntry::name_len(bytes) + size_of::<u64>()
-    }
-
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
-    }
-
-    /// Its sibling id and key. With the time of its last packet, that names it in deltas.
-    pub fn name(&self) -> &[u8] {
-        &self.bytes[..DormantEntry::name_len(&self.bytes)]
-    }
-
-    pub fn hash(&self, hasher: &KeyHasher) -> u64 {
-        match <&[u8; 12]>::try_from(&self.name()[1..]) {
-            Ok(v4) => hasher.hash(v4),
-            Err(_) => hasher.hash::<36>(self.name()[1..].try_into().expect("a key is IPv4 or IPv6")),
-        }
-    }
-
-    pub fn exposed_since_us(&self) -> u64 {
-        u64::from_le_bytes(*self.bytes[self.name().len()..].first_chunk().expect("it is whole"))
-    }
-
-    /// Its state, after the version that it is in.
-    pub fn state(&self) -> (u8, &[u8]) {
-        let rest = &self.bytes[self.name().len() + size_of::<u64>()..];
-        (rest[0], &rest[1..])
-    }
-
-    fn heap_bytes(&self) -> usize {
-        allocated_bytes(self.bytes.len())
-    }
-}
+/// A slot is a page's number and an offset of this many bits. Only a page's first entry may end beyond that.
+const OFFSET_BITS: u32 = 12;
+const PAGE_BYTES: usize = 1 << OFFSET_BITS;
+/// A page is packed anew when one part in this many belongs to entries that have resumed.
+const GONE_SHARE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct DormantTable {
-    entries: Vec<DormantEntry>,
+    pages: Vec<Page>,
     index: Index,
+    len: usize,
     heap_bytes: usize,
     /// It holds nothing that was last seen before this.
     forgotten_before_us: u64,
     pub changes: Changes,
 }
 
+struct Page {
+    bytes: Vec<u8>,
+    gone_bytes: usize,
+    /// No entry was last seen before this.
+    earliest_us: u64,
+    /// The horizon of the latest delta that holds its entries.
+    stored_us: Option<u64>,
+}
+
 /// What has happened since the last delta.
 #[derive(Default)]
 pub(crate) struct Changes {
     pub added_bytes: usize,
-    /// The name and the last packet's time of each stored entry that has resumed.
+    /// The names of the stored entries that have resumed.
     pub resumed: Vec<u8>,
     /// Every stored entry that was last seen before this has been evicted.
     pub evicted_before_us: u64,
 }
 
+impl Page {
+    /// Those that are not gone, with their offsets.
+    fn entries(&self) -> impl Iterator<Item = (usize, DormantEntry<'_>)> {
+        let mut rest = &self.bytes[..];
+        let all =
+            std::iter::from_fn(move || Some((self.bytes.len() - rest.len(), DormantEntry::take(&mut rest)?)));
+        all.filter(|(_, entry)| !entry.is_gone())
+    }
+
+    fn heap_bytes(&self) -> usize {
+        allocated_bytes(self.bytes.capacity())
+    }
+}
+
+fn slot(page: usize, offset: usize) -> u32 {
+    (page << OFFSET_BITS | offset) as u32
+}
+
+fn locate(slot: u32) -> (usize, usize) {
+    (slot as usize >> OFFSET_BITS, slot as usize % PAGE_BYTES)
+}
+
+fn entry_at(pages: &[Page], slot: u32) -> DormantEntry<'_> {
+    let (page, offset) = locate(slot);
+    DormantEntry::take(&mut &pages[page].bytes[offset..]).expect("an entry starts at every slot")
+}
+
 impl DormantTable {
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.len
     }
 
-    pub fn entries(&self) -> &[DormantEntry] {
-        &self.entries
+    pub fn entries(&self) -> impl Iterator<Item = DormantEntry<'_>> {
+        self.pages.iter().flat_map(Page::entries).map(|(_, entry)| entry)
     }
 
-    pub fn entries_mut(&mut self) -> &mut [DormantEntry] {
-        &mut self.entries
+    pub fn page_bytes(&self) -> usize {
+        self.heap_bytes
     }
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<DormantEntry>()
+        self.pages.capacity() * size_of::<Page>()
             + self.heap_bytes
             + self.index.memory_bytes()
             + self.changes.resumed.capacity()
@@ -124,92 +100,153 @@ impl DormantTable {
         found
     }
 
-    pub fn find<'a>(&'a self, key: &[u8], hash: u64, mut visit: impl FnMut(u32, &'a DormantEntry)) {
+    pub fn find<'a>(&'a self, key: &[u8], hash: u64, mut visit: impl FnMut(u32, DormantEntry<'a>)) {
         self.index.candidates(hash, |slot| {
-            let entry = &self.entries[slot as usize];
-            if entry.name()[1..] == *key {
+            let entry = entry_at(&self.pages, slot);
+            if entry.key() == key {
                 visit(slot, entry);
             }
         });
     }
 
-    pub fn insert(&mut self, hash: u64, entry: DormantEntry, hasher: &KeyHasher) {
-        self.index.insert(hash, self.entries.len() as u32, &(&self.entries[..], hasher));
-        if self.entries.len() == self.entries.capacity() {
-            self.entries.reserve_exact(self.entries.len() / 8 + 1);
+    /// `stored_us` is the horizon of the delta that holds the entry, if one does.
+    pub fn insert(&mut self, entry: DormantEntry, stored_us: Option<u64>, hasher: &KeyHasher) {
+        let len = entry.bytes.len();
+        let has_room = |page: &Page| page.stored_us == stored_us && page.bytes.len() + len <= PAGE_BYTES;
+        if !self.pages.last().is_some_and(has_room) {
+            if self.pages.len() == self.pages.capacity() {
+                self.pages.reserve_exact(self.pages.len() / 8 + 1);
+            }
+            self.pages.push(Page { bytes: Vec::new(), gone_bytes: 0, earliest_us: u64::MAX, stored_us });
         }
-        self.heap_bytes += entry.heap_bytes();
-        self.changes.added_bytes += if entry.stored_us == UNSTORED { entry.bytes.len() } else { 0 };
-        self.entries.push(entry);
+        let number = self.pages.len() - 1;
+        let offset = self.pages[number].bytes.len();
+        self.index.insert(entry.hash(hasher), slot(number, offset), &(&self.pages[..], hasher));
+        self.edit_page(number, |page| {
+            if offset + len > page.bytes.capacity() {
+                page.bytes.reserve_exact(len.max(offset.min(PAGE_BYTES - offset)));
+            }
+            page.bytes.extend_from_slice(entry.bytes);
+            page.earliest_us = page.earliest_us.min(entry.last_seen_us());
+        });
+        self.len += 1;
+        self.changes.added_bytes += if stored_us.is_none() { len } else { 0 };
     }
 
     /// Takes out an entry that has resumed.
-    pub fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> DormantEntry {
-        let entry = self.swap_remove(hash, slot, hasher);
-        if entry.stored_us != UNSTORED {
+    pub fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) {
+        let (number, offset) = locate(slot);
+        let DormantEntry { bytes, name, .. } = entry_at(&self.pages, slot);
+        if self.pages[number].stored_us.is_some() {
             let resumed = &mut self.changes.resumed;
-            let needed = entry.name().len() + size_of::<u64>();
-            if resumed.capacity() - resumed.len() < needed {
-                resumed.reserve_exact(resumed.len() / 8 + needed);
+            if resumed.capacity() - resumed.len() < name.len() {
+                resumed.reserve_exact(resumed.len() / 8 + name.len());
             }
-            resumed.extend_from_slice(entry.name());
-            resumed.extend_from_slice(&entry.last_seen_us.to_le_bytes());
+            resumed.extend_from_slice(name);
         }
-        entry
+        let len = bytes.len();
+        let page = &mut self.pages[number];
+        DormantEntry::mark_gone(&mut page.bytes[offset..]);
+        page.gone_bytes += len;
+        self.index.remove(hash, slot);
+        self.len -= 1;
+        if page.gone_bytes * GONE_SHARE >= page.bytes.len() {
+            self.repack(number, hasher, |_| true);
+        }
+    }
+
+    /// Appends the entries that no delta from `needed_from_us` on holds, for the delta at `horizon_us`.
+    pub fn store_due(&mut self, needed_from_us: u64, horizon_us: u64, out: &mut Vec<u8>) {
+        for number in 0..self.pages.len() {
+            if self.pages[number].stored_us.is_none_or(|stored_us| stored_us < needed_from_us) {
+                self.edit_page(number, |page| {
+                    match page.gone_bytes {
+                        0 => out.extend_from_slice(&page.bytes),
+                        _ => page.entries().for_each(|(_, entry)| out.extend_from_slice(entry.bytes)),
+                    }
+                    page.stored_us = Some(horizon_us);
+                    // Nothing will be added to it any more.
+                    page.bytes.shrink_to_fit();
+                });
+            }
+        }
     }
 
     #[inline]
     pub fn forget_before(&mut self, time_us: u64, hasher: &KeyHasher) {
         if time_us > self.forgotten_before_us {
             self.forgotten_before_us = time_us;
-            self.remove_if(|entry| entry.last_seen_us < time_us, hasher, |_| {});
-            if self.entries.len() <= self.entries.capacity() / 4 * 3 {
-                self.entries.shrink_to_fit();
-            }
+            self.remove_before(time_us, hasher, |_| {});
         }
     }
 
     /// Evicts the longest silent entries, for about `bytes`. It is not empty.
-    pub fn evict(&mut self, bytes: usize, hasher: &KeyHasher, evicted: impl FnMut(&DormantEntry)) {
-        let count = bytes.div_ceil(self.memory_bytes() / self.len()).clamp(1, self.len());
-        let mut times_us: Vec<u64> = self.entries.iter().map(|entry| entry.last_seen_us).collect();
-        let newest_us = *times_us.select_nth_unstable(count - 1).1;
-        self.remove_if(|entry| entry.last_seen_us <= newest_us, hasher, evicted);
-        self.changes.evicted_before_us = self.changes.evicted_before_us.max(newest_us.saturating_add(1));
-        self.entries.shrink_to_fit();
+    pub fn evict(&mut self, bytes: usize, hasher: &KeyHasher, evicted: impl FnMut(DormantEntry)) {
+        let count = bytes.div_ceil(self.memory_bytes() / self.len).clamp(1, self.len);
+        let mut times_us: Vec<u64> = self.entries().map(|entry| entry.last_seen_us()).collect();
+        let before_us = times_us.select_nth_unstable(count - 1).1.saturating_add(1);
+        self.remove_before(before_us, hasher, evicted);
+        self.changes.evicted_before_us = self.changes.evicted_before_us.max(before_us);
     }
 
-    fn remove_if(
-        &mut self,
-        leaves: impl Fn(&DormantEntry) -> bool,
-        hasher: &KeyHasher,
-        mut removed: impl FnMut(&DormantEntry),
-    ) {
-        for slot in (0..self.entries.len()).rev() {
-            if leaves(&self.entries[slot]) {
-                removed(&self.swap_remove(self.entries[slot].hash(hasher), slot as u32, hasher));
+    fn remove_before(&mut self, time_us: u64, hasher: &KeyHasher, mut removed: impl FnMut(DormantEntry)) {
+        for number in (0..self.pages.len()).rev() {
+            if self.pages[number].earliest_us < time_us {
+                self.repack(number, hasher, |entry| {
+                    let stays = entry.last_seen_us() >= time_us;
+                    if !stays {
+                        removed(entry);
+                    }
+                    stays
+                });
             }
         }
-        self.index.shrink(&(&self.entries[..], hasher));
+        self.index.shrink(&(&self.pages[..], hasher));
+        self.pages.shrink_to_fit();
     }
 
-    fn swap_remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> DormantEntry {
-        self.index.remove(hash, slot);
-        let entry = self.entries.swap_remove(slot as usize);
-        if let Some(moved) = self.entries.get(slot as usize) {
-            self.index.replace(moved.hash(hasher), self.entries.len() as u32, slot);
+    /// Packs the entries of a page that stay. If none does, the last page takes its number.
+    fn repack(&mut self, number: usize, hasher: &KeyHasher, mut stays: impl FnMut(DormantEntry) -> bool) {
+        let (mut bytes, mut earliest_us) = (Vec::with_capacity(self.pages[number].bytes.len()), u64::MAX);
+        for (offset, entry) in self.pages[number].entries() {
+            if !stays(entry) {
+                self.index.remove(entry.hash(hasher), slot(number, offset));
+                self.len -= 1;
+                continue;
+            }
+            if offset != bytes.len() {
+                self.index.replace(entry.hash(hasher), slot(number, offset), slot(number, bytes.len()));
+            }
+            bytes.extend_from_slice(entry.bytes);
+            earliest_us = earliest_us.min(entry.last_seen_us());
         }
-        self.heap_bytes -= entry.heap_bytes();
-        entry
+        bytes.shrink_to_fit();
+        self.edit_page(number, |page| {
+            *page = Page { bytes, gone_bytes: 0, earliest_us, stored_us: page.stored_us }
+        });
+        if self.pages[number].bytes.is_empty() {
+            self.pages.swap_remove(number);
+            for (offset, entry) in self.pages.get(number).into_iter().flat_map(Page::entries) {
+                self.index.replace(entry.hash(hasher), slot(self.pages.len(), offset), slot(number, offset));
+            }
+        }
+    }
+
+    fn edit_page(&mut self, number: usize, edit: impl FnOnce(&mut Page)) {
+        let page = &mut self.pages[number];
+        self.heap_bytes -= page.heap_bytes();
+        edit(page);
+        self.heap_bytes += page.heap_bytes();
     }
 }
 
-impl Hashes for (&[DormantEntry], &KeyHasher) {
+impl Hashes for (&[Page], &KeyHasher) {
     fn prefetch(&self, slot: u32) {
-        prefetch(&self.0[slot as usize].bytes[0]);
+        let (page, offset) = locate(slot);
+        prefetch(&self.0[page].bytes[offset]);
     }
 
     fn hash_of(&self, slot: u32) -> u64 {
-        self.0[slot as usize].hash(self.1)
+        entry_at(self.0, slot).hash(self.1)
     }
 }

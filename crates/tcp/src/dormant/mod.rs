@@ -34,7 +34,7 @@ impl Connection {
             }
             full.put_dormant_halves(out);
         });
-        let mut taps: Vec<TapId> = self.earlier_taps().collect();
+        let mut taps = self.earlier_taps().to_vec();
         taps.extend(record.c2s.taps.iter().chain(&record.s2c.taps));
         taps.sort_unstable();
         taps.dedup();
@@ -62,7 +62,7 @@ impl Connection {
         full.get_dormant_halves(silence_us, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
         let earlier_taps = Stored::get(input)?;
-        full.resumed = Some(Box::new(Resumed { origin, positions, earlier_taps }));
+        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps }));
 
         let mut connection = Connection::with_shifts(full, input)?;
         let translated = connection.translate(tap, segment);
@@ -78,9 +78,15 @@ impl Connection {
         self.resumed().map_or_else(PartialReasons::default, |resumed| resumed.origin.reasons)
     }
 
+    /// The last packet of the piece before this one.
+    #[inline]
+    pub fn silent_since_us(&self) -> Option<u64> {
+        Some(self.first_seen_us().saturating_sub(self.resumed()?.silence_us))
+    }
+
     /// The taps that saw the pieces before this one.
-    pub fn earlier_taps(&self) -> impl Iterator<Item = TapId> {
-        self.resumed().into_iter().flat_map(|resumed| resumed.earlier_taps.iter().copied())
+    pub fn earlier_taps(&self) -> &[TapId] {
+        self.resumed().map_or(&[], |resumed| &resumed.earlier_taps)
     }
 
     fn resumed(&self) -> Option<&Resumed> {

@@ -22,6 +22,7 @@ pub struct Origin {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resumed {
     pub origin: Origin,
+    pub(super) silence_us: u64,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
     pub(super) earlier_taps: Vec<TapId>,
@@ -57,14 +58,16 @@ impl Resumed {
 
     pub fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
         self.origin.put_before(now_us, out);
+        self.silence_us.put(out);
         self.positions.iter().for_each(|position| position.put(out));
         self.earlier_taps.put(out);
     }
 
     pub fn get_before(now_us: u64, input: &mut Reader) -> Option<Resumed> {
         let origin = Origin::get_before(now_us, input)?;
+        let silence_us = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
-        Some(Resumed { origin, positions, earlier_taps: Stored::get(input)? })
+        Some(Resumed { origin, silence_us, positions, earlier_taps: Stored::get(input)? })
     }
 
     /// Turns the record of `full`, whose client is the origin's, into a later piece's.

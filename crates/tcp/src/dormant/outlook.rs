@@ -32,10 +32,15 @@ impl Connection {
 }
 
 /// Whether an attempt's next retry can come after its record has closed. Its timer doubles (RFC 6298, section
-/// 5.5), so no wait is more than twice as long as all those before it. But BSD's second is four times its first.
+/// 5.5), so the next wait is as long as all those before it and the first again. But BSD's second is four times
+/// its first.
 #[inline]
 pub fn is_retry_due(record: &Record, rules: &Rules) -> bool {
     let span_us = record.last_seen_us.saturating_sub(record.resumed_from_us.unwrap_or(record.first_seen_us));
-    let growth = if record.c2s.packets.max(record.s2c.packets) <= 2 { 4 } else { 2 };
-    span_us.saturating_mul(growth).min(MAX_RETRY_SILENCE_US) >= rules.idle_timeout_us
+    let longest_wait_us = match record.c2s.packets.max(record.s2c.packets) {
+        ..=2 => span_us.saturating_mul(4),
+        3..=4 => span_us.saturating_mul(2),
+        _ => span_us.saturating_add(span_us / 8),
+    };
+    longest_wait_us.min(MAX_RETRY_SILENCE_US) >= rules.idle_timeout_us
 }
