@@ -171,7 +171,8 @@ fn seal_counted(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
     }
     record_minutes.iter().for_each(|&minute| _ = minutes.entry(minute).or_default());
     let records = record_minutes.first().zip(record_minutes.last()).map(|(&first, &last)| {
-        let path = layout::record_path(name, first..last + 1);
+        let has_summary_only = |minute| minutes.contains_key(&minute) && !record_minutes.contains(&minute);
+        let path = layout::RecordPath::new(name, first..last + 1, has_summary_only).path;
         let bytes = write_file(&path, &record_minutes.iter().copied().collect::<Vec<_>>(), row_groups);
         ExportFile { path, bytes }
     });

@@ -59,13 +59,9 @@ pub fn folder_minutes(time: &str) -> Option<Range<u64>> {
     (minute_folder("", start)[1..] == format!("{time}{rest}")).then_some(start..start + minutes)
 }
 
-/// A record file lies under the minute of its earliest `last_seen`, and its name ends with the number of
-/// minutes that it spans.
-pub(crate) fn record_path(name: &str, minutes: Range<u64>) -> String {
-    let span = minutes.end - minutes.start;
-    let root = if span > USUAL_SPAN_MINUTES { LONG_RECORDS } else { RECORDS };
-    format!("{}/{name}.{span}m.parquet", minute_folder(root, minutes.start))
-}
+/// A record file's name lists its commit's summaries [`WITHOUT_RECORDS`] up to this many minutes before or after
+/// its folder's, so that listings show when one is missing.
+pub const LISTED_MINUTES: u64 = 2;
 
 /// What a record file's path says.
 pub struct RecordPath {
@@ -73,19 +69,51 @@ pub struct RecordPath {
     /// Its commit's name.
     pub name: String,
     pub minutes: Range<u64>,
+    /// A bit for each minute that may be listed, from the earliest.
+    listed: u8,
 }
 
 impl RecordPath {
+    /// The file lies under the minute of its earliest `last_seen`, and its name ends with the number of minutes
+    /// that it spans. `has_summary_only` tells the minutes in which the commit has a summary and no records.
+    pub(crate) fn new(name: &str, minutes: Range<u64>, has_summary_only: impl Fn(u64) -> bool) -> RecordPath {
+        let listed = listable(minutes.start)
+            .fold(0, |bits, (bit, minute)| bits | u8::from(has_summary_only(minute)) << bit);
+        let span = minutes.end - minutes.start;
+        let root = if span > USUAL_SPAN_MINUTES { LONG_RECORDS } else { RECORDS };
+        let list = if listed == 0 { String::new() } else { format!("{WITHOUT_RECORDS}{listed}") };
+        let path = format!("{}/{name}{list}.{span}m.parquet", minute_folder(root, minutes.start));
+        RecordPath { path, name: name.to_owned(), minutes, listed }
+    }
+
     /// `None` unless crosstap could have given a file this path.
     pub fn parse(path: &str) -> Option<RecordPath> {
         let rest = path.strip_prefix(LONG_RECORDS).or(path.strip_prefix(RECORDS))?;
         let (folder, file) = rest.strip_prefix('/')?.rsplit_once('/')?;
         let (name, span) = file.strip_suffix("m.parquet")?.rsplit_once('.')?;
+        let list =
+            name.rsplit_once(WITHOUT_RECORDS).and_then(|(name, bits)| Some((name, bits.parse().ok()?)));
+        let (name, listed) = list.unwrap_or((name, 0));
         let start = folder_minutes(folder)?.start;
         let minutes = start..start.checked_add(span.parse().ok()?)?;
-        (is_name(name) && !minutes.is_empty() && record_path(name, minutes.clone()) == path)
-            .then(|| RecordPath { path: path.to_owned(), name: name.to_owned(), minutes })
+        let file =
+            RecordPath { path: path.to_owned(), name: name.to_owned(), minutes: minutes.clone(), listed };
+        let has_summary_only = |minute| file.summary_only_minutes().any(|own| own == minute);
+        (is_name(name)
+            && !minutes.is_empty()
+            && RecordPath::new(name, minutes, has_summary_only).path == path)
+            .then_some(file)
     }
+
+    /// The nearby minutes in which its commit has a summary and no records.
+    pub fn summary_only_minutes(&self) -> impl Iterator<Item = u64> {
+        listable(self.minutes.start).filter(|(bit, _)| self.listed >> bit & 1 == 1).map(|(_, minute)| minute)
+    }
+}
+
+/// The minutes that a record file under `minute` can list, each with its bit.
+fn listable(minute: u64) -> impl Iterator<Item = (u64, u64)> {
+    (0..=2 * LISTED_MINUTES).filter_map(move |bit| Some((bit, (minute + bit).checked_sub(LISTED_MINUTES)?)))
 }
 
 /// Whether a commit could have this name. File managers name copies with spaces and brackets.

@@ -1,6 +1,7 @@
 //! Tells from a sink's listings whether files are missing or do not belong.
 //!
-//! A commit's record file and its summaries share a name, so each shows that the other should be there.
+//! A commit's record file and its summaries share a name, so each shows that the other should be there. The
+//! record file's name also lists the commit's summaries of nearby minutes in which it has no records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,7 +11,9 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 
 use crate::summaries::Listing;
 use crate::{MinuteWalk, Order, Sink, SinkError};
-use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED};
+use crosstap_export::layout::{
+    LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
+};
 use crosstap_export::summary::summary_path;
 use crosstap_export::{FormatError, Problem, layout};
 
@@ -44,6 +47,8 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
         first_usual_minute: usual.unwrap_or(0),
         summaries_from: if source == Source::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) },
         open: Vec::new(),
+        summaries_only: BTreeSet::new(),
+        listed: BTreeMap::new(),
         problems: Vec::new(),
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
@@ -66,6 +71,10 @@ struct Audit<'a> {
     summaries_from: u64,
     /// The record files that reach beyond the minutes checked so far.
     open: Vec<OpenFile>,
+    /// By minute and commit: the latest minutes' summaries without records.
+    summaries_only: BTreeSet<(u64, String)>,
+    /// The same, as record files list them, each with that file's path. They are yet to be checked.
+    listed: BTreeMap<(u64, String), String>,
     problems: Vec<Problem>,
 }
 
@@ -77,8 +86,17 @@ struct OpenFile {
 
 /// A file whose counterpart is not listed.
 enum Unpaired {
-    Summary { name: String, minute: u64 },
+    Summary {
+        name: String,
+        minute: u64,
+    },
     Records(OpenFile),
+    /// A record file lists a summary of this minute.
+    Listing {
+        path: String,
+        name: String,
+        minute: u64,
+    },
 }
 
 impl Audit<'_> {
@@ -86,7 +104,11 @@ impl Audit<'_> {
         let sink = self.sink;
         let mut folders = BTreeMap::<u64, Vec<&str>>::new();
         for root in [RECORDS, LONG_RECORDS, SUMMARIES] {
-            let minutes = layout::folder_range(root, &self.minutes);
+            let mut minutes = layout::folder_range(root, &self.minutes);
+            if root != SUMMARIES && self.source == Source::Summaries {
+                minutes.start = minutes.start.min(self.minutes.start.saturating_sub(LISTED_MINUTES));
+                minutes.end = minutes.end.saturating_add(LISTED_MINUTES);
+            }
             let mut walk = MinuteWalk::new(sink, root, minutes, Order::OldestFirst);
             while let Some(minute) = walk.next().await? {
                 folders.entry(minute).or_default().push(root);
@@ -110,7 +132,13 @@ impl Audit<'_> {
     fn pair(&mut self, minute: u64, records: Vec<String>, mut summaries: BTreeSet<String>) -> Vec<Unpaired> {
         for path in records.into_iter().filter(|path| path.ends_with(".parquet")) {
             match RecordPath::parse(&path) {
-                Some(file) => self.open.push(OpenFile { file, summarised: BTreeSet::new() }),
+                Some(file) => {
+                    let is_read =
+                        |minute: &u64| self.source == Source::Summaries && self.minutes.contains(minute);
+                    let listed = file.summary_only_minutes().filter(is_read);
+                    self.listed.extend(listed.map(|minute| ((minute, file.name.clone()), path.clone())));
+                    self.open.push(OpenFile { file, summarised: BTreeSet::new() });
+                }
                 None => {
                     let text = format!("{}. It was not read", FormatError::Misnamed);
                     self.problems.push(self.sink.problem(&path, text));
@@ -120,14 +148,28 @@ impl Audit<'_> {
         for open in self.open.iter_mut().filter(|open| summaries.remove(&open.file.name)) {
             open.summarised.insert(minute);
         }
-        summaries.into_iter().map(|name| Unpaired::Summary { name, minute }).collect()
+        let mut unpaired = Vec::new();
+        for name in summaries {
+            match name.strip_suffix(WITHOUT_RECORDS) {
+                Some(commit) => _ = self.summaries_only.insert((minute, commit.to_owned())),
+                None => unpaired.push(Unpaired::Summary { name, minute }),
+            }
+        }
+        unpaired
     }
 
-    /// Drops the record files that end before the minute, and returns those with fewer summaries than minutes.
+    /// Drops the record files that end before the minute, and returns those that lack a summary.
     fn close_before(&mut self, minute: u64) -> Vec<Unpaired> {
         let closed: Vec<_> = self.open.extract_if(.., |open| open.file.minutes.end <= minute).collect();
         let lacks_some = |open: &OpenFile| self.lacking(open, open.file.minutes.clone()).is_some();
-        closed.into_iter().filter(lacks_some).map(Unpaired::Records).collect()
+        let mut unpaired: Vec<_> = closed.into_iter().filter(lacks_some).map(Unpaired::Records).collect();
+        for (summary, path) in self.listed.extract_if(..(minute, String::new()), |_, _| true) {
+            if !self.summaries_only.contains(&summary) {
+                unpaired.push(Unpaired::Listing { path, name: summary.1, minute: summary.0 });
+            }
+        }
+        self.summaries_only.retain(|(own, _)| own + LISTED_MINUTES >= minute);
+        unpaired
     }
 
     /// The first of the minutes that is checked, and has no summary of the file.
@@ -153,6 +195,7 @@ impl Audit<'_> {
         match unpaired {
             Unpaired::Summary { name, minute } => self.judge_summary(name, *minute).await,
             Unpaired::Records(open) => self.judge_records(open).await,
+            Unpaired::Listing { path, name, minute } => self.judge_listing(path, name, *minute).await,
         }
     }
 
@@ -183,8 +226,8 @@ impl Audit<'_> {
     }
 
     async fn judge_records(&self, open: &OpenFile) -> Result<Option<Problem>, SinkError> {
-        let RecordPath { path, name, minutes } = &open.file;
-        if layout::is_nodes_commit(name) && self.age(path).await? < PUBLISHING_TIME {
+        let RecordPath { path, name, minutes, .. } = &open.file;
+        if self.is_being_published(path, name).await? {
             return Ok(None);
         }
         let mut lacking = self
@@ -207,6 +250,18 @@ impl Audit<'_> {
             );
             self.sink.problem(path, text)
         }))
+    }
+
+    async fn judge_listing(&self, path: &str, name: &str, minute: u64) -> Result<Option<Problem>, SinkError> {
+        let text = format!(
+            "its commit's summary of {} is missing, or it is a copy. Reports lack what open connections did then",
+            layout::minutes_text(minute..minute + 1)
+        );
+        Ok((!self.is_being_published(path, name).await?).then(|| self.sink.problem(path, text)))
+    }
+
+    async fn is_being_published(&self, path: &str, name: &str) -> Result<bool, SinkError> {
+        Ok(layout::is_nodes_commit(name) && self.age(path).await? < PUBLISHING_TIME)
     }
 
     async fn age(&self, path: &str) -> Result<Duration, SinkError> {

@@ -135,7 +135,7 @@ impl Listing {
         self.summaries.len() <= self.best_roll_up().map_or(1, |best| best.files_covered)
     }
 
-    /// The names of the commits whose records have a summary here, be it only inside the roll-up.
+    /// The names of the commits' summaries here, be they only inside the roll-up.
     pub async fn commits(&self, sink: &Sink) -> Result<BTreeSet<String>, SinkError> {
         let mut files = self.summaries.clone();
         if let Some(roll_up) = self.best_roll_up().filter(|roll_up| !roll_up.stands_for(&self.summaries)) {
@@ -150,9 +150,7 @@ impl Listing {
             }
         }
         let names = files.iter().filter_map(|file| file.strip_suffix(".summary"));
-        let has_records =
-            |name: &&str| !name.ends_with(".health") && !name.ends_with(layout::WITHOUT_RECORDS);
-        Ok(names.filter(has_records).map(String::from).collect())
+        Ok(names.filter(|name| !name.ends_with(".health")).map(String::from).collect())
     }
 
     async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<Reading, SinkError> {

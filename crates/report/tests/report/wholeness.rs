@@ -171,3 +171,37 @@ async fn a_nodes_file_may_be_on_its_way_or_among_the_first_to_expire() {
         fixture.sink.delete(&file.path).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_summary_of_a_minute_without_records_is_no_problem_but_its_loss_is() {
+    let fixture = Fixture::full().await;
+    let record = fixture.records.iter().find(|record| record.last_seen_us / 60_000_000 % 60 == 2).unwrap();
+    let booking = |minutes: i64| crosstap_record::Booking {
+        time_us: record.last_seen_us.saturating_add_signed(minutes * 60_000_000),
+        ..crosstap_record::Booking::of(record)
+    };
+    let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
+    exporter.book(&booking(0));
+    let alone = crosstap_export::seal("n8-0-1", vec![exporter.cut()]);
+    exporter.push_booked(record);
+    [-2, 1, 2].into_iter().for_each(|minutes| exporter.book(&booking(minutes)));
+    let files = crosstap_export::seal("n8-0-2", vec![exporter.cut()]);
+    assert_eq!((alone.len(), files.len()), (1, 5));
+    fixture.publish(&[&alone[..], &files].concat()).await;
+    assert_eq!([fixture.reported("").await, fixture.found("").await], [(ALL + 4, vec![]), (ALL + 1, vec![])]);
+
+    for (file, minute) in [(&files[1], 0), (&files[3], 3), (&files[4], 4)] {
+        let range = format!("--from 2027-01-15T08:0{minute} --to 2027-01-15T08:0{}", minute + 1);
+        let (whole, problems) = fixture.reported(&range).await;
+        assert_eq!(problems, [""; 0]);
+        fs::remove_file(fixture.path(&file.path)).unwrap();
+        let words = ["is missing", &format!("08:0{minute}")];
+        assert_answer(fixture.reported(&range).await, whole - 1, &files[0].path, &words);
+        assert_answer(fixture.reported("").await, ALL + 3, &files[0].path, &words);
+        assert_eq!(fixture.found("").await.1, [""; 0], "a look-up needs no such summary");
+        fixture.publish(std::slice::from_ref(file)).await;
+    }
+    roll_up(&fixture.sink).await.unwrap();
+    fixture.sink.delete(&files[3].path).await.unwrap();
+    assert_eq!(fixture.reported("").await, (ALL + 4, vec![]), "the roll-up holds it");
+}
