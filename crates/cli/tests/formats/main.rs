@@ -180,7 +180,9 @@ fn a_killed_cluster_carries_on_and_exports_every_packet_once() {
     for tap in ["a", "b", "c", "d"].map(feed) {
         tap.succeeds();
     }
-    samples.wait_for("cluster", |status| status["finished"] == true);
+    let status = samples.wait_for("cluster", |status| status["finished"] == true);
+    let settings = ["idle_timeout_us", "resume_window_us", "max_lag_us"].map(|key| &status["settings"][key]);
+    assert_eq!(settings, [20_000_000, 600_000_000, 10_000_000]);
 
     let (found, expected) = (samples.print("records cluster/records"), Table::answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &facts());

@@ -9,6 +9,7 @@ mod equivalence;
 mod eviction;
 mod model;
 mod outages;
+mod schedule;
 mod scope;
 mod siblings;
 mod sums;
