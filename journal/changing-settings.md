@@ -36,7 +36,7 @@ second never goes back, so a longer timeout cannot revive anything.
 | Restoring | Old deltas hold entries that expired under a shorter timeout. "Now less the timeout" would bring them back, and export them twice. |
 | Deleting deltas | The same function, so the chain grows only as fast as the open connections age. |
 | Gaps | A record's window reaches back by the timeout that held at its first packet. So old periods are never dropped; each is 24 bytes. |
-| The eviction filter | Its keys last until their deadline, which moves at a change. A delta holds the old deadline, so a restore moves it too, and nothing is rewritten. |
+| The eviction filter | Its keys last until their deadline, which moves at a change. A delta holds the old deadline, so a restore moves it too. Moving it forward to a shorter timeout was wrong: a property test found an evicted handshake whose retry then came out whole, where it is a later piece. So it keeps the longest time between retries. |
 | The compact half-open form | Nothing. A span that it cannot hold promotes the connection, whatever the timeout. |
 | Late records | A file in the outbox carries the silence that closed its records. By the new value, all records that a shorter timeout closes at once would count as late. |
 | The packet path | Nothing: it reads the current period's rules. Closing a record costs one more comparison. |

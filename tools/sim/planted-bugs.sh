@@ -4,6 +4,7 @@
 set -euo pipefail
 only=${1:-} status=0
 silent=2000000 # The seeds in which taps are silent for long.
+resuming=4000000 # Those in which connections resume and settings change.
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 git clone -q "$(git rev-parse --show-toplevel)" "$scratch"
@@ -34,7 +35,7 @@ plant "a refused slice is called counted" cluster/src/worker/coverage.rs \
     's/self.ack_states\[tap\].uncounted.insert\(missed.clone\(\)\);//' $silent
 plant "a new feed inherits the old ack state" cluster/src/worker/coverage.rs 's/uncounted: Spans::before\(\*received_us\)/uncounted: Spans::default()/'
 plant "one copy is enough" cluster/src/node/replicate.rs 's/rule.is_met\(&group.holders\)/!group.holders.is_empty()/'
-plant "deltas deleted too early" cluster/src/state/stop.rs 's/saturating_add\(idle_timeout_us\)/saturating_add(idle_timeout_us \/ 2)/'
+plant "deltas deleted too early" cluster/src/state/apply.rs 's/>= silent_before_us/>= silent_before_us + 9_000_000/'
 plant "each holder names a file its own way" cluster/src/node/outbox/mod.rs \
     's/(outbox_file\(cx, object.id\).path).clone\(\)/format!("{}{}", cx.me.0, $1)/'
 lag=cluster/src/node/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
@@ -45,4 +46,24 @@ plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_
 plant "waiting: any closed link means a dead agent" $lag 's/now - lag.heard_at < PROMPT_CLOSE_US/true/' $silent
 plant "waiting: one node may give up a tap" $monitor 's/is_most\(votes.clone\(\).count\(\)\)/true/' $silent
 plant "evictions go uncounted" cluster/src/worker/counters.rs 's/self.totals.evicted_records \+= [^;]*;//'
+plant "waiting: a give-up goes on after the tap is back" $lag 's/if is_overdue \|\| report.hung_up/if tap.given_up_us > 0 || is_overdue || report.hung_up/' $silent
+plant "a record is called ambiguous" cluster/src/worker/shard.rs \
+    's/self.counters.count\(record\);/let record = &mut record.clone(); if record.first_seen_us % 500 == 0 { record.partial_reasons.insert(crosstap_record::PartialReason::Ambiguous) } $&/'
+worker=cluster/src/worker/mod.rs schedule=conntrack/src/schedule.rs dormant=conntrack/src/delta/dormant.rs
+plant "settings: each node changes when it hears" $worker \
+    's/self.schedule = schedule;.*?Overtaken\);\s*\}/let from_us = self.shards.values().map(|shard| shard.position_us).max().unwrap_or(0); self.schedule.change(crosstap_conntrack::Period { from_us, ..schedule.latest() });/s' $resuming
+plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts_us\)//' $resuming
+plant "settings: a worker that is past a change goes on" $worker 's/return self.emit\(Outcome::Overtaken\);//' $resuming
+plant "settings: a longer timeout revives what has expired" $schedule 's/\.max\(earlier_us\)//' $resuming
+plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
+    's/self.settings.schedule.silent_before_us\(delta.position_us\)/(delta.position_us + 1).saturating_sub(self.settings.schedule.latest().idle_timeout_us)/' $resuming
+plant "settings: nodes keep the file's max-lag" cluster/src/state/settings.rs 's/=> max_lag_us,/=> configured_us,/' $resuming
+plant "resuming: dormant connections go with their delta" $dormant 's/ \|\| entry.stored_us < needed_from_us//' $resuming
+plant "resuming: a failover makes the resumed dormant again" $dormant 's/ && !self.resumed.contains\(&\(last_seen_us, name\)\)//' $resuming
+plant "resuming: a gap in the silence is forgotten" conntrack/src/dormant/mod.rs 's/Full \{ exposed_since_us, /Full { /' $resuming
+plant "resuming: an eviction marks no later piece" conntrack/src/dormant/eviction.rs 's/seen_us.end > 0 &&/false &&/' $resuming
+plant "booking: a failover loses what was booked" conntrack/src/delta/coding.rs 's/out.extend_from_slice\(baseline.bytes\(\)\);//'
+plant "booking: no sweep" conntrack/src/expiry.rs 's/if next_line_us\(state.horizon_us\) <= horizon_us/if false/' $resuming
+plant "booking: a node's minutes begin a second late" cluster/src/worker/shard.rs \
+    's/self.exporter.book\(booking\)/self.exporter.book(&Booking { time_us: booking.time_us - 1_000_000, ..booking.clone() })/'
 exit $status

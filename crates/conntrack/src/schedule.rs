@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_tcp::Rules;
+use crosstap_tcp::{MAX_RETRY_SILENCE_US, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::Tracker;
@@ -225,14 +225,18 @@ impl Tracker {
         state.set_timeouts(Timeouts::after(schedule.clone(), entered + 1));
         for generation in &mut state.filter.generations {
             generation.until_us = state.timeouts.moved_deadline_us(generation.until_us, old);
+            // It may now outlive the delta that holds it.
+            generation.changed = true;
         }
     }
 }
 
 impl Timeouts {
-    /// Where a deadline that was worked out in an earlier period lies now.
+    /// Until when to remember an evicted key whose deadline was worked out in an earlier period. A handshake's
+    /// retry that would have joined it then may resume it under a shorter timeout.
     pub fn moved_deadline_us(&self, deadline_us: u64, then: Period) -> u64 {
-        self.deadline_us(deadline_us.saturating_sub(then.idle_timeout_us))
+        let last_seen_us = deadline_us.saturating_sub(then.idle_timeout_us);
+        self.deadline_us(last_seen_us).max(deadline_us.min(last_seen_us.saturating_add(MAX_RETRY_SILENCE_US)))
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 
+use crate::evidence::Note;
 use crate::rig::{ON_TIME, Rig, Setup};
 use Role::{Follower, Leader, Member};
 use partitions::Cut;
@@ -76,7 +77,7 @@ pub const ALL: &[Scenario] = &[
             seconds: 105,
             ..SYN_BURST
         },
-        nodes::kill_while_dormant,
+        |rig| rig.note(Note::MemoryShort).and_then(|()| nodes::kill_while_dormant(rig)),
     ),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
