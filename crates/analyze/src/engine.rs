@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use crosstap_conntrack::{Output, PacketScratch};
-use crosstap_record::{Booking, Record};
+use crosstap_record::{Booking, LinkBooking, Record};
 use crosstap_slice::ParseCounters;
 
 use crate::block::{Block, SHARDS};
@@ -19,6 +19,7 @@ use crate::{Analysis, Outcome, Progress, Tap};
 pub trait RecordWriter: Send {
     fn push(&mut self, record: &Record);
     fn book(&mut self, _: &Booking) {}
+    fn book_links(&mut self, _: &LinkBooking) {}
     /// Also reports an error that `push` met.
     fn end_round(&mut self) -> anyhow::Result<()>;
 }
@@ -42,6 +43,10 @@ impl<W: RecordWriter> Output for Counted<'_, W> {
 
     fn book(&mut self, booking: &Booking) {
         self.writer.book(booking);
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.writer.book_links(booking);
     }
 }
 

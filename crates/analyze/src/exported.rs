@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use crosstap_export::{Chunk, Exporter, Labels, layout, seal};
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, Record};
+use crosstap_record::{Booking, LinkBooking, Record};
 use crosstap_sink::{MinuteWalk, Order, Sink, roll_up};
 use tokio::runtime::Runtime;
 
@@ -169,6 +169,10 @@ impl RecordWriter for SinkWriter<'_> {
     fn book(&mut self, booking: &Booking) {
         self.exporter.book(booking);
         self.write_if_full();
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.exporter.book_links(booking);
     }
 
     fn end_round(&mut self) -> anyhow::Result<()> {

@@ -25,7 +25,7 @@ mod table;
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, Record};
+use crosstap_record::{Booking, LinkBooking, Record};
 pub use crosstap_tcp::Rules;
 
 pub use delta::RestoreError;
@@ -55,6 +55,7 @@ pub trait Output {
     fn record(&mut self, record: &Record);
     /// Over a finished run, the bookings add up to the records.
     fn book(&mut self, booking: &Booking);
+    fn book_links(&mut self, _: &LinkBooking) {}
 }
 
 impl<F: FnMut(&Record)> Output for F {

@@ -5,11 +5,13 @@ use smallvec::SmallVec;
 
 use crate::{Direction, PartialScope, Record, RttTerms};
 
-/// What a connection adds to the summaries of links, in the minute of its latest packet.
+/// What a connection adds to the summaries of links.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LinkBooking<'a> {
     /// The connection so far.
     pub record: &'a Record,
+    /// The latest time that it speaks of, which decides the minute.
+    pub until_us: u64,
     /// Since the last booking: client to server, then server to client.
     pub passages: [Passages; 2],
     pub packets: [u64; 2],
@@ -39,6 +41,7 @@ impl<'a> LinkBooking<'a> {
         let directions = [&record.c2s, &record.s2c];
         LinkBooking::concerns(record).then(|| LinkBooking {
             record,
+            until_us: record.last_seen_us,
             passages: directions.map(|direction| worst(direction).into_iter().collect()),
             packets: directions.map(|direction| direction.packets),
             rtt: RttTerms::of(record),

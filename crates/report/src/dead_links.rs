@@ -4,9 +4,11 @@
 //! into it, the tap at its far end is there and shows none of them, and they do not arrive another way.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::{AddressHash, LinkStats, NO_NAME, Onward, Sample, Summary};
+use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDLE_TIMEOUT_US};
 
 use crate::Query;
 use crate::text::Value;
@@ -17,6 +19,12 @@ pub const LOOK_BACK_MINUTES: u64 = 15;
 const SECOND_US: u64 = 1_000_000;
 /// Packets that were stopped in this many seconds, with none crossing in between, make an outage.
 const SECONDS_OF_AN_OUTAGE: u32 = 4;
+/// The same behind a tap. A short connection without a link is booked only as it closes, and may yet show that
+/// something got through.
+const SECONDS_OF_A_VAGUE_OUTAGE: u32 =
+    ((DEFAULT_IDLE_TIMEOUT_US + DEFAULT_COMMIT_INTERVAL_US) / SECOND_US) as u32;
+/// For so long after a booking period, some nodes' part of it may be in the sink and others' not.
+const SETTLING_US: u64 = 2 * DEFAULT_COMMIT_INTERVAL_US + SECOND_US;
 /// A lossy mirror makes a few directions seem to have bypassed a dead link. After a route change, a few
 /// stall because their receiver has gone. Only so clear a majority tells the two apart.
 const STOPPED_PER_BYPASSED: u64 = 8;
@@ -63,6 +71,8 @@ impl DeadLink {
 /// Give it the minutes in order.
 #[derive(Default)]
 pub struct DeadLinkFinder {
+    /// The present, whose summaries are still coming in.
+    unsettled_us: Range<u64>,
     links: BTreeMap<(String, String), Link>,
     /// By tap: the way behind it as a whole.
     beyond: BTreeMap<String, Watch>,
@@ -70,6 +80,14 @@ pub struct DeadLinkFinder {
 }
 
 impl DeadLinkFinder {
+    pub fn at(now_us: u64) -> DeadLinkFinder {
+        let settled_us = now_us.saturating_sub(SETTLING_US);
+        DeadLinkFinder {
+            unsettled_us: settled_us - settled_us % BOOKING_PERIOD_US..now_us,
+            ..Default::default()
+        }
+    }
+
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         let (tables, name) = (&summary.tables, |id| summary.names.get(id).unwrap_or_default().to_owned());
         for ((up, down), _) in
@@ -78,6 +96,10 @@ impl DeadLinkFinder {
             self.links.entry((name(*up), name(*down))).or_default();
         }
         self.sites.extend(summary.sites.iter().map(|(&tap, &site)| (name(tap), name(site))));
+        let is_unsettled =
+            |second: &u64| self.unsettled_us.contains(&(minute * MINUTE_US + second * SECOND_US));
+        let unsettled =
+            (0..MINUTE_US / SECOND_US).filter(is_unsettled).fold(0, |seconds, second| seconds | 1 << second);
         let (no_link, nothing) = (LinkStats::default(), Onward::default());
         for ((up, down), link) in &mut self.links {
             let [up, down] = [up, down].map(|tap| summary.names.find(tap));
@@ -87,7 +109,7 @@ impl DeadLinkFinder {
             let absence = down.and_then(|tap| tables.absences.get((tap, NO_NAME)));
             let missing =
                 absence.map_or(0, |absence| if absence.retired { u64::MAX } else { absence.missing_seconds });
-            link.add(minute, stats, onward, missing);
+            link.add(minute, stats, onward, missing | unsettled);
         }
 
         let mut crossed = BTreeMap::new();
@@ -96,19 +118,20 @@ impl DeadLinkFinder {
         }
         for &((tap, _), ref onward) in tables.onward.rows() {
             let unheard = onward.unheard.entries();
-            let stopped =
-                if unheard.len() >= UNHEARD_HANDSHAKES { seconds_of(&onward.unheard, |_| true) } else { 0 };
+            let stopped = if unheard.len() >= UNHEARD_HANDSHAKES { onward.unheard_seconds } else { 0 };
             let crossed = onward.carried_seconds | crossed.remove(&tap).unwrap_or(0);
-            self.beyond
-                .entry(name(tap))
-                .or_default()
-                .add(minute, &Evidence { crossed, stopped, ..Evidence::default() });
+            self.beyond.entry(name(tap)).or_default().add(
+                minute,
+                &Evidence { crossed, stopped, ..Evidence::default() },
+                SECONDS_OF_A_VAGUE_OUTAGE,
+            );
         }
         for (tap, crossed) in crossed {
-            self.beyond
-                .entry(name(tap))
-                .or_default()
-                .add(minute, &Evidence { crossed, ..Evidence::default() });
+            self.beyond.entry(name(tap)).or_default().add(
+                minute,
+                &Evidence { crossed, ..Evidence::default() },
+                SECONDS_OF_A_VAGUE_OUTAGE,
+            );
         }
     }
 
@@ -158,7 +181,7 @@ struct Link {
 }
 
 impl Link {
-    /// `missing` are the seconds in which the downstream tap's feed was.
+    /// `missing` are the seconds in which nothing can be concluded from the downstream tap's silence.
     fn add(&mut self, minute: u64, stats: &LinkStats, [up, down]: [&Onward; 2], missing: u64) {
         if !stats.receivers.entries().is_empty() {
             self.receivers.push_front(stats.receivers.clone());
@@ -183,7 +206,7 @@ impl Link {
             bypassed_directions: stats.bypassed,
             stopped_since_us: stats.stopped_since_us,
         };
-        self.watch.add(minute, &evidence);
+        self.watch.add(minute, &evidence, SECONDS_OF_AN_OUTAGE);
     }
 }
 
@@ -224,7 +247,7 @@ struct Silence {
 }
 
 impl Watch {
-    fn add(&mut self, minute: u64, evidence: &Evidence) {
+    fn add(&mut self, minute: u64, evidence: &Evidence, seconds_of_an_outage: u32) {
         let mut is_counted = false;
         for second in 0..MINUTE_US / SECOND_US {
             let (now_us, has) =
@@ -255,7 +278,7 @@ impl Watch {
                 // A connection may have stalled for reasons of its own while others still crossed.
                 let since_us = *silence.first_stop_us.get_or_insert(earliest_us.max(silence.start_us));
                 silence.stopped_seconds += 1;
-                if silence.stopped_seconds == SECONDS_OF_AN_OUTAGE {
+                if silence.stopped_seconds == seconds_of_an_outage {
                     self.outages.push((since_us - since_us % SECOND_US, None));
                 }
             }

@@ -11,6 +11,7 @@ use crate::measures::Cells;
 use crate::missing::MissingTaps;
 use crate::notes::Doubts;
 use crate::text::Value;
+use crate::time::now_us;
 use crate::view::{NO_KEY, View};
 use crate::{By, Kind, Query, Table, load};
 
@@ -42,7 +43,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     let names_dead_links = is_of_links || matches!(kind, Kind::Loss | Kind::Handshakes);
     let links = names_dead_links || kind == Kind::Taps;
     let wanted = Wanted { scope: Some(scope), links, servers: by == By::Server };
-    let mut finder = DeadLinkFinder::default();
+    let mut finder = DeadLinkFinder::at(now_us());
     if names_dead_links {
         look_back(sink, query.time.minutes().start, &mut finder).await?;
     }

@@ -48,6 +48,6 @@ pub fn add_tun(name: &str) -> Option<File> {
     // SAFETY: TUNSETIFF takes an `ifreq`, which outlives the call.
     let result = unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) };
     assert_eq!(result, 0, "cannot add {name}: {}", std::io::Error::last_os_error());
-    ip(&format!("link set {name} up txqueuelen 10000"));
+    ip(&format!("link set dev {name} up txqueuelen 10000"));
     Some(file)
 }

@@ -90,9 +90,13 @@ pub struct Rig {
 
 impl Rig {
     pub fn start(nodes: usize, taps: &[impl ToString], idle_timeout: Duration) -> Rig {
-        let taps = taps.iter().map(|name| TapEntry { name: name.to_string(), site: "lab".into() }).collect();
         let commit_interval = Duration::from_millis(500);
-        let settings = Config { shards: 24, idle_timeout, commit_interval, taps, ..Config::default() };
+        Rig::with_settings(nodes, taps, Config { idle_timeout, commit_interval, ..Config::default() })
+    }
+
+    pub fn with_settings(nodes: usize, taps: &[impl ToString], settings: Config) -> Rig {
+        let taps = taps.iter().map(|name| TapEntry { name: name.to_string(), site: "lab".into() }).collect();
+        let settings = Config { shards: 24, taps, ..settings };
         let launch = Launch { memory_bytes: Some(512 << 20), workers: Some(2), ..Launch::new(PROGRAM) };
         let dir = TempDir::new().unwrap();
         Rig {

@@ -8,6 +8,7 @@ mod distance;
 mod generated;
 mod harness;
 mod lab;
+mod links;
 mod live;
 mod missing_taps;
 mod monitoring;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, Record};
+use crosstap_record::{Booking, LinkBooking, Record};
 use crosstap_slice::Slice;
 
 use super::counters::WorkCounters;
@@ -228,5 +228,9 @@ impl Output for Export<'_> {
 
     fn book(&mut self, booking: &Booking) {
         self.exporter.book(booking);
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.exporter.book_links(booking);
     }
 }

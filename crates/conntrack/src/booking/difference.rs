@@ -8,6 +8,7 @@ use crosstap_record::{Booking, PartialScope, Record, RttTerms, Traffic};
 use crosstap_timing::BOOKING_PERIOD_US;
 
 use super::baseline::{Baseline, without_rtts};
+use super::links::Since;
 use crate::state::Emit;
 
 const MINUTE_US: u64 = 60_000_000;
@@ -83,6 +84,20 @@ pub(super) fn book(
         book_pair(recount, period, out);
     }
     scope
+}
+
+/// The same difference, as links need it.
+pub(super) fn since(
+    record: &Record,
+    rtt_samples: (u64, u32),
+    baseline: &Baseline,
+    scope: Option<PartialScope>,
+) -> Since {
+    let is_turned = baseline.client_is_lower != (record.client < record.server);
+    let booked = |at: usize| baseline.traffic[at ^ usize::from(is_turned)].packets().cast_unsigned();
+    let packets =
+        [record.c2s.packets.saturating_sub(booked(0)), record.s2c.packets.saturating_sub(booked(1))];
+    Since { packets, rtt: rtt_since(baseline, record, rtt_samples), scope }
 }
 
 /// Takes back the count of a connection, and its traffic at `now_us`, when the connection that takes over its

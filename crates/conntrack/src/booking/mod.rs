@@ -9,15 +9,18 @@
 
 mod baseline;
 mod difference;
+mod links;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crosstap_record::{Booking, PartialReason, PartialScope, Record};
+use crosstap_record::{Booking, LinkBooking, PartialReason, PartialScope, Record};
+use crosstap_tcp::Connection;
 use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US, SECOND};
 
 pub(crate) use self::baseline::{Baseline, CodedBaseline};
 use self::difference::{Scopes, is_same_minute};
+use self::links::Since;
 use crate::state::{Emit, TrackerState};
 use crate::table::entry::{Compact, Entry, Full, Tracked, flow_key, only_reason};
 use crate::table::{Store, Stored, in_table};
@@ -75,7 +78,9 @@ impl TrackerState {
             Some(_) => entry.conn.baseline().map(|_| line_us(last_seen_us))?,
         };
         let deadline_us = self.deadline_us(last_seen_us);
-        if deadline_us <= since_us.saturating_add(LONGEST_WAIT_US) {
+        // A link would seem dead if what stopped on it were booked sooner than what crossed it.
+        let crosses_link = || entry.conn.connection().is_some_and(Connection::crosses_link);
+        if deadline_us <= since_us.saturating_add(LONGEST_WAIT_US) && !crosses_link() {
             return None;
         }
         Some(next_line_us(last_seen_us.max(self.horizon_us))).filter(|&line_us| line_us < deadline_us)
@@ -93,7 +98,11 @@ impl TrackerState {
         let booked = before.zip(entry.reasons.booked_scope()).or_else(|| entry.booked(&record));
         let window = self.silent_before_us(self.exposure_us(&entry.conn, &record))..now_us;
         let whole = self.scope_during(window, &entry.conn, &mut record);
-        let scope = self.book_difference(&entry.conn, &mut record, booked, whole, now_us, out);
+        let (scope, since) = self.book_difference(&entry.conn, &mut record, booked, whole, now_us, out);
+        let passages = links::book(entry, &record, since, line_us(now_us), &self.rules, out);
+        if let Some(connection) = entry.conn.connection_mut() {
+            passages.iter().for_each(|(sender, passages)| connection.mark_booked(*sender, passages));
+        }
         entry.reasons.set_booked_scope(scope);
         entry.conn.drop_baseline();
     }
@@ -108,19 +117,24 @@ impl TrackerState {
         closed_us: u64,
         out: Emit,
     ) {
-        match entry.reasons.booked_scope() {
+        let since = match entry.reasons.booked_scope() {
             None if is_same_minute(record.first_seen_us, record.last_seen_us) => {
                 out.book(&Booking { scope: whole, ..Booking::of(record) });
+                if !LinkBooking::concerns(record) {
+                    return;
+                }
+                Since::start(record, whole)
             }
-            Some(scope) if scope == whole && !entry.has_unbooked() => {}
+            Some(scope) if scope == whole && !entry.has_unbooked() => return,
             _ => {
                 let booked = entry.booked(record);
-                self.book_difference(&entry.conn, record, booked, whole, closed_us, out);
+                self.book_difference(&entry.conn, record, booked, whole, closed_us, out).1
             }
-        }
+        };
+        links::book(entry, record, since, u64::MAX, &self.rules, out);
     }
 
-    /// Returns the scope under which the connection is counted from now on.
+    /// Returns the scope under which the connection is counted from now on, and what its links have to book.
     fn book_difference(
         &mut self,
         conn: &impl Tracked,
@@ -129,15 +143,19 @@ impl TrackerState {
         whole: Option<PartialScope>,
         now_us: u64,
         out: Emit,
-    ) -> Option<PartialScope> {
+    ) -> (Option<PartialScope>, Since) {
         let Some((baseline, counted)) = booked else {
             difference::book_first(record, whole, out);
-            return whole;
+            return (whole, Since::start(record, whole));
         };
         // What a gap hid shows at the next packet, so the period reaches back to the last one that was booked.
         let window = record.first_seen_us.saturating_add(baseline.age_us)..now_us;
         let period = whole.and_then(|_| self.scope_during(window, conn, record));
-        difference::book(record, conn.rtt_samples(), baseline, Scopes { counted, whole, period }, out)
+        let since = difference::since(record, conn.rtt_samples(), &baseline, period);
+        (
+            difference::book(record, conn.rtt_samples(), baseline, Scopes { counted, whole, period }, out),
+            since,
+        )
     }
 
     /// The record's scope if only the outages in `window` counted.

@@ -92,6 +92,15 @@ pub(crate) trait Tracked: Sized {
     }
 
     fn drop_baseline(&mut self) {}
+
+    /// `None` for the compact form.
+    fn connection(&self) -> Option<&Connection> {
+        None
+    }
+
+    fn connection_mut(&mut self) -> Option<&mut Connection> {
+        None
+    }
 }
 
 /// A half-open connection. Packed, so that an IPv4 entry needs no padding.
@@ -211,6 +220,16 @@ impl Tracked for Full {
 
     fn drop_baseline(&mut self) {
         self.baseline = None;
+    }
+
+    #[inline]
+    fn connection(&self) -> Option<&Connection> {
+        Some(&self.connection)
+    }
+
+    #[inline]
+    fn connection_mut(&mut self) -> Option<&mut Connection> {
+        Some(&mut self.connection)
     }
 
     #[inline]

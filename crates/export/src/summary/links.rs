@@ -79,6 +79,7 @@ pub struct Onward {
     pub stopped: Sample,
     /// Those of the SYN-ACKs, with their ports. The client went on repeating its SYN, so it is there.
     pub unheard: Sample,
+    pub unheard_seconds: u64,
     /// The receivers of handshakes that completed without passing a further tap.
     pub delivered: Sample,
     /// An established connection had packets both ways.
@@ -89,18 +90,19 @@ impl Merge for Onward {
     fn merge(&mut self, other: &Onward) {
         self.stopped.merge(&other.stopped);
         self.unheard.merge(&other.unheard);
+        self.unheard_seconds |= other.unheard_seconds;
         self.delivered.merge(&other.delivered);
         self.carried_seconds |= other.carried_seconds;
     }
 }
 
-/// Adds a booking to the tables of the minute of its last packet.
+/// Adds a booking to the tables of its minute.
 ///
 /// What shows that packets got through stays true if others were missed, so it is always added. The rest needs
 /// the connection's own taps to have been whole.
 pub(super) fn book(tables: &mut Tables, booking: &LinkBooking, name: impl Fn(TapId) -> NameId) {
     let (record, is_whole) = (booking.record, booking.scope != Some(PartialScope::OwnTaps));
-    let period = Period::of(record);
+    let period = Period::of(booking);
     // A client's port changes with each connection. A firewall may stop one port of a server.
     let receivers = [record.server, SocketAddr::new(record.client.ip(), 0)].map(AddressHash::of);
     if record.is_attempt() {
@@ -109,7 +111,8 @@ pub(super) fn book(tables: &mut Tables, booking: &LinkBooking, name: impl Fn(Tap
                 let onward = tables.onward.row((name(tap), NO_NAME));
                 onward.stopped.add(receivers[at], period.all_seconds());
                 if at == 1 {
-                    onward.unheard.add(AddressHash::of(record.client), period.all_seconds());
+                    onward.unheard.add(AddressHash::of(record.client), 0);
+                    onward.unheard_seconds |= period.all_seconds();
                 }
             }
         }
@@ -197,9 +200,9 @@ struct Period {
 }
 
 impl Period {
-    fn of(record: &Record) -> Period {
-        let last_us = record.last_seen_us;
-        Period { first_us: record.first_seen_us.max(last_us - last_us % BOOKING_PERIOD_US), last_us }
+    fn of(booking: &LinkBooking) -> Period {
+        let last_us = booking.until_us;
+        Period { first_us: booking.record.first_seen_us.max(last_us - last_us % BOOKING_PERIOD_US), last_us }
     }
 
     fn all_seconds(self) -> u64 {

@@ -52,7 +52,7 @@ impl Summariser {
     }
 
     pub fn book_links(&mut self, booking: &LinkBooking, labels: &Labels) {
-        let tables = &mut self.minutes.entry(minute_of(booking.record.last_seen_us)).or_default().tables;
+        let tables = &mut self.minutes.entry(minute_of(booking.until_us)).or_default().tables;
         links::book(tables, booking, |tap| labels.name_ids(tap).tap);
     }
 

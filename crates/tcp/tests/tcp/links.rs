@@ -56,7 +56,9 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
         let direction = if sender == Side::Low { record.c2s } else { record.s2c };
         let packets = direction.packets - std::mem::replace(&mut booked_packets, direction.packets);
         let counts_loss = direction.lost_between_taps.is_some();
-        connections[0].book_links(BookedDirection { sender, packets, counts_loss }, &RULES)
+        let passages = connections[0].passages(BookedDirection { sender, packets, counts_loss }, &RULES);
+        connections[0].mark_booked(sender, &passages);
+        passages
     };
     (periods.iter().map(&mut book_period).collect(), connections[0].record(&KEY, &RULES))
 }

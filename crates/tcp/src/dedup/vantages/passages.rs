@@ -1,10 +1,11 @@
 //! What a direction met on each of its links since it was last booked.
 
+use crosstap_packet::Side;
 use crosstap_record::{Fate, Passage, Passages};
 
-use super::loss_between::LinkLoss;
+use super::loss_between::{Link, LinkLoss};
 use super::{Vantage, Vantages};
-use crate::connection::{FullState, HalfConnection};
+use crate::connection::HalfConnection;
 use crate::seq::{SeqNumber, ShortTime};
 use crate::{Connection, Rules};
 
@@ -14,7 +15,7 @@ const MISSES_TO_BYPASS: u8 = 3;
 /// What the caller knows of a direction that it books.
 #[derive(Clone, Copy, Debug)]
 pub struct BookedDirection {
-    pub sender: crosstap_packet::Side,
+    pub sender: Side,
     /// Its packets since the last booking.
     pub packets: u64,
     /// Whether its record has a count of the loss between taps.
@@ -22,46 +23,44 @@ pub struct BookedDirection {
 }
 
 impl Connection {
-    /// What has happened on a direction's links since the last call, in the order that it crosses them.
-    /// Over all calls, the losses add up to the record's `lost_between_taps`.
-    pub fn book_links(&mut self, direction: BookedDirection, rules: &Rules) -> Passages {
-        let mut passages = Passages::new();
-        if let Some(full) = self.full_mut() {
-            full.book_links(direction, rules, &mut passages);
-        }
-        passages
+    /// What has happened on a direction's links since they were last booked, in the order that it crosses them.
+    /// Over all bookings, the losses add up to the record's `lost_between_taps`.
+    #[inline]
+    pub fn passages(&self, direction: BookedDirection, rules: &Rules) -> Passages {
+        let Ok(full) = self.full() else { return Passages::new() };
+        let (sender, peer) = full.pair(direction.sender);
+        sender.vantages.as_deref().map_or_else(Passages::new, |vantages| {
+            let moment =
+                Moment { sender, ack: peer.highest_ack(), last_us: full.last_us, lag_us: rules.lag_us() };
+            vantages.passages(&moment, direction)
+        })
     }
-}
 
-impl FullState {
-    fn book_links(&mut self, direction: BookedDirection, rules: &Rules, passages: &mut Passages) {
-        let last_us = self.last_us;
-        let pair = self.pair_mut(direction.sender);
-        let Some(mut vantages) = pair.sender.vantages.take() else { return };
-        let ack = pair.peer.highest_ack();
-        let moment = Moment { sender: pair.sender, ack, last_us, lag_us: rules.lag_us() };
-        for (up, down) in vantages.neighbours() {
-            let (fate, delay_us) = (moment.fate(up, down, direction.packets), down.timing.since(up.timing));
-            passages.push(Passage { fate, delay_us, ..Passage::between(up.tap, down.tap) });
+    /// Whether it is established, and a direction crosses taps in series.
+    #[inline]
+    pub fn crosses_link(&self) -> bool {
+        let is_in_series =
+            |sender: &HalfConnection| sender.vantages.as_deref().is_some_and(Vantages::in_series);
+        self.full().is_ok_and(|full| full.halves.iter().any(is_in_series) && !full.is_half_open())
+    }
+
+    /// Notes that a direction's [`Connection::passages`] have been booked.
+    #[inline]
+    pub fn mark_booked(&mut self, sender: Side, passages: &[Passage]) {
+        let Some(vantages) = self.full_mut().and_then(|full| full.halves[sender as usize].vantages.as_mut())
+        else {
+            return;
+        };
+        for passage in passages.iter().filter(|passage| passage.lost != 0) {
+            vantages.edit_extras(|extras| {
+                let entry = LinkLoss::among(&mut extras.links, (passage.up, passage.down));
+                entry.booked = entry.booked.wrapping_add_signed(passage.lost);
+            });
         }
-        // What a tap further on has shown has not stopped before it.
-        let last = vantages.neighbours().last().map(|(_, down)| down);
-        for passage in passages.iter_mut().filter(|_| last.is_some_and(|last| !last.is_cut_off())) {
-            if matches!(passage.fate, Fate::Stopped { .. }) {
-                passage.fate = Fate::Bypassed;
-            }
+        for vantage in &mut vantages.list {
+            vantage.was_bypassed = false;
+            vantage.timing.mark_booked();
         }
-        let crossed = passages.len();
-        vantages.book_losses(ack, direction.counts_loss, passages);
-        let mut packets = direction.packets;
-        for passage in &mut passages[..crossed] {
-            passage.packets = packets;
-            packets = packets.saturating_sub(passage.lost.max(0).cast_unsigned().into());
-            packets *= u64::from(!matches!(passage.fate, Fate::Stopped { .. }));
-        }
-        vantages.book_bypasses(passages);
-        vantages.list.iter_mut().for_each(|vantage| vantage.timing.mark_booked());
-        pair.sender.vantages = Some(vantages);
     }
 }
 
@@ -97,13 +96,43 @@ impl Moment<'_> {
 }
 
 impl Vantages {
-    fn book_losses(&mut self, ack: Option<SeqNumber>, counts_loss: bool, passages: &mut Passages) {
+    fn passages(&self, moment: &Moment, direction: BookedDirection) -> Passages {
+        let (mut passages, mut reaches_last_tap) = (Passages::new(), false);
+        for (up, down) in self.neighbours() {
+            let (fate, delay_us) = (moment.fate(up, down, direction.packets), down.timing.since(up.timing));
+            passages.push(Passage { fate, delay_us, ..Passage::between(up.tap, down.tap) });
+            reaches_last_tap = !down.is_cut_off();
+        }
+        let crossed = passages.len();
+        self.add_losses(moment.ack, direction.counts_loss, &mut passages);
+        let mut packets = direction.packets;
+        for passage in &mut passages[..crossed] {
+            passage.packets = packets;
+            match passage.fate {
+                Fate::Stopped { .. } if reaches_last_tap => passage.fate = Fate::Bypassed,
+                Fate::Stopped { .. } => packets = 0,
+                _ => packets = packets.saturating_sub(passage.lost.max(0).cast_unsigned().into()),
+            }
+        }
+        for retired in self.list.iter().filter(|vantage| vantage.was_bypassed && !vantage.active) {
+            for entry in self.link_losses().iter().filter(|entry| entry.link.1 == retired.tap) {
+                passage_on(&mut passages, entry.link).fate = Fate::Bypassed;
+            }
+        }
+        passages
+    }
+
+    fn add_losses(&self, ack: Option<SeqNumber>, counts_loss: bool, passages: &mut Passages) {
+        if self.link_losses().is_empty()
+            && self.active().all(|vantage| vantage.stream.counters().repeats == 0)
+        {
+            return;
+        }
         for (link, lost) in self.losses(ack) {
             let lost = if counts_loss { lost } else { 0 };
-            let entries = self.extras.iter().flat_map(|extras| &extras.links);
-            let booked = entries.into_iter().find(|entry| entry.link == link).map_or(0, |entry| entry.booked);
+            let booked =
+                self.link_losses().iter().find(|entry| entry.link == link).map_or(0, |entry| entry.booked);
             if lost != booked {
-                self.edit_extras(|extras| LinkLoss::among(&mut extras.links, link).booked = lost);
                 let passage = passage_on(passages, link);
                 passage.lost = lost.wrapping_sub(booked).cast_signed();
                 passage.lossy_directions = i8::from(lost > 0) - i8::from(booked > 0);
@@ -111,19 +140,12 @@ impl Vantages {
         }
     }
 
-    /// Books the links that led to a vantage which has been retired since.
-    fn book_bypasses(&mut self, passages: &mut Passages) {
-        for vantage in self.list.iter_mut().filter(|vantage| vantage.was_bypassed) {
-            vantage.was_bypassed = false;
-            let links = self.extras.iter().flat_map(|extras| &extras.links);
-            for entry in links.filter(|entry| entry.link.1 == vantage.tap && !vantage.active) {
-                passage_on(passages, entry.link).fate = Fate::Bypassed;
-            }
-        }
+    fn link_losses(&self) -> &[LinkLoss] {
+        self.extras.as_ref().map_or(&[], |extras| &extras.links)
     }
 }
 
-fn passage_on(passages: &mut Passages, (up, down): super::loss_between::Link) -> &mut Passage {
+fn passage_on(passages: &mut Passages, (up, down): Link) -> &mut Passage {
     let at =
         passages.iter().position(|passage| (passage.up, passage.down) == (up, down)).unwrap_or_else(|| {
             passages.push(Passage::between(up, down));

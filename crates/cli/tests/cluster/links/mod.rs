@@ -1,0 +1,248 @@
+//! A normal bad day, with real TCP, live taps and the default timing: faults on links show in the reports
+//! within 30 s, at the right place and in the right minute, while one tap is down and another drops packets.
+
+mod network;
+mod scripted;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crosstap_agent::wall_us;
+use crosstap_config::Config;
+use crosstap_export::layout::MINUTE_US;
+use crosstap_protocol::status::{Status, TapState};
+use crosstap_report::text::Value;
+use crosstap_testkit::{add_tun, enter_namespace};
+use rustix::process::Signal;
+
+use self::network::{EXTRA_DELAY, Fault, Load, Network, Route, Switches, Truths};
+use crate::harness::*;
+
+const DEADLINE: Duration = Duration::from_secs(30);
+/// Long enough to raise a false alarm.
+const FAULTS_LAST: Duration = Duration::from_secs(20);
+const SECOND_US: u64 = 1_000_000;
+
+const ROUTES: &[Route] = &[
+    Route { tap: "loss-long", fault: Fault::Loss, load: Load::OneTransfer },
+    Route { tap: "loss-short", fault: Fault::Loss, load: Load::ShortConnections },
+    Route { tap: "dead-long", fault: Fault::Dead, load: Load::OneTransfer },
+    Route { tap: "dead-short", fault: Fault::Dead, load: Load::ShortConnections },
+    Route { tap: "delay-long", fault: Fault::Delay, load: Load::OneTransfer },
+    Route { tap: "delay-short", fault: Fault::Delay, load: Load::ShortConnections },
+    Route { tap: "dark-long", fault: Fault::DarkMirror, load: Load::OneTransfer },
+    Route { tap: "sound-short", fault: Fault::None, load: Load::ShortConnections },
+];
+
+type Row = BTreeMap<String, String>;
+
+#[test]
+fn loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail() {
+    let Some(network) = enter_namespace().then(|| Network::new(ROUTES)).flatten() else { return };
+    let (_down, flooded) = (add_tun("down"), add_tun("dropping").unwrap());
+    let names: Vec<_> =
+        ["down", "dropping", "up", "core"].into_iter().chain(ROUTES.iter().map(|route| route.tap)).collect();
+    let mut rig = Rig::with_settings(3, &names, Config::default());
+    let start = |tap: &&str| {
+        let ring = if *tap == "dropping" { "4MiB" } else { "32MiB" };
+        Job::start(
+            &mut rig
+                .command(&format!("tap --name {tap} --interface {tap} --ring-size {ring} --buffer 64MiB")),
+        )
+    };
+    let mut taps: Vec<_> = names.iter().map(start).collect();
+    let all_live = |status: &Status| status.taps.iter().all(|tap| tap.state == TapState::Live);
+    rig.cluster.wait_for("hear its taps", LIMIT, all_live).unwrap();
+    taps[0].process.kill().unwrap();
+    // A connection that begins any sooner may have had packets before its taps started.
+    thread::sleep(rig.cluster.config.idle_timeout + Duration::from_secs(2));
+
+    let switches = Switches::default();
+    let truths = thread::scope(|scope| {
+        let _stop = StopOnDrop(&switches);
+        let running = scope.spawn(|| network.run(&switches));
+        scope.spawn(|| keep_overflowing(&mut taps[1], &flooded, &switches));
+        spoil_links(&rig, &switches);
+        switches.stop.store(true, Relaxed);
+        running.join().unwrap()
+    });
+    check_counts(&rig, &truths);
+    check_places(&rig);
+    check_other_taps(&rig);
+}
+
+/// Ends the other threads also if the test fails.
+struct StopOnDrop<'a>(&'a Switches);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.stop.store(true, Relaxed);
+    }
+}
+
+/// Every few seconds, gives a tap more packets than its capture rings hold while it cannot read them.
+fn keep_overflowing(tap: &mut Job, interface: &File, switches: &Switches) {
+    let mut packet = crate::live::pcap_syn(0, 1)[16..].to_vec();
+    packet.resize(200, 0);
+    while !switches.stop.load(Relaxed) {
+        tap.process.signal(Signal::STOP).unwrap();
+        (0..30_000).for_each(|_| network::send(interface, &packet));
+        tap.process.signal(Signal::CONT).unwrap();
+        thread::sleep(Duration::from_secs(5));
+    }
+}
+
+/// Starts all faults at once in mid-minute, and waits until each has shown.
+fn spoil_links(rig: &Rig, switches: &Switches) {
+    let began = Instant::now();
+    while report(&rig.sink(), "rtt --by link").iter().filter(|row| !row["delay_mean_us"].is_empty()).count()
+        < ROUTES.len()
+    {
+        assert!(
+            began.elapsed() < DEADLINE,
+            "links are missing from {:#?}",
+            report(&rig.sink(), "rtt --by link")
+        );
+        thread::sleep(Duration::from_secs(1));
+    }
+    assert_eq!(report(&rig.sink(), "loss --by link"), []);
+    // The faults' first minute must hold enough of them to be judged.
+    while !(2..50).contains(&(wall_us() % MINUTE_US / SECOND_US)) {
+        thread::sleep(Duration::from_millis(300));
+    }
+    switches.faults.store(true, Relaxed);
+    let (began, fault_us) = (Instant::now(), wall_us());
+    let mut unseen: Vec<_> =
+        ROUTES.iter().filter(|route| !matches!(route.fault, Fault::None | Fault::DarkMirror)).collect();
+    while !unseen.is_empty() {
+        thread::sleep(Duration::from_secs(1));
+        unseen.retain(|route| {
+            let (has_shown, elapsed) = (has_shown(rig, route, fault_us), began.elapsed());
+            assert!(elapsed < DEADLINE, "{route:?} shows too late: {:#?}", minutes(rig, "loss", route));
+            if has_shown {
+                eprintln!("{}: shown after {elapsed:.1?}", route.tap);
+            }
+            !has_shown
+        });
+    }
+    thread::sleep(FAULTS_LAST.saturating_sub(began.elapsed()));
+}
+
+/// Whether the row of the minute in which the fault began shows it.
+fn has_shown(rig: &Rig, route: &Route, fault_us: u64) -> bool {
+    let kind = if route.fault == Fault::Delay { "rtt" } else { "loss" };
+    minutes(rig, kind, route).get(&time(fault_us - fault_us % MINUTE_US)).is_some_and(|row| {
+        match route.fault {
+            Fault::Dead => {
+                (0..=2).any(|late| row["dead_since"] == time((fault_us / SECOND_US + 1 - late) * SECOND_US))
+            }
+            Fault::Delay => number(row, "delay_max_us") >= EXTRA_DELAY.as_micros() as f64,
+            _ => number(row, "lost_between_taps") > 0.0,
+        }
+    })
+}
+
+/// Each fault is on its own link and on no other.
+fn check_places(rig: &Rig) {
+    let routes_with = |faults: &[Fault]| {
+        let mut taps: Vec<_> =
+            ROUTES.iter().filter(|route| faults.contains(&route.fault)).map(link).collect();
+        taps.sort();
+        taps
+    };
+    let links_where = |question: &str, holds: &dyn Fn(&Row) -> bool| {
+        let name = |row: &Row| format!("{}>{}", row["upstream_tap"], row["downstream_tap"]);
+        let mut links: Vec<_> =
+            report(&rig.sink(), question).iter().filter(|row| holds(row)).map(name).collect();
+        links.sort();
+        links
+    };
+    assert_eq!(
+        links_where("loss --by link", &|row| !row["dead_since"].is_empty()),
+        routes_with(&[Fault::Dead])
+    );
+    assert_eq!(
+        links_where("loss --by link", &|row| row["dead_since"].is_empty()),
+        routes_with(&[Fault::Loss])
+    );
+    for row in report(&rig.sink(), "rtt --by link") {
+        eprintln!(
+            "{}: {:?}",
+            row["downstream_tap"],
+            ["delay_min_us", "delay_mean_us", "delay_max_us", "rtt_mean_us"].map(|column| &row[column])
+        );
+    }
+    let is_slow = |row: &Row| number(row, "delay_mean_us") > EXTRA_DELAY.as_micros() as f64 / 4.0;
+    assert_eq!(links_where("rtt --by link", &is_slow), routes_with(&[Fault::Delay]));
+    let total = &report(&rig.sink(), "loss --by total")[0];
+    for name in routes_with(&[Fault::Dead]) {
+        assert!(total["dead_links"].contains(&name), "{total:#?}");
+    }
+}
+
+/// They really were failing until the faults ended.
+fn check_other_taps(rig: &Rig) {
+    let gaps = report(&rig.sink(), "gaps");
+    let recently = time(wall_us() - DEADLINE.as_micros() as u64);
+    let mut failing: Vec<_> = gaps.iter().filter(|gap| gap["to"] > recently).map(|gap| &gap["tap"]).collect();
+    failing.sort();
+    failing.dedup();
+    assert_eq!(failing, ["down", "dropping"], "{gaps:#?}");
+}
+
+/// Waits until the last seconds are booked, and the counts are the network's own, minute by minute.
+fn check_counts(rig: &Rig, truths: &Truths) {
+    let began = Instant::now();
+    for route in ROUTES.iter().filter(|route| matches!(route.fault, Fault::None | Fault::Loss | Fault::Delay))
+    {
+        for (&(_, minute), truth) in truths.iter().filter(|((tap, _), _)| *tap == route.tap) {
+            // What is in flight as a minute or the run ends may fall on either side.
+            let is_right = |row: &Row| {
+                (number(row, "packets") - truth.packets as f64).abs() <= 100.0
+                    && (number(row, "lost_between_taps") - truth.lost as f64).abs() <= 3.0
+            };
+            let row = loop {
+                let row = minutes(rig, "loss", route).remove(&time(minute * MINUTE_US));
+                if row.as_ref().map_or(truth.packets <= 100, is_right) {
+                    break row.unwrap_or_default();
+                }
+                assert!(began.elapsed() < DEADLINE, "{route:?} had {truth:?}, and shows {row:#?}");
+                thread::sleep(Duration::from_secs(1));
+            };
+            eprintln!(
+                "{}: {truth:?} is {:?}",
+                route.tap,
+                ["packets", "lost_between_taps"].map(|column| row.get(column))
+            );
+        }
+    }
+}
+
+fn link(route: &Route) -> String {
+    format!("core>{}", route.tap)
+}
+
+fn minutes(rig: &Rig, kind: &str, route: &Route) -> BTreeMap<String, Row> {
+    let rows = report(&rig.sink(), &format!("{kind} --link {} --by minute", link(route)));
+    rows.into_iter().map(|row| (row["minute"].clone(), row)).collect()
+}
+
+fn report(sink: &Path, question: &str) -> Vec<Row> {
+    let output = crosstap(&format!("report {question} --format csv")).arg(sink).output().unwrap();
+    let rows = csv::Reader::from_reader(&output.stdout[..]).into_deserialize().collect::<Result<_, _>>();
+    assert!(!output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    rows.unwrap()
+}
+
+/// Zero if it is not known.
+fn number(row: &Row, column: &str) -> f64 {
+    row[column].parse().unwrap_or(0.0)
+}
+
+fn time(time_us: u64) -> String {
+    serde_json::to_value(Value::Time(time_us as i64)).unwrap().as_str().unwrap().to_owned()
+}
