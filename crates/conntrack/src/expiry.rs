@@ -15,6 +15,7 @@ impl Tracker {
             return;
         }
         if next_line_us(state.horizon_us) <= horizon_us {
+            state.baselines.prefetch();
             self.v4.book_due(horizon_us, state, out);
             self.v6.book_due(horizon_us, state, out);
         }
@@ -23,6 +24,7 @@ impl Tracker {
         let cutoff_us = state.silent_before_us(horizon_us);
         self.v4.close_before(cutoff_us, CloseCause::Idle, state, out);
         self.v6.close_before(cutoff_us, CloseCause::Idle, state, out);
+        state.baselines.free(horizon_us);
         state.filter.forget(horizon_us);
         state.sweep_dormant();
         state

@@ -93,6 +93,7 @@ impl Tracker {
             outages: Default::default(),
             filter: Default::default(),
             removals: Default::default(),
+            baselines: Default::default(),
             evicted: 0,
             dormant: Default::default(),
         };
@@ -122,6 +123,7 @@ impl Tracker {
             + self.state.dormant.memory_bytes()
             + self.state.filter.memory_bytes()
             + self.state.removals.memory_bytes()
+            + self.state.baselines.memory_bytes()
     }
 
     pub fn stats(&self) -> Stats {
@@ -178,6 +180,7 @@ impl Tracker {
         self.state.removals.gone_before(EvictionRank::Open, u64::MAX);
         self.v4.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
         self.v6.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
+        self.state.baselines.free(u64::MAX);
     }
 
     fn begin_step(&mut self, step: &Range<u64>, out: &mut impl Output) {

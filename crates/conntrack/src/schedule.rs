@@ -228,6 +228,8 @@ impl Tracker {
             // It may now outlive the delta that holds it.
             generation.changed = true;
         }
+        self.v4.book_spared(&mut self.state, out);
+        self.v6.book_spared(&mut self.state, out);
     }
 }
 

@@ -90,11 +90,11 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Feeds a key's only connection for as long as nothing has to be decided. Returns how many it took.
     #[inline]
     fn extend(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
-        let rules = &self.state.rules;
         let (taken, since_us) = if is_compact(slot) {
             if self.store.tables.compact.get(slot).reasons.booked_scope().is_some() {
                 return self.extend_booked(slot, sightings);
             }
+            let rules = &self.state.rules;
             self.store.tables.compact.update(slot, |entry| {
                 let mut half_open = entry.conn.0;
                 let refused =
@@ -104,7 +104,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             })
         } else {
             let is_new_baseline = self.store.keep_baseline(slot, self.state);
-            let table = &mut self.store.tables.full;
+            let (table, rules) = (&mut self.store.tables.full, &self.state.rules);
             let (mut taken, since_us) = table.update_same_rank(slot, |conn| {
                 (conn.connection.observe_ordinary(sightings, rules), conn.exposed_since_us)
             });
@@ -113,7 +113,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                     .update(slot, |entry| entry.conn.connection.observe_fitting(&sightings[taken..], rules));
             }
             if is_new_baseline && taken == 0 {
-                table.update(slot, |entry| entry.conn.drop_baseline());
+                table.update(slot, |entry| entry.conn.set_baseline(None));
             }
             (taken, since_us)
         };

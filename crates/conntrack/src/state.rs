@@ -4,6 +4,7 @@ use crosstap_record::{Ending, PartialReason};
 use crosstap_tcp::{Rules, may_go_on};
 
 use crate::Output;
+use crate::booking::Arena;
 use crate::delta::Removals;
 use crate::dormant::Dormant;
 use crate::eviction::filter::EvictionFilter;
@@ -26,6 +27,7 @@ pub(crate) struct TrackerState {
     pub outages: FeedOutages,
     pub filter: EvictionFilter,
     pub removals: Removals,
+    pub baselines: Arena,
     pub evicted: u64,
     pub dormant: Dormant,
 }

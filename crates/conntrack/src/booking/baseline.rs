@@ -6,7 +6,6 @@ use smallvec::SmallVec;
 
 use super::difference::{is_short, is_young};
 use crate::cpu::set_bits;
-use crate::table::entry::allocated_bytes;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Baseline {
@@ -44,7 +43,8 @@ impl Baseline {
         }
     }
 
-    pub fn encode(self) -> Box<CodedBaseline> {
+    /// As the arena and deltas hold it.
+    pub fn encode(self) -> SmallVec<[u8; 128]> {
         let or_zero = |time_us: Option<u32>| time_us.map_or(0, |time_us| u64::from(time_us) + 1);
         let rtts: [u64; RTTS] = [
             self.rtt_samples.0,
@@ -69,14 +69,14 @@ impl Baseline {
             nonzero,
         };
         const PLAIN_DATA: &str = "numbers always serialise";
-        let mut bytes = postcard::to_extend(&head, SmallVec::<[u8; 128]>::new()).expect(PLAIN_DATA);
+        let mut bytes = postcard::to_extend(&head, SmallVec::new()).expect(PLAIN_DATA);
         for at in set_bits(nonzero.into()) {
             bytes.extend_from_slice(postcard::to_slice(&numbers[at], &mut [0; 10]).expect(PLAIN_DATA));
         }
-        Box::new(CodedBaseline(SmallVec::from_slice(&bytes)))
+        bytes
     }
 
-    fn decode(bytes: &[u8]) -> Option<Baseline> {
+    pub fn decode(bytes: &[u8]) -> Option<Baseline> {
         let (Head { flags, age_us, taps, nonzero }, mut rest) =
             postcard::take_from_bytes::<Head>(bytes).ok()?;
         let mut numbers = [0u64; NUMBERS];
@@ -117,7 +117,7 @@ const RTTS: usize = 7;
 const NUMBERS: usize = RTTS + 2 * Traffic::COLUMNS.len();
 const _: () = assert!(NUMBERS <= u32::BITS as usize && Path::ALL.len() <= 4);
 
-/// The start of a [`CodedBaseline`]. The numbers that are not zero follow.
+/// The start of a coded baseline. The numbers that are not zero follow.
 #[derive(Serialize, Deserialize)]
 struct Head {
     /// From the lowest bit: `client_is_lower`, whether there is an opening, its path and its handshake.
@@ -125,29 +125,4 @@ struct Head {
     age_us: u64,
     taps: [Taps; 2],
     nonzero: u32,
-}
-
-/// A [`Baseline`] as tables and deltas hold it.
-pub(crate) struct CodedBaseline(SmallVec<[u8; 40]>);
-
-impl CodedBaseline {
-    /// `None` unless the bytes are a baseline's.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Box<CodedBaseline>> {
-        Baseline::decode(bytes).map(|_| Box::new(CodedBaseline(SmallVec::from_slice(bytes))))
-    }
-
-    #[inline]
-    pub fn bytes(&self) -> &[u8] {
-        &self.0
-    }
-
-    pub fn decode(&self) -> Baseline {
-        Baseline::decode(&self.0).expect("a baseline decodes as it was encoded")
-    }
-
-    #[inline]
-    pub fn memory_bytes(&self) -> usize {
-        allocated_bytes(size_of::<CodedBaseline>())
-            + allocated_bytes(if self.0.spilled() { self.0.capacity() } else { 0 })
-    }
 }

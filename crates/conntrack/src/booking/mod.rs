@@ -7,6 +7,7 @@
 //! A connection that is booked up to date keeps no baseline, since its state gives one. A compact entry has no
 //! room for one, so once booked it books every packet at once.
 
+mod arena;
 mod baseline;
 mod difference;
 mod links;
@@ -16,18 +17,19 @@ use std::ops::Range;
 
 use crosstap_record::{Booking, LinkBooking, PartialReason, PartialScope, Record};
 use crosstap_tcp::Connection;
-use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US, SECOND};
+use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US, MILLISECOND};
 
-pub(crate) use self::baseline::{Baseline, CodedBaseline};
+pub(crate) use self::arena::{Arena, Place};
+pub(crate) use self::baseline::Baseline;
 use self::difference::{Scopes, is_same_minute};
 use self::links::Since;
 use crate::state::{Emit, TrackerState};
 use crate::table::entry::{Compact, Entry, Full, Tracked, flow_key, only_reason};
 use crate::table::{Store, Stored, in_table};
 
-/// The sweep skips a connection that will close, and book then, within this time of its first unbooked packet.
-/// So a lone SYN is booked only once.
-const LONGEST_WAIT_US: u64 = DEFAULT_IDLE_TIMEOUT_US + SECOND;
+/// A connection's first booking may wait this long after its first packet, in case it closes and books then.
+/// So a lone SYN is booked only once, also with its copies at other taps, and about as soon as its record is out.
+const LONGEST_WAIT_US: u64 = DEFAULT_IDLE_TIMEOUT_US + 100 * MILLISECOND;
 
 /// The latest line up to `time_us`.
 #[inline]
@@ -47,6 +49,12 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
         self.reasons.booked_scope().is_none() || self.conn.baseline().is_some()
     }
 
+    /// Whether it has packets to book from before the period of `now_us`.
+    #[inline]
+    fn is_overdue(&self, now_us: u64) -> bool {
+        self.conn.last_seen_us() < line_us(now_us) && self.has_unbooked()
+    }
+
     /// Its record as it stands, with the reasons to be partial that it carries itself.
     #[inline]
     pub fn record(&self, state: &TrackerState) -> Record {
@@ -61,9 +69,9 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
     }
 
     /// What it has booked, if anything. `record` is its own.
-    fn booked(&self, record: &Record) -> Option<(Baseline, Option<PartialScope>)> {
+    fn booked(&self, record: &Record, arena: &Arena) -> Option<(Baseline, Option<PartialScope>)> {
         let scope = self.reasons.booked_scope()?;
-        let baseline = self.conn.baseline().map(CodedBaseline::decode);
+        let baseline = self.conn.baseline().and_then(|place| Baseline::decode(arena.get(place)?));
         Some((baseline.unwrap_or_else(|| Baseline::of(record, self.conn.rtt_samples())), scope))
     }
 }
@@ -73,14 +81,12 @@ impl TrackerState {
     #[inline]
     fn sweep_line_us<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>) -> Option<u64> {
         let last_seen_us = entry.conn.last_seen_us();
-        let since_us = match entry.reasons.booked_scope() {
-            None => entry.conn.first_seen_us(),
-            Some(_) => entry.conn.baseline().map(|_| line_us(last_seen_us))?,
-        };
         let deadline_us = self.deadline_us(last_seen_us);
-        // A link would seem dead if what stopped on it were booked sooner than what crossed it.
-        let crosses_link = || entry.conn.connection().is_some_and(Connection::crosses_link);
-        if deadline_us <= since_us.saturating_add(LONGEST_WAIT_US) && !crosses_link() {
+        let is_spared = match entry.reasons.booked_scope() {
+            None => deadline_us <= entry.conn.first_seen_us().saturating_add(LONGEST_WAIT_US),
+            Some(_) => entry.conn.baseline().is_none(),
+        };
+        if is_spared {
             return None;
         }
         Some(next_line_us(last_seen_us.max(self.horizon_us))).filter(|&line_us| line_us < deadline_us)
@@ -95,28 +101,30 @@ impl TrackerState {
         out: Emit,
     ) {
         let mut record = entry.record(self);
-        let booked = before.zip(entry.reasons.booked_scope()).or_else(|| entry.booked(&record));
-        let window = self.silent_before_us(self.exposure_us(&entry.conn, &record))..now_us;
-        let whole = self.scope_during(window, &entry.conn, &mut record);
+        let booked =
+            before.zip(entry.reasons.booked_scope()).or_else(|| entry.booked(&record, &self.baselines));
+        let whole = self.whole_scope(&entry.conn, &mut record, now_us);
         let (scope, since) = self.book_difference(&entry.conn, &mut record, booked, whole, now_us, out);
         let passages = links::book(entry, &record, since, line_us(now_us), &self.rules, out);
         if let Some(connection) = entry.conn.connection_mut() {
             passages.iter().for_each(|(sender, passages)| connection.mark_booked(*sender, passages));
         }
         entry.reasons.set_booked_scope(scope);
-        entry.conn.drop_baseline();
+        entry.conn.set_baseline(None);
     }
 
-    /// Books the rest of an entry that closes at `closed_us`. `whole` is the scope of its exported record.
+    /// Books the rest of an entry that closes at `closed_us`. `exported` is the scope of its record.
     #[inline]
     pub fn book_closed<const N: usize, S: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
         record: &mut Record,
-        whole: Option<PartialScope>,
+        exported: Option<PartialScope>,
         closed_us: u64,
         out: Emit,
     ) {
+        let is_later_piece = record.resumed_from_us.is_some();
+        let whole = if is_later_piece { self.whole_scope(&entry.conn, record, closed_us) } else { exported };
         let since = match entry.reasons.booked_scope() {
             None if is_same_minute(record.first_seen_us, record.last_seen_us) => {
                 out.book(&Booking { scope: whole, ..Booking::of(record) });
@@ -127,7 +135,7 @@ impl TrackerState {
             }
             Some(scope) if scope == whole && !entry.has_unbooked() => return,
             _ => {
-                let booked = entry.booked(record);
+                let booked = entry.booked(record, &self.baselines);
                 self.book_difference(&entry.conn, record, booked, whole, closed_us, out).1
             }
         };
@@ -158,6 +166,15 @@ impl TrackerState {
         )
     }
 
+    /// The scope of all that a record holds at `now_us`. A later piece's record is partial if any piece before it
+    /// was, which would leave a connection out for good, so its bookings look back only over the last silence.
+    fn whole_scope(&mut self, conn: &impl Tracked, record: &mut Record, now_us: u64) -> Option<PartialScope> {
+        let silent_since_us = conn.connection().and_then(Connection::silent_since_us);
+        let since_us =
+            silent_since_us.unwrap_or_else(|| self.silent_before_us(self.exposure_us(conn, record)));
+        self.scope_during(since_us..now_us, conn, record)
+    }
+
     /// The record's scope if only the outages in `window` counted.
     #[inline]
     fn scope_during(
@@ -176,7 +193,7 @@ impl TrackerState {
     /// Takes back what an entry has booked, because another connection takes over its packets at `now_us`.
     pub fn retract<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>, now_us: u64, out: Emit) {
         let record = entry.record(self);
-        if let Some((baseline, scope)) = entry.booked(&record) {
+        if let Some((baseline, scope)) = entry.booked(&record, &self.baselines) {
             difference::retract(&record, &baseline, scope, now_us, out);
         }
     }
@@ -187,6 +204,20 @@ impl<const N: usize> Store<N> {
     pub fn book_due(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
         self.book_table::<Compact>(horizon_us, state, out);
         self.book_table::<Full>(horizon_us, state, out);
+    }
+
+    /// Books what the sweeps have spared, now that a new idle timeout may keep it open for longer.
+    pub fn book_spared(&mut self, state: &mut TrackerState, out: Emit) {
+        let now_us = state.horizon_us;
+        let slots = [
+            Compact::FIRST_SLOT..self.tables.compact.next_slot(),
+            Full::FIRST_SLOT..self.tables.full.next_slot(),
+        ];
+        for slot in slots.into_iter().flatten() {
+            in_table!(&mut self.tables, slot, |table| if table.get(slot).is_overdue(now_us) {
+                table.update(slot, |entry| state.book(entry, None, now_us, out));
+            });
+        }
     }
 
     fn book_table<S: Stored>(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
@@ -212,11 +243,7 @@ impl<const N: usize> Store<N> {
     /// Books what an entry has from earlier periods, before its key gets a packet at `now_us`.
     #[inline]
     pub fn book_earlier(&mut self, slot: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
-        let is_due = in_table!(&self.tables, slot, |table| {
-            let entry = table.get(slot);
-            entry.conn.last_seen_us() < line_us(now_us) && entry.has_unbooked()
-        });
-        if is_due {
+        if in_table!(&self.tables, slot, |table| table.get(slot).is_overdue(now_us)) {
             self.book_overdue(slot, now_us, state, out);
         }
     }
@@ -228,7 +255,11 @@ impl<const N: usize> Store<N> {
             // A step may reach past a line whose sweep is still to come. The result must be that sweep's.
             let line_us = state.sweep_line_us(entry).filter(|&line_us| line_us <= now_us);
             let is_open = now_us < state.deadline_us(entry.conn.last_seen_us());
-            if let Some(at_us) = line_us.or(is_open.then_some(now_us + 1)) {
+            let first_seen_us = entry.conn.first_seen_us();
+            let can_wait = entry.reasons.booked_scope().is_none()
+                && is_same_minute(first_seen_us, now_us)
+                && next_line_us(now_us) <= first_seen_us.saturating_add(LONGEST_WAIT_US);
+            if let Some(at_us) = line_us.or((is_open && !can_wait).then_some(now_us + 1)) {
                 table.update(slot, |entry| state.book(entry, None, at_us, out));
             }
         });
@@ -236,7 +267,7 @@ impl<const N: usize> Store<N> {
 
     /// Gives a full entry that is booked up to date its baseline, before it takes a packet. False if it needs none.
     #[inline]
-    pub fn keep_baseline(&mut self, slot: u32, state: &TrackerState) -> bool {
+    pub fn keep_baseline(&mut self, slot: u32, state: &mut TrackerState) -> bool {
         let lacks_it = !self.tables.full.get(slot).has_unbooked();
         if lacks_it {
             self.add_baseline(slot, state);
@@ -245,7 +276,9 @@ impl<const N: usize> Store<N> {
     }
 
     #[inline(never)]
-    fn add_baseline(&mut self, slot: u32, state: &TrackerState) {
-        self.tables.full.update(slot, |entry| entry.conn.baseline = Some(entry.as_baseline(state).encode()));
+    fn add_baseline(&mut self, slot: u32, state: &mut TrackerState) {
+        let bytes = self.tables.full.get(slot).as_baseline(state).encode();
+        let place = state.baselines.add(&bytes, state.clock_us);
+        self.tables.full.update_same_rank(slot, |conn| conn.baseline = Some(place));
     }
 }

@@ -2,7 +2,7 @@
 
 use crosstap_tcp::{Connection, HalfOpen};
 
-use crate::booking::CodedBaseline;
+use crate::booking::{Arena, Baseline};
 use crate::table::Stored;
 use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS};
 
@@ -34,34 +34,25 @@ impl Coded for Compact {
 }
 
 impl Coded for Full {
-    const TYPICAL_BYTES: usize = 140;
+    const TYPICAL_BYTES: usize = 160;
 
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         self.connection.encode(out);
-        if let Some(baseline) = &self.baseline {
-            out.extend_from_slice(baseline.bytes());
-        }
     }
 
     fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Full> {
         let connection = Connection::decode(input, version)?;
-        // The rest of the body is the baseline.
-        let baseline = match std::mem::take(input) {
-            [] => None,
-            bytes => Some(CodedBaseline::from_bytes(bytes)?),
-        };
         Some(Full {
             exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()),
-            connection,
-            baseline,
+            ..Full::new(connection)
         })
     }
 }
 
-/// Writes sibling id and flags, key, length, and then the body.
+/// Writes sibling id and flags, key, length, and then the body, which ends with the baseline if there is one.
 #[inline]
-pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, out: &mut Vec<u8>) {
+pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, baselines: &Arena, out: &mut Vec<u8>) {
     let has_reasons = entry.reasons != EarlyReasons::default();
     let has_exposure = entry.conn.exposed_since_us() != entry.conn.first_seen_us();
     out.push(
@@ -76,6 +67,9 @@ pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, out: &mut
             put(out, [entry.conn.exposed_since_us()]);
         }
         entry.conn.encode(out);
+        if let Some(baseline) = entry.conn.baseline().and_then(|place| baselines.get(place)) {
+            out.extend_from_slice(baseline);
+        }
     });
 }
 
@@ -108,12 +102,14 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
         self.head % MAX_SIBLINGS as u8
     }
 
-    pub fn decode<S: Coded>(&self, version: u8) -> Option<Entry<N, S>> {
-        let body = &mut &*self.body;
+    /// The entry, and its coded baseline, which is empty if it has none.
+    pub fn decode<S: Coded>(&self, version: u8) -> Option<(Entry<N, S>, &'a [u8])> {
+        let body = &mut { self.body };
         let reasons = EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
         let exposed_since_us = if self.head & HAS_EXPOSURE != 0 { Some(take::<1>(body)?[0]) } else { None };
         let conn = S::decode(body, version, exposed_since_us)?;
-        body.is_empty().then_some(Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn })
+        let entry = Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn };
+        (body.is_empty() || Baseline::decode(body).is_some()).then_some((entry, *body))
     }
 }
 

@@ -26,6 +26,7 @@ use self::filter::put_filter;
 pub(crate) use self::removals::Removals;
 pub use self::restore::RestoreError;
 use crate::Tracker;
+use crate::booking::Arena;
 use crate::state::TrackerState;
 use crate::table::Store;
 use crate::table::entry::{Entry, Tracked};
@@ -63,7 +64,8 @@ impl Tracker {
         assert!(self.keeps_deltas, "keep_deltas comes first");
         out.reserve(self.delta_bytes_estimate());
         let deleted_us = self.state.deadline_us(self.state.horizon_us);
-        let TrackerState { horizon_us, clock_us, outages, filter, removals, evicted, .. } = &mut self.state;
+        let TrackerState { horizon_us, clock_us, outages, filter, removals, baselines, evicted, .. } =
+            &mut self.state;
         let removals =
             std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
         out.extend([VERSION, STATE_VERSION]);
@@ -75,23 +77,35 @@ impl Tracker {
             put(out, [outage.tap.map_or(u64::MAX, u64::from), outage.start_us, outage.end_us]);
         }
         put_filter(filter, deleted_us, out);
-        put_store(&mut self.v4, &removals.named[0], *horizon_us, out);
-        put_store(&mut self.v6, &removals.named[1], *horizon_us, out);
+        baselines.prefetch();
+        put_store(&mut self.v4, &removals.named[0], baselines, *horizon_us, out);
+        put_store(&mut self.v6, &removals.named[1], baselines, *horizon_us, out);
         self.state.put_dormant(out);
     }
 }
 
-fn put_store<const N: usize>(store: &mut Store<N>, removed: &[u8], horizon_us: u64, out: &mut Vec<u8>) {
-    put_table(&mut store.tables.compact, horizon_us, out);
-    put_table(&mut store.tables.full, horizon_us, out);
+fn put_store<const N: usize>(
+    store: &mut Store<N>,
+    removed: &[u8],
+    baselines: &Arena,
+    horizon_us: u64,
+    out: &mut Vec<u8>,
+) {
+    put_table(&mut store.tables.compact, baselines, horizon_us, out);
+    put_table(&mut store.tables.full, baselines, horizon_us, out);
     put(out, [removed.len() as u64]);
     out.extend_from_slice(removed);
 }
 
-fn put_table<const N: usize, S: Coded>(table: &mut Table<N, S>, horizon_us: u64, out: &mut Vec<u8>) {
+fn put_table<const N: usize, S: Coded>(
+    table: &mut Table<N, S>,
+    baselines: &Arena,
+    horizon_us: u64,
+    out: &mut Vec<u8>,
+) {
     put(out, [table.changed() as u64]);
     table.take_changed(|entry| {
-        put_entry(entry, out);
+        put_entry(entry, baselines, out);
         outlives_delta(entry, horizon_us)
     });
 }

@@ -187,9 +187,12 @@ impl<const N: usize> Store<N> {
                 {
                     continue;
                 }
-                let entry = coded.decode::<S>(header.state_version)?;
+                let (mut entry, baseline) = coded.decode::<S>(header.state_version)?;
                 if entry.conn.last_seen_us() >= void_before_us {
                     state.outages.note_exposure(entry.conn.exposed_since_us());
+                    entry.conn.set_baseline(
+                        (!baseline.is_empty()).then(|| state.baselines.add(baseline, state.clock_us)),
+                    );
                     self.insert(hash, entry, &state.hasher);
                 }
             }

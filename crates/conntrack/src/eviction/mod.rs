@@ -41,6 +41,9 @@ impl Tracker {
     fn evict(&mut self, out: Emit) {
         for rank in EvictionRank::ALL {
             loop {
+                if self.v4.tables.full.len() + self.v6.tables.full.len() == 0 {
+                    self.state.baselines.free(u64::MAX);
+                }
                 self.fit_filter();
                 self.v4.shrink(&self.state.hasher);
                 self.v6.shrink(&self.state.hasher);

@@ -4,8 +4,8 @@ use crosstap_packet::FlowKey;
 use crosstap_record::{PartialReason, PartialReasons, PartialScope, Record};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
 
-use crate::booking::CodedBaseline;
-use crate::cpu::{prefetch, prefetch_bytes};
+use crate::booking::Place;
+use crate::cpu::prefetch_bytes;
 
 /// The most connections that can be open on one key at once.
 pub(crate) const MAX_SIBLINGS: usize = 64;
@@ -87,11 +87,12 @@ pub(crate) trait Tracked: Sized {
         (0, 0)
     }
 
-    fn baseline(&self) -> Option<&CodedBaseline> {
+    fn baseline(&self) -> Option<Place> {
         None
     }
 
-    fn drop_baseline(&mut self) {}
+    /// The compact form never has one.
+    fn set_baseline(&mut self, _: Option<Place>) {}
 
     /// `None` for the compact form.
     fn connection(&self) -> Option<&Connection> {
@@ -153,7 +154,7 @@ pub(crate) struct Full {
     /// Earlier than the first packet if it is a later piece, or an older connection on its key has tainted it.
     pub exposed_since_us: u64,
     /// Present if it has been booked, and has had a packet since.
-    pub baseline: Option<Box<CodedBaseline>>,
+    pub baseline: Option<Place>,
 }
 
 impl Full {
@@ -194,13 +195,12 @@ impl Tracked for Full {
 
     #[inline]
     fn heap_bytes(&self) -> usize {
-        allocated_bytes(self.connection.heap_bytes()) + self.baseline().map_or(0, CodedBaseline::memory_bytes)
+        allocated_bytes(self.connection.heap_bytes())
     }
 
     #[inline]
     fn prefetch_heap(&self) {
         self.connection.heap_blocks(prefetch_bytes);
-        self.baseline().into_iter().for_each(prefetch);
     }
 
     #[inline]
@@ -214,12 +214,12 @@ impl Tracked for Full {
     }
 
     #[inline]
-    fn baseline(&self) -> Option<&CodedBaseline> {
-        self.baseline.as_deref()
+    fn baseline(&self) -> Option<Place> {
+        self.baseline
     }
 
-    fn drop_baseline(&mut self) {
-        self.baseline = None;
+    fn set_baseline(&mut self, place: Option<Place>) {
+        self.baseline = place;
     }
 
     #[inline]

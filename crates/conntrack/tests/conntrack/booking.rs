@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crosstap_conntrack::Rules;
+use crosstap_conntrack::{Period, Rules, Schedule};
 use crosstap_packet::{Flags, Packet, Side, TapId};
 use crosstap_record::{Ending, PartialScope};
 use rand::prelude::*;
@@ -13,7 +13,7 @@ use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap, in_order};
 use crate::{MS, RULES, SECOND, START_US, seeds};
 
 const MINUTE: u64 = 60 * SECOND;
-const DEFAULTS: Rules = Rules { idle_timeout_us: 18 * SECOND, ..RULES };
+const DEFAULTS: Rules = Rules { idle_timeout_us: 18 * SECOND, resume_window_us: 10 * MINUTE, ..RULES };
 
 /// Either unruly traffic, slowed down to span minutes, or a carrier's with much loss and long silences.
 fn harsh_traffic(rng: &mut StdRng, seed: u64) -> Vec<Sighting> {
@@ -45,7 +45,7 @@ fn random_plan(rng: &mut StdRng, rules: Rules) -> Plan {
 }
 
 fn random_rules(rng: &mut StdRng) -> Rules {
-    Rules { idle_timeout_us: SECOND * [2, 9, 18, 18, 18, 70].choose(rng).unwrap(), ..RULES }
+    Rules { idle_timeout_us: SECOND * [2, 9, 18, 18, 18, 70].choose(rng).unwrap(), ..DEFAULTS }
 }
 
 /// `Plan::run_booking` itself holds the totals against the records'.
@@ -183,7 +183,7 @@ fn a_handshake_that_is_retried_is_unanswered_in_its_first_minute_until_it_is_ans
     let sightings = at_one_tap(retries(syn, &[0, 1, 3, 7, 15]).into_iter().chain(rest));
     let mut shard = Shard::with_rules(DEFAULTS);
     follow(&mut shard, &sightings, 2 * MINUTE, |now_us, sums| {
-        let expected = [(61, "unanswered"), (73, "half_open"), (80, "complete")]
+        let expected = [(60, "unanswered"), (73, "half_open"), (80, "complete")]
             .iter()
             .rfind(|(from, _)| now_us >= from * SECOND);
         assert_eq!(sums.by_minute("connections"), [expected.is_some().into(), 0], "{now_us}");
@@ -229,4 +229,29 @@ fn an_old_connections_new_route_is_booked_when_it_is_taken() {
         ["symmetric", "asymmetric"].map(|path| shard.sums.by_minute(path)),
         [[1, 0, 0, -1], [0, 0, 0, 1]]
     );
+}
+
+#[test]
+fn a_longer_idle_timeout_books_what_was_about_to_close() {
+    let mut shard = Shard::with_rules(DEFAULTS);
+    let mut schedule = Schedule::from(DEFAULTS);
+    schedule.change(Period { from_us: START_US + 21 * SECOND, idle_timeout_us: MINUTE, resume_window_us: 0 });
+    shard.tracker.set_schedule(schedule);
+    shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(START_US + 4 * SECOND)]));
+    shard.advance(START_US + 22 * SECOND);
+    assert_eq!((shard.records.len(), shard.sums.by_minute("unanswered")), (0, [1]));
+}
+
+#[test]
+fn a_connection_in_pieces_counts_once_and_is_used_again_after_a_gap() {
+    let mut ends = Endpoints::new(1, 7);
+    let mut packets = ends.establish(START_US, MS).to_vec();
+    packets.extend((1..5).map(|minute| ends.data(START_US + minute * MINUTE)));
+    let mut shard = Shard::with_rules(DEFAULTS);
+    shard.tracker.declare_gap(0, START_US + 100 * SECOND..START_US + 101 * SECOND);
+    follow(&mut shard, &at_one_tap(packets), 5 * MINUTE, |_, _| {});
+    assert_eq!(shard.records[4].partial_scope(), Some(PartialScope::OwnTaps));
+    assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0, 0]);
+    let used = |minute| shard.sums.sum("packets", |row| (row.minute, row.scope) == (minute, None));
+    assert_eq!([0, 1, 2, 3, 4].map(used), [4, 1, 0, 1, 1]);
 }
