@@ -57,8 +57,8 @@ async fn main() {
     }
     put_all(&sink, (30 * NODES..35 * NODES).flat_map(|number| files(59, number, true))).await;
 
-    let by_minute = [(Kind::Loss, Some(By::Minute))];
-    for (kind, by) in Kind::value_variants().iter().map(|&kind| (kind, None)).chain(by_minute) {
+    let others = [By::Minute, By::Link, By::Server].map(|by| (Kind::Loss, Some(by)));
+    for (kind, by) in Kind::value_variants().iter().map(|&kind| (kind, None)).chain(others) {
         let query = Query { by, ..Query::default() };
         for _ in 0..3 {
             timed(&format!("{kind:?} {by:?}"), async || {
