@@ -44,6 +44,7 @@ fn the_promises_hold_while_connections_resume_and_settings_change() {
 fn seeds_that_found_bugs_pass() {
     check([2469, 4181, 4434, 1_000_990, 1_001_699, 1_001_834, 1_003_782].into_iter());
     check([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431, 3_001_111].into_iter());
+    check([4_000_003, 4_000_136, 4_000_339, 4_003_085, 4_003_663, 4_003_699].into_iter());
 }
 
 #[test]

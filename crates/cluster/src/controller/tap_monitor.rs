@@ -10,12 +10,14 @@ use crosstap_packet::TapId;
 use crate::state::{ClusterState, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
-use crosstap_timing::{RECONNECT_US, SteadyTime};
+use crosstap_timing::{RECONNECT_US, SILENT_US, SteadyTime};
 
 #[derive(Default)]
 pub struct TapMonitor {
     /// When each tap was last silent at most nodes. On its return it does not reach them all at once.
     silent_at: BTreeMap<TapId, SteadyTime>,
+    /// Each reported tap's incarnation, and until when reports may still be about the feed before.
+    feeds: BTreeMap<TapId, (u32, SteadyTime)>,
 }
 
 pub struct TapFindings {
@@ -58,13 +60,21 @@ impl TapMonitor {
         cut_off.retain(|node| !(owners_stay && owns_shards(node)));
 
         let give_ups = by_tap.iter().filter_map(|(&tap, lags)| {
+            let incarnation = cluster.taps.get(usize::from(tap))?.incarnation;
+            let (known, stale_until) = self.feeds.entry(tap).or_insert((incarnation, now));
+            if std::mem::replace(known, incarnation) != incarnation {
+                *stale_until = now + SILENT_US;
+            }
+            if now < *stale_until {
+                return None;
+            }
             // An agent that any node still hears has only lost some links.
             let is_unheard = lags.iter().filter(|(_, lag)| lag.silent_us > 0).count() == reports.len();
             let votes = lags.iter().filter(|(_, lag)| lag.give_up_us > 0 && (is_unheard || !lag.hung_up));
             let has_votes =
                 is_most(votes.clone().count()) || (owners_stay && votes.clone().any(|(n, _)| owns_shards(n)));
             let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up_us))?);
-            (has_votes && before_us > cluster.taps.get(usize::from(tap))?.given_up_us)
+            (has_votes && before_us > cluster.taps[usize::from(tap)].given_up_us)
                 .then_some((tap, TapChange::GiveUp { before_us }))
         });
         TapFindings { give_ups: give_ups.collect(), cut_off }

@@ -166,6 +166,7 @@ impl ClusterState {
                     declared_version,
                     changed_version: declared_version,
                     given_up_us: 0,
+                    recovered_from_us: 0,
                     broken: false,
                     missing_from_us: None,
                     retired: false,

@@ -221,6 +221,7 @@ impl ClusterState {
         let took_over = tap.feed.is_some();
         tap.fence_feed();
         tap.incarnation += 1;
+        tap.recovered_from_us = tap.given_up_us;
         tap.feed = Some(Feed { id: feed, live, took_over });
     }
 

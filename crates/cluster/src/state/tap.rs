@@ -17,6 +17,8 @@ pub struct Tap {
     pub changed_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap.
     pub given_up_us: u64,
+    /// What that was when its feed was registered. A new agent is back, even to a node that has never heard it.
+    pub recovered_from_us: u64,
     /// Whether its input broke off, so that it counts as missing after `until_us`.
     pub broken: bool,
     /// Its capture was stopped while its link was busy. From this time on it counts as missing, for as long
@@ -46,6 +48,7 @@ impl Tap {
     pub(super) fn reopen(&mut self, from_us: u64, version: u64) {
         (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
         (self.given_up_us, self.broken, self.missing_from_us) = (0, false, None);
+        self.recovered_from_us = 0;
         self.fence_feed();
     }
 

@@ -266,8 +266,8 @@ impl LagTracker {
             if lag.is_back(present_us, now, self.max_lag_us) {
                 lag.recovered_from_us = tap.given_up_us;
             }
-            let is_given_up =
-                tap.given_up_us > lag.recovered_from_us && tap.is_given_up(lag.watermark_us(), position_us);
+            let is_given_up = tap.given_up_us > lag.recovered_from_us.max(tap.recovered_from_us)
+                && tap.is_given_up(lag.watermark_us(), position_us);
             let is_overdue = if is_given_up {
                 is_away || (is_far_behind && now >= self.awake_since + RECONNECT_US)
             } else {

@@ -66,6 +66,7 @@ impl Tap {
             declared_version: self.declared_version,
             changed_version: self.declared_version,
             given_up_us: self.given_up_us,
+            recovered_from_us: 0,
             broken: self.broken,
             missing_from_us: None,
             retired: self.retired,
