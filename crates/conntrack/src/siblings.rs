@@ -210,7 +210,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         }
         let is_after_eviction = follows_eviction
             || match &resumed {
-                Some(piece) => piece.connection.inherited_reasons().contains(PartialReason::AfterEviction),
+                Some(piece) => self.state.may_be_evicted_ones(&piece.connection, self.hash),
                 None => self.state.may_resume_evicted(self.hash, segment),
             };
         let TrackerState { rules, hasher, outages, .. } = &mut *self.state;

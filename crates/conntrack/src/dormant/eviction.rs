@@ -5,7 +5,8 @@
 //! marked. Only attempts, whose later pieces begin like any new connection, need a filter.
 
 use crosstap_packet::{Flags, Segment};
-use crosstap_tcp::MAX_RETRY_SILENCE_US;
+use crosstap_record::PartialReason;
+use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US};
 
 use super::Dormant;
 use crate::state::TrackerState;
@@ -61,6 +62,15 @@ impl TrackerState {
         };
         self.dormant.evicted_attempts.contains(hash, now_us)
             || (seen_us.end > 0 && !is_of_handshake(opener) && may_be_established())
+    }
+
+    /// Whether a new later `piece` follows an eviction, or might have resumed a newer connection on its key, had
+    /// that not been evicted.
+    pub fn may_be_evicted_ones(&self, piece: &Connection, hash: u64) -> bool {
+        let closed_us = piece.silent_since_us().map(|since_us| self.deadline_us(since_us));
+        piece.inherited_reasons().contains(PartialReason::AfterEviction)
+            || self.dormant.evicted_attempts.contains(hash, piece.first_seen_us())
+            || closed_us.is_some_and(|closed_us| self.dormant.evicted_seen_us.end > closed_us)
     }
 }
 

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_record::{PartialReason, Record};
+use crosstap_record::{Handshake, PartialReason, Record};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{self, Endpoints, TAPS, at_one_tap};
-use crate::{IDLE_US, MS, SECOND, START_US, model, seeds};
+use crate::{IDLE_US, MS, SECOND, START_US, WINDOW_US, model, seeds};
 
 pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
     (0..rng.random_range(1..5))
@@ -20,9 +20,10 @@ pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
 }
 
 fn taps_missing_around(record: &Record, outages: &[(TapId, Range<u64>)], end_us: u64) -> Vec<TapId> {
+    let picked_up_us = if record.handshake == Handshake::Midstream { IDLE_US + WINDOW_US - 1 } else { 0 };
+    let since_us = record.resumed_from_us.unwrap_or(record.first_seen_us - picked_up_us);
     let overlaps = |outage: &Range<u64>| {
-        outage.end - 1 + IDLE_US > record.first_seen_us
-            && outage.start < end_us.min(record.last_seen_us + IDLE_US)
+        outage.end - 1 + IDLE_US > since_us && outage.start < end_us.min(record.last_seen_us + IDLE_US)
     };
     (0..TAPS).filter(|&tap| outages.iter().any(|outage| outage.0 == tap && overlaps(&outage.1))).collect()
 }
