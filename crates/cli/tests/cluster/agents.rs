@@ -8,6 +8,7 @@ use std::time::Duration;
 use crosstap_agent::history::{self, Event};
 use crosstap_export::Labels;
 use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_record::{Handshake, Record};
 
 use crate::harness::*;
 
@@ -97,6 +98,11 @@ fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled
         records.iter().partition(|record| record.first_seen_us < outage_us + 3_000_000);
     let touched = early.iter().filter(|record| record.first_seen_us < outage_us);
     assert!(touched.clone().count() > 0 && touched.clone().all(|record| !record.partial_reasons.is_empty()));
+    // The outage may have touched an earlier piece of these.
+    let (pieces, late): (Vec<&_>, Vec<_>) =
+        late.into_iter().partition(|record| record.handshake == Handshake::Midstream);
+    let is_exposed = |piece: &Record| piece.resumed_from_us.is_none_or(|first_us| first_us < outage_us);
+    assert!(pieces.iter().all(|piece| !is_exposed(piece) || !piece.partial_reasons.is_empty()));
     assert!(!late.is_empty() && late.iter().all(|record| record.partial_reasons.is_empty()));
 
     two_files(&rig, "seed=4,start=1700000000");

@@ -44,16 +44,16 @@ fn check((mut rig, replay): (Rig, Job)) {
         [printed_counter(&counters, "read"), printed_counter(&counters, "counted")],
         [report.true_sightings; 2]
     );
-    check_reports(&rig.sink(), report.all.records);
+    check_reports(&rig.sink(), report.all.records, report.counted);
 }
 
-/// The summaries hold each record once, as `analyze`'s do, and `records` finds them all.
-fn check_reports(sink: &Path, records: u64) {
+/// The summaries hold each connection once, as `analyze`'s do, and `records` finds all its pieces.
+fn check_reports(sink: &Path, records: u64, connections: u64) {
     let ask = |question: &str, sink: &Path| succeed(crosstap(question).args(["--format", "csv"]).arg(sink));
     for question in ["report asymmetry", "report loss", "report rtt --by minute", "report handshakes"] {
         assert_eq!(ask(question, sink), ask(question, &ANALYSED), "{question}");
     }
-    assert!(ask("report handshakes --by total", sink).contains(&format!("\n{records},")));
+    assert!(ask("report handshakes --by total", sink).contains(&format!("\n{connections},")));
     let found = ask("records --community-id", sink);
     assert_eq!(
         found.lines().filter(|line| line.contains(",1:") && line.ends_with('=')).count() as u64,
