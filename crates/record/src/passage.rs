@@ -23,7 +23,7 @@ impl<'a> LinkBooking<'a> {
     /// Whether a connection can say anything about a link. A lone SYN cannot.
     #[inline]
     pub fn concerns(record: &Record) -> bool {
-        record.c2s.packets > 1 || record.s2c.packets > 0
+        record.c2s.packets > 1 || record.s2c.packets > 0 || record.c2s.lost_between_taps.is_some()
     }
 
     /// All of a record at once. It names only each direction's worst link.

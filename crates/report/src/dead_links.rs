@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{AddressHash, LinkStats, NO_NAME, Onward, Sample, Summary};
+use crosstap_export::summary::{AddressHash, LinkStats, NO_NAME, Onward, Sample, Seen, Summary};
 use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDLE_TIMEOUT_US};
 
 use crate::Query;
@@ -17,11 +17,11 @@ use crate::text::Value;
 pub const LOOK_BACK_MINUTES: u64 = 15;
 
 const SECOND_US: u64 = 1_000_000;
-/// Packets that were stopped in this many seconds, with none crossing in between, make an outage.
-const SECONDS_OF_AN_OUTAGE: u32 = 4;
+/// Packets that were stopped in this many seconds, with none crossing in between, make a link dead.
+const DEAD_SECONDS: u32 = 4;
 /// The same behind a tap. A short connection without a link is booked only as it closes, and may yet show that
 /// something got through.
-const SECONDS_OF_A_VAGUE_OUTAGE: u32 =
+const DEAD_SECONDS_BEHIND_A_TAP: u32 =
     ((DEFAULT_IDLE_TIMEOUT_US + DEFAULT_COMMIT_INTERVAL_US) / SECOND_US) as u32;
 /// For so long after a booking period, some nodes' part of it may be in the sink and others' not.
 const SETTLING_US: u64 = 2 * DEFAULT_COMMIT_INTERVAL_US + SECOND_US;
@@ -30,8 +30,8 @@ const SETTLING_US: u64 = 2 * DEFAULT_COMMIT_INTERVAL_US + SECOND_US;
 const STOPPED_PER_BYPASSED: u64 = 8;
 /// A link's receivers are remembered from so many of its latest minutes with traffic.
 const MINUTES_OF_RECEIVERS: usize = 10;
-/// With no link to name, so many handshakes must have failed behind a tap.
-const UNHEARD_HANDSHAKES: usize = 3;
+/// Fewer handshakes than this fail every day, and may have been on another route to the same receiver.
+const STOPPED_HANDSHAKES: u32 = 3;
 
 /// A time in which a link dropped everything.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,20 +117,18 @@ impl DeadLinkFinder {
             *crossed.entry(*up).or_default() |= link.crossed_seconds;
         }
         for &((tap, _), ref onward) in tables.onward.rows() {
-            let unheard = onward.unheard.entries();
-            let stopped = if unheard.len() >= UNHEARD_HANDSHAKES { onward.unheard_seconds } else { 0 };
             let crossed = onward.carried_seconds | crossed.remove(&tap).unwrap_or(0);
             self.beyond.entry(name(tap)).or_default().add(
                 minute,
-                &Evidence { crossed, stopped, ..Evidence::default() },
-                SECONDS_OF_A_VAGUE_OUTAGE,
+                &Evidence { crossed, handshakes: vec![onward.unheard], ..Evidence::default() },
+                DEAD_SECONDS_BEHIND_A_TAP,
             );
         }
         for (tap, crossed) in crossed {
             self.beyond.entry(name(tap)).or_default().add(
                 minute,
                 &Evidence { crossed, ..Evidence::default() },
-                SECONDS_OF_A_VAGUE_OUTAGE,
+                DEAD_SECONDS_BEHIND_A_TAP,
             );
         }
     }
@@ -138,7 +136,7 @@ impl DeadLinkFinder {
     /// Those that a question is about, in the order in which they died.
     pub fn finish(self, query: &Query) -> Vec<DeadLink> {
         let dead = |up: String, down: Option<String>, watch: Watch| {
-            watch.outages.into_iter().map(move |(since_us, until_us)| DeadLink {
+            watch.spells.into_iter().map(move |(since_us, until_us)| DeadLink {
                 since_us,
                 until_us,
                 up: up.clone(),
@@ -190,28 +188,26 @@ impl Link {
         let known: BTreeSet<_> =
             self.receivers.iter().flat_map(Sample::entries).map(|entry| entry.0).collect();
         // A handshake that the downstream tap showed too was stopped further on.
-        let stopped_here = |&(hash, seconds): &(AddressHash, u64)| {
-            down.stopped
-                .seconds_of(hash)
-                .filter(|_| known.contains(&hash))
-                .map_or(0, |further| seconds & !further)
+        let stopped_here = |&(hash, seen): &(AddressHash, Seen)| {
+            let further = down.stopped.seconds_of(hash).filter(|_| known.contains(&hash))?;
+            Some(Seen { seconds: seen.seconds & !further & !missing, ..seen })
         };
-        let handshakes = up.stopped.entries().iter().map(stopped_here).fold(0, |all, seconds| all | seconds);
         let evidence = Evidence {
+            handshakes: up.stopped.entries().iter().filter_map(stopped_here).collect(),
             crossed: stats.crossed_seconds,
-            stopped: (stats.stopped_seconds | handshakes) & !missing,
+            stopped: stats.stopped_seconds & !missing,
             delivered: seconds_of(&up.delivered, |hash| known.contains(&hash)) & !missing,
             bypassed: stats.bypassed_seconds & !missing,
             stopped_directions: stats.stopped,
             bypassed_directions: stats.bypassed,
             stopped_since_us: stats.stopped_since_us,
         };
-        self.watch.add(minute, &evidence, SECONDS_OF_AN_OUTAGE);
+        self.watch.add(minute, &evidence, DEAD_SECONDS);
     }
 }
 
 fn seconds_of(sample: &Sample, is_wanted: impl Fn(AddressHash) -> bool) -> u64 {
-    sample.entries().iter().filter(|entry| is_wanted(entry.0)).fold(0, |all, entry| all | entry.1)
+    sample.entries().iter().filter(|entry| is_wanted(entry.0)).fold(0, |all, entry| all | entry.1.seconds)
 }
 
 /// One minute of one link. The first four have a bit for each second.
@@ -222,6 +218,8 @@ struct Evidence {
     /// A new connection reached one of its receivers without it.
     delivered: u64,
     bypassed: u64,
+    /// Those that were stopped, by receiver.
+    handshakes: Vec<Seen>,
     stopped_directions: u64,
     bypassed_directions: u64,
     stopped_since_us: Option<u64>,
@@ -230,7 +228,7 @@ struct Evidence {
 #[derive(Default)]
 struct Watch {
     /// Since when, and until when.
-    outages: Vec<(u64, Option<u64>)>,
+    spells: Vec<(u64, Option<u64>)>,
     silence: Silence,
 }
 
@@ -243,17 +241,20 @@ struct Silence {
     stopped_seconds: u32,
     stopped_directions: u64,
     bypassed_directions: u64,
+    /// As [`Seen::connections`].
+    handshakes: u16,
     is_delivered: bool,
+    is_dead: bool,
 }
 
 impl Watch {
-    fn add(&mut self, minute: u64, evidence: &Evidence, seconds_of_an_outage: u32) {
+    fn add(&mut self, minute: u64, evidence: &Evidence, dead_seconds: u32) {
         let mut is_counted = false;
         for second in 0..MINUTE_US / SECOND_US {
             let (now_us, has) =
                 (minute * MINUTE_US + second * SECOND_US, |seconds: u64| seconds >> second & 1 == 1);
             if has(evidence.crossed) {
-                self.end_outage(now_us);
+                self.revive(now_us);
                 (self.silence, is_counted) = (Silence { start_us: now_us, ..Silence::default() }, false);
                 continue;
             }
@@ -269,24 +270,32 @@ impl Watch {
                     .saturating_add(count(evidence.bypassed, evidence.bypassed_directions));
             }
             silence.is_delivered |= has(evidence.delivered);
+            let stopped_now = evidence.handshakes.iter().filter(|seen| has(seen.seconds));
+            let handshakes = stopped_now.fold(0, |all, seen| all | seen.connections);
             if silence.gets_round() {
                 if has(evidence.delivered | evidence.bypassed) {
-                    self.end_outage(now_us);
+                    self.revive(now_us);
                 }
-            } else if has(evidence.stopped) {
+            } else if has(evidence.stopped) || handshakes != 0 {
                 let earliest_us = evidence.stopped_since_us.map_or(now_us, |since_us| since_us.min(now_us));
                 // A connection may have stalled for reasons of its own while others still crossed.
                 let since_us = *silence.first_stop_us.get_or_insert(earliest_us.max(silence.start_us));
                 silence.stopped_seconds += 1;
-                if silence.stopped_seconds == seconds_of_an_outage {
-                    self.outages.push((since_us - since_us % SECOND_US, None));
+                silence.handshakes |= handshakes;
+                let has_proof =
+                    silence.stopped_directions > 0 || silence.handshakes.count_ones() >= STOPPED_HANDSHAKES;
+                if silence.stopped_seconds >= dead_seconds
+                    && has_proof
+                    && !std::mem::replace(&mut silence.is_dead, true)
+                {
+                    self.spells.push((since_us - since_us % SECOND_US, None));
                 }
             }
         }
     }
 
-    fn end_outage(&mut self, now_us: u64) {
-        if let Some((_, until_us)) = self.outages.last_mut() {
+    fn revive(&mut self, now_us: u64) {
+        if let Some((_, until_us)) = self.spells.last_mut() {
             until_us.get_or_insert(now_us);
         }
     }

@@ -53,7 +53,7 @@ impl<'a> View<'a> {
             Reverse(match self.kind {
                 Kind::Rtt => (false, link.and_then(delay_mean_us)),
                 _ => (
-                    self.latest_outage(ends).is_some_and(|dead| dead.until_us.is_none()),
+                    self.latest_spell(ends).is_some_and(|dead| dead.until_us.is_none()),
                     link.map(|link| link.lost.0),
                 ),
             })
@@ -64,7 +64,7 @@ impl<'a> View<'a> {
     pub fn link_row(self, ends: [Option<&str>; 2], link: Option<&LinkStats>) -> Cells {
         let [up, down] = ends.map(|tap| tap.map_or(Value::Null, |tap| Value::Text(tap.to_owned())));
         let names = vec![("upstream_tap", up), ("downstream_tap", down)];
-        [names, self.link_measures(link), self.outage_cells(self.latest_outage(ends))].concat()
+        [names, self.link_measures(link), self.spell_cells(self.latest_spell(ends))].concat()
     }
 
     /// Without a link, as in a minute in which one of its taps was missing, nothing is known.
@@ -98,7 +98,7 @@ impl<'a> View<'a> {
     /// row is that link's.
     pub fn dead_link_cells(self, tap: Option<&str>) -> Cells {
         if self.query.link.is_some() {
-            return self.outage_cells(self.dead_links.last());
+            return self.spell_cells(self.dead_links.last());
         }
         if self.kind != Kind::Loss
             || !matches!(self.by, By::Total | By::Minute | By::Tap)
@@ -125,11 +125,11 @@ impl<'a> View<'a> {
         notes
     }
 
-    fn latest_outage(self, ends: [Option<&str>; 2]) -> Option<&'a DeadLink> {
+    fn latest_spell(self, ends: [Option<&str>; 2]) -> Option<&'a DeadLink> {
         self.dead_links.iter().rfind(|dead| [Some(&*dead.up), dead.down.as_deref()] == ends)
     }
 
-    fn outage_cells(self, dead: Option<&DeadLink>) -> Cells {
+    fn spell_cells(self, dead: Option<&DeadLink>) -> Cells {
         let time = |time_us: Option<u64>| time_us.map_or(Value::Null, |time_us| Value::Time(time_us as i64));
         match self.kind {
             Kind::Loss => vec![

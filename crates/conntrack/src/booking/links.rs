@@ -37,7 +37,7 @@ pub(super) fn book<const N: usize, S: Tracked>(
         if flow_key(&entry.key).endpoint(Side::Low) == record.client { Side::Low } else { Side::High };
     let passages = |sender, at: usize| {
         let counts_loss = [&record.c2s, &record.s2c][at].lost_between_taps.is_some();
-        let direction = BookedDirection { sender, packets: packets[at], counts_loss };
+        let direction = BookedDirection { sender, packets: packets[at], counts_loss, open_after_us: line_us };
         entry.conn.connection().map_or_else(Passages::new, |connection| connection.passages(direction, rules))
     };
     let passages = [passages(client, 0), passages(client.other(), 1)];
@@ -48,7 +48,8 @@ pub(super) fn book<const N: usize, S: Tracked>(
         record.last_seen_us
     };
     let booking = LinkBooking { record, until_us, passages, packets, rtt, scope };
-    if LinkBooking::concerns(record) {
+    let has_news = packets != [0; 2] || booking.passages.iter().flatten().any(|passage| passage.lost != 0);
+    if has_news && LinkBooking::concerns(record) {
         out.book_links(&booking);
     }
     let [c2s, s2c] = booking.passages;

@@ -15,7 +15,7 @@ mod links;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crosstap_record::{Booking, LinkBooking, PartialReason, PartialScope, Record};
+use crosstap_record::{Booking, LinkBooking, PartialReason, PartialScope, Record, RttTerms};
 use crosstap_tcp::Connection;
 use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US, MILLISECOND};
 
@@ -133,7 +133,13 @@ impl TrackerState {
                 }
                 Since::start(record, whole)
             }
-            Some(scope) if scope == whole && !entry.has_unbooked() => return,
+            Some(scope) if scope == whole && !entry.has_unbooked() => {
+                // Loss that was held back at the last line is all that can be left.
+                if record.c2s.lost_between.or(record.s2c.lost_between).is_none() {
+                    return;
+                }
+                Since { packets: [0; 2], rtt: RttTerms::default(), scope }
+            }
             _ => {
                 let booked = entry.booked(record, &self.baselines);
                 self.book_difference(&entry.conn, record, booked, whole, closed_us, out).1

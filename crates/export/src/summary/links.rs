@@ -11,7 +11,7 @@ use crosstap_timing::BOOKING_PERIOD_US;
 use serde::{Deserialize, Serialize};
 
 use super::rows::least;
-use super::{AddressHash, Count, Mean, Merge, NO_NAME, NameId, Sample, Tables};
+use super::{AddressHash, Count, Mean, Merge, NO_NAME, NameId, Sample, Seen, Tables};
 use crate::layout::MINUTE_US;
 
 const SECOND_US: u64 = 1_000_000;
@@ -77,9 +77,8 @@ impl Merge for LinkStats {
 pub struct Onward {
     /// The receivers to which a SYN or SYN-ACK was sent again and again.
     pub stopped: Sample,
-    /// Those of the SYN-ACKs, with their ports. The client went on repeating its SYN, so it is there.
-    pub unheard: Sample,
-    pub unheard_seconds: u64,
+    /// The SYN-ACKs among those. The client went on repeating its SYN, so it is there.
+    pub unheard: Seen,
     /// The receivers of handshakes that completed without passing a further tap.
     pub delivered: Sample,
     /// An established connection had packets both ways.
@@ -90,7 +89,6 @@ impl Merge for Onward {
     fn merge(&mut self, other: &Onward) {
         self.stopped.merge(&other.stopped);
         self.unheard.merge(&other.unheard);
-        self.unheard_seconds |= other.unheard_seconds;
         self.delivered.merge(&other.delivered);
         self.carried_seconds |= other.carried_seconds;
     }
@@ -109,10 +107,10 @@ pub(super) fn book(tables: &mut Tables, booking: &LinkBooking, name: impl Fn(Tap
         if let Some(at) = stopped_direction(record).filter(|_| is_whole) {
             for &tap in &[&record.c2s, &record.s2c][at].taps {
                 let onward = tables.onward.row((name(tap), NO_NAME));
-                onward.stopped.add(receivers[at], period.all_seconds());
+                let seen = Seen::of(period.all_seconds(), record.client);
+                onward.stopped.add(receivers[at], seen);
                 if at == 1 {
-                    onward.unheard.add(AddressHash::of(record.client), 0);
-                    onward.unheard_seconds |= period.all_seconds();
+                    onward.unheard.merge(&seen);
                 }
             }
         }
@@ -123,7 +121,9 @@ pub(super) fn book(tables: &mut Tables, booking: &LinkBooking, name: impl Fn(Tap
                 let onward = tables.onward.row((name(tap), NO_NAME));
                 onward.carried_seconds |= period.all_seconds();
                 if is_new {
-                    onward.delivered.add(receivers[at], period.seconds(0, record.first_seen_us));
+                    onward
+                        .delivered
+                        .add(receivers[at], Seen::of(period.seconds(0, record.first_seen_us), record.client));
                 }
             }
         }
@@ -162,7 +162,7 @@ impl LinkStats {
         match fate {
             Fate::Crossed { until_us } => {
                 self.crossed_seconds |= period.seconds(0, until_us);
-                self.receivers.add(receiver, 0);
+                self.receivers.add(receiver, Seen::default());
             }
             Fate::Stopped { since_us } if is_whole => {
                 self.stopped_seconds |= period.seconds(since_us, u64::MAX);

@@ -20,7 +20,7 @@ pub(crate) use absence::Gaps;
 pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
 pub use links::{LinkStats, Onward};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
-pub use sample::{AddressHash, Sample};
+pub use sample::{AddressHash, Sample, Seen};
 pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
 

@@ -77,3 +77,17 @@ fn community_ids_match_other_tools_in_both_directions() {
         assert_eq!([community_id(one, other), community_id(other, one)], [id, id]);
     }
 }
+
+#[tokio::test]
+async fn a_link_that_version_1_named_without_loss_does_not_match() {
+    let mut fixture = Fixture::empty();
+    for (record, lost) in fixture.records.iter_mut().zip([3, 0, 0].into_iter().cycle()) {
+        (record.c2s.lost_between, record.c2s.lost_between_taps) = (Some((0, 1)), Some(lost));
+        record.s2c.lost_between = None;
+    }
+    fixture.publish(&fixture.commits().concat()).await;
+    let filter = options(&format!("--link {}>{}", fixture.labels.tap_name(0), fixture.labels.tap_name(1)));
+    let found: Vec<_> =
+        find_records(&fixture.sink, filter, Order::OldestFirst).unwrap().try_collect().await.unwrap();
+    assert_eq!(found.iter().map(|found| found.records.len()).sum::<usize>(), fixture.records.len() / 3);
+}

@@ -43,7 +43,7 @@ fn stall(further: &[TapId]) -> Vec<Sighting> {
 /// Books one direction after each of `periods`, with the state stored and read back in between.
 fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
     let (mut connections, mut booked_packets) = (Vec::<Connection>::new(), 0);
-    let mut book_period = |period: &Vec<Sighting>| {
+    let mut book_period = |(number, period): (usize, &Vec<Sighting>)| {
         let mut period = period.clone();
         period.sort_by_key(|sighting| sighting.segment.time_us);
         for Sighting { tap, segment } in &period {
@@ -55,12 +55,14 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
         let record = connections[0].record(&KEY, &RULES);
         let direction = if sender == Side::Low { record.c2s } else { record.s2c };
         let packets = direction.packets - std::mem::replace(&mut booked_packets, direction.packets);
+        let open_after_us = if number == periods.len() { u64::MAX } else { connections[0].last_seen_us() };
         let counts_loss = direction.lost_between_taps.is_some();
-        let passages = connections[0].passages(BookedDirection { sender, packets, counts_loss }, &RULES);
+        let passages =
+            connections[0].passages(BookedDirection { sender, packets, counts_loss, open_after_us }, &RULES);
         connections[0].mark_booked(sender, &passages);
         passages
     };
-    (periods.iter().map(&mut book_period).collect(), connections[0].record(&KEY, &RULES))
+    ((1..).zip(periods).map(&mut book_period).collect(), connections[0].record(&KEY, &RULES))
 }
 
 fn is_stopped(passage: &Passage) -> bool {
@@ -106,6 +108,16 @@ fn a_stall_is_put_on_the_link_that_caused_it_while_it_lasts_and_afterwards() {
         let direction = record.c2s;
         let lost = (direction.lost_before_tap, direction.lost_between_taps, direction.lost_after_tap);
         assert_eq!((lost, direction.lost_between), ((Some(0), Some(17), Some(0)), Some(dead)));
+    }
+}
+
+#[test]
+fn a_retransmission_on_its_way_is_no_loss_until_it_fails_to_arrive() {
+    let retransmission = through(sent(1_500.0, 10), &[C]);
+    let before = [start(&[C]), through(sent(1_050.0, 10), &[C]), retransmission[..1].to_vec()].concat();
+    for (rest, lost) in [(&retransmission[1..], 0), (&[], 1)] {
+        let (booked, _) = book(Side::Low, &[before.clone(), rest.to_vec()]);
+        assert_eq!([booked[0][0].lost, booked[1][0].lost], [0, lost]);
     }
 }
 

@@ -240,7 +240,7 @@ fn of_three_taps_in_series_the_link_at_which_handshakes_stop_is_named() {
 }
 
 #[test]
-fn an_outage_ends_when_the_traffic_takes_another_route() {
+fn a_dead_spell_ends_when_the_traffic_takes_another_route() {
     let mut captures = Captures::new();
     let without_b = Routes { s2c: &["a"], ..BACK };
     captures.requests(30..95, BACK).attempts(95..120, SERVER, without_b).requests(130..200, without_b);
@@ -263,6 +263,18 @@ fn a_link_whose_traffic_stops_is_not_dead_although_scans_go_unanswered() {
     let (mut captures, unanswered) = (Captures::new(), Routes { c2s: &["a"], s2c: &[] });
     captures.requests(30..95, OUT).attempts(60..200, ([10, 0, 0, 2], 443), unanswered);
     assert_eq!(captures.attempts(60..200, (SERVER.0, 23), unanswered).dead_links(), NONE);
+}
+
+#[test]
+fn two_failed_handshakes_do_not_make_a_quiet_link_dead() {
+    let mut captures = Captures::new();
+    assert_eq!(
+        captures
+            .requests(30..95, OUT)
+            .attempts(100..102, SERVER, Routes { c2s: &["a"], s2c: &[] })
+            .dead_links(),
+        NONE
+    );
 }
 
 #[test]

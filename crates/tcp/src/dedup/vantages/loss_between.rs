@@ -132,8 +132,20 @@ fn lost_from(up: &Vantage, down: &Vantage, ack: Option<SeqNumber>) -> u32 {
         return unrepeated;
     }
     // The downstream tap left the route before the end, so only the holes that it saw filled are evidence.
+    unrepeated.min(filled_behind(up, down))
+}
+
+/// The holes that opened between two taps, and that the second saw filled.
+fn filled_behind(up: &Vantage, down: &Vantage) -> u32 {
     let fills = |counters: SequenceCounters| {
         counters.retransmissions_into_holes().saturating_add(counters.unclassified)
     };
-    unrepeated.min(fills(below).saturating_sub(fills(above)))
+    fills(down.stream.counters()).saturating_sub(fills(up.stream.counters()))
+}
+
+/// How much of the loss between two taps may only be retransmissions that are still on their way.
+pub(super) fn maybe_in_flight(up: &Vantage, down: &Vantage, ack: Option<SeqNumber>) -> u32 {
+    const MOST: u32 = 3;
+    let is_behind = down.pending_copies > 0 && !down.is_cut_off();
+    if is_behind { lost_from(up, down, ack).saturating_sub(filled_behind(up, down)).min(MOST) } else { 0 }
 }

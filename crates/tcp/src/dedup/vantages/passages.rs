@@ -3,7 +3,7 @@
 use crosstap_packet::Side;
 use crosstap_record::{Fate, Passage, Passages};
 
-use super::loss_between::{Link, LinkLoss};
+use super::loss_between::{Link, LinkLoss, maybe_in_flight};
 use super::{Vantage, Vantages};
 use crate::connection::HalfConnection;
 use crate::seq::{SeqNumber, ShortTime};
@@ -20,6 +20,8 @@ pub struct BookedDirection {
     pub packets: u64,
     /// Whether its record has a count of the loss between taps.
     pub counts_loss: bool,
+    /// Packets after this time may follow. `u64::MAX` if none will.
+    pub open_after_us: u64,
 }
 
 impl Connection {
@@ -104,7 +106,7 @@ impl Vantages {
             reaches_last_tap = !down.is_cut_off();
         }
         let crossed = passages.len();
-        self.add_losses(moment.ack, direction.counts_loss, &mut passages);
+        self.add_losses(moment, direction, &mut passages);
         let mut packets = direction.packets;
         for passage in &mut passages[..crossed] {
             passage.packets = packets;
@@ -122,16 +124,20 @@ impl Vantages {
         passages
     }
 
-    fn add_losses(&self, ack: Option<SeqNumber>, counts_loss: bool, passages: &mut Passages) {
+    fn add_losses(&self, moment: &Moment, direction: BookedDirection, passages: &mut Passages) {
         if self.link_losses().is_empty()
             && self.active().all(|vantage| vantage.stream.counters().repeats == 0)
         {
             return;
         }
-        for (link, lost) in self.losses(ack) {
-            let lost = if counts_loss { lost } else { 0 };
+        let is_flowing = direction.open_after_us.saturating_sub(moment.last_us) <= moment.lag_us.into();
+        for (link, lost) in self.losses(moment.ack) {
+            let lost = if direction.counts_loss { lost } else { 0 };
             let booked =
                 self.link_losses().iter().find(|entry| entry.link == link).map_or(0, |entry| entry.booked);
+            let ends = self.neighbours().filter(|(up, down)| is_flowing && (up.tap, down.tap) == link);
+            let held_back = ends.map(|(up, down)| maybe_in_flight(up, down, moment.ack)).sum();
+            let lost = lost.saturating_sub(held_back).max(lost.min(booked));
             if lost != booked {
                 let passage = passage_on(passages, link);
                 passage.lost = lost.wrapping_sub(booked).cast_signed();
