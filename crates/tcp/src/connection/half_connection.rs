@@ -259,9 +259,13 @@ impl HalfConnection {
     #[inline(always)]
     pub fn note_times(&mut self, segment: &Segment) {
         self.last_us = segment.short_time();
-        if segment.marks.any(Marks::TIMESTAMPS) {
-            let known = self.has(SeenFlags::TIMESTAMPS);
-            self.ts_val = if known { self.ts_val.later(segment.ts_val()) } else { segment.ts_val() };
+        if !segment.marks.any(Marks::TIMESTAMPS) {
+            return;
+        }
+        if self.has(SeenFlags::TIMESTAMPS) {
+            self.ts_val = self.ts_val.later(segment.ts_val());
+        } else {
+            self.ts_val = segment.ts_val();
             self.seen.insert(SeenFlags::TIMESTAMPS);
         }
     }

@@ -5,6 +5,7 @@
 
 use crosstap_packet::{Flags, Marks, Segment};
 
+use super::Rtt;
 use super::sample::{Awaits, RttSample};
 use crate::Rules;
 use crate::connection::{HalfConnection, PairMut, SeenFlags, is_ordinary, is_refusal};
@@ -79,7 +80,7 @@ impl PairMut<'_> {
             _ if usable && self.acks_unseen(segment) => {
                 self.peer.sample = RttSample::of_early_ack(segment);
                 if self.peer.sightings == 0 {
-                    self.time_handshake_in_series(segment);
+                    time_handshake_in_series(self.rtt, self.sender, segment);
                 }
             }
             _ => {}
@@ -120,36 +121,16 @@ impl PairMut<'_> {
             Ok(queue_us) if ticks == 0 => queue_us,
             // The acknowledgement may have been lost, and then the bound is void.
             Ok(queue_us) => queue_us.min(sample.queue_us()),
-            Err(_) => 0,
+            Err(_) => {
+                let is_least = i64::from(sample.age_us(segment)) < least_us.into();
+                // A retransmission may lack a later ACK's timestamp because that ACK was lost.
+                if is_least && (ticks, data) == (0, Data::InOrder) && is_midstream(self.sender, self.peer) {
+                    bound_side_by_echo(self.rtt, self.peer, segment, silence_us);
+                }
+                0
+            }
         };
-        // A retransmission may lack a later ACK's timestamp because that ACK was lost.
-        if i64::from(sample.age_us(segment)) < least_us.into()
-            && (ticks, data) == (0, Data::InOrder)
-            && self.is_midstream()
-        {
-            self.bound_side_by_echo(segment, silence_us);
-        }
         self.peer.sample = RttSample::after_echo(queue_us);
-    }
-
-    #[inline(always)]
-    fn is_midstream(&self) -> bool {
-        !(self.sender.seen | self.peer.seen).intersects(SeenFlags::ANY_SYN)
-    }
-
-    /// Without a handshake, the first echo of a pure ACK is often all that times a bulk sender's side. It is
-    /// used if it cannot have waited long: the packet just before it lacked the echo, or it lacks the
-    /// timestamp of an ACK that came just after.
-    #[inline(never)]
-    fn bound_side_by_echo(&mut self, segment: &Segment, silence_us: u32) {
-        let sample = &self.peer.sample;
-        let age_us = sample.age_us(segment);
-        let acks_us = age_us.saturating_sub(segment.short_time() - self.peer.last_us);
-        let later_ticks = self.peer.ts_val.offset_from(segment.ts_ecr());
-        let ticks_finely = later_ticks > 0 && acks_us / SLOWEST_TICK_US <= later_ticks.cast_unsigned();
-        if ticks_finely && silence_us.min(acks_us) <= ECHO_SLACK_US && age_us <= TIMEOUT_US {
-            self.rtt.add_side(self.side.other(), age_us.cast_signed(), 0, false);
-        }
     }
 
     /// Cancels the peer's sample: the receiver is missing something, so the ACK that follows will be late.
@@ -188,31 +169,12 @@ impl PairMut<'_> {
                 of_handshake && !self.peer.has(SeenFlags::SYN_ACK)
             }
             Some(least_us) => self.is_prompt(segment, &sample, side_us.saturating_sub(least_us), silence_us),
-            None => self.can_be_first_answer(segment, &sample, side_us, rules),
+            None => {
+                return time_first_answer(self.rtt, self.sender, self.peer, segment, sample, side_us, rules);
+            }
         };
         if is_answer {
             self.rtt.add_side(self.side.other(), side_us, self.sender.sample.queue_us(), of_handshake);
-            if of_handshake {
-                self.time_handshake_in_series(segment);
-            }
-        }
-    }
-
-    /// Of taps in series, the first to show the SYN need not be the first to show the client's ACK. Then the
-    /// time between the two at the timing tap is the sum of both sides, or the age of the SYN's sample if the
-    /// SYN-ACK is yet to be shown.
-    #[inline(never)]
-    fn time_handshake_in_series(&mut self, segment: &Segment) {
-        let (sender, sample) = (&*self.sender, &self.sender.sample);
-        let is_clients_ack = sender.vantages.as_ref().is_some_and(|vantages| vantages.in_series())
-            && sender.seen & SeenFlags::ANY_SYN == SeenFlags::SYN
-            && is_ordinary(segment)
-            && (segment.seq(), segment.len) == (sender.stream.start + 1, 0);
-        if is_clients_ack && self.rtt.handshake_us().is_none() {
-            let is_unanswered = sample.awaits == Awaits::Ack && times_syn(sender, sample);
-            let rtt_us =
-                if is_unanswered { Some(sample.age_us(segment)) } else { self.rtt.sum_of_sides_us() };
-            rtt_us.into_iter().for_each(|rtt_us| self.rtt.note_handshake(rtt_us, true));
         }
     }
 
@@ -235,33 +197,6 @@ impl PairMut<'_> {
             || (is_for_sample && excess_us <= TIMEOUT_US.saturating_add(self.rtt.stats.max_us))
     }
 
-    /// With nothing to compare it with, a side is only timed by an acknowledgement that fits the sample
-    /// closely, and has waited for neither an application nor a timer.
-    #[inline(never)]
-    fn can_be_first_answer(
-        &self,
-        segment: &Segment,
-        sample: &RttSample,
-        side_us: i32,
-        rules: &Rules,
-    ) -> bool {
-        let is_one_clock = self.sender.tap == self.peer.tap;
-        let offset_us = if is_one_clock { 0 } else { rules.lag_us() };
-        // Only a segment that none followed waits for the timer, and a new connection's first ones do not.
-        let may_be_delayed = self.is_midstream() && sample.awaited_ack() == self.peer.stream.next;
-        let is_too_soon_for_timer = match self.rtt.side_us(self.side) {
-            _ if is_one_clock => side_us < LEAST_ACK_TIMER_US,
-            Some(other_us) if side_us.saturating_add(other_us) < LEAST_ACK_TIMER_US => true,
-            // This leaves the other half for the clocks' offset.
-            _ => side_us < LEAST_ACK_TIMER_US / 2,
-        };
-        (segment.span() == 0 || (is_one_clock && side_us <= AT_ONCE_US))
-            && (!may_be_delayed || is_too_soon_for_timer)
-            && !segment.ack().is_after(self.peer.stream.next)
-            && fits_closely(segment, sample, self.peer)
-            && sample.age_us(segment) <= TIMEOUT_US + offset_us
-    }
-
     /// Ends the sender's sample with the segment whose acknowledgement came first.
     #[inline(always)]
     fn complete_early_ack(&mut self, segment: &Segment, timed: bool, rules: &Rules) {
@@ -282,6 +217,81 @@ impl PairMut<'_> {
             self.peer.sample = RttSample::default();
         }
     }
+}
+
+// The rare steps are functions of the pair's parts, so that the fast path can keep the pair in registers.
+
+/// Without a handshake, the first echo of a pure ACK is often all that times a bulk sender's side. It is
+/// used if it cannot have waited long: the packet just before it lacked the echo, or it lacks the
+/// timestamp of an ACK that came just after.
+#[inline(never)]
+fn bound_side_by_echo(rtt: &mut Rtt, peer: &HalfConnection, segment: &Segment, silence_us: u32) {
+    let sample = &peer.sample;
+    let age_us = sample.age_us(segment);
+    let acks_us = age_us.saturating_sub(segment.short_time() - peer.last_us);
+    let later_ticks = peer.ts_val.offset_from(segment.ts_ecr());
+    let ticks_finely = later_ticks > 0 && acks_us / SLOWEST_TICK_US <= later_ticks.cast_unsigned();
+    if ticks_finely && silence_us.min(acks_us) <= ECHO_SLACK_US && age_us <= TIMEOUT_US {
+        rtt.add_side(segment.sender.other(), age_us.cast_signed(), 0, false);
+    }
+}
+
+/// Of taps in series, the first to show the SYN need not be the first to show the client's ACK. Then the
+/// time between the two at the timing tap is the sum of both sides, or the age of the SYN's sample if the
+/// SYN-ACK is yet to be shown.
+#[inline(never)]
+fn time_handshake_in_series(rtt: &mut Rtt, sender: &HalfConnection, segment: &Segment) {
+    let sample = &sender.sample;
+    let is_clients_ack = sender.vantages.as_ref().is_some_and(|vantages| vantages.in_series())
+        && sender.seen & SeenFlags::ANY_SYN == SeenFlags::SYN
+        && is_ordinary(segment)
+        && (segment.seq(), segment.len) == (sender.stream.start + 1, 0);
+    if is_clients_ack && rtt.handshake_us().is_none() {
+        let is_unanswered = sample.awaits == Awaits::Ack && times_syn(sender, sample);
+        let rtt_us = if is_unanswered { Some(sample.age_us(segment)) } else { rtt.sum_of_sides_us() };
+        rtt_us.into_iter().for_each(|rtt_us| rtt.note_handshake(rtt_us, true));
+    }
+}
+
+/// With nothing to compare it with, a side is only timed by an acknowledgement that fits the sample
+/// closely, and has waited for neither an application nor a timer.
+#[inline(never)]
+fn time_first_answer(
+    rtt: &mut Rtt,
+    sender: &HalfConnection,
+    peer: &HalfConnection,
+    segment: &Segment,
+    sample: RttSample,
+    side_us: i32,
+    rules: &Rules,
+) {
+    let is_one_clock = sender.tap == peer.tap;
+    let offset_us = if is_one_clock { 0 } else { rules.lag_us() };
+    // Only a segment that none followed waits for the timer, and a new connection's first ones do not.
+    let may_be_delayed = is_midstream(sender, peer) && sample.awaited_ack() == peer.stream.next;
+    let is_too_soon_for_timer = match rtt.side_us(segment.sender) {
+        _ if is_one_clock => side_us < LEAST_ACK_TIMER_US,
+        Some(other_us) if side_us.saturating_add(other_us) < LEAST_ACK_TIMER_US => true,
+        // This leaves the other half for the clocks' offset.
+        _ => side_us < LEAST_ACK_TIMER_US / 2,
+    };
+    let is_answer = (segment.span() == 0 || (is_one_clock && side_us <= AT_ONCE_US))
+        && (!may_be_delayed || is_too_soon_for_timer)
+        && !segment.ack().is_after(peer.stream.next)
+        && fits_closely(segment, &sample, peer)
+        && sample.age_us(segment) <= TIMEOUT_US + offset_us;
+    if is_answer {
+        let of_handshake = times_syn(peer, &sample);
+        rtt.add_side(segment.sender.other(), side_us, sender.sample.queue_us(), of_handshake);
+        if of_handshake {
+            time_handshake_in_series(rtt, sender, segment);
+        }
+    }
+}
+
+#[inline(always)]
+fn is_midstream(sender: &HalfConnection, peer: &HalfConnection) -> bool {
+    !(sender.seen | peer.seen).intersects(SeenFlags::ANY_SYN)
 }
 
 /// Whether an acknowledgement covers no more beyond `sender`'s sample than one answer to it would.
