@@ -1,6 +1,8 @@
 # Accuracy, scenario by scenario
 
-The full tables of commit 8899978, behind the [manual's totals](../docs/accuracy.md).
+The full tables of commit 8899978, behind the [manual's totals](../docs/accuracy.md). At a857f64 the fresh captures' errors are the same but for
+`reorder-and-loss` (62 retransmissions), the RTT under `spraying` (94.5%) and the `lost_` columns. The altered captures' newer figures are in
+[copies](telling-copies.md#tracing-the-rest-155a91a-23943c5) and [round trips](timing-round-trips.md).
 
 crosstap runs with `--idle-timeout 60s`. tshark 4.0.17 and tcptrace 6.6.7 read the merged files with their default
 settings. The columns `retransmissions` and `reordered` are the truth. The three after each are **that tool's error**,

@@ -58,7 +58,17 @@ search for late starts and early ends. With one index of all directions it takes
 
 ## Left open
 Drift is not followed. If questions go one way only, a clock that makes answers up to 3.5 s late passes for a slow path.
-The tracker is not quite indifferent to the remaining error, as `taps-in-series` shows.
+
+## What a small error changed (155a91a, 23943c5)
+In `taps-in-series` the taps are 2.6 ms apart, so an error of 2.7 ms makes them take turns to be first. That exposed three faults:
+
+- The handshake was timed only if one tap was first with both the SYN and the ACK. 173 of 237 had a time, and now 234 do. The reported fall of the mean
+  from 32.6 to 22.6 ms was not reproduced: it probably counted the nulls as zero. The mean is now 33.2 ms, against 33.1 with true clocks.
+- A retransmission that the other tap had shown 160 µs before passed for a mirror's copy: 286 for 287.
+- A tap that joined with a retried SYN inherited the repeat, so its loss between the taps moved to `lost_after_tap`.
+
+Retransmissions are now 287 at each offset tried, up to 250 ms. Offsets of 250 ms still move up to three of them between spurious and `lost_after_tap`.
+The search also showed that the compact state played a lost SYN's retry back after the SYN-ACK, which made it spurious.
 
 ## The rules, at 2a82eec
 

@@ -39,9 +39,13 @@ Found by cutting the lab's captures into rotations:
   begins: `analyze` marked all 230 records of a cut file, and a cluster none. The gap now begins at the last frame.
   Comparing every column of the two on each small case showed it.
 
+## Overlaps and letters (1417166)
+An overlap of 30 frames gave one false retransmission. Skipping to the predecessor's last time would lose the frames of other queues, so the frames that
+the next file may repeat are hashed with their timestamps, and each is dropped once. Months and weekdays in a name count as numbers. Any other letters could
+as well name two taps across a route change, so those stay apart, with a warning.
+
 ## Left open
-Files of one tap that repeat each other's packets are not merged. An overlap of 30 frames gave one false
-retransmission. With more than a second of overlap they are two taps, or the command fails if they have one name.
+With more than a second of overlap they are two taps, or the command fails if they have one name.
 
 ## The rules for rotations and missing time, at 2a82eec
 

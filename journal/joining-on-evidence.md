@@ -93,3 +93,10 @@ The second case takes more than 250 connections a second on the same ports, as i
 A gap or an eviction that touches one connection can also make another on the same ports partial, when a packet could
 have belonged to either. A connection that starts with its own SYN after the other has fallen silent is whole, provided
 that the other's own start was seen and that their sequence numbers lie apart.
+
+## Two marks without cause (155a91a)
+A direction that is seen alone jumps in both numbers whenever a reply's first segment is lost, and without timestamps that was `ambiguous`. But a successor's SYN
+would have crossed the same vantage. A jump of up to 64 KiB there is now accepted, unless a FIN or reset came before. That also took the sprayed lab variants from
+38 partial records to 1. The `nat` runs with seeds 9102, 9104 and 9201 to 9203 have as many wrong connections as above.
+
+A split handshake's SYN no longer counts as resent: only that SYN can come just below a stream that has carried nothing.

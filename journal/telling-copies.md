@@ -68,3 +68,40 @@ senders too, and the `variants` showed 11,520 wrong bytes where there had been n
 
 With an early clock, the server's data ends the compact state before the SYN's copy comes, and the SYN's headers are forgotten by then. A
 SYN that repeats within 50 ms, after the server has gone on, is now a copy. That leaves 4,524, which were not traced.
+
+## Tracing the rest (155a91a, 23943c5)
+Sorting the variants' errors by connection showed that six connections held most of the 4,524. In each, the first packet's copy had
+come and had not been believed, and nothing later could find the mirror.
+
+| cause | rule now |
+|---|---|
+| A SYN-ACK's copy after a retried SYN looks like the server's own retry. | It counts as one, and is taken back if the next packet comes twice too. |
+| The SYN-ACK was missed, and the first packet is a pure ACK with the same acknowledgement as the data. | Later data shows it to be old as well as a later acknowledgement does. |
+| A bare SYN's copy among two taps passed for a router's. | It makes the next repeat evidence. |
+| A bare SYN's retry came twice as well, and the first doubt had been forgotten. | The second pair proves the mirror. |
+| A frame was merged from a copy and a segment that filled a hole, and so counted as wholly unseen. | Its head is a copy up to the hole. |
+
+| error in retransmissions | before | after | in bytes, before | after |
+|---|--:|--:|--:|--:|
+| no mirror (tail losses), of 19,404 | 169 | 169 | 0 | 0 |
+| mirror | 491 | 189 | 203,374 | 27,871 |
+| merged by GRO, of 17,339 | 1,364 | 211 | 1,036,300 | 0 |
+| 1 to 49 ms late, of 17,339 | 4,524 | 398 | 5,348,795 | 96,490 |
+
+The wrong guess was that merging needed a better matcher: all of that error was one test for holes. Taking any repeat with an old IP ID for
+a copy was not built, because some stacks retransmit with the old ID. Nor was trusting the other direction's mirror, which only the variants guarantee.
+
+## Reordering under spraying
+The count missed 619 of 4,562, since an inversion between two taps is never counted. Counting those as `unclassified` would report half of
+all segments. `reordered` is now null once a tap fills a hole in its own order without carrying on from its last segment, as an old tap after a route change would.
+That is 10,563 directions of the sprayed variants and 17 of the route changes. The error in the rest is 22. The scorer leaves nulls out.
+
+## Lost tails in generated traffic
+The generator's retransmission error is 4,270 of 33,412 where ea96e91 had 3,990, and 2,606 against 2,326 in `lost_before_tap`
+(`carrier,seed=7406,duration=10s,taps=14,pps=400k`). The difference is `midstream` directions whose IP IDs skip after a silence. Without a SYN, nothing shows
+that the counter is the connection's own, and a quiet host's shared counter skips in just the same way. The generator has no such host, so guessing scores
+better there. They stay `unclassified`, now each of them and not only the first.
+
+## A SYN that a NAT gives another port
+Six of the nine errors in the lab's `nat-port-reuse` have their first SYN in the capture, on another port, and so usually in another shard. Only a table
+of all recent SYNs at the tap could join them, at a look-up for every SYN of a flood. It was not built. The two records share `client_ip` and `client_isn`.

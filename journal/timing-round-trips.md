@@ -53,3 +53,28 @@ The generated rows are `carrier,seed=7406,duration=40s`.
 - **A saturated machine spoils the captures.** Six sets (seeds 7101 to 7103 and 7111 to 7113) were made at a load of 100 to 230 on
   32 cores, with all scenarios in one session. Even without spraying, many scenarios had only 40 to 90% of minimums close, the same
   before and after. With one session for each scenario (`setsid` and `--only`) the figures came back, on a machine just as busy.
+
+## Taking midstream and sprayed connections back (155a91a to a857f64)
+The likely cause above was right: a download's requests are answered with data, so the server's side had no bare acknowledgement. Those that
+kept an RTT often had only a lone segment's ACK, 40 ms late. Three rules replace the one:
+
+- In midstream, a lone segment's ACK is a first time only if it is sooner than any timer: 40 ms on one clock, 20 ms on two.
+- A reply with data counts if it comes within 2 ms on one clock.
+- An echo is always an upper bound of the sender's side. It counts if a lower bound lies within 5 ms: the packet before it lacked the echo, or it lacks
+  the timestamp of an ACK just after. The first version took a retransmission's echo too, and after a lost ACK reported the timeout (about 35 records).
+
+| `rtt_min_us`, `carrier,seed=7406,duration=10s,taps=14,pps=400k` | close | not close |
+|---|--:|--:|
+| ea96e91 | 4,621 | 1,778 |
+| before | 3,002 | 634 |
+| after | 4,677 | 70 |
+
+With `carrier,seed=7406,duration=40s`, 23,342 are close and 27 are not. The table above sums to 17,821 and 1,198.
+
+Under spraying, one sample for each tap was ended by the first ACK that covered it, which is always the early clock's. Each tap now keeps eight segments and
+eight ACKs, and they pair exactly and in either order. On the sprayed lab variants, close minimums rose from 79.2% to 87.3%, and wrong ones fell from 348 to 174.
+Of the 1,707 nulls, 792 are `one-way`, where the SYN and its ACK crossed two clocks. Many others end before the later clock shows a second tap.
+**On the fresh captures it got worse**: 94.5, 97.5 and 96.5% under spraying, from 98.0, 98.0 and 99.5%. That was seen in the one final scoring, and not followed up.
+
+The new rules first cost 7 instructions a packet, because methods on the whole pair kept it in memory. As functions of its parts, they leave the fast path
+0.7% above the old rules (callgrind, the `cost` example).
