@@ -83,8 +83,8 @@ function worstLinks(links, empty) {
     linkTo("connections", down ? { link: `${up}>${down}` } : { tap: up, handshake: "half_open" });
   const columns = [
     ["Link", (link) => html("a", { href: href(link) }, `${link.upstream_tap} → ${link.downstream_tap ?? "?"}`)],
-    ["#Segments", (link) => exact(link.lost_between_taps)],
-    ["#Of packets", (link) => (link.dead_since && !link.dead_until ? html("span", { class: "bad" }, "dead") : percent(link.lost_pct))],
+    ["#Lost", (link) => exact(link.lost_between_taps)],
+    ["#Rate", (link) => (link.dead_since && !link.dead_until ? html("span", { class: "bad" }, "dead") : percent(link.lost_pct))],
   ];
   return card("Loss between taps", "", table(columns, links, empty));
 }
@@ -93,7 +93,8 @@ function serverCards([loss, rtt, handshakes], empty) {
   const list = (title, rows, filter, ...columns) => {
     const name = (row) => html("a", { href: linkTo("connections", { address: row.server, ...filter }) }, row.server);
     const error = Math.max(0, ...rows.map((row) => row.error_pct));
-    return card(title, error >= 1 ? `Counts may be off by up to ${percent(error)}.` : "", table([["Server", name], ...columns], rows, empty));
+    const note = error >= 100 ? "Some are known from only a part of their traffic." : `Counts may be off by up to ${percent(error)}.`;
+    return card(title, error >= 1 ? note : "", table([["Server", name], ...columns], rows, empty));
   };
   const failed = (row) => row.attempts - row.complete - row.inferred;
   return html("div", { class: "columns three" },
