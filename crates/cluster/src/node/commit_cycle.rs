@@ -12,8 +12,8 @@ use crate::worker::{Done, Outcome};
 
 /// The commit interval while the node hurries: see [`HURRY_US`].
 const HURRY_INTERVAL_US: u64 = SECOND / 2;
-/// Keeps the cluster state small through a sink outage. At two files a commit it lasts over an hour.
-const OUTBOX_FILES: usize = 4096;
+/// Keeps the cluster state small through a sink outage. At two and a half files a commit it lasts over an hour.
+const OUTBOX_FILES: usize = 5120;
 
 impl Node {
     pub(super) fn handle_worker(&mut self, worker: usize, Done { boot_nonce, outcome }: Done) {
