@@ -5,8 +5,8 @@
 A report over an hour of 140 taps must take under 2 s, and equal the same question asked of 10 billion records, also after
 a node has failed. Summaries must cost under 5% of the system's CPU, about 2 µs a connection.
 
-Summaries are written by each commit beside its records, so they share the records' exactly-once guarantee and need no state
-of their own in a failover. But 21 nodes committing every 2 s make 38,000 files an hour. With up to 20,000 tap pairs, one
+Summaries are written by each commit beside its records, so they share the records' exactly-once guarantee. In version 1 they were
+sums of records; [booking](booking.md) has since replaced that. But 21 nodes committing every 2 s make 38,000 files an hour. With up to 20,000 tap pairs, one
 is 560 kB. Reading one minute's 630 files takes 1.9 CPU-seconds, so an hour would take about two minutes.
 
 ## What the rows are keyed by

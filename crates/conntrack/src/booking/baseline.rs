@@ -34,7 +34,7 @@ impl Baseline {
             client_is_lower: record.client < record.server,
             opening: Opening::of(record)
                 .map(|opening| if is_young { opening } else { without_rtts(opening) }),
-            taps: [record.c2s.taps.clone(), record.s2c.taps.clone()],
+            taps: [Taps::from_slice(&record.c2s.taps), Taps::from_slice(&record.s2c.taps)],
             traffic: Traffic::of(record),
             rtt_samples,
             rtt_min_us: record.rtt_min_us,
