@@ -1,0 +1,80 @@
+# Booking events when they happen
+
+## The problem
+
+Summaries were sums of records. With real TCP, a ten-minute download showed nine minutes after its loss began, and all the loss was
+in its last minute. With a link dead for 55 s, every handshake seemed established, since those that kept retrying had no record yet.
+The sums must now arrive within 30 s, and still be exactly once, the same from `analyze`, and equal to the records' in the end.
+The budget was 2.5% of `bench` and 8% of memory.
+
+## The choice
+
+A booking is the difference between two records of one connection. So no counter is kept twice, revisions come out as negative
+terms, and the totals equal the records' by construction. Lines lie on capture time, every 10 s, so commits and steps change nothing.
+
+- A connection that is booked up to date keeps two bits. Its baseline is worked out from its state at its next packet.
+- A lone SYN closes after 18 s, which is soon enough, so the sweep spares it and it is booked once, as before.
+- A compact entry has no room for a baseline. Once booked, it books each retry at once.
+- The count of a connection is corrected in its first minute until the end of the next. After that, corrections go into the present,
+  or a route change would write into the first minute of every old connection.
+
+## What was compared
+
+`tracker load full,scale=0.0009765625,taps=14,duration=80s --shards 1`: one full-load shard, with 44,000 established connections.
+The machine had a load of over 100 on 32 cores. So CPU is the tracker thread's `perf` samples over those of code that no variant
+changes (decoding, merging and the fast path), from one run each. Differences of 3% or less between variants may be noise.
+
+| variant | CPU | peak tables | deltas | longest wait, by design |
+|---|--:|--:|--:|---|
+| only at closing (`only-at-closing.patch` on ea38670) | 1 | 21.2 MB | 2.07 MB/s | the connection's life |
+| at the first packet past the line, no sweep (`no-sweep.patch` on ad2780b) | 1.10 | 24.3 MB | 2.38 MB/s | 10 s plus the idle timeout |
+| sweep, a box for each baseline (ad2780b) | 1.10 | 23.9 MB | 2.52 MB/s | 19 s |
+| **sweep, baselines in an arena** (ea38670) | 1.12 | 22.6 MB | 2.54 MB/s | 18.1 s |
+| the same, every 15 s (`period-15s.patch` on ea38670) | 1.09 | 22.6 MB | 2.56 MB/s | 18.1 s |
+
+The patches are in `experiments/booking/`. Without a sweep, a connection that falls silent waits 28 s before its commit, and
+nothing is saved but some delta bytes. The sweep's price is a pause of up to 33 ms a shard. A coded baseline has 27 bytes on average.
+Its box cost 64, which is 13% of the tables; the arena makes that 6%. A period of 15 s may save a quarter of the CPU. It was not taken, because
+dead links are judged in the same periods and that was not tested at 15 s.
+
+`bench --profile full,scale=0.003,taps=14,duration=50s`, the first variant beside the chosen one, five pairs on the same busy machine:
+
+| | only at closing | chosen | change |
+|---|--:|--:|--:|
+| packets per CPU-second, median | 4.44 M | 4.19 M | -3.9 to -7.0% |
+| tables, B a connection | 224 | 236 | +5.5% |
+| resident, B a connection, median | 373 | 406 | +9% |
+| commit bytes a packet, median | 2.78 | 3.23 | +16% |
+
+**That misses the CPU budget by a factor of two**, and resident memory narrowly. It includes the links' bookings. Copying and page faults
+are a third of the tracker's extra time, and each of a period's five deltas repeats the baseline. Not tried: keeping the sweep's record as the
+next baseline, which saves one of a period's two records, and leaving an unchanged baseline out of deltas.
+
+## Rejected on paper
+
+| option | why not |
+|---|---|
+| Book at every commit, with no baseline in deltas | Five times the bookings, and what a gap leaves out would depend on when commits fall. |
+| Take everything back at the first packet, and book it again at the line | No baseline, but the sink shows huge negative sums in between. |
+| Weigh the mean RTT by samples | A 1 ms path gives 50 times the samples of a 51 ms one, so half a minute of each would average 2 ms. A connection weighs once a period instead. |
+| Let a long connection's count follow its record's `partial` | When a tap stops, millions of old connections would be taken out of the present minute's handshakes. |
+
+## Faults found
+
+- The first booking could wait 19 s. A record's 30 s leave only 1.1 s for the disks and the upload, so it is now 18.1 s.
+- A longer `idle-timeout` kept spared connections open until the next line, up to 29 s. They are now booked at the change.
+- A later piece's record is partial if any earlier piece's was, so one gap left a keep-alive connection out for good. Its
+  bookings now look back only over the last silence.
+- A summary of a minute without records had no file to vouch for it. The record file's name now lists those nearby.
+- A commit has 2.5 files where it had 2, so the outbox's limit rose from 4,096 to 5,120 to last an hour as before.
+
+## What remains wrong
+
+A handshake that is answered only after a back-off longer than the idle timeout stays unanswered, as in its first record. On
+`silences,seed=203` that is 2.2% of attempts: 66.9% established for a true 69.4%. To correct it, a dormant attempt would have to
+remember how it was counted, and the totals would no longer equal the records'.
+
+## How it is tested
+
+Every planned run in `conntrack`'s tests holds the bookings' totals against the records', through random failovers and eviction.
+`booking.rs` also runs harsh traffic under two random plans of steps, shards and restores, and compares every row and minute.
