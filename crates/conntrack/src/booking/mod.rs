@@ -83,7 +83,11 @@ impl TrackerState {
         let last_seen_us = entry.conn.last_seen_us();
         let deadline_us = self.deadline_us(last_seen_us);
         let is_spared = match entry.reasons.booked_scope() {
-            None => deadline_us <= entry.conn.first_seen_us().saturating_add(LONGEST_WAIT_US),
+            // A link would seem dead if what stopped on it were booked sooner than what crossed it.
+            None => {
+                deadline_us <= entry.conn.first_seen_us().saturating_add(LONGEST_WAIT_US)
+                    && !entry.conn.connection().is_some_and(Connection::crosses_link)
+            }
             Some(_) => entry.conn.baseline().is_none(),
         };
         if is_spared {

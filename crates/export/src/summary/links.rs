@@ -104,10 +104,13 @@ pub(super) fn book(tables: &mut Tables, booking: &LinkBooking, name: impl Fn(Tap
     // A client's port changes with each connection. A firewall may stop one port of a server.
     let receivers = [record.server, SocketAddr::new(record.client.ip(), 0)].map(AddressHash::of);
     if record.is_attempt() {
+        // At an earlier line it may have had too few retries to be booked.
+        let first_us = record.first_seen_us.max(period.last_us - period.last_us % MINUTE_US);
+        let since_first_try = Period { first_us, ..period };
         if let Some(at) = stopped_direction(record).filter(|_| is_whole) {
             for &tap in &[&record.c2s, &record.s2c][at].taps {
                 let onward = tables.onward.row((name(tap), NO_NAME));
-                let seen = Seen::of(period.all_seconds(), record.client);
+                let seen = Seen::of(since_first_try.all_seconds(), record.client);
                 onward.stopped.add(receivers[at], seen);
                 if at == 1 {
                     onward.unheard.merge(&seen);

@@ -231,6 +231,13 @@ fn new_handshakes_show_a_dead_link_in_either_direction_until_it_works_again() {
 }
 
 #[test]
+fn a_link_that_dies_just_before_a_booking_line_is_dead_since_then() {
+    let mut captures = Captures::new();
+    captures.requests(30..98, BACK).attempts(98..140, SERVER, Routes { s2c: &["a"], ..BACK });
+    assert_eq!(captures.dead_links(), ["a>b 01:38-"]);
+}
+
+#[test]
 fn of_three_taps_in_series_the_link_at_which_handshakes_stop_is_named() {
     for (reached, dead) in [(&["a"][..], "a>b 01:35-"), (&["a", "b"], "b>c 01:35-")] {
         let mut captures = Captures::new();

@@ -1,0 +1,75 @@
+# How is a link that drops everything named?
+
+## Problem
+Loss between two taps was the difference between their counts of repeats, so it showed only once a retransmission
+got through. On a dead link none does. With real TCP the link was still not named after 175 s. Worse, the silent tap
+was retired after 8 missed packets, like one that the route had left: a download that stalled for 60 s had its 54 losses
+put before the first tap.
+
+Four things look the same at the far tap: a dead link, a route change, a dark mirror, and traffic that has stopped.
+
+## Choice
+**Established connections carry their own proof.** Behind a dead link the receiver cannot acknowledge anything that the
+far tap has not shown, so the sender retransmits from that tap's position or before it. A vantage now stays in the
+series until the acknowledgement passes it, and three such retransmissions in a row make the direction *stopped*. If
+the link carries only the ACKs, the evidence is the other side's retransmitting what the near tap has seen
+acknowledged. Neither rule needs the other direction's tap.
+
+**New connections have no link yet.** A summary keeps the 8 lowest hashes of the receivers that were reached across each
+link, and of those to which a handshake packet kept being sent past each tap. Lowest hashes merge in any order, and two
+such samples overlap if their sets do. A server is its address and port, a client its address. A SYN-ACK counts only if
+the client repeats its SYN, which scanners and forged addresses do not. It takes three such handshakes.
+
+**The report decides, not the tracker,** because a shard sees a thousandth of a link. Summaries hold a bit for each
+second in which packets crossed, stopped or went round. Four seconds of stops with no crossing make a link dead. Bits
+merge by OR, so they are exactly once for free, and a dead spell can begin and end within a minute.
+
+## Options compared
+`experiments/dead-link-rules/rules.patch` puts the rivals into 2cd0272. The scenarios are the 11 then in
+`crates/cli/tests/cluster/links/scripted.rs`, written before the rivals but by the author of the chosen rule. The captures are 13 from the
+lab and 60 fresh ones, of which only 9 have a link. The generated traffic is `carrier,pps=30k,duration=3m,seed=304`, with 395
+mostly quiet links. No link is dead in either.
+
+| a link is dead when | scenarios right | false alarms: captures | generated |
+|---|--:|--:|--:|
+| its near tap has traffic, and nothing crosses | 4 | 3 | 283 |
+| established connections stop | 8 | not run | not run |
+| those, or any retried handshake at the near tap | 8 | 0 | 243 |
+| those, or a handshake for one of its receivers, whatever arrives another way | 9 | 0 | 4 |
+| the same, unless data arrives another way | 11 | 0 | 4 |
+| **the same, and at least three handshakes** (d44729b) | all | 0 | 0 |
+
+The last rule was made for those 4. On traffic that it had not seen, it named 1 of 383 links (`carrier` as above, seed 305),
+4 of 755 (`demo,duration=2m,seed=306`) and 0 of 879 (`nat,pps=30k,duration=2m,seed=307`). Those five were not examined. A
+likely cause is that the generator draws a route for each connection, so that one server is reached both across a quiet link and without it.
+
+The `silences` preset cuts single connections off between two taps, and the link is named whenever nothing else crosses
+it for 4 s: 39 of 77 links with `scale=0.3,taps=14,seed=302`, each with loss there. The headers are those of a dead link under one transfer.
+
+## With real TCP
+`crates/cli/tests/cluster/links` starts all faults at once, each under one transfer and under short connections. In nine
+runs at d44729b, each on two cores with two busy loops, loss showed after 2.5 to 20.5 s, a dead link after 9.7 to 18.3 s, and 50 ms
+of delay after 2.6 to 10.7 s. One of the nine failed, on the third point below. In the three earlier runs that got as far, a link's
+packets in a minute were within 2 of the relay's own count, and its losses within 1.
+
+## Wrong guesses
+- *All evidence arrives together.* Short connections were booked 18 s late, as they closed, and a retried handshake at each packet,
+  so a living link could seem dead for the latest seconds. Connections on a link are now always booked at the line, handshakes
+  only up to it, and a report leaves the latest period unjudged for 5 s. `A>?` waits 20 s.
+- *The difference in repeats is the loss.* A starved run showed one loss on each of three sound links. A retransmission between the
+  taps at the line does that, so up to three losses that no filled hole confirms now wait while the direction flows.
+- *A handshake's seconds are booked in their own period.* One that began just before a line had too few retries there, and
+  the link's death was dated 2 s late. It now books from its first try.
+
+Not built:
+- *A table of routes in the tracker* (receiver to next tap) would be exact. But each shard learns alone, so a quiet link
+  teaches none of 1,024 shards, and it would be committed state for every receiver.
+- *Delay from the two sides' RTTs* places a rise only before or behind one tap. So one packet in each 600 ms is followed
+  along the series instead, and its latest time is booked. The clocks' offset is in the delay, and not in its change.
+
+## What it misses
+- If no packet crossed in the 15 minutes before a report's range, the far tap is unknown. The link is then `A>?`, and is
+  named only if nothing else gets through behind A.
+- Where retried scans outnumber a link's own receivers at the near tap, they push those out of the sample, and only
+  established connections show that it is dead.
+- On a link with no other traffic, a mirror that goes dark and a receiver that vanishes look like a dead link.
