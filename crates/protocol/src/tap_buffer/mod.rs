@@ -15,7 +15,7 @@ use crate::messages::{
     Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, SpoolState,
     TapCounters, ToNode, ToTap,
 };
-use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime};
+use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime, TRANSMIT_POLL_US};
 
 /// A data message takes no further slices past this size, so that heartbeats get their turn.
 const MESSAGE_BYTES: usize = 2 << 20;
@@ -92,6 +92,8 @@ struct NodeSession {
     credit: Option<Credit>,
     waiting: Outstanding,
     next_heartbeat: SteadyTime,
+    /// A heartbeat follows the batch's slices, since one ahead of them would show the watermark of the last batch.
+    has_new_batch: bool,
     /// How much of the unsent time the cluster has caused, by withholding credit or moving a shard. `None` is
     /// all of it.
     excused_us: Option<u64>,
@@ -186,7 +188,7 @@ impl TapBuffer {
             self.record_ack(ack);
         }
         if self.hello.live {
-            self.send_heartbeats();
+            self.sessions.iter_mut().flatten().for_each(|session| session.has_new_batch = true);
         }
     }
 
@@ -302,11 +304,18 @@ impl TapBuffer {
         if !std::mem::replace(&mut session.greeted, true) {
             return Some(ToNode::Hello(self.hello));
         }
-        if now >= session.next_heartbeat {
-            session.next_heartbeat = now + HEARTBEAT_US;
-            return self.heartbeat(node).map(ToNode::Heartbeat);
+        let (has_new_batch, welcomed) = (session.has_new_batch, session.welcomed);
+        let is_due = now >= session.next_heartbeat + if has_new_batch { TRANSMIT_POLL_US } else { 0 };
+        if !is_due
+            && welcomed
+            && let Some(data) = self.next_data(node)
+        {
+            return Some(ToNode::Data(data));
         }
-        if session.welcomed { self.next_data(node).map(ToNode::Data) } else { None }
+        let session = self.sessions[node].as_mut().filter(|_| is_due || has_new_batch)?;
+        // One that cannot wait for the slices does not stand for the one after them.
+        (session.next_heartbeat, session.has_new_batch) = (now + HEARTBEAT_US, has_new_batch && is_due);
+        self.heartbeat(node).map(ToNode::Heartbeat)
     }
 
     /// Unsent time counts towards the watermark only if the cluster caused the backlog. So a tap on too

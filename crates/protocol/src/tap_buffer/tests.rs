@@ -60,3 +60,28 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
     assert_eq!(seconds(default(30), &[3600]), 200, "the machine's limit");
     assert_eq!(seconds(Capacity::fixed(750_000_000), &[120]), 10);
 }
+
+#[test]
+fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
+    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+    let node = NodeAddress { name: "n".into(), address: "n".into() };
+    let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
+    buffer.handle_connected(0);
+    buffer.handle_message(
+        0,
+        ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 },
+    );
+    let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 0, refused: Spans::default() };
+    buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
+    buffer.handle_message(0, ToTap::Credit(Credit { analysed_us: 9 * SECOND, share_bytes: 1 << 30 }));
+    for (step, now_ms) in (0..).zip([0, 100, 350, 600, 2000]) {
+        let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
+        buffer.push(Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices });
+        let last =
+            std::iter::from_fn(|| buffer.poll_transmit(0, SteadyTime::from_micros(now_ms * 1000))).last();
+        assert!(
+            matches!(&last, Some(ToNode::Heartbeat(beat)) if beat.watermark_us == (step + 1) * SECOND),
+            "{last:?}"
+        );
+    }
+}
