@@ -8,7 +8,7 @@ use crosstap_conntrack::{Output, Scratch, Tracker};
 use crosstap_export::{Exporter, seal};
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Booking, Record};
+use crosstap_record::{Booking, LinkBooking, Record};
 use crosstap_slice::runs;
 use crosstap_verify::Summaries;
 
@@ -117,5 +117,9 @@ impl Output for Kept {
 
     fn book(&mut self, booking: &Booking) {
         self.exporter.book(booking);
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.exporter.book_links(booking);
     }
 }
