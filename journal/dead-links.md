@@ -49,7 +49,9 @@ it for 4 s: 39 of 77 links with `scale=0.3,taps=14,seed=302`, each with loss the
 ## With real TCP
 `crates/cli/tests/cluster/links` starts all faults at once, each under one transfer and under short connections. In nine
 runs at d44729b, each on two cores with two busy loops, loss showed after 2.5 to 20.5 s, a dead link after 9.7 to 18.3 s, and 50 ms
-of delay after 2.6 to 10.7 s. One of the nine failed, on the third point below. In the three earlier runs that got as far, a link's
+of delay after 2.6 to 10.7 s. The 20 s were short connections that were booked only as they closed, and one of the nine failed, on the
+third point below. With both mended, four more runs passed in 61 to 78 s: loss and delay showed after 9.3 to 10.3 s, and a dead link
+after 13.3 to 13.9 s. In the three earlier runs that got as far, a link's
 packets in a minute were within 2 of the relay's own count, and its losses within 1.
 
 ## Wrong guesses
