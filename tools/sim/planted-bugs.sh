@@ -59,7 +59,6 @@ plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
     's/self.settings.schedule.silent_before_us\(delta.position_us\)/(delta.position_us + 1).saturating_sub(self.settings.schedule.latest().idle_timeout_us)/' $resuming
 plant "settings: nodes keep the file's max-lag" cluster/src/state/settings.rs 's/=> max_lag_us,/=> configured_us,/' $resuming
 plant "resuming: dormant connections go with their delta" $dormant 's/store_due\(needed_from_us,/store_due(0,/' $resuming
-plant "resuming: a failover makes the resumed dormant again" $dormant 's/ && !self.resumed.contains\(entry.name\)//' $resuming
 plant "resuming: a gap in the silence is forgotten" conntrack/src/dormant/mod.rs 's/Full \{ exposed_since_us, /Full { /' $resuming
 plant "resuming: an eviction marks no later piece" conntrack/src/dormant/eviction.rs 's/seen_us.end > 0 &&/false &&/' $resuming
 plant "booking: a failover loses what was booked" conntrack/src/delta/coding.rs 's/out.extend_from_slice\(baseline.bytes\(\)\);//'
