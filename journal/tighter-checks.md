@@ -56,8 +56,8 @@ nothing in one SYN says that it is a retry.
 
 ## What still fails
 
-At 606040e, 9,998 of 10,000 seeds pass. Seeds 4,000,957 and 4,001,513 are `Late`, by 3 s and less, while catching up after an outage.
+At 606040e, 9,998 of 10,000 seeds pass. Seeds 4,000,957 and 4,001,513 are `Late`, by about 3 s, while catching up after an outage.
 Both have a short idle timeout, and so little memory that a worker must commit after nearly every step of a shard: the cluster is overloaded.
 
-`tap-stalled-45s` failed `Deadline` in one of four runs. The stall came just after the agent had made a batch, and 353 records of that
+`tap-stalled-45s` failed `Deadline` in two of five runs. The stall came just after the agent had made a batch, and 353 or 382 records of that
 batch arrived about 30.5 s after it. The check starts their deadline when the batch was made.
