@@ -95,9 +95,8 @@ impl TrackerState {
         }
         // An outage anywhere in this window may have hidden one of its packets.
         let window = self.silent_before_us(self.exposure_us(&entry.conn, &record))..closed_us;
-        if self.can_resume(&entry.conn, &record, may_go_on, window.clone()) {
-            self.fall_silent(entry, hash, cause, &record);
-        }
+        let can_resume = self.can_resume(&entry.conn, &record, may_go_on, window.clone());
+        let own_reasons = record.partial_reasons;
         if record.resumed_from_us.is_some() {
             self.mark_earlier_taps(&entry.conn, &mut record, window.clone());
         }
@@ -105,6 +104,11 @@ impl TrackerState {
             out.record(record);
             record.partial_scope()
         });
-        self.book_closed(entry, &mut record, scope, closed_us, out);
+        let counted = self.book_closed(entry, &mut record, scope, closed_us, out);
+        if can_resume {
+            // The next piece finds the outages by itself.
+            record.partial_reasons = own_reasons;
+            self.fall_silent(entry, hash, cause, &record, counted);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The quality record of one connection, and what it adds to the summaries.
 
 mod booking;
+mod outcome;
 mod passage;
 
 use std::net::SocketAddr;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use booking::{Booking, Opening, RttTerms, Traffic};
+pub use outcome::Outcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
 
 /// Taps without repeats, in ascending order.

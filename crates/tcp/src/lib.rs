@@ -42,7 +42,7 @@ mod stored;
 pub use connection::{Connection, is_refusal};
 use crosstap_packet::{Segment, TapId};
 pub use dedup::vantages::BookedDirection;
-pub use dormant::{MAX_RETRY_SILENCE_US, Pieces, is_retry_due, may_go_on};
+pub use dormant::{MAX_RETRY_SILENCE_US, Pieces, Recount, is_retry_due, may_go_on};
 pub use fit::{Fit, Siblings};
 pub use half_open::HalfOpen;
 

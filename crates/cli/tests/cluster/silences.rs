@@ -22,6 +22,12 @@ fn each_connection_is_counted_once_and_is_one_joined_row() {
     let printed = succeed(crosstap("records --joined --format jsonl").arg(rig.sink()));
     let rows: Vec<Value> = printed.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
     assert_eq!(rows.len() as u64, report.counted);
+    let printed = succeed(crosstap("report handshakes --by total --format jsonl").arg(rig.sink()));
+    let total: Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
+    for handshake in ["complete", "inferred", "refused", "unanswered", "half_open", "midstream"] {
+        let joined = rows.iter().filter(|row| row["handshake"] == handshake && row["partial"] == false);
+        assert_eq!(total[handshake], joined.count(), "{handshake}");
+    }
     let by_isn: BTreeMap<_, _> =
         rows.iter().map(|row| ((row["client_port"].as_u64(), row["client_isn"].as_u64()), row)).collect();
     let (mut all, mut wrong) = (0, Vec::new());

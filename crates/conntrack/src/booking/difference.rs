@@ -43,7 +43,8 @@ pub(super) struct Scopes {
 /// For a connection that has booked nothing yet.
 pub(super) fn book_first(record: &Record, scope: Option<PartialScope>, out: Emit) {
     let all = Booking { scope, ..Booking::of(record) };
-    let time_us = counting_time_us(record, all.time_us.saturating_sub(record.first_seen_us), all.time_us);
+    let time_us =
+        counting_time_us(record.first_seen_us, all.time_us.saturating_sub(record.first_seen_us), all.time_us);
     book_pair(
         Booking { time_us, counted: all.counted, ..blank(&all) },
         Booking { counted: None, ..all },
@@ -70,7 +71,7 @@ pub(super) fn book(
         true => (scopes.whole, all.counted),
         false => (scopes.counted, all.counted.map(without_rtts)),
     };
-    let time_us = counting_time_us(record, baseline.age_us, record.last_seen_us);
+    let time_us = counting_time_us(record.first_seen_us, baseline.age_us, record.last_seen_us);
     let recount = Booking { time_us, scope, counted, ..blank(&all) };
     let uncount = Booking { time_us, retracted: undo.retracted, ..blank(&undo) };
     let is_turned = undo.client != all.client;
@@ -110,7 +111,7 @@ pub(super) fn retract(
     out: Emit,
 ) {
     let undo = undo(record, baseline, scope, now_us);
-    let time_us = counting_time_us(record, baseline.age_us, now_us);
+    let time_us = counting_time_us(record.first_seen_us, baseline.age_us, now_us);
     book_pair(
         Booking { time_us, retracted: undo.retracted, ..blank(&undo) },
         Booking { retracted: None, ..undo },
@@ -118,8 +119,8 @@ pub(super) fn retract(
     );
 }
 
-fn counting_time_us(record: &Record, age_us: u64, now_us: u64) -> u64 {
-    if is_young(record.first_seen_us, age_us) { record.first_seen_us } else { now_us }
+pub(super) fn counting_time_us(first_seen_us: u64, age_us: u64, now_us: u64) -> u64 {
+    if is_young(first_seen_us, age_us) { first_seen_us } else { now_us }
 }
 
 /// The opposite of the baseline's count and traffic.
@@ -181,7 +182,7 @@ fn have_same_rows(a: &Booking, b: &Booking) -> bool {
 }
 
 /// Books the two as one if it can. At most one of them counts, and at most one retracts.
-fn book_pair(first: Booking, mut second: Booking, out: Emit) {
+pub(super) fn book_pair(first: Booking, mut second: Booking, out: Emit) {
     if have_same_rows(&first, &second) {
         second.counted = second.counted.or(first.counted);
         second.retracted = second.retracted.or(first.retracted);

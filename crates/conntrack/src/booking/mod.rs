@@ -11,6 +11,7 @@ mod arena;
 mod baseline;
 mod difference;
 mod links;
+mod recount;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -112,12 +113,16 @@ impl TrackerState {
         let passages = links::book(entry, &record, since, line_us(now_us), &self.rules, out);
         if let Some(connection) = entry.conn.connection_mut() {
             passages.iter().for_each(|(sender, passages)| connection.mark_booked(*sender, passages));
+            if let Some(outcome) = connection.recount().and_then(|own| recount::book(own, &record, out)) {
+                connection.mark_recounted(outcome);
+            }
         }
         entry.reasons.set_booked_scope(scope);
         entry.conn.set_baseline(None);
     }
 
     /// Books the rest of an entry that closes at `closed_us`. `exported` is the scope of its record.
+    /// Returns the scope under which it stays counted.
     #[inline]
     pub fn book_closed<const N: usize, S: Tracked>(
         &mut self,
@@ -126,30 +131,34 @@ impl TrackerState {
         exported: Option<PartialScope>,
         closed_us: u64,
         out: Emit,
-    ) {
+    ) -> Option<PartialScope> {
+        if let Some(own) = entry.conn.connection().and_then(Connection::recount) {
+            recount::book(own, record, out);
+        }
         let is_later_piece = record.resumed_from_us.is_some();
         let whole = if is_later_piece { self.whole_scope(&entry.conn, record, closed_us) } else { exported };
-        let since = match entry.reasons.booked_scope() {
+        let (scope, since) = match entry.reasons.booked_scope() {
             None if is_same_minute(record.first_seen_us, record.last_seen_us) => {
                 out.book(&Booking { scope: whole, ..Booking::of(record) });
                 if !LinkBooking::concerns(record) {
-                    return;
+                    return whole;
                 }
-                Since::start(record, whole)
+                (whole, Since::start(record, whole))
             }
             Some(scope) if scope == whole && !entry.has_unbooked() => {
                 // Loss that was held back at the last line is all that can be left.
                 if record.c2s.lost_between.or(record.s2c.lost_between).is_none() {
-                    return;
+                    return whole;
                 }
-                Since { packets: [0; 2], rtt: RttTerms::default(), scope }
+                (scope, Since { packets: [0; 2], rtt: RttTerms::default(), scope })
             }
             _ => {
                 let booked = entry.booked(record, &self.baselines);
-                self.book_difference(&entry.conn, record, booked, whole, closed_us, out).1
+                self.book_difference(&entry.conn, record, booked, whole, closed_us, out)
             }
         };
         links::book(entry, record, since, u64::MAX, &self.rules, out);
+        scope
     }
 
     /// Returns the scope under which the connection is counted from now on, and what its links have to book.

@@ -10,7 +10,7 @@ pub(crate) mod table;
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
-use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
 
 use self::entry::DormantEntry;
@@ -99,7 +99,7 @@ impl TrackerState {
             && !self.outages.overlap(self.silent_before_us(conn.last_seen_us())..closed_us)
     }
 
-    /// Takes a connection that can resume, and whose `record` has just closed.
+    /// Takes a connection that can resume, and whose `record` has just closed and is counted under `scope`.
     #[inline(never)]
     pub fn fall_silent<const N: usize, S: Tracked>(
         &mut self,
@@ -107,9 +107,10 @@ impl TrackerState {
         hash: u64,
         cause: CloseCause,
         record: &Record,
+        scope: Option<PartialScope>,
     ) {
         match cause {
-            CloseCause::Idle => self.remember(entry, record),
+            CloseCause::Idle => self.remember(entry, record, scope),
             CloseCause::Evicted if entry.conn.rank() == EvictionRank::HalfOpen => {
                 self.note_evicted_attempt(hash, record.last_seen_us)
             }
@@ -118,7 +119,12 @@ impl TrackerState {
         }
     }
 
-    fn remember<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>, record: &Record) {
+    fn remember<const N: usize, S: Tracked>(
+        &mut self,
+        entry: &Entry<N, S>,
+        record: &Record,
+        scope: Option<PartialScope>,
+    ) {
         let (exposure_us, last_seen_us) = (self.exposure_us(&entry.conn, record), record.last_seen_us);
         let kind = usize::from(entry.conn.rank() == EvictionRank::HalfOpen);
         let is_wanted = self.timeouts.forgotten_before_us(self.deadline_us(last_seen_us)) <= last_seen_us;
@@ -129,9 +135,9 @@ impl TrackerState {
         scratch.clear();
         DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, |out| {
             let key = flow_key(&entry.key);
-            entry
-                .conn
-                .read(&self.rules, |connection| connection.encode_dormant(&key, record, &self.rules, out))
+            entry.conn.read(&self.rules, |connection| {
+                connection.encode_dormant(&key, record, scope, &self.rules, out)
+            })
         });
         let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
         [established, attempts][kind].insert(dormant, None, &self.hasher);

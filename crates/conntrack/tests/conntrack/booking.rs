@@ -255,3 +255,46 @@ fn a_connection_in_pieces_counts_once_and_is_used_again_after_a_gap() {
     let used = |minute| shard.sums.sum("packets", |row| (row.minute, row.scope) == (minute, None));
     assert_eq!([0, 1, 2, 3, 4].map(used), [4, 1, 0, 1, 1]);
 }
+
+/// A handshake that begins at `began_s`, is retried after each of `retries_s`, and is answered at the last.
+fn answered_late(began_s: u64, retries_s: &[u64]) -> Vec<Sighting> {
+    let answered_us = START_US + (began_s + retries_s[retries_s.len() - 1]) * SECOND;
+    let [mut syn, rest @ ..] = Endpoints::new(1, 7).establish(answered_us, MS);
+    syn.segment.time_us = START_US + began_s * SECOND;
+    let packets = retries(syn, retries_s).into_iter().chain(rest);
+    in_order(packets.map(|packet| ((packet.segment.sender == Side::High).into(), packet)).collect())
+}
+
+#[test]
+fn a_handshake_that_is_answered_after_the_idle_timeout_is_corrected_once() {
+    let (soon, late) = ([0, 1, 3, 7, 15, 31, 63], [0, 1, 3, 7, 15, 31, 63, 127]);
+    for (retries_s, minute) in [(&soon[..], 0), (&late[..], 2)] {
+        let (sightings, answered_us) =
+            (answered_late(5, retries_s), (5 + retries_s.last().unwrap()) * SECOND);
+        let mut shard = Shard::with_rules(DEFAULTS);
+        follow(&mut shard, &sightings, 4 * MINUTE, |now_us, sums| {
+            let counts = ["unanswered", "inferred"].map(|what| sums.sum(what, |_| true));
+            assert!(!(30 * SECOND..answered_us).contains(&now_us) || counts == [1, 0], "{now_us}");
+            assert!(now_us < answered_us + 20 * SECOND || counts == [0, 1], "{now_us}");
+        });
+        assert!(shard.records.len() > 1);
+        assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0]);
+        for what in ["connections", "inferred", "asymmetric"] {
+            assert_eq!(shard.sums.sum(what, |row| row.minute == minute && row.taps == [[0], [1]]), 1);
+        }
+        for what in ["connections", "unanswered", "no_reply"] {
+            assert_eq!(shard.sums.sum(what, |row| row.taps[1].is_empty()), 0);
+        }
+    }
+}
+
+#[test]
+fn a_late_answer_is_corrected_in_the_scope_in_which_the_attempt_was_counted() {
+    for (gap_s, scope) in [(10, Some(PartialScope::OtherTaps)), (67, None)] {
+        let mut shard = Shard::with_rules(DEFAULTS);
+        shard.tracker.declare_gap(2, START_US + gap_s * SECOND..START_US + (gap_s + 1) * SECOND);
+        follow(&mut shard, &answered_late(5, &[0, 1, 3, 7, 15, 31, 63]), 2 * MINUTE, |_, _| {});
+        let counts = ["connections", "unanswered", "inferred"];
+        assert_eq!(counts.map(|what| shard.sums.sum(what, |row| row.scope == scope)), [1, 0, 1]);
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, PartialScope, Record, Traffic};
+use crosstap_record::{Booking, Opening, Outcome, PartialScope, Record, Traffic};
 
 use crate::{SECOND, START_US};
 
@@ -21,9 +21,30 @@ pub struct Row {
 }
 
 impl Sums {
+    /// A handshake that the first piece left pending counts as the joined row has it.
     pub fn of(records: &[Record]) -> Sums {
         let mut sums = Sums::default();
-        records.iter().for_each(|record| sums.book(&Booking::of(record)));
+        let mut later = BTreeMap::<_, Vec<&Record>>::new();
+        for piece in records {
+            if let Some(began_us) = piece.resumed_from_us {
+                later
+                    .entry((piece.client, piece.server, piece.client_isn, began_us))
+                    .or_default()
+                    .push(piece);
+            }
+        }
+        for record in records {
+            let mut booking = Booking::of(record);
+            if record.handshake.is_pending()
+                && let Some(pieces) =
+                    later.remove(&(record.client, record.server, record.client_isn, record.first_seen_us))
+            {
+                let Outcome { handshake, path, .. } =
+                    pieces.iter().fold(Outcome::of(record), |outcome, piece| outcome.followed_by(piece));
+                booking.counted = booking.counted.map(|opening| Opening { handshake, path, ..opening });
+            }
+            sums.book(&booking);
+        }
         sums
     }
 

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use crosstap_record::{Direction, Ending, Handshake, PartialReasons, Path, Record, Taps};
+use crosstap_record::{Direction, Outcome, PartialReasons, Record, Taps};
 
 /// One connection as a single record. `pieces` are in time order, have the same roles, and are at least one.
 pub fn combine(pieces: &[Record]) -> Record {
@@ -11,6 +11,8 @@ pub fn combine(pieces: &[Record]) -> Record {
     let each = || pieces.iter();
     let c2s = combine_direction(each().map(|piece| &piece.c2s));
     let s2c = combine_direction(each().map(|piece| &piece.s2c));
+    let Outcome { handshake, path, .. } =
+        pieces[1..].iter().fold(Outcome::of(first), |outcome, piece| outcome.followed_by(piece));
     // The two sides' times mean something only together with the taps at which they were read.
     let timed = each().filter(|piece| piece.rtt_taps.is_some());
     let quickest = timed.min_by_key(|piece| piece.rtt_min_us.unwrap_or(u32::MAX));
@@ -21,9 +23,9 @@ pub fn combine(pieces: &[Record]) -> Record {
         client_isn: each().find_map(|piece| piece.client_isn),
         first_seen_us: first.first_seen_us,
         last_seen_us: each().map(|piece| piece.last_seen_us).fold(0, u64::max),
-        handshake: handshake(pieces),
+        handshake,
         ending: last.ending,
-        path: Path::of(&c2s.taps, &s2c.taps, each().any(|piece| piece.path != Path::NoReply)),
+        path,
         partial_reasons: PartialReasons(each().fold(0, |all, piece| all | piece.partial_reasons.0)),
         missing_taps: union(each().map(|piece| &piece.missing_taps)),
         handshake_rtt_us: each().find_map(|piece| piece.handshake_rtt_us),
@@ -69,20 +71,6 @@ fn combine_direction<'a>(pieces: impl DoubleEndedIterator<Item = &'a Direction> 
         zero_windows: count(|piece| piece.zero_windows),
         first_seq: each().find_map(|piece| piece.first_seq),
         last_seq: each().rev().find_map(|piece| piece.last_seq),
-    }
-}
-
-/// A handshake can succeed after a back-off that is longer than the idle timeout.
-fn handshake(pieces: &[Record]) -> Handshake {
-    let carries_on = |piece: &Record| {
-        piece.handshake == Handshake::Midstream
-            && (piece.c2s.bytes > 0 || piece.s2c.bytes > 0 || piece.ending == Ending::Fin)
-    };
-    match pieces.iter().map(|piece| piece.handshake).rfind(|&seen| seen != Handshake::Midstream) {
-        Some(Handshake::Unanswered | Handshake::HalfOpen) if pieces.iter().any(carries_on) => {
-            Handshake::Inferred
-        }
-        seen => seen.unwrap_or(Handshake::Midstream),
     }
 }
 

@@ -9,23 +9,33 @@ mod half;
 mod origin;
 mod outlook;
 mod pieces;
+mod recount;
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
-use crosstap_record::{PartialReasons, Record};
+use crosstap_record::{Outcome, PartialReasons, PartialScope, Record};
 
 pub use self::half::{Revival, Standing};
 use self::origin::Origin;
 pub use self::origin::Resumed;
 pub use self::outlook::{MAX_RETRY_SILENCE_US, is_retry_due, may_go_on};
 pub use self::pieces::Pieces;
+pub use self::recount::Recount;
 use crate::connection::FullState;
 use crate::rtt::Estimate;
 use crate::stored::{Reader, Stored};
 use crate::{Connection, Rules};
 
 impl Connection {
-    /// Appends its dormant form, in the format of [`crate::STATE_VERSION`]. `record` is its own.
-    pub fn encode_dormant(&self, key: &FlowKey, record: &Record, rules: &Rules, out: &mut Vec<u8>) {
+    /// Appends its dormant form, in the format of [`crate::STATE_VERSION`]. `record` is its own, and was
+    /// counted under `scope`.
+    pub fn encode_dormant(
+        &self,
+        key: &FlowKey,
+        record: &Record,
+        scope: Option<PartialScope>,
+        rules: &Rules,
+        out: &mut Vec<u8>,
+    ) {
         self.read(rules, |full| {
             Origin::of(key, record).put_before(full.last_us, out);
             match full.rtt.estimate() {
@@ -39,6 +49,7 @@ impl Connection {
         taps.sort_unstable();
         taps.dedup();
         taps.put(out);
+        Recount::after(record, self.recount(), scope).put(out);
         self.put_shifts(out);
     }
 
@@ -61,8 +72,8 @@ impl Connection {
         let silence_us = segment.time_us.saturating_sub(last_seen_us);
         full.get_dormant_halves(silence_us, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
-        let earlier_taps = Stored::get(input)?;
-        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps }));
+        let (earlier_taps, recount) = Stored::get(input)?;
+        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps, recount }));
 
         let mut connection = Connection::with_shifts(full, input)?;
         let translated = connection.translate(tap, segment);
@@ -89,6 +100,20 @@ impl Connection {
         self.resumed().map_or(&[], |resumed| &resumed.earlier_taps)
     }
 
+    /// Present in a later piece, if the first one left the handshake pending.
+    #[inline]
+    pub fn recount(&self) -> Option<&Recount> {
+        self.resumed()?.recount.as_deref()
+    }
+
+    /// Notes that the summaries now count the connection as `outcome`.
+    pub fn mark_recounted(&mut self, outcome: Outcome) {
+        if let Some(recount) = self.full_mut().and_then(|full| full.resumed.as_mut()?.recount.as_mut()) {
+            recount.booked = Some(outcome);
+        }
+    }
+
+    #[inline]
     fn resumed(&self) -> Option<&Resumed> {
         self.full().ok()?.resumed.as_deref()
     }

@@ -3,6 +3,7 @@
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Handshake, PartialReasons, Path, Record};
 
+use super::Recount;
 use crate::connection::{FullState, SeenFlags};
 use crate::seq::SeqNumber;
 use crate::stored::{Reader, Stored};
@@ -26,6 +27,7 @@ pub struct Resumed {
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
     pub(super) earlier_taps: Vec<TapId>,
+    pub(super) recount: Option<Box<Recount>>,
 }
 
 impl Origin {
@@ -53,7 +55,9 @@ impl Origin {
 
 impl Resumed {
     pub fn heap_bytes(&self) -> usize {
-        size_of::<Resumed>() + self.earlier_taps.capacity() * size_of::<TapId>()
+        size_of::<Resumed>()
+            + self.earlier_taps.capacity() * size_of::<TapId>()
+            + self.recount.as_deref().map_or(0, Recount::heap_bytes)
     }
 
     pub fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
@@ -61,13 +65,15 @@ impl Resumed {
         self.silence_us.put(out);
         self.positions.iter().for_each(|position| position.put(out));
         self.earlier_taps.put(out);
+        self.recount.put(out);
     }
 
     pub fn get_before(now_us: u64, input: &mut Reader) -> Option<Resumed> {
         let origin = Origin::get_before(now_us, input)?;
         let silence_us = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
-        Some(Resumed { origin, silence_us, positions, earlier_taps: Stored::get(input)? })
+        let (earlier_taps, recount) = Stored::get(input)?;
+        Some(Resumed { origin, silence_us, positions, earlier_taps, recount })
     }
 
     /// Turns the record of `full`, whose client is the origin's, into a later piece's.

@@ -30,7 +30,7 @@ impl Pieces {
         let can_resume = may_go_on(&record) && (!piece.is_half_open() || is_retry_due(&record, rules));
         (can_resume && !is_resumed && closed_for_us < rules.resume_window_us).then(|| {
             let mut bytes = Vec::new();
-            piece.encode_dormant(&self.key, &record, rules, &mut bytes);
+            piece.encode_dormant(&self.key, &record, None, rules, &mut bytes);
             bytes
         })
     }
