@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use harness::{Job, LIMIT, crosstap, printed_counter, succeed};
 use tempfile::TempDir;
@@ -66,7 +66,9 @@ impl Samples {
     }
 }
 
-struct Table(Vec<BTreeMap<String, String>>);
+type Row = BTreeMap<String, String>;
+
+struct Table(Vec<Row>);
 
 impl Table {
     fn parse(csv: &[u8]) -> Table {
@@ -141,7 +143,7 @@ fn a_report_spans_summaries_of_both_versions() {
         }
     }
     let minutes = samples.print("report loss cluster/records --by minute");
-    let is_known = |minute: &BTreeMap<String, String>| !minute["handshake_retries"].is_empty();
+    let is_known = |minute: &Row| !minute["handshake_retries"].is_empty();
     assert_eq!(Vec::from_iter(minutes.0.iter().rev().take(2).map(is_known)), [true, false]);
     samples.print("report loss cluster/records --by server").assert_equals(&servers, &servers.columns());
     assert!(succeed(&mut samples.command("report loss cluster/records")).contains("summaries of version 1"));
@@ -188,6 +190,64 @@ fn a_killed_cluster_carries_on_and_exports_every_packet_once() {
     found.assert_equals(&expected, &facts());
     let report = samples.print("report handshakes cluster/records --by total");
     assert_eq!(report.rows(&["connections"]), [[expected.0.len().to_string()]]);
+    assert_reports_add_up_to(&found, &samples);
+}
+
+/// The connections that were open in version 1's deltas had booked nothing, so they book all of it afterwards.
+fn assert_reports_add_up_to(records: &Table, samples: &Samples) {
+    let stored: serde_json::Value = serde_json::from_str(include_str!("v1/answers/status.json")).unwrap();
+    let killed = UNIX_EPOCH + Duration::from_micros(stored["committed_us"].as_u64().unwrap());
+    let time = |record: &Row, column: &str| humantime::parse_rfc3339(&record[column]).unwrap();
+    let is_version_1 = |record: &Row| time(record, "last_seen") + Duration::from_secs(20) <= killed;
+    let count =
+        |is_wanted: &dyn Fn(&Row) -> bool| records.0.iter().filter(|record| is_wanted(record)).count();
+    assert_eq!(stored["totals"]["records"], count(&is_version_1));
+    let restored = count(&|record| !is_version_1(record) && time(record, "first_seen") < killed);
+    assert!(restored > 50 && count(&|record| record["partial"] == "true") == 0, "{restored}");
+
+    let [handshakes, asymmetry, loss] = ["handshakes", "asymmetry", "loss"]
+        .map(|report| samples.print(&format!("report {report} cluster/records --by total")).0.remove(0));
+    for (report, column, values) in [
+        (
+            &handshakes,
+            "handshake",
+            &["complete", "inferred", "refused", "unanswered", "half_open", "midstream"][..],
+        ),
+        (&asymmetry, "path", &["symmetric", "asymmetric", "one_way", "no_reply"]),
+    ] {
+        for &value in values {
+            assert_eq!(report[value], count(&|record| record[column] == value).to_string(), "{value}");
+        }
+    }
+    let sum = |column: &str, is_wanted: &dyn Fn(&Row) -> bool| {
+        let cells = records
+            .0
+            .iter()
+            .filter(|record| is_wanted(record))
+            .flat_map(|record| ["c2s", "s2c"].map(|direction| &record[&format!("{direction}_{column}")]));
+        cells
+            .filter(|cell| !cell.is_empty())
+            .map(|cell| cell.parse::<u64>().unwrap())
+            .sum::<u64>()
+            .to_string()
+    };
+    for (total, column) in [
+        (&asymmetry["bytes"], "bytes"),
+        (&loss["packets"], "packets"),
+        (&loss["spurious"], "spurious_retransmissions"),
+        (&loss["reordered"], "reordered"),
+        (&loss["lost_before_tap"], "lost_before_tap"),
+        (&loss["lost_between_taps"], "lost_between_taps"),
+        (&loss["lost_after_tap"], "lost_after_tap"),
+        (&loss["capture_gaps"], "gaps"),
+        (&loss["capture_gap_bytes"], "gap_bytes"),
+    ] {
+        assert_eq!(*total, sum(column, &|_| true), "{column}");
+    }
+    // Only version 1 has handshake retries among the retransmissions.
+    let is_attempt = |record: &Row| ["refused", "unanswered", "half_open"].contains(&&*record["handshake"]);
+    let retransmissions = sum("retransmissions", &|record| is_version_1(record) || !is_attempt(record));
+    assert_eq!(loss["retransmissions"], retransmissions);
 }
 
 #[test]
