@@ -68,11 +68,30 @@ next baseline, which saves one of a period's two records, and leaving an unchang
 - A summary of a minute without records had no file to vouch for it. The record file's name now lists those nearby.
 - A commit has 2.5 files where it had 2, so the outbox's limit rose from 4,096 to 5,120 to last an hour as before.
 
+## Handshakes that are answered late
+
+At first, a handshake that was answered after a back-off longer than the idle timeout stayed as in its first record. Since 951d4f9
+a dormant attempt remembers its handshake, path, taps and scope, and later pieces replace that count by the joined row's. Both use
+one function. The totals now equal the joined rows' for such connections. `analyze` on `silences,seed=203`:
+
+| | established | `inferred` | `unanswered` | `half_open` | `no_reply` | files |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 66.9% | 4,960 | 34,565 | 12,509 | 34,575 | 202 |
+| after | 69.1% | 8,832 | 31,689 | 11,513 | 31,699 | 213 |
+| `records --joined` | 69.1% | 8,832 | 31,689 | 11,513 | 31,699 | |
+
+Two other ways were rejected on paper. Changing the handshake alone leaves an established connection `no_reply`, and out of the
+rows of the taps that saw the answer. Always correcting the first minute makes each commit write into as many minutes as a back-off
+lasts. So the usual rule holds: after the first minute and the next, the correction goes into the present.
+
+It costs a byte in every dormant entry, and about six more in an attempt's. CPU was not measured.
+
 ## What remains wrong
 
-A handshake that is answered only after a back-off longer than the idle timeout stays unanswered, as in its first record. On
-`silences,seed=203` that is 2.2% of attempts: 66.9% established for a true 69.4%. To correct it, a dormant attempt would have to
-remember how it was counted, and the totals would no longer equal the records'.
+A connection that was established in its first piece keeps that piece's path. On the same seed, reports have 11,090 `one_way`
+connections where the joined rows have 9,735. Following those too would put both lists of taps into every dormant entry.
+
+A late answer counts only if data or a FIN follows, as in the joined row.
 
 ## How it is tested
 

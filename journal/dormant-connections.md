@@ -93,6 +93,14 @@ One case is left open on purpose. If all earlier tries of a handshake were hidde
 marking every new connection for 136 s after any gap, and a tap that drops a packet every two minutes would never give a usable
 record. That record is still true of its own time.
 
+`conntrack`'s scope test meets this case once in 6,000 seeds, at 1039, and fails there. A gap at the client's tap hides two SYNs,
+and a whole tap sees only the SYN-ACK, which is not remembered. The third SYN comes more than an idle timeout after the gap.
+Remembering lone SYN-ACKs during any gap would pass that seed, but not the same case with no answer.
+
+The outage test's share of whole records fell from 70.1% at 150 seeds to 67.8% at 400, under its limit of 70%. It counted as clear
+of every outage the pieces that the table above marks on purpose. Since bf11fbd it demands those marks instead. The share is 87% at
+400 and at 1,000 seeds, so the limit is now 80%.
+
 The fourth rule has a price: after a gap at all taps, as at a live cluster's start, 18 s of lone SYNs stay for 136 s.
 
 ## Eviction

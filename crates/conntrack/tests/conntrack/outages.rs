@@ -60,7 +60,7 @@ fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
         }
     }
     // The rest shared a key with a connection that an outage touched, which this traffic does all the time.
-    assert!(whole * 10 > clear * 7, "{whole} of {clear} records clear of every outage are whole");
+    assert!(whole * 10 > clear * 8, "{whole} of {clear} records clear of every outage are whole");
 }
 
 #[test]
