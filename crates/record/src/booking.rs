@@ -108,6 +108,9 @@ impl Traffic {
         "handshake_packets",
         "handshake_retries",
     ];
+    /// Positions in [`Traffic::COLUMNS`].
+    pub const PACKETS: usize = 0;
+    pub const RETRANSMISSIONS: usize = 2;
 
     /// Client to server, then server to client.
     #[inline(always)]
@@ -140,7 +143,7 @@ impl Traffic {
 
     #[inline]
     pub fn packets(&self) -> i64 {
-        self.counts[0]
+        self.counts[Traffic::PACKETS]
     }
 
     #[inline(always)]

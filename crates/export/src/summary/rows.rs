@@ -1,5 +1,6 @@
 //! What the rows of a summary hold. Their fields and order are part of the file format.
 
+use crosstap_packet::prefetch_bytes;
 use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path, RttTerms, Traffic};
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +106,22 @@ impl Aggregate {
         sum.get()
     }
 
+    /// Starts loading it into the cache.
+    #[inline(always)]
+    pub(super) fn prefetch(&self) {
+        prefetch_bytes(std::ptr::from_ref(self).cast(), size_of::<Aggregate>());
+    }
+
+    /// Adds all of the booking.
+    #[inline(always)]
+    pub(super) fn add(&mut self, booking: &Booking) {
+        self.add_connection(booking);
+        // A direction that no tap saw has no traffic.
+        for direction in (0..2).filter(|&direction| !booking.taps[direction].is_empty()) {
+            self.add_direction(booking, direction);
+        }
+    }
+
     /// Adds all of the booking but its traffic.
     #[inline(always)]
     pub(super) fn add_connection(&mut self, booking: &Booking) {
@@ -207,6 +224,11 @@ impl TrafficSums {
 
     pub fn signed_sum(&self, column: &str) -> Option<Count> {
         let index = Traffic::COLUMNS.iter().position(|&name| name == column).expect("one of the columns");
+        self.signed_sum_at(index)
+    }
+
+    #[inline]
+    pub(super) fn signed_sum_at(&self, index: usize) -> Option<Count> {
         ((self.known & !self.lacking) >> index & 1 == 1).then_some(Count(self.sums[index]))
     }
 }

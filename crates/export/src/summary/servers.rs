@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 
-use crosstap_record::{Booking, Handshake};
+use crosstap_record::{Handshake, Traffic};
 use serde::{Deserialize, Serialize};
 
 use super::{Aggregate, Merge};
@@ -30,13 +30,13 @@ type Amounts = [u64; 5];
 
 /// Corrections are negative, and count by their size.
 fn amounts(aggregate: &Aggregate) -> Amounts {
-    let traffic = |column| aggregate.traffic.signed_sum(column).unwrap_or_default().0;
+    let traffic = |column| aggregate.traffic.signed_sum_at(column).unwrap_or_default().0;
     let failed = [Handshake::Refused, Handshake::Unanswered, Handshake::HalfOpen];
     [
-        traffic("retransmissions"),
+        traffic(Traffic::RETRANSMISSIONS),
         aggregate.rtt_mean_us.sum.0,
         failed.iter().map(|&handshake| aggregate.handshakes[handshake as usize].0).fold(0, i64::wrapping_add),
-        traffic("packets"),
+        traffic(Traffic::PACKETS),
         aggregate.paths.iter().map(|count| count.0).fold(0, i64::wrapping_add),
     ]
     .map(i64::unsigned_abs)
@@ -76,17 +76,7 @@ impl Servers {
     }
 
     #[inline]
-    pub(super) fn book(&mut self, booking: &Booking) {
-        let row = self.row(booking.server.ip());
-        row.add_connection(booking);
-        // A direction that no tap saw has no traffic.
-        for direction in (0..2).filter(|&direction| !booking.taps[direction].is_empty()) {
-            row.add_direction(booking, direction);
-        }
-    }
-
-    #[inline]
-    fn row(&mut self, address: IpAddr) -> &mut Aggregate {
+    pub(super) fn row(&mut self, address: IpAddr) -> &mut Aggregate {
         let index = self.indexes.get(&address).copied().unwrap_or_else(|| {
             self.limit(WRITTEN_ROWS - 1);
             self.append(address)

@@ -38,8 +38,11 @@ impl Summariser {
 
     pub fn book(&mut self, booking: &Booking, labels: &Labels) {
         let minute = minute_of(booking.time_us);
+        // A server's row is seldom in the cache, so it is fetched while the other tables take the booking.
+        let server = self.servers.entry(minute).or_default().row(booking.server.ip());
+        server.prefetch();
         self.minutes.entry(minute).or_default().book(booking, labels);
-        self.servers.entry(minute).or_default().book(booking);
+        server.add(booking);
         if self.bookings.is_multiple_of(BOOKINGS_BETWEEN_CHECKS) {
             self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
             if self.server_bytes() > TABLE_BYTES {
@@ -95,6 +98,11 @@ struct Minute {
     /// By tap: the bookings of which that tap alone saw the client's packets, and none the server's.
     /// They are most bookings, and add the same to four tables, so that is done once for all of them.
     unanswered: Vec<Aggregate>,
+    /// The same for the bookings of which one tap alone saw both directions. Keys are [`TapId`]s.
+    symmetric: Table<Aggregate>,
+    /// What the other bookings add to a tap and to its site alike, because no other tap of that site saw
+    /// them. Keys are [`TapId`]s.
+    alone_in_site: Table<Aggregate>,
 }
 
 impl Minute {
@@ -112,26 +120,35 @@ impl Minute {
                 add_to(tables.row(Scope::Group, (group.into(), NO_NAME)));
             }
         }
-        if let [[tap], []] = booking.taps {
-            let tap = usize::from(*tap);
-            if tap >= self.unanswered.len() {
-                self.unanswered.resize(tap + 1, Aggregate::default());
+        match booking.taps {
+            [[tap], []] => {
+                let tap = usize::from(*tap);
+                if tap >= self.unanswered.len() {
+                    self.unanswered.resize(tap + 1, Aggregate::default());
+                }
+                self.unanswered[tap].add(booking);
             }
-            // A direction that no tap saw has no traffic.
-            self.unanswered[tap].add_connection(booking);
-            return self.unanswered[tap].add_direction(booking, 0);
-        }
-        add_to(tables.row(Scope::Total, (NO_NAME, NO_NAME)));
-        let tap_name = |tap: TapId| labels.name_ids(tap).tap;
-        let name_at = |taps: &[TapId], index| taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
-        let [c2s, s2c] = booking.taps;
-        for out in 0..c2s.len().max(1) {
-            for back in 0..s2c.len().max(1) {
-                add_to(tables.row(Scope::Pair, (name_at(c2s, out), name_at(s2c, back))));
+            [[out], [back]] if out == back => add_to(self.symmetric.row(((*out).into(), NO_NAME))),
+            [c2s, s2c] => {
+                let tap_name = |tap: TapId| labels.name_ids(tap).tap;
+                let name_at = |taps: &[TapId], index| taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
+                tables.row(Scope::Pair, (name_at(c2s, 0), name_at(s2c, 0))).prefetch();
+                add_to(tables.row(Scope::Total, (NO_NAME, NO_NAME)));
+                let site_name = |tap: TapId| labels.name_ids(tap).site;
+                let taps = || c2s.iter().chain(s2c).copied();
+                if taps().any(|tap| taps().any(|other| tap < other && site_name(tap) == site_name(other))) {
+                    add_places(&mut tables.aggregates[Scope::Tap as usize], booking, tap_name);
+                    add_places(&mut tables.aggregates[Scope::Site as usize], booking, site_name);
+                } else {
+                    add_places(&mut self.alone_in_site, booking, NameId::from);
+                }
+                for out in 0..c2s.len().max(1) {
+                    for back in 0..s2c.len().max(1) {
+                        add_to(tables.row(Scope::Pair, (name_at(c2s, out), name_at(s2c, back))));
+                    }
+                }
             }
         }
-        add_places(&mut tables.aggregates[Scope::Tap as usize], booking, tap_name);
-        add_places(&mut tables.aggregates[Scope::Site as usize], booking, |tap| labels.name_ids(tap).site);
     }
 
     fn note_record(&mut self, record: &Record, labels: &Labels) {
@@ -150,19 +167,33 @@ impl Minute {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.tables.memory_bytes() + self.unanswered.capacity() * size_of::<Aggregate>()
+        self.tables.memory_bytes()
+            + self.unanswered.capacity() * size_of::<Aggregate>()
+            + self.symmetric.memory_bytes()
+            + self.alone_in_site.memory_bytes()
     }
 
     fn finish(mut self, labels: &Labels) -> Tables {
+        // `back` is given if the sums are still missing from the total and from that pair of taps.
+        let mut spread = |tap: TapId, back: Option<NameId>, aggregate: &Aggregate| {
+            let NameIds { tap, site } = labels.name_ids(tap);
+            self.tables.row(Scope::Tap, (tap, NO_NAME)).merge(aggregate);
+            self.tables.row(Scope::Site, (site, NO_NAME)).merge(aggregate);
+            if let Some(back) = back {
+                self.tables.row(Scope::Total, (NO_NAME, NO_NAME)).merge(aggregate);
+                self.tables.row(Scope::Pair, (tap, back)).merge(aggregate);
+            }
+        };
         for (aggregate, tap) in
             self.unanswered.iter().zip(0..).filter(|(aggregate, _)| **aggregate != Aggregate::default())
         {
-            let NameIds { tap: name, site } = labels.name_ids(tap);
-            for (scope, name) in
-                [(Scope::Total, NO_NAME), (Scope::Pair, name), (Scope::Tap, name), (Scope::Site, site)]
-            {
-                self.tables.row(scope, (name, NO_NAME)).merge(aggregate);
-            }
+            spread(tap, Some(NO_NAME), aggregate);
+        }
+        for &((tap, _), ref aggregate) in self.symmetric.rows() {
+            spread(tap as TapId, Some(labels.name_ids(tap as TapId).tap), aggregate);
+        }
+        for &((tap, _), ref aggregate) in self.alone_in_site.rows() {
+            spread(tap as TapId, None, aggregate);
         }
         self.tables
     }
