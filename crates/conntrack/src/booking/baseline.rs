@@ -44,7 +44,7 @@ impl Baseline {
     }
 
     /// As the arena and deltas hold it.
-    pub fn encode(self) -> SmallVec<[u8; 128]> {
+    pub fn encode(self) -> SmallVec<[u8; 256]> {
         let or_zero = |time_us: Option<u32>| time_us.map_or(0, |time_us| u64::from(time_us) + 1);
         let rtts: [u64; RTTS] = [
             self.rtt_samples.0,
@@ -68,11 +68,15 @@ impl Baseline {
             taps: self.taps,
             nonzero,
         };
-        const PLAIN_DATA: &str = "numbers always serialise";
-        let mut bytes = postcard::to_extend(&head, SmallVec::new()).expect(PLAIN_DATA);
+        // Writing into room that is known to suffice is much faster than growing byte by byte.
+        const FITS: &str = "there is room for the longest numbers";
+        let count = HEAD_NUMBERS + head.taps[0].len() + head.taps[1].len() + nonzero.count_ones() as usize;
+        let mut bytes = SmallVec::from_elem(0, count * LONGEST_NUMBER_BYTES);
+        let mut len = postcard::to_slice(&head, &mut bytes).expect(FITS).len();
         for at in set_bits(nonzero.into()) {
-            bytes.extend_from_slice(postcard::to_slice(&numbers[at], &mut [0; 10]).expect(PLAIN_DATA));
+            len += postcard::to_slice(&numbers[at], &mut bytes[len..]).expect(FITS).len();
         }
+        bytes.truncate(len);
         bytes
     }
 
@@ -116,6 +120,11 @@ pub(super) fn without_rtts(opening: Opening) -> Opening {
 const RTTS: usize = 7;
 const NUMBERS: usize = RTTS + 2 * Traffic::COLUMNS.len();
 const _: () = assert!(NUMBERS <= u32::BITS as usize && Path::ALL.len() <= 4);
+
+/// Of a `u64` in postcard's encoding.
+const LONGEST_NUMBER_BYTES: usize = 10;
+/// Those in a [`Head`] beside the taps, with the two lists' lengths.
+const HEAD_NUMBERS: usize = 5;
 
 /// The start of a coded baseline. The numbers that are not zero follow.
 #[derive(Serialize, Deserialize)]

@@ -24,6 +24,7 @@ pub(crate) use self::arena::{Arena, Place};
 pub(crate) use self::baseline::Baseline;
 use self::difference::{Scopes, is_same_minute};
 use self::links::Since;
+use crate::cpu::prefetch;
 use crate::state::{Emit, TrackerState};
 use crate::table::entry::{Compact, Entry, Full, Tracked, flow_key, only_reason};
 use crate::table::{Store, Stored, in_table};
@@ -242,12 +243,15 @@ impl<const N: usize> Store<N> {
     fn book_table<S: Stored>(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
         /// Entries between the fetching of one's heap and its booking.
         const LOOK_AHEAD: usize = 4;
+        /// Entries between the fetching of one and the first look at it.
+        const SCAN_AHEAD: u32 = 8;
         let table = S::table(&mut self.tables);
         let (mut slots, mut due) = (S::FIRST_SLOT..table.next_slot(), VecDeque::new());
         loop {
             while due.len() <= LOOK_AHEAD
                 && let Some(slot) = slots.next()
             {
+                table.try_get(slot + SCAN_AHEAD).into_iter().for_each(prefetch);
                 let entry = table.get(slot);
                 if let Some(line_us) = state.sweep_line_us(entry).filter(|&line_us| line_us <= horizon_us) {
                     entry.conn.prefetch_heap();

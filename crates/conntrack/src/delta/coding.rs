@@ -34,7 +34,8 @@ impl Coded for Compact {
 }
 
 impl Coded for Full {
-    const TYPICAL_BYTES: usize = 160;
+    /// With its baseline, and a margin: a delta that outgrows its estimate is copied into twice the room.
+    const TYPICAL_BYTES: usize = 190;
 
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
