@@ -9,6 +9,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | Entry | Decided |
 |---|---|
 | [The main job](main-job.md) | Steer by acknowledged packets per CPU-second of the whole system. The target is 7 M; the baseline is f8d0d2a. |
+| [Layout](layout.md) | The crates and the vocabulary, with the old words that these entries use. |
 | [Benchmark method](benchmark-method.md) | `bench` runs a hundredth of full load, paced, because running flat out flatters it. |
 | [Traffic generator](traffic-generator.md) | A connection is a pure function of the seed, so 140 taps agree without talking. |
 | [Checking against the truth](checking-against-the-truth.md) | Check each connection, exactly, with `partial` excusing as little as it can. |
@@ -40,6 +41,8 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Shifted sequence numbers](shifted-sequence-numbers.md) | Translate a middlebox's second numbering into the first. |
 | [Timing round trips](timing-round-trips.md) | Only a prompt answer times a round trip. |
 | [Differential test](differential-test.md) | The fast path shares its rules with the general path, and a test compares them after each packet. |
+| [Dormant connections](dormant-connections.md) | Remember a silent connection compactly, and rewrite it in deltas, against an archive each minute. |
+| [Dead links](dead-links.md) | Name a link from retransmissions and handshakes that stop at its near tap. |
 | [Fresh captures](fresh-captures.md) | What captures that nothing was tuned to broke, what was fixed, and what still fails. |
 | [Public captures](public-captures.md) | Each disagreement with tshark, and which side is right. |
 
@@ -50,6 +53,8 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Connection tables](connection-tables.md) | Dense pages with a time bound each and our own index, against Swiss tables with timers. |
 | [Eviction filter](eviction-filter.md) | Remember evicted keys in generations of Bloom filters. |
 | [Partial records](partial-records.md) | Keep one gap for each tap, and pass doubt between connections on a key only on contact. |
+| [The scope of partial](scope-of-partial.md) | Reports use what whole taps saw, and bound what a missing tap leaves open. |
+| [Booking](booking.md) | Every 10 s, book the difference between two records of a connection. |
 | [Commit deltas](commit-deltas.md) | Every 2 s, write each changed connection whole and uncompressed. |
 | [The nodes' CPU time](node-cpu-time.md) | Decode by table, and sort keys by shape. The aim of 70 ns a packet is missed, with no hot spot left. |
 | [Analyze](analyze.md) | Cut files into rounds by count, and give the tracker packets, not slices. |
@@ -66,6 +71,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Commands apply once](commands-apply-once.md) | Each command names the state that it was made for. |
 | [Copies in two sites](copies-in-two-sites.md) | A commit needs its copies in two sites, not on any two disks. |
 | [Ledger versions](ledger-versions.md) | Keep the old rules frozen, and upgrade at the log's first new entry. |
+| [Changing settings](changing-settings.md) | Timeouts change at one capture time for all shards. |
 | [Wrong clocks](wrong-clocks.md) | All hosts' clocks vote, and a tie goes to the earlier time. |
 | [Panics](panics.md) | A panic in the analysis stops its shard, and any other ends the process. |
 | [Memory through a failover](memory-through-a-failover.md) | Why survivors passed their budget, and what keeps them within it. |
@@ -77,6 +83,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 |---|---|
 | [Parquet encoding](parquet-encoding.md) | Encode page bodies ourselves, and leave headers and footer to the library. |
 | [Summaries](summaries.md) | Each commit writes sums by minute, and roll-ups merge them without a lock. |
+| [One row for a connection](one-row-for-a-connection.md) | How `records` and the views join a connection's pieces. |
 | [Sink marker](sink-marker.md) | A marker file tells a sink from its bare mount point. |
 | [Sink checks](sink-checks.md) | A checksum for each column chunk; files know their path and their counterparts. |
 | [Outbox backlog](outbox-backlog.md) | Uploads adapt to the link, so that a backlog drains. |
@@ -88,6 +95,8 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 |---|---|
 | [Simulator](simulator.md) | Drive the real logic on a simulated clock with a model of Raft, and prove the checkers with planted bugs. |
 | [Fault test](fault-test-findings.md) | Judge real processes from the taps' own histories; the bugs that this found. |
+| [Tighter checks](tighter-checks.md) | Where the checkers were too loose, and what they found afterwards. |
+| [Site cut](site-cut.md) | An independent check on separate machines: nothing is lost, but waiting makes records late. |
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache. |
 | [Bursts and hot spots](bursts-and-hot-spots.md) | Keep freed memory only while the budget has room; results of a SYN burst, a NAT and one 40 Gb/s connection. |
 
@@ -108,6 +117,10 @@ nobody updates. Build an experiment at the commit that last changed it:
 
 | Folder | Entry |
 |---|---|
+| `booking` | [Booking](booking.md) |
+| `dead-link-rules` | [Dead links](dead-links.md) |
+| `dormant-archives.patch` | [Dormant connections](dormant-connections.md) |
+| `partial-scope` | [The scope of partial](scope-of-partial.md) |
 | `copy-fingerprints` | [Telling copies](telling-copies.md) |
 | `packet-log` | [Ack after commit](ack-after-commit.md) |
 | `parquet-writers` | [Parquet encoding](parquet-encoding.md) |
