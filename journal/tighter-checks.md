@@ -15,7 +15,9 @@ summaries and [changed settings](changing-settings.md), found five faults in the
 
 Two things are let through that were not, both because connections now resume. A later piece may be partial for a gap anywhere
 since its connection began. And a handshake's slow retry may count as a new connection if its earlier tries may have been lost:
-nothing in one SYN says that it is a retry.
+nothing in one SYN says that it is a retry. At first that record was checked only for its times and sightings, and a gap at any tap
+excused it. Now a try of that connection must have fallen into its own tap's gap, and the record must equal, in every column, that
+of a fault-free run with no resume window. Its later pieces must equal the usual reference's but for `resumed_from`.
 
 ## Found
 

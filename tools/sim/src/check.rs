@@ -1,14 +1,15 @@
 //! One checker for each promise, on what the taps were told and what reached the sink.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_export::decode_records;
-use crosstap_packet::FlowKey;
+use crosstap_packet::{Flags, FlowKey};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::runs;
-use crosstap_verify::{exposure_us, lost_tries_us};
+use crosstap_verify::{exposure_us, follows_hidden_tries, without_resuming};
 
 use crate::deadlines::Deadlines;
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
@@ -62,7 +63,8 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
     one_record_each(&exported)?;
     acknowledged_packets_count_once(world, &exported)?;
     // Its first packets bear the wrong time, and nothing can know.
-    let reference = (!world.scenario.misleads_a_tap()).then(|| Reference::new(world));
+    let reference =
+        (!world.scenario.misleads_a_tap()).then(|| Reference::new(world, world.schedule_of_timeouts()));
     if let Some(reference) = &reference {
         whole_records_are_right(world, reference, &exported)?;
     }
@@ -148,12 +150,7 @@ fn whole_records_are_right(
 ) -> Result<(), Violation> {
     let &Reference { ref records, ref undecided, ends_in_the_past, .. } = reference;
     let (mut reference, gaps) = (BTreeMap::<_, Vec<_>>::new(), possible_gaps(world));
-    let may_be_lost = |span_us: Range<u64>| {
-        world.scenario.cramped
-            || world.scenario.wrong_clock.is_some()
-            || span_us.start < world.abandoned_before_us
-            || gaps.iter().any(|gap| overlap(&gap.span_us, &span_us))
-    };
+    let forgetful = LazyCell::new(|| Reference::new(world, without_resuming(&world.schedule_of_timeouts())));
     records.iter().for_each(|record| reference.entry(key_of(record)).or_default().push(record));
     for (key, records) in exported.iter().filter(|(key, _)| !undecided.contains(key)) {
         let right = reference.get(key).map_or(&[][..], Vec::as_slice);
@@ -161,17 +158,54 @@ fn whole_records_are_right(
             .iter()
             .map(|(record, _)| record)
             .filter(|record| record.partial_reasons.iter().all(is_inherent));
+        let is_expected = |record: &Record| {
+            right.contains(&record)
+                || follows_hidden_tries(
+                    record,
+                    right,
+                    |span_us| hid_a_try(world, &gaps, *key, span_us),
+                    |record| forgetful.records.contains(record),
+                )
+        };
         let is_right = |record: &Record| {
             let closed_early = ends_in_the_past && record.ending == Ending::Idle;
-            right.contains(&record)
-                || lost_tries_us(record, right).is_some_and(may_be_lost)
-                || (closed_early && right.contains(&&Record { ending: Ending::EndOfFeed, ..record.clone() }))
+            is_expected(record)
+                || (closed_early && is_expected(&Record { ending: Ending::EndOfFeed, ..record.clone() }))
         };
         if let Some(record) = whole.find(|record| !is_right(record)) {
             return Err(Violation::SilentlyWrong(format!("{record:?}\nis none of\n{right:?}")));
         }
     }
     Ok(())
+}
+
+/// Whether a tap had a SYN or SYN-ACK of `key` in `span_us`, at a time that it or the cluster lost.
+fn hid_a_try(world: &World, gaps: &[Gap], key: FlowKey, span_us: Range<u64>) -> bool {
+    let layout = world.scenario.layout;
+    let is_counted = |tap, step_us, shard| {
+        let mut acks = world.agents.iter().filter(|agent| agent.tap == tap).flat_map(|agent| &agent.acks);
+        acks.any(|ack| {
+            (ack.step_start_us, ack.slice.shard, ack.status) == (step_us, shard, AckStatus::Counted)
+        })
+    };
+    let batches = world.workload.batches.iter().enumerate();
+    batches.flat_map(|(tap, all)| all.iter().map(move |batch| (tap, batch))).any(|(tap, batch)| {
+        let step_us = layout.floor(batch.to_us - 1);
+        batch.slices.iter().any(|slice| {
+            let is_lost = |time_us| {
+                gaps.iter().any(|gap| gap.tap == tap && gap.span_us.contains(&time_us))
+                    || time_us < world.abandoned_before_us
+                    // The gaps that a wrong clock makes show only in the answers.
+                    || (world.scenario.wrong_clock.is_some() && !is_counted(tap, step_us, slice.shard))
+            };
+            let of_key = runs(&slice.bytes, step_us..step_us + layout.step_us).filter(|run| run.key == key);
+            of_key.flat_map(|run| run.segments()).any(|segment| {
+                segment.flags.any(Flags::SYN)
+                    && span_us.contains(&segment.time_us)
+                    && is_lost(segment.time_us)
+            })
+        })
+    })
 }
 
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.

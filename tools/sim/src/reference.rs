@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_cluster::state::ClusterState;
-use crosstap_conntrack::{Output, Scratch, Tracker};
+use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
 use crosstap_export::{Exporter, seal};
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -48,7 +48,7 @@ pub struct Reference {
 impl Reference {
     /// Takes every packet of every tap. Where taps come and go, it leaves out the time in which they were not
     /// declared, except what they were told was counted.
-    pub fn new(world: &World) -> Reference {
+    pub fn new(world: &World, schedule: Schedule) -> Reference {
         let (layout, batches) = (world.scenario.layout, &world.workload.batches);
         let taps_stay = !world.scenario.taps_change;
         let (mut counted, mut unacked) = (BTreeSet::new(), BTreeSet::new());
@@ -80,8 +80,7 @@ impl Reference {
         } else {
             world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
         };
-        let (mut tracker, mut scratch) =
-            (Tracker::new(world.schedule_of_timeouts(), HASH_KEY), Scratch::default());
+        let (mut tracker, mut scratch) = (Tracker::new(schedule, HASH_KEY), Scratch::default());
         let mut kept = Kept { records: Vec::new(), exporter: Exporter::new(world.workload.labels().into()) };
         let out = &mut kept;
         for (step_us, slices) in steps.into_iter().filter(|(_, slices)| !slices.is_empty()) {

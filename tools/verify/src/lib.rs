@@ -23,7 +23,7 @@ use crosstap_traffic::{Block, Sample, Traffic, key_hash};
 use entry::Entry;
 use rayon::prelude::*;
 pub use report::{Agreement, Fault, Measure, Report, Totals};
-pub use resumption::{exposure_us, lost_tries_us};
+pub use resumption::{exposure_us, follows_hidden_tries, without_resuming};
 use scan::Scanner;
 pub use summaries::Summaries;
 

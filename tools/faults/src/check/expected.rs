@@ -1,18 +1,18 @@
 //! Makes every tap's packets again, to learn what the records must hold.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 
 use crosstap_analyze::{Analysis, Settings, Tap};
 use crosstap_conntrack::Schedule;
 use crosstap_export::decode_records;
-use crosstap_packet::{FlowKey, Packet, Segment, TapId};
+use crosstap_packet::{Flags, FlowKey, Packet, Segment, TapId};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_sink::Sink;
 use crosstap_slice::{Grid, Intake, Slice, runs};
 use crosstap_traffic::Block;
-use crosstap_verify::Summaries;
+use crosstap_verify::{Summaries, without_resuming};
 
 use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
@@ -43,6 +43,10 @@ pub struct Expected {
     /// The records and summaries of the fault-free run.
     pub reference: Vec<Record>,
     pub summaries: Summaries,
+    /// The times of the SYNs and SYN-ACKs that were not acknowledged, or went with an abandoned shard.
+    pub hidden_tries_us: HashMap<FlowKey, Vec<u64>>,
+    /// If there are any, the records of a fault-free run that remembers no connection.
+    pub forgetful: HashSet<Record>,
 }
 
 impl Expected {
@@ -58,9 +62,11 @@ impl Expected {
             lost_us: BTreeMap::new(),
             reference: Vec::new(),
             summaries: Summaries::default(),
+            hidden_tries_us: HashMap::new(),
+            forgetful: HashSet::new(),
         };
         let mut unseen = slices.clone();
-        let mut taps = Vec::new();
+        let mut declared = Vec::new();
         let mut spooled: HashMap<_, Vec<_>> = HashMap::new();
         evidence.spooled.iter().for_each(|one| spooled.entry(SliceId::of(one)).or_default().push(&one.slice));
         for (tap, name) in (0..).zip(evidence.traffic.tap_names()) {
@@ -78,37 +84,20 @@ impl Expected {
                     expected.take_slice(evidence, id, packets, sent, excuses, verdict);
                 }
             });
-            taps.push(reference_tap(evidence, tap, name, declared_us));
+            declared.push((tap, name, declared_us));
         }
         for id in unseen.into_keys() {
             verdict.require(false, Check::Books, || format!("{} is not in the traffic", name(evidence, id)));
         }
-        expected.analyse(evidence, taps)?;
-        Ok(expected)
-    }
-
-    /// Takes the records and summaries that `analyze` writes.
-    fn analyse(&mut self, evidence: &Evidence, taps: Vec<Tap>) -> anyhow::Result<()> {
-        let settings =
-            Settings { rules: self.schedule.rules_at(0), threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };
-        let (mut analysis, dir) = (Analysis::new(taps, settings)?, tempfile::tempdir()?);
-        analysis.set_schedule(self.schedule.clone());
-        let (address, mut labels) =
-            (dir.path().to_string_lossy(), crosstap_verify::labels(&evidence.traffic));
-        analysis.export(&address, labels.clone())?;
-        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
-        let mut files = Vec::new();
-        for path in runtime.block_on(Sink::open_existing(&address)?.list(""))? {
-            let bytes = std::fs::read(dir.path().join(&path))?;
-            match path.ends_with(".parquet") {
-                true => decode_records(bytes.into(), &mut labels, |record| self.reference.push(record))?,
-                false => files.push((path, bytes)),
-            }
+        let taps = || {
+            let all = declared.iter().cloned();
+            all.map(|(tap, name, declared_us)| reference_tap(evidence, tap, name, declared_us)).collect()
+        };
+        (expected.reference, expected.summaries) = analyse(evidence, taps(), expected.schedule.clone())?;
+        if !expected.hidden_tries_us.is_empty() {
+            expected.forgetful.extend(analyse(evidence, taps(), without_resuming(&expected.schedule))?.0);
         }
-        self.reference.sort_by_key(|record| record.first_seen_us);
-        let summaries = Summaries::of(files.iter().map(|(path, bytes)| (path.as_str(), &bytes[..], 0)));
-        self.summaries = summaries.map_err(anyhow::Error::msg)?;
-        Ok(())
+        Ok(expected)
     }
 
     fn take_slice(
@@ -137,6 +126,14 @@ impl Expected {
         if let Some(packet) = lost.first() {
             self.lost_us.entry((shard, tap)).or_default().push(packet.segment.time_us);
         }
+        for (at, Packet { key, segment }) in packets.iter().enumerate() {
+            let open_us = segment.time_us..self.schedule.deadline_us(segment.time_us);
+            if segment.flags.any(Flags::SYN)
+                && (at < lost.len() || ack.is_none() || excuses.allows_lost_state(&open_us))
+            {
+                self.hidden_tries_us.entry(*key).or_default().push(segment.time_us);
+            }
+        }
         for Packet { key, segment } in kept {
             let owed = self.owed.entry(*key).or_default();
             let open_us = segment.time_us..self.schedule.deadline_us(segment.time_us);
@@ -148,6 +145,31 @@ impl Expected {
             }
         }
     }
+}
+
+/// The records and summaries that `analyze` writes.
+fn analyse(
+    evidence: &Evidence,
+    taps: Vec<Tap>,
+    schedule: Schedule,
+) -> anyhow::Result<(Vec<Record>, Summaries)> {
+    let settings = Settings { rules: schedule.rules_at(0), threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };
+    let (mut analysis, dir) = (Analysis::new(taps, settings)?, tempfile::tempdir()?);
+    analysis.set_schedule(schedule);
+    let (address, mut labels) = (dir.path().to_string_lossy(), crosstap_verify::labels(&evidence.traffic));
+    analysis.export(&address, labels.clone())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    let (mut records, mut files) = (Vec::new(), Vec::new());
+    for path in runtime.block_on(Sink::open_existing(&address)?.list(""))? {
+        let bytes = std::fs::read(dir.path().join(&path))?;
+        match path.ends_with(".parquet") {
+            true => decode_records(bytes.into(), &mut labels, |record| records.push(record))?,
+            false => files.push((path, bytes)),
+        }
+    }
+    records.sort_by_key(|record| record.first_seen_us);
+    let summaries = Summaries::of(files.iter().map(|(path, bytes)| (path.as_str(), &bytes[..], 0)));
+    Ok((records, summaries.map_err(anyhow::Error::msg)?))
 }
 
 /// Whether each packet of the slice is one of `packets`, by its key, time, sequence number and length.

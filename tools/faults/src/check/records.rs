@@ -1,10 +1,11 @@
 //! Compares the sink's records with the acknowledged packets and the fault-free run, key by key.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Ending, PartialReason, Record};
-use crosstap_verify::{exposure_us, lost_tries_us};
+use crosstap_verify::{exposure_us, follows_hidden_tries};
 
 use super::excuses::Excuses;
 use super::expected::{Expected, ExpectedSightings, Sightings};
@@ -45,7 +46,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         judge.counted_once(key, exported);
         judge.one_record(exported, reference);
         for record in exported.iter() {
-            judge.whole_is_right(record, reference);
+            judge.whole_is_right(key, record, reference);
             judge.gap_is_marked(key, record);
             judge.partial_has_cause(record, exported, reference);
         }
@@ -88,16 +89,14 @@ impl Judge<'_> {
         }
     }
 
-    fn whole_is_right(&mut self, record: &Record, reference: &[&Record]) {
-        let may_be_lost = |span_us| {
-            let (excuses, mut taps) = (self.excuses, 0..self.evidence.profile.taps() as TapId);
-            excuses.memory_short
-                || excuses.allows_lost_state(&span_us)
-                || taps.any(|tap| excuses.allows_gap(tap, &span_us))
+    fn whole_is_right(&mut self, key: &FlowKey, record: &Record, reference: &[&Record]) {
+        let Expected { hidden_tries_us, forgetful, .. } = self.expected;
+        let hid_a_try = |span_us: Range<u64>| {
+            hidden_tries_us.get(key).is_some_and(|times_us| times_us.iter().any(|us| span_us.contains(us)))
         };
         let is_right = !record.partial_reasons.is_empty()
             || reference.contains(&record)
-            || lost_tries_us(record, reference).is_some_and(may_be_lost);
+            || follows_hidden_tries(record, reference, hid_a_try, |record| forgetful.contains(record));
         self.verdict.require(is_right, Check::WholeIsRight, || {
             let nearest =
                 reference.iter().min_by_key(|other| other.first_seen_us.abs_diff(record.first_seen_us));

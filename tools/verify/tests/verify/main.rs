@@ -1,6 +1,7 @@
 //! The checkers pass records made from the truth, and catch each fault planted in them.
 
 mod faults;
+mod resumption;
 mod sinks;
 mod tracker;
 
