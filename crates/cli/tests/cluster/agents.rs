@@ -98,11 +98,15 @@ fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled
         records.iter().partition(|record| record.first_seen_us < outage_us + 3_000_000);
     let touched = early.iter().filter(|record| record.first_seen_us < outage_us);
     assert!(touched.clone().count() > 0 && touched.clone().all(|record| !record.partial_reasons.is_empty()));
-    // The outage may have touched an earlier piece of these.
-    let (pieces, late): (Vec<&_>, Vec<_>) =
-        late.into_iter().partition(|record| record.handshake == Handshake::Midstream);
-    let is_exposed = |piece: &Record| piece.resumed_from_us.is_none_or(|first_us| first_us < outage_us);
-    assert!(pieces.iter().all(|piece| !is_exposed(piece) || !piece.partial_reasons.is_empty()));
+    // A later piece is as exposed as its first, and one that was picked up midway may have had an earlier piece.
+    let began_us = |record: &Record| match record.handshake {
+        Handshake::Midstream => record.resumed_from_us.unwrap_or(0),
+        _ => record.first_seen_us,
+    };
+    let mut exposed = late.iter().filter(|record| began_us(record) < outage_us);
+    assert!(exposed.all(|piece| !piece.partial_reasons.is_empty()));
+    let late: Vec<_> = late.into_iter().filter(|record| began_us(record) >= outage_us + 3_000_000).collect();
+    assert!(late.iter().any(|record| record.resumed_from_us.is_some()));
     assert!(!late.is_empty() && late.iter().all(|record| record.partial_reasons.is_empty()));
 
     two_files(&rig, "seed=4,start=1700000000");
