@@ -76,6 +76,8 @@ pub struct Score {
     pub wrong_taps: usize,
     pub wrong_handshakes: usize,
     pub counts: Counts<Measure>,
+    /// Directions that a tap saw and whose `reordered` is null, which `counts` leaves out.
+    pub null_reordered: usize,
     pub established: usize,
     /// Established connections whose `rtt_min_us` is within 10% or 2 ms of the kernel's.
     pub rtt_close: usize,
@@ -135,6 +137,7 @@ impl Scenario {
                 // Where the record says that it cannot know, it is neither right nor wrong.
                 let lost_after = direction.lost_after_tap.map_or(0, |_| way.counts.lost_after);
                 let reordered = direction.reordered.map_or(0, |_| way.counts.reordered);
+                score.null_reordered += usize::from(!way.taps.is_empty() && direction.reordered.is_none());
                 let pairs = Counts { lost_after, reordered, ..way.counts }
                     .each()
                     .into_iter()
@@ -274,6 +277,7 @@ impl Score {
         self.matched += other.matched;
         self.wrong_taps += other.wrong_taps;
         self.wrong_handshakes += other.wrong_handshakes;
+        self.null_reordered += other.null_reordered;
         self.established += other.established;
         self.rtt_close += other.rtt_close;
         self.mean_rtt_us.merge(other.mean_rtt_us);

@@ -85,8 +85,8 @@ fn table(scenarios: &[Scenario]) -> Result<()> {
         "crosstap",
         "tshark",
     ];
-    print_header("scenario", &[&names[..], &["tcptrace", "RTT close"]].concat());
-    let (mut sums, mut rtt) = ([0; 8], [0; 2]);
+    print_header("scenario", &[&names[..], &["tcptrace", "null reordered", "RTT close"]].concat());
+    let (mut sums, mut rtt) = ([0; 9], [0; 2]);
     for scenario in scenarios {
         let score = scenario.score(&scenario.analyze()?);
         let [tshark, tcptrace] = peers::score(scenario)?;
@@ -98,6 +98,7 @@ fn table(scenarios: &[Scenario]) -> Result<()> {
             errors(score.counts.reordered, tshark.reordered, tcptrace.reordered),
         ]
         .concat();
+        let cells = [&cells[..], &[score.null_reordered as u64]].concat();
         sums.iter_mut().zip(&cells).for_each(|(sum, cell)| *sum += cell);
         rtt = [rtt[0] + score.rtt_close, rtt[1] + score.established];
         let mut connections = score.connections.to_string();
@@ -123,7 +124,7 @@ fn join(cells: &[impl ToString]) -> String {
     cells.iter().map(ToString::to_string).collect::<Vec<_>>().join(" | ")
 }
 
-const COLUMNS: [&str; 14] = [
+const COLUMNS: [&str; 15] = [
     "whole connections",
     "packets",
     "bytes",
@@ -135,6 +136,7 @@ const COLUMNS: [&str; 14] = [
     "lost between",
     "lost after",
     "zero windows",
+    "null reordered",
     "RTT close",
     "error in mean RTT",
     "misses",
@@ -147,10 +149,11 @@ fn print_columns(name: &str, score: &Score) {
     let Measure { error, truth, .. } = score.mean_rtt_us;
     let mean = if truth > 0 { percent(error as usize, truth as usize) } else { String::new() };
     println!(
-        "| {name} | {} of {} | {} | {rtt} | {mean} | {faults} |",
+        "| {name} | {} of {} | {} | {} | {rtt} | {mean} | {faults} |",
         score.matched,
         score.connections,
-        join(&cells)
+        join(&cells),
+        score.null_reordered
     );
 }
 

@@ -25,6 +25,7 @@ fn every_scenario_meets_its_truth() {
         sum.add(&score);
     }
     assert!(sum.counts.retransmissions.error * 50 < sum.counts.retransmissions.truth, "{sum:#?}");
+    assert_eq!(sum.null_reordered, 0);
     assert_eq!((sum.counts.gap_bytes.error, sum.counts.zero_windows.error), (0, 0));
 }
 
@@ -92,6 +93,17 @@ fn other_clocks_and_further_taps_change_no_count() {
         for variant in offsets_ms.map(|offset_ms| Variant { change, offset_ms }) {
             let score = variant.score(&scenario, &feeds).unwrap();
             assert_eq!(score.faults(), [""; 0], "{name} {variant}: {score:#?}");
+            assert_eq!(score.null_reordered, 0, "{name} {variant}");
         }
+    }
+}
+
+#[test]
+fn spraying_on_one_clock_makes_reordering_null_only_where_there_is_some() {
+    for (name, most) in [("loss-after-tap", 0), ("reorder-before-tap", 24)] {
+        let Some(scenario) = scenario(name) else { return };
+        let variant = Variant { change: Change::Spraying, offset_ms: 0 };
+        let score = variant.score(&scenario, &scenario.feeds().unwrap()).unwrap();
+        assert!(score.matched == 240 && score.null_reordered <= most, "{name}: {score:#?}");
     }
 }
