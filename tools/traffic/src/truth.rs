@@ -52,8 +52,8 @@ pub struct Truth {
     pub last_seen_us: u64,
     /// What the sighted packets prove.
     pub handshake: Handshake,
-    /// Whether its first sighted packet repeats a SYN or SYN-ACK, as when the run begins during a back-off.
-    pub starts_with_retry: bool,
+    /// Whether its first sighted packet repeats a SYN or SYN-ACK, and its first try was before the run's start.
+    pub backs_off_at_start: bool,
     /// The path's round-trip time without queues.
     pub rtt_us: u32,
     pub c2s: DirectionTruth,
@@ -150,6 +150,7 @@ struct TruthCounter<'a> {
     /// Whether a tap saw the RST that answers a SYN.
     refusal: bool,
     starts_with_retry: Option<bool>,
+    tried_before_start: bool,
     /// For each direction, the end of the highest segment seen.
     edges: [Option<u32>; 2],
 }
@@ -166,6 +167,7 @@ impl<'a> TruthCounter<'a> {
             later: no,
             refusal: false,
             starts_with_retry: None,
+            tried_before_start: false,
             edges: [None; 2],
         }
     }
@@ -190,7 +192,7 @@ impl<'a> TruthCounter<'a> {
             first_seen_us: start_us + (first_ns / US) as u64,
             last_seen_us: start_us + (last_ns / US) as u64,
             handshake,
-            starts_with_retry: self.starts_with_retry?,
+            backs_off_at_start: self.starts_with_retry? && self.tried_before_start,
             rtt_us: (connection.rtt_ns() / US) as u32,
             c2s,
             s2c,
@@ -203,6 +205,7 @@ impl Observer for TruthCounter<'_> {
     fn packet(&mut self, sent: &Sent) {
         let (leg, way) = (&self.route.legs[sent.sender], &mut self.ways[sent.sender]);
         let (flags, len) = (sent.header.flags, u64::from(sent.header.len));
+        self.tried_before_start |= sent.at_ns < 0 && flags.any(Flags::SYN);
         let mut seen = false;
         for (place, &tap) in leg.taps().iter().enumerate() {
             let stamp_ns = leg.stamp_ns(place, sent.at_ns, sent.passed, sent.link);

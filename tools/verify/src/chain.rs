@@ -16,8 +16,8 @@ pub enum Link {
     Right,
     /// It begins anew, as it must after a silence beyond the resume window, in version 1, or when marked partial.
     Forgotten,
-    /// It begins anew after single tries of a handshake whose first tries no tap saw. Each looked like a lone SYN,
-    /// and those are too many to remember.
+    /// It begins anew after single tries of a handshake whose first tries were before the run's start. Each looked like
+    /// a lone SYN, and those are too many to remember.
     UnseenTries,
     /// It begins anew with no such reason, so its connection counts twice.
     Missed,
@@ -39,7 +39,7 @@ pub fn link(truth: &Truth, piece: &Entry, earlier: &[&Entry], of_key: &[Entry], 
         };
         return if is_too_late || previous.version_1 || piece.partial {
             Link::Forgotten
-        } else if truth.starts_with_retry && earlier.iter().all(is_one_try) {
+        } else if truth.backs_off_at_start && earlier.iter().all(is_one_try) {
             Link::UnseenTries
         } else {
             Link::Missed

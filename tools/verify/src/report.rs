@@ -97,7 +97,7 @@ pub struct Report {
     pub counted: u64,
     /// Later pieces among those that could not have had it.
     pub forgotten: u64,
-    /// And those that follow single tries of a handshake whose first tries no tap saw.
+    /// And those that follow single tries of a handshake whose first tries were before the run's start.
     pub after_unseen_tries: u64,
     pub true_sightings: u64,
     pub true_sighted_bytes: u64,

@@ -32,7 +32,7 @@ fn each_connection_is_counted_once_and_is_one_joined_row() {
         rows.iter().map(|row| ((row["client_port"].as_u64(), row["client_isn"].as_u64()), row)).collect();
     let (mut all, mut wrong) = (0, Vec::new());
     let truths = traffic.truth(Sample::ALL);
-    for truth in truths.filter(|truth| truth.handshake.as_str() != "midstream" && !truth.starts_with_retry) {
+    for truth in truths.filter(|truth| truth.handshake.as_str() != "midstream" && !truth.backs_off_at_start) {
         let row = by_isn[&(Some(truth.client.port().into()), Some(truth.client_isn.into()))];
         let outcome = |handshake: &str| handshake.replace("inferred", "complete");
         let found =
