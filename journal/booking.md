@@ -47,8 +47,48 @@ dead links are judged in the same periods and that was not tested at 15 s.
 | commit bytes a packet, median | 2.78 | 3.23 | +16% |
 
 **That misses the CPU budget by a factor of two**, and resident memory narrowly. It includes the links' bookings. Copying and page faults
-are a third of the tracker's extra time, and each of a period's five deltas repeats the baseline. Not tried: keeping the sweep's record as the
-next baseline, which saves one of a period's two records, and leaving an unchanged baseline out of deltas.
+are a third of the tracker's extra time, and each of a period's five deltas repeats the baseline.
+
+## What it all costs
+
+Bookings, links, servers and dormant connections together were to cost at most 5% of `bench` and 15% of memory. **They miss both.**
+These are five runs of the default `bench`, each beside one of 0d5078f, on a busy machine. Three are of the two changes below on
+24b4a45, and two of 1bca933.
+
+| | 0d5078f | now | change in each pair |
+|---|--:|--:|--:|
+| packets per CPU-second, median | 6.40 M | 5.87 M | -1.4, -5.9, -7.9, -8.1, -8.3% |
+| commit bytes a packet, median | 2.64 | 3.26 | +19 to +23% |
+| tables, B a connection | 204 | 231 | +13% |
+| resident, B a connection, median | 485 | 644 | +18 to +42% |
+| the same with `--memory 2GiB`, where no spare memory is kept; one pair of 40 s | 246 | 289 | +17% |
+
+The pair with -1.4% ran under `perf`, and all its runs were a fifth slower. A run of 50 s fills little of the resume window;
+[dormant connections](dormant-connections.md#memory-and-cpu) has the tables with it full.
+
+The profile is flat. At 24b4a45 the nodes took 5.8 s more than 0d5078f, in a run of 68 CPU-seconds. About 1.2 s of that was in the summaries'
+tables, 0.6 s in working out records again, 0.4 s in the checks for each key, and 0.3 s each in baselines, the sweep's scan and copying.
+
+| tried | samples of 2 ms, side by side | kept |
+|---|---|---|
+| One row in place of four where one tap saw both directions, and one in place of two for a tap that is alone in its site. Prefetch the server's and the pair's rows. | 479 to 437 | e6820cd |
+| Find the servers' measures by position, not by a column's name | 32 to 0 | e6820cd |
+| Prefetch entries in the sweep's scan | 95 to 6 in its first look at an entry | d9081b6 |
+| Code a baseline into room of a known size | no clear change | d9081b6 |
+| Estimate 190 B for a full entry in a delta, not 160 | no change in CPU or resident memory, in two pairs | d9081b6 |
+| Push in a loop where `tcp` collects taps and links into small vectors | 165 to 160 in `tracker load`, at 0.2 ms | no |
+
+That adds up to about 0.4% of `bench`, which its runs cannot show: beside 24b4a45 they differed by +1.8, +0.4 and -0.8%.
+`analyze --out` gave the same records and the same reports before and after, on `carrier,seed=7,pps=20k,duration=150s` and
+`silences,seed=103`.
+
+The guess that deltas outgrew their estimate, and so caused the copying and the resident memory, was not borne out. The larger estimate stays
+because with the window full it is only 1.08 of the deltas. The summaries' time is largely cache misses, since a worker analyses many packets
+between two bookings. Where the resident memory beyond the tables goes was not found.
+
+Three ideas were not built. Keeping the sweep's record as the next baseline saves at most half of the 0.6 s, and gives every silent connection
+a baseline to hold. Leaving an unchanged baseline out of deltas makes a restore join two deltas' entries, and keeps the older one for longer.
+Lone SYNs cannot skip the table of servers without changing `report handshakes --by server`.
 
 ## Rejected on paper
 

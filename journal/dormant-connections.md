@@ -74,6 +74,9 @@ The tracker's CPU time over 50 s of that shard, median of nine runs side by side
 0bea64e and 65.1 after; at 731babe, 70.2 with no window and 70.8 with it. The runs spread by 10%, so this only shows that it is small.
 With the window full, single runs differed by 3 to 16%, and that needs an idle machine. A new SYN looks only in the attempts' table.
 
+With bookings, at d9081b6, the full-load shard above ends with 23.9 MB of tables and peaks at 25.2 MB. That is 16% and 22% over the
+20.6 MB with neither a window nor bookings, so together they miss their 15%. It commits 2.94 MB/s. Smaller entries were not tried.
+
 ## Gaps
 "A record that is not partial equals that of a run with nothing missing" now reaches further back.
 
