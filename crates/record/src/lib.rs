@@ -163,7 +163,6 @@ text_enum! {
         Overflow = "overflow",
         StateLost = "state_lost",
         Ambiguous = "ambiguous",
-        ClockSkew = "clock_skew",
         EarlierTapGap = "earlier_tap_gap",
     }
 }

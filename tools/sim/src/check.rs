@@ -229,7 +229,6 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
             // Alone, these are compared with the reference.
             PartialReason::Overflow | PartialReason::Ambiguous => false,
-            PartialReason::ClockSkew => true,
         };
         if let Some((record, _)) =
             records.iter().find(|(record, _)| record.partial_reasons.iter().any(lacks_cause))

@@ -157,7 +157,7 @@ impl Judge<'_> {
                     (Check::Evictions, excuses.memory_short)
                 }
                 // These come from the packets themselves, so it takes missing packets to change them.
-                PartialReason::Overflow | PartialReason::Ambiguous | PartialReason::ClockSkew => (
+                PartialReason::Overflow | PartialReason::Ambiguous => (
                     Check::PartialHasCause,
                     record.partial_reasons.iter().count() > 1 || reference.contains(&record),
                 ),
