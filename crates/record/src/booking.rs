@@ -111,6 +111,7 @@ impl Traffic {
     /// Positions in [`Traffic::COLUMNS`].
     pub const PACKETS: usize = 0;
     pub const RETRANSMISSIONS: usize = 2;
+    pub const LOST_BETWEEN_TAPS: usize = 8;
 
     /// Client to server, then server to client.
     #[inline(always)]

@@ -95,10 +95,12 @@ pub(super) fn since(
     scope: Option<PartialScope>,
 ) -> Since {
     let is_turned = baseline.client_is_lower != (record.client < record.server);
-    let booked = |at: usize| baseline.traffic[at ^ usize::from(is_turned)].packets().cast_unsigned();
+    let traffic = |at: usize| &baseline.traffic[at ^ usize::from(is_turned)];
+    let booked = |at: usize| traffic(at).packets().cast_unsigned();
+    let lost_earlier = [0, 1].map(|at| traffic(at).counts[Traffic::LOST_BETWEEN_TAPS]);
     let packets =
         [record.c2s.packets.saturating_sub(booked(0)), record.s2c.packets.saturating_sub(booked(1))];
-    Since { packets, rtt: rtt_since(baseline, record, rtt_samples), scope }
+    Since { packets, lost_earlier, rtt: rtt_since(baseline, record, rtt_samples), scope }
 }
 
 /// Takes back the count of a connection, and its traffic at `now_us`, when the connection that takes over its

@@ -16,7 +16,7 @@ mod recount;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crosstap_record::{Booking, LinkBooking, PartialReason, PartialScope, Record, RttTerms};
+use crosstap_record::{Booking, LinkBooking, PartialReason, PartialScope, Record};
 use crosstap_tcp::Connection;
 use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US, MILLISECOND};
 
@@ -151,7 +151,7 @@ impl TrackerState {
                 if record.c2s.lost_between.or(record.s2c.lost_between).is_none() {
                     return whole;
                 }
-                (scope, Since { packets: [0; 2], rtt: RttTerms::default(), scope })
+                (scope, Since::end(record, scope))
             }
             _ => {
                 let booked = entry.booked(record, &self.baselines);

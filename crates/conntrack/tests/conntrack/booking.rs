@@ -1,5 +1,6 @@
 //! What connections do is booked once, in its minute, and soon.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use crosstap_conntrack::{Period, Rules, Schedule};
@@ -68,6 +69,40 @@ fn any_steps_shards_and_failovers_book_the_same_in_every_row_and_minute() {
             assert!(seen.sum(what, |row| row.scope == scope) > 0, "{what} {scope:?}");
         }
     }
+}
+
+/// The outages begin just after a line, at which loss may have been held back, and others end just before one.
+#[test]
+fn links_leave_out_the_same_loss_as_the_totals() {
+    let mut left_out = 0;
+    for seed in seeds(20) {
+        let mut sightings = traffic::generated(&format!(
+            "carrier,seed={seed},taps={TAPS},start={},duration=100s,pps=2000,packets=3000,data=90%,\
+             established=30,pair-loss=10%,reuse=0%",
+            START_US / SECOND
+        ));
+        // The totals leave out all of a young connection that meets a gap, and links do not. So keep the old ones.
+        let mut busy_until_us = HashMap::new();
+        sightings.retain(|(_, packet)| {
+            let until_us = busy_until_us.entry(packet.key).or_insert(START_US);
+            let goes_on = packet.segment.time_us < *until_us + 4 * SECOND;
+            if goes_on {
+                *until_us = packet.segment.time_us;
+            }
+            goes_on
+        });
+        sightings.retain(|(_, packet)| busy_until_us[&packet.key] > START_US + 20 * SECOND);
+        let outage = |tap| [21, 68].map(|at| (tap, START_US + at * SECOND..START_US + (at + 1) * SECOND));
+        let outages: Vec<_> = (0..TAPS).flat_map(outage).collect();
+        let plan = random_plan(&mut StdRng::seed_from_u64(seed), DEFAULTS);
+        let (_, sums) = plan.run_booking(&sightings, &outages, end_of(&sightings));
+        let lost = |is_left_out| {
+            sums.sum("lost_between_taps", |row| (row.scope == Some(PartialScope::OwnTaps)) == is_left_out)
+        };
+        assert_eq!(sums.lost_on_links(), lost(false), "{seed}");
+        left_out += lost(true);
+    }
+    assert!(left_out > 500, "{left_out}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crosstap_conntrack::{Output, Period, Rules, Schedule, Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
-use crosstap_record::{Booking, Record};
+use crosstap_record::{Booking, LinkBooking, Record};
 use crosstap_slice::{Encoder, Grid, Sharding};
 use rand::prelude::*;
 
@@ -33,6 +33,10 @@ impl Output for Collect<'_> {
 
     fn book(&mut self, booking: &Booking) {
         self.1.book(booking);
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.1.book_links(booking);
     }
 }
 

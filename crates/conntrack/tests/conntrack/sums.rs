@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, Opening, Outcome, PartialScope, Record, Traffic};
+use crosstap_record::{Booking, LinkBooking, Opening, Outcome, PartialScope, Record, Traffic};
 
 use crate::{SECOND, START_US};
 
-/// Keyed by everything that decides a booking's rows, and by what is summed. Zeros are left out.
+/// Keyed by everything that decides a booking's rows, and by what is summed. Zeros are left out. The second field is
+/// the loss on all links that reports do not leave out.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Sums(BTreeMap<(Row, &'static str), i64>);
+pub struct Sums(BTreeMap<(Row, &'static str), i64>, i64);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Row {
@@ -70,6 +71,16 @@ impl Sums {
         self.add(&row, "rtt_sum_us", booking.rtt.sum_us);
     }
 
+    pub fn book_links(&mut self, booking: &LinkBooking) {
+        if booking.scope != Some(PartialScope::OwnTaps) {
+            self.1 += booking.passages.iter().flatten().map(|passage| i64::from(passage.lost)).sum::<i64>();
+        }
+    }
+
+    pub fn lost_on_links(&self) -> i64 {
+        self.1
+    }
+
     fn add(&mut self, row: &Row, what: &'static str, term: i64) {
         if term != 0 {
             let key = (row.clone(), what);
@@ -80,6 +91,7 @@ impl Sums {
 
     pub fn merge(&mut self, other: &Sums) {
         other.0.iter().for_each(|((row, what), &sum)| self.add(row, what, sum));
+        self.1 += other.1;
     }
 
     pub fn sum(&self, what: &str, is_wanted: impl Fn(&Row) -> bool) -> i64 {
