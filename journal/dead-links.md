@@ -40,11 +40,39 @@ mostly quiet links. No link is dead in either.
 | **the same, and at least three handshakes** (d44729b) | all | 0 | 0 |
 
 The last rule was made for those 4. On traffic that it had not seen, it named 1 of 383 links (`carrier` as above, seed 305),
-4 of 755 (`demo,duration=2m,seed=306`) and 0 of 879 (`nat,pps=30k,duration=2m,seed=307`). Those five were not examined. A
-likely cause is that the generator draws a route for each connection, so that one server is reached both across a quiet link and without it.
+4 of 755 (`demo,duration=2m,seed=306`) and 0 of 879 (`nat,pps=30k,duration=2m,seed=307`). The next section has the cause.
 
 The `silences` preset cuts single connections off between two taps, and the link is named whenever nothing else crosses
 it for 4 s: 39 of 77 links with `scale=0.3,taps=14,seed=302`, each with loss there. The headers are those of a dead link under one transfer.
+
+## Receivers that fail anyway
+Plain `crosstap demo` named a link twice, and seeds 2 to 9 named 4 of 4,384. In all five the witness was one popular server, which
+is reached both across the quiet link and without it, and leaves some handshakes unanswered all the time.
+
+| rule | of those five, still named |
+|---|--:|
+| a failed handshake that both taps showed is proof of life | 1 |
+| the same, unless the link is also used the other way | 5 |
+| **handshakes count only after a crossing, and not for a receiver that was failing in the 64 s before it** | 1 |
+
+A compact entry keeps one TTL, so it cannot say which way a SYN went, and all five links are used both ways. The first rule would
+therefore take the SYNs that cross a link one way as proof that the SYN-ACKs' way works, and hide a link that is dead in one direction.
+Both rivals are in `experiments/dead-link-rules/shared-seconds.patch`, for d9081b6; `TWO=1` selects the first. They leave out lone SYNs.
+The chosen rule is in the report alone, so it costs the tracker nothing and holds for sinks that are already written.
+
+On seeds that it had not seen, with the same sinks read before and after, it halves the false alarms and does not end them: from 4 to 2 of
+10,734 links (`demo`, seeds 501 to 520). Neither named any of 3,790 links in `carrier` and `nat` as above, seeds 521 to 523. The two were not
+examined. The price is that handshakes no longer name a link whose sampled receivers were all failing at its near tap before it died.
+
+## Links and the total
+With tap outages, `--by link` summed to 2,864 and `--by total` to 2,916 (`carrier,pps=20k,duration=150s,taps=14`, three outages), and across an
+upgrade to 525 and 472. Links hold back up to three losses at a line, and the total does not. So loss from before a gap was booked in the
+period that is left out, and loss from within it in a later one that counts. Now a period that is left out holds nothing back, and books
+what the one before held back as whole. The outage run then gave 2,916 for both. The upgrade was not run again.
+
+One difference stays. A short connection's booking is replaced as a whole, so a gap takes its earlier traffic out of the total, but
+not out of its links. With that replacement switched off, the sums were equal on 20 of 20 seeds with gaps at all taps. With it, links had
+10% to 145% more on the six of those that were run, whose traffic is mostly young connections. Taking it back would need each link's packets in the baseline.
 
 ## With real TCP
 `crates/cli/tests/cluster/links` starts all faults at once, each under one transfer and under short connections. In nine

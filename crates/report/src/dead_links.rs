@@ -12,6 +12,7 @@ use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDL
 
 use crate::Query;
 use crate::text::Value;
+use crate::witnesses::Witnesses;
 
 /// How far before a report's range the summaries are read, to learn the links and what had died already.
 pub const LOOK_BACK_MINUTES: u64 = 15;
@@ -120,7 +121,7 @@ impl DeadLinkFinder {
             let crossed = onward.carried_seconds | crossed.remove(&tap).unwrap_or(0);
             self.beyond.entry(name(tap)).or_default().add(
                 minute,
-                &Evidence { crossed, handshakes: vec![onward.unheard], ..Evidence::default() },
+                &Evidence { crossed, unheard: onward.unheard, ..Evidence::default() },
                 DEAD_SECONDS_BEHIND_A_TAP,
             );
         }
@@ -190,10 +191,11 @@ impl Link {
         // A handshake that the downstream tap showed too was stopped further on.
         let stopped_here = |&(hash, seen): &(AddressHash, Seen)| {
             let further = down.stopped.seconds_of(hash).filter(|_| known.contains(&hash))?;
-            Some(Seen { seconds: seen.seconds & !further & !missing, ..seen })
+            Some((hash, Seen { seconds: seen.seconds & !further & !missing, ..seen }))
         };
         let evidence = Evidence {
             handshakes: up.stopped.entries().iter().filter_map(stopped_here).collect(),
+            unheard: Seen::default(),
             crossed: stats.crossed_seconds,
             stopped: stats.stopped_seconds & !missing,
             delivered: seconds_of(&up.delivered, |hash| known.contains(&hash)) & !missing,
@@ -219,7 +221,9 @@ struct Evidence {
     delivered: u64,
     bypassed: u64,
     /// Those that were stopped, by receiver.
-    handshakes: Vec<Seen>,
+    handshakes: Vec<(AddressHash, Seen)>,
+    /// Behind a tap, where no receivers are known: the SYN-ACKs that did not arrive.
+    unheard: Seen,
     stopped_directions: u64,
     bypassed_directions: u64,
     stopped_since_us: Option<u64>,
@@ -230,6 +234,7 @@ struct Watch {
     /// Since when, and until when.
     spells: Vec<(u64, Option<u64>)>,
     silence: Silence,
+    witnesses: Witnesses,
 }
 
 /// What has happened since a packet last crossed.
@@ -253,7 +258,10 @@ impl Watch {
         for second in 0..MINUTE_US / SECOND_US {
             let (now_us, has) =
                 (minute * MINUTE_US + second * SECOND_US, |seconds: u64| seconds >> second & 1 == 1);
+            let stopped_now = evidence.handshakes.iter().filter(|(_, seen)| has(seen.seconds));
+            self.witnesses.begin_second(stopped_now.clone().map(|(receiver, _)| *receiver));
             if has(evidence.crossed) {
+                self.witnesses.note_crossing(self.silence.is_dead);
                 self.revive(now_us);
                 (self.silence, is_counted) = (Silence { start_us: now_us, ..Silence::default() }, false);
                 continue;
@@ -270,8 +278,10 @@ impl Watch {
                     .saturating_add(count(evidence.bypassed, evidence.bypassed_directions));
             }
             silence.is_delivered |= has(evidence.delivered);
-            let stopped_now = evidence.handshakes.iter().filter(|seen| has(seen.seconds));
-            let handshakes = stopped_now.fold(0, |all, seen| all | seen.connections);
+            let unheard = if has(evidence.unheard.seconds) { evidence.unheard.connections } else { 0 };
+            let handshakes = stopped_now
+                .filter(|(receiver, _)| self.witnesses.includes(*receiver))
+                .fold(unheard, |all, (_, seen)| all | seen.connections);
             if silence.gets_round() {
                 if has(evidence.delivered | evidence.bypassed) {
                     self.revive(now_us);

@@ -285,6 +285,29 @@ fn two_failed_handshakes_do_not_make_a_quiet_link_dead() {
 }
 
 #[test]
+fn handshakes_that_failed_while_a_link_worked_do_not_make_it_dead_when_it_is_quiet() {
+    let mut captures = Captures::new();
+    captures.attempts(10..200, SERVER, Routes { c2s: &["a"], s2c: &[] });
+    assert_eq!(captures.requests(40..45, OUT).requests(100..105, OUT).dead_links(), NONE);
+    captures.transfer(110..124, BACK).stall(125, &["a"], 14);
+    assert_eq!(captures.dead_links(), ["a>b 02:05-"]);
+}
+
+#[test]
+fn a_link_that_dies_again_is_named_again() {
+    let (mut captures, cut) = (Captures::new(), Routes { c2s: &["a"], s2c: &[] });
+    captures.requests(30..95, OUT).attempts(95..110, SERVER, cut);
+    assert_eq!(captures.requests(120..125, OUT).attempts(125..140, SERVER, cut).dead_links(), ["a>b 02:05-"]);
+}
+
+#[test]
+fn a_link_that_is_dead_one_way_is_named_although_handshakes_cross_it_the_other_way() {
+    let (mut captures, routes) = (Captures::new(), Routes { c2s: &["b", "a"], s2c: &["a", "b"] });
+    captures.requests(30..95, routes).attempts(95..140, SERVER, Routes { s2c: &["a"], ..routes });
+    assert_eq!(captures.dead_links(), ["a>b 01:35-"]);
+}
+
+#[test]
 fn a_server_that_dies_behind_a_link_does_not_make_it_dead() {
     let mut captures = Captures::new();
     assert_eq!(
