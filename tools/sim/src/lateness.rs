@@ -122,6 +122,17 @@ mod tests {
     }
 
     #[test]
+    fn a_deadline_begins_on_time_though_one_node_hears_the_taps_late() {
+        for kind in [Kind::Pause, Kind::Isolate, Kind::CutFromTaps, Kind::CutFromOneTap] {
+            for (at, length) in [(20, 2), (16, 8), (14, 12)] {
+                let mut scenario = scenario(&[(kind, at, length), (Kind::SinkOutage, 25, 25)]);
+                scenario.faults[0].node = Some(1);
+                assert!(late_records(&scenario, since_last_packet).0 > 100);
+            }
+        }
+    }
+
+    #[test]
     fn the_count_outlasts_the_taps_and_every_node() {
         let faults = [(Kind::SinkOutage, 10, 120), (Kind::PowerCut, 80, 5)];
         let (late, all) = late_records(&scenario(&faults), since_last_packet);

@@ -31,6 +31,9 @@ pub(super) struct LagTracker {
     present: Option<Observation>,
     /// The progress of the slowest live tap, in ascending order.
     passes: VecDeque<Pass>,
+    /// Whether a shard had gone further than this node had heard at the last review. Other nodes then hear a tap
+    /// that this one does not.
+    is_outrun: bool,
 }
 
 /// A capture time, and when this node learnt of it.
@@ -50,8 +53,8 @@ impl Observation {
 /// Every live tap had passed a capture time, or had been given up on.
 struct Pass {
     observation: Observation,
-    /// Whether the node was already listening before this pass. If not, earlier capture time may have been
-    /// passed sooner than this.
+    /// Whether the node was listening before this pass, and had no sign that others heard more. If not, earlier
+    /// capture time may have been passed sooner than this.
     witnessed: bool,
     /// Whether some tap was still capturing, so that the observation shows how far behind the taps run.
     is_running: bool,
@@ -110,6 +113,7 @@ impl LagTracker {
             out_of_touch_at: SteadyTime::ZERO,
             present: None,
             passes,
+            is_outrun: false,
         }
     }
 
@@ -208,7 +212,7 @@ impl LagTracker {
         let (lowest_us, highest_us) = (cluster.lowest_position_us(), cluster.highest_position_us());
         let open: Vec<_> = (0..self.taps.len()).filter(|&id| !cluster.taps[id].is_over(lowest_us)).collect();
         self.present = self.find_present(cluster, &open, highest_us, now);
-        self.note_pass(cluster, now);
+        self.note_pass(cluster, highest_us, now);
         open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now)).collect()
     }
 
@@ -231,7 +235,7 @@ impl LagTracker {
         heard.or(self.present).or((position_us > 0).then(|| observation(position_us)))
     }
 
-    fn note_pass(&mut self, cluster: &ClusterState, now: SteadyTime) {
+    fn note_pass(&mut self, cluster: &ClusterState, position_us: u64, now: SteadyTime) {
         let Some(present) = self.present else { return };
         let awaited = self.taps.iter().zip(cluster.taps.iter()).filter(|(lag, tap)| {
             tap.until_us.is_none() && !lag.has_ended() && tap.feed.is_none_or(|feed| feed.live)
@@ -241,13 +245,16 @@ impl LagTracker {
         };
         let slowest_us = awaited.map(reach_us).min();
         let capture_us = slowest_us.unwrap_or(present.advanced_to(now));
+        let was_outrun = std::mem::replace(&mut self.is_outrun, capture_us < position_us);
         if capture_us > self.passes.back().map_or(0, |pass| pass.observation.capture_us) {
             let observation = Observation { capture_us, at: now };
-            self.passes.push_back(Pass {
-                observation,
-                witnessed: self.has_heard(now),
-                is_running: slowest_us.is_some(),
-            });
+            let (witnessed, is_running) = (self.is_settled(now) && !was_outrun, slowest_us.is_some());
+            // Heartbeats that waited for this node showed the taps further behind than they were.
+            let is_stale = |pass: &mut Pass| {
+                is_running && !witnessed && !pass.witnessed && pass.observation.advanced_to(now) < capture_us
+            };
+            while self.passes.pop_back_if(is_stale).is_some() {}
+            self.passes.push_back(Pass { observation, witnessed, is_running });
             self.passes.drain(..self.passes.len().saturating_sub(PASSES_KEPT));
         }
     }

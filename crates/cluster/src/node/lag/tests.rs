@@ -173,3 +173,21 @@ fn a_pause_of_the_node_extends_no_deadline() {
     node.listen(5, Some(0));
     assert_eq!(node.lags.delay_us(OFFSET_US + 15 * SECOND, node.now), 40 * SECOND);
 }
+
+#[test]
+fn a_deadline_waits_for_a_silent_tap_only_if_no_shard_has_gone_on() {
+    let delay_s = |others_hear_it: bool| {
+        let mut listener = Listener::new();
+        let last_seen_us = listener.present_us() + SECOND;
+        listener.listen(5, None);
+        if others_hear_it {
+            let taps = listener.cluster.taps.clone();
+            listener.cluster = ClusterState::sample(&[OFFSET_US, listener.present_us()]);
+            listener.cluster.taps = taps;
+        }
+        listener.listen(5, None);
+        listener.listen(1, Some(0));
+        listener.lags.delay_us(last_seen_us, listener.now) / SECOND
+    };
+    assert_eq!([delay_s(false), delay_s(true)], [0, 10]);
+}
