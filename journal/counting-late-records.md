@@ -27,3 +27,19 @@ Overdue records are a gauge apart from the counter of late ones. A file that see
 ## How it is tested
 `sim/src/lateness.rs` holds the count and the worst delay against the times at which files reached the sink, to within 0.75 s of delay, through outages
 of the sink and of all nodes. Random seeds check only that nothing is undercounted, and only where no fault can delay a tap.
+
+## A node that hears late
+Each node dated deadlines by when it heard the taps itself. So one that was paused, isolated or cut from a tap took its own deafness for the tap's
+silence. In the simulator, one of three nodes had such a fault for 12 s, and the sink was then down for 25 s:
+
+| Fault | Late in the sink | `status` before | `status` now |
+|---|--:|--:|--:|
+| Paused | 443 | 401 | 442 |
+| Isolated | 437 | 380 | 434 |
+| Cut from one tap, or all | 420 | 355 | 407 |
+
+A node now doubts what it hears if it has just lacked a leader, or if some shard is further on than the watermarks that it knows. It then works back from
+the present lag, as a node that has just started does, which errs towards late. That alone left the pause as it was: the node woke to old heartbeats, and
+worked back from those. So a fresher watermark replaces the doubted ones before it.
+
+If all nodes hear late alike, as on a starved machine, none has a sign of it, and the count is still too low.

@@ -1,6 +1,55 @@
 # Results of the fault test
 
-Every scenario, as last run in full. [`tools/faults`](../tools/faults/README.md) has the method.
+[`tools/faults`](../tools/faults/README.md) has the method. The latest runs come first, and then every scenario's figures from an earlier one.
+
+## The latest runs
+
+All were on one 32-core virtual machine that was busy with other work. None of them passed in full.
+
+| Run | Build | Load average | Passed |
+|---|---|---|---|
+| 1 | before agents sent the heartbeat [after the batch](tighter-checks.md#found) | not noted | 69 of 75 |
+| 2 | 606040e | 330 to 475 | 59 of 75 |
+| 3 | d9081b6, `--jobs 16` | 26 to 170, median 54 | 74 of 75 |
+| 4 | d9081b6 with the [fix for a node that hears late](counting-late-records.md#a-node-that-hears-late); only 16 scenarios with outages or waits | 36 to 51 in two samples | 15 of 16 |
+
+| Run | Scenario | Failed |
+|---|---|---|
+| 1 | `site-20s-follower`, `series-leader` | `Failover`: 4.05 and 4.50 s |
+| 1 | `tap-stalled-45s`, `site-away-leader`, `site-away-follower` | `Status`: 428, 640 and 660 late records too few, since watermarks were heard a batch late |
+| 1 | `sink-unmounted` | `Status`: 21,741 late for at least 21,900 |
+| 2 | `pause-leader-2s`, `cut-site` | `Failover`: 4.9 and 4.2 s |
+| 2 | `slow-disk-owner`, `slow-disk-leader`, `stuck-disk-leader`, `kill-all-and-roll-back` | `Deadline`: 1,015, 1,006, 10,392 and 9,678 records |
+| 2 | `empty-disk`, `rolled-back-disk`, `damaged-pieces`, `damaged-log`, `other-sink`, `tap-3s-late-kill-leader` | `Failover`: 8.7, 8.8, 6.1, 8.3, 11.4 and 9.8 s. `Deadline`: 268, 88, 22, 1,040, 1,046 and 475 records |
+| 2 | `tap-stalled-45s` | `Deadline`: 382 records. `SummaryDeadline` |
+| 2 | `sink-unmounted` | `Status`: 37,717 late for at least 37,755. `Failover`: 22.6 s. `Deadline`: 14,829 records. `SummaryDeadline` |
+| 2 | `outbox-full` | `Status`: 330,871 late for at least 388,592 |
+| 2 | `both-copies-lost` | `PartialHasCause`: 571 times. `GapIsMarked`: 2,126 times |
+| 3 | `tap-stalled-45s` | `Status`: 27,023 late for at most 26,584 |
+| 4 | `sink-outage` | `Status`: 19,428 late for at least 21,134 |
+
+Only the logs of runs 1 and 2 are left: the evidence of run 2 was deleted unread. Its missed times are put down to the load, which is not proven.
+No check was changed for what follows, so each of these can come again.
+
+**`both-copies-lost`.** A shard's ack states are in its deltas, and are lost with them. If its owner dies after a commit and before the taps have
+the acks, the abandoned shard refuses slices that it had counted. The taps spool them, and the checker takes that for a gap which the commit's
+records should name. Those records had the packets in view, and `WholeIsRight` held. In the simulator, 3 of 200 moments of death, 10 ms apart, gave
+such refusals with no gap. Its checker allows them, and the fault test's does not. To answer "counted" would keep packets out of the spool whose
+connections are lost. But "refused" is not exact either: summaries, and records that were closed early, may hold the same packets.
+
+**`sink-outage` in run 4: the watcher is wrong.** Five files with 2,916 records were stored just before the S3 server was paused at 22.01 s, and the
+outbox was empty at 22.37 s. The watcher had not listed them yet, and dated them 47.04 s. Without them, the count in `status` is within the bounds.
+
+**`sink-unmounted`** hides the sink from the watcher in the same way. Run 1 fits that, with a worst delay about 2 s above that of runs that passed,
+but it also had the late heartbeats. In run 2 a node may have heard the taps late. Neither can be confirmed now.
+
+**`outbox-full` is not explained.** The count is short by about 3 s of records. Nodes that heard the taps late would do that, and so would a starved watcher.
+
+**`tap-stalled-45s` in run 3** is the [known race](tighter-checks.md#what-still-fails) from its other side. The agent made a batch in the very microsecond
+of the note, before it was stopped. The checker took the batch as unheard, and `status` counted 439 more late records, which is one batch's worth.
+
+**Simulator seeds 4,000,957 and 4,001,513 still fail** as `Late`, with delays of 18.2 and 14.3 s. Their nodes have under 5 kB for a commit, and catch up
+after an outage of 24 or 28 s with one commit after another, 0.1 to 0.2 s each.
 
 ## On one machine
 
