@@ -80,3 +80,45 @@ probably because the shell that had started the test ended and its process group
 they allow a gap and never demand one. Played once more in a session of its own, it passed with 78% of its records partial.
 
 Not tried: 140 taps, taps at the full 40 Gb/s, a SYN burst during the cut, or a sink inside the absent site.
+
+## Again at 24b4a45
+
+The spool now kept everything, and no healthy node was fenced. Catching up was slower, and one column turned out to depend on the time of day.
+
+The method was the same, but nodes and tap machines had 6 cores, and the profile had `duration=100s,silent=160k`: 10,975,751,691 packets in
+52,249,137 records, 2,031,384 of them later pieces. So the times cannot be compared with those above. Each run was made once.
+
+| | Fault | Not counted | Partial | Worst delay, s | Late by the sink | Late by `status` | Last late record after the wait, s |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 9 | None | 0 | 89 | 25.3 | 0 | 0 | |
+| 10 | B for 50 s | 1,768,730,372 | 41,833,208 | 53.1 | 9,698,323 | 9,698,323 | 15.5 |
+| 11 | A, with the leader, for 20 s | 0 | 89 | 48.1 | 8,652,678 | 8,632,912 | 17.8 |
+| 12 | Power loss. **Void:** by mistake the check stopped all nodes in the middle | | | | | | |
+
+- In runs 9 to 11 every counted packet was in the sink once, and no record twice. Run 11 had run 9's records in every column.
+- `analyze` read exactly the packets that were not counted from the spools. 5,336,512 of them had overflowed a buffer, and the rest were refused.
+- `report`'s connections and packets, used and left out together, were the records' sums in all three. In runs 9 and 11 so were its loss, handshake and
+  path counts, and those reports' totals were equal. `handshake_retries` was checked only as part of all retransmissions.
+  `report rtt` differed by 0.3% in `measured`. The runs began at different seconds of a minute, which may explain it.
+- Only nodes that were cut off were fenced, each because "no report has come from it for failure-timeout".
+
+**Catching up passed the fault test's 12 s,** for 86,515 records in run 10 and 1,511,080 in run 11. The cause is not known.
+
+**5,051 whole records of run 10 are not in run 9.** Of them, 5,032 are first records where run 9 has a later piece with the same packets, which fits
+[the exception](../docs/promises.md#3-partial-never-silently-wrong) for hidden tries. The other 19 have the same packets too, and the six that we read differ only in `lost_between`.
+That needs no fault. With `gen` and `analyze` on `full,taps=36,packets=100,scale=0.0004,duration=25s,data=50%,loss=4%,pair-loss=20%`, one record changes
+between `start=1799139780` and `start=1799139977`, and none when the start moves by 400 s. Booking, every 10 s, adds links to a list whose order seems to break ties.
+
+**`verify --gaps` failed run 10,** on 228 of 500,896 connections. Its three examples are whole first pieces whose later packets all fell in the gap.
+Those records are right, so there the fault is `verify`'s.
+
+### Checks that became looser
+
+| Check | What it now lets through |
+|---|---|
+| Whole records, in the simulator and the fault test | After a gap at any tap, a retried handshake's record is compared only in its times, sightings and bytes. |
+| The cluster's test of an outage | A later piece of a connection that began well after the outage may be partial. |
+| The tracker's test of outages | Its floor on whole records covers fewer of them. |
+| Memory after a burst | It is looked at after 150 s, and no longer after 60 s. |
+| The accuracy score | Null `reordered` is neither counted nor limited, so all nulls would score no error. |
+| `verify` | Any number of connections may count twice if their first sighted packet is a repeated SYN, at any time in a run. Run 9 passed with 0.156% too many. |
