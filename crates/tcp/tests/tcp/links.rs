@@ -76,6 +76,21 @@ fn a_link_without_loss_is_not_named() {
 }
 
 #[test]
+fn of_two_links_with_equal_loss_the_first_is_named_whenever_they_were_booked() {
+    // Five at a time, since the last few losses of a flowing direction wait for the next booking.
+    let lose = |ms: f64, first: u32, reached: &[TapId]| -> Vec<Sighting> {
+        let flight =
+            |ms: f64, taps| (0..5).flat_map(move |at| through(sent(ms + f64::from(at), first + at), taps));
+        flight(ms, reached).chain(flight(ms + 800.0, &[C, D])).chain([ack(ms + 850.0, first + 5)]).collect()
+    };
+    let periods = [[start(&[C, D]), lose(1_050.0, 10, &[C])].concat(), lose(2_050.0, 15, &[])];
+    for periods in [&periods[..], &[periods.concat()]] {
+        let direction = book(Side::Low, periods).1.c2s;
+        assert_eq!((direction.lost_between_taps, direction.lost_between), (Some(10), Some((A, C))));
+    }
+}
+
+#[test]
 fn each_of_two_links_has_its_own_packets_and_loss() {
     let lossy = [
         through(sent(1_050.0, 10), &[]),

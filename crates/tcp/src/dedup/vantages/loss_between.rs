@@ -83,7 +83,10 @@ impl Vantages {
     /// `None` unless the direction has crossed two taps in series. `ack` is the receiver's acknowledgement.
     pub fn loss_between(&self, ack: Option<SeqNumber>) -> Option<LossBetweenTaps> {
         let losses = self.losses(ack);
-        let &(worst, most) = losses.iter().rev().max_by_key(|(_, lost)| lost)?;
+        // Of equals, the one nearest the sender. The list's own order would depend on when the links were booked.
+        let place = |link: Link| self.neighbours().position(|(up, down)| (up.tap, down.tap) == link);
+        let rank = |&&(link, lost): &&(Link, u32)| (Reverse(lost), place(link).unwrap_or(usize::MAX), link);
+        let &(worst, most) = losses.iter().min_by_key(rank)?;
         let lost = losses.iter().fold(0, |sum: u32, &(_, lost)| sum.saturating_add(lost));
         Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst) })
     }
