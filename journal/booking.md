@@ -137,3 +137,13 @@ A late answer counts only if data or a FIN follows, as in the joined row.
 
 Every planned run in `conntrack`'s tests holds the bookings' totals against the records', through random failovers and eviction.
 `booking.rs` also runs harsh traffic under two random plans of steps, shards and restores, and compares every row and minute.
+
+## On an idle machine
+
+Three runs of `bench` each, in turn, on an idle EPYC gave 4.48, 4.57 and 4.61 M packets per CPU-second at 0d5078f, and 4.28, 4.43 and
+4.06 M at 24b4a45: 6% less, where 5% was allowed. Resident memory was 466 to 494 B a connection before and 606 to 642 B after: 28% more,
+where 15% was allowed.
+
+Booking also leaked into a record. `lost_between` broke ties by the order of a list to which booking appends, so the same traffic,
+started 197 s later, named another link in 1 of 106,025 records. A comparison of two runs on separate machines showed it. Ties now go to the link
+nearest the sender.

@@ -124,3 +124,9 @@ everything that had not been synced. Every check held. Speeds vary between such 
 | n2 hears nobody | 2.9 | 21.8 |
 | Power loss on all nodes for 10 s | 11.5 | 31.8 |
 | n1 destroyed | 2.0 | 21.5 |
+
+## The whole suite at 9110214
+
+One run with `--jobs 20`, on a 32-core machine whose load fell from about 25 to 10, passed 74 of 75 scenarios. `tap-stalled-45s` failed
+`Deadline` for 353 records and `SummaryDeadline` 364 times. The records shown ended just before the stall, as in
+[the earlier failure](giving-up-on-a-tap.md).

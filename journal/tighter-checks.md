@@ -19,6 +19,11 @@ nothing in one SYN says that it is a retry. At first that record was checked onl
 excused it. Now a try of that connection must have fallen into its own tap's gap, and the record must equal, in every column, that
 of a fault-free run with no resume window. Its later pieces must equal the usual reference's but for `resumed_from`.
 
+A second review found that this is still not as strict as at 0d5078f. One hidden try excuses the double count although others were
+counted, and the simulator takes "hidden" from the gaps that were possible, which in a storm is the whole run. It also found that
+`agents.rs` does not check pieces of connections that began within 3 s after the outage, and that the check of bookings' totals
+shares `Outcome::followed_by` with the code that it checks.
+
 ## Found
 
 | By | Fault |
