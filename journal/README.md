@@ -11,6 +11,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [The main job](main-job.md) | Steer by acknowledged packets per CPU-second of the whole system. The target is 7 M; the baseline is f8d0d2a. |
 | [Layout](layout.md) | The crates and the vocabulary, with the old words that these entries use. |
 | [Benchmark method](benchmark-method.md) | `bench` runs a hundredth of full load, paced, because running flat out flatters it. |
+| [Compiler flags and the idle cost](flags-and-idle-cost.md) | Keep thin LTO and the timers: neither change gained anything. |
 | [Traffic generator](traffic-generator.md) | A connection is a pure function of the seed, so 140 taps agree without talking. |
 | [Checking against the truth](checking-against-the-truth.md) | Check each connection, exactly, with `partial` excusing as little as it can. |
 
@@ -25,10 +26,16 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Unreadable captures](unreadable-captures.md) | Look into skipped frames until the first TCP segment, and fail if they may hide some. |
 | [Grouping files](grouping-files.md) | Files are one tap if their names differ only in numbers and their times follow each other. |
 | [Clock offsets](clock-offsets.md) | Bound the offset between files by cause and effect, and correct it. |
-| [Live capture](live-capture.md) | Take the watermark from the rings' own state, not from the clock. |
+| [Live capture](live-capture.md) | Take the watermark from the rings' own state, not from the clock. How far a card's counters can be trusted. |
+| [Dark mirrors](dark-mirrors.md) | A tap is dark if many open connections fall silent at once, and holds its watermark until it knows. |
 | [The tap agent](tap-agent.md) | A thread for each job that can block; links pull; no batch before a node's clock is heard. |
 | [Grouping at the tap](grouping-at-the-tap.md) | Code each packet at once into its connection's run, and sort runs by shard when sealing. |
+| [Folding fast](folding-fast.md) | Parse by shuffles, judge sixteen packets at a time by the reference's own rule, and seal between rounds of capture. 0.7 of the old cost, not 0.5. |
+| [SYNs at the tap](syns-at-the-tap.md) | Folding forgets a window's first SYN or RST, so it needs no direction. A fifth less time, where half was the aim. |
+| [The open batch](open-batch.md) | A step that outgrows its room is coded in parts, which are joined when it ends. |
 | [Slice codec](slice-codec.md) | Byte fields behind a one-byte control, in batches of 250 ms, against varints, columns and bit fields. |
+| [Coding stretches](coding-stretches.md) | Eight lanes of whole bytes an item, and a table of stretches that a node adds up, against bit fields and a list of layouts. |
+| [Layouts for lanes](slice-layouts.md) | Numbered layouts of bit widths: 14% fewer bytes for 1.7 ns. A stream of bits was too slow. |
 
 ## One connection
 
@@ -37,12 +44,15 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Closing rule](closing-rule.md) | One idle timeout of 18 s closes every record. A longer silence splits a connection. |
 | [Connection state](connection-state.md) | A 36-byte form for handshakes, which the full state wraps, and a short cut for ordinary packets. |
 | [Telling copies](telling-copies.md) | Sequence state for each tap, against a table of packet fingerprints. |
+| [Queues and handovers](queues-and-handovers.md) | A copy at the next tap has no time limit. What each rule for copies is worth. |
 | [Joining on evidence](joining-on-evidence.md) | A segment joins a connection on evidence. Nearness alone makes the records ambiguous. |
 | [Shifted sequence numbers](shifted-sequence-numbers.md) | Translate a middlebox's second numbering into the first. |
 | [Timing round trips](timing-round-trips.md) | Only a prompt answer times a round trip. |
+| [Folding](folding.md) | A stretch keeps its first segment whole and ends at a pause, against lossless coding and against longer stretches. |
+| [Milestones](milestones.md) | A handshake's last steps and FINs get a fast path: a fifth less for a short connection. Compiling that path for each kind of item did not pay. |
 | [Differential test](differential-test.md) | The fast path shares its rules with the general path, and a test compares them after each packet. |
 | [Dormant connections](dormant-connections.md) | Remember a silent connection compactly, and rewrite it in deltas, against an archive each minute. |
-| [Dead links](dead-links.md) | Name a link from retransmissions and handshakes that stop at its near tap. |
+| [Dead links](dead-links.md) | Name a link only when transfers to three receivers stop on it together. What handshakes as evidence cost, and what was deleted. |
 | [Fresh captures](fresh-captures.md) | What captures that nothing was tuned to broke, what was fixed, and what still fails. |
 | [Public captures](public-captures.md) | Each disagreement with tshark, and which side is right. |
 
@@ -53,11 +63,14 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Connection tables](connection-tables.md) | Dense pages with a time bound each and our own index, against Swiss tables with timers. |
 | [Eviction filter](eviction-filter.md) | Remember evicted keys in generations of Bloom filters. |
 | [Partial records](partial-records.md) | Keep one gap for each tap, and pass doubt between connections on a key only on contact. |
-| [The scope of partial](scope-of-partial.md) | Reports use what whole taps saw, and bound what a missing tap leaves open. |
-| [Booking](booking.md) | Every 10 s, book the difference between two records of a connection. |
-| [Commit deltas](commit-deltas.md) | Every 2 s, write each changed connection whole and uncompressed. |
+| [Slow retries](slow-retries.md) | Limit a back-off to 280 s, and mark what begins that soon after a gap in a way that reports ignore. |
+| [The scope of partial](scope-of-partial.md) | Reports use what whole taps saw, give no rate from a biased remainder, and bound what a missing tap leaves open. |
+| [Booking](booking.md) | Every 10 s, book the difference between two records of a connection. Count it once, 8 s after it began. |
+| [Commit deltas](commit-deltas.md) | Every 2 s, write the numbers that changed in each connection. Shards take turns at writing them whole, every 16 s. |
+| [Resident memory](resident-memory.md) | Even out the commits, give the allocator smaller pages, hold less in flight, and let shards lend each other memory. Packing silent connections lost. |
 | [The nodes' CPU time](node-cpu-time.md) | Decode by table, and sort keys by shape. The aim of 70 ns a packet is missed, with no hot spot left. |
-| [Analyze](analyze.md) | Cut files into rounds by count, and give the tracker packets, not slices. |
+| [Analyze](analyze.md) | Fold files as a tap does, cut them into rounds by size, and give the tracker runs, not slices. |
+| [Many files](many-files.md) | Look at small files whole, since looking at less loses findings, and let that be their only reading. |
 
 ## The cluster
 
@@ -65,15 +78,22 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 |---|---|
 | [Ack after commit](ack-after-commit.md) | The tap's buffer is the second copy. A replicated packet log was built, and lost. |
 | [Commits and failover](commit-and-failover.md) | A commit is accepted whole in its node's epoch. Overload makes the cluster lag, and pieces are read back in turn. |
+| [Recovery on full links](recovery-traffic.md) | Blame a node only if others do better; move shards along their second copies; send copies in stripes. |
+| [Long batches](long-batches.md) | Batches of 2 s, each committed at once. Committing state less often than records was built, and lost. |
 | [Giving up on a tap](giving-up-on-a-tap.md) | The leader gives up, when most nodes agree that the tap is `max-lag` behind or its agent is dead. |
+| [Exporting early](early-exports.md) | Wait with a silent tap's packets, but export records as they stand after 25 s. |
+| [Catching up](catching-up.md) | Keep commits to a second after a wait, since a due record waits for two of them. |
+| [Taps that come and go](taps-that-come-and-go.md) | Each shard leaves a gap where it starts or stops counting a tap. |
 | [Control plane](control-plane.md) | Raft's timers and links for a new leader in about 1.5 s, and a log in one file. |
 | [Boot rule](boot-rule.md) | Every restarted voter is suspect until the others tell it what it may have forgotten. |
 | [Commands apply once](commands-apply-once.md) | Each command names the state that it was made for. |
 | [Copies in two sites](copies-in-two-sites.md) | A commit needs its copies in two sites, not on any two disks. |
 | [Ledger versions](ledger-versions.md) | Keep the old rules frozen, and upgrade at the log's first new entry. |
+| [One version for the wire](wire-version.md) | It ends in a digest of every message's layout, so it cannot be forgotten. |
 | [Changing settings](changing-settings.md) | Timeouts change at one capture time for all shards. |
 | [Wrong clocks](wrong-clocks.md) | All hosts' clocks vote, and a tie goes to the earlier time. |
 | [Panics](panics.md) | A panic in the analysis stops its shard, and any other ends the process. |
+| [A queue for log lines](log-queue.md) | A thread of its own writes a server's log, so a slow disk or reader stalls no answer. |
 | [Memory through a failover](memory-through-a-failover.md) | Why survivors passed their budget, and what keeps them within it. |
 | [Counting late records](counting-late-records.md) | A commit stores when its records' deadlines began, so any node can count them. |
 
@@ -82,8 +102,10 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | Entry | Decided |
 |---|---|
 | [Parquet encoding](parquet-encoding.md) | Encode page bodies ourselves, and leave headers and footer to the library. |
+| [Connections without data](lone-syns.md) | Keep the brief ones in a log of columns, and export all in batches of one shape. |
 | [Summaries](summaries.md) | Each commit writes sums by minute, and roll-ups merge them without a lock. |
 | [One row for a connection](one-row-for-a-connection.md) | How `records` and the views join a connection's pieces. |
+| [The console's search](console-search.md) | Join on the server, and search by what reports count; fall back to records when that takes too long. |
 | [Sink marker](sink-marker.md) | A marker file tells a sink from its bare mount point. |
 | [Sink checks](sink-checks.md) | A checksum for each column chunk; files know their path and their counterparts. |
 | [Outbox backlog](outbox-backlog.md) | Uploads adapt to the link, so that a backlog drains. |
@@ -96,6 +118,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Simulator](simulator.md) | Drive the real logic on a simulated clock with a model of Raft, and prove the checkers with planted bugs. |
 | [Fault test](fault-test-findings.md) | Judge real processes from the taps' own histories; the bugs that this found. |
 | [Tighter checks](tighter-checks.md) | Where the checkers were too loose, and what they found afterwards. |
+| [Restored checks](restored-checks.md) | Each check that had become weaker than the brief, what it is now, and what it found. |
 | [Site cut](site-cut.md) | An independent check on separate machines: nothing is lost, but waiting makes records late. |
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache. |
 | [Bursts and hot spots](bursts-and-hot-spots.md) | Keep freed memory only while the budget has room; results of a SYN burst, a NAT and one 40 Gb/s connection. |
@@ -105,7 +128,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | Entry | Holds |
 |---|---|
 | [Accuracy](accuracy-results.md) | Every scenario, beside tshark and tcptrace |
-| [Speed and memory](performance-results.md) | The runs up to the first release |
+| [Speed and memory](performance-results.md) | The runs before the manual's |
 | [Fault test](fault-test-results.md) | Failover time and worst delay for every fault |
 
 ## Experiments
@@ -119,11 +142,21 @@ nobody updates. Build an experiment at the commit that last changed it:
 |---|---|
 | `booking` | [Booking](booking.md) |
 | `dead-link-rules` | [Dead links](dead-links.md) |
+| `dark-rules.rs` | [Dark mirrors](dark-mirrors.md) |
 | `dormant-archives.patch` | [Dormant connections](dormant-connections.md) |
+| `folding` | [Folding](folding.md), [milestones](milestones.md) |
 | `partial-scope` | [The scope of partial](scope-of-partial.md) |
 | `copy-fingerprints` | [Telling copies](telling-copies.md) |
 | `packet-log` | [Ack after commit](ack-after-commit.md) |
+| `lone-syns` | [Connections without data](lone-syns.md) |
 | `parquet-writers` | [Parquet encoding](parquet-encoding.md) |
+| `large-blocks-apart.patch`, `little-spare-memory.patch`, `packed-connections.patch` | [Resident memory](resident-memory.md) |
+| `rare-state.patch` | [Long batches](long-batches.md) |
+| `slice-layouts.patch` | [Coding stretches](coding-stretches.md) |
+| `slice-layouts/` | [Layouts for lanes](slice-layouts.md) |
 | `slice-codecs`, `tap-encoder` | [Slice codec](slice-codec.md), [grouping at the tap](grouping-at-the-tap.md) |
+| `tap-folder` | [Folding fast](folding-fast.md) |
+| `tap-syns` | [SYNs at the tap](syns-at-the-tap.md) |
 | `tracker` | [Connection tables](connection-tables.md), [eviction filter](eviction-filter.md), [commit deltas](commit-deltas.md) |
+| `book-within-step.patch`, `group-by-first-run.patch` | [The nodes' CPU time](node-cpu-time.md#the-cost-of-a-connection) |
 | `tracker-pair` | [The nodes' CPU time](node-cpu-time.md). Its `Cargo.toml` says how to set it up |

@@ -1,6 +1,6 @@
 # Accuracy, scenario by scenario
 
-The full tables of commit 8899978, behind the [manual's totals](../docs/accuracy.md). At a857f64 the fresh captures' errors are the same but for
+The full tables of commit 8899978. The [manual's totals](../docs/accuracy.md) are of a [later set](#three-commits-on-one-new-set). At a857f64 the fresh captures' errors are the same but for
 `reorder-and-loss` (62 retransmissions), the RTT under `spraying` (94.5%) and the `lost_` columns. The altered captures' newer figures are in
 [copies](telling-copies.md#tracing-the-rest-155a91a-23943c5) and [round trips](timing-round-trips.md).
 
@@ -59,6 +59,27 @@ In `upload-through-queue` the kernel's smoothed RTT is a truth for `rtt_mean_us`
 |---|--:|--:|--:|
 | 45 with TCP timestamps | 127 ms | 108 ms | 15% |
 | 27 without, whose queue cannot be seen | 121 ms | 33 ms | 73% |
+
+## Three commits on one new set
+
+Seeds 8301 to 8303 were made after the changes to links, handovers and bookings. Two sets differ more than two commits do: the set above
+had 2,963 wrong bytes and 82 wrong reorderings. So commits are compared on the same files.
+
+| error in | truth | 0209a84 | 47afa8c | 78f12a9 |
+|---|--:|--:|--:|--:|
+| retransmissions | 21,506 | 328 | 328 | 328 |
+| reordered | 2,563 | 146 | 146 | 146 |
+| `lost_before_tap` | 9,773 | 721 | 721 | 721 |
+| `lost_between_taps` | 1,124 | 2 | 6 | 1 |
+| `lost_after_tap` | 6,193 | 420 | 365 | 360 |
+| bytes | 1.6 G | 109,242 | 109,242 | 109,242 |
+
+The nulls and the RTTs are the same in all three. The last column's [change](dead-links.md#the-second-round-say-only-what-was-seen) was
+made after looking at three directions of this set, so its two `lost_` figures are no longer untuned. In `variants` it also took
+the false loss between sprayed taps from 22 to 9. Two figures there are worse than at 0209a84: `lost_between_taps` in series, 5 for 2 of
+1,974, and with merged frames, 16 for 14.
+
+A first try made all 20 scenarios at once on three cores, and only 86% of its RTTs were close. Five at a time gave 98.7%.
 
 ## The lab captures
 

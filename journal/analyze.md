@@ -52,6 +52,88 @@ So copying into shard order, rejected above, came back. It still gains nothing o
 saves. But with an index each of a shard's packets lies on a page of its own, and the tracker returns to every key five
 times. The workers do the sorting, so the reader is no busier. Peak memory at budgets of 32 to 256 MiB did not change.
 
+## Third round: folding
+Once taps fold, `analyze` must fold alike to give the cluster's records. So it now runs the tap's own `Feed`, with a cutter of its own in
+place of the batcher (70c07c9). The tracker takes the folder's runs without the codec. That replaces the blocks of packets described above.
+
+A round must end on a line between two windows of folding, so the taps read up to a common time, which is chosen from the last round's bytes.
+A window that does not fit the memory is cut short. Then a few more segments stay whole than in a cluster. A tap without a clock folds nothing, and
+is cut at any size.
+
+User seconds on one thread of a loaded Zen 4 EPYC, medians of three:
+
+| | 9.7 M packets, 100 a connection | 4.3 M, 10 a connection | peak MB of the second |
+|---|---|---|---|
+| ea96e91 | 0.86 | 1.02 | 255 |
+| before folding (e6f4d48) | 1.16 | 1.39 | 274 |
+| folding, rounds of 4 MB | 0.99 | 1.61 | 295 |
+| a public hash for SipHash; one thread analyses a round before it reads the next | 0.93 | 1.56 | 293 |
+| **rounds of 16 MB** | **0.78** | **1.46** | 298 |
+| *not kept:* rounds of 48 MB | 0.75 | 1.43 | 340 |
+| *not kept:* rounds of 128 MB | 0.79 | 1.35 | 477 |
+| *not kept:* 16 MB, and keys not sorted by shape | 0.81 | 1.52 | 305 |
+
+With 140 files and few connections, the size made no difference to the time. So rounds grow with the connections, from 4 to 16 MiB.
+
+Folding does not pay on short connections. Little folds, and each packet still passes through its direction's entry. Beside Argus, as medians of three, on seeds not used for tuning. Cells are
+crosstap's CPU seconds, and Argus's as a multiple:
+
+| traffic | seed 4711, rounds of up to 48 MiB (412c269) | seed 5813, at 48d8e79 |
+|---|--:|--:|
+| 100 packets a connection | 0.95, 6.4x | 1.20, 6.4x |
+| 10 a connection, 100 k open | 2.23, **2.6x** | 1.97, **4.4x** |
+| 10 a connection, 300 k open | 4.11, **4.7x** | 3.81, 6.5x |
+| 2 M lone SYNs | 1.86, 12x | not run |
+
+Argus itself took 30 to 45% longer in the second series, which had other work beside it, so that series flatters the short connections.
+
+The target of 6 times is missed at 10 packets a connection. With 100 k open it allows about 2 µs a connection, and 3.3 to 4 are spent. Reading, folding and grouping take a quarter
+of that. The rest is TCP analysis, tables and export, where no function has more than 7%.
+
+One file still has one reader, which now also folds, so more threads gain less than they did: three took 0.92 s on the clock for one's 1.11, where ea96e91 took 0.76. Windows fold independently, and could go to different threads.
+Only the watch for darkness and fragments carry state across them. That was not built.
+
+Peaks with `--memory 64MiB` were 54 MB for 2 M lone SYNs, 51 MB for a clock that stands still, and 56 MB for 140 gzip files. The last was 74 MB
+while every tap kept room in each of its 64 shards' lists. A tap with a small quota now gives that back.
+
+## Fourth round: the driver
+For short connections `analyze` was still far from 6 times Argus, so we looked for what the driver itself wastes. User seconds on one thread of a busy Zen 4,
+medians of five alternating runs, and peak MB. Each row ran beside the one that it changes, and the two halves are from different commits.
+
+| | 4.3 M packets, 10 a connection | 2 M lone SYNs | 9.9 M, 100 a connection |
+|---|--:|--:|--:|
+| before | 1.45, 304 | 0.99, 314 | 0.84, 116 |
+| **the first files hold 8 MiB, not 32** (b80c110) | 1.46, 265 | 0.98, 291 | 0.86, 116 |
+| *not kept:* and the folder is emptied every 2 MiB, to stay in the cache | 1.53, 233 | 0.99, 275 | 0.92, 97 |
+| *not kept:* rounds of 8 MiB | 1.57, 252 | 0.99, 263 | 0.90, 122 |
+| with the faster SYNs of tap and tracker, and no search for equal keys in a step of one tap | 1.49, 300 | 0.72, 217 | 0.82, 126 |
+| **workers sort their own shards of a large step; no block** (7022ba8) | 1.45, 234 | 0.71, 198 | 0.85, 125 |
+| *not kept:* and rounds of 48 MiB | 1.40, 324 | 0.70, 198 | 0.79, 189 |
+
+With 16 shards in place of 64 the first column was the same, and with 256 it was 11% slower. Giving the tracker a step's keys 1,024 at a time, and laying each key's first run
+beside it ([patch](experiments/runs-in-chunks.patch)), changed the tracker's share of the profile by under 3%, and were not kept.
+
+Memory counts more than user time suggests. This virtual machine returns free memory to its host, and touching it again after a few idle seconds took 2 to 3 ms a MB:
+0.6 to 0.85 s of a 2.2 s run. Without huge pages that was 0.26 s, but user time rose by 0.1 s, and warm runs lose more.
+
+A fast path for short connections in `tcp` (1bed834) then took the first column to 1.28 s. Its profile at bc20cc6, in ms, without the first touch of memory:
+
+| TCP inference | parsing, folding and other vector code | tables | export | copies, allocator and the rest | kernel | driver |
+|--:|--:|--:|--:|--:|--:|--:|
+| 402 | 369 | 313 | 174 | 216 | 103 | 5 |
+
+No function has 5%. ea96e91 does not fold and infers less, and is still a fifth faster on this traffic.
+
+At 0737fad, on new seeds, it was 7.1, 5.6 and 5.8 times as fast as Argus on the three kinds of traffic, and 1.43 times ea96e91 on lone SYNs. So 6 times
+is still missed at 10 packets a connection, and 1.5 times on SYNs, each by under a tenth.
+
+**Not built: folding one file on several threads.** With 100 packets a connection the reader still has half of the work, so threads give at most twice the speed. Four times needs
+windows folded side by side, and the watch for darkness and the fragments joined across them, with the same result as an agent's.
+
+**A sparse capture.** 10,000 connections in 10,000 minutes make a summary file in a folder of its own for each minute, and each took three syncs: 14 s in all. Now 256 files
+or more are staged, the file system is synced, they are renamed, and it is synced again (b236d20). That took 0.67, 0.91 and 2.5 s on a busy disk, and 0.28 s in memory. One file for many
+minutes would be faster still, but changes the sink's layout and every reader.
+
 ## Memory
 Tables that kept their budgets were not enough. With `--memory 64MiB`, 32 threads and 6 M SYNs, the process reached 243 MB.
 

@@ -15,8 +15,7 @@ terms, and the totals equal the records' by construction. Lines lie on capture t
 - A connection that is booked up to date keeps two bits. Its baseline is worked out from its state at its next packet.
 - A lone SYN closes after 18 s, which is soon enough, so the sweep spares it and it is booked once, as before.
 - A compact entry has no room for a baseline. Once booked, it books each retry at once.
-- The count of a connection is corrected in its first minute until the end of the next. After that, corrections go into the present,
-  or a route change would write into the first minute of every old connection.
+- A connection is [counted once](#counting-once), and only an attempt's count is ever replaced.
 
 ## What was compared
 
@@ -108,35 +107,94 @@ Lone SYNs cannot skip the table of servers without changing `report handshakes -
 - A summary of a minute without records had no file to vouch for it. The record file's name now lists those nearby.
 - A commit has 2.5 files where it had 2, so the outbox's limit rose from 4,096 to 5,120 to last an hour as before.
 
-## Handshakes that are answered late
+## Counting once
 
-At first, a handshake that was answered after a back-off longer than the idle timeout stayed as in its first record. Since 951d4f9
-a dormant attempt remembers its handshake, path, taps and scope, and later pieces replace that count by the joined row's. Both use
-one function. The totals now equal the joined rows' for such connections. `analyze` on `silences,seed=203`:
+### The problem
 
-| | established | `inferred` | `unanswered` | `half_open` | `no_reply` | files |
-|---|--:|--:|--:|--:|--:|--:|
-| before | 66.9% | 4,960 | 34,565 | 12,509 | 34,575 | 202 |
-| after | 69.1% | 8,832 | 31,689 | 11,513 | 31,699 | 213 |
-| `records --joined` | 69.1% | 8,832 | 31,689 | 11,513 | 31,699 | |
+Up to 0209a84 a connection was counted at its first line, and three rules corrected that. A *short* one was taken back and booked anew,
+a *young* one was corrected in its first minute and an older one in the present, and a later piece *recounted* its attempt. A review
+with small captures found what they cost:
 
-Two other ways were rejected on paper. Changing the handshake alone leaves an established connection `no_reply`, and out of the
-rows of the taps that saw the answer. Always correcting the first minute makes each commit write into as many minutes as a back-off
-lasts. So the usual rule holds: after the first minute and the next, the correction goes into the present.
+| capture | 0209a84 | ee74b9d and e7603f8 |
+|---|---|---|
+| 100 clients get through 63 s after their first SYN | 17% established in their first minute, 600% two minutes later | 100% in both |
+| a SYN with data, retried and never answered | `inferred` | `unanswered` |
+| the retry at 63 s is refused; or completes without data | `unanswered`; `unanswered` | `refused`; `inferred` |
+| a download leaves tap a, and loses 60 segments three minutes later | 60 at a, and 60 at b | 0 at a, and 60 at b |
+| a spike to 150 ms, in a connection that once had 160 ms | `rtt_max_us` 21,300 | 150,000 |
+| frames of ten segments, 0.8% retransmitted | 3.6% | null |
 
-It costs a byte in every dormant entry, and about six more in an attempt's. CPU was not measured.
+### The choice
 
-## What remains wrong
+The count waits for the last line within 18.1 s of the first packet, or for the close. The connection is then at least 8 s old, and
+nearly always shows the handshake and path that its record will have. So there is nothing to correct, and a short connection is booked once
+unless it crosses a link or a minute. Those book their traffic early, and keep a baseline until they are counted.
 
-A connection that was established in its first piece keeps that piece's path. On the same seed, reports have 11,090 `one_way`
-connections where the joined rows have 9,735. Following those too would put both lists of taps into every dormant entry.
+The aim was events that are only added: attempted, established, refused. **One replacement is left**, that of an attempt which gets
+further. It always goes into the attempt's own minute and rows, so no range of minutes and no prefix of the commits has a count below zero.
+These ways round it were rejected on paper:
 
-A late answer counts only if data or a FIN follows, as in the joined row.
+| option | why not |
+|---|---|
+| Each event in the minute in which it happens | That is the 600%. |
+| Each event in the first minute, at the taps of its time, with `unanswered` as the rest | The attempt is in the row (a, none) and its success in (a, b). So a's pair stays unanswered for ever, and b has successes without attempts. Remembering the attempt's rows cures that, and is the replacement under another name. |
+| Count only final results | A dead server would show after a back-off of two minutes, not within 30 s. |
+| A late success is a new attempt | The totals would no longer be those of `records --joined`. |
+
+I had rejected the first minute before, because a commit then writes into as many minutes as a back-off lasts. That is only a few, since an established connection
+is never replaced. Traffic stays signed, because later packets do revise a cause of loss, and the sums must equal the records'.
+If two records turn out to be one connection, the older inherits the other's baseline, so no traffic is taken back. The other's count is,
+in the rare case that it had one.
+
+A record counts the retries of a handshake that succeeds as retransmissions. That change fell into the minute in which the path had healed. Moving it
+to the minute of the previous booking failed: retries span minutes, and a test got 3 and -3. Now all of an attempt's retries are in its first minute.
+
+| also new | why this way |
+|---|---|
+| A flag in each vantage says that it has shown nothing since the last booking | "Active" would not do: a sprayed direction retires and rejoins taps within a period. The flag is in a byte that each packet resets anyway. |
+| A connection keeps its period's two extremes of RTT, in 8 more bytes | Its extremes of all time cannot be reset, since sampling and the record use them. |
+| A booking notes the segments that its bytes need beyond its packets | A flag would let one connection null a carrier's rate. Counting segments exactly would cost the fast path a division, and this lower bound is too rough to divide by. |
+| A period is left out if a gap ended within a round trip and a second before it | Only the acknowledgement shows what the gap hid. |
+
+Deleted: `is_young`, `is_short`, the pairing of bookings, `Recount`'s second state with `mark_recounted`, the RTTs of a baseline, an established
+connection's opening and taps in it, the mean that stood in for a period's extremes, and `Exporter::push` with `LinkBooking::of`, which only tests used.
+**The product still grew, by about 240 lines.** The four additions above and the waiting count outweigh what went.
+
+### What it costs
+
+`tracker load` as above, ee74b9d beside its parent, three pairs on a busy machine:
+
+| | before | after |
+|---|--:|--:|
+| ns a packet | 65, 75, 78 | 70, 69, 72 |
+| peak tables | 22.54 MB | 22.37 MB |
+| deltas | 2.54 MB/s | 2.55 MB/s |
+
+So nothing was won back and nothing lost. The smaller baselines pay for the 8 bytes. A lone SYN is still one booking, made from its record
+alone as it closes, so a batch of them can be summed.
+
+Paths that change after the count are now missed. `analyze --out`, with the joined rows as the truth:
+
+| | | 0209a84 | now | joined rows |
+|---|---|--:|--:|--:|
+| `carrier,seed=7,pps=20k,duration=150s` | `one_way` | 164 | 166 | 164 |
+| | `asymmetric` | 2,869 | 2,866 | 2,869 |
+| | `measured` | 1,075 | 998 | |
+| `silences,seed=203` | `one_way` | 11,090 | 11,347 | 9,732 |
+| | `asymmetric` | 80,828 | 80,687 | 81,615 |
+
+On both, every kind of handshake is as before, and but for `midstream` equals the joined rows'. Following every `one_way` connection as well would put both lists of taps
+into its baseline and its dormant entry, and would write into the first minutes of connections that are days old.
+
+Few of these are changes of route. In a later run on that seed the report had 11,288 `one_way` and the joined rows 9,676. Of the 1,612
+between them, 1,355 began before the run, and their first piece is typically one packet that nothing answers. When the count is due, that is
+all that an untapped direction would show too. So it stays the report's definition, and its error is in the manual's accuracy page.
 
 ## How it is tested
 
 Every planned run in `conntrack`'s tests holds the bookings' totals against the records', through random failovers and eviction.
 `booking.rs` also runs harsh traffic under two random plans of steps, shards and restores, and compares every row and minute.
+No count in any of them may be below zero.
 
 ## On an idle machine
 
@@ -147,3 +205,7 @@ where 15% was allowed.
 Booking also leaked into a record. `lost_between` broke ties by the order of a list to which booking appends, so the same traffic,
 started 197 s later, named another link in 1 of 106,025 records. A comparison of two runs on separate machines showed it. Ties now go to the link
 nearest the sender.
+
+It leaked a second time. Booking a loss made an entry for its link, and `lost_between_taps` was 0 with any entry and null without. So a
+direction whose taps later proved parallel depended on whether a line had passed. Shifting 3,000 seeds of random traffic in time did not
+find it, and a test that was written from the code did. The record now ignores entries that only a booking made.

@@ -61,3 +61,9 @@ The node that takes the command checks the values by rendering and parsing a con
 once. The check is not in the replicated code, which has to give the same result in every release.
 
 A hand-written file without `max-lag` had 10 s at ea96e91, and has 30 s now. `init` has always written the key.
+
+## Outages that a later window needs
+
+While `resume-window` was 0, the tracker forgot an outage as soon as no open record could overlap it. A longer window then looked further back, and found
+the outage or not, depending on when the tracker had last been restored. The schedule's property test met that at seed 1526, and it ran only 150.
+Outages are now kept by a bound that never moves back.

@@ -66,3 +66,13 @@ A segment that comes in sequence is a retransmission if a lost tail went before 
 counted up by one and now skip at most four, a TTL of at most 64, nothing new acknowledged, and a silence of between 1.5
 round trips and 2 s. It also takes a SYN like Linux's, since other stacks share one counter between connections.
 Without that the segment is `unclassified`.
+
+## Taps numbered from 1,024
+The compact form had 10 bits for each of its six taps, and a handshake at any later tap took the full state, five times the memory.
+Numbers are never reused, so a cluster of 1,000 taps gets there by replacing some. Exactly one bit of the 288 was free.
+
+| option | why not |
+|---|---|
+| Wider numbers in the same 30 bits: two taps, and no header hash | Records would depend on the taps' numbers, and three taps in series would still take the full state. |
+| A dictionary of taps in each shard | It must be stored, it fills up, and the compact form would no longer stand alone. |
+| **Five more bits for each tap** (81f7d5b) | Chosen. Every half-open entry grew from 50 to 54 B, and from 63 to 69 B resident, which is past the 64 B that were once its limit. |

@@ -50,8 +50,8 @@ Copying a segment straight after decoding it field by field stalls on store forw
 The aim was 45 ns, and it is missed: about 70 ns with the machine's cores oversubscribed. The profile gives decoding 22%,
 grouping, look-up and merging 30%, and the inference most of the rest. The tracker's part is spread thinly over cache and
 branch misses, with no line above 2.4%. Halving the prefetch distance, or fetching more of each run, changed nothing. A
-lone SYN takes about 300 ns against an aim of 200, with no line above 4%. Not tried: a table that is a ring, so that
-expiry in order of arrival moves nothing. [Later work](node-cpu-time.md) brought the 70 ns down to 55.
+lone SYN takes about 300 ns against an aim of 200, with no line above 4%. Most SYNs now wait in [a log](lone-syns.md), where
+expiry moves nothing. [Later work](node-cpu-time.md) brought the 70 ns down to 55.
 
 ## Many connections on one key
 They are separate entries under one hash, so half-open ones stay compact, and at most 64. A short cut that fed the newest

@@ -8,7 +8,10 @@ put before the first tap.
 
 Four things look the same at the far tap: a dead link, a route change, a dark mirror, and traffic that has stopped.
 
-## Choice
+This page tells two rounds. The first also took failed handshakes as evidence, and [the second](#the-second-round-say-only-what-was-seen)
+deleted that. Today's rules are in [the manual](../docs/reports.md#links).
+
+## The first choice
 **Established connections carry their own proof.** Behind a dead link the receiver cannot acknowledge anything that the
 far tap has not shown, so the sender retransmits from that tap's position or before it. A vantage now stays in the
 series until the acknowledgement passes it, and three such retransmissions in a row make the direction *stopped*. If
@@ -97,9 +100,46 @@ Not built:
 - *Delay from the two sides' RTTs* places a rise only before or behind one tap. So one packet in each 600 ms is followed
   along the series instead, and its latest time is booked. The clocks' offset is in the delay, and not in its change.
 
-## What it misses
-- If no packet crossed in the 15 minutes before a report's range, the far tap is unknown. The link is then `A>?`, and is
-  named only if nothing else gets through behind A.
-- Where retried scans outnumber a link's own receivers at the near tap, they push those out of the sample, and only
-  established connections show that it is dead.
-- On a link with no other traffic, a mirror that goes dark and a receiver that vanishes look like a dead link.
+## The second round: say only what was seen
+On stable routes 0209a84 matched real TCP. When routes moved it accused healthy links. These are small captures of Linux TCP, cut from
+runs through a relay that logs its drops:
+
+| what happened | 0209a84 | 47afa8c |
+|---|---|---|
+| b>d dies, and 10 s later its traffic moves to b>y | b>y lost 1,102, b>d nothing, and no dead spell | b>d lost 128, and was dead for those 10 s; b>y nothing |
+| b>d is drained to b>y while phones lose coverage | "y>d is dead", which no packet crossed | no link has loss |
+| the same, to a route without a tap | "b>d is dead" | no link has loss |
+| a lossy route moves to b>y and back | d>y lost 24 of 0 packets | only b>d has loss |
+| b>d dies, and after 40 s its traffic moves to a route without a tap | b>d is not named | lost 90, dead for 50 s |
+| one of four members of a bundle is dead for a minute | 9 lost in that minute and 82 in the next | 88 and 0; 9 of them on the link |
+| equal TTLs, and clocks 3 ms apart (made up) | 4.19% for 0.217% | 0.217% |
+
+The causes were three. Neighbours were any two taps that were active, so a tap that the route had left was the neighbour of its successor.
+A loss went to the link and the minute of its retransmission. And one stalled transfer, or three handshakes, made a link dead.
+
+9e40700 and 773f75b keep where a direction stood when a tap joined. Only taps that have shown that packet or a later one are neighbours, and
+retransmissions of earlier bytes do not count on the new link. A link is dead only if three receivers stop on it within 10 s. Twenty new
+seeds of `demo`, 9001 to 9020, name none of their 10,742 links, where the first round's best rule named 2 of 10,734.
+
+The price is that a link under one transfer, or under handshakes alone, is not called dead. Lost SYNs name no link either, so in the
+first row the total has 1,082 lost between taps and the link 128. In a live run with a bundle's member dead for three minutes, the
+relay dropped 8,720 segments and the link showed 39, and none in the last minute, when only new connections still went there.
+
+Counting lost SYNs apart had a side effect that only new captures showed. A SYN-ACK that is resent twice within a round trip, once by its
+timer and once for a repeated SYN, makes two sprayed taps seem in series. The error in `lost_between_taps` rose from 2 to 6 of 1,124.
+Sprayed taps lack each other's bytes, and with that test (78f12a9) it is 1. A wider test, that the upstream tap alone lacks much, was not
+built: an outage of that tap would take back a long connection's real loss.
+
+## What was deleted
+
+| what | where it was |
+|---|---|
+| Handshakes as evidence: the samples of receivers, the witnesses, the rule for receivers that fail anyway, and `A>?` | `summary/sample.rs`, `witnesses.rs`, half of `dead_links.rs` |
+| Taking back young and short connections, and recounts | [Booking](booking.md#counting-once) |
+| `Exporter::push` and `LinkBooking::of`, a second way to book | now in the test kit |
+| The time limit for a copy at the next tap, and three conditions on copies | [Queues and handovers](queues-and-handovers.md) |
+| The console's own parser of times | [The console's search](console-search.md) |
+
+**The aim of no more code was missed.** The Rust under `crates/*/src`, without test modules, has 54,514 lines at 0209a84 and 56,920 at
+47afa8c. The commits on links, reports, bookings, the console and handovers added 742 of those 2,406, and the rest is deadlines and gaps.
+Of the 742, links have 126: following a route change took more than the handshakes gave back.

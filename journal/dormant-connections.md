@@ -92,7 +92,10 @@ With bookings, at d9081b6, the full-load shard above ends with 23.9 MB of tables
 The last three were found by tests, not foreseen. A first version remembered an attempt only after a long gap, and a gap of 250 ms
 broke it.
 
-One case is left open on purpose. If all earlier tries of a handshake were hidden, its next retry is a whole first record. Marking it means
+The fourth and fifth rules have since given way to [the reason `after_gap`](slow-retries.md), and the sixth to remembering every
+connection with a FIN unseen. What follows is how it stood at 0209a84.
+
+One case was left open on purpose. If all earlier tries of a handshake were hidden, its next retry is a whole first record. Marking it means
 marking every new connection for 136 s after any gap, and a tap that drops a packet every two minutes would never give a usable
 record. That record is still true of its own time.
 
@@ -112,4 +115,34 @@ the budget they go first, or they could leave no room for handshakes.
 
 A Bloom filter that lasts ten minutes would cost much of what eviction frees. An established connection's later piece has no
 handshake, which is rare otherwise, so two times stand in for the filter: every `midstream` first piece that could follow an evicted
-one is marked. Attempts resume with a SYN, so only they have a filter.
+one is marked. Only what a SYN or SYN-ACK can resume has a filter.
+
+## After a FIN, and after numbers that moved on
+At 0209a84, 59 pieces of `silences,seed=103` began a second connection with no mark. 52 followed the FIN of a one-way connection that was only half
+closed. The other 7 repeated a FIN whose peer's FIN had been inferred from an acknowledgement.
+
+Marking them needs no memory, but all that shows is a one-way midstream record with no payload, and so is every download's ACK side at the
+start of a capture. So they are linked: a connection is remembered until both FINs or a reset have been seen. That replaced three rules for which
+one-way FINs to keep.
+
+| | before | after |
+|---|--:|--:|
+| pieces not known again and not marked, `silences,seed=103` | 59 | 0 |
+| dormant entries, `tracker load full,scale=0.0001,duration=700s --shards 1 --warm-up 640s` | 2,899 | 3,242 |
+| its tables | 2.50 MB | 2.53 MB |
+
+Few of the generator's connections are one-way. If all were, every one would stay for the window: by arithmetic, ten times the entries.
+
+We expected numbers that move on unseen to need a route that avoids all taps. In the generator it is simpler: the first segments after the silence
+are lost before the tap, and the other direction has moved too. Linking by nearness would join successive connections on a NAT port, so such a record is
+`ambiguous` instead. That marked 4 of 820,137 connections in seeds 103 and 201 to 203. If both numbers have moved by over 16 MiB, nothing ties the two records together.
+
+## A limit for each key
+Any stray segment on a key opens a connection, which later falls dormant, and every opening segment decodes all of the key's entries. With
+2,047 of them, `analyze` took 7.2 s of CPU for 20,000 segments, against 0.3 s on an empty key. With the limit of 32 it takes 0.7 s against 0.5 s
+(a build with debug assertions).
+
+Treating the excess as evictions would have been the least code. But eviction's marks cover a whole shard, so records would have depended on the
+sharding, and one key could have marked all midstream records near it. Marking only while the key is full fails once the kept ones resume. So the
+oldest entry becomes a tombstone, which lasts as long as it would have. The 32nd newest is always the one, whether or not older ones have been
+swept out yet, since sweeps come at different times in different runs.

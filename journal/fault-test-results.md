@@ -1,8 +1,133 @@
 # Results of the fault test
 
-[`tools/faults`](../tools/faults/README.md) has the method. The latest runs come first, and then every scenario's figures from an earlier one.
+[`tools/faults`](../tools/faults/README.md) has the method. The last check comes first, and then the earlier runs.
 
-## The latest runs
+## The last check, at 7627dda
+
+It ran on a 32-core AMD EPYC virtual machine, with 26 cores set aside. It began at 2d74569, found a deadlock, and was repeated at 7627dda, which has the fix and
+no other change to the product. No limit, workload or seed was changed. No check found a packet lost or counted twice.
+
+| Run | Cores | At 2d74569 | At 7627dda |
+|---|---|---|---|
+| The whole suite, `--jobs 18`, on the disk: 1,050 M packets and 14 M records | 14 | 82 of 82 | 79 of 82; [pauses were cut short](#pauses-that-ended-early) |
+| The nine scenarios whose pause may have been cut short, beside the suite's end | the same | | 9 of 9 |
+| Kills, pauses and site cuts at `pps=1500k`, all at once, on a tmpfs | 12 others | 8 of 8 | 8 of 8 |
+| `kill-owner`, `restart-leader` and `pause-leader-2s` at `pps=4M`, all at once, on a tmpfs | 14 | 3 of 3 | not run |
+| Simulator, 1,700 seeds of each family from its 330,000th on | 12 | 10,199 of 10,200 | all 10,200 |
+| The same from its 340,000th on | 12 and 14 | | 10,199 of 10,200 |
+| `conntrack` with `SEEDS=2000` | 12 | all 93 tests | all 93 |
+| Small captures with known answers, most of them model-labelled | | all 218 | all 218 |
+
+At 7627dda the suite's cores were 18 to 96% busy, 47% at the median. The load average was 17 to 365, with a median of 44.
+
+### Times at 7627dda
+
+"Worst delay" runs from a record's last packet, so up to 2 s before its deadline begins. The nine scenarios' figures are from their second run.
+
+| Fault | No answers, s | Worst delay, s | At `pps=1500k` |
+|---|--:|--:|---|
+| Nothing | 2.2 | 20.6 | |
+| A node killed, restarted, paused or cut off, also in series | 2.0 to 2.6 | 22.5 | 2.2 to 2.3 s; 21.8 s |
+| A slow, stuck or full disk | 3.0 to 4.0 | 22.3 | |
+| A tap and a node die | 2.1 to 3.3 | 24.5 | |
+| A tap 3 s late, and the leader killed | 2.0 | 23.7 | 2.1 s; 23.9 s |
+| A site and its taps cut off for 20 s | 19.9 | 27.6 | 20.0 s; 27.6 s |
+| The same for 70 s | 24.2 | 27.6 | 24.3 s; 27.5 s |
+| A tap stalled for 12 to 45 s, with the default `max-lag` | 12.3 to 24.1 | 27.6 | |
+| A tap stalled for 50 s, and all nodes restarted | 24.6 | 28.4 | |
+| A tap stalled for 28 s, with a `max-lag` of 30 s | 28.3 | 29.4 | |
+| All nodes dead for 12 s | 12.6 to 13.6 | 32.7 | |
+| The sink down for 25 s | 2.0 to 2.2, or 21.1 with a full outbox | 45.5 | |
+
+Records that a wait holds up now have 2.4 s to spare, against 0.3 to 0.6 s at 87492ed. At `pps=4M` and 2d74569 the taps went 2.3 s without an answer, and the worst record took 22.0 s.
+
+### A worker that waited for a commit that never came
+
+Seed 1,331,433 was `Stuck` at 2d74569. All taps die, the cluster restarts during the wait, and the taps are retired where the shards stand. A node's first commit after a boot has an
+empty [ration](catching-up.md), so its worker stopped after one step and waited for the next commit. That step had changed nothing, so no commit began, and the node's other shards never ended.
+Since 7627dda a worker stops only if it has something to commit. The seed is now among the tests'.
+
+### Seed 4,340,618 still fails
+
+It fails as `NeedlessGiveUp`, and does at 87492ed too. Tap 3 is 8 s late when all nodes go down for 9 s. As they return, `max-lag` falls to 20 s and the tap stalls. It is given up on 4 s later.
+Probably the wait from before the outage went on, since the nodes had under half a second to hear the tap. The check allows that only if the stall begins during the outage.
+That is not proven, and it is open whether the check or the cluster should change. The seed's later checks did not run.
+
+### Pauses that ended early
+
+`tap-stalled-28s` and `tap-stalled-45s` failed `GiveUp`. `tap-stalled-and-restart` failed its script, `PartialHasCause` and `Summaries`. Their histories show that the three paused taps, of three
+separate clusters, woke within 6 ms of each other, after 15 s. That was when the shell that had started the suite in the background exited. Linux sends `SIGCONT` to a process group that
+becomes orphaned while a member is stopped, and `nohup` does not prevent it. With the true length of the stall in their notes, all three histories pass every check.
+
+Nine scenarios may have had a process paused at that moment, and were played once more, in the foreground. Six had passed, at least two of them with a shorter stall than their script's:
+**nothing checks that a pause lasted.** The run at 2d74569 was started in the same way. Its two `sink-outage` scenarios had a worst delay of 38 s in place of 44, so their pause
+probably ended early too, and others may have. Run the suite in the foreground, or under `setsid`.
+
+### Promises that are checked thinly
+
+| Promise | All that checks it |
+|---|---|
+| One node may fail during a wait | One simulator test, at five moments. Random seeds skip the deadline where faults overlap, and no scenario kills a single node during a stall. |
+| A split vote then costs half a second | Nothing. |
+| With a `max-lag` over 24 s, a failed node's uncommitted time waits for only 24 s | The simulator, not real processes. |
+| Large copies travel in stripes | Unit tests. Stripes begin at 4 MiB, and stored files reached 5.5 MB at `pps=4M`, but no check shows that a fault hit one. |
+
+## At 87492ed
+
+Everything ran once, on a 32-core AMD EPYC virtual machine, with 24 cores set aside. No limit, workload or seed was changed. No packet was lost or counted twice.
+
+| Run | Cores | Passed |
+|---|---|---|
+| The whole suite, `--jobs 18`, on the disk | 14 | 82 of 82, with 1,048 M packets and 14 M records |
+| Kills, pauses and site cuts at `pps=1500k`, all at once, on a tmpfs | 10 others | 8 of 8 |
+| `kill-owner`, `restart-leader` and `pause-leader-2s` at `pps=4M`, on a tmpfs | 14 | 3 of 3 |
+| Simulator, the first 1,700 seeds of each family | 10 | 10,199 of 10,200 |
+| Simulator, 1,700 of each family from its 500,000th on | 20 | 10,198 of 10,200 |
+| Seeds 4,000,957 and 4,001,513, with batches of 2 s and of 250 ms | | all |
+| `conntrack` with `SEEDS=2000` | 10 | 83 of 84 tests |
+
+The suite's cores were 13 to 90% busy in samples of its last four minutes, about 37% at the median. The load average was 36 to 360, with a median of 171, while the
+first seeds, the property tests and the runs at `pps=1500k` went on beside it. It overstates the load, since all taps and nodes wake at the same batch ends. Scenarios with namespaces always keep the nodes' data on a tmpfs.
+
+### Times
+
+"Worst delay" runs from a record's last packet, so up to 2 s before its deadline begins. With no fault the taps go 2.2 s without an answer.
+
+| Fault | No answers, s | Worst delay, s | At `pps=1500k` |
+|---|--:|--:|---|
+| Nothing | 2.2 | 20.7 | |
+| A node killed, restarted, paused or cut off, also in series | 2.1 to 2.3 | 22.6 | 2.3 to 2.8 s; 23.0 s |
+| A slow, stuck or full disk | 2.8 to 4.5 | 22.4 | |
+| A tap and a node die | 2.1 to 3.2 | 24.5 | |
+| A tap 3 s late, and the leader killed | 2.0 | 23.9 | 2.2 s; 24.1 s |
+| A site and its taps cut off for 20 s | 20.0 | 29.4 | 20.0 s; 29.4 s |
+| The same for 70 s | 24.4 | 29.4 | 24.4 s; 29.5 s |
+| A tap stalled for 12 to 45 s, with the default `max-lag` | 12.3 to 24.3 | 29.7 | |
+| A tap stalled for 28 s, with a `max-lag` of 30 s | 28.6 | 30.7 | |
+| All nodes dead for 12 s | 12.5 to 13.7 | 32.8 | |
+| The sink down for 25 s | 2.1 to 2.3, or 21.0 with a full outbox | 45.5 | |
+
+At `pps=4M` the taps went 2.1 to 2.3 s without an answer, and the worst record took 21.9 s. That is still under a two-hundredth of [full load](full-load.md).
+
+### What failed
+
+The tests' default seeds reached none of these. The simulator's were mended later: see [counting](counting-late-records.md#before-the-first-feed) and [early exports](early-exports.md#naming-the-right-taps).
+
+**`no_record_depends_on_where_the_lines_fall`, seed 1150.** The test shifts all times alike. One record that is not partial then has 40 `packets` from the server in place of 45, and other
+loss columns. `is_head_everywhere` (52ca0e6) looks at where a packet lies in its window of 250 ms, also in traffic that is not folded. With that taken out, every shift that was tried gives 42.
+The batch makes no difference. Of all 2,000 seeds, only 1150 and 1870 differ, each in one record of about 1,590, and none does if the shift is whole windows. So the cluster still
+equals `analyze`, and this is an error of inference. Either the test should shift by whole windows, or the rule should not read the grid.
+
+**Seeds 3,000,829 and 3,501,316: `UncountedLateness`.** In the first, a tap whose clock is 2 minutes behind reaches a lone node before the others do. Four partial records are
+dated that much early, and `status` counts all four as late. But its worst delay is 118.7 s, where the check asks for 119.4. The node dates what came before its first watermark by that
+watermark's lag, 1.65 s, and the check takes none. The second has the same shape, with 18 years and 0.7 s, and was not traced.
+
+**Seed 4,501,049: `NeedlesslyPartial`. The cause is not fully known.** Tap 2 has been 8 s late for 39 s when `idle-timeout` falls from 40 s to 5 s. Another site is cut off 3 s later.
+57 records then have `tap_behind` with no cause that the check accepts, and 56 of them name only tap 2. The check takes a steadily late tap for a cause only just after it fell behind.
+The likely reason for the wait is that a moved shard lacked the cut site's slices, and then the records name the wrong tap. The packets add up and the whole records are right. The deadlines'
+checks come later, and did not run in that seed.
+
+## Four runs on a busy machine
 
 All were on one 32-core virtual machine that was busy with other work. None of them passed in full.
 
@@ -29,7 +154,7 @@ All were on one 32-core virtual machine that was busy with other work. None of t
 | 4 | `sink-outage` | `Status`: 19,428 late for at least 21,134 |
 
 Only the logs of runs 1 and 2 are left: the evidence of run 2 was deleted unread. Its missed times are put down to the load, which is not proven.
-No check was changed for what follows, so each of these can come again.
+The causes follow, and then [what came of them](#with-the-restored-checks).
 
 **`both-copies-lost`.** A shard's ack states are in its deltas, and are lost with them. If its owner dies after a commit and before the taps have
 the acks, the abandoned shard refuses slices that it had counted. The taps spool them, and the checker takes that for a gap which the commit's
@@ -130,3 +255,49 @@ everything that had not been synced. Every check held. Speeds vary between such 
 One run with `--jobs 20`, on a 32-core machine whose load fell from about 25 to 10, passed 74 of 75 scenarios. `tap-stalled-45s` failed
 `Deadline` for 353 records and `SummaryDeadline` 364 times. The records shown ended just before the stall, as in
 [the earlier failure](giving-up-on-a-tap.md).
+
+## With the restored checks
+
+[Restored checks](restored-checks.md) has the changes, also to those of `sink-outage` and `both-copies-lost`. At 58dec60, 16 scenarios ran up to nine at a
+time on four cores, of a machine with a load of 45 to 80. 13 passed, among them `sink-outage`, `sink-unmounted`, `outbox-full` and both forms of `both-copies-lost`.
+
+| Scenario | Failed |
+|---|---|
+| `resume-and-kill` | `Failover`: 5.05 s |
+| `resume-after-eviction` | `Failover`: 9.3 s. `Deadline`: 32,372 records, of which `status` counted 32,327. `SummaryDeadline` |
+| `set-max-lag-longer` | `Deadline`: 49 records, at 30.4 s. `SummaryDeadline`. `Summaries`: 7 rows of a minute after the wait |
+
+At 02e1c2f, three at a time, these three passed, with failovers of at most 2.4 s. So the missed times are put down to the load. The `Summaries` failure is not: a minute that
+began 16 s after the stall named the tap in `made_partial`. Whether it comes depends on where the minutes fall, and it is not known to be fixed.
+
+**`tap-stalled-45s`** passed five times of five, with the same start of the deadline: a batch that was made but never sent still counts from when it was made. That batch has to
+wait for the give-up, which now comes after 24 s, not 30. In the two runs with the least load no record at all took over 28.3 s. In the other three some took 31 to 32 s, so a busy machine can
+still fail it.
+
+**`outbox-full`** was short by 15% in run 2. Nodes that all hear the taps late were [short by a fifth](counting-late-records.md#all-nodes-hear-late-and-old-captures)
+in the simulator, which is now fixed. That fits a load of 330, but the evidence is gone, so it is not proven.
+
+## For the second review
+
+No quiet machine could be had. The suite ran with `--jobs 6` on three cores, which it filled, of a machine with a load of 16 to 250. The fixes are
+[those of the review](restored-checks.md#what-the-long-runs-found).
+
+| Run | Build | Passed |
+|---|---|---|
+| The whole suite | 47afa8c | 79 of 82 |
+| `evict-and-kill` and `sink-unmounted`, one at a time beside the next row | 47afa8c | `evict-and-kill`, with a failover of 2.8 s |
+| `site-away-follower`, `set-max-lag-longer` and both forms of `both-copies-lost` | b39eebd with the fixes, dev profile | all 4 |
+| `sink-unmounted` on a tmpfs, and on the disk with logging off | 47afa8c | both, at 3.1 and 2.5 s |
+| `conntrack` with `SEEDS=2000` | 47afa8c | 76 of 78 tests |
+| The same, without one test that has no seeds | 47afa8c with the fixes | all 78 |
+| Simulator, all six families, with the tightened checks | 47afa8c with the fixes | 9,199 of 9,200, and 4,000,957 and 4,001,513 |
+| The same, with batches of 2 s | d74ef63 | all 1,600 |
+
+Before the fixes, 1,200 seeds had found 5,000,044, and three that the new check of late counts failed. 1,200 more found 4,000,350, where that check was wrong.
+
+| Failed | How | Cause |
+|---|---|---|
+| `site-away-follower` | `PartialHasCause`: taps given up on until 3.4 s after the heal | Probably the attempts to connect that had piled up. With two at most, answers came 2.2 s after the heal, not 3.6. |
+| `evict-and-kill` | `Failover`: 4.8 s | The node was fenced after 1.3 s, and loading and the first commit took the rest. Put down to the full cores, which is [not proven](log-queue.md#evict-and-kill). |
+| `sink-unmounted`, twice | `Failover`: 8.4 and 4.6 s | [Since mended](log-queue.md), if it was the log. Both times every shard stopped as the backlog went to the sink, while the taps kept time. The nodes' data was on a tmpfs, but their logs were on the sink's busy disk, and a log line is written by the thread that makes it. The two runs that passed fit that, and do not prove it. |
+| Seed 5,000,643 | `UncountedLateness`: 109 for at least 136 | [Since fixed.](counting-late-records.md#what-no-node-witnessed) All taps are cut off for 19 s, and all nodes lose power 3.5 s into that. |

@@ -76,7 +76,7 @@ and whole. `status` counts them as late, and the fault test counts them apart an
 
 **By the brief's words these records are late**, and at scale they are many: a 20 s cut of a site at 109 M packets/s held 6.4 M of 54 M past
 their 30 s, the worst for 48 s. If the tap stays away, they are late and partial too: 27,023 of 162,498 in `tap-stalled-45s`.
-Nothing tells the two cases apart in time, since the deadline of the oldest runs out 12 s into the silence.
+Nothing tells the two cases apart in time, since the deadline of the oldest runs out 12 s into the silence. They are now [exported early](early-exports.md).
 
 ## A narrow link
 

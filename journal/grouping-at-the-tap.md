@@ -1,5 +1,7 @@
 # Grouping packets at the tap
 
+[Folding fast](folding-fast.md) has since replaced this design.
+
 ## Problem
 A tap has to turn 1.5 M packets a step into 190 k runs in 1,024 slices, at 12 M packets per CPU-second. It also has to
 cope with one connection that is all of them, and with 1.25 M lone SYNs a step. The machine and the method are those of

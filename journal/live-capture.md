@@ -61,6 +61,43 @@ of that kind from the same 5 ms, and the watermark waits for the answer.
 
 Not tested: the counters of a real card.
 
+## Ingress hooks
+
+Setting rises against tagged frames was not enough. With a tc or nftables ingress hook, the kernel hands a frame to the capture
+before the hook, has no taker left afterwards, and counts it: 100 untagged LLDP frames were "lost 100".
+
+| option | |
+|---|---|
+| set every captured frame that is not IP against the counter | without a hook, captured MPLS frames would hide those that are over the MTU |
+| ask whether there is a hook | three kinds (tc, tcx, nftables), and listing some needs `CAP_NET_ADMIN` |
+| **bind a socket that keeps nothing to each protocol that is seen** | the kernel has a taker, and counts only real losses |
+
+Only the last was built. We had turned it down above for the length of the kernel's list, but the list needs only the protocols on
+this link, and is cut off at 32. Rises are still set against a protocol's first frames, which come before its socket. The rule about
+VLAN tags is gone. In the test, 300 LLDP, MPLS and LLC frames behind a tc filter make no gap, and 5 long MPLS frames among them do.
+
+## What real cards tell
+
+From the drivers' source; we have no such card.
+
+| | ixgbe | mlx5 |
+|---|---|---|
+| drop counters | copied from the card by a service task, whose timer is `HZ * 2` | refreshed in the background: on an event from the firmware, or else after each reading, "for next time". We found no 2 s timer, and no bound |
+| segment size under LRO | `ixgbe_set_rsc_gso_size`: payload over count, rounded up | `mlx5e_build_rx_skb`: the same, and older kernels count the headers in |
+
+**Late counters.** A gap that is declared when the counter rises begins up to 2 s after the loss. Dating it back is not enough, because
+the shards have closed records meanwhile ([the same problem](dark-mirrors.md#what-the-watermark-may-pass) as with a dark mirror). Holding
+frames in the rings for 2.5 s would take gigabytes. Sealed batches take 10 bytes a packet, so those wait, and a rise marks all that are
+waiting. Only interfaces without a software kind, bonds and teams pay that. Asking ethtool for statistics every round might make
+drivers fetch them at once, but we could not have measured what that costs on a card.
+
+**LRO.** A mean size cuts segments at the wrong places, so another tap's copies would not match. Turning LRO off has the faults named
+for GRO above, and refusing to start would stop taps that ran before. A round with merged frames is a gap while the flag is on, and the
+log names the command. No software interface here takes the flag, so only "off" is tested.
+
+**Pipes.** tcpdump tells its drops on standard error when it ends, so behind it `capture_drops` was 0 with 85% lost. It is now null, and
+the manual no longer suggests the pipe. Making all its records partial would leave the pipe with no use.
+
 ## Rings that stayed out of use
 
 We assumed that a full ring always spills into the others. A reading of the kernel's `fanout_demux_rollover` showed that

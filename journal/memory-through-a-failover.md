@@ -53,7 +53,7 @@ takes over shards evicts first and loads afterwards. `cargo test -p crosstap --t
 SYN burst, and holds the others' peak resident size to their budget of 112 MiB.
 
 The tables get nine sixteenths of what is left, and more on a node above 8 GiB. A commit gets a sixteenth, up to 512 MiB, and one
-that fills it early pauses the analysis.
+that fills it early pauses the analysis. [Since then](resident-memory.md#the-guides-smallest-size) a commit gets a twentieth.
 
 ## How low the least budget can go
 Refusing a released setting needs a reason, so we measured the need. Three release-built nodes with one worker each take `carrier,pps=50k` and a SYN burst, and one is
@@ -72,3 +72,23 @@ An idle node has 27 to 30 MiB resident, 20 of them the program's file, so 32 MiB
 With few taps the least budget is within a fifth of the peak, and stays. With many, the rule had been that their links may take half of the tables. They may
 now take nearly all but the least table, which brought 238 MiB down to 181. The default number of workers also shrinks to fit: `check` counts
 on one worker, and a node had refused budgets for the sake of workers that nobody asked for.
+
+## The leader's roll-ups
+
+At 0209a84 the leader alone passed a small budget, and only after a minute, which is longer than the test ran. Three nodes with
+`--memory 96MiB`, 1,024 shards and 4 taps took 100,000 SYNs a second for 100 s. So small a budget commits some 15 times a second,
+and a minute has thousands of summary files. One run each, on a busy machine:
+
+| build | the leader's `VmHWM`, MiB | the others' |
+|---|--:|--:|
+| 0209a84 | 98, and rising | 79, 78 |
+| no roll-ups | 77 | 78, 76 |
+| the merged table of servers cut from 16,384 rows to 1,024 | 95, and rising | 80, 79 |
+| roll-ups on two threads of their own, which return their spare memory afterwards | 80 | 80, 79 |
+
+The first guess was the table of servers, the largest thing that a roll-up holds. It was wrong: little was held at any one time.
+Each file's work went to whichever of tokio's blocking threads was free, and the allocator keeps freed memory for the thread that
+allocated it, so every thread of the pool came to hold its share of many roll-ups. The price is that files in a directory are now
+read one at a time. With 140 taps and 190 MiB, the leader and the others all peak at 135 to 140 MiB.
+
+The guide's smallest size had also stopped holding: `bench --nodes 2 --shards 1024` needs 320 MiB at 0209a84, not 256.

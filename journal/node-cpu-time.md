@@ -85,3 +85,98 @@ By a84f9a0, corrections to the inference had taken back about 3% (57.5 ns agains
 Not built: decoding with a byte shuffle chosen at run time (estimated at 2 ns on the Xeon, for a second decoder), a format in
 which one item stands for a burst of full-sized segments that the inference takes whole, and TLS that decrypts straight
 into the frame.
+
+## After folding
+With [stretches](coding-stretches.md) and 2 s batches a key has 0.28 items a packet, in runs of 8.6. In a profile of `bench` at half
+its scale, on a busy EPYC, the nodes took 132 ns a packet and the generator 190.
+
+| part | share of the nodes | ns, scaled so that the generator takes 100 | at 0209a84, from another profile |
+|---|--:|--:|--:|
+| decoding and interleaving | 8.8% | 6.1 | 17.0 |
+| listing, grouping, look-up and waiting for prefetches | 4.3% | 3.0 | 12.3 |
+| checking slices | 0.4% | 0.3 | |
+
+Most of that gain is from having fewer items and runs. The changes here were timed by replaying stored slices of one worker's share,
+all builds at once on one core, with equal digests of the records. Figures are the change in `Tracker::analyse`.
+
+| change | `full` | `packets=10` | lone SYNs | |
+|---|--:|--:|--:|---|
+| Group without a branch on whether a key is new, list runs in 20 bytes in the order of use, and reuse the readers | -4% | -6% | -21% | 0ad46f8 |
+| Prefetch 4 lines 6 runs ahead, not 3 lines 12 ahead | -1% | -1% | -2% | kept |
+| No sort by shape | +3% | +4% | +3% | dropped |
+| Shapes that tell lengths apart up to 15, not 5 | 0% | -1% | +2% | dropped |
+| No calls in the reader's loop, to spare its spills | 0% | +2% | -2% | dropped |
+
+The first row was measured before the inference took stretches, when that was slower, so its share on `full` is understated.
+
+The reader's samples lie along one chain: control byte, table, shuffle, time, TSval. So fewer instructions gain nothing. Reading the time beside the shuffle
+shortened that chain, for 5% of the reader. Two runs' directions must still be merged, since round trips are timed across them.
+
+**Receiving was left as it is.** On the network threads, copying is 1.2% of the nodes' time, decrypting 0.9%, the kernel's copy
+0.7% and fresh pages 0.6%, commits included. Slices already share their frame's memory. Decrypting straight into the frame
+needs rustls's unbuffered interface, and could save about half of the first. Switching between threads costs more, at 4.3%. In a second
+profile, with the machine twice as fast, the four were 1.4, 0.9, 1.7 and 1.0%.
+
+## The cost of a connection
+`bench --packets 10` was at 0.94 times ea96e91, and needs 1.4. This is `perf record` of the nodes at aa811d1 on a busy Zen 5, in ns a packet. The agents took 118 and 47.
+
+| part | `--packets 10`, `scale=0.003` | `bench` |
+|---|--:|--:|
+| decoding and interleaving | 16 | 5.2 |
+| grouping, look-up and the index | 32 | 3.8 |
+| inference | 40 | 16.2 |
+| making records; bookings | 11; 7 | 2.0; 1.4 |
+| expiry | 18 | 0.8 |
+| deltas | 14 | 4.2 |
+| summaries; Parquet | 24; 35 | 1.8; 1.6 |
+| the workers' copying, allocating and rest | 30 | 4.3 |
+| network, disk and logic threads | 64 | 12.1 |
+| clearing fresh pages, on all threads | 26 | 4.4 |
+| **all** | **318** | **58** |
+
+Two guesses were wrong. Short connections with data are not the cost of `--packets 10`: nine in ten of its connections are half open. And in `bench` most connections with data do not begin and end within a
+step: 55% of the table has a packet in each. So a form for connections that have closed has [little to gain](resident-memory.md#packing-silent-connections), and the large gains were [on the way of a SYN](lone-syns.md).
+
+Each attempt ran beside its parent on one core, on four cores at once, as `tracker load full,scale=0.00166,taps=14,duration=52s --shards 16 --step 2s --export`, and the same with `scale=0.0005,packets=10`.
+The four ratios mostly agree within 1%. Figures are the change in the time of tracker and exporter.
+
+| attempt | `full` | `packets=10` | kept |
+|---|--:|--:|---|
+| Pack silent connections, a change of design | +8% | not run | no |
+| Follow a handshake on the stack, and open a connection with data straight into the full table | +0.4% | -0.7% | 44be2e4 |
+| Book a busy connection within the step that ends at a line, while it is in the cache and shares that step's patch (`book-within-step.patch`, on 6842320, with the row above) | +0.2% | -0.5% | no |
+| Fill a booking's links in place, and code a baseline without moving it | -1.6% | -1.5% | c8885e9 |
+| Group by each key's first run, in passes that do not wait for each other (`group-by-first-run.patch`, on 44be2e4) | +0.6% | -0.4% | no |
+| Let expiry read only the times, not the ranks | +0.8% | -0.6% | no |
+| With that, fetch fewer lines of short runs, and further ahead | +0.3% | -0.6% | no |
+
+The sweep and the baselines are 17% of the tracker in `full`, so booking within the step had looked like 3%. It moved 2.7 ns out of the sweep and put 2.8 into the step. Probably the summaries' tables
+and the booking's code then compete for the cache with the inference. **Together the kept changes give about 2%**, far from the aim.
+
+Two larger levers were measured on whole runs of `bench`, one pair each, side by side:
+
+| | `bench` | `--packets 10` | |
+|---|--:|--:|---|
+| A build guided by a profile of other seeds, at ef8448f | 10.86 M against 10.32 M | 2.45 M against 2.38 M | Not taken: it needs a profile of 5 MB in the repository, made anew for each compiler. |
+| [Less memory in flight](resident-memory.md#memory-in-flight), nodes' ns a packet | 50 and 49 against 50 and 48 | 220 against 239 | The second pair also holds 615ed0e, on SYNs. |
+
+## Receiving, and fresh pages
+Lone SYNs and `bench` were both just short of 1.5 times ea96e91, and the network threads' largest cost was the first touch of memory. The guess was that frames grow by doubling.
+They do not: each is allocated once, at its length. In 20 s of lone SYNs, 78% of the time in page faults came in the last seconds, when all open connections close into large record files.
+Such a file spans all of a commit's stripes, and the peer copied it together only to check it. Now it checks and stores the stripes as they came.
+
+Builds ran side by side, from e339d54, on a busy machine. Lone SYNs are `bench --profile lone-syns,taps=14,pps=300k,duration=40s`. Times are the nodes', in ns a packet.
+
+| attempt | lone SYNs | `bench` | kept |
+|---|---|---|---|
+| Store a peer's stripes without joining its objects | 717 (687 to 770) against 738 (707 to 774), seven runs each | 60 against 59, one pair | yes |
+| The leader does not return spare memory after each roll-up | 762 against 780, one pair | 52 against 52, two pairs | no |
+| Workers do not return it while their tables shrink | 779 against 780, one pair | not run | no |
+
+With the first, the fullest node peaks at 215 to 320 MiB on lone SYNs, not 312 to 370. The resident bytes a connection, which are sampled before that peak, were 96 to 109 against 64 to 107,
+and 464 against 476 in `bench`. **Lone SYNs still miss 1.5:** in the two rounds with ea96e91 beside them, they went 1.41 and 1.44 times as fast, and the parent 1.40 and 1.38.
+
+`experiments/lone-syns/singles-in-slices.patch` takes single SYNs on new keys in a loop of their own, after the sort. In four pairs of `tracker load`, each on one core, it saved 2 to 6 ns of about 115 on lone SYNs, and
+nothing on `full` or `packets=10`. It was dropped.
+
+Two things were not tried. Reads from the socket are 2% of the nodes' time, and about half of that is the copy, so a buffer under TLS has little to gain. The disk threads' copy is under 3%.

@@ -58,8 +58,13 @@ needs its pieces in order, and each "earliest" rule would have to carry its own 
 ## Two versions in one sink
 A version 1 row reads like a version 2 first piece, so the join has to know the file. Guessing for every record without `resumed_from`
 needs no version, but then the view and `resumed_from IS NULL` would count differently. DuckDB reads the files' schemas. ClickHouse's
-`records` is the user's own view: with one version its columns tell which, and with both the user adds `version_1`. A connection that is
-silent across the upgrade is two rows.
+`records` is the user's own view: with one version its columns tell which, and with both the user adds `version_1`.
+
+A connection that was silent across the upgrade was at first two rows. I took that for rare, but a cluster upgraded in the middle of
+`silences` gave 2,449 rows for 2,024 connections. Now version 1's guess also takes the first record after the upgrade, and gives 2,026.
+For a look-up with a time range, any first piece might then continue a record from years before. So the silence may last an hour, and
+bisection over the files' footers finds where version 1 ends: two footers in a sink without it. The views pay for a second set of
+endpoints. On 525,000 records of version 2, DuckDB took 10.0 CPU-seconds against 9.4 (two runs each), and ClickHouse 2.9 against 2.3 (one).
 
 Running all ready queries on `connections` was wrong. On 4.2 M records, asymmetric routes took 27 CPU-seconds and 4.8 GB, against 0.8
 and 0.2 GB. Now the sums read records and count first pieces (1.8 s), and the view groups only what has a later piece.

@@ -67,8 +67,36 @@ compression at all saved 35 ns more and cost 17 bytes.
   data the columns were unpacked again for each of eight rows. Unpacking once and adding whole rows took the summaries from
   about 270 to 130 ns a record at 10 packets a connection, and costs a lone SYN up to 10 ns more.
 
+## From 54 bytes to 45
+
+Addresses were a third of the bytes, and most of the time: about 80 ns a packet in a flood, for text, a search for matches, a count of the
+characters, and the coding. Bytes a record by column, for `full,taps=14,packets=10`: before from `bench` at aa811d1, and after from `analyze` at d60484a.
+
+| | addresses | the client's ISN, in three columns | two times | ports | the rest | total |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 18.7 | 12.7 | 6.0 | 3.9 | 12.5 | 53.8 |
+| after | 14.6 | 11.0 | 6.0 | 3.9 | 10.2 | 45.7 |
+
+`tracker load` on that mix gave 54.6 and 44.9 B, side by side. A lone SYN takes 32.5 B, and took 36.5. **The goal of 45 B is reached only there:** in a run of
+`bench` at half its scale, with long connections and small files, a record takes 56 B.
+
+| change | why |
+|---|---|
+| Addresses go straight from binary into a fixed Huffman code, in a zstd frame that we write | It takes about 20 ns a record for both. zstd has no call that takes a code and skips the search. |
+| DELTA_BYTE_ARRAY, with the prefix that a block of 26 or 68 has in common | A prefix for each pair would cost about 4 bits an address where there is none. This costs nothing then, and gains nothing. |
+| [Batches](lone-syns.md) of one shape, and runs in the hybrid encoding | Columns stay constant for longer. |
+| Each batch is sorted by ISN, up and down by turns | The differences take 26 bits, not 33. A jump between batches would widen a whole block of 128. |
+| Bit packing with a constant width | No branch is left in it. |
+
+These, the batches and the log together took `tracker load lone-syns,taps=14,pps=100k,duration=60s --step 2s --export` from 520 ns a record to 320.
+
+**The generator's addresses share more than real ones will:** all its IPv4 clients are in one /8 and all its IPv6 addresses in one /32. Where a block
+has nothing in common, the fixed code is about 1 B a record larger than zstd was, by calculation.
+
+The reader of 0209a84 refuses that encoding, so records are now of version 3. DuckDB, ClickHouse, PyArrow 27, Polars 2.2 and pandas 3.1 read 813,924 records
+the same in both versions. fastparquet reads neither.
+
 ## What is left
 
-The profile is flat: splitting into columns, delta packing, address text, Huffman coding and summaries each take 10 to 25%.
-Addresses are a third of the bytes. `client_isn`, `c2s_first_seq` and `c2s_last_seq` are the same random number three
-times in a lone SYN, 12.7 bytes, and Parquet cannot say so. A dictionary for server addresses was not tried.
+Sorting by time would save 1.5 B where sorting by ISN saves 2.6, by calculation, and a file has only one order. A dictionary would save about 1.3 B on the
+generator's seven server ports, but needs a fallback for a port scan, and was not built.

@@ -1,6 +1,7 @@
-# Speed and memory at the first release
+# Speed and memory, release by release
 
-The runs behind the [manual's figures](../docs/performance.md), all made at or before ea96e91, on virtual machines on shared hosts.
+The runs before the [manual's figures](../docs/performance.md), on virtual machines on shared hosts. All but the last two sections are from
+ea96e91 or before.
 
 ## The whole system, per CPU-second
 
@@ -79,3 +80,69 @@ loopback. `records` has no index: it scans 0.7 to 3 M records per CPU-second.
 
 The commands are arguments to `cargo run --release -p crosstap-conntrack --example tracker --`, run on x86-64 Linux. Carrier
 traffic is 35% IPv6, with loss and with directions seen at several taps, which both add state.
+
+## At the second release
+
+`crosstap bench` takes about a minute and 4 cores. It paces a hundredth of full load from 14 taps into 3 real nodes, and fails if
+any connection differs from the generator's truth. Three runs each, in turn, on an idle 32-core AMD EPYC:
+
+| | 9110214 | the release ea96e91 | counts |
+|---|--:|--:|---|
+| **packets per CPU-second** | **4.18, 4.12 and 3.14 M** | 4.66, 4.71 and 4.76 M | acknowledged packets, over all CPU time of agents and nodes, without the generator |
+| wire bytes per packet | 9.75 | 9.75 | slices, without framing and TLS |
+| commit bytes per packet | 3.26 | 2.65 | one of the two copies |
+| bytes per connection: in tables; resident | 231; 621 to 665 | 198; 475 to 498 | |
+| worst record's delay | 20.1, 20.2 and 38.6 s | 20.1 to 20.2 s | from the slowest watermark to the file in the sink |
+
+In the third run of 9110214 the machine's processors waited 6.9 s for their host, against under 0.4 s in the others. Most of the loss
+since ea96e91 is [bookings and dormant connections](booking.md#what-it-all-costs). The project's aim of 7 M is not reached.
+The baseline f8d0d2a gave 2.78 to 2.99 M beside 4.52 to 4.80 M for 9613cbe, just before that release. Short connections cost more:
+at that release a 2.3 GHz Intel Xeon gave 5.35 M at 300 packets a connection, and 2.26 M with `--packets 10`.
+
+At ea96e91, `scripts/beside-peers.sh target/release/crosstap 4242` times `analyze --threads 1` from pcap to Parquet. Millions of packets
+per CPU-second, the median of three runs in turn, on that Xeon with other work beside it:
+
+| traffic | crosstap | Argus | tcptrace | nfpcapd (no TCP quality) |
+|---|--:|--:|--:|--:|
+| 100 packets a connection, 30,000 established | 6.69 | 1.88 | 0.61 | 1.74 |
+| 10 packets a connection, 100,000 established | 2.48 | 0.70 | 0.14 | 0.57 |
+| 10 packets a connection, 300,000 established | 2.25 | 0.47 | 0.11 | 0.40 |
+| 2 M lone SYNs | 1.47 | 0.09 | 0.02 | 0.27 |
+| 6 M lone SYNs | 1.36 | not run | not run | not run |
+
+Ratios vary by about a quarter with the seed and the machine's load. Eight threads are about 4 times as fast as one on 140
+files, and 2.3 to 3.4 times on one file, where the single reader is the limit.
+
+## With folding
+
+`bench` in alternating runs on idle 32-core AMD EPYC machines, a new machine and seed for each row. The manual has the last series, at a63e0ae.
+
+| commit | M packets per CPU-second | ea96e91 | ratio of the medians | resident B |
+|---|--:|--:|--:|--:|
+| 606960c, folding just switched on | 5.94, 5.34, 5.22 | 4.19, 4.44, 4.28 | 1.25 | 629 to 660 |
+| 3314311 | 5.62, 5.89, 6.35 | 4.03, 4.53, 4.70 | 1.30 | 524 to 556 |
+| 87492ed | 6.77, 6.72, 6.66 | 4.81, 4.61, 4.81 | 1.40 | 456 to 528 |
+| 56b5bdd, beside three other benchmarks | 5.38, 5.75, 5.78 | 4.31, 4.44, 4.50 | 1.29 | 470 to 507 |
+
+The target of 1.5 is missed. At 87492ed agents take 65 ns a packet for ea96e91's 93, and nodes 84 for 115. The prototype's 1.66 had compiler
+flags that a portable build cannot have, and lost a fifth of the RTTs. What is left is paid for each item and each connection: 0.26 items a
+packet, where folding across pauses would give 0.20 and [fails the accuracy gate](folding.md).
+
+Up to 3 records in 13 million are now partial where ea96e91 had none. They are `ambiguous`, [rightly, and with or without folding](folding.md#partial-records-in-bench).
+
+## The cost of a connection
+
+At 87492ed `--packets 60` stood at 1.18 times ea96e91, `--packets 10` at 0.94 and lone SYNs at 0.98. So the cost of each connection had to fall by about 40%, and every stage
+was attacked at once. By a63e0ae they stood at 1.21, 1.03 and 1.42, and plain `bench` at 1.48. All four miss their targets of 1.4 and 1.5. The last step of plain `bench` may be
+noise: ea96e91's own three runs differed by 16%.
+
+| stage | change of design | result | where |
+|---|---|---|---|
+| tap | SYNs pass the table; five other layouts lost | lone SYNs −21%, `packets=10` −10% | [SYNs at the tap](syns-at-the-tap.md) |
+| wire | lanes of bits in place of bytes | 0.6 B less a packet, for 1.7 ns more | [slice layouts](slice-layouts.md) |
+| tracker | brief handshakes in a log of columns | a fifth of the cluster's time on a flood, and nothing on a mix | [lone SYNs](lone-syns.md) |
+| tracker | silent connections packed | 8% slower | [the nodes' time](node-cpu-time.md) |
+| inference | a fast path for a short connection's segments | −22% of that stage at `packets=10` | [milestones](milestones.md) |
+
+We guessed that whole passes could be removed from a short connection's way, as they had been from a packet's. Only a lone SYN's way was simple enough for that. A connection of ten packets
+pays 5 to 45 ns a packet at each of a dozen stages, and the best change took a fifth off one of them. Full load is short of network and not of processor, so the slower codec stays.

@@ -115,6 +115,10 @@ were the first 4 KiB of public and made-up captures, and one compressed with eac
 than cores, so no target had a whole one. `capture_file`, `connection` and `delta` were still finding new paths, and deserve
 longer runs.
 
+After the vector parser, `frames` also holds the short way to the walk. It ran for five minutes at aa811d1 with AddressSanitizer and debug assertions,
+on 5.5 M inputs of up to 2 KiB, and found nothing. Nor did five minutes each at bc20cc6, with assertions and no sanitiser: 33.8 M inputs for `frames`,
+2.3 M for `capture_file` and 1.5 M for `slice`.
+
 ## Limits and special cases, at 2a82eec
 
 | | supported |

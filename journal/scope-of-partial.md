@@ -44,6 +44,26 @@ The bias that it lets through was 11% of the value, in a minute of the four-tap 
 A retired tap makes no record partial, so the leader's samples list it, and the bounds and the threshold treat it as missing. That lasts
 as long as the cluster remembers the tap.
 
+## When the remainder is biased
+Real Linux TCP, 76% of it asymmetric, with 1% loss on a link behind which a tap blinks for 50 ms every 15 s. Each blink leaves out all
+that the tap saw for 36 s around it, which is exactly the asymmetric and lossy part. 0209a84 gave, for a minute each:
+
+| connections left out | `asymmetric_pct` | its bounds | `retransmitted_pct` |
+|--:|--:|--:|--:|
+| 0% | 77.7 | 77.7 to 77.7 | 0.465 |
+| 4% | 76.3 | 76.3 to 76.3 | 0.430 |
+| 32% | 63.2 | 63.2 to 63.2 | 0.320 |
+| 76% | 0.0 | 0.0 to 0.0 | 0.000 |
+
+The error grows with the share, so rates and means are now null above a tenth. That is a judgement, like the one above. Using the
+left-out records instead needs a second set of sums, and reports a gap as the mirror's loss. Rates of traffic look only at packets, or
+one new connection would blank a minute of long ones. Rates of connections look at packets too, because with 90% lone SYNs a tenth
+of the connections can be all that were answered. Links' rows stay: a link is one route, and it read 0.99% over this run.
+
+The bounds forgot what was left out. They also took `symmetric` for certain, although a missing tap in series with one direction makes
+that route asymmetric. With both in, the maximum is 100% whenever a tap is away throughout. That says little, but lone SYNs had
+already made it wide, and the narrower figure was no bound.
+
 ## Is the record's own list of taps enough?
 `partial_scope` is derived from the reasons and the lists of taps, so version 1 files have it too. We expected siblings to break that: a gap
 can spoil one connection's state, which then takes another's packets. A property test compares each `other_taps` record with a run with
@@ -55,6 +75,15 @@ The leader's samples are 10 s of wall time apart, which is minutes of a replay, 
 idle timeout beyond the gap, and for a long connection hours. So gaps ride the commit as a set of seconds for each tap and minute. Sets merge by
 union, so all shards may note the same gap. Minutes' rows at first named taps by their partial records too, and the console then shaded four
 minutes for a gap of two.
+
+`report gaps` kept that guess for minutes without an exact gap. But records are marked for up to a resume window, so one gap of 8 s
+in `silences` was followed by six minutes of false ones at every tap. Deleted: the guess for all but version 1, the rule that hid it in
+minutes' rows, and the two rules that hid it in or beside a minute with an exact gap. Those last had swallowed a real gap of version 1
+just before the upgrade's. Merged sums cannot tell the two releases' partial records apart, so the guess is now made for each file as it
+is read, and stored in roll-ups. That took version 3 of the summaries.
+
+Summaries do not say that a gap has ended. Noting each commit's position would, but only in new sinks. The leader's samples already
+hold it, so a spell is `ongoing` while the latest sample falls within it. `to` keeps its value, since programs subtract it.
 
 ## The column `partial`
 It could count partial records, as its name says, or those that are left out, as it did in effect. It is the second, because programs add

@@ -43,3 +43,9 @@ offsets, and through 1,500 random ones in which the taps miss 15% of the packets
 - A number that was far off was accepted as a jump in any connection whose SYN had been seen. But if a further tap misses the
   handshake, its segments come in a numbering that nothing has announced. A far number now needs a lane that has shown
   acknowledgements, a pause, or a handshake step that gives the offset (094ad6e). The random test above came with that change.
+- An offset counted as assumed only if some SYN-ACK had been seen. With none, the two taps' first ACKs are taken to be the same
+  packet. At seed 4355 one tap had missed the first ones, so the other's ACKs were translated 1,000 bytes too high and ran
+  past the stream's end: a false gap in a whole record. Now any second numbering is assumed until one has both a SYN-ACK and an
+  ACK. Of 100,000 seeds, 16 failed before and none after.
+- Still wrong, but marked: a tap with an early clock misses the handshake and the first ACK, and another shows the SYN-ACK and the
+  data too. The offset is then off by what that tap's first ACK covered, and a download of 10,000 bytes counted up to 16,000.

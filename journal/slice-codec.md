@@ -1,5 +1,7 @@
 # Coding slices
 
+This is version 1 of the format. [Version 2](coding-stretches.md) replaced it when taps began to fold.
+
 ## Problem
 At full load a packet may cost 10 bytes on the wire, a tap 83 ns, and the whole system 140 ns. One full-load tap's step of
 250 ms has 1.5 M packets in 190 k runs, 8 packets a run, and 69% of the runs have three or fewer. So a run's key and first
@@ -14,7 +16,7 @@ binary varied by about 5% between runs, so compare within a table. Traffic is ta
 | a list of changed fields, then varints | 10.79 | 54 | 5.4, 4.8 | `experiments/slice-codecs` |
 | columns, bit-packed by SIMD in blocks of 128 | 20.02 | 18 | 9.6, 8.4 | the same |
 | bit fields behind an 18-bit control word | 11.09 | 20 | not run | commit 670c2c9 |
-| **bytes behind a one-byte control, varints for the rare** | **9.71** | **16.6** | 5.9, 5.4 | `crates/slice` |
+| **bytes behind a one-byte control, varints for the rare** | **9.71** | **16.6** | 5.9, 5.4 | commit 0209a84 |
 
 The last two decode times include the directory, which is 2.4 ns for the chosen codec; the first two do not. The first two
 rows' bytes include the chosen directory, and they code a run's first segment plainly as a difference from zero. Neither

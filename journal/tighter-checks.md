@@ -3,6 +3,8 @@
 A review after the [site cut](site-cut.md) found five checks too loose. Tightening them, and adding checks for resumed connections,
 summaries and [changed settings](changing-settings.md), found five faults in the product.
 
+Checks that became weaker in the same work were [restored later](restored-checks.md).
+
 ## What changed
 
 | Check | Before | Now |

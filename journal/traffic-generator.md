@@ -59,5 +59,19 @@ cache misses instead: a frame is written a round trip before it is read, into on
 alone, which stays in the cache, takes 45 ns a frame.
 
 The aim was 80 ns. The result is 91 to 108 ns, depending on the machine's load, and 144 MB: about two thirds of a core per
-full-load tap. At 10 packets per connection it is 134 ns and 360 MB. Queuing a reference to the addresses in place of a
-copy would halve the queued bytes, and is the next thing to try.
+full-load tap. At 10 packets per connection it is 134 ns and 360 MB.
+
+### A second pass
+Full load needed over 40 machines for its taps, so the generator was trimmed again, on a busy Zen 5 with huge pages. A hash of all frames of eight profiles, 35 M in all,
+stayed the same. Ranges are of runs made side by side.
+
+| step | ns a frame, before and after |
+|---|---|
+| a queued frame is one cache line, without the IPv6 prefix that all share; alone it gained nothing | 84-86 to 86-87 |
+| no branch on IP IDs, windows and short segments; connections run where they lie | 84-95 to 69-79 |
+| blocks twice as long | 72-76 to 72-76; dropped |
+| prefetch one line further | 69 to 69-70; dropped |
+
+A live generator also passed each block of 256 µs through two other threads. It now hands 64 drafts at a time to the agent's thread, which renders them into its own cache.
+Three live taps with their generators went from 130 to 109 ns a packet. On the test machines a full tap now takes 0.85 to 1.45 cores, by the machine, and two thirds of that is still the generator.
+The profile is flat: each tap simulates 1.5 packets for each that it sees.

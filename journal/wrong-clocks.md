@@ -32,6 +32,8 @@ others and followed it an hour ahead (seed 3001111). A host now keeps its vote w
 
 At first a wrong clock and a time that was ahead showed only in `status`, and `/health` blamed the shards. Both now have a metric and an alert.
 
+A tap that had started on its own host's word [kept to it for too long](restored-checks.md#a-misled-tap).
+
 ## The way back
 Clusters of the first release may have run away already. `admin reset-time` ends all feeds, waits for their records, and starts capture time over.
 It is not automatic, since it forgets what was counted, and since the clocks may be the ones that are wrong.

@@ -3,7 +3,7 @@
 
 #![no_main]
 
-use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parser, TcpSearch};
+use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parsed, Parser, TcpSearch};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((file_header, mut rest)) = input.split_first_chunk::<24>() else { return };
@@ -17,7 +17,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let frame = Frame { time_us, link_type, wire_len: word(3), data };
 
         let outcome = parser.parse(&frame);
-        assert_eq!(outcome, twin.parse(&frame), "parsing is deterministic");
+        let mut walked = Parsed::default();
+        let walked = twin.walk_into(&frame, &mut walked).map(|()| walked.packet(time_us));
+        assert_eq!(outcome, walked, "the short way agrees with the walk");
         let mut search = TcpSearch::default();
         search.add(frame);
         assert!(

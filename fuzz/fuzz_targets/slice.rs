@@ -1,40 +1,66 @@
-//! A slice that passes `check` decodes to as many segments as it says, in order and inside its step.
-//! The input is tried as a slice, and as packets whose slice must decode exactly and is then damaged.
+//! A slice that passes `check` decodes to as many packets as that counted, in order and inside its step, and each of them
+//! ends up in a record. The input is tried as a slice, as one in a spool, and as packets whose folded slice must decode
+//! exactly and is then damaged.
 
 #![no_main]
 
+use std::io::Cursor;
+
+use crosstap_conntrack::{Rules, Scratch, Tracker};
 use crosstap_fuzz::{START_US, Script};
 use crosstap_packet::Packet;
-use crosstap_slice::{Encoder, check, runs};
+use crosstap_record::Record;
+use crosstap_slice::{Batch, Encoder, Slice, SpoolReader, SpoolWriter, check, fold, runs};
 
-fn decode(bytes: &[u8], end_us: u64) -> Option<Vec<Packet>> {
-    let announced = check(bytes).ok()?;
-    let mut packets = Vec::new();
-    for run in runs(bytes, START_US..end_us) {
-        let first = packets.len();
-        packets.extend(run.segments().map(|segment| Packet { key: run.key, segment }));
-        assert_eq!(packets.len() - first, run.packets as usize);
-        assert!(packets[first..].is_sorted_by_key(|packet| packet.segment.time_us));
+const STEP_US: u64 = 2_000_000;
+const END_US: u64 = START_US + STEP_US;
+
+fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
+    let counted = check(bytes).ok()?;
+    let mut items = Vec::new();
+    for run in runs(bytes, START_US..END_US) {
+        let own: Vec<_> = run.segments().collect();
+        assert_eq!(own.iter().map(|item| item.packets()).sum::<u32>(), run.packets);
+        assert!(own.len() == run.items as usize && own.is_sorted_by_key(|item| item.time_us));
+        assert!(
+            own.iter().all(|item| item.is_possible() && item.time_us >= START_US && item.last_us() < END_US)
+        );
+        items.extend(own.into_iter().map(|segment| Packet { key: run.key, segment }));
     }
-    assert_eq!(packets.len(), announced as usize);
-    assert!(packets.iter().all(|packet| (START_US..end_us).contains(&packet.segment.time_us)));
-    Some(packets)
+    assert_eq!(items.iter().map(|item| item.segment.packets()).sum::<u32>(), counted);
+
+    let rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+    let (mut tracker, mut sightings) = (Tracker::new(rules, [0; 16]), 0);
+    let mut count = |record: &Record| sightings += record.c2s.sightings + record.s2c.sightings;
+    tracker.analyse(&mut Scratch::default(), START_US..END_US, &[(0, bytes), (1, bytes)], &mut count);
+    tracker.finish(END_US, &mut count);
+    assert_eq!(sightings, 2 * u64::from(counted));
+    Some(items)
+}
+
+/// A spool's reader also takes slices of version 1.
+fn through_a_spool(bytes: &[u8]) -> Option<Batch> {
+    let slices = vec![Slice { shard: 0, packets: 0, bytes: bytes.to_vec().into() }];
+    let (mut file, batch) = (Vec::new(), Batch { from_us: START_US, to_us: END_US, lossy: false, slices });
+    SpoolWriter::new(&mut file, STEP_US).unwrap().append(&batch).unwrap();
+    let mut reader = SpoolReader::new(Cursor::new(file)).unwrap();
+    let entry = reader.next_entry().unwrap().unwrap();
+    reader.read(&entry).ok()
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    decode(input, START_US + 250_000);
+    if let Some(batch) = through_a_spool(input) {
+        decode(&batch.slices[0].bytes).unwrap();
+    }
 
     let script = Script::new(input);
-    let mut packets: Vec<Packet> = script.packets.iter().map(|&(_, packet)| packet).collect();
-    packets.retain(|packet| packet.segment.time_us < START_US + 1_000_000);
-    if packets.is_empty() {
-        return;
-    }
-    let mut bytes = Encoder::default().encode(&packets, START_US).to_vec();
-    let mut decoded = decode(&bytes, START_US + 1_000_000).unwrap();
-    decoded.sort_by_key(|packet| packet.key);
-    packets.sort_by_key(|packet| packet.key);
-    assert_eq!(decoded, packets);
+    let packets = script.packets.iter().map(|&(_, packet)| packet);
+    let mut items = fold(packets.filter(|packet| packet.segment.time_us < END_US));
+    let mut bytes = Encoder::default().encode(&items, START_US).to_vec();
+    let mut decoded = decode(&bytes).unwrap();
+    decoded.sort_by_key(|item| item.key);
+    items.sort_by_key(|item| item.key);
+    assert_eq!(decoded, items);
     script.damage(&mut bytes);
-    decode(&bytes, START_US + 1_000_000);
+    decode(&bytes);
 });

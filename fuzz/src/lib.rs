@@ -67,6 +67,8 @@ fn packet(bytes: &[u8; 12], time_us: &mut u64) -> (TapId, Packet) {
         flags,
         marks,
         sender,
+        folded: 0,
+        followers: Default::default(),
     };
     (TapId::from(who >> 5), Packet { key, segment })
 }

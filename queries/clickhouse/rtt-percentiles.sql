@@ -1,7 +1,7 @@
--- Percentiles of connections' lowest round-trip time in their first record, by the tap that saw the client.
+-- Percentiles of connections' lowest round-trip time, by the tap that saw the client.
 SELECT tap, count(*) AS connections,
     quantileExactInclusive(0.5)(rtt_min_us) AS p50_us, quantileExactInclusive(0.95)(rtt_min_us) AS p95_us
-FROM versioned_records ARRAY JOIN c2s_taps AS tap
-WHERE partial_scope IS DISTINCT FROM 'own_taps' AND resumed_from IS NULL AND rtt_min_us IS NOT NULL
+FROM connections ARRAY JOIN c2s_taps AS tap
+WHERE partial_scope IS DISTINCT FROM 'own_taps' AND rtt_min_us IS NOT NULL
 GROUP BY tap
 ORDER BY tap;

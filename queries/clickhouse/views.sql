@@ -9,8 +9,9 @@
 -- The records, where those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
 SELECT * EXCEPT (resumes, is_old), resumes AS resumed_from,
-    multiIf(NOT partial, NULL, partial_reasons != ['tap_gap'] OR hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps)),
-        'own_taps', 'other_taps') AS partial_scope,
+    multiIf(NOT partial, NULL,
+        NOT hasAll(['tap_gap', 'tap_behind', 'after_gap'], partial_reasons) OR hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps)),
+        'own_taps', has(partial_reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
     is_old AS version_1
 FROM (
     -- COLUMNS() stands for nothing where `records` lacks the column.
@@ -20,30 +21,30 @@ FROM (
     FROM records
 );
 
--- Version 2 records, with when their connection began and whether it has a later piece.
+-- A later piece of version 1 only guesses which end is the client, so order the ends by address.
+CREATE OR REPLACE VIEW sided_records AS
+SELECT *, coalesce(resumed_from, first_seen) AS own_began,
+    assumeNotNull((client_ip, client_port) <= (server_ip, server_port)) AS client_is_low,
+    if(client_is_low, (client_ip, client_port, server_ip, server_port),
+                      (server_ip, server_port, client_ip, client_port)) AS endpoints
+FROM versioned_records;
+
+-- The records on endpoints that version 1 does not have, and whether their connection has a later piece.
 CREATE OR REPLACE VIEW version_2_records AS
-SELECT *, coalesce(resumed_from, first_seen) AS began,
+SELECT * EXCEPT (own_began, client_is_low, endpoints), own_began AS began,
     (client_ip, client_port, server_ip, server_port, began) IN (
         SELECT client_ip, client_port, server_ip, server_port, resumed_from FROM versioned_records
         WHERE resumed_from IS NOT NULL
     ) AS is_piece
-FROM versioned_records WHERE NOT version_1;
+FROM sided_records WHERE endpoints NOT IN (SELECT endpoints FROM sided_records WHERE version_1);
 
 -- Each piece with when its connection began, and whether it has the first piece's roles. Version 1 does not say, so
--- there a piece continues the one before it on the same endpoints if it has the same ISN, or if its sequence numbers
--- carry on.
+-- a piece continues one of version 1 just before it if it has the same ISN, or if its sequence numbers carry on. Across
+-- the upgrade, it must do so within an hour.
 CREATE OR REPLACE VIEW pieces AS
 WITH
     -- Whether two sequence numbers lie within 1 MiB of each other, across the wrap. Null if either is unknown.
     (a, b) -> bitAnd(a - b + 1048576, 4294967295) <= 2097152 AS seq_near,
-    sided AS (
-        -- A later piece only guesses which end is the client, so order the ends by address.
-        SELECT *,
-            assumeNotNull((client_ip, client_port) <= (server_ip, server_port)) AS client_is_low,
-            if(client_is_low, (client_ip, client_port, server_ip, server_port),
-                              (server_ip, server_port, client_ip, client_port)) AS endpoints
-        FROM versioned_records WHERE version_1
-    ),
     linked AS (
         SELECT *,
             seq_near(if(client_is_low, c2s_first_seq, s2c_first_seq),
@@ -52,15 +53,20 @@ WITH
                      lagInFrame(if(client_is_low, s2c_last_seq, c2s_last_seq)) OVER in_order) AS high_goes_on,
             coalesce(client_isn = lagInFrame(client_isn) OVER in_order, 0)
                 OR (handshake = 'midstream' AND coalesce(low_goes_on AND high_goes_on, low_goes_on, high_goes_on, 0))
+                AS fits,
+            version_1 OR (resumed_from IS NULL AND first_seen <= lagInFrame(last_seen) OVER in_order + INTERVAL 1 HOUR)
+                AS may_fit,
+            if(lagInFrame(version_1) OVER in_order, fits AND may_fit, own_began = lagInFrame(own_began) OVER in_order)
                 AS continues
-        FROM sided WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen)
+        FROM sided_records WHERE endpoints IN (SELECT endpoints FROM sided_records WHERE version_1)
+        WINDOW in_order AS (PARTITION BY endpoints ORDER BY own_began, first_seen, last_seen)
     )
 SELECT * EXCEPT is_piece, true AS same_roles FROM version_2_records WHERE is_piece
 UNION ALL
-SELECT * EXCEPT (client_is_low, endpoints, low_goes_on, high_goes_on, continues),
-    anyLast(if(continues, NULL, first_seen)) OVER in_order AS began,
+SELECT * EXCEPT (own_began, client_is_low, endpoints, low_goes_on, high_goes_on, fits, may_fit, continues),
+    anyLast(if(continues, NULL, own_began)) OVER in_order AS began,
     anyLast(if(continues, NULL, client_is_low)) OVER in_order = client_is_low AS same_roles
-FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen);
+FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY own_began, first_seen, last_seen);
 
 -- docs/sink.md has each column's rule.
 CREATE OR REPLACE VIEW joined_pieces AS
@@ -70,7 +76,15 @@ WITH
     if(same_roles, p.c2s_lost_between_taps, p.s2c_lost_between_taps) AS c2s_lost,
     if(same_roles, p.s2c_lost_between_taps, p.c2s_lost_between_taps) AS s2c_lost,
     coalesce(argMax(nullIf(p.handshake, 'midstream'), p.first_seen), 'midstream') AS seen_handshake,
-    max(p.handshake = 'midstream' AND (p.c2s_bytes + p.s2c_bytes > 0 OR p.ending = 'fin')) AS carries_on
+    -- What a later piece shows of a handshake that was pending. Loss is null until that has succeeded.
+    CASE WHEN p.handshake != 'midstream' THEN NULL
+        WHEN (p.c2s_retransmissions IS NULL OR p.c2s_lost_before_tap IS NOT NULL)
+            AND (p.s2c_retransmissions IS NULL OR p.s2c_lost_before_tap IS NOT NULL)
+            THEN if(p.resumed_from IS NOT NULL OR p.c2s_bytes + p.s2c_bytes > 0 OR p.ending = 'fin', 'inferred', NULL)
+        WHEN if(same_roles, p.s2c_packets, p.c2s_packets) = 0 THEN NULL
+        WHEN if(same_roles, p.s2c_last_seq, p.c2s_last_seq) IS NOT NULL THEN 'half_open'
+        WHEN p.ending = 'reset' THEN 'refused' END AS answer,
+    coalesce(argMin(nullIf(answer, 'half_open'), p.first_seen), max(answer), seen_handshake) AS late_answer
 SELECT
     if(same_roles, p.client_ip, p.server_ip) AS client_ip,
     if(same_roles, p.client_port, p.server_port) AS client_port,
@@ -80,13 +94,13 @@ SELECT
     argMin(p.client_isn, p.first_seen) AS client_isn,
     min(p.first_seen) AS first_seen,
     max(p.last_seen) AS last_seen,
-    if(seen_handshake IN ('unanswered', 'half_open') AND carries_on, 'inferred', seen_handshake) AS handshake,
+    if(seen_handshake IN ('unanswered', 'half_open'), late_answer, seen_handshake) AS handshake,
     argMax(p.ending, p.first_seen) AS ending,
     if(empty(c2s_taps) OR empty(s2c_taps), if(max(p.path != 'no_reply'), 'one_way', 'no_reply'),
        if(c2s_taps = s2c_taps, 'symmetric', 'asymmetric')) AS path,
     max(p.partial) AS partial,
     arrayFilter(reason -> has(groupUniqArrayArray(p.partial_reasons), reason),
-        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap']) AS partial_reasons,
+        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap']) AS partial_reasons,
     arraySort(groupUniqArrayArray(p.missing_taps)) AS missing_taps,
     argMin(p.handshake_rtt_us, p.first_seen) AS handshake_rtt_us,
     min(p.rtt_min_us) AS rtt_min_us,
@@ -142,7 +156,7 @@ SELECT
     argMax(if(same_roles, p.s2c_last_seq, p.c2s_last_seq), p.first_seen) AS s2c_last_seq,
     argMin(tuple(p.resumed_from), assumeNotNull(p.first_seen)).1 AS resumed_from,
     multiIf(NOT partial, NULL, countIf(p.partial_scope = 'own_taps') OR hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps)),
-        'own_taps', 'other_taps') AS partial_scope,
+        'own_taps', has(partial_reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
     count() AS pieces
 FROM pieces AS p GROUP BY client_ip, client_port, server_ip, server_port, began;
 

@@ -1,7 +1,7 @@
 -- The commonest asymmetric routes, with every tap on the way out and on the way back.
-SELECT c2s_taps, s2c_taps, count(*) FILTER (resumed_from IS NULL) AS connections,
+SELECT c2s_taps, s2c_taps, count(*) AS connections,
     CAST(sum(c2s_bytes + s2c_bytes) AS BIGINT) AS bytes
-FROM records
+FROM connections
 WHERE partial_scope IS DISTINCT FROM 'own_taps' AND path = 'asymmetric'
 GROUP BY c2s_taps, s2c_taps
 ORDER BY connections DESC, bytes DESC

@@ -3,8 +3,9 @@
 
 CREATE OR REPLACE MACRO scope_of(reasons, missing_taps, own_taps) AS CASE
     WHEN reasons = [] THEN NULL
-    WHEN reasons = ['tap_gap'] AND NOT list_has_any(missing_taps, own_taps) THEN 'other_taps'
-    ELSE 'own_taps' END;
+    WHEN NOT list_has_all(['tap_gap', 'tap_behind', 'after_gap'], reasons) OR list_has_any(missing_taps, own_taps) THEN 'own_taps'
+    WHEN list_contains(reasons, 'after_gap') THEN 'origin'
+    ELSE 'other_taps' END;
 
 -- The files' rows. Those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
@@ -22,31 +23,39 @@ CREATE OR REPLACE VIEW records AS SELECT * EXCLUDE (version_1) FROM versioned_re
 -- Whether two sequence numbers lie within 1 MiB of each other, across the wrap. Null if either is unknown.
 CREATE OR REPLACE MACRO seq_near(a, b) AS (a - b + 1048576) & 4294967295 <= 2097152;
 
--- Version 1 records, with when their connection began and with its first piece's roles. A piece continues the one
--- before it on the same endpoints if it has the same ISN, or if its sequence numbers carry on.
-CREATE OR REPLACE VIEW version_1_pieces AS
-WITH sided AS (
-    -- A later piece only guesses which end is the client, so order the ends by address.
-    SELECT *,
+-- A later piece of version 1 only guesses which end is the client, so order the ends by address.
+CREATE OR REPLACE VIEW sided_records AS
+WITH sided AS NOT MATERIALIZED (
+    SELECT *, coalesce(resumed_from, first_seen) AS began,
         (client_ip, client_port) <= (server_ip, server_port) AS client_is_low,
         if(client_is_low, (client_ip, client_port, server_ip, server_port),
                           (server_ip, server_port, client_ip, client_port)) AS endpoints
-    FROM versioned_records WHERE version_1
-), linked AS (
-    SELECT *,
+    FROM versioned_records
+)
+SELECT *, endpoints IN (SELECT endpoints FROM sided WHERE version_1) AS meets_version_1 FROM sided;
+
+-- The records on endpoints that version 1 has, with when their connection began and with its first piece's roles. A
+-- piece continues one of version 1 just before it if it has the same ISN, or if its sequence numbers carry on. Across
+-- the upgrade, it must do so within an hour.
+CREATE OR REPLACE VIEW version_1_pieces AS
+WITH linked AS (
+    SELECT * EXCLUDE (began), began AS own_began,
         seq_near(if(client_is_low, c2s_first_seq, s2c_first_seq),
                  lag(if(client_is_low, c2s_last_seq, s2c_last_seq)) OVER in_order) AS low_goes_on,
         seq_near(if(client_is_low, s2c_first_seq, c2s_first_seq),
                  lag(if(client_is_low, s2c_last_seq, c2s_last_seq)) OVER in_order) AS high_goes_on,
         coalesce(client_isn = lag(client_isn) OVER in_order, false)
             OR (handshake = 'midstream' AND coalesce(low_goes_on AND high_goes_on, low_goes_on, high_goes_on, false))
-            AS continues
-    FROM sided WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen)
+            AS fits,
+        version_1 OR (resumed_from IS NULL AND first_seen <= lag(last_seen) OVER in_order + INTERVAL 1 HOUR) AS may_fit,
+        if(lag(version_1) OVER in_order, fits AND may_fit, began = lag(began) OVER in_order) AS continues
+    FROM sided_records WHERE meets_version_1
+    WINDOW in_order AS (PARTITION BY endpoints ORDER BY began, first_seen, last_seen)
 ), oriented AS (
     SELECT *,
-        last(if(continues, NULL, first_seen) IGNORE NULLS) OVER in_order AS began,
+        last(if(continues, NULL, own_began) IGNORE NULLS) OVER in_order AS began,
         last(if(continues, NULL, client_is_low) IGNORE NULLS) OVER in_order = client_is_low AS same_roles
-    FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY first_seen, last_seen)
+    FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY own_began, first_seen, last_seen)
 )
 FROM oriented WHERE same_roles
 UNION ALL BY NAME
@@ -65,17 +74,24 @@ WITH resumed AS (
     SELECT (client_ip, client_port, server_ip, server_port, resumed_from) AS identity
     FROM records WHERE resumed_from IS NOT NULL
 ), version_2 AS NOT MATERIALIZED (
-    SELECT * EXCLUDE (version_1), coalesce(resumed_from, first_seen) AS began,
-        (client_ip, client_port, server_ip, server_port, coalesce(resumed_from, first_seen))
-            IN (SELECT identity FROM resumed) AS is_piece
-    FROM versioned_records WHERE NOT version_1
+    SELECT * EXCLUDE (version_1, client_is_low, endpoints, meets_version_1),
+        (client_ip, client_port, server_ip, server_port, began) IN (SELECT identity FROM resumed) AS is_piece
+    FROM sided_records WHERE NOT meets_version_1
 ), pieces AS (
     FROM version_2 WHERE is_piece
     UNION ALL BY NAME FROM version_1_pieces
 ), ranked AS (
     SELECT *, if(rtt_taps IS NULL, NULL, (coalesce(rtt_min_us, 4294967295), first_seen)) AS slowness,
         if(c2s_lost_between_taps > 0, (-c2s_lost_between_taps, first_seen), NULL) AS c2s_loss_rank,
-        if(s2c_lost_between_taps > 0, (-s2c_lost_between_taps, first_seen), NULL) AS s2c_loss_rank
+        if(s2c_lost_between_taps > 0, (-s2c_lost_between_taps, first_seen), NULL) AS s2c_loss_rank,
+        -- What a later piece shows of a handshake that was pending. Loss is null until that has succeeded.
+        CASE WHEN handshake != 'midstream' THEN NULL
+            WHEN (c2s_retransmissions IS NULL OR c2s_lost_before_tap IS NOT NULL)
+                AND (s2c_retransmissions IS NULL OR s2c_lost_before_tap IS NOT NULL)
+                THEN if(resumed_from IS NOT NULL OR c2s_bytes + s2c_bytes > 0 OR ending = 'fin', 'inferred', NULL)
+            WHEN s2c_packets = 0 THEN NULL
+            WHEN s2c_last_seq IS NOT NULL THEN 'half_open'
+            WHEN ending = 'reset' THEN 'refused' END AS answer
     FROM pieces
 ), joined AS (
     SELECT client_ip, client_port, server_ip, server_port,
@@ -87,7 +103,7 @@ WITH resumed AS (
         arg_max(ending, first_seen) AS ending,
         if(bool_or(path != 'no_reply'), 'one_way', 'no_reply') AS path,
         bool_or(partial) AS partial,
-        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap'],
+        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap'],
             lambda reason: reason IN flatten(list(partial_reasons))) AS partial_reasons,
         union_of(missing_taps) AS missing_taps,
         arg_min(handshake_rtt_us, first_seen) AS handshake_rtt_us,
@@ -118,14 +134,14 @@ WITH resumed AS (
         arg_min_null(resumed_from, first_seen) AS resumed_from,
         NULL AS partial_scope,
         count(*) AS pieces,
-        bool_or(handshake = 'midstream' AND (c2s_bytes + s2c_bytes > 0 OR ending = 'fin')) AS carries_on
+        coalesce(arg_min(answer, first_seen) FILTER (answer != 'half_open'), max(answer)) AS late_answer
     FROM ranked GROUP BY client_ip, client_port, server_ip, server_port, began
 )
 -- Most connections are one record, and grouping them would take most of the time and memory.
 SELECT * EXCLUDE (began, is_piece), 1::BIGINT AS pieces FROM version_2 WHERE NOT is_piece
 UNION ALL BY NAME
-SELECT * EXCLUDE (carries_on) REPLACE (
-    if(handshake IN ('unanswered', 'half_open') AND carries_on, 'inferred', handshake) AS handshake,
+SELECT * EXCLUDE (late_answer) REPLACE (
+    if(handshake IN ('unanswered', 'half_open'), coalesce(late_answer, handshake), handshake) AS handshake,
     CASE WHEN c2s_taps = [] OR s2c_taps = [] THEN path WHEN c2s_taps = s2c_taps THEN 'symmetric' ELSE 'asymmetric' END
         AS path,
     scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps) AS partial_scope)

@@ -61,7 +61,7 @@ plant "settings: nodes keep the file's max-lag" cluster/src/state/settings.rs 's
 plant "resuming: dormant connections go with their delta" $dormant 's/store_due\(needed_from_us,/store_due(0,/' $resuming
 plant "resuming: a gap in the silence is forgotten" conntrack/src/dormant/mod.rs 's/Full \{ exposed_since_us, /Full { /' $resuming
 plant "resuming: an eviction marks no later piece" conntrack/src/dormant/eviction.rs 's/seen_us.end > 0 &&/false &&/' $resuming
-plant "booking: a failover loses what was booked" conntrack/src/delta/coding.rs 's/out.extend_from_slice\(baseline.bytes\(\)\);//'
+plant "booking: a failover loses what was booked" conntrack/src/delta/coding.rs 's/out.extend_from_slice\(baseline\);//'
 plant "booking: no sweep" conntrack/src/expiry.rs 's/if next_line_us\(state.horizon_us\) <= horizon_us/if false/' $resuming
 plant "booking: a node's minutes begin a second late" cluster/src/worker/shard.rs \
     's/self.exporter.book\(booking\)/self.exporter.book(&Booking { time_us: booking.time_us - 1_000_000, ..booking.clone() })/'

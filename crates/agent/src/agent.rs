@@ -11,7 +11,7 @@ use crosstap_config::{Config, Identity};
 use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
-use crosstap_slice::Sharding;
+use crosstap_slice::{Sharding, StepRoom};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -68,6 +68,7 @@ impl Agent {
         let slicing = Slicing {
             sharding: Sharding::new(credentials.hash_key(), config.shards),
             step_us: config.batch.as_micros() as u64,
+            room: StepRoom::beside(options.capacity.bytes()),
             max_skew_us: config.max_skew.as_micros() as u64,
         };
         let hello = Hello {

@@ -13,7 +13,8 @@ use crate::shared::Shared;
 
 /// A node sends four messages a second, so a link that is silent for this long is dead.
 const LINK_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
-const TRANSMIT_POLL: Duration = Duration::from_micros(crosstap_timing::TRANSMIT_POLL_US);
+/// Idle links wake at multiples of this, so that all of a process's do so together.
+const WAKE_GRID_US: u64 = crosstap_timing::TRANSMIT_POLL_US;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// A handshake that took longer than this allows was held up by something other than distance.
 const MAX_TRANSIT_US: u64 = 200_000;
@@ -120,8 +121,13 @@ async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Noti
             None => tokio::select! {
                 _ = pushed.changed() => {}
                 () = heard.notified() => {}
-                () = sleep(TRANSMIT_POLL) => {}
+                () = sleep(until_heartbeat(shared, node)) => {}
             },
         }
     }
+}
+
+fn until_heartbeat(shared: &Shared, node: usize) -> Duration {
+    let (due, now) = (shared.state.lock().buffer.next_heartbeat(node), crosstap_clock::steady());
+    Duration::from_micros((due.max(now).as_micros() + 1).next_multiple_of(WAKE_GRID_US) - now.as_micros())
 }

@@ -70,11 +70,11 @@ pub struct PendingWrites {
 /// A source's progress since its last delivery.
 pub struct Delivery {
     pub batches: Vec<Batch>,
-    /// Batches on a wrong clock, which go to the spool and not to the cluster.
+    /// Batches on a wrong clock, or without room, which go to the spool and not to the cluster.
     pub strays: Vec<Batch>,
     /// Totals since the source began.
     pub counters: crosstap_slice::ParseCounters,
-    pub capture_drops: u64,
+    pub capture_drops: Option<u64>,
     /// Set if the input has ended with these batches.
     pub end: Option<End>,
 }
@@ -164,7 +164,7 @@ impl Shared {
             let step_start_us = batch.step(self.hello.step_us).start;
             batch.slices.into_iter().for_each(|slice| state.spool_queue.push(step_start_us, slice));
         }
-        delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch));
+        delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch, steady()));
         if let Some(end) = delivery.end {
             match end {
                 End::Early { missing_from_us } => state.buffer.finish_early(missing_from_us),

@@ -2,18 +2,19 @@
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use crosstap_packet::Packet;
 
-use crate::round::MIN_READ_PACKETS;
+use crate::round::MIN_TAP_BYTES;
 use crate::{Settings, Tap};
 
 const MIB: usize = 1 << 20;
 /// The program's own pages, and the allocator's partly filled ones.
 const PROGRAM_BYTES: usize = 22 * MIB;
-/// Two rounds are in memory at once, one being read and one being analysed, and the analysis needs working
-/// memory for each packet too.
-const BYTES_PER_ROUND_PACKET: usize = 3 * size_of::<Packet>();
-const MAX_ROUND_PACKETS: usize = 1 << 18;
+/// What a tap holds takes this many times as much memory: its lists grow by doubling, they are copied when they are
+/// sealed, and one round is analysed while the next is read.
+const HELD_COPIES: usize = 3;
+const MAX_HELD_BYTES: usize = 1024 * MIB;
+/// What a tap needs for folding, however little it holds.
+const FOLDER_BYTES: usize = 40 << 10;
 const MAX_OUTPUT_BYTES: usize = 1024 * MIB;
 
 /// The allocator keeps a heap for each thread, so a small budget has room for only a few.
@@ -28,7 +29,8 @@ impl Settings {
 
 pub struct Budget {
     pub threads: usize,
-    pub round_packets: usize,
+    /// What all taps may hold, beyond [`MIN_TAP_BYTES`] each.
+    pub held_bytes: usize,
     pub output_bytes: usize,
     pub table_bytes: usize,
 }
@@ -37,7 +39,7 @@ impl Budget {
     pub fn divide(settings: Settings, taps: &[Tap]) -> anyhow::Result<Budget> {
         let memory_bytes = settings.memory_bytes;
         let reader_bytes: usize =
-            taps.iter().map(|tap| tap.buffer_bytes + MIN_READ_PACKETS * BYTES_PER_ROUND_PACKET).sum();
+            taps.iter().map(|tap| tap.buffer_bytes + FOLDER_BYTES + MIN_TAP_BYTES * HELD_COPIES).sum();
         let needed = reader_bytes + (reader_bytes / 4).max(MIB / 4);
         ensure!(
             memory_bytes >= needed,
@@ -47,13 +49,13 @@ impl Budget {
             needed.div_ceil(MIB),
         );
         let rest = memory_bytes - reader_bytes;
-        let round_packets = (rest / 8 / BYTES_PER_ROUND_PACKET).min(MAX_ROUND_PACKETS);
+        let held_bytes = (rest / 8 / HELD_COPIES).min(MAX_HELD_BYTES);
         let output_bytes = (rest / 8).min(MAX_OUTPUT_BYTES);
-        let rest = rest - PROGRAM_BYTES.min(rest / 2) - round_packets * BYTES_PER_ROUND_PACKET - output_bytes;
+        let rest = rest - PROGRAM_BYTES.min(rest / 2) - held_bytes * HELD_COPIES - output_bytes;
         // The allocator keeps some of what the tables give back.
         Ok(Budget {
             threads: settings.usable_threads(),
-            round_packets,
+            held_bytes,
             output_bytes,
             table_bytes: rest - rest / 5,
         })

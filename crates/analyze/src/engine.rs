@@ -4,14 +4,16 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
-use crosstap_conntrack::{Output, PacketScratch};
-use crosstap_record::{Booking, LinkBooking, Record};
+use crosstap_conntrack::Output;
+use crosstap_record::{Bare, Booking, LinkBooking, Record};
 use crosstap_slice::ParseCounters;
 
-use crate::block::{Block, SHARDS};
+use crate::block::SHARDS;
 use crate::budget::Budget;
-use crate::round::Round;
-use crate::shard::Shard;
+use crate::queue::Quota;
+use crate::round::{Pace, Round};
+use crate::shard::{Scratch, Shard};
+use crate::steps::Steps;
 use crate::{Analysis, Outcome, Progress, Tap};
 
 /// Takes the records of some consecutive shards. Within a round, writers are started in order, so one may
@@ -20,13 +22,17 @@ pub trait RecordWriter: Send {
     fn push(&mut self, record: &Record);
     fn book(&mut self, _: &Booking) {}
     fn book_links(&mut self, _: &LinkBooking) {}
+    /// See [`Output::takes_bare`].
+    const TAKES_BARE: bool = false;
+    fn push_bare(&mut self, _: &[Bare]) {
+        unreachable!("it does not take them");
+    }
     /// Also reports an error that `push` met.
     fn end_round(&mut self) -> anyhow::Result<()>;
 }
 
 enum Task<'a, W> {
-    Read { tap: &'a mut Tap, packets: usize, prepares: bool },
-    Prepare(&'a Block),
+    Read(&'a mut Tap, Quota),
     Analyse(&'a mut [Shard], &'a mut W),
 }
 
@@ -48,6 +54,15 @@ impl<W: RecordWriter> Output for Counted<'_, W> {
     fn book_links(&mut self, booking: &LinkBooking) {
         self.writer.book_links(booking);
     }
+
+    fn takes_bare(&self) -> bool {
+        W::TAKES_BARE
+    }
+
+    fn bare(&mut self, rows: &[Bare]) {
+        self.records += rows.len() as u64;
+        self.writer.push_bare(rows);
+    }
 }
 
 /// How many records the writers have taken, and the first error that one met.
@@ -66,34 +81,42 @@ pub fn run<W: RecordWriter>(
     let Analysis { mut taps, schedule, mut progress, stop, .. } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", budget.threads))?;
-    let scratches: Vec<Mutex<PacketScratch>> =
-        (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
+    let scratches: Vec<Mutex<Scratch>> = (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
     let mut shards: Vec<_> =
         (0..SHARDS).map(|index| Shard::new(index, schedule.clone(), budget.table_bytes / SHARDS)).collect();
     let shards_per_writer = SHARDS / writers.len();
-    // With few taps for the threads, reading is what everything waits for.
-    let prepares = budget.threads <= 2 * taps.len();
+    let (steps, mut pace) = (Steps::new(schedule), Pace::new(budget.held_bytes));
+    taps.iter_mut().for_each(|tap| tap.inlet.queue().steps = Some(steps.clone()));
     let written = Mutex::new(Written::default());
     let mut round = Round::default();
     let mut stopped = false;
     let (mut gaps, mut start_us) = (Vec::new(), u64::MAX);
     loop {
-        let reads = round.next_reads(&taps, budget.round_packets);
-        let mut reads: Vec<_> = taps.iter_mut().zip(reads).filter(|(_, packets)| *packets > 0).collect();
-        reads.sort_by_key(|(_, packets)| std::cmp::Reverse(*packets));
-        let blocks = round.packets.iter().flat_map(|(_, ranges)| ranges);
+        start_us = round.steps.first().map_or(start_us, |step| step.span_us.start.min(start_us));
+        let connections = shards.iter().map(|shard| shard.stats().established).sum();
+        let quotas = pace.quotas(&round, connections, &mut taps);
+        let mut reads =
+            Vec::from_iter(taps.iter_mut().zip(quotas).filter(|(tap, _)| tap.watermark_us().is_some()));
+        reads.sort_by_key(|(_, quota)| std::cmp::Reverse(quota.most_bytes));
         let analyses = shards.chunks_mut(shards_per_writer).zip(&mut *writers);
-        let tasks = Mutex::new(
-            (reads.into_iter().map(|(tap, packets)| Task::Read { tap, packets, prepares }))
-                .chain(blocks.filter(|_| !prepares).map(|range| Task::Prepare(&range.block)))
-                .chain(analyses.map(|(shards, writer)| Task::Analyse(shards, writer))),
-        );
-        pool.broadcast(|thread| {
-            let scratch = &mut *scratches[thread.index()].lock().unwrap();
-            std::iter::from_fn(|| tasks.lock().unwrap().next())
-                .for_each(|task| task.run(&round, scratch, &written));
-        });
-        drop(tasks);
+        let reads = reads.into_iter().map(|(tap, quota)| Task::Read(tap, quota));
+        let analyses = analyses.map(|(shards, writer)| Task::Analyse(shards, writer));
+        let run = |tasks: &mut (dyn Iterator<Item = Task<W>> + Send), round: &Round| {
+            let tasks = Mutex::new(tasks);
+            pool.broadcast(|thread| {
+                let scratch = &mut *scratches[thread.index()].lock().unwrap();
+                std::iter::from_fn(|| tasks.lock().unwrap().next())
+                    .for_each(|task| task.run(round, scratch, &written));
+            });
+        };
+        if budget.threads == 1 {
+            // The round is still in the cache, and so is its memory when the next one takes it.
+            run(&mut { analyses }, &round);
+            round.steps.clear();
+            run(&mut { reads }, &round);
+        } else {
+            run(&mut reads.chain(analyses), &round);
+        }
 
         let mut written = written.lock().unwrap();
         if let Some(error) = written.error.take() {
@@ -102,9 +125,6 @@ pub fn run<W: RecordWriter>(
         let mut counters = ParseCounters::default();
         taps.iter().for_each(|tap| counters.merge(tap.inlet.counters()));
         gaps.append(&mut round.gaps);
-        if !round.span_us.is_empty() {
-            start_us = start_us.min(round.span_us.start);
-        }
         if round.is_last {
             gaps.retain_mut(|(_, gap)| {
                 *gap = gap.start.max(start_us)..gap.end.min(round.horizon_us);
@@ -116,7 +136,8 @@ pub fn run<W: RecordWriter>(
                 taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.counters().clone())).collect(),
                 counters,
                 records: written.records,
-                evicted: shards.iter().map(Shard::evicted).sum(),
+                evicted: shards.iter().map(|shard| shard.stats().evicted).sum(),
+                evicted_dormant: shards.iter().map(|shard| shard.stats().evicted_dormant).sum(),
                 gaps,
                 stopped,
             });
@@ -130,15 +151,14 @@ pub fn run<W: RecordWriter>(
             stopped = true;
             taps.iter_mut().for_each(Tap::abandon);
         }
-        round = Round::cut(&mut taps);
+        round = Round::cut(&mut taps, &steps);
     }
 }
 
 impl<W: RecordWriter> Task<'_, W> {
-    fn run(self, round: &Round, scratch: &mut PacketScratch, written: &Mutex<Written>) {
+    fn run(self, round: &Round, scratch: &mut Scratch, written: &Mutex<Written>) {
         match self {
-            Task::Read { tap, packets, prepares } => tap.read(packets, prepares),
-            Task::Prepare(block) => block.prepare(),
+            Task::Read(tap, quota) => tap.read(quota),
             Task::Analyse(shards, writer) => {
                 let mut out = Counted { writer, records: 0 };
                 shards.iter_mut().for_each(|shard| shard.run(round, scratch, &mut out));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use crosstap_export::{Chunk, Exporter, Labels, layout, seal};
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LinkBooking, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, Record};
 use crosstap_sink::{MinuteWalk, Order, Sink, roll_up};
 use tokio::runtime::Runtime;
 
@@ -19,6 +19,9 @@ use crate::{Analysis, Outcome};
 /// A writer with less room than this would write very small files.
 const MIN_WRITER_BYTES: usize = 4 << 20;
 const MAX_WRITER_BYTES: usize = 32 << 20;
+/// A writer's first files are smaller, since the first touch of so much memory would be a large part of a short run.
+const FIRST_FILES: u64 = 16;
+const FIRST_WRITER_BYTES: usize = 8 << 20;
 /// A writer's first records wait unencoded, so that a small run gives a few row groups in all, and not a few
 /// per writer.
 const HELD_RECORDS: u64 = 512;
@@ -117,10 +120,7 @@ impl Destination {
     }
 
     fn write(&self, name: &str, chunks: Vec<Chunk>) -> anyhow::Result<()> {
-        for file in seal(name, chunks) {
-            self.runtime.block_on(self.sink.put(&file.path, file.bytes))?;
-        }
-        Ok(())
+        Ok(self.runtime.block_on(self.sink.put_all(seal(name, chunks)))?)
     }
 }
 
@@ -137,10 +137,14 @@ struct SinkWriter<'a> {
 }
 
 impl SinkWriter<'_> {
+    fn room_bytes(&self) -> usize {
+        if self.files < FIRST_FILES { self.limit_bytes.min(FIRST_WRITER_BYTES) } else { self.limit_bytes }
+    }
+
     #[inline]
     fn write_if_full(&mut self) {
         self.calls += 1;
-        if self.calls.is_multiple_of(CHECK_CALLS) && self.exporter.memory_bytes() > self.limit_bytes {
+        if self.calls.is_multiple_of(CHECK_CALLS) && self.exporter.memory_bytes() > self.room_bytes() {
             let chunk = self.exporter.cut();
             self.files += 1;
             if self.outcome.is_ok() {
@@ -173,6 +177,22 @@ impl RecordWriter for SinkWriter<'_> {
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.exporter.book_links(booking);
+    }
+
+    const TAKES_BARE: bool = true;
+
+    fn push_bare(&mut self, mut rows: &[Bare]) {
+        while self.records <= HELD_RECORDS
+            && let Some(row) = rows.split_off_first()
+        {
+            let record = row.record();
+            self.push(&record);
+            row.booking(&record).inspect(|booking| self.book(booking));
+        }
+        self.exporter.push_bare(rows);
+        // So many at once are worth a look at the memory.
+        self.calls = CHECK_CALLS - 1;
+        self.write_if_full();
     }
 
     fn end_round(&mut self) -> anyhow::Result<()> {

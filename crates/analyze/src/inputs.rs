@@ -1,32 +1,65 @@
 //! From the user's files to taps.
 
-use crosstap_inputs::{CapturedTap, Event, Inputs};
+use crosstap_inputs::{CapturedTap, Early, EarlyReader, Event, Grouped, Inputs};
+use crosstap_slice::Feed;
 
-use crate::{Tap, spools};
+use crate::queue::{Queue, Quota};
+use crate::steps::Steps;
+use crate::{Inlet, Rules, Tap, spools};
 
 /// What an open capture holds: its buffers, and some frames that wait to be sorted.
 const READER_BYTES: usize = 152 << 10;
 
-pub fn open_taps(Inputs { captured, spooled }: Inputs) -> anyhow::Result<Vec<Tap>> {
+/// An [`Analysis`](crate::Analysis) of these taps must keep to `rules`, since small ones have been read by them.
+pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<Tap>> {
+    let (Inputs { captured, spooled }, early) = grouped.align_reading(&IntoBlocks(Steps::new(rules.into())));
     let spooled = spooled.into_iter().map(|(name, paths)| spools::open(name, paths.into_iter()));
-    captured.into_iter().map(|tap| Ok(open_captured(tap))).chain(spooled).collect()
+    captured.into_iter().zip(early).map(|(tap, early)| Ok(open_captured(tap, early))).chain(spooled).collect()
 }
 
-fn open_captured(captured: CapturedTap) -> Tap {
-    let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES + captured.held_bytes());
+struct IntoBlocks(Steps);
+
+impl EarlyReader for IntoBlocks {
+    type Cutter = Queue;
+    type Output = Inlet;
+
+    fn start(&self, _: &CapturedTap) -> Option<Feed<Queue>> {
+        let mut queue = Queue::new();
+        queue.steps = Some(self.0.clone());
+        queue.set_quota(Quota::ALL);
+        Some(Feed::with(queue))
+    }
+
+    fn finish(&self, tap: &CapturedTap, mut feed: Feed<Queue>) -> Option<Inlet> {
+        feed.batcher.finish();
+        (feed.batcher.held_bytes() <= tap.plain_bytes() as usize + READER_BYTES).then(|| Inlet::with(feed))
+    }
+}
+
+fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
     let clock_correction_us = captured.clock_offset_us;
-    let mut reader = captured.read();
+    let (mut inlet, end) = early.unzip();
+    let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
+    let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES.max(block_bytes) + captured.held_bytes());
+    let mut reader = match end {
+        Some(end) => captured.read_rest(end),
+        None => captured.read(),
+    };
     let mut tap = Tap::new(name, move |inlet| {
         reader.read(
             #[inline(always)]
             |event| {
                 match event {
+                    Event::Burst(burst) => {
+                        let (frames, before_us) = inlet.room();
+                        inlet.frames(burst.at_most(frames).before(before_us));
+                    }
                     Event::Frame(frame, restamped) => inlet.frame(frame, restamped),
-                    Event::Gap(gap) => inlet.gaps.push(gap),
+                    Event::Gap(gap) => inlet.gaps().push(gap),
                     Event::Fault(fault) => inlet.faults.push(fault),
                     Event::End { missing_from_us, .. } => {
                         inlet.missing_from_us = missing_from_us;
-                        inlet.gaps.extend(missing_from_us.map(|from_us| from_us..u64::MAX));
+                        inlet.gaps().extend(missing_from_us.map(|from_us| from_us..u64::MAX));
                     }
                 }
                 !inlet.is_full()
@@ -34,5 +67,8 @@ fn open_captured(captured: CapturedTap) -> Tap {
         )
     });
     (tap.buffer_bytes, tap.clock_correction_us) = (buffer_bytes, clock_correction_us);
+    if let Some(inlet) = inlet {
+        tap.take_over(inlet);
+    }
     tap
 }

@@ -1,7 +1,7 @@
 //! The tracker in one process, on capture files, spools or any other source of frames.
 //!
-//! Taps are read side by side into rounds of bounded size. Each round is split by shard and
-//! analysed on a pool of threads by the same tracker as in a cluster, so the records are the same.
+//! Taps are read side by side, and folded by the same code as in an agent, into rounds of bounded size. Each round is
+//! analysed shard by shard on a pool of threads, by the same tracker as in a cluster. So the records are the same.
 
 mod block;
 mod budget;
@@ -9,9 +9,12 @@ mod engine;
 mod exported;
 mod inputs;
 mod ordered;
+mod part;
+mod queue;
 mod round;
 mod shard;
 mod spools;
+mod steps;
 mod tap;
 
 use std::ops::Range;
@@ -55,6 +58,8 @@ pub struct Outcome {
     pub records: u64,
     /// The records that were closed early for want of memory.
     pub evicted: u64,
+    /// The dormant connections that were forgotten for want of memory.
+    pub evicted_dormant: u64,
     /// When each tap's feed was missing, between the first packet of any tap and the last.
     pub gaps: Vec<(TapId, Range<u64>)>,
     /// What could not be read. Everything else was counted.

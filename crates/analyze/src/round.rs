@@ -1,69 +1,113 @@
-//! Cuts the taps' packets into rounds of bounded size, whatever their rates and timestamps.
+//! Cuts the taps' items into rounds of bounded size, whatever their rates and timestamps.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crosstap_packet::TapId;
+use crosstap_slice::FOLD_WINDOW_US;
 
 use crate::Tap;
-use crate::block::BlockRange;
+use crate::part::Part;
+use crate::queue::{Quota, WINDOWS};
+use crate::steps::Steps;
 
-/// Every tap may read this many packets ahead, however slow it has been.
-pub const MIN_READ_PACKETS: usize = 128;
+/// Every tap may hold this much, however slow it has been.
+pub const MIN_TAP_BYTES: usize = 12 << 10;
+/// Larger rounds fall out of the cache. Smaller ones have shorter runs, and each run costs two look-ups. So rounds
+/// grow with the number of connections.
+const ROUND_BYTES: RangeInclusive<usize> = 4 << 20..=24 << 20;
+const ROUND_BYTES_PER_CONNECTION: usize = 288;
+/// A round takes at most this many times as long as the one before.
+const GROWTH: u64 = 4;
 
-/// The next packets in (time, tap, position) order.
+/// The next items in (time, tap, position) order.
 #[derive(Default)]
 pub struct Round {
-    /// The taps that have packets in it, in order.
-    pub packets: Vec<(TapId, Vec<BlockRange>)>,
-    /// From the first packet's time to just after the last one's.
-    pub span_us: Range<u64>,
+    pub steps: Vec<RoundStep>,
     pub gaps: Vec<(TapId, Range<u64>)>,
-    /// No later round has a packet before this time. In the last round, the end of the feeds.
+    /// No later round has an item before this time. In the last round, the end of the feeds.
     pub horizon_us: u64,
     pub is_last: bool,
 }
 
+/// What a round has of one of the [`Steps`].
+pub struct RoundStep {
+    pub span_us: Range<u64>,
+    /// In (tap, position) order.
+    pub parts: Vec<(TapId, Part)>,
+}
+
 impl Round {
-    /// Takes from the taps every packet that no unread packet can precede.
-    pub fn cut(taps: &mut [Tap]) -> Round {
+    /// Takes from the taps every item that no unread one can precede.
+    pub fn cut(taps: &mut [Tap], steps: &Steps) -> Round {
         let slowest = (0..).zip(&*taps).filter_map(|(id, tap)| Some((tap.watermark_us()?, id))).min();
-        let end_us = taps.iter().map(|tap| tap.inlet.until_us).max().unwrap_or(0);
+        let end_us = taps.iter().map(|tap| tap.inlet.end_us()).max().unwrap_or(0);
         let (horizon_us, last_id) = slowest.unwrap_or((end_us, TapId::MAX));
         let mut round = Round { horizon_us, is_last: slowest.is_none(), ..Round::default() };
+        let mut parts = Vec::new();
         for (id, tap) in (0..).zip(taps) {
             // The horizon's own microsecond is split between rounds, since it may hold any number of packets.
-            let ranges = tap.inlet.take_before(horizon_us.saturating_add((id <= last_id).into()));
-            if !ranges.is_empty() {
-                round.packets.push((id, ranges));
+            let taken = tap.inlet.queue().take_before(horizon_us.saturating_add((id <= last_id).into()));
+            parts.extend(taken.into_iter().map(|part| (steps.at(part.span_us.start).start, id, part)));
+            round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
+        }
+        parts.sort_by_key(|&(step_us, ..)| step_us);
+        let mut latest_us = None;
+        for (step_us, id, part) in parts {
+            if latest_us.replace(step_us) != Some(step_us) {
+                round.steps.push(RoundStep { span_us: part.span_us.clone(), parts: Vec::new() });
             }
-            round.gaps.extend(tap.inlet.gaps.drain(..).map(|gap| (id, gap)));
+            let RoundStep { span_us, parts } = round.steps.last_mut().expect("just pushed");
+            *span_us = span_us.start.min(part.span_us.start)..span_us.end.max(part.span_us.end);
+            parts.push((id, part));
         }
-        let spans = round.packets.iter().flat_map(|(_, ranges)| ranges).map(BlockRange::span_us);
-        round.span_us = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
         round
-    }
-
-    /// How many packets each tap should read for the next round. The room goes to the taps in
-    /// proportion to their part of this one, so that they all reach about the same time.
-    pub fn next_reads(&self, taps: &[Tap], room_packets: usize) -> Vec<usize> {
-        let mut used = vec![0; taps.len()];
-        for (id, ranges) in &self.packets {
-            used[usize::from(*id)] = ranges.iter().map(BlockRange::len).sum();
-        }
-        let queued: Vec<usize> = taps.iter().map(|tap| tap.inlet.queued()).collect();
-        let aim = shrink_to_sum(used.iter().map(|used| 4 * used).collect(), room_packets);
-        let free =
-            room_packets.saturating_sub(queued.iter().map(|n| n.saturating_sub(MIN_READ_PACKETS)).sum());
-        let extra =
-            shrink_to_sum(aim.iter().zip(&queued).map(|(aim, n)| aim.saturating_sub(*n)).collect(), free);
-        extra.iter().zip(&queued).map(|(extra, n)| extra + MIN_READ_PACKETS.saturating_sub(*n)).collect()
     }
 }
 
-fn shrink_to_sum(mut counts: Vec<usize>, limit: usize) -> Vec<usize> {
-    let sum: usize = counts.iter().sum();
-    if sum > limit {
-        counts.iter_mut().for_each(|count| *count = *count * limit / sum);
+/// Has all taps read up to the same time, and chooses it so that rounds have a good size.
+pub struct Pace {
+    held_bytes: usize,
+    /// Where the latest round was to begin, and how many windows it was to have.
+    from_us: u64,
+    windows: u64,
+}
+
+impl Pace {
+    /// All taps together may hold `held_bytes`.
+    pub fn new(held_bytes: usize) -> Pace {
+        Pace { held_bytes, from_us: 0, windows: 0 }
     }
-    counts
+
+    /// What each tap is to read for the round after this one. Half of the memory is shared equally, and the rest
+    /// goes to the taps in proportion to their part of this round.
+    pub fn quotas(&mut self, round: &Round, connections: u64, taps: &mut [Tap]) -> Vec<Quota> {
+        let mut used = vec![0; taps.len()];
+        for (id, part) in round.steps.iter().flat_map(|step| &step.parts) {
+            used[usize::from(*id)] += part.bytes;
+        }
+        let all_used = used.iter().sum::<usize>().max(1);
+        let wanted_bytes = (connections as usize * ROUND_BYTES_PER_CONNECTION)
+            .clamp(*ROUND_BYTES.start(), *ROUND_BYTES.end());
+        // An open step may be larger than its block, and no tap should stop before the others.
+        let until_us = self.next_end_us(
+            WINDOWS.floor(round.horizon_us),
+            all_used,
+            wanted_bytes.min(self.held_bytes / 8),
+        );
+        let equal = MIN_TAP_BYTES + self.held_bytes / 2 / taps.len().max(1);
+        let held = Vec::from_iter(taps.iter_mut().map(|tap| tap.inlet.queue().held_bytes().max(equal)));
+        let free = (self.held_bytes / 2).saturating_sub(held.iter().map(|held| held - equal).sum());
+        let quota = |(used, held): (usize, usize)| {
+            let most_bytes = held + (free as u128 * used as u128 / all_used as u128) as usize;
+            Quota { until_us, enough_bytes: (most_bytes / 2).min(8 * wanted_bytes), most_bytes }
+        };
+        used.into_iter().zip(held).map(quota).collect()
+    }
+
+    fn next_end_us(&mut self, from_us: u64, used_bytes: usize, wanted_bytes: usize) -> u64 {
+        let done = (from_us.saturating_sub(self.from_us) / FOLD_WINDOW_US).min(self.windows);
+        let fitting = done.saturating_mul(wanted_bytes as u64) / used_bytes as u64;
+        (self.from_us, self.windows) = (from_us, fitting.min(GROWTH * done).max(1));
+        from_us.saturating_add(self.windows.saturating_mul(FOLD_WINDOW_US))
+    }
 }

@@ -42,7 +42,7 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
     let mut spools =
         Spools { files, entries: entries.into_iter().peekable(), step_us, step: Vec::new().into_iter() };
     let mut tap = Tap::new(name, move |inlet| spools.read(inlet));
-    (tap.inlet.gaps, tap.inlet.faults) = (gaps, faults);
+    (*tap.inlet.gaps(), tap.inlet.faults) = (gaps, faults);
     Ok(tap)
 }
 
@@ -105,7 +105,7 @@ impl Spools {
                 }
                 Err(error) => {
                     inlet.faults.push(error);
-                    inlet.gaps.push(step * self.step_us..entry.to_us);
+                    inlet.gaps().push(step * self.step_us..entry.to_us);
                 }
             }
         }

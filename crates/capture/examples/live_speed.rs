@@ -4,12 +4,12 @@
 #[cfg(target_os = "linux")]
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     use crosstap_capture::{Interface, InterfaceOptions};
-    use crosstap_packet::{Packet, Parser};
+    use crosstap_packet::{Parsed, Parser};
     use crosstap_testkit::thread_cpu_time;
 
     let name = std::env::args().nth(1).ok_or("name an interface")?;
     let mut interface = Interface::open(&name, InterfaceOptions::default())?;
-    let (mut parser, mut packet) = (Parser::default(), Packet::default());
+    let (mut parser, mut packet) = (Parser::default(), Parsed::default());
     let (mut frames, mut packets, mut stand_ins, mut dropped) = (0u64, 0, 0, 0);
     let (start, end_us) = (thread_cpu_time(), interface.started_us() + 5_000_000);
     loop {

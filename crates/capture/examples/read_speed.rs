@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use crosstap_capture::{CaptureError, CaptureFile};
-use crosstap_packet::{Frame, Packet, Parser};
+use crosstap_packet::{Frame, Parsed, Parser};
 
 const RUNS: usize = 7;
 
@@ -16,7 +16,7 @@ fn main() -> Result<(), CaptureError> {
             black_box(frame.time_us + frame.data.len() as u64);
         })?;
         // Packets are queued, as a tap queues them for encoding.
-        let (mut parser, mut queue, mut queued) = (Parser::default(), [Packet::default(); 128], 0);
+        let (mut parser, mut queue, mut queued) = (Parser::default(), [Parsed::default(); 128], 0);
         let both_ns = best_ns_per_frame(&path, |frame| {
             queued += usize::from(parser.parse_into(frame, &mut queue[queued]).is_ok());
             if queued == queue.len() {

@@ -35,7 +35,7 @@ impl Contents {
     pub fn read(reader: Box<dyn Read + Send>, max_frames: u64) -> Result<Contents, Fault> {
         let (mut records, mut contents) = (Records::new(reader)?, Contents::default());
         let mut counts = Vec::new();
-        for _ in 0..max_frames {
+        while records.frames() < max_frames {
             let found = records.seek();
             counts.resize(records.interfaces().count(), 0);
             for drops in Vec::from_iter(records.drain_drops()) {
@@ -53,6 +53,13 @@ impl Contents {
             };
             counts[record.interface as usize] += 1;
             records.take(&record);
+            let frames_left = max_frames - records.frames();
+            let mut buffered = records.all_buffered();
+            buffered.limit(frames_left);
+            while let Some(record) = buffered.front() {
+                counts[record.interface as usize] += 1;
+                buffered.take(&record);
+            }
         }
         contents.is_pcapng = records.is_pcapng();
         let labels = (0..).map(|number| records.interfaces().label(number));

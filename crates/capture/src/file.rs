@@ -10,7 +10,7 @@ use crate::overlap::Overlap;
 use crate::records::{Record, Records, When};
 use crate::sorter::Seam;
 use crate::timeline::{Patience, Repair, Timeline};
-use crate::{CaptureError, Fault};
+use crate::{Burst, CaptureError, Contents, Fault};
 
 /// The file name that means standard input.
 pub const STDIN: &str = "-";
@@ -35,6 +35,7 @@ pub struct CaptureFile {
     wanted: Vec<bool>,
     /// The frames that this file's statistics have reported dropped.
     dropped: u64,
+    burst_position: usize,
 }
 
 /// Whose frames to read, by the labels in [`Contents`](crate::Contents).
@@ -107,9 +108,22 @@ impl CaptureFile {
                 interfaces: Interfaces::All,
                 wanted: Vec::new(),
                 dropped: 0,
+                burst_position: 0,
             }),
             Err(fault) => Err(CaptureError { name, fault }),
         }
+    }
+
+    /// Whether its first frames, which are held to be sorted, have all been in order.
+    pub fn starts_calmly(&self) -> bool {
+        self.timeline.starts_calmly
+    }
+
+    /// Saves holding the first frames. That changes nothing if this reading or an earlier one finds that it
+    /// [starts calmly](Self::starts_calmly).
+    /// Call it before the first frame, and not if another file follows.
+    pub fn trust_start(&mut self) {
+        self.timeline.trusts_start = self.interfaces == Interfaces::All;
     }
 
     /// Says whether another file follows, and when its first frame is stamped. If one does, the frames
@@ -157,6 +171,30 @@ impl CaptureFile {
         Ok(if self.release()? { Some((self.timeline.released(), self.timeline.repair())) } else { None })
     }
 
+    /// The next frames, if they can be had faster than one by one. It may hold none even so.
+    #[inline(always)]
+    pub fn burst(&mut self) -> Option<Burst<'_>> {
+        let is_plain = self.seam == Seam::None && matches!(self.interfaces, Interfaces::All);
+        let passage = self.timeline.passage().filter(|_| is_plain)?;
+        self.burst_position = self.records.position();
+        Some(Burst::new(self.records.all_buffered(), passage))
+    }
+
+    /// Once more, the frames that a burst has just given out, with the same correction.
+    #[inline(always)]
+    pub fn last_burst(&self, offset_us: i64) -> impl Iterator<Item = Frame<'_>> {
+        let shift_us = self.repair().shift_us.wrapping_add_signed(-offset_us);
+        self.records.taken_since(self.burst_position).map(move |(record, data)| {
+            let Record { time_us, link_type, wire_len, .. } = record;
+            Frame { time_us: time_us.unwrap_or(0).wrapping_add(shift_us), link_type, wire_len, data }
+        })
+    }
+
+    /// The time of the frame last given out.
+    pub fn last_us(&self) -> u64 {
+        self.timeline.given_us()
+    }
+
     /// What was done about the timestamp of the frame just returned.
     #[inline]
     pub fn repair(&self) -> Repair {
@@ -186,6 +224,15 @@ impl CaptureFile {
     /// How many interfaces the current file has described so far.
     pub fn described_interfaces(&self) -> usize {
         self.records.interfaces().count()
+    }
+
+    /// What has been read of the current file, if that is one classic pcap, which says no more about itself.
+    pub fn plain_contents(&self) -> Option<Contents> {
+        self.records.is_one_pcap().then(|| Contents {
+            interfaces: vec![(self.records.interfaces().label(0), self.records.frames())],
+            is_whole: self.input_ended,
+            ..Contents::default()
+        })
     }
 
     fn is_wanted(&mut self, interface: u32) -> bool {

@@ -1,5 +1,6 @@
 //! Reads frames from capture files, pipes and network interfaces.
 
+mod burst;
 mod clock_step;
 mod contents;
 mod error;
@@ -12,10 +13,11 @@ mod records;
 mod sorter;
 mod timeline;
 
+pub use burst::Burst;
 pub use contents::{Contents, Dropped};
 pub use error::{CaptureError, Fault};
 pub use file::{CaptureFile, Interfaces, STDIN};
-pub use input::Compression;
+pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};
 pub use overlap::MAX_OVERLAP_US;

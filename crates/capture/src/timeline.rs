@@ -67,6 +67,10 @@ pub struct Repair {
 pub(crate) struct Timeline {
     patience: Patience,
     first_stamp_us: Option<u64>,
+    /// The frames that are held at the start, as far as they have come, needed no holding.
+    pub starts_calmly: bool,
+    /// That is taken for granted, and they are not held. Then `starts_calmly` tells of all frames so far.
+    pub trusts_start: bool,
     /// The capture went back over time that it had covered, as when two are joined end to end.
     pub has_restarted: bool,
     /// Between two frames that were given out with no gap between them.
@@ -98,11 +102,41 @@ pub(crate) struct Timeline {
     released: Held,
 }
 
+/// Passes frames for a [`Timeline`], and tells it the last one's time when it is dropped.
+pub(crate) struct Passage<'a> {
+    last_us: u64,
+    shift_us: u64,
+    /// It takes no frame after a longer silence, and none from this time on.
+    pub silence_us: u64,
+    pub end_us: u64,
+    given_us: &'a mut u64,
+}
+
+impl Passage<'_> {
+    #[inline(always)]
+    pub fn pass(&mut self, stamp_us: u64) -> Option<u64> {
+        let time_us = stamp_us + self.shift_us;
+        (time_us.wrapping_sub(self.last_us) <= self.silence_us && time_us < self.end_us).then(|| {
+            self.last_us = time_us;
+            time_us
+        })
+    }
+}
+
+impl Drop for Passage<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.given_us = self.last_us;
+    }
+}
+
 impl Timeline {
     pub fn new(patience: Patience) -> Timeline {
         Timeline {
             patience,
             first_stamp_us: None,
+            starts_calmly: true,
+            trusts_start: false,
             has_restarted: false,
             longest_silence_us: 0,
             hold_from_us: MAX_TIME_US,
@@ -159,6 +193,23 @@ impl Timeline {
         Some(time_us)
     }
 
+    /// For frames that [`Timeline::pass`] would take and that change nothing but the time.
+    #[inline(always)]
+    pub fn passage(&mut self) -> Option<Passage<'_>> {
+        (self.passing && !self.restamped && !self.after_gap).then(|| Passage {
+            last_us: self.given_us,
+            shift_us: self.shift_us,
+            silence_us: self.longest_silence_us.min(JUMP_US),
+            end_us: self.hold_from_us,
+            given_us: &mut self.given_us,
+        })
+    }
+
+    /// The time of the frame last given out.
+    pub fn given_us(&self) -> u64 {
+        self.given_us
+    }
+
     pub fn hold(&mut self, record: &Record, bytes: &[u8], seam: Seam, after_gap: bool) {
         let Record { link_type, wire_len, .. } = *record;
         // Writers that have no clock leave zeros.
@@ -175,6 +226,13 @@ impl Timeline {
         } else {
             self.calm_needed.saturating_sub(1)
         };
+        if self.position <= CALM_AFTER_JUMP.into() || self.trusts_start {
+            let follows = seam == Seam::None && now_us.wrapping_sub(self.taken_us) <= JUMP_US;
+            self.starts_calmly &= stamp_us > Some(0) && !after_gap && (self.position == 0 || follows);
+            if self.trusts_start && self.position == 0 {
+                (self.position, self.calm_needed) = (CALM_AFTER_JUMP.into(), 0);
+            }
+        }
         if now_us >= self.hold_from_us {
             self.calm_needed = self.calm_needed.max(CALM_AFTER_JUMP);
         }

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
-use crosstap_inputs::{CapturedTap, Inputs};
+use crosstap_inputs::{CapturedTap, Grouped};
 use crosstap_protocol::tap_buffer::Capacity;
 use crosstap_traffic::{Profile, Traffic};
 
@@ -18,6 +18,8 @@ use crate::output::ProgressTimer;
 use crate::process;
 
 const DEFAULT_SPOOL_BYTES: u64 = 4 << 30;
+/// Each tap has two threads, and each thread a heap that it barely touches. In huge pages those take most of the memory.
+const MANY_TAPS: usize = 32;
 const ROUND: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args, Default)]
@@ -61,32 +63,48 @@ impl AgentArgs {
 }
 
 /// Opens `[NAME=]FILE` arguments, and says how they were grouped into taps.
-pub fn open_inputs(arguments: &[OsString], max_skew: Duration, threads: usize) -> anyhow::Result<Inputs> {
+pub fn open_inputs(
+    arguments: &[OsString],
+    max_skew: Duration,
+    threads: usize,
+    memory_bytes: u64,
+) -> anyhow::Result<Grouped> {
     process::allow_many_files()?;
-    let options = crosstap_inputs::Options { max_skew_us: max_skew.as_micros() as u64, threads };
-    let inputs = crosstap_inputs::open(arguments, options)?;
-    inputs.captured.iter().filter_map(CapturedTap::describe).for_each(|text| eprintln!("{text}"));
-    Ok(inputs)
+    let options =
+        crosstap_inputs::Options { max_skew_us: max_skew.as_micros() as u64, threads, memory_bytes };
+    let grouped = crosstap_inputs::open(arguments, options)?;
+    grouped.inputs().captured.iter().filter_map(CapturedTap::describe).for_each(|text| eprintln!("{text}"));
+    Ok(grouped)
 }
 
 /// [`open_inputs`] for a cluster, which takes no spools.
-pub fn open_captures(arguments: &[OsString], config: &Config) -> anyhow::Result<Vec<CapturedTap>> {
-    let inputs = open_inputs(arguments, config.max_skew, std::thread::available_parallelism()?.get())?;
-    if let Some(spool) = inputs.spooled.values().flatten().next() {
+pub fn open_captures(arguments: &[OsString], config: &Config) -> anyhow::Result<Grouped> {
+    let threads = std::thread::available_parallelism()?.get();
+    let grouped = open_inputs(arguments, config.max_skew, threads, crosstap_memory::default_budget_bytes()?)?;
+    if let Some(spool) = grouped.inputs().spooled.values().flatten().next() {
         bail!("{} is a spool, which only `crosstap analyze` reads", spool.display());
     }
-    Ok(inputs.captured)
+    Ok(grouped)
 }
 
-/// The taps that `analyze` would make of the arguments.
-pub fn open_files(arguments: &[OsString], config: &Config) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
-    let open = |tap: CapturedTap| {
+/// The taps that `analyze` would make of the files.
+pub fn entries(files: &Grouped) -> anyhow::Result<Vec<TapEntry>> {
+    let entry = |tap: &CapturedTap| {
         let path = tap.paths().next().unwrap_or(Path::new("")).display();
         let named = crosstap_config::check_name(&tap.name).map_err(anyhow::Error::msg);
         named.with_context(|| format!("{path} needs another tap name; write NAME=FILE"))?;
-        Ok((TapEntry { name: tap.name.clone(), site: DEFAULT_SITE.into() }, Recording::captured(tap)?))
+        Ok(TapEntry { name: tap.name.clone(), site: DEFAULT_SITE.into() })
     };
-    open_captures(arguments, config)?.into_iter().map(open).collect()
+    files.inputs().captured.iter().map(entry).collect()
+}
+
+/// Those taps with their traffic, for the cluster of `config`.
+pub fn record(files: Grouped, config: &Config) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
+    let (entries, recordings) = (entries(&files)?, Recording::aligned(files, config)?);
+    if entries.len() >= MANY_TAPS {
+        crosstap_memory::use_huge_pages(false)?;
+    }
+    Ok(entries.into_iter().zip(recordings).collect())
 }
 
 /// Every tap of `profile`.

@@ -9,14 +9,15 @@ use crosstap_protocol::messages::TapCounters;
 pub const MAX_TAPS_LISTED: usize = 20;
 
 pub fn total(outcomes: &[Outcome]) -> TapCounters {
-    outcomes.iter().fold(TapCounters::default(), |mut total, Outcome { counters, .. }| {
+    let none = TapCounters { capture_drops: Some(0), ..TapCounters::default() };
+    outcomes.iter().fold(none, |mut total, Outcome { counters, .. }| {
         total.read += counters.read;
         total.skipped.merge(&counters.skipped);
         total.counted += counters.counted;
         total.refused += counters.refused;
         total.dropped += counters.dropped;
         total.pending += counters.pending;
-        total.capture_drops += counters.capture_drops;
+        total.capture_drops = total.capture_drops.zip(counters.capture_drops).map(|(a, b)| a + b);
         total.sent_bytes += counters.sent_bytes;
         total
     })
@@ -40,8 +41,11 @@ fn describe(counters: &TapCounters) -> String {
     let TapCounters { read, skipped, counted, refused, dropped, pending, capture_drops, .. } = counters;
     let mut text = describe_reading(*read, skipped);
     text += &format!(", counted {counted}, refused {refused}, dropped {dropped}, pending {pending}");
-    if *capture_drops > 0 {
-        text += &format!("; the capture lost {capture_drops} more");
+    match capture_drops {
+        Some(0) => {}
+        Some(frames) => text += &format!("; the capture lost {frames} more"),
+        None if *read == 0 => {}
+        None => text += "; what the capture lost is unknown",
     }
     text
 }

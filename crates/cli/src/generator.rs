@@ -8,9 +8,11 @@ use crosstap_agent::{FrameSink, FrameSource, Recording};
 use crosstap_traffic::{Block, Draft, Profile, Traffic};
 use rustix::time::{ClockId, clock_gettime};
 
-/// How far a generator on its own thread may be ahead. It works in spurts of 17 ms of capture time, and the
-/// agent pauses to seal each batch, so with less than this the two threads would take turns.
-const AHEAD_US: u64 = 100_000;
+/// A generator on its own thread hands over this many blocks at a time, which is 16 ms of a full tap. Waking a thread
+/// for each would cost as much as rendering it.
+const BLOCKS_AT_A_TIME: usize = 64;
+/// How many such lots it may be ahead. The agent pauses to seal each batch, so with fewer the two would take turns.
+const LOTS_AHEAD: usize = 6;
 
 /// One tap's share of `traffic`, which was made from `profile`.
 pub fn recording(profile: &Profile, traffic: &Traffic, tap: usize) -> Recording {
@@ -57,71 +59,41 @@ impl Generator {
         cpu
     }
 
-    /// Like [`Self::run_inline`], with the blocks made on two further threads. One core cannot both generate
-    /// and encode a full tap in real time, and a slow one cannot even generate it.
-    fn run_pipelined(&self, each: impl FnMut(&Block) -> bool) -> Duration {
-        let ahead_us = self.span_us.start + AHEAD_US;
-        let ((draft_producer, draft_consumer), (block_producer, block_consumer)) =
-            (recycling_channel(), recycling_channel());
+    /// Like [`Self::run_inline`], with the blocks drafted on a second thread: a slow core cannot both generate and
+    /// encode a full tap in real time. They are rendered here, so that the agent finds the frames in its cache.
+    fn run_pipelined(&self, mut each: impl FnMut(&Block) -> bool) -> Duration {
+        let ((used, reused), (made, taken)) = (mpsc::channel(), mpsc::channel());
+        (0..LOTS_AHEAD).for_each(|_| _ = used.send(Vec::new()));
         std::thread::scope(|scope| {
-            let drafter = scope.spawn(move || {
-                let mut tap = self.traffic.tap(self.tap);
-                draft_producer
-                    .run(ahead_us, |draft: &mut Draft| tap.draft(draft).then(|| draft.watermark_us()));
-                thread_cpu()
-            });
-            let renderer = scope.spawn(move || {
-                block_producer.run(ahead_us, |block| {
-                    draft_consumer.take(|draft| {
-                        draft.render(block);
-                        draft.watermark_us()
-                    })
+            let drafter = scope.spawn(move || self.draft(reused, made));
+            let (mut block, mut cpu) = (Block::default(), Duration::ZERO);
+            for lot in taken {
+                let is_open = lot.iter().all(|draft| {
+                    let before = thread_cpu();
+                    draft.render(&mut block);
+                    cpu += thread_cpu() - before;
+                    each(&block)
                 });
-                thread_cpu()
-            });
-            block_consumer.take_while(each);
-            [drafter, renderer].map(|thread| thread.join().expect("the generator panicked")).iter().sum()
+                if !is_open {
+                    break;
+                }
+                _ = used.send(lot);
+            }
+            drop(used);
+            cpu + drafter.join().expect("the generator panicked")
         })
     }
-}
 
-/// Carries items from one thread to another, and back to be used again. It stops when either end is dropped.
-fn recycling_channel<T>() -> (Producer<T>, Consumer<T>) {
-    let ((used, reused), (made, taken)) = (mpsc::channel(), mpsc::channel());
-    (Producer { made, reused }, Consumer { taken, used })
-}
-
-struct Producer<T> {
-    made: mpsc::Sender<T>,
-    reused: mpsc::Receiver<T>,
-}
-
-struct Consumer<T> {
-    taken: mpsc::Receiver<T>,
-    used: mpsc::Sender<T>,
-}
-
-impl<T: Default> Producer<T> {
-    /// `make` fills an item and returns its watermark. The channel holds as many as it takes to reach `ahead_us`.
-    fn run(self, ahead_us: u64, mut make: impl FnMut(&mut T) -> Option<u64>) -> Option<()> {
-        let mut item = T::default();
-        loop {
-            let watermark_us = make(&mut item)?;
-            self.made.send(item).ok()?;
-            item = if watermark_us < ahead_us { T::default() } else { self.reused.recv().ok()? };
+    /// Fills each lot that comes back, until the traffic or the agent ends. Returns the thread's CPU time.
+    fn draft(&self, reused: mpsc::Receiver<Vec<Draft>>, made: mpsc::Sender<Vec<Draft>>) -> Duration {
+        let mut tap = self.traffic.tap(self.tap);
+        for mut lot in reused {
+            lot.resize_with(BLOCKS_AT_A_TIME, Draft::default);
+            lot.retain_mut(|draft| tap.draft(draft));
+            if lot.is_empty() || made.send(lot).is_err() {
+                break;
+            }
         }
-    }
-}
-
-impl<T> Consumer<T> {
-    fn take<R>(&self, read: impl FnOnce(&T) -> R) -> Option<R> {
-        let item = self.taken.recv().ok()?;
-        let result = read(&item);
-        _ = self.used.send(item);
-        Some(result)
-    }
-
-    fn take_while(self, mut read: impl FnMut(&T) -> bool) {
-        while self.take(&mut read) == Some(true) {}
+        thread_cpu()
     }
 }

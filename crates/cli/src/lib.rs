@@ -8,16 +8,16 @@ mod commands;
 mod counters;
 mod declare_taps;
 mod generator;
+mod log;
 mod output;
 mod prefix_list;
 mod process;
 
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
+use clap::{CommandFactory, Parser, Subcommand};
 use commands::*;
-use tracing_subscriber::EnvFilter;
 
 /// Unlike the system's allocator, it gives memory back after a burst.
 #[global_allocator]
@@ -31,13 +31,7 @@ struct Cli {
     command: Command,
     /// How log lines on standard error are written. CROSSTAP_LOG sets their level.
     #[arg(long, global = true, display_order = 900, default_value = "text", env = "CROSSTAP_LOG_FORMAT")]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
+    log_format: log::Format,
 }
 
 #[derive(Subcommand)]
@@ -79,10 +73,10 @@ enum Command {
 }
 
 pub fn main() -> ExitCode {
-    crosstap_panic::abort_unless_contained();
-    let cli = Cli::parse();
-    start_logging(cli.log_format);
-    match run(cli.command) {
+    crosstap_panic::abort_unless_contained(log::flush);
+    let result = run(Cli::parse());
+    log::flush();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if reader_left(&error) => ExitCode::SUCCESS,
         Err(error) => {
@@ -92,7 +86,13 @@ pub fn main() -> ExitCode {
     }
 }
 
-fn run(command: Command) -> anyhow::Result<()> {
+fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
+    use Command::{Bench, Console, Demo, Node, Replay, Tap};
+    // The other commands serve nobody, and their lines stay in order with what else they print.
+    log::start(
+        log_format,
+        matches!(command, Node(_) | Tap(_) | Replay(_) | Demo(_) | Bench(_) | Console(_)),
+    )?;
     // `gen` writes made-up traffic, and `init` a file that services must read and keys that it closes itself.
     if !matches!(command, Command::Gen(_) | Command::Init(_)) {
         process::keep_files_private();
@@ -126,14 +126,4 @@ fn run(command: Command) -> anyhow::Result<()> {
 fn reader_left(error: &anyhow::Error) -> bool {
     error.chain().count() == 1
         && error.downcast_ref::<std::io::Error>().is_some_and(|e| e.kind() == std::io::ErrorKind::BrokenPipe)
-}
-
-fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("CROSSTAP_LOG")
-        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    match format {
-        LogFormat::Text => logger.with_target(false).with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().init(),
-    }
 }

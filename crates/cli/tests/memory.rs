@@ -4,7 +4,9 @@
 
 #![cfg(target_os = "linux")]
 
+use std::path::Path;
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use crosstap_config::{Config, TapEntry};
@@ -25,20 +27,26 @@ fn read_status(pid: u32, field: &str) -> u64 {
     line.split_whitespace().next().unwrap().parse().unwrap()
 }
 
-#[test]
-fn survivors_keep_their_budget_through_a_failover_in_a_syn_burst() {
+/// Three nodes in `dir`, and the agent that sends them the burst.
+fn start_burst(dir: &Path) -> (LocalCluster, Process) {
     let taps = ["a", "b"].map(|name| TapEntry { name: name.into(), site: "lab".into() }).into();
     let launch = Launch { memory_bytes: Some(BUDGET_BYTES), workers: Some(2), ..Launch::new(PROGRAM) };
-    let dir = tempfile::tempdir().unwrap();
-    let mut cluster =
-        LocalCluster::create(dir.path(), 3, Config { taps, ..Config::default() }, &launch).unwrap();
+    let cluster = LocalCluster::create(dir, 3, Config { taps, ..Config::default() }, &launch).unwrap();
     let mut agent = Command::new(PROGRAM);
     agent
         .args(["tap", "--name", "a,b", "--live", "--generate", TRAFFIC, "--config"])
         .arg(cluster.config_path());
-    agent.current_dir(&dir);
-    let _agent = Process::spawn("taps", "a,b", agent, dir.path().join("taps.log")).unwrap();
+    agent.current_dir(dir);
+    (cluster, Process::spawn("taps", "a,b", agent, dir.join("taps.log")).unwrap())
+}
 
+/// Two bursts at once would compete for the processor.
+static TURN: Mutex<()> = Mutex::new(());
+
+#[test]
+fn survivors_keep_their_budget_through_a_failover_in_a_syn_burst() {
+    let (_turn, dir) = (TURN.lock(), tempfile::tempdir().unwrap());
+    let (mut cluster, _agent) = start_burst(dir.path());
     let survivors = [1, 2].map(|index| cluster.nodes[index].pid().unwrap());
     let mut most_threads = 0;
     let mut wait_for = |cluster: &mut LocalCluster, what, wanted: &dyn Fn(&Status) -> bool| {
@@ -62,6 +70,21 @@ fn survivors_keep_their_budget_through_a_failover_in_a_syn_burst() {
         assert!((BUDGET_BYTES / 2..=BUDGET_BYTES).contains(&peak_bytes), "{} MiB", peak_bytes >> 20);
     }
     assert!(most_threads <= MAX_THREADS, "{most_threads} threads");
+}
+
+#[test]
+fn rolling_up_a_minute_of_a_syn_burst_leaves_the_leader_near_the_others() {
+    let (_turn, dir) = (TURN.lock(), tempfile::tempdir().unwrap());
+    let (mut cluster, _agent) = start_burst(dir.path());
+    let begun = cluster.wait_for("commit", LIMIT, |status| status.totals.packets > 0).unwrap();
+    let until_us = begun.committed_us + 60_000_000;
+    cluster.wait_for("run for a minute", LIMIT, |status| status.committed_us > until_us).unwrap();
+
+    let mut peaks_mib =
+        [0, 1, 2].map(|index| read_status(cluster.nodes[index].pid().unwrap(), "VmHWM:") >> 10);
+    peaks_mib.sort();
+    println!("peaks {peaks_mib:?} MiB");
+    assert!(peaks_mib[2] <= peaks_mib[1] + 7, "{peaks_mib:?} MiB");
 }
 
 #[test]

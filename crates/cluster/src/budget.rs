@@ -1,5 +1,7 @@
 //! How a node divides its memory. `journal/memory-through-a-failover.md` has the measurements.
 
+use crosstap_timing::DEFAULT_IDLE_TIMEOUT_US;
+
 use crate::settings::Tuning;
 use crate::state::ClusterState;
 
@@ -15,8 +17,10 @@ const SHARD_BYTES: u64 = 22 * KIB;
 /// The allocator's half-empty pages take one part in this many.
 const FRAGMENTATION_ONE_IN: u64 = 32;
 
-/// A shard makes at most one delta a step, so at the default settings it keeps up to 73.
+/// A shard makes at most one delta a step, so with steps of 250 ms it keeps up to 73.
 const RESERVED_DELTAS: u64 = 76;
+/// Beyond one for each step of the idle timeout.
+const SPARE_DELTAS: u64 = 4;
 /// The memory for the references to one stored object: in two versions of the cluster state, its snapshots,
 /// and the disk's indexes.
 const OBJECT_REF_BYTES: u64 = 220;
@@ -50,7 +54,7 @@ pub fn usable_bytes(
     workers: usize,
 ) -> Result<u64, TooLittleMemory> {
     let fixed_bytes = PROGRAM_BYTES + workers as u64 * WORKER_BYTES + u64::from(shards) * SHARD_BYTES;
-    // The taps take their memory from the tables, which are 9/16 of what is usable and give up 7/8 at most.
+    // The taps take their memory from the tables, which are over 9/16 of what is usable and give up 7/8 at most.
     let needed_bytes = fixed_bytes + LEAST_USABLE_BYTES + tap_bytes(taps, shards.into()) * 9 / 4;
     let least_bytes = (needed_bytes * FRAGMENTATION_ONE_IN).div_ceil(FRAGMENTATION_ONE_IN - 1);
     if memory_bytes < least_bytes {
@@ -78,7 +82,7 @@ impl Tuning {
     /// For one commit. Six times this may be in memory: the commit being made, the one being stored,
     /// its files being joined, copies from other nodes, shards being loaded or repaired, and files being published.
     pub fn commit_bytes(&self) -> u64 {
-        (self.usable_bytes / 16).min(512 << 20)
+        (self.usable_bytes / 20).clamp(self.usable_bytes.min(LEAST_USABLE_BYTES) / 16, 512 << 20)
     }
 
     /// The memory for connection tables: what slices and commits leave. Three things can outgrow their
@@ -86,9 +90,17 @@ impl Tuning {
     /// shard that is larger than two commits, since it is loaded whole.
     pub(crate) fn table_bytes(&self, cluster: &ClusterState, owned_shards: usize) -> u64 {
         let rest_bytes = self.usable_bytes - self.queue_bytes() - 6 * self.commit_bytes();
+        // Longer steps make fewer deltas, and leave their reserve to the tables. The least budgets need it all the same.
+        let shards = u64::from(cluster.layout.shards);
+        let spared_deltas =
+            RESERVED_DELTAS.saturating_sub(DEFAULT_IDLE_TIMEOUT_US / cluster.layout.step_us + SPARE_DELTAS);
+        let spared_bytes = (spared_deltas * shards * OBJECT_REF_BYTES)
+            .min(self.usable_bytes.saturating_sub(LEAST_USABLE_BYTES) / 8);
+        let rest_bytes = rest_bytes + spared_bytes;
         let deltas: u64 = cluster.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
         let grown_bytes = tap_bytes(cluster.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
-            + deltas.saturating_sub(RESERVED_DELTAS * u64::from(cluster.layout.shards)) * OBJECT_REF_BYTES
+            + (deltas * OBJECT_REF_BYTES)
+                .saturating_sub(RESERVED_DELTAS * shards * OBJECT_REF_BYTES - spared_bytes)
             + cluster
                 .shards()
                 .map(|(_, shard)| shard.state_bytes())
@@ -125,17 +137,21 @@ mod tests {
         assert!(usable_bytes(181 * MIB, 1024, 140, 1).is_ok());
     }
 
-    #[test]
-    fn tables_make_room_for_a_large_shard_and_for_long_chains() {
-        let tuning = Tuning {
+    fn tuning(usable_bytes: u64) -> Tuning {
+        Tuning {
             max_lag_us: 0,
             commit_interval_us: 0,
             failure_timeout_us: 0,
             workers: 1,
             memory_bytes: 0,
-            usable_bytes: 512 * MIB,
+            usable_bytes,
             outbox_bytes: 0,
-        };
+        }
+    }
+
+    #[test]
+    fn tables_make_room_for_a_large_shard_and_for_long_chains() {
+        let tuning = tuning(512 * MIB);
         let table_mib = |deltas: usize, len: u64| {
             let id = ObjectId {
                 commit: CommitId { node: NodeId(0), epoch: 0, sequence: 0 },
@@ -147,6 +163,17 @@ mod tests {
                 vec![Delta { object, position_us: 0, open_connections: 0 }; deltas];
             tuning.table_bytes(&cluster, 1) / MIB
         };
-        assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [288, 270, 270]);
+        assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [326, 295, 306]);
+    }
+
+    #[test]
+    fn the_guides_smallest_budget_holds_its_tables_with_batches_of_two_seconds() {
+        let (tuning, mut cluster) =
+            (tuning(usable_bytes(256 * MIB, 1024, 14, 2).unwrap()), ClusterState::sample(&[0; 1024]));
+        let table_mib = [250_000, 2_000_000].map(|step_us| {
+            cluster.layout.step_us = step_us;
+            tuning.table_bytes(&cluster, 512) / MIB
+        });
+        assert_eq!(table_mib, [108, 121]);
     }
 }

@@ -47,7 +47,7 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, rcgen::Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = Self::params().self_signed(&key)?.der().to_vec();
         let mut hash_key = [0; 16];
         aws_lc_rs::rand::fill(&mut hash_key).map_err(|_| rcgen::Error::RingUnspecified)?;
@@ -77,7 +77,7 @@ impl Authority {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             params.subject_alt_names.push(SanType::DnsName(NODE_SERVER_NAME.try_into()?));
         }
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
         Ok(encode(&[
             (CERTIFICATE, certificate.der()),
@@ -94,6 +94,12 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         params
     }
+}
+
+/// P-256 is as strong as the links' cipher and key exchange. The library's default, P-384, makes a handshake cost
+/// several times as much.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn encode(blocks: &[(&str, &[u8])]) -> String {

@@ -102,7 +102,7 @@ impl Default for Config {
         Self {
             dir: PathBuf::new(),
             shards: 1024,
-            batch: Duration::from_millis(250),
+            batch: Duration::from_micros(crosstap_timing::DEFAULT_BATCH_US),
             idle_timeout: Duration::from_micros(crosstap_timing::DEFAULT_IDLE_TIMEOUT_US),
             resume_window: Duration::from_micros(crosstap_timing::DEFAULT_RESUME_WINDOW_US),
             max_skew: Duration::from_millis(250),

@@ -15,6 +15,9 @@ use crate::names::{check_address, check_listen_address, check_name};
 use crate::{Config, DEFAULT_SITE, IDLE_TIMEOUTS, MAX_SKEW, MIN_MEMORY, NodeEntry, RESUME_WINDOWS, TapEntry};
 
 pub(crate) const VERSION: i64 = 1;
+/// A cluster keeps the batch that it began with, so a file that names none keeps the meaning that it had in the
+/// first release. `init` writes today's default.
+const UNSTATED_BATCH: Duration = Duration::from_millis(250);
 const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
 const EXCERPT_CHARS: usize = 60;
@@ -101,7 +104,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
     let (ms, s) = (Duration::from_millis, Duration::from_secs);
     let config = Config {
         shards: file.shards.as_ref().map_or(Ok(default.shards), shards)?,
-        batch: duration("batch", &file.batch, default.batch, ms(1)..=s(10))?,
+        batch: duration("batch", &file.batch, UNSTATED_BATCH, ms(1)..=s(10))?,
         idle_timeout: duration("idle-timeout", &file.idle_timeout, default.idle_timeout, IDLE_TIMEOUTS)?,
         resume_window: duration("resume-window", &file.resume_window, default.resume_window, RESUME_WINDOWS)?,
         max_skew: duration("max-skew", &file.max_skew, default.max_skew, ms(0)..=MAX_SKEW)?,

@@ -1,7 +1,7 @@
 //! Cache hints and bit tricks.
 
 use crosstap_packet::CACHE_LINE_BYTES;
-pub(crate) use crosstap_packet::prefetch_bytes;
+pub(crate) use crosstap_packet::{prefetch_bytes, set_bits};
 
 /// Starts loading every cache line of `value`.
 #[inline(always)]
@@ -16,14 +16,4 @@ pub(crate) fn same_key<const N: usize>(a: &[u8; N], b: &[u8; N]) -> bool {
     let (head_a, tail_a) = a.split_at(N.min(32));
     let (head_b, tail_b) = b.split_at(N.min(32));
     head_a == head_b && tail_a == tail_b
-}
-
-/// The positions of the set bits, lowest first.
-#[inline]
-pub(crate) fn set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let bit = (mask != 0).then(|| mask.trailing_zeros() as usize);
-        mask &= mask.wrapping_sub(1);
-        bit
-    })
 }

@@ -2,6 +2,7 @@
 
 use crate::Tracker;
 use crate::booking::next_line_us;
+use crate::closer::Closer;
 use crate::state::{CloseCause, Emit, TrackerState};
 use crate::table::entry::{Compact, Full};
 use crate::table::{Store, Stored};
@@ -14,6 +15,10 @@ impl Tracker {
         if horizon_us <= state.horizon_us {
             return;
         }
+        if state.patches.end_by(horizon_us) {
+            self.end_patches();
+        }
+        let state = &mut self.state;
         if next_line_us(state.horizon_us) <= horizon_us {
             state.baselines.prefetch();
             self.v4.book_due(horizon_us, state, out);
@@ -37,6 +42,7 @@ impl<const N: usize> Store<N> {
     /// Closes every connection last seen before `cutoff_us`.
     #[inline]
     fn close_before(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        self.close_brief(cutoff_us, cause, state, out);
         if self.tables.compact.earliest_us().min(self.tables.full.earliest_us()) < cutoff_us {
             self.sweep::<Compact>(cutoff_us, cause, state, out);
             self.sweep::<Full>(cutoff_us, cause, state, out);
@@ -47,14 +53,14 @@ impl<const N: usize> Store<N> {
     fn sweep<S: Stored>(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
         /// Few enough to be still in the cache when they are closed.
         const BATCH: usize = 256;
-        let mut due = Vec::new();
+        let (mut due, mut closer) = (Vec::new(), Closer::new(cause, out));
         let mut pages = S::table(&mut self.tables).begin_expiry();
         loop {
             S::table(&mut self.tables).list_expired(cutoff_us, &mut pages, BATCH, &mut due);
-            self.close_all(&due, cause, state, out);
+            self.close_all(&due, &mut closer, state, out);
             due.clear();
             if pages == 0 {
-                return;
+                return closer.flush(out);
             }
         }
     }

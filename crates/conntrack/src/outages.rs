@@ -1,6 +1,7 @@
 //! Outages: the intervals in which a tap's feed had a gap, or for which the shard's own state is lost.
 //!
-//! A record whose connection overlaps one is partial, with the reason `tap_gap` or `state_lost`.
+//! A record whose connection overlaps one is partial, with the reason `tap_gap` or `state_lost`. One that begins
+//! soon after one may be a slow retry of a handshake that it hid, and has the reason `after_gap`.
 
 use std::ops::Range;
 
@@ -41,6 +42,8 @@ struct CachedOverlap {
     ends_us: Range<u64>,
     reasons: PartialReasons,
     taps: Taps,
+    /// The latest end of an outage before the window, among the sources that have none in it.
+    earlier_end_us: u64,
 }
 
 impl FeedOutages {
@@ -95,8 +98,11 @@ impl FeedOutages {
         if horizon_us < timeouts.deadline_us(self.round_start_us) {
             return;
         }
-        let since_us = timeouts.resumable_since_us(self.round_exposure_us.min(horizon_us));
+        let since_us = self.round_exposure_us.min(horizon_us);
+        // Even while nothing is remembered: a longer resume window may follow, and will look this far back.
+        let picked_up_us = timeouts.forgotten_before_us(since_us);
         let since_us = if self.outages.is_empty() { since_us } else { since_us.min(dormant_us()) };
+        let since_us = picked_up_us.min(timeouts.tried_since_us(since_us));
         let needed_us = timeouts.silent_before_us(since_us).saturating_sub(1);
         self.outages.retain(|outage| outage.end_us > needed_us);
         self.outages.shrink_to_fit();
@@ -124,6 +130,16 @@ impl FeedOutages {
     #[inline]
     pub fn touch<'a>(&mut self, mut taps: impl Iterator<Item = &'a TapId>, window: Range<u64>) -> bool {
         self.overlap(window) && taps.any(|tap| self.cached.taps.binary_search(tap).is_ok())
+    }
+
+    /// Whether an outage has ended in `since_us..=window.start`, at a source that has none in `window`.
+    #[inline]
+    pub fn has_ended(&mut self, since_us: u64, window: Range<u64>) -> bool {
+        if self.latest_end_us <= window.start {
+            return self.latest_end_us >= since_us;
+        }
+        self.overlap(window);
+        self.cached.earlier_end_us >= since_us
     }
 
     /// Shows `record` to `read`, marked with the outages that overlap `window`.
@@ -156,19 +172,25 @@ impl FeedOutages {
             }
             at < edge
         }
-        let CachedOverlap { starts_us, ends_us, reasons, taps } = &mut self.cached;
+        let CachedOverlap { starts_us, ends_us, reasons, taps, earlier_end_us } = &mut self.cached;
         (*starts_us, *ends_us, *reasons) = (0..u64::MAX, 0..u64::MAX, PartialReasons::default());
         taps.clear();
-        for outage in &self.outages {
-            if below(window.start, outage.end_us, starts_us)
-                && !below(window.end, outage.start_us + 1, ends_us)
-            {
-                reasons.insert(if outage.tap.is_some() {
-                    PartialReason::TapGap
-                } else {
-                    PartialReason::StateLost
-                });
-                taps.extend(outage.tap.filter(|tap| taps.last() != Some(tap)));
+        *earlier_end_us = 0;
+        for of_source in self.outages.chunk_by(|a, b| a.tap == b.tap) {
+            let (mut overlaps, mut ended_us) = (false, 0);
+            for outage in of_source {
+                match below(window.start, outage.end_us, starts_us) {
+                    true => overlaps |= !below(window.end, outage.start_us + 1, ends_us),
+                    false => ended_us = outage.end_us,
+                }
+            }
+            match of_source[0].tap {
+                _ if !overlaps => *earlier_end_us = ended_us.max(*earlier_end_us),
+                Some(tap) => {
+                    reasons.insert(PartialReason::TapGap);
+                    taps.push(tap);
+                }
+                None => reasons.insert(PartialReason::StateLost),
             }
         }
     }

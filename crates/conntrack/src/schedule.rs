@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_tcp::{MAX_RETRY_SILENCE_US, Rules};
+use crosstap_tcp::{MAX_BACK_OFF_US, MAX_RETRY_SILENCE_US, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::Tracker;
@@ -190,6 +190,15 @@ impl Timeouts {
             .unwrap_or(now_us)
     }
 
+    /// The earliest first try of a handshake that a packet at `now_us` could be known to retry: its last try is
+    /// one silence back, and was remembered because of the back-off before it.
+    #[inline]
+    pub fn tried_since_us(&self, now_us: u64) -> u64 {
+        let back_us =
+            |from_us: u64, most_us| self.forgotten_before_us(from_us).max(from_us.saturating_sub(most_us));
+        back_us(back_us(now_us, MAX_RETRY_SILENCE_US), MAX_BACK_OFF_US)
+    }
+
     #[inline]
     fn lapsed_before_us(&self, now_us: u64, earlier_us: u64, limit_us: fn(&Period) -> u64) -> u64 {
         if now_us >= self.current.from_us {
@@ -228,6 +237,9 @@ impl Tracker {
             // It may now outlive the delta that holds it.
             generation.changed = true;
         }
+        self.end_patches();
+        self.v4.move_brief(u64::MAX, &self.state.hasher);
+        self.v6.move_brief(u64::MAX, &self.state.hasher);
         self.v4.book_spared(&mut self.state, out);
         self.v6.book_spared(&mut self.state, out);
     }

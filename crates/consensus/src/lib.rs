@@ -24,6 +24,7 @@ use tokio::sync::watch;
 
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
+pub use crate::rpc::RaftMessages;
 use crate::store::Store;
 
 /// The replicated state. It and its commands are stored and sent in the postcard format.
@@ -39,6 +40,11 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
 
     /// Who should be in the group. Every peer replicates the state, and non-voters do so as learners.
     fn peers(&self) -> Vec<Peer>;
+
+    /// Says why no cluster may be founded with this state, if none may.
+    fn check_genesis(&self) -> Result<(), String> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

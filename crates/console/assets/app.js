@@ -1,27 +1,17 @@
-// Works out the time range, and shows the view that the address names.
+// Shows the view that the address names.
 
 import { connections } from "./connections.js";
 import { card, hideTip, html } from "./dom.js";
 import { health } from "./health.js";
 import { overview } from "./overview.js";
-import { MINUTE_MS, ask, cancelRequests, changed, go, linkTo, minuteText, notes, problems, state } from "./query.js";
+import { ask, cancelRequests, changed, go, linkTo, notes, problems, state } from "./query.js";
 
 const VIEWS = new Map([["overview", overview], ["health", health], ["connections", connections]]);
-const RANGE_MINUTES = new Map([["15m", 15], ["1h", 60], ["6h", 360], ["24h", 1440]]);
+const RANGES = ["15m", "1h", "6h", "24h"];
 const PROBLEMS_SHOWN = 10;
 const REFRESH_MS = 10_000;
 
 let refresh;
-
-// A range such as 1h ends with the sink's latest minute, so recorded traffic shows as well as live.
-function period(latest) {
-  const { range, from, to } = state();
-  const inUtc = (text) => Date.parse(/T[\d:.]+$/.test(text) ? `${text}Z` : text);
-  const end = to ? inUtc(to) : (latest ? Date.parse(latest) : Date.now()) + MINUTE_MS;
-  const start = from ? inUtc(from) : end - (RANGE_MINUTES.get(range) ?? 60) * MINUTE_MS;
-  if (!(start < end)) throw new Error("The range needs a from and a later to, such as 2027-01-05T09:30Z.");
-  return { from: minuteText(start), to: minuteText(end + MINUTE_MS - 1) };
-}
 
 function showHeader(view, time) {
   const { range = "1h", from, to } = state();
@@ -31,10 +21,10 @@ function showHeader(view, time) {
   document.title = `${title(view)} · crosstap`;
   document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), linkTo(name), name === view)));
   document.getElementById("ranges").replaceChildren(
-    ...[...RANGE_MINUTES.keys()].map((name) => tab(name, changed({ range: name, from: null, to: null }), !pinned && name === range)),
+    ...RANGES.map((name) => tab(name, changed({ range: name, from: null, to: null }), !pinned && name === range)),
     tab("Pin", changed({ range: null, ...time }), pinned, "Fix these times in the address, to share this view"),
   );
-  const plain = (text) => text.replace("T", " ").replace("Z", "");
+  const plain = (text) => text.slice(0, 16).replace("T", " ");
   document.getElementById("period").textContent =
     time ? `${plain(time.from)} to ${plain(time.to).replace(`${time.from.slice(0, 10)} `, "")} UTC` : "";
 }
@@ -61,8 +51,10 @@ async function show() {
   clearTimeout(refresh);
   let content, time;
   try {
-    const sink = await ask("sink");
-    time = period(sink.latest_minute);
+    // Only the server reads what users type as times, so they mean the same as on the command line.
+    const { range, from, to } = state();
+    const sink = await ask("sink", { range: range || null, from: from || null, to: to || null });
+    time = sink.period ?? undefined;
     content = await VIEWS.get(view)(time, sink);
   } catch (error) {
     if (error.name === "AbortError") return;

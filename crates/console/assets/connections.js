@@ -14,6 +14,8 @@ const FIELDS = [
   ["link", "Loss between (A>B)", 13],
   ["handshake", "Handshake", ["complete", "inferred", "refused", "unanswered", "half_open", "midstream"]],
   ["path", "Path", ["symmetric", "asymmetric", "one_way", "no_reply"]],
+  ["partial-scope", "Partial scope", ["own_taps", "other_taps", "origin"]],
+  ["established", "Established", "flag"],
   ["retransmitted", "Retransmitted", "flag"],
   ["partial", "Partial", "flag"],
 ];
@@ -23,13 +25,23 @@ export async function connections(time) {
   const { address, peer, ...filters } = Object.fromEntries(chosen.map(([name, , kind]) => [name, kind === "flag" ? "" : state()[name]]));
   const form = html("section", {}, searchForm());
   try {
-    const answer = await ask("records", { ...time, ...filters, address: [address, peer].filter(Boolean) });
-    const note = {
-      count: "More match than are shown. Narrow the search, or use crosstap records for all of them.",
-      time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
-    }[answer.stopped_by];
-    const records = objects(answer).sort((a, b) => b.last_seen.localeCompare(a.last_seen));
-    return [form, card(`${records.length} connection${records.length === 1 ? "" : "s"}`, note ?? "", recordTable(records))];
+    // Reports count what happened in a range, so their links must find all that was open in it.
+    const wanted = { from: time?.from, to: state().to ? time.to : null, active: "", ...filters, address: [address, peer].filter(Boolean) };
+    const joined = await ask("records", { ...wanted, joined: "" });
+    const answer = joined.stopped_by === "time" ? await ask("records", wanted) : joined;
+    const note = [
+      answer === joined ? "Those that were open in the range, with the totals of their whole lives."
+        : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts.",
+      "retransmitted" in filters ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
+      "A connection shows only once it has ended or fallen silent.",
+      {
+        count: "More match than are shown. Narrow the search, or use crosstap records --joined --active.",
+        time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
+      }[answer.stopped_by],
+    ].join(" ");
+    const records = objects(answer);
+    const title = `${records.length} ${answer === joined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
+    return [form, card(title, note, recordTable(records))];
   } catch (error) {
     if (error.name === "AbortError") throw error;
     return [form, card("The search failed", "", html("p", { class: "bad" }, error.message))];
@@ -57,12 +69,13 @@ const lines = (items, tone) => items.map((item) => html("div", { class: tone }, 
 
 // A missing tap may have seen what a record lacks.
 const concluded = (record, column) =>
-  record.partial && ["unanswered", "half_open", "one_way", "no_reply"].includes(record[column]) ? `maybe ${record[column]}` : record[column];
+  record.partial_reasons.some((reason) => reason !== "after_gap") && ["unanswered", "half_open", "one_way", "no_reply"].includes(record[column]) ? `maybe ${record[column]}` : record[column];
 
 function recordTable(records) {
   const resent = ({ c2s_retransmissions: out, s2c_retransmissions: back }) => `${exact(out)} / ${exact(back)}`;
   return table([
-    ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 23).replace("T", " "))],
+    ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
+    ["#Lasted", (r) => `${exact(Math.round((Date.parse(r.last_seen) - Date.parse(r.first_seen)) / 1000))} s`],
     ["Client", (r) => endpoint(r.client_ip, r.client_port)],
     ["Server", (r) => endpoint(r.server_ip, r.server_port)],
     ["Handshake", (r) => (r.resumed_from ? `continues from ${r.resumed_from.slice(5, 19).replace("T", " ")}` : concluded(r, "handshake"))],
@@ -72,8 +85,8 @@ function recordTable(records) {
     ["#Payload", (r) => bytes(r.c2s_bytes + r.s2c_bytes)],
     ["#Resent", resent],
     ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
-    ["Partial", (r) => (r.partial_scope === "other_taps" ? "other taps only" : lines(r.partial_reasons, "warn"))],
-  ], records, "No record matches. A connection has one only once it has ended or fallen silent.");
+    ["Partial", (r) => (r.partial_scope === "other_taps" ? "other taps only" : lines(r.partial_reasons, r.partial_scope === "origin" ? "" : "warn"))],
+  ], records, "None matches.");
 }
 
 function showRecord(record) {

@@ -54,12 +54,12 @@ function nodeHealth({ nodes, leader }) {
 
 function gapList(gaps) {
   const when = (column) => (gap) => `${gap.exact ? "" : "about "}${gap[column].slice(0, 19).replace("T", " ")}`;
-  return card("Gaps", gaps.length > GAPS_LISTED ? `The latest of ${gaps.length}. crosstap report gaps lists them all.` : "", table([
+  return card("Gaps", gaps.length > GAPS_LISTED ? `The last to end, of ${gaps.length}. crosstap report gaps lists them all.` : "", table([
     ["Tap", (gap) => gap.tap],
     ["State", (gap) => stateOf(gap.state, TAP_TONES[gap.state])],
     ["From", when("from")],
-    ["To", when("to")],
-  ], gaps.slice(-GAPS_LISTED).reverse()));
+    ["To", (gap) => `${gap.ongoing ? "not back by " : ""}${when("to")(gap)}`],
+  ], gaps.toSorted((a, b) => b.to.localeCompare(a.to)).slice(0, GAPS_LISTED)));
 }
 
 function tapHealth(reported, present) {

@@ -6,6 +6,8 @@ import { heatmap, pairLink } from "./heatmap.js";
 import { changed, linkTo, report, state } from "./query.js";
 
 const ROWS_LISTED = 5;
+// The loss report keeps the retries of failed handshakes apart.
+const LOSSY = { established: "on", retransmitted: "on" };
 
 export async function overview(time, sink) {
   if (!sink.latest_minute) {
@@ -31,7 +33,8 @@ export async function overview(time, sink) {
   const empty = isWhole ? "None seen." : "Unknown for what is missing or left out. None seen in the rest.";
   if (!paths) return [...only, card("No traffic", "", empty)];
 
-  const lossSeries = [["retransmitted", (row) => row.retransmitted_pct], ["capture gaps", (row) => share(row.capture_gaps, row.packets)]];
+  const captureGaps = (row) => (row.retransmitted_pct == null ? null : share(row.capture_gaps, row.packets));
+  const lossSeries = [["retransmitted", (row) => row.retransmitted_pct], ["capture gaps", captureGaps]];
   const rttSeries = [["mean", (row) => row.rtt_mean_us], ["base", (row) => row.rtt_base_us]];
   return [
     ...only,
@@ -41,9 +44,9 @@ export async function overview(time, sink) {
         heatmap(taps, pairs, absent)),
       html("div", { class: "stack" },
         card("Loss", "Per 100 packets, without handshake retries. Capture gaps are what the taps missed, not what the network lost.",
-          chart(lossByMinute, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, retransmitted: "on" }))),
+          chart(lossByMinute, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, ...LOSSY }))),
         card("Round-trip time", "Means over connections. Base is each one's lowest, so the rest is queueing and delayed ACKs.",
-          chart(rttByMinute, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, handshake: "complete" }))),
+          chart(rttByMinute, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, established: "on" }))),
         html("div", { class: "columns" }, worstPairs(pairs, paths.asymmetric_pct == null ? "Unknown." : empty), worstLinks(links, empty)))),
     ...(tap ? [] : [serverCards(worstServers, empty)]),
   ];
@@ -53,20 +56,22 @@ function tiles(paths, loss, rtt, handshakes) {
   const also = (count, text) => (count ? `; ${compact(count)} ${text}` : "");
   const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = paths;
   const asymmetricNote = least === most ? `of ${compact(paths.symmetric + paths.asymmetric + paths.one_way)} answered`
-    : `between ${percent(least ?? 0)} and ${percent(most)}, as a tap was away`;
+    : `between ${percent(least ?? 0)} and ${percent(most)}, given what is missing`;
   const leftOut = loss.left_out_packets == null ? share(paths.partial, paths.partial + paths.connections)
     : share(loss.left_out_packets, loss.left_out_packets + loss.packets);
+  const leftOutNote = loss.left_out_packets == null ? "of connections" : `of packets, and ${compact(paths.partial)} connections`;
+  const rate = (title, value, format, note) =>
+    value == null && leftOut ? tile(title, "Unknown", note, "warn") : tile(title, format(value), note);
   return html("div", { class: "tiles" },
     tile("Connections", compact(paths.connections), `${bytes(paths.bytes)} of payload`),
-    tile("Established", percent(handshakes.established_pct),
+    rate("Established", handshakes.established_pct, percent,
       `of ${compact(handshakes.attempts)} attempts${also(handshakes.undetermined, "undetermined")}`),
     tile("Asymmetric", asymmetric == null && least !== most ? "Unknown" : percent(asymmetric), asymmetricNote, asymmetric == null && "warn"),
-    tile("Retransmitted", percent(loss.retransmitted_pct),
+    rate("Retransmitted", loss.retransmitted_pct, percent,
       `of ${compact(loss.packets)} packets${also(loss.handshake_retries, "handshake retries apart")}`),
-    tile("Round trip", millis(rtt.rtt_mean_us), `base ${millis(rtt.rtt_base_us)}`),
+    rate("Round trip", rtt.rtt_mean_us, millis, `base ${millis(rtt.rtt_base_us)}`),
     tile("Left out", percent(leftOut),
-      html("a", { href: linkTo("connections", { tap: state().tap, partial: "on" }) }, 
-        loss.left_out_packets == null ? "of connections" : `of packets, and ${compact(paths.partial)} connections`),
+      leftOut ? html("a", { href: linkTo("connections", { tap: state().tap, "partial-scope": "own_taps" }) }, leftOutNote) : leftOutNote,
       leftOut ? "warn" : "good"));
 }
 
@@ -98,7 +103,7 @@ function serverCards([loss, rtt, handshakes], empty) {
   };
   const failed = (row) => row.attempts - row.complete - row.inferred;
   return html("div", { class: "columns three" },
-    list("Servers with the most loss", loss, { retransmitted: "on" },
+    list("Servers with the most loss", loss, LOSSY,
       ["#Resent", (row) => exact(row.retransmissions)], ["#Of packets", (row) => percent(row.retransmitted_pct)]),
     list("Servers with the most delay", rtt, {},
       ["#Round trip", (row) => millis(row.rtt_mean_us)], ["#Base", (row) => millis(row.rtt_base_us)]),

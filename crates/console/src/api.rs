@@ -1,5 +1,7 @@
 //! The JSON that the page asks for. Parameters are the options of `crosstap report` and `crosstap records`.
 
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,20 +11,28 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use clap::ValueEnum;
-use crosstap_export::Problem;
+use crosstap_export::layout::MINUTE_US;
+use crosstap_export::{Labels, Problem};
+use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, record_values};
-use crosstap_report::{Kind, ReportError, Table, community_id, find_records, latest_minute_us};
+use crosstap_report::{
+    JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, TimeRange, community_id, find_connections,
+    find_records, latest_minute_us,
+};
 use crosstap_sink::{Order, Sink, SinkError};
 use futures::TryStreamExt;
 use serde_json::json;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 use crate::StatusSource;
 
 const RECORDS_SHOWN: usize = 200;
 /// A search stops after this long, and says that it has.
 const SEARCH_TIME: Duration = Duration::from_secs(15);
+/// Joining reads the whole range twice before it has an answer, so it gives up sooner.
+const JOIN_TIME: Duration = Duration::from_secs(6);
+const HELD_PIECES: usize = 500_000;
 /// Each may take a few hundred megabytes; further ones wait.
 const QUERIES_AT_ONCE: usize = 4;
 
@@ -43,9 +53,38 @@ pub fn routes(sink: Sink, status: Option<StatusSource>) -> Router {
         .with_state(Arc::new(Api { sink, status, turns: Semaphore::new(QUERIES_AT_ONCE) }))
 }
 
-async fn describe_sink(State(api): State<Arc<Api>>) -> Result<Json<serde_json::Value>, Refusal> {
-    let latest = latest_minute_us(&api.sink).await?.map(|time_us| Value::Time(time_us as i64));
-    Ok(Json(json!({ "address": api.sink.address(), "latest_minute": latest })))
+/// The times in the page's address.
+#[derive(clap::Args)]
+struct Period {
+    #[command(flatten)]
+    time: TimeRange,
+    /// Its length, if it has no `from`.
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    range: Duration,
+}
+
+/// With the period in whole minutes. One without a `to` ends with the sink's latest minute, so that recorded traffic
+/// shows as well as live. An empty sink then has none.
+async fn describe_sink(
+    State(api): State<Arc<Api>>,
+    parameters: Parameters,
+) -> Result<Json<serde_json::Value>, Refusal> {
+    let Period { time, range } = options(parameters)?;
+    let latest_us = latest_minute_us(&api.sink).await?;
+    let to_us = time.to_us.or(latest_us.map(|latest_us| latest_us + MINUTE_US));
+    let range_us = range.as_micros().try_into().unwrap_or(u64::MAX);
+    let time =
+        TimeRange { from_us: time.from_us.or(to_us.map(|to_us| to_us.saturating_sub(range_us))), to_us };
+    if time.is_backwards() {
+        return Err(
+            ReportError::Question("The range must begin before it ends, or before the sink does.").into()
+        );
+    }
+    let text = |time_us: u64| Value::Time(time_us as i64);
+    let minutes = time.minutes();
+    let period = to_us
+        .map(|_| json!({ "from": text(minutes.start * MINUTE_US), "to": text(minutes.end * MINUTE_US) }));
+    Ok(Json(json!({ "address": api.sink.address(), "latest_minute": latest_us.map(text), "period": period })))
 }
 
 /// Null if the console was given no cluster.
@@ -65,30 +104,88 @@ async fn report(
     Ok(Json(crosstap_report::report(&api.sink, kind, &query).await?))
 }
 
+#[derive(clap::Args)]
+struct Search {
+    #[command(flatten)]
+    filter: RecordFilter,
+    #[arg(long)]
+    joined: bool,
+}
+
 async fn records(
     State(api): State<Arc<Api>>,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, Refusal> {
-    let mut search = Box::pin(find_records(&api.sink, options(parameters)?, Order::NewestFirst)?);
+    let Search { filter, joined } = options(parameters)?;
     let _turn = api.turns.acquire().await;
-    let (mut rows, deadline) = (Vec::new(), Instant::now() + SEARCH_TIME);
-    let mut problems = Vec::new();
-    let stopped_by = loop {
-        let Ok(found) = timeout_at(deadline, search.try_next()).await else { break Some("time") };
-        let Some(found) = found? else { break None };
-        problems.extend(found.problems);
-        let room = RECORDS_SHOWN - rows.len();
-        rows.extend(found.records.iter().rev().take(room).map(|record| {
-            let id = Value::Text(community_id(record.client, record.server));
-            [record_values(record, &found.labels), vec![id]].concat()
-        }));
-        if found.records.len() > room {
-            break Some("count");
-        }
+    let mut found = Latest::default();
+    let in_time = match joined {
+        true => timeout(JOIN_TIME, found.add_connections(&api.sink, filter)).await,
+        false => timeout(SEARCH_TIME, found.add_records(&api.sink, filter)).await,
     };
-    let columns: Vec<&str> = record_columns().chain(["community_id"]).collect();
-    Problem::keep_first_of_each_file(&mut problems);
-    Ok(Json(json!({ "columns": columns, "rows": rows, "stopped_by": stopped_by, "problems": problems })))
+    let stopped_by = match in_time {
+        Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
+        Err(_) => Some("time"),
+    };
+    let columns: Vec<&str> =
+        record_columns().chain(["community_id"]).chain(joined.then_some("pieces")).collect();
+    let rows: Vec<_> = found.rows.into_values().rev().collect();
+    Problem::keep_first_of_each_file(&mut found.problems);
+    Ok(Json(
+        json!({ "columns": columns, "rows": rows, "stopped_by": stopped_by, "problems": found.problems }),
+    ))
+}
+
+/// The rows that were seen last, of those that a search has found.
+#[derive(Default)]
+struct Latest {
+    /// By `last_seen`, and then in the order of finding.
+    rows: BTreeMap<(u64, usize), Vec<Value>>,
+    count: usize,
+    problems: Vec<Problem>,
+}
+
+impl Latest {
+    async fn add_connections(&mut self, sink: &Sink, filter: RecordFilter) -> Result<(), ReportError> {
+        let limits = JoinLimits { held_pieces: HELD_PIECES, ..JoinLimits::default() };
+        let add = |found: Joined| {
+            self.add(&found.record, found.labels, Some(found.pieces));
+            ControlFlow::Continue(())
+        };
+        self.problems = find_connections(sink, filter, limits, add).await?;
+        Ok(())
+    }
+
+    /// Stops once it has enough.
+    async fn add_records(&mut self, sink: &Sink, filter: RecordFilter) -> Result<(), ReportError> {
+        // What was open in a past range may end at any later time, but mostly soon.
+        let order = if filter.active && filter.time.to_us.is_some() {
+            Order::OldestFirst
+        } else {
+            Order::NewestFirst
+        };
+        let mut search = Box::pin(find_records(sink, filter, order)?);
+        while self.count <= RECORDS_SHOWN
+            && let Some(found) = search.try_next().await?
+        {
+            self.problems.extend(found.problems);
+            found.records.iter().rev().for_each(|record| self.add(record, &found.labels, None));
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, record: &Record, labels: &Labels, pieces: Option<usize>) {
+        self.count += 1;
+        let key = (record.last_seen_us, self.count);
+        if self.count <= RECORDS_SHOWN
+            || self.rows.first_entry().filter(|row| *row.key() < key).map(|row| row.remove()).is_some()
+        {
+            let mut row = record_values(record, labels);
+            row.push(Value::Text(community_id(record.client, record.server)));
+            row.extend(pieces.map(|pieces| Value::Number(pieces as i64)));
+            self.rows.insert(key, row);
+        }
+    }
 }
 
 /// Reads `name=value` as `--name=value`, and `name` alone as `--name`.

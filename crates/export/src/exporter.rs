@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LinkBooking, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, Record};
 use serde::{Deserialize, Serialize};
 
+use crate::batches::{Batches, Taker};
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
 use crate::summary::{Gaps, Summariser, commit_file};
 use crate::{Labels, layout};
@@ -22,6 +23,11 @@ pub struct ExportFile {
 
 /// Encodes one worker's records as they come.
 pub struct Exporter {
+    batches: Batches,
+    writer: Writer,
+}
+
+struct Writer {
     labels: Arc<Labels>,
     /// By [`Shape`].
     open: [Option<Box<RowGroupBuilder>>; 3],
@@ -52,70 +58,108 @@ impl Shape {
 
 impl Exporter {
     pub fn new(labels: Arc<Labels>) -> Exporter {
-        Exporter {
+        let writer = Writer {
             labels,
             open: Default::default(),
             scratch: Scratch::default(),
             summariser: Summariser::default(),
             gaps: Gaps::default(),
             chunk: Chunk::default(),
-        }
+        };
+        Exporter { batches: Batches::default(), writer }
     }
 
     /// `labels` must keep the earlier taps' names in their order.
     pub fn set_labels(&mut self, labels: Arc<Labels>) {
+        self.batches.drain(&mut self.writer);
         // The summaries' rows are keyed by numbers that only the present labels explain.
-        self.summariser.encode(&self.labels);
-        self.labels = labels;
-    }
-
-    /// For a record that no tracker has booked: writes it, and books all of it in its last minute.
-    pub fn push(&mut self, record: &Record) {
-        self.book(&Booking::of(record));
-        LinkBooking::of(record).inspect(|links| self.book_links(links));
-        self.push_booked(record);
+        self.writer.summariser.encode(&self.writer.labels);
+        self.writer.labels = labels;
     }
 
     /// Every tap that `booking` names must be in the labels.
     pub fn book(&mut self, booking: &Booking) {
-        self.summariser.book(booking, &self.labels);
+        self.writer.summariser.book(booking, &self.writer.labels);
     }
 
     pub fn book_links(&mut self, booking: &LinkBooking) {
-        self.summariser.book_links(booking, &self.labels);
+        self.writer.summariser.book_links(booking, &self.writer.labels);
     }
 
     /// Writes a record whose counts come as bookings. Every tap that it names must be in the labels.
     pub fn push_booked(&mut self, record: &Record) {
-        self.chunk.record_minutes.insert(layout::minute_of(record.last_seen_us));
-        self.summariser.note_record(record, &self.labels);
-        let open = &mut self.open[Shape::of(record) as usize];
-        open.get_or_insert_with(RowGroupBuilder::new).push(record, &self.labels, &mut self.scratch);
-        if let Some(full) = open.take_if(|builder| builder.is_full()) {
-            self.chunk.row_groups.push(full.finish(&self.labels, &mut self.scratch));
-        }
+        let Writer { labels, open, scratch, summariser, chunk, .. } = &mut self.writer;
+        chunk.record_minutes.insert(layout::minute_of(record.last_seen_us));
+        summariser.note_record(record, labels);
+        open[Shape::of(record) as usize]
+            .get_or_insert_with(RowGroupBuilder::new)
+            .push(record, labels, scratch);
+        self.writer.finish_if_full(Shape::of(record));
+    }
+
+    /// Writes them, and books those that are not booked. Every tap that they name must be in the labels.
+    pub fn push_bare(&mut self, rows: &[Bare]) {
+        // They may wait for the cut, where a panic would end the process and not just stop a shard.
+        let highest = rows.iter().map(|row| {
+            row.taps.as_flattened().iter().chain(&row.rtt_taps).fold(0, |most, &tap| tap.max(most))
+        });
+        highest.max().inspect(|&tap| _ = self.writer.labels.name_ids(tap));
+        self.batches.push(rows, &mut self.writer);
     }
 
     /// Notes for the reports that the feed of `tap`, which must be in the labels, was missing.
     pub fn note_gap(&mut self, tap: TapId, gap_us: Range<u64>) {
-        self.gaps.note(tap, gap_us);
+        self.writer.gaps.note(tap, gap_us);
     }
 
     /// Includes the encoded records. A cut releases all of it.
     pub fn memory_bytes(&self) -> usize {
-        let open: usize = self.open.iter().flatten().map(|builder| builder.memory_bytes()).sum();
-        open + self.summariser.memory_bytes() + self.scratch.memory_bytes() + self.chunk.memory_bytes()
+        let Writer { open, scratch, summariser, chunk, .. } = &self.writer;
+        let open: usize = open.iter().flatten().map(|builder| builder.memory_bytes()).sum();
+        self.batches.memory_bytes()
+            + open
+            + summariser.memory_bytes()
+            + scratch.memory_bytes()
+            + chunk.memory_bytes()
     }
 
     /// Takes everything that was pushed since the last cut.
     pub fn cut(&mut self) -> Chunk {
-        let mut scratch = std::mem::take(&mut self.scratch);
-        for builder in self.open.iter_mut().filter_map(Option::take) {
-            self.chunk.row_groups.push(builder.finish(&self.labels, &mut scratch));
+        self.batches.drain(&mut self.writer);
+        let Writer { labels, open, scratch, summariser, gaps, chunk } = &mut self.writer;
+        let mut scratch = std::mem::take(scratch);
+        for builder in open.iter_mut().filter_map(Option::take) {
+            chunk.row_groups.push(builder.finish(labels, &mut scratch));
         }
-        self.chunk.summaries = std::mem::take(&mut self.summariser).finish(&self.labels);
-        self.chunk.gaps = std::mem::take(&mut self.gaps).encode(&self.labels);
-        std::mem::take(&mut self.chunk)
+        chunk.summaries = std::mem::take(summariser).finish(labels);
+        chunk.gaps = std::mem::take(gaps).encode(labels);
+        std::mem::take(chunk)
+    }
+}
+
+impl Writer {
+    #[inline]
+    fn finish_if_full(&mut self, shape: Shape) {
+        if let Some(full) = self.open[shape as usize].take_if(|builder| builder.is_full()) {
+            self.chunk.row_groups.push(full.finish(&self.labels, &mut self.scratch));
+        }
+    }
+}
+
+impl Taker for Writer {
+    fn rows(&mut self, mut rows: &[Bare]) {
+        let like = rows[0].record();
+        self.chunk.record_minutes.insert(layout::minute_of(like.last_seen_us));
+        self.summariser.book_bare_endpoints(&like, rows, &self.labels);
+        while !rows.is_empty() {
+            let open = self.open[Shape::of(&like) as usize].get_or_insert_with(RowGroupBuilder::new);
+            rows = &rows[open.push_bare(&like, rows, &self.labels, &mut self.scratch)..];
+            self.finish_if_full(Shape::of(&like));
+        }
+    }
+
+    fn route(&mut self, like: &Bare, connections: u32) {
+        self.summariser.book_bare_taps(like, connections, &self.labels);
     }
 }
 

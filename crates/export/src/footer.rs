@@ -17,7 +17,7 @@ use crate::columns::{COLUMN_COUNT, VERSION_1_COLUMN_COUNT};
 use crate::encode::SCHEMA;
 
 const FORMAT_KEY: &str = "crosstap.format";
-const FORMAT_VERSION: &str = "2";
+const FORMAT_VERSION: &str = "3";
 /// The file's own path in the sink, by which a copy is told from the original.
 const PATH_KEY: &str = "crosstap.path";
 /// The minutes in which the file has a summary, as ranges such as `5..8 9..10`.
@@ -41,8 +41,10 @@ impl Footer {
         let metadata = crosstap_panic::contain(|| ParquetMetaDataReader::decode_metadata(thrift));
         let footer = Footer { metadata: metadata.map_err(FormatError::Damaged)??, checksums };
         match (footer.value(FORMAT_KEY), &footer.checksums) {
-            (Some("1"), None) | (Some(FORMAT_VERSION), Some(_)) => {}
-            (Some("1" | FORMAT_VERSION), _) => return Err(FormatError::damaged("its checksums are missing")),
+            (Some("1"), None) | (Some("2" | FORMAT_VERSION), Some(_)) => {}
+            (Some("1" | "2" | FORMAT_VERSION), _) => {
+                return Err(FormatError::damaged("its checksums are missing"));
+            }
             (Some(other), _) => return Err(FormatError::Version(other.to_owned())),
             (None, _) => return Err(FormatError::damaged("these are not records")),
         }

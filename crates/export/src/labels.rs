@@ -1,6 +1,7 @@
 //! The names that users see in place of numbers.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use crosstap_packet::TapId;
 use crosstap_record::Taps;
@@ -19,6 +20,8 @@ pub struct Labels {
     /// By tap.
     name_ids: Vec<NameIds>,
     clock_corrections_us: BTreeMap<NameId, i64>,
+    /// By tap: its place in the order of the names.
+    ranks: OnceLock<Vec<u16>>,
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +52,7 @@ impl Labels {
         self.ids.insert(name.clone(), self.taps.len() as TapId);
         self.name_ids.push(NameIds { tap: self.names.id(&name), site: self.names.id(&site) });
         self.taps.push(Tap { name, site });
+        self.ranks.take();
     }
 
     /// Notes for the summaries that `correction_us` was taken off the tap's timestamps.
@@ -92,6 +96,19 @@ impl Labels {
         let mut sorted = Taps::from_slice(taps);
         sorted.sort_unstable_by_key(|&tap| self.tap_name(tap));
         sorted
+    }
+
+    /// By tap: a number that sorts as its name does.
+    pub(crate) fn ranks(&self) -> &[u16] {
+        self.ranks.get_or_init(|| {
+            let (all, mut ranks) =
+                (Vec::from_iter((0..=TapId::MAX).take(self.taps.len())), vec![0; self.taps.len()]);
+            self.sorted_by_name(&all)
+                .into_iter()
+                .zip(0..=u16::MAX)
+                .for_each(|(tap, rank)| ranks[usize::from(tap)] = rank);
+            ranks
+        })
     }
 
     /// The id of the tap with this name, which is appended, without a site, if it is new.

@@ -3,6 +3,7 @@
 //! Each worker thread pushes records into its own [`Exporter`] and cuts a [`Chunk`] at every commit.
 //! [`seal`] joins the chunks into files, and [`RecordFile`] decodes one again.
 
+mod batches;
 pub mod columns;
 mod encode;
 mod exporter;

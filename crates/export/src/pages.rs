@@ -15,6 +15,8 @@ use zstd::bulk::Decompressor;
 
 /// Far above any page of addresses, which are the only compressed ones.
 const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;
+/// Above the number of addresses in any page times the length of their text.
+const MAX_REPEATED_BYTES: usize = 256 << 20;
 /// Far above any page, even one of long lists of taps.
 const MAX_VALUES: u32 = 1 << 24;
 
@@ -71,7 +73,11 @@ fn is_plausible(page: &Page) -> bool {
             num_values <= MAX_VALUES
                 && match encoding {
                     Encoding::RLE | Encoding::RLE_DICTIONARY | Encoding::DELTA_BINARY_PACKED => true,
-                    Encoding::DELTA_LENGTH_BYTE_ARRAY => address_count(buf) == Some(num_values),
+                    Encoding::DELTA_LENGTH_BYTE_ARRAY => {
+                        after_levels(buf).and_then(|mut lengths| skip_deltas(&mut lengths))
+                            == Some(num_values)
+                    }
+                    Encoding::DELTA_BYTE_ARRAY => are_addresses(buf, num_values).unwrap_or(false),
                     _ => false,
                 }
         }
@@ -79,12 +85,34 @@ fn is_plausible(page: &Page) -> bool {
     }
 }
 
-/// The number of lengths that a page of addresses announces after its definition levels.
-fn address_count(page: &[u8]) -> Option<u32> {
+/// Whether it announces so many prefixes and suffixes, and is small enough. Each value can repeat all the text before it.
+fn are_addresses(page: &[u8], count: u32) -> Option<bool> {
+    let lengths = &mut after_levels(page)?;
+    let counts = [skip_deltas(lengths)?, skip_deltas(lengths)?];
+    Some(counts == [count; 2] && lengths.len().checked_mul(count as usize)? <= MAX_REPEATED_BYTES)
+}
+
+fn after_levels(page: &[u8]) -> Option<&[u8]> {
     let (&levels_bytes, rest) = page.split_first_chunk()?;
-    let header = rest.get(u32::from_le_bytes(levels_bytes) as usize..)?;
+    rest.get(u32::from_le_bytes(levels_bytes) as usize..)
+}
+
+/// Moves past numbers in DELTA_BINARY_PACKED, and returns how many they are.
+fn skip_deltas(input: &mut &[u8]) -> Option<u32> {
     // Parquet and postcard write a number in the same way, as ULEB128.
-    let ([_block_size, _miniblocks, count], _) = postcard::take_from_bytes::<[u32; 3]>(header).ok()?;
+    let (([block, miniblocks, count], _first), mut rest) =
+        postcard::take_from_bytes::<([u32; 3], u64)>(input).ok()?;
+    let (values, mut left) =
+        (block.checked_div(miniblocks).filter(|&values| values > 0)?, count.saturating_sub(1));
+    while left > 0 {
+        (_, rest) = postcard::take_from_bytes::<u64>(rest).ok()?;
+        let widths = rest.split_off(..miniblocks as usize)?;
+        for &width in widths.iter().take(left.div_ceil(values) as usize) {
+            rest.split_off(..values as usize / 8 * usize::from(width))?;
+        }
+        left = left.saturating_sub(values * miniblocks);
+    }
+    *input = rest;
     Some(count)
 }
 
@@ -102,7 +130,7 @@ mod tests {
         };
         assert!(is_plausible(&dictionary(1)) && !is_plausible(&dictionary(1 << 30)));
         let addresses = |count: &[u8]| Page::DataPage {
-            buf: [b"\x02\0\0\0\x02\x01\x80\x01\x04", count].concat().into(),
+            buf: [b"\x02\0\0\0\x02\x01\x80\x01\x04", count, b"\0"].concat().into(),
             num_values: 1,
             encoding: Encoding::DELTA_LENGTH_BYTE_ARRAY,
             def_level_encoding: Encoding::RLE,
@@ -110,5 +138,19 @@ mod tests {
             statistics: None,
         };
         assert!(is_plausible(&addresses(b"\x01")) && !is_plausible(&addresses(b"\x81\xff\xff\xff\xff\x01")));
+        // Prefixes and suffixes of no width, and then the text.
+        let prefixed = |counts: [u8; 2], text_bytes| {
+            let lengths = counts.map(|count| [0x80, 1, 4, count, 0, 0, 0, 0, 0, 0]);
+            Page::DataPage {
+                buf: [&[0; 4], lengths.as_flattened(), &vec![0; text_bytes]].concat().into(),
+                num_values: 100,
+                encoding: Encoding::DELTA_BYTE_ARRAY,
+                def_level_encoding: Encoding::RLE,
+                rep_level_encoding: Encoding::RLE,
+                statistics: None,
+            }
+        };
+        assert!(is_plausible(&prefixed([100, 100], 4000)));
+        assert!(!is_plausible(&prefixed([100, 101], 4000)) && !is_plausible(&prefixed([100, 100], 4 << 20)));
     }
 }

@@ -3,7 +3,7 @@
 //! A silence alone proves nothing. It takes traffic that is too busy to fall silent by chance and was
 //! not routed past another tap, or another tap that shows answers to packets which no tap shows.
 
-use crosstap_packet::{FlowKey, Side};
+use crosstap_packet::Flow;
 use foldhash::HashMap;
 
 use crate::flows::{BUSY_DIRECTIONS, Direction, ahead};
@@ -44,13 +44,11 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
     }
 }
 
-type Id = (FlowKey, Side);
-
 /// All taps' samples on the corrected clock.
 struct AlignedSamples<'a> {
     samples: &'a [Sample],
     /// The taps that show each direction.
-    sightings: HashMap<Id, Vec<(usize, &'a Direction)>>,
+    sightings: HashMap<Flow, Vec<(usize, &'a Direction)>>,
     offsets_us: &'a [i64],
     margin_us: u64,
 }
@@ -62,12 +60,12 @@ impl AlignedSamples<'_> {
             return false;
         }
         let midstream = || flows.directions.iter().filter(|(_, direction)| !direction.opened);
-        let was_answered_unseen = |(id, _): (&Id, _)| {
-            let answered_us = self.times(reverse(id), |answers| Some(answers.answered_us?.0)).min();
+        let was_answered_unseen = |(id, _): (&Flow, _)| {
+            let answered_us = self.times(id.reversed(), |answers| Some(answers.answered_us?.0)).min();
             let seen_us = self.times(*id, |seen| Some(seen.first_us)).fold(first_us, u64::min);
             answered_us.is_some_and(|answered_us| answered_us + self.margin_us < seen_us)
         };
-        let was_rerouted = |(id, own): (&Id, &Direction)| {
+        let was_rerouted = |(id, own): (&Flow, &Direction)| {
             self.sightings(*id).any(|(other, seen)| {
                 let left_us = self.time_us(other, seen.last_us);
                 let watched_us = self.samples[other].flows.last_us().map_or(0, |us| self.time_us(other, us));
@@ -90,23 +88,23 @@ impl AlignedSamples<'_> {
             return End::Unseen;
         };
         // Under per-packet spraying, a connection may have been closed at another tap.
-        let is_cut_off = |id: &Id| {
-            let both_ways = || self.sightings(*id).chain(self.sightings(reverse(id)));
+        let is_cut_off = |id: &Flow| {
+            let both_ways = || self.sightings(*id).chain(self.sightings(id.reversed()));
             let goes_on = |other, seen: &Direction| {
                 self.time_us(other, seen.last_us) > self.time_us(tap, last_us) + self.margin_us
             };
             both_ways().all(|(_, seen)| !seen.closed) || both_ways().any(|(other, seen)| goes_on(other, seen))
         };
-        let is_answered_unseen = |id: &Id| {
+        let is_answered_unseen = |id: &Flow| {
             let seen_us =
                 self.times(*id, |seen| Some(seen.last_us)).fold(self.time_us(tap, last_us), u64::max);
-            self.sightings(reverse(id)).any(|(other, answers)| {
+            self.sightings(id.reversed()).any(|(other, answers)| {
                 let is_beyond = |ack| self.sightings(*id).all(|(_, seen)| ahead(ack, seen.next_seq) > 0);
                 answers.answered_us.is_some_and(|(_, us)| self.time_us(other, us) > seen_us + self.margin_us)
                     && answers.acks.is_some_and(|(_, highest)| is_beyond(highest))
             })
         };
-        let is_rerouted = |id: &Id, own: &Direction| {
+        let is_rerouted = |id: &Flow, own: &Direction| {
             self.sightings(*id).any(|(other, seen)| {
                 other != tap
                     && self.time_us(other, seen.first_us) + self.margin_us > self.time_us(tap, own.last_us)
@@ -130,18 +128,14 @@ impl AlignedSamples<'_> {
         stamp_us.saturating_add_signed(-self.offsets_us[tap])
     }
 
-    fn sightings(&self, id: Id) -> impl Iterator<Item = (usize, &Direction)> {
+    fn sightings(&self, id: Flow) -> impl Iterator<Item = (usize, &Direction)> {
         self.sightings.get(&id).into_iter().flatten().copied()
     }
 
     /// A time from each tap that shows the direction.
-    fn times(&self, id: Id, stamp_us: impl Fn(&Direction) -> Option<u64>) -> impl Iterator<Item = u64> {
+    fn times(&self, id: Flow, stamp_us: impl Fn(&Direction) -> Option<u64>) -> impl Iterator<Item = u64> {
         self.sightings(id).filter_map(move |(tap, seen)| Some(self.time_us(tap, stamp_us(seen)?)))
     }
-}
-
-fn reverse(&(key, sender): &Id) -> Id {
-    (key, sender.other())
 }
 
 /// Whether fewer are true than false.

@@ -1,7 +1,11 @@
 //! What some frames show of each direction of their connections.
 
-use crosstap_packet::{Flags, FlowKey, Packet, Side};
+use std::hash::BuildHasher;
+use std::hint::select_unpredictable as select;
+
+use crosstap_packet::{Brief, Flags, Flow, Parsed, Side};
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 
 /// Further directions are not followed.
 const MAX_DIRECTIONS: usize = 2048;
@@ -14,13 +18,29 @@ pub const BUSY_DIRECTIONS: usize = 5;
 
 #[derive(Default)]
 pub struct Flows {
-    pub directions: HashMap<(FlowKey, Side), Direction>,
+    pub directions: HashMap<Flow, Direction>,
     /// SYNs and SYN-ACKs.
     openings: [u64; 2],
     span_us: Option<(u64, u64)>,
 }
 
+/// Stands for a direction, alike at every tap.
+#[derive(Clone, Copy, Default)]
+pub struct Name {
+    pub key_hash: u64,
+    pub sender: Side,
+}
+
+impl Name {
+    #[inline(never)]
+    pub fn of(flow: &Flow) -> Name {
+        let (key, sender) = flow.key();
+        Name { key_hash: FixedState::default().hash_one(key.numbers()), sender }
+    }
+}
+
 pub struct Direction {
+    name: Name,
     pub first_us: u64,
     pub last_us: u64,
     /// It has shown a SYN, a FIN or reset, and payload.
@@ -37,74 +57,95 @@ pub struct Direction {
 }
 
 /// How far `a` is beyond `b`, modulo 2^32.
+#[inline(always)]
 pub fn ahead(a: u32, b: u32) -> u32 {
     (a.wrapping_sub(b) as i32).max(0) as u32
 }
 
+impl Direction {
+    #[inline(always)]
+    fn add(&mut self, segment: &Brief, time_us: u64) {
+        let flags = segment.flags();
+        self.last_us = time_us;
+        self.opened |= flags.any(Flags::SYN);
+        self.closed |= flags.any(Flags::FIN | Flags::RST);
+        if flags.any(Flags::RST) {
+            return;
+        }
+        self.has_data |= segment.end.wrapping_sub(segment.seq()) > 1;
+        let end = segment.end.wrapping_add(flags.any(Flags::SYN | Flags::FIN).into());
+        self.lowest_seq = self.lowest_seq.wrapping_sub(ahead(self.lowest_seq, segment.seq()));
+        self.next_seq = self.next_seq.wrapping_add(ahead(end, self.next_seq));
+        if flags.any(Flags::ACK) {
+            let is_first = self.acks.is_none();
+            let (_, highest) = self.acks.get_or_insert((segment.ack, segment.ack));
+            let step = ahead(segment.ack, *highest);
+            *highest = highest.wrapping_add(step);
+            self.longest_ack_step = self.longest_ack_step.max(step);
+            let answers = (step > 0) | (is_first & self.opened);
+            match &mut self.answered_us {
+                Some((_, last_us)) => *last_us = select(answers, time_us, *last_us),
+                None => self.answered_us = answers.then_some((time_us, time_us)),
+            }
+        }
+    }
+}
+
 impl Flows {
-    /// Returns whether the packet's direction was being followed already.
-    pub fn add(&mut self, packet: &Packet) -> bool {
-        let before = self.directions.len();
-        self.add_if(packet, !self.is_full()) && self.directions.len() == before
+    /// Returns the name of the packet's direction, if that was being followed already.
+    #[inline(always)]
+    pub fn add(&mut self, packet: &Parsed, time_us: u64) -> Option<Name> {
+        self.add_if(packet, time_us, !self.is_full())
     }
 
     /// Follows only directions that `other` has.
-    pub fn add_shared_with(&mut self, packet: &Packet, other: &Flows) {
-        self.add_if(packet, other.directions.contains_key(&(packet.key, packet.segment.sender)));
+    pub fn add_shared_with(&mut self, packet: &Parsed, time_us: u64, other: &Flows) {
+        self.add_if(packet, time_us, other.directions.contains_key(&packet.flow));
     }
 
-    /// Returns whether the packet's direction is followed.
-    fn add_if(&mut self, Packet { key, segment }: &Packet, takes_new: bool) -> bool {
-        let (time_us, flags) = (segment.time_us, segment.flags);
+    #[inline(always)]
+    fn add_if(&mut self, Parsed { flow, brief, .. }: &Parsed, time_us: u64, takes_new: bool) -> Option<Name> {
         self.span_us.get_or_insert((time_us, time_us)).1 = time_us;
-        self.openings[usize::from(flags.any(Flags::ACK))] += u64::from(flags.any(Flags::SYN));
-        if !takes_new && !self.directions.contains_key(&(*key, segment.sender)) {
-            return false;
+        if brief.flags().any(Flags::SYN) {
+            self.openings[usize::from(brief.flags().any(Flags::ACK))] += 1;
         }
-        let direction = self.directions.entry((*key, segment.sender)).or_insert(Direction {
+        if let Some(direction) = self.directions.get_mut(flow) {
+            direction.add(brief, time_us);
+            return Some(direction.name);
+        }
+        if takes_new {
+            self.open(flow, brief, time_us);
+        }
+        None
+    }
+
+    #[inline(never)]
+    fn open(&mut self, flow: &Flow, first: &Brief, time_us: u64) {
+        let mut direction = Direction {
+            name: Name::of(flow),
             first_us: time_us,
             last_us: time_us,
             opened: false,
             closed: false,
             has_data: false,
-            lowest_seq: segment.seq,
-            next_seq: segment.seq,
+            lowest_seq: first.seq(),
+            next_seq: first.seq(),
             acks: None,
             longest_ack_step: 0,
             answered_us: None,
-        });
-        direction.last_us = time_us;
-        direction.opened |= flags.any(Flags::SYN);
-        direction.closed |= flags.any(Flags::FIN | Flags::RST);
-        if flags.any(Flags::RST) {
-            return true;
-        }
-        direction.has_data |= segment.len > 1;
-        let end = segment.seq.wrapping_add(segment.len + u32::from(flags.any(Flags::SYN | Flags::FIN)));
-        direction.lowest_seq = direction.lowest_seq.wrapping_sub(ahead(direction.lowest_seq, segment.seq));
-        direction.next_seq = direction.next_seq.wrapping_add(ahead(end, direction.next_seq));
-        if flags.any(Flags::ACK) {
-            let is_first = direction.acks.is_none();
-            let (_, highest) = direction.acks.get_or_insert((segment.ack, segment.ack));
-            let step = ahead(segment.ack, *highest);
-            *highest = highest.wrapping_add(step);
-            direction.longest_ack_step = direction.longest_ack_step.max(step);
-            if step > 0 || (is_first && direction.opened) {
-                direction.answered_us.get_or_insert((time_us, time_us)).1 = time_us;
-            }
-        }
-        true
+        };
+        direction.add(first, time_us);
+        self.directions.insert(*flow, direction);
     }
 
     /// The open directions that began or made progress within `span_us` of the end.
-    pub fn busy_at_end(&self, span_us: u64) -> impl Iterator<Item = (&(FlowKey, Side), &Direction)> {
+    pub fn busy_at_end(&self, span_us: u64) -> impl Iterator<Item = (&Flow, &Direction)> {
         let since_us = self.last_us().unwrap_or(0).saturating_sub(span_us);
-        self.directions.iter().filter(move |&(&(key, sender), direction)| {
-            let is_closed =
-                |sender| self.directions.get(&(key, sender)).is_some_and(|direction| direction.closed);
+        self.directions.iter().filter(move |&(flow, direction)| {
             let flows = direction.has_data || direction.longest_ack_step > 0;
-            !(is_closed(sender) || is_closed(sender.other()))
-                && since_us <= if flows { direction.last_us } else { direction.first_us }
+            since_us <= if flows { direction.last_us } else { direction.first_us }
+                && !direction.closed
+                && self.directions.get(&flow.reversed()).is_none_or(|other| !other.closed)
         })
     }
 
@@ -117,6 +158,7 @@ impl Flows {
     }
 
     /// Some directions may have been left out.
+    #[inline(always)]
     pub fn is_full(&self) -> bool {
         self.directions.len() >= MAX_DIRECTIONS
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use crosstap_capture::{CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces};
-use crosstap_packet::Frame;
+use crosstap_packet::{Frame, TcpSearch};
 use rayon::prelude::*;
 
 use crate::arguments::List;
@@ -17,10 +17,11 @@ use crate::tail::Tail;
 
 /// How many frames of every file are looked at beforehand.
 pub const HEAD_FRAMES: u64 = 2048;
-/// Compressed pcapng up to this size is searched for drop counts beforehand. It has no cheap way to its end.
-const SEARCHED_BYTES: u64 = 8 << 20;
+/// A tap with about this many bytes is looked at whole.
+pub const SMALL_BYTES: u64 = 6 << 20;
 /// How many times smaller headers get.
 const USUAL_COMPRESSION: u64 = 5;
+const RECORD_HEADER_BYTES: u64 = 16;
 /// How much of a pipe is held to be looked at: when it is alone, and when it has others to be compared with.
 pub const PIPE_START_BYTES: usize = 1 << 20;
 const COMPARED_PIPE_START_BYTES: usize = 8 << 20;
@@ -46,8 +47,14 @@ pub struct Head {
     pub reached_us: u64,
     /// See [`CaptureFile::has_restarted`].
     pub restarts: bool,
+    /// See [`CaptureFile::starts_calmly`].
+    pub starts_calmly: bool,
     /// Its timestamps stand still or count whole seconds, so they can time no round trip.
     pub lacks_clock: bool,
+    /// A search for TCP has ended here, and has nothing to say.
+    pub is_readable: bool,
+    /// What a frame takes of the file on average.
+    frame_bytes: u64,
 }
 
 /// Looks at every file. Those in a folder that are no captures are left out.
@@ -116,26 +123,46 @@ impl Input {
         let mut start = Vec::new();
         self.preview()?.take(8).read_to_end(&mut start)?;
         self.compression = Compression::of(&start);
-        self.contents = Contents::read(self.preview()?, HEAD_FRAMES)?;
+        let mut capture = self.look_at_head(true);
+        if !capture.as_ref().is_some_and(CaptureFile::starts_calmly) {
+            capture = self.look_at_head(false);
+        }
+        self.contents = match capture.and_then(|capture| capture.plain_contents()) {
+            Some(contents) => contents,
+            None => Contents::read(self.preview()?, HEAD_FRAMES)?,
+        };
         if !self.contents.is_whole && self.needs_search()? {
             self.contents = Contents::read(self.preview()?, u64::MAX)?;
         }
         self.contents.is_whole &= self.is_repeatable();
+        Ok(())
+    }
+
+    /// It is faster if it `trusts` that the first frames are in order.
+    fn look_at_head(&mut self, trusts: bool) -> Option<CaptureFile> {
+        self.head.starts_calmly = trusts;
         let (mut head, mut frames, mut repeats, mut is_coarse) = (Head::default(), 0, 0, true);
+        let (mut search, mut bytes) = (TcpSearch::default(), 0);
         let capture = self.look_at_frames(&Interfaces::All, |frame| {
+            search.add(*frame);
+            bytes += frame.data.len() as u64 + RECORD_HEADER_BYTES;
             repeats += u64::from(head.first_us.is_some() && frame.time_us == head.reached_us);
             is_coarse &= frame.time_us.is_multiple_of(1_000_000);
             head.first_us.get_or_insert(frame.time_us);
             (head.reached_us, frames) = (frame.time_us, frames + 1);
             frames < HEAD_FRAMES
         });
-        head.restarts = capture.is_some_and(|capture| capture.has_restarted());
+        head.restarts = capture.as_ref().is_some_and(CaptureFile::has_restarted);
+        head.starts_calmly = self.is_repeatable() && capture.as_ref().is_some_and(CaptureFile::starts_calmly);
         head.lacks_clock = 2 * repeats > frames && (is_coarse || head.first_us == Some(head.reached_us));
+        head.is_readable = search.is_done() && search.warning().is_none();
+        head.frame_bytes = bytes / frames.max(1);
         self.head = head;
-        Ok(())
+        capture
     }
 
     /// Whether the whole file must be read to learn when it dropped frames, or which interfaces have any.
+    /// A compressed file has no cheaper way to its end.
     fn needs_search(&self) -> Result<bool, Fault> {
         let Contents { interfaces, dropped, is_pcapng, .. } = &self.contents;
         let has_silent_interface = interfaces.iter().any(|(_, frames)| *frames == 0);
@@ -143,7 +170,7 @@ impl Input {
             || !dropped.is_empty()
             || (*is_pcapng
                 && (self.pipe.is_some()
-                    || (self.size_bytes <= SEARCHED_BYTES && self.compression.is_some())
+                    || self.compression.is_some()
                     || Contents::ends_with_drops(&File::open(&self.path)?)?)))
     }
 
@@ -156,7 +183,11 @@ impl Input {
         self.size_bytes * self.compression_ratio()
     }
 
-    pub fn compression_ratio(&self) -> u64 {
+    pub fn likely_frames(&self) -> u64 {
+        self.plain_bytes().checked_div(self.head.frame_bytes).unwrap_or(0)
+    }
+
+    fn compression_ratio(&self) -> u64 {
         if self.compression.is_some() { USUAL_COMPRESSION } else { 1 }
     }
 
@@ -177,14 +208,30 @@ impl Input {
         })
     }
 
+    /// The frames of a preview.
+    pub fn open_preview(&self, interfaces: &Interfaces) -> Option<CaptureFile> {
+        let mut capture = CaptureFile::sorting("", self.preview().ok()?, interfaces.clone()).ok()?;
+        if self.head.starts_calmly {
+            capture.trust_start();
+        }
+        Some(capture)
+    }
+
     /// Shows `each` the frames of a preview until it returns false. Faults are left for the real reading.
     pub fn look_at_frames(
         &self,
         interfaces: &Interfaces,
         mut each: impl FnMut(&Frame) -> bool,
     ) -> Option<CaptureFile> {
-        let mut capture = CaptureFile::sorting("", self.preview().ok()?, interfaces.clone()).ok()?;
-        while capture.next_frame().ok().flatten().is_some_and(|frame| each(&frame)) {}
+        let mut capture = self.open_preview(interfaces)?;
+        while capture.next_frame().ok().flatten().is_some_and(|frame| each(&frame))
+            && capture.burst().is_none_or(|mut burst| {
+                burst.all(
+                    #[inline(always)]
+                    |frame| each(&frame),
+                )
+            })
+        {}
         Some(capture)
     }
 

@@ -1,19 +1,22 @@
 //! Turns the files that a user names into taps on one clock, for `analyze`, `replay` and `tap` alike.
 //!
-//! [`open`] looks at the start of every file. From that it groups files into taps, compares the taps'
+//! [`open`] looks at the start of every file, and groups the files into taps. [`Grouped::align`] compares the taps'
 //! clocks, and finds the time that a tap did not cover. A [`Reader`] then gives one tap's frames and gaps.
 
 mod arguments;
 mod clocks;
 mod coverage;
+mod early;
 mod flows;
 mod grouping;
 mod input;
 mod missing_file;
 mod names;
+mod packets;
 mod pipe;
 mod reader;
 mod sample;
+mod sieve;
 mod tail;
 mod tap;
 mod tap_clock;
@@ -25,6 +28,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 
+pub use crate::early::{Early, EarlyEnd, EarlyReader};
 pub use crate::input::PIPE_START_BYTES;
 pub use crate::pipe::{Pipe, is_pipe};
 pub use crate::reader::{Event, Reader};
@@ -36,6 +40,8 @@ pub struct Options {
     pub max_skew_us: u64,
     /// At least one.
     pub threads: usize,
+    /// The process's budget. Small taps are read early only if they fit an eighth of it.
+    pub memory_bytes: u64,
 }
 
 /// Taps of both kinds, each in name order.
@@ -45,9 +51,17 @@ pub struct Inputs {
     pub spooled: BTreeMap<String, Vec<PathBuf>>,
 }
 
+/// Taps whose clocks have yet to be compared.
+pub struct Grouped {
+    inputs: Inputs,
+    pool: rayon::ThreadPool,
+    tolerance_us: i64,
+    memory_bytes: u64,
+}
+
 /// Takes `[NAME=]PATH` arguments, where a path is a file, a folder, a glob pattern, a pipe or `-`.
 /// A missing, foreign or unreadable file is refused here, before any work.
-pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result<Inputs> {
+pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result<Grouped> {
     let mut lists = arguments::expand(arguments)?;
     let spooled = arguments::take_spools(&mut lists)?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
@@ -56,17 +70,43 @@ pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result
     let tolerance_us = 2 * options.max_skew_us as i64;
     let captured = pool.install(|| {
         let mut taps = grouping::group(input::survey(lists)?, tolerance_us)?;
-        taps.iter_mut().try_for_each(unreadable::check)?;
-        if taps.len() > 1 {
-            let samples = clocks::align(&mut taps, tolerance_us);
-            coverage::find_gaps(&mut taps, &samples, tolerance_us as u64);
-        }
-        anyhow::Ok(taps)
+        taps.iter_mut().try_for_each(unreadable::check).map(|()| taps)
     })?;
     if let Some(tap) = captured.iter().find(|tap| spooled.contains_key(&tap.name)) {
         bail!("tap {:?} has both spools and captures; give them different names", tap.name);
     }
-    Ok(Inputs { captured, spooled })
+    Ok(Grouped {
+        inputs: Inputs { captured, spooled },
+        pool,
+        tolerance_us,
+        memory_bytes: options.memory_bytes,
+    })
+}
+
+impl Grouped {
+    pub fn inputs(&self) -> &Inputs {
+        &self.inputs
+    }
+
+    pub fn align(self) -> Inputs {
+        self.align_reading(&()).0
+    }
+
+    /// Also returns what `reader` has made of each captured tap, if that can stand for its frames.
+    pub fn align_reading<R: EarlyReader>(self, reader: &R) -> (Inputs, Vec<Early<R::Output>>) {
+        let Grouped { mut inputs, pool, tolerance_us, memory_bytes } = self;
+        let taps = &mut inputs.captured;
+        let early = pool.install(|| {
+            if taps.len() < 2 {
+                return Vec::from_iter(taps.iter().map(|_| None));
+            }
+            let (samples, early) = clocks::align(taps, tolerance_us, memory_bytes, reader);
+            coverage::find_gaps(taps, &samples, tolerance_us as u64);
+            let is_right = |tap: &CapturedTap| tap.clock_offset_us == 0 && tap.gaps.is_empty();
+            early.into_iter().zip(&*taps).map(|(early, tap)| early.filter(|_| is_right(tap))).collect()
+        });
+        (inputs, early)
+    }
 }
 
 fn seconds(span_us: u64) -> String {

@@ -1,7 +1,7 @@
 //! Tells a missing file in a rotation from a pause in the traffic.
 
 use crosstap_capture::Interfaces;
-use crosstap_packet::Parser;
+use crosstap_packet::{Parsed, Parser};
 
 use crate::flows::{Flows, ahead};
 use crate::input::{HEAD_FRAMES, Input};
@@ -12,17 +12,21 @@ const UNUSUAL: u64 = 4;
 
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.
 pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces) -> bool {
-    let (mut after, mut before) = (Flows::default(), Flows::default());
+    let (mut after, mut before, mut packet) = (Flows::default(), Flows::default(), Parsed::default());
     let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, 0);
     let later_capture = later.look_at_frames(interfaces, |frame| {
         first_us.get_or_insert(frame.time_us);
-        parser.parse(frame).iter().for_each(|packet| _ = after.add(packet));
+        if parser.parse_into(frame, &mut packet).is_ok() {
+            after.add(&packet, frame.time_us);
+        }
         frames += 1;
         frames < HEAD_FRAMES
     });
     let earlier_capture = earlier.look_at_frames(interfaces, |frame| {
         last_us = frame.time_us;
-        parser.parse(frame).iter().for_each(|packet| before.add_shared_with(packet, &after));
+        if parser.parse_into(frame, &mut packet).is_ok() {
+            before.add_shared_with(&packet, frame.time_us, &after);
+        }
         true
     });
     let (Some(first_us), Some(_)) = (first_us, before.first_us()) else { return false };

@@ -4,24 +4,26 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use crosstap_capture::{CaptureFile, Interfaces, MAX_OVERLAP_US};
+use crosstap_capture::{Burst, CaptureFile, Interfaces, MAX_OVERLAP_US};
 use crosstap_packet::{Frame, TcpSearch};
 
 use crate::input::Input;
 use crate::tail::Tail;
 use crate::tap::{CapturedTap, End};
 use crate::tap_clock::TapClock;
-use crate::{missing_file, names, seconds, unreadable};
+use crate::{EarlyEnd, missing_file, names, seconds, unreadable};
 
 /// A silence is unusual if it is this many times as long as any that the tap had before.
 const UNUSUAL: u64 = 4;
 /// How many frames are read between two looks at how near the end is.
-const BURST_FRAMES: u32 = 1024;
+const WATCH_FRAMES: u32 = 1024;
 const MAX_WARNINGS: u32 = 10;
 
 pub enum Event<'a> {
     /// A frame, and whether its time is a stand-in. Times never decrease.
     Frame(&'a Frame<'a>, bool),
+    /// Frames with their true times. Those that are not taken from it come again.
+    Burst(Burst<'a>),
     /// Frames may be missing in this time, which starts no earlier than the last frame.
     Gap(Range<u64>),
     /// Something could not be read. Its gap is reported too.
@@ -44,6 +46,8 @@ pub struct Reader {
     search: Option<TcpSearch>,
     warnings: u32,
     lacks_clock: bool,
+    /// Among the frames that were read early.
+    longest_silence_us: u64,
     clock: TapClock,
     tail: Tail,
     tap: CapturedTap,
@@ -84,11 +88,17 @@ impl Reader {
             has_ended: false,
             search: tap.may_be_unreadable.then(TcpSearch::default),
             warnings: 0,
+            longest_silence_us: 0,
             tail: Tail::new(&tap),
             lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
             clock: TapClock::new(tap.clock_offset_us, gaps, step_finder),
             tap,
         }
+    }
+
+    pub(crate) fn after(mut self, EarlyEnd { last_us, longest_silence_us }: EarlyEnd) -> Reader {
+        self.clock.skip_to(last_us);
+        Reader { next: self.tap.files.len(), longest_silence_us, ..self }
     }
 
     /// Passes on events until `each` returns false for a frame. Returns false after the last event.
@@ -99,8 +109,19 @@ impl Reader {
                 self.go_on(&mut each);
                 continue;
             };
-            let (clock, mut frames_left) = (&mut self.clock, BURST_FRAMES);
+            let clock = &mut self.clock;
             let is_watched = self.tail.is_watching() || self.search.is_some();
+            let mut frames_left = WATCH_FRAMES;
+            if self.search.is_none()
+                && !self.lacks_clock
+                && let Some(goes_on) = clock.pass_burst(capture, |burst| each(Event::Burst(burst)))
+            {
+                self.tail.add(capture.last_burst(clock.offset_us));
+                if !goes_on {
+                    return true;
+                }
+                frames_left = 1;
+            }
             let end = loop {
                 match capture.next_with_repair() {
                     Ok(Some((mut frame, repair))) => {
@@ -108,13 +129,11 @@ impl Reader {
                         let is_special = ordinary_us.is_none();
                         frame.time_us = match ordinary_us {
                             Some(time_us) => time_us,
-                            None => {
-                                clock.advance(frame.time_us, repair, &mut |gap| _ = each(Event::Gap(gap)))
-                            }
+                            None => clock.advance(frame, repair, &mut |gap| _ = each(Event::Gap(gap))),
                         };
                         if is_watched {
                             self.search.iter_mut().for_each(|search| search.add(frame));
-                            self.tail.add(frame);
+                            self.tail.add(std::iter::once(frame));
                         }
                         frames_left -= 1;
                         let goes_on = each(Event::Frame(&frame, repair.restamped | self.lacks_clock));
@@ -181,7 +200,7 @@ impl Reader {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
-        self.warn_of_surprises();
+        self.report_surprises(each);
         if is_file_missing {
             let silence = seconds(file.head.first_us.unwrap_or(0).saturating_sub(reached_us));
             let (name, previous) = (file.name(), previous.name());
@@ -194,6 +213,9 @@ impl Reader {
         self.has_fault &= file.head.first_us.is_none();
         match &mut self.capture {
             Some(capture) => capture.go_on_with(next, after_gap),
+            None if self.tap.files.len() == 1 && file.head.starts_calmly => {
+                self.capture.insert(next).trust_start()
+            }
             None => self.capture = Some(next),
         }
         self.current = self.next - 1;
@@ -215,15 +237,16 @@ impl Reader {
     }
 
     /// Reports what the file that has just ended turned out to hold, and its preview did not show.
-    fn warn_of_surprises(&mut self) {
+    fn report_surprises(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         let (Some(capture), file) = (&self.capture, &self.tap.files[self.current]) else { return };
         let name = file.name();
         let has_more_interfaces = capture.described_interfaces() > file.contents.interfaces.len().max(1);
         if let frames @ 1.. = capture.dropped().saturating_sub(known_drops(file, &self.tap)) {
-            self.warn(format!(
-                "{name}: its capture dropped {frames} frames, which it tells too late to mark the records; \
-                 give it as a plain file"
-            ));
+            let fault = anyhow!(
+                "{name}: its capture dropped {frames} frames, which a pipe tells too late: records that had \
+                 closed by then may be wrong. Give it as a file"
+            );
+            self.fail(fault, each);
         }
         if !self.tap.expects_interfaces && has_more_interfaces {
             let tap = &self.tap.name;
@@ -243,7 +266,7 @@ impl Reader {
         if let Some(obstacle) = self.search.as_ref().and_then(TcpSearch::obstacle) {
             self.fail(unreadable::fault(&self.tap, obstacle), each);
         }
-        self.warn_of_surprises();
+        self.report_surprises(each);
         let (clock, name) = (&self.clock, &self.tap.name);
         if clock.shift_us > 0 {
             let shift = seconds(clock.shift_us);
@@ -253,7 +276,8 @@ impl Reader {
             let gaps = clock.unplanned_gaps;
             tracing::warn!("tap {name}: gaps from dropped frames, missing files or clock steps: {gaps}");
         }
-        let longest_us = self.capture.take().map_or(0, |capture| capture.longest_silence_us());
+        let longest_us =
+            self.capture.take().map_or(self.longest_silence_us, |capture| capture.longest_silence_us());
         let missing_from_us = match self.tap.end {
             _ if self.has_fault => Some(clock.last_us()),
             End::Early => Some(clock.last_us()),

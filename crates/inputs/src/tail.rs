@@ -4,13 +4,16 @@ use std::io::{self, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crosstap_packet::{Frame, Parser};
+use crosstap_packet::Frame;
 
 use crate::flows::{BUSY_DIRECTIONS, Flows};
+use crate::packets::Packets;
 use crate::tap::{CapturedTap, End};
 
 /// How much of the end is watched, not counting compression.
 const TAIL_BYTES: u64 = 2 << 20;
+/// How often room is made for new directions.
+const FORGET_FRAMES: u64 = 1024;
 
 pub struct Tail {
     read_bytes: Arc<AtomicU64>,
@@ -21,22 +24,32 @@ pub struct Tail {
     until_bytes: u64,
     is_watching: bool,
     margin_us: u64,
-    parser: Parser,
+    packets: Packets,
     flows: Flows,
+    /// Since it last made room in `flows`.
+    frames: u64,
 }
 
 impl Tail {
     pub fn new(tap: &CapturedTap) -> Tail {
-        let size_bytes: u64 = tap.files.iter().map(|file| file.plain_bytes()).sum();
         let (from_bytes, until_bytes) = match tap.end {
             End::Unseen if tap.files.iter().all(|file| file.is_repeatable()) => {
-                (size_bytes.saturating_sub(TAIL_BYTES), u64::MAX)
+                (tap.plain_bytes().saturating_sub(TAIL_BYTES), u64::MAX)
             }
             End::Unseen => (0, TAIL_BYTES),
             _ => (u64::MAX, u64::MAX),
         };
-        let (read_bytes, is_watching, parser, flows) = Default::default();
-        Tail { read_bytes, from_bytes, until_bytes, is_watching, margin_us: tap.margin_us, parser, flows }
+        let (read_bytes, is_watching, packets, flows) = Default::default();
+        Tail {
+            read_bytes,
+            from_bytes,
+            until_bytes,
+            is_watching,
+            margin_us: tap.margin_us,
+            packets,
+            flows,
+            frames: 0,
+        }
     }
 
     /// Wraps one of the tap's files, of which each byte stands for `weight`.
@@ -48,18 +61,21 @@ impl Tail {
     pub fn is_watching(&mut self) -> bool {
         self.is_watching =
             (self.from_bytes..self.until_bytes).contains(&self.read_bytes.load(Ordering::Relaxed));
-        if self.is_watching {
-            self.flows.forget_silent(self.margin_us);
-        }
         self.is_watching
     }
 
     #[inline(never)]
-    pub fn add(&mut self, frame: Frame) {
-        if self.is_watching
-            && let Ok(packet) = self.parser.parse(&frame)
-        {
-            self.flows.add(&packet);
+    pub fn add<'f>(&mut self, frames: impl Iterator<Item = Frame<'f>>) {
+        if self.is_watching {
+            self.frames += self.packets.parse(
+                frames,
+                #[inline(always)]
+                |packet, time_us| _ = self.flows.add(packet, time_us),
+            );
+            if self.frames >= FORGET_FRAMES {
+                self.frames = 0;
+                self.flows.forget_silent(self.margin_us);
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use crosstap_capture::{Compression, Interfaces};
 
 use crate::clocks::StepFinder;
 use crate::input::Input;
-use crate::{Pipe, Reader, coverage, unreadable};
+use crate::{EarlyEnd, Pipe, Reader, coverage, unreadable};
 
 /// A file is known by its length and this much of its start.
 const IDENTITY_BYTES: u64 = 1 << 20;
@@ -109,6 +109,11 @@ impl CapturedTap {
         })
     }
 
+    /// A guess at its size without compression.
+    pub fn plain_bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.plain_bytes()).sum()
+    }
+
     /// The memory that its pipes and its decompressor hold.
     pub fn held_bytes(&self) -> usize {
         let pipes = self.files.iter().filter(|file| file.is_pipe()).map(|file| file.size_bytes as usize);
@@ -134,5 +139,10 @@ impl CapturedTap {
 
     pub fn read(self) -> Reader {
         Reader::new(self)
+    }
+
+    /// Gives only the events after the frames that were read early.
+    pub fn read_rest(self, early: EarlyEnd) -> Reader {
+        Reader::new(self).after(early)
     }
 }

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crosstap_capture::Repair;
+use crosstap_capture::{Burst, CaptureFile, Repair};
+use crosstap_packet::Frame;
 
 use crate::clocks::StepFinder;
 
 pub struct TapClock {
-    offset_us: i64,
+    pub offset_us: i64,
     /// The time of the last frame.
     last_us: u64,
     has_begun: bool,
@@ -33,7 +34,7 @@ impl TapClock {
             has_begun: false,
             planned: gaps.into(),
             next_gap_us: 0,
-            plain_silence_us: step_finder.as_ref().map_or(u64::MAX, |finder| finder.shortest_step_us),
+            plain_silence_us: step_finder.as_ref().map_or(u64::MAX, StepFinder::pause_us),
             gap_until_us: 0,
             step_finder,
             shift_us: 0,
@@ -54,11 +55,24 @@ impl TapClock {
         is_ordinary.then_some(time_us)
     }
 
+    /// Offers `take` the capture's next frames as far as they are ordinary, unless they must come one by one.
+    #[inline(always)]
+    pub fn pass_burst<T>(&mut self, capture: &mut CaptureFile, take: impl FnOnce(Burst) -> T) -> Option<T> {
+        let time_us = |capture: &CaptureFile| capture.last_us().wrapping_add_signed(-self.offset_us);
+        if time_us(capture) != self.last_us {
+            return None;
+        }
+        let burst = capture.burst()?.corrected(self.offset_us);
+        let outcome = take(burst.before(self.next_gap_us).with_silences_up_to(self.plain_silence_us));
+        self.last_us = time_us(capture);
+        Some(outcome)
+    }
+
     /// Turns a frame's timestamp into its time, and reports the gaps that begin by then.
     #[cold]
-    pub fn advance(&mut self, stamp_us: u64, repair: Repair, report: &mut dyn FnMut(Range<u64>)) -> u64 {
-        let has_stepped = self.follow_step(stamp_us, repair);
-        let time_us = stamp_us.saturating_add_signed(-self.offset_us);
+    pub fn advance(&mut self, frame: Frame, repair: Repair, report: &mut dyn FnMut(Range<u64>)) -> u64 {
+        let has_stepped = self.follow_step(&frame, repair);
+        let time_us = frame.time_us.saturating_add_signed(-self.offset_us);
         if repair.after_gap || has_stepped {
             self.unplanned_gaps += 1;
             self.report(if self.has_begun { self.last_us } else { time_us }..time_us + 1, report);
@@ -68,21 +82,19 @@ impl TapClock {
         }
         // A negative time wraps round to beyond this.
         self.next_gap_us = self.planned.front().map_or(i64::MAX as u64, |gap| gap.start.min(i64::MAX as u64));
-        (self.last_us, self.has_begun, self.shift_us) = (time_us, true, repair.shift_us);
+        (self.has_begun, self.shift_us) = (true, repair.shift_us);
+        self.last_us = time_us;
         time_us
     }
 
-    /// Returns whether the silence before `stamp_us` was a step of the clock, which is now made up for.
-    fn follow_step(&mut self, stamp_us: u64, repair: Repair) -> bool {
-        let silence_us = stamp_us.saturating_add_signed(-self.offset_us).saturating_sub(self.last_us);
-        let is_suspect = self.has_begun && silence_us > self.plain_silence_us && repair.shift_us == 0;
-        let Some(finder) = self.step_finder.as_mut().filter(|_| is_suspect) else { return false };
-        let Some(offset_us) = finder.find(self.last_us, stamp_us, self.offset_us) else {
-            // The clock did not step, so silences this long are normal on this link.
-            self.plain_silence_us = silence_us.saturating_mul(2);
-            return false;
-        };
-        self.offset_us = offset_us.min(stamp_us as i64 - self.last_us as i64);
+    /// Returns whether the silence before `frame` was a step of the clock, which is now made up for.
+    fn follow_step(&mut self, frame: &Frame, repair: Repair) -> bool {
+        let may_step = self.has_begun && repair.shift_us == 0;
+        let Some(finder) = self.step_finder.as_mut().filter(|_| may_step) else { return false };
+        let found = finder.find(self.last_us, frame, self.offset_us);
+        self.plain_silence_us = finder.pause_us();
+        let Some(offset_us) = found else { return false };
+        self.offset_us = offset_us.min(frame.time_us as i64 - self.last_us as i64);
         true
     }
 
@@ -93,6 +105,10 @@ impl TapClock {
             self.gap_until_us = gap.end;
             report(gap);
         }
+    }
+
+    pub fn skip_to(&mut self, last_us: u64) {
+        self.last_us = last_us;
     }
 
     pub fn last_us(&self) -> u64 {

@@ -10,6 +10,9 @@ use crate::CapturedTap;
 /// Reads until the first TCP segment, which is nearly always the first frame. What lies beyond a
 /// pipe's start is left to the [`Reader`](crate::Reader).
 pub fn check(tap: &mut CapturedTap) -> anyhow::Result<()> {
+    if tap.interfaces == Interfaces::All && tap.files.first().is_some_and(|file| file.head.is_readable) {
+        return Ok(());
+    }
     let own = search(tap, &tap.interfaces);
     if let Some(warning) = own.warning() {
         tracing::warn!("tap {}: {warning}", tap.name);

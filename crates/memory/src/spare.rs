@@ -47,11 +47,17 @@ fn has_room(budget_bytes: u64, resident_bytes: u64, was_short: bool) -> bool {
     budget_bytes.saturating_sub(resident_bytes + margin_bytes) >= ROOM_BYTES.max(budget_bytes / 3)
 }
 
+/// They are faster, unless most of each is never used.
+pub fn use_huge_pages(uses: bool) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(!uses)?;
+    Ok(())
+}
+
 /// A huge page stays resident as long as any part of it is in use, so those are spare memory too.
 fn keep_spare_memory(keep: bool) -> io::Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if keep { ROOMY_PURGE_DELAY_MS } else { 0 });
-    #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(!keep)?;
+    use_huge_pages(keep)?;
     if !keep {
         return_spare_memory();
     }
@@ -61,6 +67,12 @@ fn keep_spare_memory(keep: bool) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::has_room;
+
+    #[test]
+    #[cfg(target_arch = "x86_64")]
+    fn the_allocator_is_built_with_the_small_pages_of_the_cargo_configuration() {
+        assert_eq!(mimalloc::Arena::min_size(), 4 << 20);
+    }
 
     #[test]
     fn room_ends_at_two_thirds_of_a_large_budget_and_a_small_one_has_none() {

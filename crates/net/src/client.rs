@@ -12,6 +12,8 @@ use crate::{Link, Service, Tls};
 const ON_DEMAND_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const RETRY_BESIDE_HUNG: Duration = Duration::from_millis(500);
+/// When a cut heals, every attempt under way makes a TLS handshake, on all links at once.
+const MAX_ATTEMPTS: usize = 2;
 
 /// A node to connect to.
 #[derive(Clone, Debug)]
@@ -40,7 +42,7 @@ pub enum Retry {
     /// One attempt, of bounded length, each time that the session needs a link.
     OnDemand,
     /// Attempts until one succeeds, with a short pause after each failure. An attempt that hangs goes on,
-    /// and another starts beside it.
+    /// and one other starts beside it.
     Persistent,
 }
 
@@ -106,14 +108,14 @@ impl Client {
         let (mut attempts, mut next_attempt) = (JoinSet::new(), Instant::now());
         loop {
             tokio::select! {
-                Some(Ok(attempt)) = attempts.join_next() => match attempt {
+                Some(attempt) = attempts.join_next() => match attempt.unwrap_or_else(|error| Err(error.into())) {
                     Ok(connected) => return connected,
                     Err(error) => {
                         session.handle_connect_error(error);
                         next_attempt = next_attempt.min(Instant::now() + RETRY_AFTER_FAILURE);
                     }
                 },
-                () = sleep_until(next_attempt) => {
+                () = sleep_until(next_attempt), if attempts.len() < MAX_ATTEMPTS => {
                     attempts.spawn(self.timed_connect(session.target()));
                     next_attempt = Instant::now() + RETRY_BESIDE_HUNG;
                 }

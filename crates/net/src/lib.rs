@@ -19,5 +19,5 @@ pub use client::{Client, Retry, Session, Target};
 pub use crosstap_config::Identity;
 pub use link::{Link, Reader, Writer};
 pub use pool::Pool;
-pub use service::Service;
+pub use service::{Service, WIRE_VERSION};
 pub use tls::Tls;

@@ -27,6 +27,11 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// How much of the next frame has been read by calls that were cancelled.
+    pub fn partial_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     /// The next frame, or `None` if the peer closed the link between frames.
     ///
     /// A frame longer than `max_bytes` is an error, raised before anything is allocated for it.
@@ -71,11 +76,23 @@ impl Writer {
     ///
     /// This is not cancel safe: after a cancelled call, drop the link.
     pub async fn send(&mut self, parts: &[Bytes]) -> io::Result<()> {
-        let length = u32::try_from(parts.iter().map(Bytes::len).sum::<usize>())
-            .map_err(|_| io::Error::new(ErrorKind::InvalidInput, "a frame must be shorter than 4 GiB"))?;
-        let header = length.to_be_bytes();
-        let mut slices = vec![IoSlice::new(&header)];
-        slices.extend(parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)));
+        self.send_all(&[parts]).await
+    }
+
+    /// Sends several frames at once, which costs both ends little more than one.
+    pub async fn send_all(&mut self, frames: &[impl AsRef<[Bytes]>]) -> io::Result<()> {
+        let header = |frame: &[Bytes]| {
+            u32::try_from(frame.iter().map(Bytes::len).sum::<usize>()).map(u32::to_be_bytes)
+        };
+        let headers: Vec<_> =
+            (frames.iter().map(|frame| header(frame.as_ref())).collect::<Result<_, _>>())
+                .map_err(|_| io::Error::new(ErrorKind::InvalidInput, "a frame must be shorter than 4 GiB"))?;
+        let mut slices = Vec::new();
+        for (header, parts) in headers.iter().zip(frames) {
+            slices.push(IoSlice::new(header));
+            slices
+                .extend(parts.as_ref().iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)));
+        }
         let mut unsent = &mut slices[..];
         while !unsent.is_empty() {
             match self.stream.write_vectored(unsent).await? {

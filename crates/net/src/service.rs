@@ -2,6 +2,10 @@
 
 use crosstap_config::Identity;
 
+/// The version of all services. Raise the number when a message comes to mean something else. The rest is a digest
+/// of the messages' layouts, which a test of `crosstap-node` works out.
+pub const WIRE_VERSION: &str = "3.5fecbc49";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Service {
     /// The replicated log, between nodes.
@@ -19,15 +23,16 @@ pub enum Service {
 impl Service {
     pub(crate) const ALL: [Self; 5] = [Self::Raft, Self::Control, Self::Copies, Self::Feed, Self::Admin];
 
-    /// The ALPN name, which ends in the protocol's version.
-    pub(crate) fn protocol(self) -> &'static str {
-        match self {
-            Self::Raft => "crosstap-raft/2",
-            Self::Control => "crosstap-control/2",
-            Self::Copies => "crosstap-copies/2",
-            Self::Feed => "crosstap-feed/2",
-            Self::Admin => "crosstap-admin/2",
-        }
+    /// The ALPN name.
+    pub(crate) fn protocol(self) -> String {
+        let name = match self {
+            Self::Raft => "raft",
+            Self::Control => "control",
+            Self::Copies => "copies",
+            Self::Feed => "feed",
+            Self::Admin => "admin",
+        };
+        format!("crosstap-{name}/{WIRE_VERSION}")
     }
 
     pub(crate) fn admits(self, identity: &Identity) -> bool {

@@ -79,8 +79,9 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain(), key())?;
-        let protocols = Service::ALL.map(Service::protocol).into_iter().chain(outdated::PROTOCOLS);
-        server.alpn_protocols = protocols.map(Vec::from).collect();
+        let outdated = outdated::PROTOCOLS.map(|(name, _)| name.into());
+        server.alpn_protocols =
+            Service::ALL.map(Service::protocol).into_iter().chain(outdated).map(Vec::from).collect();
         server.send_tls13_tickets = 0;
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
     }
@@ -113,9 +114,11 @@ impl Tls {
             let mut stream = TlsAcceptor::from(self.server.clone()).accept(tune(socket)?).await?;
             let identity = peer_identity(stream.get_ref().1)?;
             let protocol = stream.get_ref().1.alpn_protocol();
-            if outdated::PROTOCOLS.iter().any(|old| Some(old.as_bytes()) == protocol) {
+            if let Some(&(_, refusal)) =
+                outdated::PROTOCOLS.iter().find(|(old, _)| Some(old.as_bytes()) == protocol)
+            {
                 stream.write_u8(ADMITTED).await?;
-                return Err(outdated::turn_away(&identity, Link(Box::new(stream.into()))).await);
+                return Err(outdated::turn_away(&identity, Link(Box::new(stream.into())), refusal).await);
             }
             let service =
                 Service::ALL.into_iter().find(|service| Some(service.protocol().as_bytes()) == protocol);

@@ -1,11 +1,12 @@
 //! The `Copies` service: nodes store objects on each other's disks and read them back.
 //!
-//! A request is a frame with a [`Request`], and for a store a second frame with the pack file. Requests are
-//! pipelined and answered in order, each by one frame: a pack file for yes, and an empty frame for no.
+//! A request is a frame with a [`Request`], and for a store a second frame with a stripe of the pack file. Requests are
+//! pipelined and answered in order, each by one frame: a pack file for yes, and an empty frame for no. Of a
+//! pack file's stripes only the last to arrive can get a yes.
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -16,12 +17,15 @@ use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectId;
 use crosstap_protocol::messages;
 use crosstap_sink::Sink;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::disk::Disk;
-use crate::{pack, sink};
+use crate::pack::{self, Pack};
+use crate::sink;
+use crate::stripes::{self, Joiner, Stripe};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
 const MAX_PACK_BYTES: usize = u32::MAX as usize;
@@ -33,8 +37,8 @@ const SERVED_AT_ONCE: usize = 8;
 const STORED_AT_ONCE: usize = 2;
 
 #[derive(Serialize, Deserialize)]
-enum Request {
-    Store,
+pub enum Request {
+    Store(Stripe),
     Fetch(ObjectId),
     /// Whether the sink can be read, and holds or lacks this mark of the asking node.
     CheckMark {
@@ -43,7 +47,13 @@ enum Request {
     },
 }
 
-pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Result<()> {
+pub async fn serve(
+    peer: &str,
+    link: Link,
+    disk: Disk,
+    sink: Sink,
+    joiner: &Mutex<Joiner>,
+) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let (started, mut replies) = mpsc::channel(SERVED_AT_ONCE);
     let stores = Arc::new(Semaphore::new(STORED_AT_ONCE));
@@ -51,12 +61,13 @@ pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Re
         while let Some(frame) = reader.recv(MAX_REQUEST_BYTES).await? {
             let (disk, sink, peer) = (disk.clone(), sink.clone(), peer.to_owned());
             let reply = match messages::decode(&frame)? {
-                Request::Store => {
+                Request::Store(stripe) => {
                     let turn = stores.clone().acquire_owned().await?;
                     let frame = reader.recv(MAX_PACK_BYTES).await?.context("a pack file is missing")?;
+                    let whole = joiner.lock().unwrap().add(&peer, stripe, frame, crosstap_clock::steady());
                     tokio::spawn(async move {
                         let _turn = turn;
-                        keep(frame, &disk, &peer).await.then(Vec::new)
+                        keep(whole?, &disk, &peer).await.then(Vec::new)
                     })
                 }
                 Request::Fetch(object_id) => {
@@ -80,12 +91,12 @@ pub async fn serve(peer: &str, link: Link, disk: Disk, sink: Sink) -> anyhow::Re
 }
 
 /// Returns whether a peer's pack file is synced to this node's disk.
-async fn keep(pack: Bytes, disk: &Disk, peer: &str) -> bool {
-    let stored = async { anyhow::Ok(disk.write(pack::decode(pack)?).await?) }.await;
+async fn keep(stripes: Vec<Bytes>, disk: &Disk, peer: &str) -> bool {
+    let stored = async { anyhow::Ok(disk.write(Pack::check(stripes)?).await?) }.await;
     stored.inspect_err(|error| tracing::warn!("cannot store a copy for {peer}: {error}")).is_ok()
 }
 
-/// The asking side. Stores have their own link to each peer, so that a repair cannot hold up a commit.
+/// The asking side. Stores have their own links to each peer, so that a repair cannot hold up a commit.
 pub struct Peers {
     client: Client,
     queues: HashMap<QueueKey, mpsc::UnboundedSender<Call>>,
@@ -95,7 +106,8 @@ pub struct Peers {
 struct QueueKey {
     name: String,
     address: String,
-    for_stores: bool,
+    /// `None` for all but stores.
+    stripe: Option<u8>,
 }
 
 struct Call {
@@ -112,8 +124,9 @@ impl Peers {
 
     pub fn store(&mut self, node: &NodeSpec, objects: &[Object]) -> impl Future<Output = bool> + use<> {
         let len = objects.iter().map(|object| object.bytes.len() as u64).sum();
-        let reply = self.call(node, Request::Store, Some(pack::encode(objects)), time_limit(10, len));
-        async { reply.await.is_ok_and(|frame| !frame.is_empty()) }
+        let call = |(stripe, body)| self.call(node, Request::Store(stripe), Some(body), time_limit(10, len));
+        let replies = try_join_all(stripes::cut(rand::random(), pack::encode(objects)).into_iter().map(call));
+        async { replies.await.is_ok_and(|frames| frames.iter().any(|frame| !frame.is_empty())) }
     }
 
     pub fn fetch(
@@ -149,7 +162,7 @@ impl Peers {
             .entry(QueueKey {
                 name: node.name.clone(),
                 address: node.address.clone(),
-                for_stores: body.is_some(),
+                stripe: if let Request::Store(stripe) = request { Some(stripe.index) } else { None },
             })
             .or_insert_with(|| {
                 let (queue, calls) = mpsc::unbounded_channel();

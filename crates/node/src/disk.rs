@@ -10,6 +10,7 @@ use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::ObjectId;
 use tokio::sync::oneshot;
 
+use crate::pack::Pack;
 use crate::store::Store;
 
 const READS_AT_ONCE: usize = 4;
@@ -42,13 +43,13 @@ impl Disk {
         self.run(&self.reads, move |store| store.read(object_id))
     }
 
-    pub fn write(&self, objects: Vec<Object>) -> impl Future<Output = io::Result<()>> + use<> {
-        self.run(&self.writes, move |store| store.write(&objects))
+    pub fn write(&self, pack: Pack) -> impl Future<Output = io::Result<()>> + use<> {
+        self.run(&self.writes, move |store| store.write(pack))
     }
 
     pub fn scrub<F>(&self, is_chosen: F) -> impl Future<Output = ()> + use<F>
     where
-        F: Fn(PackId) -> bool + Send + 'static,
+        F: Fn((PackId, ObjectId)) -> bool + Send + 'static,
     {
         self.run(&self.scrubs, move |store| store.scrub(is_chosen))
     }

@@ -22,6 +22,7 @@ use tokio::time::MissedTickBehavior;
 use crate::copies::Peers;
 use crate::handle::Event;
 use crate::listener::Services;
+use crate::pack::Pack;
 use crate::replica::Replica;
 use crate::reports::Reporter;
 use crate::sink::NodeSink;
@@ -145,8 +146,10 @@ impl Driver {
                         Input::Published { request, durable: sink.publish(&path, bytes, allowance).await }
                     });
                 }
-                Output::Scrub { packs } => {
-                    let scrubbed = self.services.disk.scrub(move |pack| packs.contains(&pack));
+                Output::Scrub { mut objects } => {
+                    objects.sort_unstable();
+                    let scrubbed =
+                        self.services.disk.scrub(move |chosen| objects.binary_search(&chosen).is_ok());
                     self.answer(scrubbed.map(|()| Input::Scrubbed));
                 }
                 Output::Keep { name, bytes } => self.keep(name, bytes),
@@ -162,7 +165,8 @@ impl Driver {
         let (began, bytes) = (Instant::now(), objects.iter().map(|b| b.bytes.len()).sum::<usize>());
         let synced = if node == self.me {
             let warn = |error: &_| tracing::warn!("cannot write to the data directory: {error}");
-            self.services.disk.write(objects).map(move |written| written.inspect_err(warn).is_ok()).boxed()
+            let written = self.services.disk.write(Pack::of(&objects));
+            written.map(move |written| written.inspect_err(warn).is_ok()).boxed()
         } else {
             self.peers.store(&self.node.cluster().member(node).spec, &objects).boxed()
         };

@@ -16,7 +16,10 @@ mod settings;
 mod setup;
 mod sink;
 mod store;
+mod stripes;
 mod upkeep;
+#[cfg(test)]
+mod wire_version;
 mod workers;
 
 use std::num::NonZeroUsize;
@@ -96,6 +99,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         consensus: consensus.clone(),
         disk,
         sink: sink.files().clone(),
+        joiner: Arc::default(),
     };
     if let Some(address) = &entry.metrics {
         metrics::start(address, services.node.clone(), consensus.readiness(), sink.clone()).await?;
@@ -136,7 +140,7 @@ async fn join_and_serve(
         workers::spawn(index, Worker::new(&cluster, hash_key, budget_bytes), services.node.clone())
     });
     tokio::spawn(sink.clone().watch());
-    tokio::spawn(upkeep::keep_up(sink.files().clone(), services.node.clone()));
+    let _upkeep = upkeep::spawn(sink.files().clone(), services.node.clone())?;
     let driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,

@@ -15,14 +15,18 @@ use crosstap_protocol::messages::{MAX_FEED_FRAME_BYTES, ToNode};
 use crosstap_sink::Sink;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
 use crate::disk::Disk;
 use crate::handle::{Event, Handle};
 use crate::replica::Replica;
+use crate::stripes::Joiner;
 use crate::{admin, copies, reports};
 
 /// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
 const TAP_BACKLOG: usize = 1024;
+
+const SENDING_INTERVAL: Duration = Duration::from_micros(2 * crosstap_timing::HEARTBEAT_US);
 
 const MAX_HOSTS_NAMED: usize = 4096;
 
@@ -34,6 +38,7 @@ pub struct Services {
     pub consensus: Consensus<Replica>,
     pub disk: Disk,
     pub sink: Sink,
+    pub joiner: Arc<Mutex<Joiner>>,
 }
 
 pub async fn accept(listener: TcpListener, services: Services) {
@@ -49,7 +54,7 @@ pub async fn accept(listener: TcpListener, services: Services) {
 }
 
 async fn serve(socket: TcpStream, id: LinkId, services: Services) {
-    let Services { config, tls, node, consensus, disk, sink } = services;
+    let Services { config, tls, node, consensus, disk, sink, joiner } = services;
     let address = socket.peer_addr();
     let (identity, service, link) = match tls.accept(socket).await {
         Ok(accepted) => accepted,
@@ -65,7 +70,7 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
             Ok(())
         }
         (Identity::Node(name), Service::Control) => reports::serve(name, link, &node).await,
-        (Identity::Node(name), Service::Copies) => copies::serve(name, link, disk, sink).await,
+        (Identity::Node(name), Service::Copies) => copies::serve(name, link, disk, sink, &joiner).await,
         (Identity::Admin, Service::Admin) => admin::serve(link, &config, &node, &consensus).await,
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
@@ -96,14 +101,30 @@ async fn serve_tap(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
     let (outbound, mut messages) = mpsc::channel(TAP_BACKLOG);
     node.send(Event::TapOpened { link: id, name: name.into(), outbound });
     let read = async {
-        while let Some(frame) = reader.recv(MAX_FEED_FRAME_BYTES).await? {
-            node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
+        let mut silent = Duration::ZERO;
+        loop {
+            let before_bytes = reader.partial_bytes();
+            let received = timeout(SENDING_INTERVAL, reader.recv(MAX_FEED_FRAME_BYTES)).await;
+            if received.is_err() && reader.partial_bytes() == before_bytes {
+                silent += SENDING_INTERVAL;
+            } else if silent > Duration::ZERO {
+                tracing::debug!(tap = name, ms = std::mem::take(&mut silent).as_millis(), "silence");
+            }
+            match received {
+                Ok(frame) => {
+                    let Some(frame) = frame? else { return anyhow::Ok(()) };
+                    node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
+                }
+                Err(_) if reader.partial_bytes() > before_bytes => node.input(Input::TapSending { link: id }),
+                Err(_) => {}
+            }
         }
-        anyhow::Ok(())
     };
     let write = async {
-        while let Some(message) = messages.recv().await {
-            writer.send(&[messages::encode(&message)]).await?;
+        let mut waiting = Vec::new();
+        while messages.recv_many(&mut waiting, TAP_BACKLOG).await > 0 {
+            let frames: Vec<_> = waiting.drain(..).map(|message| [messages::encode(&message)]).collect();
+            writer.send_all(&frames).await?;
         }
         anyhow::Ok(())
     };

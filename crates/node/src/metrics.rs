@@ -232,11 +232,9 @@ impl Page {
         });
         self.counters("tap_packets", "What became of the frames that the agent read", outcomes);
         self.gauges("tap_pending_packets", "Packets with no answer yet", each(|counters| counters.pending));
-        self.counters(
-            "tap_capture_drops",
-            "Frames lost before the agent",
-            each(|counters| counters.capture_drops),
-        );
+        let drops =
+            counted_taps().filter_map(|(tap, counters)| Some((labels(tap), counters.capture_drops? as f64)));
+        self.counters("tap_capture_drops", "Frames lost before the agent", drops);
         self.counters(
             "tap_sent_bytes",
             "Slice bytes sent, resends included",

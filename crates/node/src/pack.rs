@@ -78,16 +78,85 @@ pub fn encode(objects: &[Object]) -> Vec<Bytes> {
     std::iter::once(head.into()).chain(objects.iter().map(|object| object.bytes.clone())).collect()
 }
 
-/// Checks every object against its checksum, so that a node never vouches for damaged bytes.
-pub fn decode(mut bytes: Bytes) -> anyhow::Result<Vec<Object>> {
-    let header = Header::parse(&bytes)?;
-    bytes.advance(HEADER_BYTES);
-    let mut take = |len: usize| (len <= bytes.len()).then(|| bytes.split_to(len)).context("it is cut short");
-    let entries = header.entries(&take(header.index_bytes)?)?;
-    let objects = entries.into_iter().map(|entry| {
-        let object = Object::new(entry.id, take(entry.len as usize)?);
-        ensure!(object.checksum == entry.checksum, "an object is damaged");
-        Ok(object)
-    });
-    objects.collect()
+/// A whole pack file with intact objects, in parts that may be cut anywhere.
+pub struct Pack {
+    pub parts: Vec<Bytes>,
+    /// Of the header and the index.
+    pub head_bytes: usize,
+    pub entries: Vec<Entry>,
+}
+
+impl Pack {
+    pub fn of(objects: &[Object]) -> Pack {
+        let parts = encode(objects);
+        Pack { head_bytes: parts[0].len(), parts, entries: objects.iter().map(Entry::of).collect() }
+    }
+
+    /// Checks every object against its checksum, so that a node never vouches for damaged bytes. None is copied.
+    pub fn check(parts: Vec<Bytes>) -> anyhow::Result<Pack> {
+        let chain = |rest, part: &Bytes| -> Box<dyn Buf> { Box::new(part.clone().chain(rest)) };
+        let mut bytes = parts.iter().rfold(Box::new(Bytes::new()) as _, chain);
+        let mut take = |len: usize| {
+            (len <= bytes.remaining()).then(|| bytes.copy_to_bytes(len)).context("it is cut short")
+        };
+        let header = Header::parse(&take(HEADER_BYTES)?)?;
+        let entries = header.entries(&take(header.index_bytes)?)?;
+        for entry in &entries {
+            ensure!(entry.len <= bytes.remaining() as u64, "it is cut short");
+            let (mut object, mut hasher) = ((&mut bytes).take(entry.len as usize), crc32fast::Hasher::new());
+            while object.has_remaining() {
+                hasher.update(object.chunk());
+                object.advance(object.chunk().len());
+            }
+            ensure!(hasher.finalize() == entry.checksum, "an object is damaged");
+        }
+        Ok(Pack { parts, head_bytes: HEADER_BYTES + header.index_bytes, entries })
+    }
+}
+
+/// The checked objects, which share the file's memory.
+pub fn decode(mut file: Bytes) -> anyhow::Result<Vec<Object>> {
+    let Pack { head_bytes, entries, .. } = Pack::check(vec![file.clone()])?;
+    file.advance(head_bytes);
+    let object = |Entry { id, len, checksum }| Object { id, checksum, bytes: file.split_to(len as usize) };
+    Ok(entries.into_iter().map(object).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_protocol::ids::{CommitId, Content, NodeId};
+
+    use super::*;
+
+    fn objects() -> [Object; 3] {
+        let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 0 };
+        [(1, 9), (2, 0), (3, 9)].map(|(index, len)| {
+            Object::new(ObjectId { commit, content: Content::File(index) }, vec![index as u8; len].into())
+        })
+    }
+
+    #[test]
+    fn a_file_decodes_to_its_objects() {
+        let parts = |object: Object| (object.id, object.checksum, object.bytes);
+        let decoded = decode(encode(&objects()).concat().into()).unwrap();
+        assert!(decoded.into_iter().map(parts).eq(objects().map(parts)));
+    }
+
+    #[test]
+    fn a_file_passes_wherever_it_is_cut_in_two_unless_a_byte_is_wrong_or_missing() {
+        let whole = Pack::of(&objects());
+        let file = Bytes::from(whole.parts.concat());
+        for cut in 0..=file.len() {
+            let check = |file: Bytes| Pack::check(vec![file.slice(..cut), file.slice(cut..)]);
+            let pack = check(file.clone()).unwrap();
+            assert_eq!((pack.head_bytes, pack.entries.len()), (whole.head_bytes, 3));
+            assert_eq!(pack.parts.concat(), file);
+            for at in 0..file.len() {
+                let mut damaged = file.to_vec();
+                damaged[at] ^= 1;
+                assert!(check(damaged.into()).is_err(), "{cut} {at}");
+            }
+            assert_eq!(Pack::check(vec![file.slice(..cut)]).is_ok(), cut == file.len());
+        }
+    }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -15,7 +14,7 @@ use crosstap_protocol::ids::{CommitId, Content, ObjectId};
 use rustix::io::Errno;
 
 use crate::direct_io;
-use crate::pack::{self, Entry, HEADER_BYTES, Header};
+use crate::pack::{Entry, HEADER_BYTES, Header, Pack};
 
 pub struct Store {
     dir: PathBuf,
@@ -69,9 +68,9 @@ impl Store {
     }
 
     /// Returns once the objects would survive a power cut.
-    pub fn write(&self, objects: &[Object]) -> io::Result<()> {
+    pub fn write(&self, Pack { parts, head_bytes, entries }: Pack) -> io::Result<()> {
         let pack = self.next_pack.fetch_add(1, Ordering::Relaxed);
-        let (path, parts) = (self.path(pack), pack::encode(objects));
+        let path = self.path(pack);
         let unfinished = path.with_extension("part");
         let written = (|| {
             direct_io::write(&unfinished, &parts)?;
@@ -82,7 +81,7 @@ impl Store {
             let _ = fs::remove_file(&unfinished).or_else(|_| fs::remove_file(&path));
         }
         written?;
-        self.register(pack, parts[0].len(), objects.iter().map(Entry::of).collect());
+        self.register(pack, head_bytes, entries);
         Ok(())
     }
 
@@ -95,24 +94,23 @@ impl Store {
         places.into_iter().find_map(|(key, place)| self.read_place(key, place))
     }
 
-    /// Reads back every object of the chosen pack files.
-    pub fn scrub(&self, is_chosen: impl Fn(PackId) -> bool) {
-        let mut keys: Vec<_> = self.places().keys().copied().filter(|&(_, pack)| is_chosen(pack)).collect();
+    /// Reads back the chosen objects.
+    pub fn scrub(&self, is_chosen: impl Fn((PackId, ObjectId)) -> bool) {
+        let mut keys: Vec<_> = self.places().keys().copied().collect();
         keys.sort_by_key(|&(_, pack)| pack);
-        for key in keys {
-            let places = self.places().get(&key).cloned().unwrap_or_default();
+        for key @ (commit, pack) in keys {
+            let mut places = self.places().get(&key).cloned().unwrap_or_default();
+            places.retain(|place| is_chosen((pack, ObjectId { commit, content: place.content })));
             places.into_iter().for_each(|place| drop(self.read_place(key, place)));
         }
     }
 
     fn read_place(&self, (commit, pack): (CommitId, PackId), place: Place) -> Option<Object> {
         let (path, object_id) = (self.path(pack), ObjectId { commit, content: place.content });
-        let mut bytes = vec![0; place.len as usize];
-        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, place.offset));
+        let read = direct_io::read(&path, place.offset, place.len as usize);
         let warn = |error: &_| tracing::warn!("cannot read {}: {error}", path.display());
         let read = unless_damaged(read).inspect_err(warn).ok()?;
-        let object =
-            read.map(|()| Object::new(object_id, bytes.into())).filter(|b| b.checksum == place.checksum);
+        let object = read.map(|bytes| Object::new(object_id, bytes)).filter(|b| b.checksum == place.checksum);
         // An object that is already forgotten was deleted meanwhile, which is no damage.
         if object.is_none() && self.forget(pack, object_id) {
             tracing::warn!("an object in {} cannot be read back; it will be fetched afresh", path.display());
@@ -198,7 +196,7 @@ mod tests {
     #[test]
     fn a_reopened_store_serves_intact_objects_and_finds_a_damaged_one_unasked() {
         let dir = tempfile::tempdir().unwrap();
-        Store::open(dir.path(), drop).unwrap().write(&[object(1), object(2)]).unwrap();
+        Store::open(dir.path(), drop).unwrap().write(Pack::of(&[object(1), object(2)])).unwrap();
         let path = dir.path().join("0.bundle");
         let mut bytes = fs::read(&path).unwrap();
         *bytes.iter_mut().rfind(|byte| **byte == 2).unwrap() ^= 1;
@@ -215,14 +213,27 @@ mod tests {
             matches!(inputs[..], [Input::Holding { pack: 0, .. }, Input::Damaged { pack: 0, object_id }] if object_id == object(2).id)
         );
         assert!(!dir.path().join("1.part").exists());
-        assert!(pack::decode(bytes.into()).is_err());
+        assert!(Pack::check(vec![bytes.into()]).is_err());
+    }
+
+    #[test]
+    fn a_peers_file_is_stored_in_the_parts_that_it_came_in() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = Pack::of(&[object(1), object(2)]).parts.concat();
+        let pack = Pack::check(file.chunks(700).map(|part| part.to_vec().into()).collect()).unwrap();
+        let store = Store::open(dir.path(), drop).unwrap();
+        store.write(pack).unwrap();
+        for store in [store, Store::open(dir.path(), drop).unwrap()] {
+            assert_eq!(store.read(object(1).id).unwrap().bytes, object(1).bytes);
+            assert_eq!(store.read(object(2).id).unwrap().bytes, object(2).bytes);
+        }
     }
 
     #[test]
     fn an_object_that_cannot_be_opened_for_now_is_kept() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), drop).unwrap();
-        store.write(&[object(1)]).unwrap();
+        store.write(Pack::of(&[object(1)])).unwrap();
         let (path, aside) = (store.path(0), dir.path().join("aside"));
         fs::rename(&path, &aside).unwrap();
         std::os::unix::fs::symlink(&path, &path).unwrap();

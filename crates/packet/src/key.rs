@@ -72,21 +72,6 @@ impl FlowKey {
         }
     }
 
-    /// [`FlowKey::of`] in place, from the source's and destination's bytes as headers have them.
-    #[inline(always)]
-    pub(crate) fn set_v4(&mut self, addresses: &[u8; 8], ports: &[u8; 4]) -> Side {
-        *self = FlowKey::V4([0; 12]);
-        let FlowKey::V4(key) = self else { unreachable!() };
-        sort_into(key, addresses.as_chunks().0, ports, |&address| u32::from_be_bytes(address).into())
-    }
-
-    #[inline(always)]
-    pub(crate) fn set_v6(&mut self, addresses: &[u8; 32], ports: &[u8; 4]) -> Side {
-        *self = FlowKey::V6([0; 36]);
-        let FlowKey::V6(key) = self else { unreachable!() };
-        sort_into(key, addresses.as_chunks().0, ports, |&address| u128::from_be_bytes(address))
-    }
-
     #[inline(always)]
     pub fn words(&self) -> KeyWords {
         let bytes = self.as_bytes();
@@ -99,14 +84,19 @@ impl FlowKey {
 
     #[inline(always)]
     pub fn endpoint(&self, side: Side) -> SocketAddr {
+        self.address_and_port(side).into()
+    }
+
+    #[inline(always)]
+    pub fn address_and_port(&self, side: Side) -> (IpAddr, u16) {
         #[inline(always)]
-        fn at<const N: usize>(key: &[u8], side: Side) -> SocketAddr
+        fn at<const N: usize>(key: &[u8], side: Side) -> (IpAddr, u16)
         where
             IpAddr: From<[u8; N]>,
         {
             let half = &key[side as usize * (N + 2)..];
             let ip: [u8; N] = *half.first_chunk().expect("a key holds two endpoints");
-            SocketAddr::new(ip.into(), u16::from_be_bytes([half[N], half[N + 1]]))
+            (ip.into(), u16::from_be_bytes([half[N], half[N + 1]]))
         }
         match self {
             FlowKey::V4(bytes) => at::<4>(bytes, side),
@@ -115,38 +105,21 @@ impl FlowKey {
     }
 }
 
-/// Joins two endpoints, the lower first, without a branch on the direction, which no predictor can guess.
-#[inline(always)]
-fn sort_into<const N: usize>(
-    key: &mut [u8],
-    addresses: &[[u8; N]],
-    ports: &[u8; 4],
-    number: impl Fn(&[u8; N]) -> u128,
-) -> Side {
-    let ports = ports.as_chunks::<2>().0;
-    let (source, destination) = (number(&addresses[0]), number(&addresses[1]));
-    let high_sent = if source == destination {
-        std::hint::cold_path();
-        ports[0] > ports[1]
-    } else {
-        source > destination
-    };
-    let low = usize::from(high_sent);
-    for (half, end) in key.chunks_exact_mut(N + 2).zip([low, low ^ 1]) {
-        half[..N].copy_from_slice(&addresses[end]);
-        half[N..].copy_from_slice(&ports[end]);
-    }
-    if high_sent { Side::High } else { Side::Low }
-}
-
 /// A key of either family in one shape, so that hashing and comparing need no branch on the family:
 /// its first 8 bytes, the next 24 or zeros, and its last 4 with its length.
 #[derive(Clone, Copy, Debug)]
 pub struct KeyWords([[u8; 8]; 5]);
 
 impl KeyWords {
-    /// No key has these.
-    pub const BLANK: KeyWords = KeyWords([[0; 8]; 5]);
+    #[inline(always)]
+    pub(crate) fn from_numbers([a, b, c, d, e]: [u64; 5]) -> KeyWords {
+        KeyWords([a.to_le_bytes(), b.to_le_bytes(), c.to_le_bytes(), d.to_le_bytes(), e.to_le_bytes()])
+    }
+
+    #[inline(always)]
+    pub fn flow_key(&self) -> FlowKey {
+        self.v6().map_or_else(|| FlowKey::V4(self.v4()), |&bytes| FlowKey::V6(bytes))
+    }
 
     #[inline(always)]
     pub fn numbers(&self) -> [u64; 5] {

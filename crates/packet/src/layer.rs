@@ -85,6 +85,13 @@ impl<'a> Rest<'a> {
         self.len.is_none_or(|len| len as usize > self.data.len())
     }
 
+    /// The reason to skip a frame, given one that was met in these bytes. If none of them is missing, a header
+    /// that runs past their end is the sender's fault and hides no segment.
+    #[inline(always)]
+    pub fn blame(&self, skip: Skip) -> Skip {
+        if skip == Skip::Truncated && !self.is_cut() { Skip::Malformed } else { skip }
+    }
+
     #[inline(always)]
     pub fn peek<const N: usize>(&self) -> Result<&'a [u8; N], Skip> {
         self.data.first_chunk().ok_or(Skip::Truncated)

@@ -1,5 +1,6 @@
 //! Turns captured frames into TCP segment summaries.
 
+mod bits;
 mod fragments;
 mod guess;
 mod ip;
@@ -8,6 +9,7 @@ mod layer;
 mod link;
 mod merged;
 mod mirror;
+mod parsed;
 mod parser;
 mod plain;
 mod prefetch;
@@ -18,11 +20,14 @@ mod tcp;
 mod tunnel;
 mod unread;
 
+pub use bits::set_bits;
 pub use key::{FlowKey, KeyWords, Side};
 pub use link::link_type;
+pub use parsed::{Brief, Flow, Parsed, RareOptions};
 pub use parser::Parser;
-pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes};
-pub use segment::{Flags, Marks, Packet, Segment, TapId};
+pub use plain::{parse_plain, vector_levels};
+pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far};
+pub use segment::{Flags, Followers, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
 pub use unread::{Obstacle, TcpSearch};
 

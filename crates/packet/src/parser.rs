@@ -1,9 +1,11 @@
 //! Walks a frame's headers down to the innermost TCP header.
 
+use fearless_simd::{Level, dispatch};
+
 use crate::fragments::{Fragments, HEAD_LEN};
 use crate::ip::{Datagram, Fragment, protocol};
 use crate::layer::{Layer, Rest};
-use crate::{Frame, Packet, Skip, link, plain, tcp, tunnel};
+use crate::{Frame, Packet, Parsed, Skip, link, parse_plain, tcp, tunnel};
 
 /// The most headers that one frame may have. It bounds the work and the recursion.
 pub(crate) const MAX_HEADERS: u32 = 64;
@@ -18,18 +20,22 @@ impl Parser {
     /// Gives exactly one packet or one reason for every frame.
     #[inline]
     pub fn parse(&mut self, frame: &Frame<'_>) -> Result<Packet, Skip> {
-        let mut packet = Packet::default();
-        self.parse_into(frame, &mut packet)?;
-        Ok(packet)
+        let mut parsed = Parsed::default();
+        self.parse_into(frame, &mut parsed)?;
+        Ok(parsed.packet(frame.time_us))
     }
 
     /// [`Parser::parse`] straight into the packet's place in a queue. Copying a packet that was just
     /// written field by field stalls the CPU. After a skip, `out` is unchanged.
     #[inline(always)]
-    pub fn parse_into(&mut self, frame: &Frame<'_>, out: &mut Packet) -> Result<(), Skip> {
-        if plain::parse(frame, out).is_some() {
-            return Ok(());
-        }
+    pub fn parse_into(&mut self, frame: &Frame<'_>, out: &mut Parsed) -> Result<(), Skip> {
+        dispatch!(Level::new(), simd => parse_plain(simd, frame, 0, out))
+            .unwrap_or_else(|| self.walk_into(frame, out))
+    }
+
+    /// The same without trying [`parse_plain`] first.
+    #[inline(always)]
+    pub fn walk_into(&mut self, frame: &Frame<'_>, out: &mut Parsed) -> Result<(), Skip> {
         // Passing the fields one by one lets the caller keep the frame in registers.
         self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us, out)
     }
@@ -41,9 +47,10 @@ impl Parser {
         data: &[u8],
         wire_len: u32,
         time_us: u64,
-        out: &mut Packet,
+        out: &mut Parsed,
     ) -> Outcome {
-        let (layer, rest) = link::first(link, Rest::of(data, wire_len))?;
+        let frame = Rest::of(data, wire_len);
+        let (layer, rest) = link::first(link, frame).map_err(|skip| frame.blame(skip))?;
         Walk { fragments: &mut self.fragments, time_us, headers: 0, out }.layers(layer, rest)
     }
 }
@@ -55,7 +62,7 @@ struct Walk<'a> {
     fragments: &'a mut Fragments,
     time_us: u64,
     headers: u32,
-    out: &'a mut Packet,
+    out: &'a mut Parsed,
 }
 
 impl Walk<'_> {
@@ -72,17 +79,18 @@ impl Walk<'_> {
         loop {
             self.count_header()?;
             (layer, rest) = match layer.datagram(rest) {
-                None => layer.enter(rest)?,
+                None => layer.enter(rest).map_err(|skip| rest.blame(skip))?,
                 Some(datagram) => {
-                    let mut datagram = datagram?;
+                    let mut datagram = datagram.map_err(|skip| rest.blame(skip))?;
                     excess = datagram.excess.saturating_add(excess);
                     datagram.excess = excess;
                     if datagram.fragment.is_some() || datagram.starts_with_extension() {
                         return self.with_extensions(datagram);
                     } else if datagram.protocol == protocol::TCP {
-                        return tcp::read(&datagram, self.time_us, self.out);
+                        return tcp::read(&datagram, self.out);
                     }
-                    tunnel::enter(datagram.protocol, datagram.payload)?
+                    tunnel::enter(datagram.protocol, datagram.payload)
+                        .map_err(|skip| datagram.payload.blame(skip))?
                 }
             };
         }
@@ -92,15 +100,16 @@ impl Walk<'_> {
     fn with_extensions(&mut self, mut datagram: Datagram<'_>) -> Outcome {
         while datagram.fragment.is_none() && datagram.starts_with_extension() {
             self.count_header()?;
-            datagram.read_extension()?;
+            datagram.read_extension().map_err(|skip| datagram.payload.blame(skip))?;
         }
         if let Some(fragment) = datagram.fragment {
             return self.fragment(&Datagram { excess: 0, ..datagram }, fragment);
         }
         if datagram.protocol == protocol::TCP {
-            return tcp::read(&datagram, self.time_us, self.out);
+            return tcp::read(&datagram, self.out);
         }
-        let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)?;
+        let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)
+            .map_err(|skip| datagram.payload.blame(skip))?;
         self.layers(layer, rest)
     }
 

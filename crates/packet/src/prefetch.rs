@@ -21,6 +21,19 @@ pub fn prefetch<T>(address: *const T) {
     let _ = address;
 }
 
+/// The same as far as the second level, which can wait for more lines at a time.
+#[inline(always)]
+#[allow(clippy::not_unsafe_ptr_arg_deref)]
+pub fn prefetch_far<T>(address: *const T) {
+    // SAFETY: as in `prefetch`.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    prefetch(address);
+}
+
 /// Starts loading every cache line of the `len` bytes at `start`.
 #[inline(always)]
 pub fn prefetch_bytes(start: *const u8, len: usize) {

@@ -13,7 +13,7 @@ pub enum Skip {
     Fragment,
     /// The capture ends before the TCP header's window field.
     Truncated,
-    /// A header contradicts itself, or headers are nested beyond reason.
+    /// A header contradicts itself or runs past the end of a whole packet, or headers are nested beyond reason.
     Malformed,
     /// The capture's link type is not one that the parser knows.
     UnknownLink,

@@ -3,24 +3,30 @@
 use std::hint::select_unpredictable;
 
 use crate::ip::{Addresses, Datagram};
-use crate::layer::{be16, be32};
-use crate::{Flags, Marks, Packet, Segment, Side, Skip};
+use crate::layer::be32;
+use crate::parsed::Envelope;
+use crate::{Flags, Flow, Marks, Parsed, RareOptions, Segment, Side, Skip};
 
 const FIXED_LEN: usize = 20;
 /// No padding or trailer is this long, and no segment of a bulk transfer is shorter.
 pub(crate) const MIN_OFFLOADED_LEN: u32 = 128;
 
-mod option {
+/// Timestamps as in RFC 7323, appendix A.
+pub(crate) const STAMPS_START: [u8; 4] = [option::NOP, option::NOP, option::TIMESTAMPS, 10];
+
+pub(crate) mod option {
     pub const END: u8 = 0;
     pub const NOP: u8 = 1;
     pub const MSS: u8 = 2;
+    pub const WINDOW_SCALE: u8 = 3;
+    pub const SACK_PERMITTED: u8 = 4;
     pub const SACK: u8 = 5;
     pub const TIMESTAMPS: u8 = 8;
 }
 
 /// Summarises the TCP segment that is the payload of `datagram`.
 #[inline(always)]
-pub(crate) fn read(datagram: &Datagram<'_>, time_us: u64, out: &mut Packet) -> Result<(), Skip> {
+pub(crate) fn read(datagram: &Datagram<'_>, out: &mut Parsed) -> Result<(), Skip> {
     let rest = datagram.payload;
     let len = rest.len.ok_or(Skip::Truncated)?;
     if len < FIXED_LEN as u32 {
@@ -33,16 +39,28 @@ pub(crate) fn read(datagram: &Datagram<'_>, time_us: u64, out: &mut Packet) -> R
     {
         len = len.saturating_add(datagram.excess);
     }
-    let sender = match &datagram.addresses {
-        Addresses::V4(addresses) => out.key.set_v4(addresses, ports(fields)),
-        Addresses::V6(addresses) => out.key.set_v6(addresses, ports(fields)),
+    out.flow = match &datagram.addresses {
+        Addresses::V4(bytes) => {
+            let mut addresses = [0; 32];
+            addresses[24..].copy_from_slice(bytes);
+            Flow::new(&addresses, ports(fields), false)
+        }
+        Addresses::V6(bytes) => Flow::new(bytes, ports(fields), true),
     };
-    let envelope = Envelope { time_us, len, ip_id: datagram.id, ttl: datagram.ttl, sender };
-    if let Some(bytes) = rest.data.get(..header_len) {
-        Header { fields, bytes }.read(envelope, out);
-    } else {
-        out.segment = envelope.segment(fields);
-        read_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, &mut out.segment);
+    let envelope = Envelope { len, ip_id: datagram.id, ttl: datagram.ttl };
+    let Some(header) = rest.data.get(..header_len) else {
+        out.set_header(fields, 0, Marks(0), envelope);
+        replace_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, out);
+        return Ok(());
+    };
+    // Nearly every segment has no options, or timestamps. No predictor can guess which, so the two share a path.
+    let last: &[u8; 12] = header.last_chunk().expect("a header is longer");
+    let is_stamped = (header_len == FIXED_LEN + last.len()) & (last[..4] == STAMPS_START);
+    let stamps = u64::from_be_bytes(*last.last_chunk().expect("they come last"));
+    let marks = Marks(Marks::TIMESTAMPS.0 * u8::from(is_stamped));
+    out.set_header(fields, select_unpredictable(is_stamped, stamps, 0), marks, envelope);
+    if header_len != FIXED_LEN + last.len() * usize::from(is_stamped) {
+        replace_options(&header[FIXED_LEN..], header_len - FIXED_LEN, out);
     }
     Ok(())
 }
@@ -58,72 +76,20 @@ fn lengths(fields: &Fields, len: u32) -> Option<(usize, u32)> {
 }
 
 #[inline(always)]
-fn ports(fields: &Fields) -> &[u8; 4] {
-    fields.first_chunk().expect("they come first")
+fn ports(fields: &Fields) -> [u8; 4] {
+    *fields.first_chunk().expect("they come first")
 }
 
-/// What a segment's summary holds besides the fields of its TCP header.
-pub(crate) struct Envelope {
-    pub time_us: u64,
-    /// Payload bytes.
-    pub len: u32,
-    pub ip_id: u16,
-    pub ttl: u8,
-    pub sender: Side,
-}
-
-impl Envelope {
-    #[inline(always)]
-    fn segment(self, fields: &Fields) -> Segment {
-        let Envelope { time_us, len, ip_id, ttl, sender } = self;
-        let (seq, ack, flags, window) =
-            (be32(fields, 4), be32(fields, 8), Flags(fields[13]), be16(fields, 14));
-        Segment { time_us, seq, ack, len, window, ip_id, ttl, flags, sender, ..Segment::default() }
-    }
-}
-
-/// A valid header that was captured with all its options.
-pub(crate) struct Header<'a> {
-    fields: &'a Fields,
-    bytes: &'a [u8],
-}
-
-impl<'a> Header<'a> {
-    /// The header of a segment of `len` bytes, and the length of its payload.
-    #[inline(always)]
-    pub fn whole(captured: &'a [u8], len: u32) -> Option<(Header<'a>, u32)> {
-        let fields = captured.first_chunk()?;
-        let (header_len, len) = lengths(fields, len)?;
-        Some((Header { fields, bytes: captured.get(..header_len)? }, len))
-    }
-
-    #[inline(always)]
-    pub fn ports(&self) -> &'a [u8; 4] {
-        ports(self.fields)
-    }
-
-    /// Nearly every segment has no options, or timestamps as in RFC 7323, appendix A. No predictor
-    /// can guess which, so the two share a path.
-    #[inline(always)]
-    pub fn read(&self, envelope: Envelope, out: &mut Packet) {
-        const LAYOUT: [u8; 4] = [option::NOP, option::NOP, option::TIMESTAMPS, 10];
-        let last: &[u8; 12] = self.bytes.last_chunk().expect("a header is longer");
-        let is_stamped = (self.bytes.len() == FIXED_LEN + last.len()) & (last[..4] == LAYOUT);
-        let stamps = select_unpredictable(is_stamped, last, &[0; 12]);
-        out.segment = Segment {
-            ts_val: be32(stamps, 4),
-            ts_ecr: be32(stamps, 8),
-            marks: Marks(Marks::TIMESTAMPS.0 * u8::from(is_stamped)),
-            ..envelope.segment(self.fields)
-        };
-        if self.bytes.len() != FIXED_LEN + last.len() * usize::from(is_stamped) {
-            read_options(&self.bytes[FIXED_LEN..], self.bytes.len() - FIXED_LEN, &mut out.segment);
-        }
-    }
+#[inline(never)]
+pub(crate) fn replace_options(captured: &[u8], len: usize, out: &mut Parsed) {
+    let bare = out.brief.segment(&RareOptions::default(), 0, Side::Low);
+    let mut segment = Segment { ts_val: 0, ts_ecr: 0, marks: Marks(0), ..bare };
+    read_options(captured, len, &mut segment);
+    out.set_segment(&segment);
 }
 
 /// Reads what was captured of `len` bytes of options. A malformed option ends the list.
-#[inline(never)]
+#[inline(always)]
 fn read_options(captured: &[u8], len: usize, segment: &mut Segment) {
     if captured.len() < len {
         segment.marks = Marks::OPTIONS_CUT;
@@ -165,10 +131,10 @@ fn read_sack(value: &[u8], segment: &mut Segment) {
     let (start, end) = (be32(first, 0), be32(first, 4));
     let before = |a: u32, b: u32| (a.wrapping_sub(b) as i32) < 0;
     let below_ack = segment.flags.any(Flags::ACK) && before(start, segment.ack);
-    let within_second = others
+    let holder = others
         .first_chunk::<8>()
-        .is_some_and(|second| !before(start, be32(second, 0)) && !before(be32(second, 4), end));
-    (segment.sack_start, segment.sack_end) = (start, end);
+        .filter(|second| !below_ack && !before(start, be32(second, 0)) && !before(be32(second, 4), end));
+    (segment.sack_start, segment.sack_end) = (start, holder.map_or(end, |second| be32(second, 4)));
     segment.marks =
-        segment.marks | if below_ack || within_second { Marks::SACK | Marks::DSACK } else { Marks::SACK };
+        segment.marks | if below_ack || holder.is_some() { Marks::SACK | Marks::DSACK } else { Marks::SACK };
 }

@@ -7,7 +7,7 @@ use crate::ip::protocol;
 use crate::layer::{Layer, Rest, be16};
 use crate::parser::MAX_HEADERS;
 use crate::tag::ether_type;
-use crate::{Frame, Packet, Parser, Skip, guess, link, tcp, tunnel};
+use crate::{Frame, Parsed, Parser, Skip, guess, link, tcp, tunnel};
 
 /// Where the parser stopped in a frame that may hold TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,10 +48,11 @@ impl TcpSearch {
     #[inline(never)]
     fn look_into(&mut self, frame: Frame<'_>) {
         self.frames += 1;
-        self.has_found |= self.parser.parse(&frame).is_ok();
+        let is_tcp = self.parser.parse(&frame).is_ok();
+        self.has_found |= is_tcp;
         if self.frames <= Self::FIRST_FRAMES || self.frames.is_multiple_of(61) {
             self.sampled += 1;
-            if let Some(obstacle) = obstacle(&frame) {
+            if !is_tcp && let Some(obstacle) = obstacle(&frame) {
                 *self.obstacles.entry(obstacle).or_default() += 1;
             }
         }
@@ -118,7 +119,7 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
                 if datagram.fragment.is_some_and(|fragment| fragment.offset > 0) {
                     return None;
                 } else if datagram.protocol == protocol::TCP {
-                    return stopped(tcp::read(&datagram, 0, &mut Packet::default()).err()?, None);
+                    return stopped(tcp::read(&datagram, &mut Parsed::default()).err()?, None);
                 }
                 let (protocol, payload) = (datagram.protocol, datagram.payload);
                 (tunnel::enter(protocol, payload), unknown_tunnel(protocol, payload))

@@ -5,6 +5,10 @@
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+
+/// How long a panic waits for standard error. The process's other threads run on meanwhile.
+const LAST_WORDS: Duration = Duration::from_secs(2);
 
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
@@ -12,11 +16,16 @@ thread_local! {
     static LOCATION: Cell<Option<String>> = const { Cell::new(None) };
 }
 
-/// From now on, a panic outside [`contain`] prints its message and aborts. Call it first in `main`.
-pub fn abort_unless_contained() {
+/// From now on, a panic outside [`contain`] calls `flush_log`, prints its message and aborts. Call it first in `main`.
+pub fn abort_unless_contained(flush_log: fn()) {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         if !IS_CONTAINED.get() {
+            _ = std::thread::Builder::new().spawn(|| {
+                std::thread::sleep(LAST_WORDS);
+                std::process::abort()
+            });
+            flush_log();
             print(info);
             std::process::abort();
         }

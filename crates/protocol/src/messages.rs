@@ -43,10 +43,14 @@ pub struct Heartbeat {
     /// The capture time that the tap has sent, plus any backlog that the cluster has caused by withholding
     /// credit or moving a shard. A node measures the tap's lag by it.
     pub watermark_us: u64,
+    /// For how long the watermark has stood there, if it is all that the tap has captured.
+    pub watermark_age_us: u64,
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
     pub counters: TapCounters,
     pub spool: SpoolState,
+    /// The tap was busy and now shows no frame, so it sends only gaps.
+    pub is_dark: bool,
     pub clock: Option<ClockSample>,
 }
 
@@ -77,8 +81,8 @@ pub struct TapCounters {
     pub refused: u64,
     pub dropped: u64,
     pub pending: u64,
-    /// Frames that the capture lost before they could be read.
-    pub capture_drops: u64,
+    /// Frames that the capture lost before they could be read. `None` behind a live pipe, which does not tell.
+    pub capture_drops: Option<u64>,
     /// Slice bytes sent, resends included.
     pub sent_bytes: u64,
     /// The clock offset that the agent subtracts from its captures' timestamps.
@@ -173,6 +177,8 @@ pub struct Report {
     pub shards: usize,
     /// How long its commit in flight has taken so far, less an allowance for its size.
     pub commit_age_us: u64,
+    /// How far its slowest live tap holds it behind its typical one.
+    pub held_us: u64,
     pub lags: Vec<LagReport>,
     /// Shards and outbox files that could not be read from any holder.
     pub unreadable_shards: Vec<ShardId>,

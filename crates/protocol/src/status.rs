@@ -151,7 +151,7 @@ pub enum TapState {
     File,
     /// Its agent has gone quiet, and the cluster is waiting for it.
     Silent,
-    /// The cluster is going on without it, and records are partial.
+    /// The cluster is going on without it, or its mirror is dark, and records are partial.
     Missing,
     Finished,
     Retired,

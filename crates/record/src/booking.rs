@@ -6,7 +6,7 @@ use crosstap_packet::TapId;
 
 use crate::{Direction, Handshake, PartialScope, Path, Record};
 
-/// A change to one minute's sums. Its numbers are signed, since later packets can revise what was booked.
+/// What is added to one minute's sums. Its traffic is signed, since later packets can revise a cause of loss.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Booking<'a> {
     /// A time in the minute.
@@ -19,8 +19,8 @@ pub struct Booking<'a> {
     pub scope: Option<PartialScope>,
     /// Counts the connection.
     pub counted: Option<Opening>,
-    /// Takes back an earlier count.
-    pub retracted: Option<Opening>,
+    /// Takes back the count of an attempt that has got further, in the minute and the rows in which it was made.
+    pub replaced: Option<Opening>,
     pub traffic: [Traffic; 2],
     pub rtt: RttTerms,
 }
@@ -29,16 +29,29 @@ impl<'a> Booking<'a> {
     /// All of a record at once, in the minute of its last packet.
     #[inline(always)]
     pub fn of(record: &'a Record) -> Booking<'a> {
+        let (scope, counted) = (record.partial_scope(), Opening::of(record));
+        Booking {
+            scope,
+            counted,
+            traffic: Traffic::of(record),
+            rtt: RttTerms::of(record),
+            ..Booking::blank(record)
+        }
+    }
+
+    /// Nothing, in the rows of a record's endpoints and taps.
+    #[inline(always)]
+    pub fn blank(record: &'a Record) -> Booking<'a> {
         Booking {
             time_us: record.last_seen_us,
             client: record.client,
             server: record.server,
             taps: [&record.c2s.taps, &record.s2c.taps],
-            scope: record.partial_scope(),
-            counted: Opening::of(record),
-            retracted: None,
-            traffic: Traffic::of(record),
-            rtt: RttTerms::of(record),
+            scope: None,
+            counted: None,
+            replaced: None,
+            traffic: Default::default(),
+            rtt: RttTerms::default(),
         }
     }
 }
@@ -58,6 +71,11 @@ impl Opening {
     pub fn of(record: &Record) -> Option<Opening> {
         let Record { handshake, path, handshake_rtt_us, rtt_min_us, .. } = *record;
         record.resumed_from_us.is_none().then_some(Opening { handshake, path, handshake_rtt_us, rtt_min_us })
+    }
+
+    #[inline]
+    pub fn untimed(handshake: Handshake, path: Path) -> Opening {
+        Opening { handshake, path, handshake_rtt_us: None, rtt_min_us: None }
     }
 }
 
@@ -88,6 +106,8 @@ pub struct Traffic {
     pub counts: [i64; Traffic::COLUMNS.len()],
     /// A bit for each count that is not null.
     pub known: u16,
+    /// At least so many segments are not among the packets, because their frames were merged (GRO, TSO).
+    pub merged_segments: i64,
 }
 
 impl Traffic {
@@ -110,8 +130,13 @@ impl Traffic {
     ];
     /// Positions in [`Traffic::COLUMNS`].
     pub const PACKETS: usize = 0;
+    pub const BYTES: usize = 1;
     pub const RETRANSMISSIONS: usize = 2;
     pub const LOST_BETWEEN_TAPS: usize = 8;
+    pub const HANDSHAKE_PACKETS: usize = 10;
+    pub const HANDSHAKE_RETRIES: usize = 11;
+    /// Why bytes that a tap had seen were sent again: lost between taps, lost after them, or not at all.
+    pub const CAUSES: [usize; 3] = [Traffic::LOST_BETWEEN_TAPS, 9, 3];
 
     /// Client to server, then server to client.
     #[inline(always)]
@@ -139,12 +164,22 @@ impl Traffic {
             if_attempt(direction.retransmissions.unwrap_or(0).into()),
         ];
         let known = columns.iter().rev().fold(0, |known, count| known << 1 | u16::from(count.is_some()));
-        Traffic { known, counts: std::array::from_fn(|index| columns[index].unwrap_or(0).cast_signed()) }
+        let counts = std::array::from_fn(|index| columns[index].unwrap_or(0).cast_signed());
+        Traffic { counts, known, merged_segments: 0 }
     }
 
     #[inline]
     pub fn packets(&self) -> i64 {
         self.counts[Traffic::PACKETS]
+    }
+
+    /// Notes the segments that its bytes need beyond its packets.
+    #[inline(always)]
+    pub fn note_merged_frames(&mut self, largest_segment_bytes: u16) {
+        let (bytes, largest) = (self.counts[Traffic::BYTES], i64::from(largest_segment_bytes));
+        if bytes > self.packets().saturating_mul(largest) {
+            self.merged_segments = (bytes / largest).saturating_sub(self.packets());
+        }
     }
 
     #[inline(always)]
@@ -157,7 +192,7 @@ impl Traffic {
     #[inline]
     pub fn since(&self, earlier: &Traffic) -> Traffic {
         let counts = std::array::from_fn(|index| self.counts[index].wrapping_sub(earlier.counts[index]));
-        Traffic { counts, known: self.known }
+        Traffic { counts, ..*self }
     }
 }
 
@@ -170,9 +205,21 @@ impl Record {
             direction.retransmissions.is_some() && direction.lost_before_tap.is_none()
         };
         match self.handshake {
-            Handshake::Refused | Handshake::Unanswered | Handshake::HalfOpen => true,
-            Handshake::Complete | Handshake::Inferred => false,
             Handshake::Midstream => has_only_retries(&self.c2s) || has_only_retries(&self.s2c),
+            seen => seen.is_attempt(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_from_damaged_state_do_not_overflow() {
+        let mut traffic = Traffic::default();
+        traffic.counts[Traffic::PACKETS] = i64::MIN;
+        traffic.note_merged_frames(1460);
+        assert_eq!(traffic.merged_segments, i64::MAX);
     }
 }

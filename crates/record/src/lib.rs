@@ -1,5 +1,6 @@
 //! The quality record of one connection, and what it adds to the summaries.
 
+mod bare;
 mod booking;
 mod outcome;
 mod passage;
@@ -10,6 +11,7 @@ use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use bare::{Bare, BareShape, BareSide};
 pub use booking::{Booking, Opening, RttTerms, Traffic};
 pub use outcome::Outcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
@@ -58,9 +60,18 @@ impl Record {
             return None;
         }
         let is_missing = |tap| self.missing_taps.binary_search(tap).is_ok();
-        let touches_counts = self.partial_reasons.iter().any(|reason| reason != PartialReason::TapGap)
+        let spares_counts = |reason| {
+            matches!(reason, PartialReason::TapGap | PartialReason::TapBehind | PartialReason::AfterGap)
+        };
+        let touches_counts = !self.partial_reasons.iter().all(spares_counts)
             || self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing);
-        Some(if touches_counts { PartialScope::OwnTaps } else { PartialScope::OtherTaps })
+        Some(if touches_counts {
+            PartialScope::OwnTaps
+        } else if self.partial_reasons.contains(PartialReason::AfterGap) {
+            PartialScope::Origin
+        } else {
+            PartialScope::OtherTaps
+        })
     }
 }
 
@@ -164,14 +175,18 @@ text_enum! {
         StateLost = "state_lost",
         Ambiguous = "ambiguous",
         EarlierTapGap = "earlier_tap_gap",
+        TapBehind = "tap_behind",
+        AfterGap = "after_gap",
     }
 }
 
 text_enum! {
-    /// Whether what makes a record partial touches its own counts, or only taps that saw none of it.
+    /// Whether what makes a record partial touches its own counts, only taps that saw none of it, or only where its
+    /// connection began.
     PartialScope {
         OwnTaps = "own_taps",
         OtherTaps = "other_taps",
+        Origin = "origin",
     }
 }
 
@@ -179,10 +194,15 @@ impl Path {
     /// `acknowledged` says that some segment acknowledged another, which proves that both directions existed.
     #[inline]
     pub fn of(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
-        match (c2s.is_empty() || s2c.is_empty(), acknowledged) {
-            (true, true) => Path::OneWay,
-            (true, false) => Path::NoReply,
-            _ if c2s == s2c => Path::Symmetric,
+        Path::seen(!c2s.is_empty() && !s2c.is_empty(), c2s == s2c, acknowledged)
+    }
+
+    #[inline(always)]
+    pub fn seen(has_both_directions: bool, has_same_taps: bool, acknowledged: bool) -> Path {
+        match (has_both_directions, acknowledged) {
+            (false, true) => Path::OneWay,
+            (false, false) => Path::NoReply,
+            _ if has_same_taps => Path::Symmetric,
             _ => Path::Asymmetric,
         }
     }

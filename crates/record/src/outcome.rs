@@ -19,9 +19,10 @@ impl Outcome {
 
     /// A handshake can succeed after a back-off that is longer than the idle timeout.
     pub fn followed_by(&self, piece: &Record) -> Outcome {
-        let carries_on = piece.c2s.bytes > 0 || piece.s2c.bytes > 0 || piece.ending == Ending::Fin;
         let handshake = match piece.handshake {
-            Handshake::Midstream if carries_on && self.handshake.is_pending() => Handshake::Inferred,
+            Handshake::Midstream if self.handshake.is_pending() => {
+                late_answer(piece).unwrap_or(self.handshake)
+            }
             Handshake::Midstream => self.handshake,
             // In version 1, every piece that has a SYN says how far the handshake got.
             seen => seen,
@@ -37,7 +38,28 @@ impl Outcome {
     }
 }
 
+/// What a `midstream` piece shows of a handshake that was pending before it.
+fn late_answer(piece: &Record) -> Option<Handshake> {
+    if !piece.is_attempt() {
+        // Version 1 judged a piece without those before it, so only its data or its FIN proves anything.
+        let carries_on = piece.c2s.bytes > 0 || piece.s2c.bytes > 0 || piece.ending == Ending::Fin;
+        return (carries_on || piece.resumed_from_us.is_some()).then_some(Handshake::Inferred);
+    }
+    // A SYN-ACK gives the server's stream a position, and a reset does not.
+    match (piece.s2c.packets, piece.s2c.last_seq) {
+        (0, _) => None,
+        (_, Some(_)) => Some(Handshake::HalfOpen),
+        (_, None) => (piece.ending == Ending::Reset).then_some(Handshake::Refused),
+    }
+}
+
 impl Handshake {
+    /// Whether it was seen, and has not succeeded.
+    #[inline]
+    pub fn is_attempt(self) -> bool {
+        self.is_pending() || self == Handshake::Refused
+    }
+
     /// Whether it has neither succeeded nor been refused.
     #[inline]
     pub fn is_pending(self) -> bool {

@@ -15,7 +15,7 @@ use crosstap_export::summary::commit_file;
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_report::{By, Kind, Query, report};
 use crosstap_sink::{Sink, roll_up};
-use crosstap_testkit::{RecordMaker, S3Server, cpu_seconds};
+use crosstap_testkit::{PushWhole, RecordMaker, S3Server, cpu_seconds};
 use futures::{StreamExt, stream};
 
 const NODES: usize = 21;
@@ -77,7 +77,7 @@ fn commit_summary(node: usize) -> ExportFile {
     maker.spacing_us = 1;
     let mut exporter =
         Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
-    maker.take(RECORDS_PER_COMMIT).for_each(|record| exporter.push(&record));
+    maker.take(RECORDS_PER_COMMIT).for_each(|record| exporter.push_whole(&record));
     seal("", vec![exporter.cut()]).remove(1)
 }
 

@@ -17,7 +17,6 @@ mod table;
 pub mod text;
 mod time;
 mod view;
-mod witnesses;
 
 pub use community_id::community_id;
 pub use joined::{JoinLimits, Joined, find_connections};

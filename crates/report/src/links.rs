@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crosstap_export::summary::{Key, LinkStats};
+use crosstap_export::summary::{Key, LinkStats, NO_NAME, Scope};
 
 use crate::dead_links::DeadLink;
-use crate::measures::{Cells, count, percent};
+use crate::measures::{Cells, count, is_much, percent};
 use crate::text::Value;
 use crate::view::View;
 use crate::{By, Kind};
@@ -23,10 +23,27 @@ impl<'a> View<'a> {
     /// The links that pass the filters. Other pairs of taps are in the table only for their clocks.
     pub fn links(self) -> impl Iterator<Item = &'a (Key, LinkStats)> {
         self.summary.tables.links.rows().iter().filter(move |&&(key @ (up, down), ref link)| {
-            (link.packets.get() > 0 || link.lost.get() > 0)
+            (self.link_packets(key, link) != Some(0) || link.lost.get() > 0)
                 && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
                 && self.query.link.as_ref().is_none_or(|name| *name == self.link_name(key))
         })
+    }
+
+    /// The packets that entered a link. Where nothing else says which way a direction went, it is booked in the
+    /// order of the taps' clocks. A negative delay shows that those have the order wrong.
+    fn link_packets(self, (up, down): Key, link: &LinkStats) -> Option<u64> {
+        let Some(opposite) = self.summary.tables.links.get((down, up)) else {
+            return Some(link.packets.get());
+        };
+        // The packets of `to` that are booked on `from`. They cannot be told from any that `from` has of its own.
+        let misplaced = |from: &LinkStats, to: &LinkStats| {
+            let guessed = if to.delay_us.sum.0 < 0 { from.guessed_packets.get() } else { 0 };
+            match guessed == from.packets.get() {
+                true => Some(guessed),
+                false => (!is_much(guessed, from.packets.get().min(to.packets.get()))).then_some(0),
+            }
+        };
+        Some(link.packets.get() + misplaced(opposite, link)? - misplaced(link, opposite)?)
     }
 
     /// Those that lost segments, worst first.
@@ -41,15 +58,14 @@ impl<'a> View<'a> {
     pub fn link_rows(self) -> Vec<Cells> {
         let lists_all = self.query.link.is_some() || self.kind == Kind::Rtt;
         let listed = self.links().filter(|(_, link)| lists_all || link.lost.get() > 0);
-        let mut links: BTreeMap<_, _> = listed.map(|(key, link)| (self.names(*key), Some(link))).collect();
+        let mut links: BTreeMap<_, _> = listed.map(|row| (self.names(row.0), Some(row))).collect();
         for dead in self.dead_links.iter().filter(|_| self.kind == Kind::Loss) {
-            let ends = [Some(&*dead.up), dead.down.as_deref()];
-            links
-                .entry(ends)
-                .or_insert_with(|| self.links().find(|row| self.names(row.0) == ends).map(|row| &row.1));
+            let ends = [Some(&*dead.up), Some(&*dead.down)];
+            links.entry(ends).or_insert_with(|| self.links().find(|row| self.names(row.0) == ends));
         }
         let mut links: Vec<_> = links.into_iter().collect();
-        links.sort_by_key(|&(ends, link)| {
+        links.sort_by_key(|&(ends, row)| {
+            let link = row.map(|(_, link)| link);
             Reverse(match self.kind {
                 Kind::Rtt => (false, link.and_then(delay_mean_us)),
                 _ => (
@@ -58,20 +74,22 @@ impl<'a> View<'a> {
                 ),
             })
         });
-        links.into_iter().map(|(ends, link)| self.link_row(ends, link)).collect()
+        links.into_iter().map(|(ends, row)| self.link_row(ends, row)).collect()
     }
 
-    pub fn link_row(self, ends: [Option<&str>; 2], link: Option<&LinkStats>) -> Cells {
+    pub fn link_row(self, ends: [Option<&str>; 2], row: Option<&(Key, LinkStats)>) -> Cells {
         let [up, down] = ends.map(|tap| tap.map_or(Value::Null, |tap| Value::Text(tap.to_owned())));
         let names = vec![("upstream_tap", up), ("downstream_tap", down)];
-        [names, self.link_measures(link), self.spell_cells(self.latest_spell(ends))].concat()
+        [names, self.link_measures(row), self.spell_cells(self.latest_spell(ends))].concat()
     }
 
     /// Without a link, as in a minute in which one of its taps was missing, nothing is known.
-    pub fn link_measures(self, link: Option<&LinkStats>) -> Cells {
+    pub fn link_measures(self, row: Option<&(Key, LinkStats)>) -> Cells {
+        let link = row.map(|(_, link)| link);
         let known =
             |value: fn(&LinkStats) -> Option<i64>| link.and_then(value).map_or(Value::Null, Value::Number);
-        let packets = link.filter(|link| !link.has_version_1).map(|link| link.packets.get());
+        let packets =
+            row.filter(|(_, link)| !link.has_version_1).and_then(|(key, link)| self.link_packets(*key, link));
         let packets_cell = ("packets", packets.map_or(Value::Null, count));
         if self.kind == Kind::Rtt {
             return vec![
@@ -84,8 +102,13 @@ impl<'a> View<'a> {
                 ("rtt_max_us", known(|link| Some(link.rtt_extremes_us?.1.into()))),
             ];
         }
-        // A segment counts as lost when it is retransmitted, which can be in a later minute than it was sent.
+        // Around a line or a route change, a loss and its packet can be booked apart.
         let lost = link.zip(packets).map(|(link, packets)| link.lost.get().min(packets));
+        let upstream =
+            row.and_then(|((up, _), _)| self.summary.tables.aggregates(Scope::Tap).get((*up, NO_NAME)));
+        let lost = lost.filter(|_| !upstream.is_some_and(|tap| tap.traffic.has_merged_frames()));
+        let lost = lost
+            .filter(|_| !link.is_some_and(|link| is_much(link.left_out_packets.get(), link.packets.get())));
         vec![
             ("lost_between_taps", known(|link| Some(link.lost.0.max(0)))),
             ("directions", known(|link| Some(link.lossy_directions.0.max(0)))),
@@ -106,8 +129,7 @@ impl<'a> View<'a> {
         {
             return Vec::new();
         }
-        let is_own =
-            |dead: &&DeadLink| tap.is_none_or(|tap| dead.up == tap || dead.down.as_deref() == Some(tap));
+        let is_own = |dead: &&DeadLink| tap.is_none_or(|tap| dead.up == tap || dead.down == tap);
         let mut names: Vec<_> = self.dead_links.iter().filter(is_own).map(DeadLink::name).collect();
         names.sort();
         names.dedup();
@@ -126,7 +148,7 @@ impl<'a> View<'a> {
     }
 
     fn latest_spell(self, ends: [Option<&str>; 2]) -> Option<&'a DeadLink> {
-        self.dead_links.iter().rfind(|dead| [Some(&*dead.up), dead.down.as_deref()] == ends)
+        self.dead_links.iter().rfind(|dead| [Some(&*dead.up), Some(&*dead.down)] == ends)
     }
 
     fn spell_cells(self, dead: Option<&DeadLink>) -> Cells {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use crosstap_export::layout::{RecordPath, minutes_text};
 use crosstap_export::{FormatError, Labels, Problem, RecordFile, parse_prefix};
-use crosstap_record::{Direction, Handshake, Path, Record, Taps};
+use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
 use crosstap_sink::{Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
@@ -37,9 +37,15 @@ pub struct RecordFilter {
     pub s2c_tap: Option<String>,
     #[command(flatten)]
     pub time: TimeRange,
+    /// Take every record that overlaps the time range, not only those last seen in it
+    #[arg(long)]
+    pub active: bool,
     /// How the handshake went
     #[arg(long, value_parser = one_of(Handshake::ALL, Handshake::as_str))]
     pub handshake: Option<Handshake>,
+    /// Only connections whose handshake neither failed nor was refused
+    #[arg(long)]
+    pub established: bool,
     /// How the two directions were routed
     #[arg(long, value_parser = one_of(Path::ALL, Path::as_str))]
     pub path: Option<Path>,
@@ -52,6 +58,9 @@ pub struct RecordFilter {
     /// Only partial records
     #[arg(long)]
     pub partial: bool,
+    /// Only partial records of this scope. Reports leave out those of own_taps
+    #[arg(long, value_name = "SCOPE", value_parser = one_of(PartialScope::ALL, PartialScope::as_str))]
+    pub partial_scope: Option<PartialScope>,
 }
 
 fn one_of<T: Copy + Send + Sync>(
@@ -74,6 +83,12 @@ impl RecordFilter {
         }
     }
 
+    /// When the records that pass were last seen, if none stayed open for more than `margin_us` after the range.
+    pub(crate) fn last_seen(&self, margin_us: u64) -> TimeRange {
+        let margin_us = if self.active { margin_us } else { 0 };
+        TimeRange { to_us: self.time.to_us.and_then(|to_us| to_us.checked_add(margin_us)), ..self.time }
+    }
+
     pub(crate) fn passes(&self, record: &Record, labels: &Labels) -> bool {
         let (client, server) = (record.client.ip(), record.server.ip());
         let holds =
@@ -93,11 +108,16 @@ impl RecordFilter {
             && saw(&self.c2s_tap, &record.c2s.taps)
             && saw(&self.s2c_tap, &record.s2c.taps)
             && (self.link.is_none() || lost_on_link(&record.c2s) || lost_on_link(&record.s2c))
-            && self.time.contains(record.last_seen_us)
+            && self.time.overlaps(
+                if self.active { record.first_seen_us } else { record.last_seen_us }..=record.last_seen_us,
+            )
+            && !(self.established
+                && (record.handshake.is_pending() || record.handshake == Handshake::Refused))
             && self.handshake.is_none_or(|handshake| handshake == record.handshake)
             && self.path.is_none_or(|path| path == record.path)
             && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
             && (!self.partial || !record.partial_reasons.is_empty())
+            && (self.partial_scope.is_none() || self.partial_scope == record.partial_scope())
     }
 
     fn search(&self, file: &RecordFile, row_group: usize) -> Result<Found, FormatError> {
@@ -138,7 +158,7 @@ pub fn find_records(
     order: Order,
 ) -> Result<impl Stream<Item = Result<Found, SinkError>>, ReportError> {
     filter.check()?;
-    let minutes = filter.time.minutes();
+    let minutes = filter.last_seen(u64::MAX).minutes();
     let missing = async move {
         Ok(Found { problems: audit(sink, minutes, Source::Records).await?, ..Found::default() })
     };
@@ -151,7 +171,7 @@ pub(crate) fn search_files(
     filter: RecordFilter,
     order: Order,
 ) -> impl Stream<Item = Result<Found, SinkError>> {
-    let walk = RecordWalk::new(sink, filter.time.minutes(), order);
+    let walk = RecordWalk::new(sink, filter.last_seen(u64::MAX).minutes(), order);
     let filter = Arc::new(filter);
     let open = move |file: RecordPath| async move {
         let (source, path) = (sink.clone(), file.path.clone());

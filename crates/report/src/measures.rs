@@ -10,6 +10,9 @@ pub type Cells = Vec<(&'static str, Value)>;
 
 /// `asymmetric_pct` is unknown once there is an open `one_way` connection for this many asymmetric ones.
 const ASYMMETRIC_PER_OPEN: u64 = 4;
+/// A gap hits certain routes and the longer connections, so what it leaves is no fair sample. Rates are unknown once
+/// more than one in this many connections or packets is left out.
+const MOST_LEFT_OUT: u64 = 10;
 
 /// `has_retired` says whether a tap was retired in the aggregate's time.
 pub fn measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
@@ -21,8 +24,36 @@ pub fn measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
         Kind::Handshakes => handshakes(aggregate),
         Kind::Taps | Kind::Gaps => traffic(aggregate),
     });
+    for (_, value) in cells.iter_mut().filter(|(column, _)| is_biased(column, aggregate)) {
+        *value = Value::Null;
+    }
     cells.push(("partial", count(aggregate.left_out.get())));
     cells
+}
+
+pub fn is_much(left_out: u64, used: u64) -> bool {
+    left_out.saturating_mul(MOST_LEFT_OUT - 1) > used
+}
+
+/// Whether the column is a rate or a mean, of a remainder that is too small to speak for the whole.
+fn is_biased(column: &str, aggregate: &Aggregate) -> bool {
+    let connections = is_much(aggregate.left_out.get(), aggregate.connections());
+    // Version 1 did not count the packets that it left out.
+    let packets = match aggregate.left_out_traffic.sum("packets") {
+        Some(left_out) => is_much(left_out, aggregate.traffic.sum("packets").unwrap_or(0)),
+        None => aggregate.has_version_1 && connections,
+    };
+    match column {
+        "retransmitted_pct" | "rtt_mean_us" => packets,
+        // Lone SYNs are most connections, so only the packets show that most of the answered ones are left out.
+        "asymmetric_pct" | "established_pct" | "rtt_base_us" | "handshake_rtt_us" => connections || packets,
+        _ => false,
+    }
+}
+
+/// The connections that are partial, and used.
+fn other_taps(aggregate: &Aggregate) -> u64 {
+    aggregate.partial.get().saturating_sub(aggregate.left_out.get())
 }
 
 /// The columns that follow the first release's, so that those keep their places in CSV.
@@ -30,15 +61,17 @@ pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> C
     let Undetermined { unanswered, half_open, one_way, no_reply } = aggregate.undetermined;
     let mut cells = match kind {
         Kind::Asymmetry => {
-            let Routes { asymmetric, answered, open_one_way, open_no_reply } =
+            let Routes { asymmetric, answered, open_symmetric, open_one_way, open_no_reply } =
                 Routes::of(aggregate, has_retired);
-            let most = asymmetric + open_one_way + open_no_reply;
+            // Those that are left out may all have been answered, by any route.
+            let left_out = aggregate.left_out.get();
+            let most = asymmetric + open_symmetric + open_one_way + open_no_reply + left_out;
             vec![
                 ("undetermined", count(one_way.get() + no_reply.get())),
                 ("maybe_one_way", count(one_way.get())),
                 ("maybe_no_reply", count(no_reply.get())),
-                ("asymmetric_min_pct", percent(Some(asymmetric), answered)),
-                ("asymmetric_max_pct", percent(Some(most), answered + open_no_reply)),
+                ("asymmetric_min_pct", percent(Some(asymmetric), answered + left_out)),
+                ("asymmetric_max_pct", percent(Some(most), answered + open_no_reply + left_out)),
             ]
         }
         Kind::Handshakes => vec![
@@ -53,7 +86,7 @@ pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> C
         ],
         Kind::Rtt | Kind::Taps | Kind::Gaps => Vec::new(),
     };
-    cells.push(("other_taps", count(aggregate.partial.get().saturating_sub(aggregate.left_out.get()))));
+    cells.push(("other_taps", count(other_taps(aggregate))));
     cells
 }
 
@@ -72,7 +105,10 @@ pub fn weight(kind: Kind, aggregate: &Aggregate) -> (u64, u64) {
 struct Routes {
     asymmetric: u64,
     answered: u64,
-    /// These are asymmetric too if their other direction crossed a missing or retired tap.
+    /// These are asymmetric too if one direction alone crossed a missing or retired tap. Summaries do not say which of
+    /// the `other_taps` connections are symmetric, so this is the most that can be.
+    open_symmetric: u64,
+    /// These are if their other direction did.
     open_one_way: u64,
     open_no_reply: u64,
 }
@@ -81,11 +117,14 @@ impl Routes {
     fn of(aggregate: &Aggregate, has_retired: bool) -> Routes {
         let paths = |path: Path| aggregate.paths[path as usize].get();
         let open = |path, undetermined: u64| if has_retired { paths(path) } else { undetermined };
+        let Undetermined { one_way, no_reply, .. } = aggregate.undetermined;
+        let seen_both_ways = other_taps(aggregate).saturating_sub(one_way.get() + no_reply.get());
         Routes {
             asymmetric: paths(Path::Asymmetric),
             answered: paths(Path::Symmetric) + paths(Path::Asymmetric) + paths(Path::OneWay),
-            open_one_way: open(Path::OneWay, aggregate.undetermined.one_way.get()),
-            open_no_reply: open(Path::NoReply, aggregate.undetermined.no_reply.get()),
+            open_symmetric: open(Path::Symmetric, seen_both_ways.min(paths(Path::Symmetric))),
+            open_one_way: open(Path::OneWay, one_way.get()),
+            open_no_reply: open(Path::NoReply, no_reply.get()),
         }
     }
 
@@ -116,10 +155,12 @@ fn asymmetry(aggregate: &Aggregate, has_retired: bool) -> Cells {
 
 fn loss(aggregate: &Aggregate) -> Cells {
     let packets = aggregate.traffic.sum("packets").unwrap_or(0);
+    let comparable =
+        aggregate.traffic.sum("retransmissions").filter(|_| !aggregate.traffic.has_merged_frames());
     vec![
         ("packets", sum(aggregate, "packets")),
         ("retransmissions", sum(aggregate, "retransmissions")),
-        ("retransmitted_pct", percent(aggregate.traffic.sum("retransmissions"), packets)),
+        ("retransmitted_pct", percent(comparable, packets)),
         ("spurious", sum(aggregate, "spurious_retransmissions")),
         ("reordered", sum(aggregate, "reordered")),
         ("lost_before_tap", sum(aggregate, "lost_before_tap")),
@@ -142,10 +183,16 @@ fn rtt(aggregate: &Aggregate) -> Cells {
     ]
 }
 
+/// No term is below zero, although version 2 took attempts back in later minutes than their own.
+pub fn failed_handshakes(aggregate: &Aggregate) -> u64 {
+    let failed = Handshake::ALL.iter().filter(|handshake| handshake.is_attempt());
+    failed.map(|&handshake| aggregate.handshakes[handshake as usize].get()).sum()
+}
+
 fn handshakes(aggregate: &Aggregate) -> Cells {
     let ended = |handshake: Handshake| aggregate.handshakes[handshake as usize].get();
-    let attempts = aggregate.connections().saturating_sub(ended(Handshake::Midstream));
     let established = ended(Handshake::Complete) + ended(Handshake::Inferred);
+    let attempts = established + failed_handshakes(aggregate);
     let mut cells =
         vec![("attempts", count(attempts)), ("established_pct", percent(Some(established), attempts))];
     let certain = |handshake| {

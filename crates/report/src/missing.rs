@@ -4,14 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crosstap_export::TapHealth;
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{NameId, Scope, Summary};
+use crosstap_export::summary::{NameId, Summary};
+use crosstap_timing::{DEFAULT_COMMIT_INTERVAL_US, SECOND};
 
 use crate::Query;
 use crate::measures::Cells;
 use crate::text::Value;
 
-const SECOND_US: u64 = 1_000_000;
 /// How many taps a row or a note names. `report gaps` has them all.
 const TAPS_NAMED: usize = 10;
 const SPELLS_NOTED: usize = 3;
@@ -21,8 +22,8 @@ const SPELLS_NOTED: usize = 3;
 enum Cause {
     /// Its feed had a gap in each of these seconds.
     Gap,
-    /// A gap whose own time is not known made records of these minutes partial.
-    Partial,
+    /// It made records of these minutes partial in version 1, which did not note when a gap was.
+    Untimed,
     /// It was retired in each of these minutes.
     Retired,
 }
@@ -34,6 +35,11 @@ type Spell = (Cause, Range<u64>);
 pub struct MissingTaps {
     /// By name.
     taps: BTreeMap<String, Tap>,
+    /// Where the range ends, if it does.
+    end_us: Option<u64>,
+    latest_minute_us: u64,
+    /// How far the cluster had come at the leader's latest sample.
+    sampled_us: Option<u64>,
 }
 
 #[derive(Default)]
@@ -44,36 +50,45 @@ struct Tap {
 }
 
 impl MissingTaps {
-    /// Without the taps whose gaps lie in other minutes, unless the summaries are too old to tell.
+    pub fn before_minute(end: u64) -> MissingTaps {
+        MissingTaps { end_us: end.checked_mul(MINUTE_US), ..MissingTaps::default() }
+    }
+
     pub fn in_minute(minute: u64, summary: &Summary) -> MissingTaps {
         let mut missing = MissingTaps::default();
         missing.add(minute, summary);
-        if !summary.tables.aggregates(Scope::Tap).rows().iter().any(|(_, row)| row.has_version_1) {
-            missing.taps.values_mut().for_each(|tap| _ = tap.spells_us.remove(&Cause::Partial));
-        }
         missing
     }
 
     /// Minutes come in order.
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         let start_us = minute * MINUTE_US;
-        let mut has_gaps = false;
         for &((tap, _), absence) in summary.tables.absences.rows() {
             for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {
-                self.extend(summary, tap, Cause::Gap, start_us + second * SECOND_US, SECOND_US);
-                has_gaps = true;
+                self.extend(summary, tap, Cause::Gap, start_us + second * SECOND, SECOND);
+            }
+            if absence.has_untimed_gap {
+                self.extend(summary, tap, Cause::Untimed, start_us, MINUTE_US);
             }
             if absence.retired {
                 self.extend(summary, tap, Cause::Retired, start_us, MINUTE_US);
             }
         }
-        // The gap lies in another minute, or before the tap's first start, or the summaries are of version 1.
-        let taps = summary.tables.aggregates(Scope::Tap).rows();
-        if !has_gaps && taps.iter().any(|(_, aggregate)| aggregate.partial.get() > 0) {
-            for ((tap, _), _) in taps.iter().filter(|(_, aggregate)| aggregate.made_partial > 0) {
-                self.extend(summary, *tap, Cause::Partial, start_us, MINUTE_US);
-            }
-        }
+        let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
+        self.sampled_us = samples.map(|sample| sample.time_us).max().or(self.sampled_us);
+        self.latest_minute_us = start_us;
+    }
+
+    /// Whether a spell lasts as far as the range shows: to its end, or to where the cluster has come. A sample can
+    /// reach the sink before the commit that it follows, and without a recent one the run may have gone on unseen.
+    fn is_ongoing(&self, (cause, spell_us): &Spell) -> bool {
+        let is_present = |sampled_us| {
+            spell_us.start <= sampled_us + TapHealth::INTERVAL_US
+                && sampled_us <= spell_us.end + DEFAULT_COMMIT_INTERVAL_US
+                && self.latest_minute_us <= spell_us.end
+        };
+        *cause != Cause::Untimed
+            && (self.end_us == Some(spell_us.end) || self.sampled_us.is_some_and(is_present))
     }
 
     fn extend(&mut self, summary: &Summary, tap: NameId, cause: Cause, from_us: u64, length_us: u64) {
@@ -107,7 +122,7 @@ impl MissingTaps {
 
     /// The columns that every report's rows end with.
     pub fn cells(&self) -> Cells {
-        let (missing, retired) = (self.spells(&[Cause::Gap, Cause::Partial]), self.spells(&[Cause::Retired]));
+        let (missing, retired) = (self.spells(&[Cause::Gap, Cause::Untimed]), self.spells(&[Cause::Retired]));
         let times_us = || self.taps.values().filter_map(|tap| tap.spells_us.get(&Cause::Gap)).flatten();
         let names = |taps: &[(&str, _)]| {
             Value::List(taps.iter().take(TAPS_NAMED).map(|&(name, _)| name.to_owned()).collect())
@@ -128,30 +143,35 @@ impl MissingTaps {
         });
         let mut spells: Vec<_> = wanted
             .flat_map(|(name, tap)| {
-                let spells = tap.spells(&[Cause::Gap, Cause::Partial, Cause::Retired]);
-                spells.into_iter().map(move |(cause, spell_us)| (name, tap.site.as_deref(), cause, spell_us))
+                let spells = tap.spells(&[Cause::Gap, Cause::Untimed, Cause::Retired]);
+                spells.into_iter().map(move |spell| (name, tap.site.as_deref(), spell))
             })
             .collect();
-        spells.sort_by_key(|(.., spell_us)| spell_us.start);
-        spells.into_iter().map(|(name, site, cause, spell_us)| row(name, site, cause, spell_us)).collect()
+        spells.sort_by_key(|(.., (_, spell_us))| spell_us.start);
+        spells
+            .into_iter()
+            .map(|(name, site, spell)| row(name, site, self.is_ongoing(&spell), spell))
+            .collect()
     }
 
     pub fn blank_row() -> Cells {
-        row("", None, Cause::Gap, 0..0)
+        row("", None, false, (Cause::Gap, 0..0))
     }
 
     /// A sentence for each missing tap, and then one for each retired one if `with_retired`.
     pub fn notes(&self, with_retired: bool) -> Vec<String> {
-        let mut taps = self.spells(&[Cause::Gap, Cause::Partial]);
+        let mut taps = self.spells(&[Cause::Gap, Cause::Untimed]);
         taps.extend(self.spells(if with_retired { &[Cause::Retired] } else { &[] }));
         let note = |(name, spells): &(&str, Vec<Spell>)| {
-            let phrase = |(cause, spell_us): &Spell| {
-                let what = match cause {
-                    Cause::Gap => "missing from",
-                    Cause::Partial => "missing at some time around",
-                    Cause::Retired => "retired from",
-                };
-                format!("{what} {} to {}", time(spell_us.start).for_table(), time(spell_us.end).for_table())
+            let phrase = |spell @ (cause, spell_us): &Spell| {
+                let [from, to] = [spell_us.start, spell_us.end].map(|time_us| time(time_us).for_table());
+                match (cause, self.is_ongoing(spell)) {
+                    (Cause::Gap, true) => format!("missing since {from} and not back by {to}"),
+                    (Cause::Gap, false) => format!("missing from {from} to {to}"),
+                    (Cause::Untimed, _) => format!("missing at some time around {from} to {to}"),
+                    (Cause::Retired, true) => format!("retired since {from}"),
+                    (Cause::Retired, false) => format!("retired from {from} to {to}"),
+                }
             };
             let latest: Vec<_> =
                 spells[spells.len().saturating_sub(SPELLS_NOTED)..].iter().map(phrase).collect();
@@ -170,25 +190,17 @@ impl MissingTaps {
 }
 
 impl Tap {
-    /// Leaves out partial minutes beside a gap, which explains them.
     fn spells(&self, causes: &[Cause]) -> Vec<Spell> {
         let of = |cause| self.spells_us.get(&cause).into_iter().flatten();
-        let is_explained = |spell_us: &Range<u64>| {
-            spell_us.end - spell_us.start == MINUTE_US
-                && of(Cause::Gap).any(|gap_us| {
-                    gap_us.start < spell_us.end + MINUTE_US && spell_us.start < gap_us.end + MINUTE_US
-                })
-        };
         let mut spells: Vec<_> = (causes.iter())
             .flat_map(|&cause| of(cause).map(move |spell_us| (cause, spell_us.clone())))
-            .filter(|(cause, spell_us)| *cause != Cause::Partial || !is_explained(spell_us))
             .collect();
         spells.sort_by_key(|(_, spell_us)| spell_us.start);
         spells
     }
 }
 
-fn row(tap: &str, site: Option<&str>, cause: Cause, spell_us: Range<u64>) -> Cells {
+fn row(tap: &str, site: Option<&str>, is_ongoing: bool, (cause, spell_us): Spell) -> Cells {
     vec![
         ("tap", Value::Text(tap.to_owned())),
         ("site", site.map_or(Value::Null, |site| Value::Text(site.to_owned()))),
@@ -196,6 +208,7 @@ fn row(tap: &str, site: Option<&str>, cause: Cause, spell_us: Range<u64>) -> Cel
         ("from", time(spell_us.start)),
         ("to", time(spell_us.end)),
         ("exact", Value::Flag(cause == Cause::Gap)),
+        ("ongoing", Value::Flag(is_ongoing)),
     ]
 }
 

@@ -28,7 +28,9 @@ impl Doubts {
         let mut notes = missing.notes(kind == Kind::Asymmetry);
         let mut note = |holds: bool, text: &str| notes.extend(holds.then(|| text.to_owned()));
         let open = match kind {
-            _ if is_of_links => "Nothing is known of a link while one of its taps is missing.",
+            _ if is_of_links => {
+                "While one of its taps is missing, a link shows only the connections that stall on it."
+            }
             Kind::Asymmetry => {
                 "A direction that no tap saw may have crossed a missing one, so those connections are undetermined."
             }
@@ -44,7 +46,8 @@ impl Doubts {
         );
         note(
             self.has_left_out && kind != Kind::Taps,
-            "Traffic is left out where one of its own taps had a gap, or it is partial for another reason.",
+            "Traffic is left out where one of its own taps had a gap, or it is partial for another reason. Where that is \
+             over a tenth, the rest gives no rate or mean.",
         );
         let version_1 = match by {
             By::Server => "Some minutes have summaries of version 1, which hold no servers.",

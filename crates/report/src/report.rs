@@ -48,7 +48,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
         look_back(sink, query.time.minutes().start, &mut finder).await?;
     }
 
-    let (mut all, mut missing, mut doubts) = (Summary::default(), MissingTaps::default(), Doubts::default());
+    let (mut all, mut doubts) = (Summary::default(), Doubts::default());
+    let mut missing = MissingTaps::before_minute(query.time.minutes().end);
     let mut rows = Vec::new();
     let mut minutes = std::pin::pin!(load::each_minute(sink, query.time.minutes(), wanted));
     while let Some((minute, summary)) = minutes.try_next().await? {
@@ -129,7 +130,7 @@ impl MinuteRow {
         let missing = MissingTaps::in_minute(minute, view.summary);
         let view = View { has_retired: missing.has_retired(), ..view };
         let (has_traffic, measures) = if view.query.link.is_some() {
-            let link = view.links().next().map(|(_, link)| link);
+            let link = view.links().next();
             (link.is_some(), view.link_measures(link))
         } else {
             let aggregate = view.aggregates().next().map(|(_, aggregate)| aggregate);

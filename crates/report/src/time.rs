@@ -1,6 +1,6 @@
 //! Times as users type them.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use chrono::{DateTime, NaiveDateTime};
@@ -18,17 +18,17 @@ pub struct TimeRange {
 }
 
 impl TimeRange {
-    pub(crate) fn contains(&self, time_us: u64) -> bool {
-        self.from_us.is_none_or(|from_us| from_us <= time_us)
-            && self.to_us.is_none_or(|to_us| time_us < to_us)
+    pub(crate) fn overlaps(&self, times_us: RangeInclusive<u64>) -> bool {
+        self.from_us.is_none_or(|from_us| from_us <= *times_us.end())
+            && self.to_us.is_none_or(|to_us| *times_us.start() < to_us)
     }
 
-    pub(crate) fn is_backwards(&self) -> bool {
+    pub fn is_backwards(&self) -> bool {
         self.from_us.zip(self.to_us).is_some_and(|(from_us, to_us)| from_us >= to_us)
     }
 
     /// Every minute that the range touches.
-    pub(crate) fn minutes(&self) -> Range<u64> {
+    pub fn minutes(&self) -> Range<u64> {
         minute_of(self.from_us.unwrap_or(0))..self.to_us.map_or(u64::MAX, |to_us| to_us.div_ceil(MINUTE_US))
     }
 }

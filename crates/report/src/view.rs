@@ -8,7 +8,7 @@ use crosstap_export::summary::{
 };
 
 use crate::dead_links::DeadLink;
-use crate::measures::{Cells, later_measures, measures, weight};
+use crate::measures::{Cells, failed_handshakes, later_measures, measures, weight};
 use crate::text::Value;
 use crate::{By, Kind, Query, clocks, health};
 
@@ -113,7 +113,7 @@ impl<'a> View<'a> {
         let rank = |server: &Server| match self.kind {
             Kind::Rtt => server.aggregate.rtt_mean_us.get().unwrap_or(0),
             Kind::Loss => server.aggregate.traffic.sum("retransmissions").unwrap_or(0),
-            _ => server.amount(measure),
+            _ => failed_handshakes(&server.aggregate),
         };
         let table = &self.summary.tables.servers;
         let mut servers: Vec<_> = table.rows().iter().filter(|server| rank(server) > 0).collect();

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crosstap_export::{Exporter, FormatError, Labels, PrefixGroups, decode_records, seal};
 use crosstap_report::text::{Format, RecordPrinter};
-use crosstap_testkit::RecordMaker;
+use crosstap_testkit::{PushWhole, RecordMaker};
 
 const VERSION_1: &[u8] = include_bytes!(
     "../../cli/tests/formats/v1/cluster/records/connections/2026-01-01/00/00/n1-5bb685d854b93886-1-3.1m.parquet"
@@ -55,7 +55,7 @@ fn a_flipped_bit_in_any_byte_is_an_error() {
     (maker.unanswered, maker.with_data) = (0.5, 1.0);
     let mut exporter =
         Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
-    maker.take(20).for_each(|record| exporter.push(&record));
+    maker.take(20).for_each(|record| exporter.push_whole(&record));
     let file = seal("n1", vec![exporter.cut()]).remove(0).bytes;
     assert_eq!(print(file.to_vec()).unwrap().split(|&byte| byte == b'\n').count(), 22);
     for bit in (0..8 * file.len()).step_by(7) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_sink::{Sink, read_records};
-use crosstap_testkit::{RecordMaker, cpu_seconds};
+use crosstap_testkit::{PushWhole, RecordMaker, cpu_seconds};
 
 const WORKERS: usize = 8;
 /// One worker's share of a commit at full load, with 21 nodes.
@@ -60,7 +60,7 @@ fn commit(records: &[Record], labels: &Arc<Labels>) -> (f64, String) {
     for share in records.chunks(RECORDS_PER_CUT) {
         for block in share.chunks(BLOCK) {
             let cached = std::hint::black_box(block.to_vec());
-            timed(&mut || cached.iter().for_each(|record| exporter.push(record)));
+            timed(&mut || cached.iter().for_each(|record| exporter.push_whole(record)));
             peak_bytes = peak_bytes.max(exporter.memory_bytes());
         }
         timed(&mut || chunks.push(exporter.cut()));

@@ -27,7 +27,7 @@ impl Sink {
     }
 
     /// Reads little more of a record file than its footer.
-    pub(crate) async fn footer(&self, path: &str) -> Result<Footer, SinkError> {
+    pub async fn footer(&self, path: &str) -> Result<Footer, SinkError> {
         let mut wanted_bytes = 1 << 16;
         loop {
             let tail = self.get_tail(path, wanted_bytes).await?;

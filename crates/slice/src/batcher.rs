@@ -4,14 +4,19 @@
 //! microsecond, and any earlier part is quiet. A batch ends on the grid, except for the last of a feed, which ends just after
 //! its last packet. A batch is **lossy** if the tap may have missed packets anywhere in it. A packet stamped before its
 //! predecessor or before the open step is moved up to there and marked, so that it gives no RTT sample.
+//!
+//! An open step takes several times the memory of its slices. So one that outgrows its [`StepRoom`] is coded in parts.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
-use crosstap_packet::{Marks, Packet};
+use crosstap_packet::Packet;
 
-use crate::codec::{GROUP_PACKETS, StepEncoder};
-use crate::{Grid, MAX_STEP_US, Sharding};
+use crate::codec::SliceWriter;
+use crate::open_step::Fill;
+use crate::parts::Parts;
+use crate::{Cutter, Grid, MAX_STEP_US, OpenStep, Sharding};
 
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +51,26 @@ impl Batch {
     }
 }
 
+/// How much memory a step may take before it is coded.
+#[derive(Clone, Copy, Debug)]
+pub struct StepRoom {
+    /// Beyond this it is coded when its [window](crate::FOLD_WINDOW_US) ends, which changes no item.
+    pub enough_bytes: usize,
+    /// Beyond this it is coded at once, which also ends its stretches.
+    pub most_bytes: usize,
+}
+
+impl StepRoom {
+    /// A full tap's step fits. The rest is more than one core can add in a window, so only a recording reaches the most.
+    pub const DEFAULT: StepRoom = StepRoom { enough_bytes: 512 << 20, most_bytes: 1280 << 20 };
+
+    /// In proportion to the buffer that the batches go to.
+    pub fn beside(buffer_bytes: u64) -> StepRoom {
+        let enough_bytes = (buffer_bytes / 2).clamp(64 << 20, StepRoom::DEFAULT.enough_bytes as u64) as usize;
+        StepRoom { enough_bytes, ..StepRoom::DEFAULT }
+    }
+}
+
 /// Feed it with [`push`](Self::push) and [`advance`](Self::advance), end with [`finish`](Self::finish),
 /// and collect with [`poll_batch`](Self::poll_batch). The same calls always give the same bytes.
 pub struct Batcher {
@@ -54,13 +79,14 @@ pub struct Batcher {
     from_us: u64,
     /// Batches that start before this time are lossy.
     gap_until_us: u64,
-    /// One past the newest packet's time.
-    end_us: u64,
-    /// Its first `pending` packets wait to be encoded together.
-    group: Box<[Packet; GROUP_PACKETS]>,
-    pending: usize,
-    encoder: StepEncoder,
+    open: OpenStep,
+    enough_bytes: usize,
+    /// What has been coded of the open step.
+    parts: Parts,
+    writer: SliceWriter,
     sealed: VecDeque<Batch>,
+    /// The batch after those, while its slices are being written.
+    sealing: Option<(Batch, Parts)>,
 }
 
 impl Batcher {
@@ -68,60 +94,30 @@ impl Batcher {
     /// If `step_us` is zero or above [`MAX_STEP_US`].
     pub fn new(sharding: Sharding, step_us: u64) -> Batcher {
         assert!((1..=MAX_STEP_US).contains(&step_us), "a step of {step_us} us is out of range");
-        Batcher {
-            group: Box::new([Packet::default(); GROUP_PACKETS]),
-            pending: 0,
+        let mut batcher = Batcher {
             grid: Grid::new(step_us),
             from_us: 0,
             gap_until_us: 0,
-            end_us: 0,
-            encoder: StepEncoder::new(sharding),
+            open: OpenStep::new(sharding),
+            enough_bytes: usize::MAX,
+            parts: Parts::default(),
+            writer: SliceWriter::default(),
             sealed: VecDeque::new(),
-        }
+            sealing: None,
+        };
+        batcher.set_room(StepRoom::DEFAULT);
+        batcher
+    }
+
+    pub fn set_room(&mut self, room: StepRoom) {
+        (self.enough_bytes, self.open.most_bytes) = (room.enough_bytes, room.most_bytes);
     }
 
     /// Adds a packet, first sealing the steps before it. A packet stamped before its predecessor or
-    /// before the open step is moved up to there and marked [`Marks::RESTAMPED`].
+    /// before the open step is moved up to there and marked [`RESTAMPED`](crosstap_packet::Marks::RESTAMPED).
     #[inline]
     pub fn push(&mut self, packet: &Packet) {
-        *self.next_place() = *packet;
-        self.accept(packet.segment.time_us);
-    }
-
-    /// Where to put a packet for [`accept`](Self::accept).
-    #[inline]
-    pub(crate) fn next_place(&mut self) -> &mut Packet {
-        &mut self.group[self.pending % GROUP_PACKETS]
-    }
-
-    /// Takes the packet in the next place, which is stamped `time_us`.
-    #[inline(always)]
-    pub(crate) fn accept(&mut self, time_us: u64) {
-        let end_us = time_us.saturating_add(1);
-        if end_us >= self.end_us
-            && time_us.checked_sub(self.from_us).is_some_and(|us| us < self.grid.step_us())
-        {
-            self.end_us = end_us;
-        } else {
-            self.accept_late_or_in_later_step();
-        }
-        self.pending += 1;
-        if self.pending == GROUP_PACKETS {
-            self.encode_pending();
-        }
-    }
-
-    #[cold]
-    fn accept_late_or_in_later_step(&mut self) {
-        let mut packet = *self.next_place();
-        let segment = &mut packet.segment;
-        let earliest_us = self.end_us.saturating_sub(1).max(self.from_us);
-        if segment.time_us < earliest_us {
-            (segment.time_us, segment.marks) = (earliest_us, segment.marks | Marks::RESTAMPED);
-        }
-        self.advance(segment.time_us);
-        self.end_us = segment.time_us.saturating_add(1);
-        *self.next_place() = packet;
+        self.push_parsed(&packet.into(), packet.segment.time_us);
     }
 
     /// Promises that no packet before `time_us` will come, and seals up to the grid line at or below it.
@@ -130,7 +126,7 @@ impl Batcher {
         if line_us <= self.from_us {
             return;
         }
-        if self.end_us > self.from_us {
+        if self.open.end_us() > self.from_us {
             self.seal(self.from_us + self.grid.step_us());
         }
         // The quiet stretch is lossy only as far as the gap reaches.
@@ -150,29 +146,111 @@ impl Batcher {
     /// Seals the last batch and returns the end of the feed: the end of that batch, or zero if there
     /// never was one. Nothing may be pushed afterwards.
     pub fn finish(&mut self) -> u64 {
-        if self.gap_until_us > self.end_us.max(self.from_us) {
+        if self.gap_until_us > self.open.end_us().max(self.from_us) {
             // A loss after the last packet has to be reported too.
             self.advance(self.grid.ceil(self.gap_until_us));
-        } else if self.end_us > self.from_us {
-            self.seal(self.end_us);
+        } else if self.open.end_us() > self.from_us {
+            self.seal(self.open.end_us());
         }
         self.from_us
     }
 
     #[inline]
     pub fn poll_batch(&mut self) -> Option<Batch> {
+        self.poll_batch_within(usize::MAX)
+    }
+
+    /// The same, but it writes only about so many items, and then leaves the rest of a batch for the next call. A large
+    /// batch takes longer to write than a capture can wait.
+    #[inline]
+    pub fn poll_batch_within(&mut self, items: usize) -> Option<Batch> {
+        if self.sealing.is_some() || self.open.folder.has_closed_step() {
+            self.write_slices(items);
+        }
         self.sealed.pop_front()
     }
 
-    fn encode_pending(&mut self) {
-        self.encoder.add(&self.group[..std::mem::take(&mut self.pending)], self.from_us);
+    /// Says that packets may be missing from any batch that is over, and has not been collected.
+    pub fn doubt_uncollected(&mut self) {
+        let sealing = self.sealing.iter_mut().map(|(batch, _)| batch);
+        self.sealed.iter_mut().chain(sealing).for_each(|batch| batch.lossy = true);
+    }
+
+    /// Takes out the latest parts of the open step until the others fit in `room_bytes`. Its batch is then lossy.
+    pub fn shed_parts(&mut self, room_bytes: u64) -> Vec<Batch> {
+        let (mut shed, Range { start: from_us, end: to_us }) = (Vec::new(), self.grid.step_at(self.from_us));
+        while self.parts.bytes() > room_bytes {
+            self.write_slices(usize::MAX);
+            self.declare_gap(0);
+            shed.extend(self.parts.0.pop().map(|part| Batch {
+                from_us,
+                to_us,
+                lossy: true,
+                slices: part.into(),
+            }));
+        }
+        shed
+    }
+
+    fn close_part(&mut self) {
+        self.write_slices(usize::MAX);
+        self.open.close();
+        self.parts.0.push(VecDeque::new());
     }
 
     fn seal(&mut self, to_us: u64) {
-        self.encode_pending();
-        let slices = self.encoder.seal();
+        self.close_part();
         let lossy = self.gap_until_us > self.from_us;
-        self.sealed.push_back(Batch { from_us: self.from_us, to_us, lossy, slices });
+        let batch = Batch { from_us: self.from_us, to_us, lossy, slices: Vec::new() };
+        self.sealing = Some((batch, std::mem::take(&mut self.parts)));
         self.from_us = to_us;
+    }
+
+    #[inline(never)]
+    fn write_slices(&mut self, items: usize) {
+        let (start_us, parts) = match &mut self.sealing {
+            Some((batch, parts)) => (batch.from_us, parts),
+            None => (self.from_us, &mut self.parts),
+        };
+        let mut items = self.open.folder.seal_closed(items, |shard, runs| {
+            let (bytes, packets) = self.writer.write(runs.iter(), start_us);
+            parts.0.last_mut().expect("a closed step has a part").push_back(Slice { shard, packets, bytes });
+        });
+        while items > 0
+            && let Some((batch, parts)) = &mut self.sealing
+        {
+            match parts.join_next(self.grid.step_at(start_us), &mut self.writer) {
+                Some((slice, joined)) => {
+                    batch.slices.push(slice);
+                    items = items.saturating_sub(joined);
+                }
+                None => self.sealed.extend(self.sealing.take().map(|(batch, _)| batch)),
+            }
+        }
+    }
+}
+
+impl Cutter for Batcher {
+    #[inline(always)]
+    fn open_step(&mut self) -> &mut OpenStep {
+        &mut self.open
+    }
+
+    fn earliest_us(&self) -> u64 {
+        self.from_us
+    }
+
+    fn enter_window(&mut self, time_us: u64) -> Range<u64> {
+        self.advance(time_us);
+        if self.open.size().bytes() >= self.enough_bytes {
+            self.close_part();
+        }
+        self.grid.step_at(time_us)
+    }
+
+    #[cold]
+    fn add_gap(&mut self, gap_us: Range<u64>) {
+        self.advance(gap_us.start);
+        self.declare_gap(gap_us.end);
     }
 }

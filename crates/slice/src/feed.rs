@@ -1,11 +1,15 @@
 //! From frames to packets and batches, with every frame accounted for.
 
 use std::num::NonZeroU16;
+use std::ops::Range;
 
-use crosstap_packet::{Frame, Marks, Packet, Parser, SkipCounts};
+use crosstap_packet::{Frame, Marks, Parsed, Parser, Skip, SkipCounts, parse_plain};
+use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batcher, Sharding};
+use crate::darkness::Darkness;
+use crate::open_step::Fill;
+use crate::{Batcher, Cutter, Sharding};
 
 /// What became of a tap's frames.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,62 +33,235 @@ impl ParseCounters {
     }
 }
 
-/// Parses one tap's frames and counts what became of them.
+/// Parses one tap's frames, counts what became of them, and finds the gaps that they show.
 #[derive(Default)]
-pub struct Intake {
+struct Intake {
     parser: Parser,
-    pub counters: ParseCounters,
+    counters: ParseCounters,
+    gap_us: Option<Range<u64>>,
 }
 
 impl Intake {
-    /// Parses the frame into `packet`, or counts it as skipped and returns false. `restamped` says that
-    /// the frame's time is a stand-in. Pass the place where the packet is to stay: copying a packet
-    /// that has just been parsed stalls the CPU for as long as the parsing took.
+    /// Pass the place where the packet is to stay: copying a packet that has just been parsed stalls the CPU for as
+    /// long as the parsing took.
     #[inline(always)]
-    pub fn admit(&mut self, frame: &Frame, restamped: bool, packet: &mut Packet) -> bool {
-        if let Err(skip) = self.parser.parse_into(frame, packet) {
+    fn parse(&mut self, frame: &Frame, restamped: bool, packet: &mut Parsed) -> bool {
+        if let Err(skip) = self.parser.walk_into(frame, packet) {
             self.counters.skipped.add(skip);
+            if skip == Skip::Truncated {
+                // It may be a segment of any connection.
+                self.gap_us = Some(frame.time_us..frame.time_us.saturating_add(1));
+            }
             return false;
         }
         self.counters.packets += 1;
         if restamped {
             self.counters.restamped += 1;
-            packet.segment.marks = packet.segment.marks | Marks::RESTAMPED;
+            packet.brief.add_marks(Marks::RESTAMPED);
         }
         true
     }
+
+    #[inline(always)]
+    fn add_darkness(&mut self, dark_us: Option<Range<u64>>) {
+        if let Some(dark_us) = dark_us {
+            self.gap_us = Some(dark_us.start..self.gap_us.take().map_or(dark_us.end, |gap_us| gap_us.end));
+        }
+    }
+
+    /// The gap that the last frame has shown. It begins no earlier than the packet before that frame.
+    #[inline(always)]
+    fn take_gap(&mut self) -> Option<Range<u64>> {
+        self.gap_us.take()
+    }
 }
 
-/// Turns one tap's frames into batches. Push frames here; advance, finish and poll on `batcher`.
-pub struct Feed {
+/// Turns one tap's frames into batches, and watches for darkness. Push frames and advance here; finish and poll on
+/// `batcher`.
+pub struct Feed<C = Batcher> {
     intake: Intake,
-    pub batcher: Batcher,
+    darkness: Darkness,
+    pub batcher: C,
 }
 
 impl Feed {
     pub fn new(sharding: Sharding, step_us: u64) -> Feed {
-        Feed { intake: Intake::default(), batcher: Batcher::new(sharding, step_us) }
+        Feed::with(Batcher::new(sharding, step_us))
+    }
+
+    /// Says that every frame before `now_us` has been pushed. The batches stop short of a silence that may
+    /// yet turn out to be darkness. Returns whether the tap is dark.
+    pub fn advance(&mut self, now_us: u64) -> bool {
+        let (watermark_us, dark_us) = self.darkness.at(now_us, self.batcher.open_step().folder.activity());
+        dark_us.iter().for_each(|dark_us| self.batcher.add_gap(dark_us.clone()));
+        self.batcher.advance(watermark_us);
+        dark_us.is_some()
+    }
+}
+
+impl<C: Cutter> Feed<C> {
+    pub fn with(batcher: C) -> Feed<C> {
+        Feed { intake: Intake::default(), darkness: Darkness::new(), batcher }
     }
 
     /// `restamped` says that the frame's time is a stand-in.
     #[inline(always)]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
-        if self.intake.admit(frame, restamped, self.batcher.next_place()) {
-            self.batcher.accept(frame.time_us);
+        if restamped {
+            self.push_other(*frame, true, &mut |_, _| ())
+        } else {
+            self.push_all(std::iter::once(*frame))
+        }
+    }
+
+    /// Takes frames that have their true times.
+    #[inline(always)]
+    pub fn push_all<'f>(&mut self, frames: impl Iterator<Item = Frame<'f>>) {
+        self.push_all_showing(frames, |_, _| ());
+    }
+
+    /// The same, and it shows `each` every packet with its frame's time.
+    #[inline(always)]
+    pub fn push_all_showing<'f>(
+        &mut self,
+        frames: impl Iterator<Item = Frame<'f>>,
+        each: impl FnMut(&Parsed, u64),
+    ) {
+        dispatch!(self.batcher.open_step().folder.level, simd => self.push_with(simd, frames, each));
+    }
+
+    /// Plain frames that come in order, in the open window and after no silence, go through a loop that keeps all it
+    /// needs in registers.
+    #[inline(always)]
+    fn push_with<'f, S: Simd>(
+        &mut self,
+        simd: S,
+        mut frames: impl Iterator<Item = Frame<'f>>,
+        mut each: impl FnMut(&Parsed, u64),
+    ) {
+        loop {
+            let (open_us, origin_us, places) = self.batcher.open_step().free_places();
+            let routine = self.darkness.routine().filter(|&(last_us, _)| last_us >= open_us.start);
+            let (mut last_us, pause_us, end_us) =
+                routine.map_or((0, 0, 0), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
+            let (first_us, mut free) = (last_us, places.iter_mut());
+            let mut place = free.next();
+            let interruption = loop {
+                let Some(out) = &mut place else { break None };
+                let Some(frame) = frames.next() else { break Some(None) };
+                let is_routine = frame.time_us.wrapping_sub(last_us) <= pause_us && frame.time_us < end_us;
+                let time = frame.time_us.wrapping_sub(origin_us) as u32;
+                match if is_routine { parse_plain(simd, &frame, time, out) } else { None } {
+                    Some(Ok(())) => place = free.next(),
+                    Some(Err(skip)) => self.intake.counters.skipped.add(skip),
+                    None => {
+                        std::hint::cold_path();
+                        break Some(Some(frame));
+                    }
+                }
+                last_us = frame.time_us;
+            };
+            let left = free.len() + usize::from(place.is_some());
+            let taken = places.len() - left;
+            if last_us > first_us {
+                self.darkness.pass_frames(last_us);
+            }
+            for packet in &places[..taken] {
+                each(packet, origin_us.wrapping_add(packet.brief.time.into()));
+            }
+            if let Some(last) = places[..taken].last() {
+                let last_us = origin_us.wrapping_add(last.brief.time.into());
+                self.intake.counters.packets += taken as u64;
+                self.batcher.open_step().accept_many(taken, last_us);
+            }
+            match interruption {
+                Some(Some(frame)) => self.push_other(frame, false, &mut each),
+                Some(None) => return,
+                None => {}
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn push_other(
+        &mut self,
+        Frame { time_us, link_type, wire_len, data }: Frame,
+        restamped: bool,
+        each: &mut impl FnMut(&Parsed, u64),
+    ) {
+        self.push_fields(time_us, link_type, wire_len, data, restamped, each);
+    }
+
+    #[inline(never)]
+    fn push_fields(
+        &mut self,
+        time_us: u64,
+        link_type: u16,
+        wire_len: u32,
+        data: &[u8],
+        restamped: bool,
+        each: &mut impl FnMut(&Parsed, u64),
+    ) {
+        if !self.darkness.pass_frame(time_us) {
+            if let Some(packet) = self.parse_slowly(time_us, link_type, wire_len, data, restamped) {
+                each(&packet, time_us);
+                self.batcher.push_parsed(&packet, time_us);
+            }
+        } else if self.intake.parse(
+            &Frame { time_us, link_type, wire_len, data },
+            restamped,
+            self.batcher.next_place(),
+        ) {
+            each(self.batcher.next_place(), time_us);
+            self.batcher.accept(time_us);
+        } else {
+            self.declare_shown_gap();
         }
     }
 
     /// Takes a frame that offload has merged, and counts each of its segments as a frame of its own.
-    #[inline(never)]
     pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
-        let mut merged = Packet::default();
-        if self.intake.admit(frame, restamped, &mut merged) {
-            for (packet, index) in merged.split(segment_len).zip(0..) {
-                self.intake.counters.packets += u64::from(index > 0);
-                self.intake.counters.restamped += u64::from(index > 0 && restamped);
-                self.batcher.push(&packet);
-            }
+        let &Frame { time_us, link_type, wire_len, data } = frame;
+        let Some(parsed) = self.parse_slowly(time_us, link_type, wire_len, data, restamped) else { return };
+        for (packet, index) in parsed.packet(time_us).split(segment_len).zip(0..) {
+            self.intake.counters.packets += u64::from(index > 0);
+            self.intake.counters.restamped += u64::from(index > 0 && restamped);
+            let place = self.batcher.next_place();
+            place.flow = parsed.flow;
+            place.set_segment(&packet.segment);
+            self.batcher.accept(time_us);
         }
+    }
+
+    /// Passing the fields one by one lets the caller keep the frame in registers.
+    #[inline(never)]
+    fn parse_slowly(
+        &mut self,
+        time_us: u64,
+        link_type: u16,
+        wire_len: u32,
+        data: &[u8],
+        restamped: bool,
+    ) -> Option<Parsed> {
+        let mut parsed = Parsed::default();
+        let is_packet =
+            self.intake.parse(&Frame { time_us, link_type, wire_len, data }, restamped, &mut parsed);
+        if !self.darkness.pass_frame(time_us) {
+            let dark_us =
+                self.darkness.handle_frame(time_us, is_packet, self.batcher.open_step().folder.activity());
+            self.intake.add_darkness(dark_us);
+        }
+        self.declare_shown_gap();
+        is_packet.then_some(parsed)
+    }
+
+    #[inline(always)]
+    fn declare_shown_gap(&mut self) {
+        self.intake.take_gap().into_iter().for_each(|gap_us| self.batcher.add_gap(gap_us));
+    }
+
+    pub fn counters_mut(&mut self) -> &mut ParseCounters {
+        &mut self.intake.counters
     }
 
     pub fn counters(&self) -> &ParseCounters {

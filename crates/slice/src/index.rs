@@ -1,95 +1,146 @@
-//! Numbers keys in the order in which they first appear.
+//! Finds a run's number by the hash of its key.
 
-use std::hash::{BuildHasher, Hasher};
-use std::hint::select_unpredictable;
+use crosstap_packet::prefetch_far;
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x8};
 
-use crosstap_packet::{KeyWords, prefetch};
-use foldhash::fast::RandomState;
+const SLOTS: usize = 8;
+/// The table grows when its buckets hold this many on average.
+const LOAD: usize = 4;
+const MIN_BUCKETS: usize = 4;
 
-const MIN_SLOTS: usize = 64;
-
-/// An open-addressed table of run numbers, at most half full, whose slots can be fetched ahead.
-/// Its hash is seeded at random against keys chosen to collide; no slice depends on it.
+/// An open-addressed table, kept small because the cache must hold it. A slot has a run's number in as many low
+/// bits as the table's size needs, and the hash's other bits above them. An empty slot is zero.
 pub struct RunIndex {
-    seed: RandomState,
-    slots: Vec<Slot>,
-    len: usize,
+    buckets: Vec<Bucket>,
 }
 
-/// Empty if `hash` is zero.
+/// Half a cache line, which fills from the front.
 #[derive(Clone, Copy, Default)]
-struct Slot {
-    hash: u32,
-    run: u32,
-}
+#[repr(C, align(32))]
+struct Bucket([u32; SLOTS]);
 
 impl Default for RunIndex {
     fn default() -> RunIndex {
-        RunIndex { seed: RandomState::default(), slots: vec![Slot::default(); MIN_SLOTS], len: 0 }
+        RunIndex { buckets: vec![Bucket::default(); MIN_BUCKETS] }
     }
 }
 
 impl RunIndex {
+    /// Sets the top bit of a hash, so that no empty slot has its tag.
+    #[inline(always)]
+    pub fn usable(hash: u32) -> u32 {
+        hash | 1 << 31
+    }
+
     /// Empties the table, and sizes it for `expected` runs.
     pub fn reset(&mut self, expected: usize) {
-        let slots = (2 * expected).next_power_of_two().max(MIN_SLOTS);
-        self.slots.clear();
-        self.slots.shrink_to(4 * slots);
-        self.slots.resize(slots, Slot::default());
-        self.len = 0;
+        let buckets = (expected / LOAD + 1).next_power_of_two().max(MIN_BUCKETS);
+        assert!(buckets * SLOTS < 1 << 31, "a step has too many connections");
+        self.buckets.clear();
+        self.buckets.shrink_to(4 * buckets);
+        self.buckets.resize(buckets, Bucket::default());
     }
 
-    /// Also starts fetching the key's first slot.
+    /// Whether it must be [`reset`](Self::reset) and filled again before it takes more than `len` runs.
     #[inline(always)]
-    pub fn hash(&self, key: &KeyWords) -> u32 {
-        let mut hasher = self.seed.build_hasher();
-        key.numbers().into_iter().for_each(|word| hasher.write_u64(word));
-        let hash = hasher.finish() as u32 | 1 << 31;
-        prefetch(self.slots.as_ptr().wrapping_add(hash as usize & (self.slots.len() - 1)));
-        hash
+    pub(crate) fn is_full(&self, len: usize) -> bool {
+        len >= self.buckets.len() * LOAD
     }
 
-    /// The run that probably has this hash, or else the next run number.
     #[inline(always)]
-    pub fn guess(&self, hash: u32) -> u32 {
-        let mask = self.slots.len() - 1;
-        let [first, second] = [0, 1].map(|probe| self.slots[(hash as usize + probe) & mask]);
-        let second = select_unpredictable(second.hash == hash, second.run, self.len as u32);
-        select_unpredictable(first.hash == hash, first.run, second)
+    pub(crate) fn reader(&self) -> Reader<'_> {
+        assert!(!self.buckets.is_empty());
+        Reader { buckets: &self.buckets, numbers: (self.buckets.len() * SLOTS - 1) as u32 }
     }
 
-    /// The first run with this hash that `matches`. If there is none, the next run number is entered.
+    /// The first run with this hash that `matches`. If there is none, `new` is entered, which must be below the number
+    /// that the table was sized for.
     #[inline(always)]
-    pub fn find_or_add(&mut self, hash: u32, matches: impl Fn(usize) -> bool) -> usize {
-        let mask = self.slots.len() - 1;
-        let mut at = hash as usize & mask;
+    pub fn find_or_add(&mut self, hash: u32, new: usize, matches: impl Fn(usize) -> bool) -> usize {
+        let matches = |run| matches(run as usize);
+        dispatch!(Level::baseline(), simd => self.find_or_add_with(simd, hash, new as u32, matches)) as usize
+    }
+
+    #[inline(always)]
+    pub(crate) fn find_or_add_with<S: Simd>(
+        &mut self,
+        simd: S,
+        hash: u32,
+        new: u32,
+        matches: impl Fn(u32) -> bool,
+    ) -> u32 {
+        self.find(simd, hash, matches).unwrap_or_else(|(bucket, slot)| {
+            self.buckets[bucket].0[slot] = self.reader().tag(hash) | new;
+            new
+        })
+    }
+
+    /// The first run with this hash that `matches`, or else the bucket and the slot for it.
+    #[inline(always)]
+    pub(crate) fn find<S: Simd>(
+        &self,
+        simd: S,
+        hash: u32,
+        matches: impl Fn(u32) -> bool,
+    ) -> Result<u32, (usize, usize)> {
+        let mut at = hash as usize;
         loop {
-            let slot = &mut self.slots[at];
-            if slot.hash == hash && matches(slot.run as usize) {
-                return slot.run as usize;
-            }
-            if slot.hash == 0 {
-                *slot = Slot { hash, run: self.len as u32 };
-                self.len += 1;
-                if self.len > mask.div_ceil(2) {
-                    self.grow();
+            at &= self.buckets.len() - 1;
+            let (reader, Bucket(slots)) = (self.reader(), &self.buckets[at]);
+            let (tag, mut candidates) = (reader.tag(hash), reader.candidates(simd, slots, hash));
+            while candidates != 0 {
+                let number = slots[candidates.trailing_zeros() as usize % SLOTS] ^ tag;
+                if matches(number) {
+                    return Ok(number);
                 }
-                return self.len - 1;
+                candidates &= candidates - 1;
             }
-            at = (at + 1) & mask;
+            let free = u32x8::load_array_ref(simd, slots).simd_eq(0).to_bitmask().trailing_zeros();
+            if free < SLOTS as u32 {
+                return Err((at, free as usize));
+            }
+            at += 1;
         }
     }
+}
 
-    #[cold]
-    fn grow(&mut self) {
-        let mask = 2 * self.slots.len() - 1;
-        let old = std::mem::replace(&mut self.slots, vec![Slot::default(); mask + 1]);
-        for slot in old.into_iter().filter(|slot| slot.hash != 0) {
-            let mut at = slot.hash as usize & mask;
-            while self.slots[at].hash != 0 {
-                at = (at + 1) & mask;
-            }
-            self.slots[at] = slot;
-        }
+/// Keeps the table's bounds in registers for a loop.
+pub(crate) struct Reader<'a> {
+    buckets: &'a [Bucket],
+    /// The bits of a slot that hold a number.
+    numbers: u32,
+}
+
+impl Reader<'_> {
+    /// Starts fetching the hash's bucket.
+    #[inline(always)]
+    pub fn fetch(&self, hash: u32) {
+        prefetch_far(self.bucket(hash));
+    }
+
+    /// The run that probably has this hash, if one does. Otherwise the first, which stays in the cache.
+    #[inline(always)]
+    pub fn guess<S: Simd>(&self, simd: S, hash: u32) -> u32 {
+        let slots = self.bucket(hash);
+        let number =
+            slots[self.candidates(simd, slots, hash).trailing_zeros() as usize % SLOTS] ^ self.tag(hash);
+        std::hint::select_unpredictable(number <= self.numbers, number, 0)
+    }
+
+    #[inline(always)]
+    fn bucket(&self, hash: u32) -> &[u32; SLOTS] {
+        &self.buckets[hash as usize & (self.buckets.len() - 1)].0
+    }
+
+    #[inline(always)]
+    fn tag(&self, hash: u32) -> u32 {
+        hash & !self.numbers
+    }
+
+    /// A bit for each slot with the hash's tag.
+    #[inline(always)]
+    fn candidates<S: Simd>(&self, simd: S, slots: &[u32; SLOTS], hash: u32) -> u32 {
+        (u32x8::load_array_ref(simd, slots) ^ hash).simd_le(self.numbers).to_bitmask() as u32
     }
 }

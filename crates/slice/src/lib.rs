@@ -6,16 +6,26 @@
 
 mod batcher;
 mod codec;
+mod darkness;
 mod feed;
+mod fold;
 mod grid;
 mod index;
+mod open_step;
+mod parts;
 mod sharding;
 mod spool;
+mod step;
 
-pub use batcher::{Batch, Batcher, Slice};
-pub use codec::{Encoder, MAX_STEP_US, Run, Runs, Segments, SliceError, check, runs};
-pub use feed::{Feed, Intake, ParseCounters};
+pub use batcher::{Batch, Batcher, Slice, StepRoom};
+pub use codec::{
+    Encoder, MAX_STEP_US, Run, RunPlace, Runs, Segments, SliceError, SliceWriter, Source, check, runs,
+};
+pub use feed::{Feed, ParseCounters};
+pub use fold::{FOLD_WINDOW_US, fold};
 pub use grid::Grid;
 pub use index::RunIndex;
+pub use open_step::{Cutter, OpenStep};
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};
+pub use step::{ClosedStep, SortedRuns, StepFolder, StepSize};

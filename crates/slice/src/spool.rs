@@ -1,12 +1,14 @@
 //! The spool: a file of batches that a tap could not deliver.
 //!
-//! Version 1 has these parts. Integers are little-endian, and checksums are CRC-32.
+//! Version 2 has these parts. Integers are little-endian, and checksums are CRC-32.
 //!
 //! | part | content (bytes) |
 //! |---|---|
 //! | file head | `XTAPSPOL` (8), version (1), step in µs (8), checksum of these (4) |
 //! | entry head | from and to in µs (8 each), lossy (1), body length (8), body checksum (4), checksum of these (4) |
 //! | entry body | for each slice: shard (2), length (4), the slice |
+//!
+//! Version 1 differs only in the version of its slices, which the reader converts.
 //!
 //! Entries may be in any order and may share an interval. An entry that lacks some of its batch's slices is written as lossy.
 //! A file that ends inside an entry yields all the entries before it, and then an error.
@@ -15,10 +17,11 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::{Batch, MAX_STEP_US, Slice, SliceError, check};
+use crate::codec::version_1;
+use crate::{Batch, Encoder, MAX_STEP_US, Slice, SliceError, check};
 
 const MAGIC: &[u8; 8] = b"XTAPSPOL";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Magic, version, step and checksum.
 const FILE_HEAD_BYTES: usize = 8 + 1 + 8 + 4;
 /// Interval, lossy, the body's length and checksum, and the head's own checksum.
@@ -28,7 +31,7 @@ const ENTRY_HEAD_BYTES: usize = 8 + 8 + 1 + 8 + 4 + 4;
 pub enum SpoolError {
     #[error("not a spool file")]
     Foreign,
-    #[error("the spool has format version {0}, and this release reads only version {VERSION}")]
+    #[error("the spool has format version {0}, and this release reads only versions 1 to {VERSION}")]
     Version(u8),
     #[error("the spool is truncated in the entry at byte {0}")]
     Truncated(u64),
@@ -123,7 +126,7 @@ impl<R: Read + Seek> SpoolReader<R> {
         let mut head = Vec::new();
         input.by_ref().take(FILE_HEAD_BYTES as u64).read_to_end(&mut head)?;
         match head.strip_prefix(MAGIC).ok_or(SpoolError::Foreign)?.first() {
-            Some(&version) if version != VERSION => return Err(SpoolError::Version(version)),
+            Some(&version) if !(1..=VERSION).contains(&version) => return Err(SpoolError::Version(version)),
             _ if head.len() < FILE_HEAD_BYTES => return Err(SpoolError::Truncated(0)),
             _ => {}
         }
@@ -181,7 +184,13 @@ impl<R: Read + Seek> SpoolReader<R> {
         while !body.is_empty() {
             let shard = body.try_get_u16_le().map_err(|_| damaged())?;
             let len = body.try_get_u32_le().map_err(|_| damaged())? as usize;
-            let bytes = (len <= body.len()).then(|| body.split_to(len)).ok_or_else(damaged)?;
+            let mut bytes = (len <= body.len()).then(|| body.split_to(len)).ok_or_else(damaged)?;
+            if bytes.first() == Some(&version_1::VERSION) {
+                let mut packets = version_1::packets(&bytes, self.step_us - 1)?;
+                // Nothing in that version keeps a key from having two runs.
+                packets.sort_by_key(|packet| packet.segment.time_us);
+                bytes = Bytes::copy_from_slice(Encoder::default().encode(&packets, 0));
+            }
             slices.push(Slice { shard, packets: check(&bytes)?, bytes });
         }
         Ok(Batch { from_us: entry.from_us, to_us: entry.to_us, lossy: entry.lossy, slices })

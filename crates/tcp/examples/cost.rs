@@ -11,14 +11,14 @@ use crosstap_traffic::{Block, Profile, Traffic};
 
 const RULES: Rules =
     Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+const STEP_US: u64 = 2_000_000;
 const REPEATS: usize = 7;
 
 type Sightings = Vec<(TapId, Segment)>;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let profile = std::env::args()
-        .nth(1)
-        .unwrap_or("carrier,seed=5,pps=300k,established=0,duration=15s,reuse=0%".into());
+    let profile =
+        std::env::args().nth(1).unwrap_or("full,seed=5,scale=0.0002,taps=14,duration=40s,reuse=0%".into());
     let flows = generate(&profile.parse()?);
     let (compact, full): (Vec<_>, Vec<_>) =
         flows.iter().partition(|(_, sightings)| half_open(sightings).is_some());
@@ -35,9 +35,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             taps.contains(&(record.c2s.taps.len().max(1) + record.s2c.taps.len().max(1)))
         });
         let chosen: Vec<_> = chosen.map(|((_, sightings), _)| sightings).collect();
-        let count = chosen.iter().map(|sightings| sightings.len()).sum();
-        time(&format!("observe_fitting, {name}"), count, || {
-            chosen.iter().for_each(|all| drop(black_box(connection(all))))
+        let packets = chosen.iter().flat_map(|all| &all[1..]).map(|(_, item)| item.packets() as usize).sum();
+        let items = in_step_order(&chosen);
+        let sightings: Vec<_> = items.iter().map(|(_, _, tap, item)| (*tap, item)).collect();
+        let runs: Vec<_> =
+            items.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).map(|run| (run[0].1, run.len())).collect();
+        time(&format!("a packet, {name}, in {} items", items.len()), packets, || {
+            let open = |all: &&Sightings| Connection::open(all[0].0, &all[0].1, &RULES);
+            let (mut states, mut rest) = (Vec::from_iter(chosen.iter().map(open)), &sightings[..]);
+            for &(flow, len) in &runs {
+                let mut run = rest.split_off(..len).expect("the runs divide the items");
+                while !run.is_empty() {
+                    run = run.get(states[flow].observe_fitting(run, &RULES) + 1..).unwrap_or_default();
+                }
+            }
+            black_box(states);
         });
     }
     let count = compact.iter().map(|(_, sightings)| sightings.len()).sum();
@@ -73,15 +85,27 @@ fn generate(profile: &Profile) -> Vec<(FlowKey, Sightings)> {
     for index in 0..profile.taps() {
         let (mut tap, mut block, mut parser, mut more) =
             (traffic.tap(index), Block::default(), Parser::default(), true);
+        let mut packets = Vec::new();
         while more {
             more = tap.fill(&mut block);
-            for packet in block.frames().filter_map(|frame| parser.parse(&frame).ok()) {
-                flows.entry(packet.key).or_default().push((index as TapId, packet.segment));
-            }
+            packets.extend(block.frames().filter_map(|frame| parser.parse(&frame).ok()));
+        }
+        for item in crosstap_slice::fold(packets) {
+            flows.entry(item.key).or_default().push((index as TapId, item.segment));
         }
     }
     flows.values_mut().for_each(|sightings| sightings.sort_by_key(|(_, segment)| segment.time_us));
     flows.into_iter().collect()
+}
+
+/// Each flow's items but the first, with their step and flow, in the order in which a node takes them.
+fn in_step_order(flows: &[&Sightings]) -> Vec<(u64, usize, TapId, Segment)> {
+    let mut items = Vec::new();
+    for (flow, all) in flows.iter().enumerate() {
+        items.extend(all[1..].iter().map(|&(tap, item)| (item.time_us / STEP_US, flow, tap, item)));
+    }
+    items.sort_by_key(|&(step, ..)| step);
+    items
 }
 
 fn half_open(sightings: &Sightings) -> Option<HalfOpen> {

@@ -1,13 +1,18 @@
 //! The next segment or acknowledgement of a flowing stream, which is what nearly every packet is.
 //!
-//! This is a fast path through [`FullState::observe`]: it does the same, or else changes nothing.
+//! This is a fast path through [`FullState::observe`]: it does the same, or else changes nothing. A *milestone* is such
+//! a segment that also has something to note: a vantage's first after the handshake, a FIN, or a break in the IP IDs.
+//! They are most of a short connection. They take the same steps and a few more, compiled apart so that the others
+//! do not pay.
 
-use crosstap_packet::{Marks, Segment, Side, TapId};
+use crosstap_packet::{Flags, Marks, Segment, TapId};
 
 use crate::connection::{FullState, HalfConnection, PairMut, SeenFlags, is_ordinary};
 use crate::dedup::same_tap::Fingerprint;
-use crate::seq::{MAX_JUMP, SegmentExt, SeqNumber};
+use crate::fit::timestamps::first_echo;
+use crate::seq::{MAX_JUMP, SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Data, Observation, Stream};
+use crate::stretch::Stretch;
 use crate::{Rules, Sighting};
 
 impl FullState {
@@ -33,95 +38,186 @@ impl FullState {
 
     #[inline(never)]
     pub fn fast_path(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
-        let (mut rest, lag_us) = (sightings, rules.lag_us());
-        // Each side's latest segment, if its fingerprint has yet to be taken. Most fingerprints are never
-        // needed.
-        let (mut low, mut high) = (None, None);
-        while let [(tap, segment), later @ ..] = rest
-            // With a copy of the code for each side, every field is at a fixed place.
-            && match segment.sender {
-                Side::Low => self.pair_mut(Side::Low).take(*tap, segment, &mut low, lag_us, rules),
-                Side::High => self.pair_mut(Side::High).take(*tap, segment, &mut high, lag_us, rules),
+        for (taken, &(tap, segment)) in sightings.iter().enumerate() {
+            if !self.pair_mut(segment.sender).take(tap, segment, rules) {
+                return taken;
             }
-        {
-            rest = later;
+            self.last_us = self.last_us.max(segment.last_us());
         }
-        for (sender, unhashed) in self.halves.iter_mut().zip([low, high]) {
-            sender.fingerprint = unhashed.map_or(sender.fingerprint, Fingerprint::of);
+        sightings.len()
+    }
+
+    /// Takes in a segment if it is a milestone, which fits without being asked unless it comes too late.
+    #[inline(never)]
+    pub fn observe_milestone(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        let first_us = ShortTime::of(self.first_us);
+        let is_taken = self.pair_mut(segment.sender).take_milestone(tap, segment, first_us, rules);
+        if is_taken {
+            self.last_us = self.last_us.max(segment.last_us());
         }
-        let taken = sightings.len() - rest.len();
-        if let Some((_, last)) = sightings[..taken].last() {
-            self.last_us = self.last_us.max(last.time_us);
-        }
-        taken
+        is_taken
+    }
+
+    /// Takes in the SYN that opens the connection, or the first answer to it, as all of `taps` show it at once.
+    #[inline(always)]
+    pub fn observe_first_syn(&mut self, mut taps: impl Iterator<Item = TapId>, syn: &Segment, rules: &Rules) {
+        let Some(tap) = taps.next() else { return };
+        self.last_us = self.last_us.max(syn.time_us);
+        let mut pair = self.pair_mut(syn.sender);
+        let ack = Ack::of(syn, None);
+        pair.sender.open_with(tap, syn);
+        pair.sender.seen |= SeenFlags::SENT_FIRST.only_if(ack == Ack::None);
+        pair.time(
+            syn,
+            Observation { timed: true, data: Data::InOrder, ack, ..Observation::default() },
+            0,
+            rules,
+        );
+        taps.for_each(|tap| pair.sender.add_copy_of_first_syn(tap));
     }
 }
 
 impl PairMut<'_> {
     #[inline(always)]
-    fn take<'a>(
-        &mut self,
-        tap: TapId,
-        segment: &'a Segment,
-        unhashed: &mut Option<&'a Segment>,
-        lag_us: u32,
-        rules: &Rules,
-    ) -> bool {
+    fn take(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        if !self.sender.allows_fast_path(segment) || self.sender.may_overtake(self.peer) {
+            return false;
+        }
         let sender = &mut *self.sender;
-        if !sender.allows_fast_path(segment) {
-            return false;
-        }
-        let silence_us = segment.short_time() - sender.last_us;
-        if sender.vantages.is_some() {
-            let Some(acked) = sender.try_observe_in_series(tap, segment, lag_us) else { return false };
-            sender.count_sighting(segment);
-            if sender.is_timed_by(tap, segment) {
-                self.time_ordinary(segment, acked, silence_us, rules);
+        let silence_us = segment.short_time().since(sender.last_us);
+        let acked = if sender.vantages.is_some() {
+            let Some(acked) = sender.try_observe_in_series::<false>(tap, segment, rules) else {
+                return false;
+            };
+            acked
+        } else {
+            if !sender.is_timed_by(tap, segment) || sender.skips_ip_ids(segment) {
+                return false;
             }
-            return true;
-        }
-        if !sender.is_timed_by(tap, segment) || sender.skips_ip_ids(segment) {
-            return false;
-        }
-        let repeats_fingerprint =
-            || Fingerprint::of(segment) == unhashed.map_or(sender.fingerprint, Fingerprint::of);
-        let Some(acked) = newly_acked(segment, &sender.stream, sender.ack, repeats_fingerprint) else {
-            return false;
+            let Some(acked) = newly_acked(segment, &sender.stream, Some(sender.ack), sender.fingerprint)
+            else {
+                return false;
+            };
+            sender.carry_on_alone(segment);
+            acked
         };
-        (sender.stream.next, sender.ack) = (segment.seq() + segment.len, segment.ack());
-        (*unhashed, sender.fingerprint.ip_id) = (Some(segment), segment.ip_id);
-        sender.note_times(segment);
-        sender.count_sighting(segment);
-        self.time_ordinary(segment, acked, silence_us, rules);
+        sender.count_sightings(segment.packets(), segment.all_bytes());
+        if sender.is_timed_by(tap, segment) {
+            self.time_ordinary(segment, acked, silence_us, rules);
+        }
+        true
+    }
+
+    #[inline(always)]
+    fn take_milestone(&mut self, tap: TapId, segment: &Segment, first_us: ShortTime, rules: &Rules) -> bool {
+        if !self.sender.allows_milestone(segment, self.peer) || self.sender.may_overtake(self.peer) {
+            return false;
+        }
+        let handshake_us = self.handshake_rtt_us(segment, first_us);
+        let echo = first_echo(segment, self.sender, self.peer);
+        let sender = &mut *self.sender;
+        let silence_us = segment.short_time().since(sender.last_us);
+        let acked = if sender.vantages.is_some() {
+            let Some(acked) = sender.try_observe_in_series::<true>(tap, segment, rules) else { return false };
+            acked
+        } else {
+            let acked = newly_acked(segment, &sender.stream, sender.highest_ack(), sender.fingerprint);
+            let is_alone = tap == sender.tap && [0, segment.ttl].contains(&sender.ttl);
+            let Some(acked) = acked.filter(|_| is_alone) else { return false };
+            if sender.skips_ip_ids(segment) {
+                if sender.may_repeat_lost_tail(segment, silence_us, self.rtt.estimate()) {
+                    return false;
+                }
+                sender.check_ip_id(&segment.split().0, silence_us, self.rtt.estimate());
+            }
+            sender.carry_on_alone(segment);
+            acked
+        };
+        if (sender.tap, sender.ttl) == (tap, 0) {
+            sender.ttl = segment.ttl;
+        }
+        if !sender.has(SeenFlags::ACK) {
+            (sender.first_ack, sender.seen) = (segment.ack(), sender.seen | SeenFlags::ACK);
+        }
+        sender.count_sightings(segment.packets(), segment.all_bytes());
+        sender.note_plain_flags(segment);
+        self.peer.ts_val = echo.unwrap_or(self.peer.ts_val);
+        if sender.is_timed_by(tap, segment) {
+            if let Some(handshake_us) = handshake_us {
+                self.rtt.note_handshake(handshake_us, sender.has(SeenFlags::SYN));
+            }
+            self.time_ordinary(segment, acked, silence_us, rules);
+        }
         true
     }
 
     #[inline(always)]
     fn time_ordinary(&mut self, segment: &Segment, acked: u32, silence_us: u32, rules: &Rules) {
-        let data = if segment.len > 0 { Data::InOrder } else { Data::None };
-        let ack = match (acked, segment.len) {
+        let data = if segment.span() > 0 { Data::InOrder } else { Data::None };
+        let ack = |acked| match (acked, segment.span()) {
             (1.., _) => Ack::Advances,
             (0, 0) => Ack::Duplicate,
             _ => Ack::None,
         };
-        self.time(segment, Observation { timed: true, data, ack, moved: false }, silence_us, rules);
+        let observed = Observation { timed: true, data, ack: ack(acked), ..Observation::default() };
+        let stats = self.rtt.stats;
+        self.time(segment, observed, silence_us, rules);
+        if segment.folded > 0 {
+            self.rtt.weigh(stats, segment);
+            self.time_followers(
+                &segment.split().1,
+                Observation { ack: ack(segment.followers_acked()), ..observed },
+                rules,
+            );
+        }
     }
 }
 
+/// With any of these, only the general path will do.
+const UNSETTLED: SeenFlags = SeenFlags::RIVAL_ISNS.union(SeenFlags::RESET).union(SeenFlags::TIMING_PARALLEL);
+
 impl HalfConnection {
+    #[inline(always)]
+    fn carry_on_alone(&mut self, segment: &Segment) {
+        self.check_ip_ids_of_followers(segment);
+        self.carry_on(segment, Fingerprint::of_last(segment));
+    }
+
+    /// Moves on past a stretch that is no copy.
+    #[inline(always)]
+    pub fn carry_on(&mut self, segment: &Segment, fingerprint: Fingerprint) {
+        let last = segment.last();
+        (self.stream.next, self.ack) = (segment.all_end(), last.ack());
+        self.note_latest(&last, fingerprint);
+    }
+
     /// Whether the handshake is over, and the segment says nothing but its numbers.
     #[inline(always)]
     fn allows_fast_path(&self, segment: &Segment) -> bool {
-        let unsettled = SeenFlags::RIVAL_ISNS | SeenFlags::RESET | SeenFlags::TIMING_PARALLEL;
         let is_settled =
-            |rare: SeenFlags| self.seen & (SeenFlags::PLAIN_ACK | unsettled | rare) == SeenFlags::PLAIN_ACK;
-        let passes_fin = || self.has(SeenFlags::FIN) && segment.end().is_after(self.stream.next);
+            |rare: SeenFlags| self.seen & (SeenFlags::PLAIN_ACK | UNSETTLED | rare) == SeenFlags::PLAIN_ACK;
         is_ordinary(segment)
-            && !segment.marks.any(Marks::DSACK | Marks::RESTAMPED)
-            && segment.window != 0
+            && is_unremarkable(segment)
             && !self.is_first_to_follow_syn(segment)
             && (is_settled(SeenFlags::FIN | SeenFlags::DOUBTED_COPY)
-                || (is_settled(SeenFlags::empty()) && !passes_fin() && !self.awaits_late_copy()))
+                || (is_settled(SeenFlags::empty()) && !self.passes_fin(segment) && !self.awaits_late_copy()))
+    }
+
+    /// Whether a segment says no more than a FIN, and acknowledges what `peer` has lately sent, if that is known.
+    #[inline(always)]
+    fn allows_milestone(&self, segment: &Segment, peer: &HalfConnection) -> bool {
+        let rare = UNSETTLED | SeenFlags::DOUBTED_COPY | SeenFlags::OUTLIER_FIN;
+        segment.flags.0 & (Flags::SYN | Flags::RST | Flags::ACK).0 == Flags::ACK.0
+            && is_unremarkable(segment)
+            && self.seen & (SeenFlags::POSITION | rare) == SeenFlags::POSITION
+            && self.sightings > 0
+            && !self.passes_fin(segment)
+            && (!peer.has(SeenFlags::POSITION) || peer.has_lately_sent(segment.ack()))
+    }
+
+    #[inline(always)]
+    fn passes_fin(&self, segment: &Segment) -> bool {
+        self.has(SeenFlags::FIN) && segment.all_end().is_after(self.stream.next)
     }
 
     #[inline(always)]
@@ -130,18 +226,23 @@ impl HalfConnection {
     }
 }
 
-/// How far an ordinary segment moves `ack` on, if it continues `stream`, and neither falls behind `ack` nor
-/// repeats the packet before it.
+#[inline(always)]
+fn is_unremarkable(segment: &Segment) -> bool {
+    !segment.marks.any(Marks::DSACK | Marks::RESTAMPED) && segment.window != 0
+}
+
+/// How far a segment moves `ack` on, if it continues `stream`, and neither falls behind `ack` nor repeats the packet
+/// before it. A first acknowledgement moves it by one.
 #[inline(always)]
 pub fn newly_acked(
     segment: &Segment,
     stream: &Stream,
-    ack: SeqNumber,
-    repeats_fingerprint: impl FnOnce() -> bool,
+    ack: Option<SeqNumber>,
+    latest: Fingerprint,
 ) -> Option<u32> {
-    let acked = segment.ack() - ack;
-    let is_next = stream.simply_continues(segment.seq(), segment.len)
+    let acked = ack.map_or(1, |ack| segment.ack() - ack);
+    let is_next = stream.simply_continues(segment.seq(), segment.all_end() - segment.seq())
         && acked <= MAX_JUMP
-        && (acked | segment.len != 0 || !repeats_fingerprint());
+        && (acked | segment.span() != 0 || Fingerprint::of_head(segment) != latest);
     is_next.then_some(acked)
 }

@@ -5,15 +5,16 @@
 //! | module | question |
 //! |---|---|
 //! | `fit` | Does it belong to this connection, or to another one on the same ports? Is that in doubt? |
-//! | `fast_path` | Does it simply continue its stream, as nearly all do? Then the rest is skipped. |
-//! | `half_open` | Is it part of a handshake without data, which 36 bytes can hold? |
+//! | `fast_path` | Does it simply continue or end its stream, as nearly all do? Then the rest is skipped. |
+//! | `half_open` | Is it part of a handshake without data, which 40 bytes can hold? |
 //! | `middlebox` | Has a proxy or firewall shifted its numbers? Does it show that a reset was ignored? |
 //! | `dedup` | Is it a copy of a packet that was already counted, at this tap or another? |
 //! | `sequence` | Is it new, retransmitted or reordered? |
 //! | `rtt` | Does it time a round trip? |
 //!
 //! `connection` holds the state that they share, calls them, and makes the record. `stored` encodes that
-//! state, `dormant` keeps a little of it through a silence, and `seq` has the numbers that wrap.
+//! state, `dormant` keeps a little of it through a silence, `stretch` unpacks what taps have folded, and `seq` has the
+//! numbers that wrap.
 //!
 //! # Words
 //!
@@ -38,20 +39,26 @@ mod rtt;
 mod seq;
 mod sequence;
 mod stored;
+mod stretch;
 
 pub use connection::{Connection, is_refusal};
 use crosstap_packet::{Segment, TapId};
 pub use dedup::vantages::BookedDirection;
-pub use dormant::{MAX_RETRY_SILENCE_US, Pieces, Recount, is_retry_due, may_go_on};
+pub use dormant::{
+    Attempt, MAX_BACK_OFF_US, MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, Pieces, is_retry_due, may_retry_late,
+};
 pub use fit::{Fit, Siblings};
-pub use half_open::HalfOpen;
+pub use half_open::{HalfOpen, SingleSyn};
+pub use stored::flat::FlatState;
 
 /// A segment, and the tap that saw it.
 pub type Sighting<'a> = (TapId, &'a Segment);
 
 /// The version of what [`Connection::encode`] and [`HalfOpen::encode`] write. Whoever stores those bytes
 /// stores this number with them, and gives it to the decoders, which read every version from 1 on.
-pub const STATE_VERSION: u8 = 2;
+pub const STATE_VERSION: u8 = 3;
+/// From this version on, a [`Connection`] is stored as a [`FlatState`].
+pub const FIRST_FLAT_VERSION: u8 = 3;
 
 /// The longest that a packet takes from one tap to the next.
 const MAX_TAP_DISTANCE_US: u64 = 100_000;

@@ -5,7 +5,7 @@
 
 use std::ops::{Add, Sub};
 
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::{Flags, Followers, Segment};
 
 /// The farthest that one segment is believed to move a sequence or acknowledgement number on its own.
 pub const MAX_JUMP: u32 = 1 << 24;
@@ -118,6 +118,18 @@ impl ShortTime {
     #[inline(always)]
     pub fn of(time_us: u64) -> ShortTime {
         ShortTime(time_us as u32)
+    }
+
+    /// Stands for the time of something that has not happened yet. Zero would lie in the near future now and then.
+    #[inline(always)]
+    pub fn long_before(self) -> ShortTime {
+        self - (1 << 31)
+    }
+
+    /// The time since a packet. It is zero for a follower, which can be known before its time.
+    #[inline(always)]
+    pub fn since(self, earlier: ShortTime) -> u32 {
+        if earlier - self <= Followers::MAX_SPAN_US { 0 } else { self - earlier }
     }
 }
 

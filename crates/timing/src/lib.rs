@@ -111,11 +111,11 @@ pub const STALL_US: u64 = 5 * SECOND;
 pub const PROBATION_US: u64 = 3 * SECOND;
 pub const STALLED_PROBATION_US: u64 = 30 * SECOND;
 /// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
-/// node has gone down, only silence gets another one fenced, and no shards move to even the load.
+/// node has gone down, only silence gets another one fenced.
 pub const COOL_DOWN_US: u64 = 10 * SECOND;
 /// How far a node's commits may trail the rest, beyond the commit interval.
 pub const TRAIL_US: u64 = 1500 * MILLISECOND;
-/// How often a trailing node sheds shards, and how often it gets one back.
+/// How often a trailing node sheds shards, and how often it gets some back.
 pub const SHED_US: u64 = 2 * SECOND;
 pub const RECOVER_US: u64 = 20 * SECOND;
 
@@ -145,6 +145,12 @@ const _: () = {
 
 // Taps
 
+/// A node commits as soon as it has analysed a batch, so one as long as the commit interval takes no more of the
+/// deadline than a short one.
+pub const DEFAULT_BATCH_US: u64 = 2 * SECOND;
+/// A tap whose watermark stands still counts as stopped from its last heartbeat, or from this long after its last
+/// batch if that is earlier.
+pub const RUN_ON_US: u64 = 1250 * MILLISECOND;
 /// A tap that a node has not heard for this long is silent.
 pub const SILENT_US: u64 = 3 * HEARTBEAT_US;
 /// A running agent has a link to a node again within this time of the way being clear.
@@ -154,16 +160,23 @@ pub const PROMPT_CLOSE_US: u64 = 3 * SECOND;
 /// By how much `max-lag` must exceed `batch`. A healthy tap's watermark is a batch old when it moves, and
 /// nodes learn of that with a heartbeat and judge it with their next report.
 pub const MAX_LAG_MARGIN_US: u64 = 2 * HEARTBEAT_US;
-pub const DEFAULT_MAX_LAG_US: u64 = 30 * SECOND;
+/// The wait ends before the packets come due that a moved shard lacks because its last owner had not committed them.
+pub const DEFAULT_MAX_LAG_US: u64 = DEFAULT_IDLE_TIMEOUT_US + BUSY_DUE_AFTER_US - DEFAULT_COMMIT_INTERVAL_US;
 /// By how much a tap's default buffer outlasts `max-lag`.
 pub const BUFFER_MARGIN_US: u64 = 20 * SECOND;
-/// How often an agent's idle link looks for a heartbeat to send.
+/// How long after a heartbeat is due an agent's idle link sends it at the latest.
 pub const TRANSMIT_POLL_US: u64 = 100 * MILLISECOND;
 /// How long an agent that has stopped waits for its acks, and then stays to send its final counts.
 pub const FINAL_ACK_WAIT_US: u64 = 15 * SECOND;
 pub const LAST_HEARTBEAT_US: u64 = 400 * MILLISECOND;
 
 const _: () = {
+    assert!(DEFAULT_BATCH_US <= DEFAULT_COMMIT_INTERVAL_US, "or answers are rarer than the relations assume");
+    assert!(DEFAULT_BATCH_US - RUN_ON_US + HEARTBEAT_US <= SECOND, "`max-lag` is kept to within a second");
+    assert!(
+        DEFAULT_MAX_LAG_US + RUN_ON_US + 2 * HEARTBEAT_US < DEFAULT_IDLE_TIMEOUT_US + BUSY_DUE_AFTER_US,
+        "a wait ends before a busy connection looks silent only because of it"
+    );
     assert!(SILENT_US > 2 * (HEARTBEAT_US + TRANSMIT_POLL_US), "one late heartbeat is not silence");
     assert!(FINAL_ACK_WAIT_US > FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US, "a failover must fit in it");
     assert!(LAST_HEARTBEAT_US > HEARTBEAT_US + TRANSMIT_POLL_US, "one more heartbeat must leave");
@@ -193,7 +206,51 @@ const FAILOVER_US: u64 = 3 * ELECTION_MAX_US + DEFAULT_FAILURE_TIMEOUT_US;
 const _: () = {
     assert!(DEFAULT_IDLE_TIMEOUT_US + EXPORT_ALLOWANCE_US == 30 * SECOND, "the promised deadline");
     assert!(
+        DEFAULT_IDLE_TIMEOUT_US.is_multiple_of(DEFAULT_BATCH_US)
+            && BOOKING_PERIOD_US.is_multiple_of(DEFAULT_BATCH_US),
+        "or records and bookings wait for the rest of a batch"
+    );
+    assert!(
         RECONNECT_US + FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US < EXPORT_ALLOWANCE_US,
         "records are on time although an agent dies, and then the leader in the middle of a commit"
     );
+};
+
+// Exporting early, while a tap is waited for
+
+/// A node looks for records that are due this often, and as soon as this much capture time has come due.
+pub const EARLY_EXPORT_INTERVAL_US: u64 = SECOND;
+/// How long a commit should take while a node catches up.
+pub const CATCH_UP_COMMIT_US: u64 = SECOND;
+/// For how long after a wait a node that is still catching up keeps the shards that are to move.
+pub const CATCH_UP_US: u64 = 20 * SECOND;
+/// From when a record is due until it has to be in the sink.
+pub const EXPORT_LEAD_US: u64 = 5 * SECOND;
+/// How long after its idle timeout a record is due, and is exported as it stands.
+pub const DUE_AFTER_US: u64 = EXPORT_ALLOWANCE_US - EXPORT_LEAD_US;
+/// The same for a connection that was busy when its shard came to a stand, and may only look silent.
+pub const BUSY_DUE_AFTER_US: u64 = DUE_AFTER_US + SECOND;
+/// A tap whose next batch is this much overdue is named as the reason for early records. The deadline has room for a
+/// shorter wait.
+pub const LONG_WAIT_US: u64 = RECONNECT_US + SILENT_US + HEARTBEAT_US;
+
+const _: () = {
+    assert!(
+        LONG_WAIT_US + EARLY_EXPORT_INTERVAL_US + DEFAULT_COMMIT_INTERVAL_US <= DUE_AFTER_US,
+        "a wait is known before a record is due, even in a shard that stands at its last commit"
+    );
+    assert!(
+        2 * HEARTBEAT_US + 2 * CATCH_UP_COMMIT_US + 2 * SECOND < EXPORT_LEAD_US,
+        "a node notes a watermark, ends the commit in flight and makes another, and an upload may take 2 s"
+    );
+    assert!(
+        2 * HEARTBEAT_US + FAILOVER_US + 500 * MILLISECOND < EXPORT_LEAD_US,
+        "if the leader dies just as its records are due, their next owner has time for a small commit"
+    );
+    assert!(4 * SECOND + 2 * HEARTBEAT_US < DUE_AFTER_US, "a stall of 4 s marks nothing");
+    assert!(
+        FAILOVER_US + DEFAULT_COMMIT_INTERVAL_US < DUE_AFTER_US,
+        "after a site is cut off, its shards run elsewhere before their records are due"
+    );
+    assert!(20 * SECOND + RECONNECT_US + SECOND <= DEFAULT_MAX_LAG_US, "a site cut of 20 s costs no packet");
 };

@@ -28,6 +28,8 @@ pub struct Truth {
     pub min_rtt_us: Option<u32>,
     /// The kernel's smoothed RTT, averaged over the time with data in flight. Only long uploads have it.
     pub mean_rtt_us: Option<u32>,
+    /// The longest round trip that the packets show. Only the gate works it out.
+    pub max_rtt_us: Option<u32>,
     /// Client to server, then back.
     pub ways: [Way; 2],
 }
@@ -48,6 +50,8 @@ pub struct Counts<T> {
     pub packets: T,
     pub bytes: T,
     pub retransmissions: T,
+    /// Its truth is the retransmissions less the losses.
+    pub spurious: T,
     pub reordered: T,
     pub unclassified: T,
     pub gap_bytes: T,
@@ -57,8 +61,8 @@ pub struct Counts<T> {
     pub zero_windows: T,
 }
 
-/// One column, summed over connections and directions. A null counts as zero, but a null `reordered` or
-/// `lost_after_tap` is left out.
+/// One column, summed over connections and directions. A null counts as zero, but a null `reordered`,
+/// `spurious_retransmissions` or `lost_after_tap` is left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Measure {
     pub truth: u64,
@@ -83,6 +87,10 @@ pub struct Score {
     pub rtt_close: usize,
     /// `rtt_mean_us`, of the connections that have a truth for it.
     pub mean_rtt_us: Measure,
+    /// Established connections whose `rtt_mean_us` is that close to its truth or, without one, to the kernel's minimum.
+    pub mean_rtt_close: usize,
+    /// `rtt_max_us`, of the connections that have a reference for it.
+    pub max_rtt_us: Measure,
 }
 
 impl Scenario {
@@ -130,6 +138,14 @@ impl Scenario {
             if let Some(kernel) = truth.mean_rtt_us {
                 score.mean_rtt_us.add(kernel.into(), record.rtt_mean_us.unwrap_or(0).into());
             }
+            if let Some(peak_us) = truth.max_rtt_us {
+                score.max_rtt_us.add(peak_us.into(), record.rtt_max_us.unwrap_or(0).into());
+            }
+            if let (Some(reported), Some(kernel)) =
+                (record.rtt_mean_us, truth.mean_rtt_us.or(truth.min_rtt_us))
+            {
+                score.mean_rtt_close += usize::from(truth.established && is_close(reported, kernel));
+            }
             for (way, direction) in truth.ways.iter().zip([&record.c2s, &record.s2c]) {
                 let names =
                     direction.taps.iter().map(|&tap| records.tap_name(tap).trim_start_matches("tap-").into());
@@ -137,8 +153,9 @@ impl Scenario {
                 // Where the record says that it cannot know, it is neither right nor wrong.
                 let lost_after = direction.lost_after_tap.map_or(0, |_| way.counts.lost_after);
                 let reordered = direction.reordered.map_or(0, |_| way.counts.reordered);
+                let spurious = direction.spurious_retransmissions.map_or(0, |_| way.counts.spurious);
                 score.null_reordered += usize::from(!way.taps.is_empty() && direction.reordered.is_none());
-                let pairs = Counts { lost_after, reordered, ..way.counts }
+                let pairs = Counts { lost_after, reordered, spurious, ..way.counts }
                     .each()
                     .into_iter()
                     .zip(Counts::of(direction).each());
@@ -171,6 +188,7 @@ impl Truth {
             established: row.get::<String>("handshake")? == "established",
             min_rtt_us: row.optional("c2s_min_rtt_us")?,
             mean_rtt_us: if row.has("c2s_mean_rtt_us") { row.optional("c2s_mean_rtt_us")? } else { None },
+            max_rtt_us: None,
             ways: [Way::parse(row, "c2s")?, Way::parse(row, "s2c")?],
         })
     }
@@ -188,6 +206,7 @@ impl Way {
             bytes: count("tap_bytes")?,
             retransmissions: count("tap_retrans")?,
             reordered: count("reordered_before_tap_seq")?,
+            spurious: 0,
             unclassified: 0,
             gap_bytes: count("tap_missing_bytes")?,
             lost_before: count("dropped_before_tap_seq")?,
@@ -195,21 +214,22 @@ impl Way {
             lost_after: count("dropped_after_tap_seq")?,
             zero_windows: count("zero_windows")?,
         };
-        Ok(Way { taps, counts })
+        Ok(Way { taps, counts: counts.with_spurious_of(counts.retransmissions) })
     }
 }
 
 impl<T: Copy> Counts<T> {
     /// In the order of the fields.
-    pub fn each(&self) -> [T; 10] {
+    pub fn each(&self) -> [T; 11] {
         { *self }.each_mut().map(|count| *count)
     }
 
-    fn each_mut(&mut self) -> [&mut T; 10] {
+    fn each_mut(&mut self) -> [&mut T; 11] {
         let Counts {
             packets,
             bytes,
             retransmissions,
+            spurious,
             reordered,
             unclassified,
             gap_bytes,
@@ -222,6 +242,7 @@ impl<T: Copy> Counts<T> {
             packets,
             bytes,
             retransmissions,
+            spurious,
             reordered,
             unclassified,
             gap_bytes,
@@ -234,12 +255,19 @@ impl<T: Copy> Counts<T> {
 }
 
 impl Counts<u64> {
+    /// Each loss needs one retransmission. The other `retransmissions` were spurious.
+    pub(crate) fn with_spurious_of(self, retransmissions: u64) -> Counts<u64> {
+        let lost = self.lost_before + self.lost_between + self.lost_after;
+        Counts { spurious: retransmissions.saturating_sub(lost), ..self }
+    }
+
     fn of(direction: &Direction) -> Counts<u64> {
         let wide = |count: Option<u32>| u64::from(count.unwrap_or(0));
         Counts {
             packets: direction.packets,
             bytes: direction.bytes,
             retransmissions: wide(direction.retransmissions),
+            spurious: wide(direction.spurious_retransmissions),
             reordered: wide(direction.reordered),
             unclassified: wide(direction.unclassified),
             gap_bytes: direction.gap_bytes.unwrap_or(0),
@@ -280,7 +308,9 @@ impl Score {
         self.null_reordered += other.null_reordered;
         self.established += other.established;
         self.rtt_close += other.rtt_close;
+        self.mean_rtt_close += other.mean_rtt_close;
         self.mean_rtt_us.merge(other.mean_rtt_us);
+        self.max_rtt_us.merge(other.max_rtt_us);
         for (sum, measure) in self.counts.each_mut().into_iter().zip(other.counts.each()) {
             sum.merge(measure);
         }

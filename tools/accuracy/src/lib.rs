@@ -4,7 +4,10 @@
 //! and for a cluster.
 
 mod feeds;
+pub mod gate;
+mod generated;
 pub mod lab;
+mod peaks;
 pub mod peers;
 pub mod public;
 mod records;

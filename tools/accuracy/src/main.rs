@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use crosstap_accuracy::lab::{self, Measure, Scenario, Score};
 use crosstap_accuracy::public::{self, FlowTotals};
 use crosstap_accuracy::variants::{Change, Variant};
-use crosstap_accuracy::{Records, peers};
+use crosstap_accuracy::{Records, gate, peers};
 
 const OFFSETS_MS: [i64; 7] = [0, -2, 2, -25, 25, -250, 250];
 
@@ -32,6 +32,20 @@ enum Command {
         #[arg(long)]
         each: bool,
     },
+    /// What folding costs: each column's error without and with it, on altered captures and generated traffic
+    Gate {
+        /// More folders like --captures
+        more: Vec<PathBuf>,
+        /// Only the cases whose names contain this
+        #[arg(long, default_value = "")]
+        only: String,
+        /// The seed of the generated traffic
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Compare with the scores in this file, such as an earlier commit's. Those that it lacks are added
+        #[arg(long, value_name = "FILE")]
+        baseline: Option<PathBuf>,
+    },
     /// The public captures beside tshark's classification
     Public,
     /// Check what a cluster or `analyze` exported for a scenario's captures, with --idle-timeout 60s
@@ -54,6 +68,17 @@ fn main() -> Result<()> {
             Ok(())
         }
         Command::Variants { each } => variants(&Scenario::all(&folder("lab")?)?, *each),
+        Command::Gate { more, only, seed, baseline } => {
+            let mut scenarios = Scenario::all(&folder("lab")?)?;
+            for captures in more {
+                scenarios.extend(Scenario::all(&captures.join("lab"))?);
+            }
+            let rows = gate::run(scenarios, only, *seed, baseline.as_deref())?;
+            print_header("case", &[&["items a packet"], &gate::COLUMNS[..]].concat());
+            rows.iter().for_each(|row| println!("{row}"));
+            ensure!(rows.iter().all(gate::Row::passes), "the cells in bold fail the gate");
+            Ok(())
+        }
         Command::Public => public(&folder("public")?),
         Command::Check { scenario, sink } => {
             let scenario = Scenario::load(scenario)?;
@@ -124,11 +149,12 @@ fn join(cells: &[impl ToString]) -> String {
     cells.iter().map(ToString::to_string).collect::<Vec<_>>().join(" | ")
 }
 
-const COLUMNS: [&str; 15] = [
+const COLUMNS: [&str; 16] = [
     "whole connections",
     "packets",
     "bytes",
     "retransmissions",
+    "spurious",
     "reordered",
     "unclassified",
     "gap bytes",

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
 use crosstap_export::{Labels, PrefixGroups};
-use crosstap_inputs::{Inputs, Options};
+use crosstap_inputs::{Grouped, Inputs, Options};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_sink::{Sink, read_records};
@@ -14,7 +14,16 @@ use crosstap_sink::{Sink, read_records};
 const MAX_SKEW_US: u64 = 250_000;
 
 pub(crate) fn open_files(files: &[impl AsRef<OsStr>]) -> Result<Inputs> {
-    crosstap_inputs::open(files, Options { max_skew_us: MAX_SKEW_US, threads: 1 })
+    Ok(group(files)?.align())
+}
+
+fn rules(idle_timeout: Duration) -> Rules {
+    let idle_timeout_us = idle_timeout.as_micros() as u64;
+    Rules { idle_timeout_us, resume_window_us: 600_000_000, max_skew_us: MAX_SKEW_US }
+}
+
+fn group(files: &[impl AsRef<OsStr>]) -> Result<Grouped> {
+    crosstap_inputs::open(files, Options { max_skew_us: MAX_SKEW_US, threads: 1, memory_bytes: 1 << 30 })
 }
 
 pub struct Records {
@@ -36,15 +45,11 @@ impl Records {
 
     /// What `crosstap analyze FILES --out DIR` exports.
     pub fn from_files(files: &[impl AsRef<OsStr>], idle_timeout: Duration) -> Result<Records> {
-        Records::from_taps(open_taps(open_files(files)?)?, idle_timeout)
+        Records::from_taps(open_taps(group(files)?, rules(idle_timeout))?, idle_timeout)
     }
 
     pub fn from_taps(taps: Vec<Tap>, idle_timeout: Duration) -> Result<Records> {
-        let rules = Rules {
-            idle_timeout_us: idle_timeout.as_micros() as u64,
-            resume_window_us: 600_000_000,
-            max_skew_us: MAX_SKEW_US,
-        };
+        let rules = rules(idle_timeout);
         let analysis = Analysis::new(taps, Settings { rules, threads: 1, memory_bytes: 1 << 28 })?;
         let folder = tempfile::tempdir()?;
         let address = folder.path().to_str().context("the temporary folder's name is not UTF-8")?;

@@ -56,11 +56,12 @@ impl Change {
 
     /// Changes that treat packets one by one would part a packet from its copy, which no network does.
     pub fn suits(self, scenario: &Scenario) -> bool {
-        !matches!(
-            (self, &*scenario.name),
-            (Change::Spraying | Change::RouteChange, "taps-in-series" | "mirror-duplicates")
-                | (Change::MergingSeries | Change::LateMirror | Change::MergedMirror, "mirror-duplicates")
-        )
+        let has = |word| scenario.name.contains(word);
+        match self {
+            Change::Spraying | Change::RouteChange => !has("series") && !has("mirror"),
+            Change::MergingSeries | Change::LateMirror | Change::MergedMirror => !has("mirror"),
+            _ => true,
+        }
     }
 }
 
@@ -71,10 +72,8 @@ impl fmt::Display for Variant {
 }
 
 impl Variant {
-    /// Twins are not in the truth, so the score leaves out which taps saw what.
     pub fn score(self, scenario: &Scenario, feeds: &[Feed]) -> Result<Score> {
-        let taps = self.apply(feeds).into_iter().map(Feed::into_tap).collect();
-        Ok(Score { wrong_taps: 0, ..scenario.score(&Records::from_taps(taps, IDLE_TIMEOUT)?) })
+        score_feeds(scenario, self.apply(feeds).into_iter().map(Feed::folded))
     }
 
     pub fn apply(self, feeds: &[Feed]) -> Vec<Feed> {
@@ -125,6 +124,12 @@ impl Variant {
             }
         }
     }
+}
+
+/// Twins are not in the truth, so the score leaves out which taps saw what.
+pub(crate) fn score_feeds(scenario: &Scenario, feeds: impl Iterator<Item = Feed>) -> Result<Score> {
+    let records = Records::from_taps(feeds.map(Feed::into_tap).collect(), IDLE_TIMEOUT)?;
+    Ok(Score { wrong_taps: 0, ..scenario.score(&records) })
 }
 
 fn routed(packet: &Packet) -> Packet {

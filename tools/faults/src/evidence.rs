@@ -9,12 +9,14 @@ use anyhow::{Context, bail, ensure};
 use crosstap_agent::history::{self, Event};
 use crosstap_config::{Config, Identity};
 use crosstap_conntrack::{Period, Rules, Schedule};
+use crosstap_export::layout::RecordPath;
 use crosstap_export::{Labels, decode_records};
 use crosstap_packet::TapId;
 use crosstap_protocol::status::Status;
 use crosstap_record::Record;
 use crosstap_slice::{Sharding, Slice, SpoolError, SpoolReader};
 use crosstap_traffic::{Profile, Traffic};
+use crosstap_verify::{Closings, Deadline};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +57,8 @@ pub enum Note {
     StateLost { from_us: u64, until_us: u64 },
     /// The nodes had too little memory for the traffic.
     MemoryShort,
+    /// The traffic has connections that fall silent for longer than the idle timeout, and then go on.
+    ConnectionsResume,
     /// `admin set` was run. `from_us` is the capture time from which `status` says that the timeouts hold.
     Set {
         wall_us: u64,
@@ -70,8 +74,21 @@ pub struct Arrival {
     pub path: String,
     /// When the listing that first showed the file returned.
     pub wall_us: u64,
+    /// When the file was written, by the store's clock.
+    pub stored_us: Option<u64>,
     /// Set on a second line for a file that was gone or different at the end of the run.
     pub altered: bool,
+}
+
+impl Arrival {
+    /// An outage of the sink also hides from the watcher what was stored just before it.
+    fn time_us(&self, notes: &[Note]) -> u64 {
+        let hidden_from_us = notes.iter().filter_map(|note| match *note {
+            Note::Outage { from_us, .. } if self.stored_us? <= from_us => Some(from_us),
+            _ => None,
+        });
+        hidden_from_us.fold(self.wall_us, u64::min)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,6 +125,7 @@ pub struct Evidence {
     pub records: Vec<(Record, u64)>,
     /// Each with its path and the time at which it reached the sink.
     pub summaries: Vec<(String, Vec<u8>, u64)>,
+    pub closings: Closings,
     pub altered_files: Vec<String>,
     pub spooled: Vec<Spooled>,
     pub samples: Vec<Sample>,
@@ -141,7 +159,9 @@ impl Evidence {
         }
 
         let (mut records, mut summaries, mut altered_files) = (Vec::new(), Vec::new(), Vec::new());
-        for Arrival { path, wall_us, altered } in read_lines(&dir.join(ARRIVALS))? {
+        let mut closings = Closings::default();
+        for arrival in read_lines::<Arrival>(&dir.join(ARRIVALS))? {
+            let (wall_us, Arrival { path, altered, .. }) = (arrival.time_us(&notes), arrival);
             if altered {
                 altered_files.push(path);
                 continue;
@@ -151,8 +171,12 @@ impl Evidence {
                 summaries.push((path, bytes, wall_us));
                 continue;
             }
-            decode_records(bytes.into(), &mut labels, |record| records.push((record, wall_us)))
-                .context(path)?;
+            let file = RecordPath::parse(&path).with_context(|| format!("{path} is no record file"))?;
+            let keep = |record| {
+                closings.add(&file, &record);
+                records.push((record, wall_us));
+            };
+            decode_records(bytes.into(), &mut labels, keep).context(path)?;
         }
         let sharding = Sharding::new(config.credentials(&Identity::Admin)?.hash_key(), config.shards);
         let samples = read_lines(&dir.join(STATUSES))?;
@@ -166,6 +190,7 @@ impl Evidence {
             agents,
             records,
             summaries,
+            closings,
             altered_files,
             spooled,
             samples,
@@ -183,6 +208,16 @@ impl Evidence {
             _ => None,
         });
         set_us.unwrap_or(self.config.max_lag.as_micros() as u64)
+    }
+
+    pub fn deadline(&self) -> Deadline {
+        let mut deadline = Deadline::default();
+        for note in &self.notes {
+            if let Note::Set { from_us, idle_timeout_us: Some(idle_us), .. } = *note {
+                deadline.order_idle_timeout(from_us, idle_us);
+            }
+        }
+        deadline
     }
 
     /// The configuration's timeouts, and those that were set since.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crosstap_agent::wall_us;
 use crosstap_config::Config;
@@ -74,10 +74,12 @@ impl Copier<'_> {
         });
         for path in paths {
             let (bytes, copy) = (self.sink.get(&path).await?, self.dir.join(ARRIVED).join(&path));
+            let stored_us =
+                Some(self.sink.modified(&path).await?.duration_since(UNIX_EPOCH)?.as_micros() as u64);
             copy.parent().map(fs::create_dir_all).transpose()?;
             fs::write(copy, bytes)?;
             self.copied.insert(path.clone());
-            append_line(&self.dir.join(ARRIVALS), &Arrival { path, wall_us, altered: false })?;
+            append_line(&self.dir.join(ARRIVALS), &Arrival { path, wall_us, stored_us, altered: false })?;
         }
         Ok(())
     }
@@ -86,7 +88,8 @@ impl Copier<'_> {
         for path in &self.copied {
             let first = fs::read(self.dir.join(ARRIVED).join(path))?;
             if !self.sink.get(path).await.is_ok_and(|last| last == first) {
-                let arrival = Arrival { path: path.clone(), wall_us: wall_us(), altered: true };
+                let arrival =
+                    Arrival { path: path.clone(), wall_us: wall_us(), stored_us: None, altered: true };
                 append_line(&self.dir.join(ARRIVALS), &arrival)?;
             }
         }

@@ -11,9 +11,10 @@ use rand::Rng;
 
 use crate::clocks::AgentClocks;
 use crate::host::ProcessId;
+use crate::links::Stream;
 use crate::network::Party;
 use crate::scenario::Kind;
-use crate::world::{QUANTUM_US, World};
+use crate::world::{Event, QUANTUM_US, World};
 
 const LINK_TIMEOUT_US: u64 = 5 * SECOND;
 const RECONNECT_US: u64 = 200 * MILLISECOND;
@@ -81,12 +82,10 @@ impl World<'_> {
             self.scenario.has_fault(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
         if live && is_late && self.scenario.wrong_clock.is_none() {
             next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
-            buffer.push(Batch {
-                from_us: 0,
-                to_us: batches[next_batch - 1].to_us,
-                lossy: true,
-                slices: Vec::new(),
-            });
+            buffer.push(
+                Batch { from_us: 0, to_us: batches[next_batch - 1].to_us, lossy: true, slices: Vec::new() },
+                self.steady(),
+            );
         }
         self.agents.push(Agent {
             tap,
@@ -185,11 +184,11 @@ impl World<'_> {
         if self.agents[index].finished {
             return;
         }
-        let (batches, has_ended) = self.capture_frames(index);
+        let ((batches, has_ended), now) = (self.capture_frames(index), self.steady());
         let agent = &mut self.agents[index];
         let buffer = agent.buffer.as_mut().expect("it is running");
         agent.pushed.extend(batches.iter().cloned());
-        batches.into_iter().for_each(|batch| buffer.push(batch));
+        batches.into_iter().for_each(|batch| buffer.push(batch, now));
         if has_ended {
             buffer.finish(false);
             agent.finished = true;
@@ -198,7 +197,7 @@ impl World<'_> {
 
     fn capture(&mut self, index: usize) {
         let tap = self.agents[index].tap;
-        let (clock_us, live) = (self.capture_clock_us(tap), self.scenario.is_live(tap));
+        let (clock_us, live, now) = (self.capture_clock_us(tap), self.scenario.is_live(tap), self.steady());
         let agent = &mut self.agents[index];
         let (buffer, batches) =
             (agent.buffer.as_mut().expect("it is running"), &self.workload.batches[agent.tap]);
@@ -210,7 +209,7 @@ impl World<'_> {
             let batch =
                 if lost { Batch { lossy: true, slices: Vec::new(), ..*batch } } else { batch.clone() };
             agent.pushed.push(batch.clone());
-            buffer.push(batch);
+            buffer.push(batch, now);
             agent.next_batch += 1;
         }
         if agent.next_batch == batches.len() && !std::mem::replace(&mut agent.finished, true) {
@@ -267,7 +266,13 @@ impl World<'_> {
             buffer.handle_message(slot, message);
         }
         let is_narrow = now_us < self.agents[index].narrow_until_us;
-        while connection.to_node.len() < if is_narrow { 4 } else { 64 }
+        let (stream, inbound) = (Stream::Tap(connection.link), &self.hosts[connection.peer.node].inbound);
+        let room = match inbound.bytes_per_second {
+            Some(_) => 2 * usize::from(!inbound.is_carrying(stream)),
+            None if is_narrow => 4,
+            None => 64,
+        };
+        while connection.to_node.len() < room
             && let Some(mut message) = buffer.poll_transmit(slot, self.steady())
         {
             let now = self.read_clocks(tap);
@@ -280,12 +285,14 @@ impl World<'_> {
             && let Some((_, message)) = connection.to_node.pop_front_if(|(at_us, _)| *at_us <= now_us)
         {
             if is_narrow && matches!(message, ToNode::Data(_)) {
-                connection.busy_until_us = now_us + 2 * self.scenario.layout.step_us;
+                connection.busy_until_us =
+                    (now_us + 2 * self.scenario.layout.step_us).min(self.agents[index].narrow_until_us);
             }
             let frame = bytes::Bytes::from(message.encode().concat());
-            self.figures.tap_bytes += frame.len() as u64;
             let message = ToNode::decode(&frame).expect("a tap's messages are well formed");
-            self.post(connection.peer, 0, Input::FromTap { link: connection.link, message });
+            let event =
+                Event::Post(connection.peer, Input::FromTap { link: connection.link, message }.into());
+            self.transfer(connection.peer.node, stream, frame.len() as u64, 0, event);
         }
         let was_reset = inward && self.has_died(connection.peer);
         !was_reset && now_us < connection.heard_us + LINK_TIMEOUT_US

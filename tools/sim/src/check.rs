@@ -1,15 +1,15 @@
 //! One checker for each promise, on what the taps were told and what reached the sink.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_export::decode_records;
-use crosstap_packet::{Flags, FlowKey};
+use crosstap_export::layout::RecordPath;
+use crosstap_packet::FlowKey;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::runs;
-use crosstap_verify::{exposure_us, follows_hidden_tries, without_resuming};
+use crosstap_verify::{Closings, earlier_tries_us, early_pieces_add_up, exposure_us, is_in_reference};
 
 use crate::deadlines::Deadlines;
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
@@ -50,9 +50,13 @@ type Exported = BTreeMap<FlowKey, Vec<(Record, u64)>>;
 
 pub fn promises(world: &mut World) -> Result<(), Violation> {
     let mut labels = world.workload.labels();
-    let mut exported = Exported::new();
-    for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
-        let keep = |record| exported.entry(key_of(&record)).or_default().push((record, *arrived_us));
+    let (mut exported, mut closings) = (Exported::new(), Closings::default());
+    for (path, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        let path = RecordPath::parse(path).expect("record files are named by the layout");
+        let keep = |record| {
+            closings.add(&path, &record);
+            exported.entry(key_of(&record)).or_default().push((record, *arrived_us));
+        };
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
     }
     let records = || exported.values().flatten().map(|(record, _)| record);
@@ -62,12 +66,8 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
 
     one_record_each(&exported)?;
     acknowledged_packets_count_once(world, &exported)?;
-    // Its first packets bear the wrong time, and nothing can know.
-    let reference =
-        (!world.scenario.misleads_a_tap()).then(|| Reference::new(world, world.schedule_of_timeouts()));
-    if let Some(reference) = &reference {
-        whole_records_are_right(world, reference, &exported)?;
-    }
+    let reference = Reference::new(world, world.schedule_of_timeouts());
+    whole_records_are_right(world, &reference, &exported)?;
     if world.scenario.wrong_clock.is_some() {
         world.only_wrong_clocks_cost_packets()?;
     } else {
@@ -78,7 +78,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         exported.values().flatten().map(|(r, at_us)| (r.last_seen_us, world.capture_time_us(*at_us)));
     crate::lateness::none_is_uncounted(world, times_us)?;
     world.figures.worst_delay_us = records_are_on_time(world, &exported)?;
-    crate::summaries::check(world, &records().collect::<Vec<_>>(), reference.as_ref())
+    crate::summaries::check(world, &records().collect::<Vec<_>>(), &closings, &reference)
 }
 
 fn key_of(record: &Record) -> FlowKey {
@@ -148,30 +148,21 @@ fn whole_records_are_right(
     reference: &Reference,
     exported: &Exported,
 ) -> Result<(), Violation> {
+    no_whole_record_lacks_part_of_a_tap(world, reference, exported)?;
     let &Reference { ref records, ref undecided, ends_in_the_past, .. } = reference;
-    let (mut reference, gaps) = (BTreeMap::<_, Vec<_>>::new(), possible_gaps(world));
-    let forgetful = LazyCell::new(|| Reference::new(world, without_resuming(&world.schedule_of_timeouts())));
+    let mut reference = BTreeMap::<_, Vec<_>>::new();
     records.iter().for_each(|record| reference.entry(key_of(record)).or_default().push(record));
     for (key, records) in exported.iter().filter(|(key, _)| !undecided.contains(key)) {
         let right = reference.get(key).map_or(&[][..], Vec::as_slice);
-        let mut whole = records
-            .iter()
-            .map(|(record, _)| record)
-            .filter(|record| record.partial_reasons.iter().all(is_inherent));
-        let is_expected = |record: &Record| {
-            right.contains(&record)
-                || follows_hidden_tries(
-                    record,
-                    right,
-                    |span_us| hid_a_try(world, &gaps, *key, span_us),
-                    |record| forgetful.records.contains(record),
-                )
-        };
+        let mut whole = records.iter().map(|(record, _)| record).filter(|record| has_sure_counts(record));
+        let is_expected = |record: &Record| is_in_reference(record, right);
         let is_right = |record: &Record| {
             let closed_early = ends_in_the_past && record.ending == Ending::Idle;
             is_expected(record)
                 || (closed_early && is_expected(&Record { ending: Ending::EndOfFeed, ..record.clone() }))
         };
+        let all: Vec<_> = records.iter().map(|(record, _)| record).collect();
+        early_pieces_add_up(&all, right).map_err(Violation::Miscounted)?;
         if let Some(record) = whole.find(|record| !is_right(record)) {
             return Err(Violation::SilentlyWrong(format!("{record:?}\nis none of\n{right:?}")));
         }
@@ -179,38 +170,29 @@ fn whole_records_are_right(
     Ok(())
 }
 
-/// Whether a tap had a SYN or SYN-ACK of `key` in `span_us`, at a time that it or the cluster lost.
-fn hid_a_try(world: &World, gaps: &[Gap], key: FlowKey, span_us: Range<u64>) -> bool {
-    let layout = world.scenario.layout;
-    let is_counted = |tap, step_us, shard| {
-        let mut acks = world.agents.iter().filter(|agent| agent.tap == tap).flat_map(|agent| &agent.acks);
-        acks.any(|ack| {
-            (ack.step_start_us, ack.slice.shard, ack.status) == (step_us, shard, AckStatus::Counted)
-        })
-    };
-    let batches = world.workload.batches.iter().enumerate();
-    batches.flat_map(|(tap, all)| all.iter().map(move |batch| (tap, batch))).any(|(tap, batch)| {
-        let step_us = layout.floor(batch.to_us - 1);
-        batch.slices.iter().any(|slice| {
-            let is_lost = |time_us| {
-                gaps.iter().any(|gap| gap.tap == tap && gap.span_us.contains(&time_us))
-                    || time_us < world.abandoned_before_us
-                    // The gaps that a wrong clock makes show only in the answers.
-                    || (world.scenario.wrong_clock.is_some() && !is_counted(tap, step_us, slice.shard))
-            };
-            let of_key = runs(&slice.bytes, step_us..step_us + layout.step_us).filter(|run| run.key == key);
-            of_key.flat_map(|run| run.segments()).any(|segment| {
-                segment.flags.any(Flags::SYN)
-                    && span_us.contains(&segment.time_us)
-                    && is_lost(segment.time_us)
-            })
-        })
-    })
+/// Whether no fault is said to have changed more than its origin.
+fn has_sure_counts(record: &Record) -> bool {
+    record.partial_reasons.iter().all(|reason| is_inherent(reason) || reason == PartialReason::AfterGap)
+}
+
+/// The reference lacks the same packets, so comparing with it would not show this.
+fn no_whole_record_lacks_part_of_a_tap(
+    world: &World,
+    reference: &Reference,
+    exported: &Exported,
+) -> Result<(), Violation> {
+    let schedule = world.schedule_of_timeouts();
+    let mut records = exported.values().flatten().map(|(record, _)| record);
+    match records.find(|r| has_sure_counts(r) && reference.lacks_part_of_a_tap(&key_of(r), r, &schedule)) {
+        Some(record) => Err(Violation::SilentlyWrong(format!("one of its taps came or went: {record:?}"))),
+        None => Ok(()),
+    }
 }
 
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
     let (gaps, schedule) = (possible_gaps(world), world.schedule_of_timeouts());
+    let early = world.early_exports();
     every_give_up_has_a_cause(world, &gaps)?;
     for records in exported.values() {
         let has_gap = |tap: usize| {
@@ -219,19 +201,30 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
                 *of == tap && records.iter().any(|(record, _)| is_near(span_us, record))
             })
         };
-        let mut named = records.iter().flat_map(|(record, _)| record.missing_taps.iter());
-        let names_a_healthy_tap = named.any(|&tap| !has_gap(tap.into()));
-        let lacks_cause = |reason| match reason {
+        let of_key = || records.iter().map(|(record, _)| record);
+        let names_a_healthy_tap = of_key().any(|record| {
+            record.missing_taps.iter().any(|&tap| !has_gap(tap.into()) && !early.may_name(tap, record))
+        });
+        let lacks_cause = |(record, arrived_us): &(Record, u64), reason| match reason {
+            PartialReason::AfterGap => {
+                let tries_us = earlier_tries_us(record, &schedule);
+                !gaps.iter().any(|gap| overlap(&gap.span_us, &tries_us))
+                    && world.abandoned_before_us == 0
+                    && world.bug.is_none()
+            }
             PartialReason::TapGap | PartialReason::EarlierTapGap => {
                 names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap)
             }
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
+            PartialReason::TapBehind => {
+                names_a_healthy_tap || !early.has_cause(record, world.capture_time_us(*arrived_us), of_key())
+            }
             PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
             // Alone, these are compared with the reference.
             PartialReason::Overflow | PartialReason::Ambiguous => false,
         };
         if let Some((record, _)) =
-            records.iter().find(|(record, _)| record.partial_reasons.iter().any(lacks_cause))
+            records.iter().find(|one| one.0.partial_reasons.iter().any(|reason| lacks_cause(one, reason)))
         {
             return Err(Violation::NeedlesslyPartial(format!("{record:?}")));
         }
@@ -256,11 +249,12 @@ fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Viola
 
 fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violation> {
     let Some(deadlines) = Deadlines::of(world) else { return Ok(0) };
-    let (schedule, mut worst_us) = (world.schedule_of_timeouts(), 0);
+    let (deadline, mut worst_us) = (world.deadline(), 0);
     for (record, arrived_us) in exported.values().flatten() {
-        let idle_us = schedule.deadline_us(record.last_seen_us) - record.last_seen_us;
+        let allowed_us = deadline.allowed_us(record.last_seen_us);
         let late = |delay_us| Violation::Late(format!("{delay_us} us after its deadline began: {record:?}"));
-        worst_us = worst_us.max(deadlines.delay_us(record.last_seen_us, idle_us, *arrived_us).map_err(late)?);
+        worst_us =
+            worst_us.max(deadlines.delay_us(record.last_seen_us, allowed_us, *arrived_us).map_err(late)?);
     }
     Ok(worst_us)
 }

@@ -43,8 +43,8 @@ impl World<'_> {
     }
 
     pub fn read_clocks(&self, party: Party) -> Now {
-        let wall_us =
-            self.capture_time_us(self.now_us).saturating_add_signed(self.error_us(party, self.now_us));
+        let true_us = self.capture_time_us(self.now_us) + self.scenario.replay_age_us;
+        let wall_us = true_us.saturating_add_signed(self.error_us(party, self.now_us));
         Now { steady: self.steady(), uptime_us: self.now_us, wall_us }
     }
 

@@ -1,62 +1,131 @@
 //! When what happened at a capture time has to be in the sink.
 //!
 //! A deadline runs from when the slowest tap was heard past that time, or was due to be given up on. A killed
-//! agent extends none. What could not be committed before a silence has the allowance after it.
+//! agent extends none.
 
 use std::ops::Range;
 
 use crosstap_timing::SECOND;
+use crosstap_verify::DEADLINE_US;
 
 use crate::gaps::UNCOMMITTED_US;
 use crate::scenario::Kind;
+use crate::silence::{LINK_TIMEOUT_US, Silence};
 use crate::world::World;
 
-pub const DEFAULT_IDLE_US: u64 = 18 * SECOND;
-/// What the promised 30 s leave after the default idle timeout and batch length.
-const ALLOWANCE_US: u64 = 30 * SECOND - DEFAULT_IDLE_US - SECOND / 4;
+/// Deadlines begin this long before the end of a packet's batch, so that with batches of this length they run from
+/// the packet itself.
+const EARLY_US: u64 = SECOND / 4;
+/// How long after an outage the records that it held up may take.
+const CATCH_UP_US: u64 = 10 * SECOND;
+/// How long a record may take once the cluster can know that it is overdue.
+const OVERDUE_US: u64 = 5 * SECOND;
+/// A batch that is on its way for this long is not heard if the tap is cut off meanwhile.
+const TRANSIT_US: u64 = SECOND / 10;
+/// What a site's nodes had not committed waits for its taps for 24 s at most, and a second to go on without them.
+const PROMISED_WAIT_US: u64 = 25 * SECOND;
 
 pub struct Deadlines<'a> {
     world: &'a World<'a>,
-    lag_us: u64,
+    /// From when on a tap is late, and by how much.
+    lags_us: Vec<(u64, u64)>,
     waits_us: Vec<Range<u64>>,
 }
 
 impl<'a> Deadlines<'a> {
-    /// Recorded traffic and overlapping faults have none.
+    /// Recorded traffic and overlapping faults have none that must be kept.
     pub fn of(world: &'a World) -> Option<Deadlines<'a>> {
+        (world.scenario.live && !world.scenario.storm).then(|| Deadlines::new(world))
+    }
+
+    pub fn new(world: &'a World) -> Deadlines<'a> {
         let scenario = world.scenario;
-        // A tap on a narrow link falls behind by half of the time that passes.
-        let narrow = scenario.faults.iter().filter(|fault| fault.kind == Kind::TapNarrow);
-        let lags_us = world.tap_lag_us.iter().copied().chain(narrow.map(|fault| fault.for_us / 2));
-        let waits_us = world.silences().into_iter().map(|silence| {
-            let until_us =
-                silence.span_us.end.min(world.max_lag_reached_us(silence.span_us.start, 0).1 + SECOND);
-            world.capture_time_us(silence.span_us.start) - scenario.layout.step_us
-                ..world.capture_time_us(until_us)
+        let lags_us = scenario.faults.iter().filter_map(|fault| {
+            let lag_us = match fault.kind {
+                Kind::TapLate => 3 * SECOND,
+                Kind::TapVeryLate => 8 * SECOND,
+                // A tap on a narrow link falls behind by half of the time that passes.
+                Kind::TapNarrow => fault.for_us / 2,
+                _ => return None,
+            };
+            Some((world.capture_time_us(fault.at_us) - scenario.layout.step_us, lag_us))
         });
-        (scenario.live && !scenario.storm).then(|| Deadlines {
-            world,
-            lag_us: lags_us.max().unwrap_or(0),
-            waits_us: waits_us.collect(),
+        let waits_us = world.silences().into_iter().map(|Silence { span_us, .. }| {
+            // Other faults can put off the give-up, and the return of the tap's links.
+            let until_us = match scenario.storm {
+                true => span_us.end + LINK_TIMEOUT_US,
+                false => span_us.end.min(world.max_lag_reached_us(span_us.start, 0).1 + SECOND),
+            };
+            world.capture_time_us(span_us.start)..world.capture_time_us(until_us)
+        });
+        Deadlines { world, lags_us: lags_us.collect(), waits_us: waits_us.collect() }
+    }
+
+    /// When the deadline of `time_us` would begin if no tap were silent.
+    fn passed_us(&self, time_us: u64) -> u64 {
+        let layout = self.world.scenario.layout;
+        let sent_us = layout.floor(time_us) + layout.step_us - EARLY_US;
+        self.lags_us.iter().fold(sent_us, |passed_us, &(from_us, lag_us)| {
+            if from_us <= passed_us.max(time_us) { passed_us.max(sent_us + lag_us) } else { passed_us }
         })
     }
 
-    /// The delay of something that the tracker lets go `held_us` after `time_us`. It is an error if it is late.
-    pub fn delay_us(&self, time_us: u64, held_us: u64, arrived_us: u64) -> Result<u64, u64> {
-        let (world, passed_us) = (self.world, time_us + self.lag_us);
-        let (arrived_us, closing_us) =
-            (world.capture_time_us(arrived_us), held_us + world.scenario.layout.step_us);
-        let start_after = |wait_us: &Range<u64>| match wait_us.start {
-            from_us if from_us <= passed_us => wait_us.end,
-            from_us if from_us <= passed_us + closing_us + UNCOMMITTED_US => wait_us.end - closing_us,
-            _ => 0,
-        };
-        let start_us = self.waits_us.iter().map(start_after).fold(passed_us, u64::max);
-        let was_held = world.scenario.faults.iter().filter(|fault| fault.kind.stops_export()).any(|fault| {
-            let from_us = world.capture_time_us(fault.at_us);
-            (from_us..from_us + fault.for_us + 10 * SECOND).contains(&arrived_us)
-        });
-        let delay_us = if was_held { 0 } else { arrived_us.saturating_sub(start_us) };
-        if delay_us > closing_us + ALLOWANCE_US { Err(delay_us) } else { Ok(delay_us) }
+    /// When the deadline of `time_us` begins. A silence holds up only the batches that had not been heard.
+    pub fn start_us(&self, time_us: u64) -> u64 {
+        let passed_us = self.passed_us(time_us);
+        let waits_us =
+            self.waits_us.iter().filter(|wait_us| wait_us.start <= passed_us + EARLY_US + TRANSIT_US);
+        waits_us.map(|wait_us| wait_us.end).fold(passed_us, u64::max)
+    }
+
+    /// The delay of something that happened at `time_us`. It is an error if it is over `allowed_us`.
+    pub fn delay_us(&self, time_us: u64, allowed_us: u64, arrived_us: u64) -> Result<u64, u64> {
+        let (passed_us, arrived_us) = (self.passed_us(time_us), self.world.capture_time_us(arrived_us));
+        let delay_us = arrived_us.saturating_sub(self.start_us(time_us));
+        let late_us = delay_us.saturating_sub(allowed_us);
+        if self.was_held_by_an_outage(arrived_us, late_us) {
+            return Ok(0);
+        }
+        if late_us == 0 {
+            return Ok(delay_us);
+        }
+        let is_excused = self.was_just_ordered(time_us, arrived_us)
+            || self.was_lost_with_a_site(passed_us, allowed_us, arrived_us);
+        if is_excused { Ok(0) } else { Err(delay_us) }
+    }
+
+    fn was_held_by_an_outage(&self, arrived_us: u64, late_us: u64) -> bool {
+        let scenario = self.world.scenario;
+        scenario.faults.iter().filter(|fault| fault.kind.stops_export()).any(|fault| {
+            let from_us = self.world.capture_time_us(fault.at_us);
+            let until_us = from_us + fault.for_us;
+            // A cramped cluster's commits hold about one step each, which limits how fast it catches up. It must
+            // still gain a second in every two.
+            let is_catching_up = scenario.cramped
+                && late_us > 0
+                && late_us + arrived_us.saturating_sub(until_us) / 2 < fault.for_us;
+            from_us <= arrived_us && (arrived_us < until_us + CATCH_UP_US || is_catching_up)
+        })
+    }
+
+    /// No order can make a record due before it is given.
+    fn was_just_ordered(&self, time_us: u64, arrived_us: u64) -> bool {
+        self.world.backdated_orders_us().any(|order_us| {
+            !order_us.is_empty() && time_us < order_us.start && arrived_us < order_us.end + OVERDUE_US
+        })
+    }
+
+    /// What a site's nodes had not committed is in no table, and has to wait for the site's taps. Only a short idle
+    /// timeout makes it late.
+    fn was_lost_with_a_site(&self, passed_us: u64, allowed_us: u64, arrived_us: u64) -> bool {
+        let cuts = self.world.scenario.faults.iter().filter(|fault| fault.kind == Kind::CutSite);
+        cuts.map(|cut| self.world.capture_time_us(cut.at_us)).any(|cut_us| {
+            let excuses = |wait_us: &Range<u64>| {
+                wait_us.contains(&cut_us)
+                    && allowed_us < DEADLINE_US
+                    && arrived_us < wait_us.end.min(cut_us + PROMISED_WAIT_US) + OVERDUE_US
+            };
+            (cut_us - UNCOMMITTED_US..cut_us).contains(&passed_us) && self.waits_us.iter().any(excuses)
+        })
     }
 }

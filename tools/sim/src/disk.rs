@@ -9,8 +9,9 @@ use crosstap_protocol::ids::ObjectId;
 use crosstap_timing::SECOND;
 
 use crate::host::ProcessId;
+use crate::links::Stream;
 use crate::network::Party;
-use crate::world::World;
+use crate::world::{Event, World};
 
 /// Holds only what is synced. A write that is under way dies with its process.
 #[derive(Default)]
@@ -83,10 +84,20 @@ impl World<'_> {
 
     fn reply(&mut self, call: Call, success: Input, failure: Input, timeout_us: u64) {
         let (from, to) = (Party::Node(call.to.node), Party::Node(call.from.node));
-        if self.network.reaches(from, to) {
-            self.post(call.from, self.network.delay_us(from, to), success);
-        } else {
-            self.post(call.from, timeout_us, failure);
+        let delay_us = self.network.delay_us(from, to);
+        match &success {
+            _ if !self.network.reaches(from, to) => self.post(call.from, timeout_us, failure),
+            Input::Fetched { object: Some(object), .. } if from != to => {
+                let (stream, bytes) = (Stream::Fetches(call.to.node), object.bytes.len() as u64);
+                self.transfer(
+                    call.from.node,
+                    stream,
+                    bytes,
+                    delay_us,
+                    Event::Post(call.from, success.into()),
+                );
+            }
+            _ => self.post(call.from, delay_us, success),
         }
     }
 }

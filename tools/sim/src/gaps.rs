@@ -9,8 +9,8 @@ use crosstap_timing::SECOND;
 use crate::Violation;
 use crate::agent::Agent;
 use crate::scenario::{Fault, Kind};
-use crate::silence::RECONNECT_US;
-use crate::world::World;
+use crate::silence::{RECONNECT_US, Silence};
+use crate::world::{QUANTUM_US, World};
 
 /// How much of what a tap has sent may not be committed yet, and so be needed from it again.
 pub const UNCOMMITTED_US: u64 = 4 * SECOND;
@@ -20,14 +20,14 @@ pub struct Gap {
     /// In capture time.
     pub span_us: Range<u64>,
     /// From when, on the simulation's clock, its cause is also one to give up on the tap.
-    give_up_from_us: Option<u64>,
+    pub give_up_from_us: Option<u64>,
 }
 
 /// The cluster state has come to go on without a tap before `before_us` of capture time.
 #[derive(Debug)]
 pub struct GiveUp {
     tap: usize,
-    at_us: u64,
+    pub at_us: u64,
     before_us: u64,
     /// When the tap's feed was registered. A new agent cannot be heard before that, which takes a leader.
     registered_us: u64,
@@ -80,7 +80,8 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
     let around = |tap: usize, mut span_us: Range<u64>, give_up_from_us| {
         // A tap that was given up on is back only when it is heard, which it cannot be while no node runs.
         let audible_us = |from_us: u64| {
-            let blackout_us = world.blackouts_us.iter().find(|blackout_us| blackout_us.contains(&from_us));
+            let blackout_us =
+                world.blackouts_us.iter().find(|us| overlap(us, &(from_us..from_us + RECONNECT_US)));
             blackout_us.map_or(from_us, |blackout_us| blackout_us.end)
         };
         for silence in silences.iter().filter(|silence| silence.tap == tap) {
@@ -92,7 +93,9 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
         let lag_us = world.tap_lag_us.iter().max().copied().unwrap_or(0);
         let from_us =
             if scenario.storm { 0 } else { world.capture_time_us(span_us.start) - lag_us - UNCOMMITTED_US };
-        Gap { tap, span_us: from_us..world.capture_time_us(span_us.end) + 2 * SECOND, give_up_from_us }
+        // A fault ends with the next quantum, and a new agent's gap with the batch that it starts in.
+        let until_us = world.capture_time_us(span_us.end.next_multiple_of(QUANTUM_US)) + 2 * SECOND;
+        Gap { tap, span_us: from_us..until_us, give_up_from_us }
     };
     let mut gaps = Vec::new();
     for fault in &scenario.faults {
@@ -108,10 +111,30 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
     }
     let too_long = silences.iter().filter(|silence| silence.too_long_us.is_some());
     gaps.extend(too_long.map(|silence| around(silence.tap, silence.span_us.clone(), silence.too_long_us)));
+    gaps.extend(silences.iter().filter_map(|silence| gap_of_lost_state(world, silence)));
     gaps.extend(world.agents.iter().flat_map(|agent| {
         gaps_of_overflow(agent).map(|span_us| Gap { tap: agent.tap, span_us, give_up_from_us: None })
     }));
     gaps
+}
+
+/// With a `max-lag` over 24 s, what a tap sent before its silence is waited for no longer than that by a shard whose
+/// node has failed with it.
+fn gap_of_lost_state(world: &World, Silence { tap, span_us, .. }: &Silence) -> Option<Gap> {
+    use Kind::*;
+    const WAITED_US: u64 = 22 * SECOND;
+    let fails_node = |fault: &Fault| {
+        let is_kind =
+            matches!(fault.kind, CutSite | Kill | Pause | Isolate | OneWay | CutFromTaps | CutFromOneTap);
+        is_kind && (span_us.start.saturating_sub(UNCOMMITTED_US)..span_us.end).contains(&fault.at_us)
+    };
+    let is_long = world.max_lags_us().iter().any(|&(_, max_lag_us)| max_lag_us > 24 * SECOND);
+    let (began_us, lag_us) = (world.capture_time_us(span_us.start), *world.tap_lag_us.iter().max()?);
+    (is_long && span_us.end - span_us.start >= WAITED_US && world.begun.iter().any(fails_node)).then(|| Gap {
+        tap: *tap,
+        span_us: began_us - lag_us - UNCOMMITTED_US..began_us,
+        give_up_from_us: None,
+    })
 }
 
 fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
@@ -134,7 +157,8 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
     if scenario.storm || !scenario.live {
         return Some(0..u64::MAX / 2);
     }
-    let (at_us, slack_us) = (world.capture_time_us(fault.at_us), 2 * scenario.layout.step_us);
+    let (at_us, step_us) = (world.capture_time_us(fault.at_us), scenario.layout.step_us);
+    let slack_us = step_us + step_us.min(SECOND / 4);
     Some(at_us - UNCOMMITTED_US - slack_us..at_us + after_us + slack_us)
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use crosstap_cluster::node::{Input, Node, Output, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::state::Command;
-use crosstap_cluster::worker::{Job, Worker};
+use crosstap_cluster::worker::{Job, Outcome, Worker};
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::status::Membership;
@@ -13,6 +13,7 @@ use crosstap_timing::MILLISECOND;
 use rand::Rng;
 
 use crate::disk::{Call, Disk, is_intact};
+use crate::links::{Inbound, Stream};
 use crate::network::Party;
 use crate::sink::Upload;
 use crate::workload::HASH_KEY;
@@ -28,6 +29,9 @@ pub struct Host {
     pub life: u64,
     pub process: Option<Process>,
     pub disk: Disk,
+    pub inbound: Inbound,
+    /// How long a worker takes to cut a commit, for each byte of its deltas. All its other work takes no time.
+    pub cut_us_per_byte: f64,
     /// The disk as it was some time ago.
     pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
 }
@@ -35,7 +39,7 @@ pub struct Host {
 pub struct Process {
     pub node: Node,
     clock: HostClock,
-    workers: Vec<(Worker, VecDeque<Job>)>,
+    workers: Vec<Thread>,
     inbox: BTreeMap<(u64, u64), Input>,
     posted: u64,
     next_tick_us: u64,
@@ -44,6 +48,12 @@ pub struct Process {
     pub state_due_us: u64,
     pub leader: Option<usize>,
     pub leader_heard_us: u64,
+}
+
+struct Thread {
+    worker: Worker,
+    jobs: VecDeque<Job>,
+    busy_until_us: u64,
 }
 
 impl Process {
@@ -118,10 +128,14 @@ impl World<'_> {
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         outputs.into_iter().for_each(|output| self.carry_out(node, output));
 
-        let process = self.hosts[node].process.as_mut().expect("outputs do not kill");
+        let Host { process, cut_us_per_byte, .. } = &mut self.hosts[node];
+        let process = process.as_mut().expect("outputs do not kill");
         let mut results = Vec::new();
         // Workers get an uneven share of time, so that cuts find them at any point.
-        for (index, (worker, jobs)) in process.workers.iter_mut().enumerate() {
+        for (index, Thread { worker, jobs, busy_until_us }) in process.workers.iter_mut().enumerate() {
+            if now_us < *busy_until_us {
+                continue;
+            }
             for _ in 0..self.rng.random_range(0..8) * (1 + self.scenario.taps / 4) {
                 match jobs.pop_front() {
                     Some(job) => worker.handle(job),
@@ -129,11 +143,16 @@ impl World<'_> {
                     None => break,
                 }
             }
-            results.extend(
-                std::iter::from_fn(|| worker.poll()).map(|done| Input::FromWorker { worker: index, done }),
-            );
+            *busy_until_us = now_us;
+            while let Some(done) = worker.poll() {
+                if let Outcome::Cut(cut) = &done.outcome {
+                    let bytes: usize = cut.shards.iter().map(|shard| shard.delta.bytes.len()).sum();
+                    *busy_until_us += (bytes as f64 * *cut_us_per_byte) as u64;
+                }
+                results.push((*busy_until_us, Input::FromWorker { worker: index, done }));
+            }
         }
-        results.into_iter().for_each(|input| process.post(now_us, input));
+        results.into_iter().for_each(|(at_us, input)| process.post(at_us, input));
         if process.node.cluster().member(NodeId(node as u16)).membership == Membership::Retired {
             self.kill(node);
         }
@@ -149,7 +168,9 @@ impl World<'_> {
         let host = &mut self.hosts[node];
         let worker = || Worker::new(&cluster, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
         let mut process = Process {
-            workers: (0..tuning.workers).map(|_| (worker(), VecDeque::new())).collect(),
+            workers: (0..tuning.workers)
+                .map(|_| Thread { worker: worker(), jobs: VecDeque::new(), busy_until_us: 0 })
+                .collect(),
             state_version: cluster.version,
             node: Node::new(
                 NodeId(node as u16),
@@ -185,7 +206,7 @@ impl World<'_> {
                 if let (Some(Bug::InRecords), Job::Taps { labels, .. }) = (self.bug, &mut job) {
                     *labels = Default::default();
                 }
-                self.hosts[node].process.as_mut().expect("it is running").workers[worker].1.push_back(job);
+                self.hosts[node].process.as_mut().expect("it is running").workers[worker].jobs.push_back(job);
             }
             Output::ToTap { link, message } => self.send_to_tap(link, message),
             Output::CloseTap { link } => {
@@ -211,7 +232,17 @@ impl World<'_> {
                 let call = call(request, to);
                 let delay_us = self.hosts[call.to.node].disk.delay_us
                     + self.rng.random_range(20 * MILLISECOND..80 * MILLISECOND);
-                self.schedule(delay_us, Event::Sync(call, objects));
+                if call.to.node == node {
+                    return self.schedule(delay_us, Event::Sync(call, objects));
+                }
+                let bytes = objects.iter().map(|object| object.bytes.len() as u64).sum();
+                self.transfer(
+                    call.to.node,
+                    Stream::Stores(node),
+                    bytes,
+                    delay_us,
+                    Event::Sync(call, objects),
+                );
             }
             Output::Fetch { request, node: to, object_id, .. } => {
                 let call = call(request, to);
@@ -223,14 +254,11 @@ impl World<'_> {
             Output::Publish { request, path, bytes, allowance_us } => {
                 self.start_upload(Upload { from, request, path, bytes }, allowance_us)
             }
-            Output::Scrub { packs } => {
+            Output::Scrub { objects } => {
                 let disk = &self.hosts[node].disk;
-                let chosen = disk.packs.iter().filter(|(pack, _)| packs.contains(pack));
-                let damaged = chosen.flat_map(|(&pack, objects)| {
-                    objects
-                        .iter()
-                        .filter(|object| !is_intact(object))
-                        .map(move |object| Input::Damaged { pack, object_id: object.id })
+                let damaged = objects.into_iter().filter_map(|(pack, object_id)| {
+                    let object = disk.packs.get(&pack)?.iter().find(|object| object.id == object_id)?;
+                    (!is_intact(object)).then_some(Input::Damaged { pack, object_id })
                 });
                 let (inputs, delay_us): (Vec<_>, _) =
                     (damaged.chain([Input::Scrubbed]).collect(), disk.delay_us);

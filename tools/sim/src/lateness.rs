@@ -1,11 +1,13 @@
 //! Holds the late count and the worst delay in `status` against the times at which files reached the sink.
 
 use crosstap_protocol::status::Totals;
-use crosstap_timing::{EXPORT_ALLOWANCE_US, HEARTBEAT_US, SECOND};
+use crosstap_timing::{HEARTBEAT_US, SECOND};
 
 use crate::Violation;
+use crate::deadlines::Deadlines;
+use crate::gaps::possible_gaps;
 use crate::scenario::Kind;
-use crate::world::World;
+use crate::world::{TRAFFIC_STARTS_US, World};
 
 /// Takes each record's last packet and arrival, both in capture time. A file that is uploaded twice is counted
 /// by the later time, so this bound is on one side only.
@@ -15,14 +17,30 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
     // With these faults every tap keeps time, so a deadline begins with the end of its last packet's step.
     let spares_taps =
         |kind| matches!(kind, Kill | SlowDisk | FullDisk | EmptyDisk | PowerCut | SinkOutage | Join | Drain);
-    if !(0..scenario.taps).all(|tap| scenario.is_live(tap))
-        || !scenario.faults.iter().all(|f| spares_taps(f.kind))
-    {
+    let are_taps_spared = scenario.faults.iter().all(|fault| spares_taps(fault.kind));
+    if !(0..scenario.taps).all(|tap| scenario.is_live(tap)) {
         return Ok(());
     }
-    let error_us = scenario.layout.step_us + 2 * HEARTBEAT_US + SECOND / 4;
-    let least =
-        expected(world, times_us.map(|(seen_us, at_us)| (seen_us, at_us.saturating_sub(seen_us + error_us))));
+    let (deadlines, gaps) = (Deadlines::new(world), possible_gaps(world));
+    let start_us = |seen_us| {
+        if are_taps_spared {
+            return scenario.layout.ceil(seen_us + 1);
+        }
+        // The cluster counts from when it gave a tap up, which is within that tap's gap.
+        let absences =
+            gaps.iter().filter(|gap| gap.give_up_from_us.is_some() && gap.span_us.start <= seen_us);
+        let heard_us = deadlines.start_us(seen_us) + SECOND / 4;
+        // An order can shorten the timeout of a record that was exported before it.
+        let orders = world.backdated_orders_us().filter(|us| !us.is_empty() && seen_us < us.start);
+        absences.map(|gap| gap.span_us.end).chain(orders.map(|us| us.end)).fold(heard_us, u64::max)
+    };
+    // A wrong clock can stamp a packet before there was any traffic.
+    let start_us = |seen_us| start_us(seen_us).max(world.capture_time_us(TRAFFIC_STARTS_US));
+    let error_us = 2 * HEARTBEAT_US + SECOND / 4;
+    let least = expected(
+        world,
+        times_us.map(|(seen_us, at_us)| (seen_us, at_us.saturating_sub(start_us(seen_us) + error_us))),
+    );
     let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
     if late_records < least.0 || worst_delay_us < least.1 {
         return Err(Violation::UncountedLateness(format!(
@@ -35,18 +53,16 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
 
 /// The number of late records and the worst delay, from each record's last packet and delay.
 fn expected(world: &World, delays_us: impl Iterator<Item = (u64, u64)>) -> (u64, u64) {
-    let schedule = world.schedule_of_timeouts();
+    let deadline = world.deadline();
     delays_us.fold((0, 0), |(late, worst_us), (seen_us, us)| {
-        (
-            late + u64::from(seen_us + us > schedule.deadline_us(seen_us) + EXPORT_ALLOWANCE_US),
-            worst_us.max(us),
-        )
+        (late + u64::from(us > deadline.allowed_us(seen_us)), worst_us.max(us))
     })
 }
 
 #[cfg(test)]
 mod tests {
     use crosstap_export::{Labels, decode_records};
+    use crosstap_protocol::admin::{MaxLag, SettingsChange};
     use crosstap_protocol::status::Status;
 
     use super::*;
@@ -108,15 +124,29 @@ mod tests {
         (assert_agrees(&world, totals, |seen_us, at_us| delay_us(&world, seen_us, at_us)), totals.records)
     }
 
-    fn since_last_packet(_: &World, seen_us: u64, at_us: u64) -> u64 {
-        at_us - seen_us
+    /// A watermark passes a packet at the end of its batch.
+    fn batch_end_us(world: &World, seen_us: u64) -> u64 {
+        world.scenario.layout.ceil(seen_us + 1)
+    }
+
+    fn since_last_batch(world: &World, seen_us: u64, at_us: u64) -> u64 {
+        at_us - batch_end_us(world, seen_us)
+    }
+
+    /// For a packet in a stall between these seconds, the delay since its end.
+    fn since_stall(from: u64, until: u64) -> impl Fn(&World, u64, u64) -> u64 {
+        move |world, seen_us, at_us| {
+            let stall_us = world.capture_time_us(from * SECOND)..world.capture_time_us(until * SECOND);
+            let sent_us = batch_end_us(world, seen_us);
+            at_us - if stall_us.contains(&sent_us) { stall_us.end } else { sent_us }
+        }
     }
 
     #[test]
     fn outages_of_the_sink_and_of_all_nodes_are_counted_as_the_sink_shows_them() {
-        assert_eq!(late_records(&scenario(&[]), since_last_packet).0, 0);
+        assert_eq!(late_records(&scenario(&[]), since_last_batch).0, 0);
         for faults in [[(Kind::SinkOutage, 25, 30)], [(Kind::PowerCut, 30, 25)], [(Kind::PowerCut, 50, 40)]] {
-            let (late, all) = late_records(&scenario(&faults), since_last_packet);
+            let (late, all) = late_records(&scenario(&faults), since_last_batch);
             assert!((all / 10..all).contains(&late), "{late} of {all}");
         }
     }
@@ -127,26 +157,104 @@ mod tests {
             for (at, length) in [(20, 2), (16, 8), (14, 12)] {
                 let mut scenario = scenario(&[(kind, at, length), (Kind::SinkOutage, 25, 25)]);
                 scenario.faults[0].node = Some(1);
-                assert!(late_records(&scenario, since_last_packet).0 > 100);
+                assert!(late_records(&scenario, since_last_batch).0 > 100);
             }
         }
     }
 
     #[test]
+    fn a_deadline_begins_on_time_though_all_nodes_hear_the_taps_late() {
+        let scenario = scenario(&[(Kind::SinkOutage, 25, 25)]);
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        for second in 10..18 {
+            world.run_until(second * SECOND).unwrap();
+            world.network.tap_delay_us += SECOND / 2;
+        }
+        world.run().unwrap();
+        assert!(
+            assert_agrees(&world, world.raft.cluster.totals, |seen_us, at_us| since_last_batch(
+                &world, seen_us, at_us
+            )) > 100
+        );
+    }
+
+    #[test]
+    fn heartbeats_that_waited_through_a_pause_do_not_outvote_a_lone_nodes_clock() {
+        let mut scenario =
+            Scenario { nodes: 1, ..scenario(&[(Kind::Pause, 20, 19), (Kind::TapStall, 35, 10)]) };
+        scenario.faults[0].node = Some(0);
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run_until(42 * SECOND).unwrap();
+        assert_eq!(status(&world).nodes[0].clock_error_us, None);
+    }
+
+    #[test]
+    fn a_paced_replay_of_old_traffic_is_as_late_as_live_traffic() {
+        for (at, length) in [(30, 2), (30, 25), (50, 40), (64, 3), (64, 30)] {
+            let faults = [(Kind::PowerCut, at, length)];
+            late_records(
+                &Scenario { replay_age_us: 369 * 86_400 * SECOND, ..scenario(&faults) },
+                since_last_batch,
+            );
+        }
+    }
+
+    #[test]
+    fn a_restart_neither_hides_nor_adds_the_lag_of_a_late_tap() {
+        // The tap falls behind long before the open records, or after them.
+        for late_at in [7, 39] {
+            let scenario = scenario(&[(Kind::TapVeryLate, late_at, 1), (Kind::PowerCut, 40, 20)]);
+            let (late, _) = late_records(&scenario, |world, seen_us, at_us| {
+                let is_behind = batch_end_us(world, seen_us) > world.capture_time_us(late_at * SECOND);
+                since_last_batch(world, seen_us, at_us).saturating_sub(u64::from(is_behind) * 8 * SECOND)
+            });
+            assert!(late > 100);
+        }
+    }
+
+    #[test]
+    fn a_late_taps_lag_is_not_counted_if_all_taps_end_during_an_outage() {
+        for (at, length) in [(50, 40), (60, 20), (64, 30)] {
+            let scenario = scenario(&[(Kind::TapVeryLate, 7, 1), (Kind::PowerCut, at, length)]);
+            let (late, _) = late_records(&scenario, |world, seen_us, at_us| {
+                since_last_batch(world, seen_us, at_us).saturating_sub(8 * SECOND)
+            });
+            assert!(late > 100);
+        }
+    }
+
+    #[test]
+    fn packets_from_a_clock_that_is_far_behind_make_no_record_of_a_new_cluster_late() {
+        for scenario in [3_000_829, 3_501_316].map(Scenario::from_seed) {
+            let workload = Workload::new(&scenario);
+            let mut world = World::new(&scenario, &workload, false);
+            world.run().unwrap();
+            let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
+            assert!(late_records == 0 && worst_delay_us < 17 * SECOND, "{late_records}, {worst_delay_us} us");
+        }
+    }
+
+    #[test]
+    fn a_stall_is_counted_as_the_sink_shows_it_after_max_lag_was_raised() {
+        let mut scenario = scenario(&[(Kind::TapStall, 20, 35), (Kind::SinkOutage, 25, 45)]);
+        let max_lag = Some(MaxLag::Micros(60 * SECOND));
+        scenario.changes.push((25 * SECOND, SettingsChange { max_lag, ..Default::default() }));
+        assert!(late_records(&scenario, since_stall(20, 55)).0 > 100);
+    }
+
+    #[test]
     fn the_count_outlasts_the_taps_and_every_node() {
         let faults = [(Kind::SinkOutage, 10, 120), (Kind::PowerCut, 80, 5)];
-        let (late, all) = late_records(&scenario(&faults), since_last_packet);
+        let (late, all) = late_records(&scenario(&faults), since_last_batch);
         assert_eq!(late, all);
     }
 
     #[test]
     fn the_deadline_of_a_packet_in_a_stall_runs_from_its_end() {
-        let (late, _) = late_records(&scenario(&[(Kind::TapStall, 30, 25)]), |world, seen_us, at_us| {
-            let stall_us =
-                world.capture_time_us(30 * SECOND) - SECOND / 4..world.capture_time_us(55 * SECOND);
-            at_us - if stall_us.contains(&seen_us) { stall_us.end } else { seen_us }
-        });
-        assert!(late > 100);
+        let (late, _) = late_records(&scenario(&[(Kind::TapStall, 30, 25)]), since_stall(30, 55));
+        assert_eq!(late, 0);
     }
 
     #[test]
@@ -158,8 +266,9 @@ mod tests {
         let waiting = status(&world);
         assert!(world.sink.is_empty() && waiting.warnings()[0].contains("overdue"));
         world.run().unwrap();
-        let late =
-            assert_agrees(&world, waiting.totals, |seen_us, _| world.capture_time_us(80 * SECOND) - seen_us);
+        let late = assert_agrees(&world, waiting.totals, |seen_us, _| {
+            since_last_batch(&world, seen_us, world.capture_time_us(80 * SECOND))
+        });
         assert!(late > 100 && late == waiting.overdue_records);
     }
 

@@ -11,15 +11,18 @@ mod clocks;
 mod copies;
 mod deadlines;
 mod disk;
+mod early;
 mod faults;
 mod gaps;
 mod host;
 mod lateness;
+mod links;
 mod network;
 mod operator;
 #[cfg(test)]
 mod panics;
 mod raft;
+mod recovery;
 mod reference;
 mod repeats;
 mod scenario;
@@ -33,8 +36,10 @@ mod workload;
 mod world;
 
 pub use check::Violation;
+pub use recovery::Trial;
 pub use scenario::{
-    FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED, Scenario,
+    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED,
+    Scenario,
 };
 pub use world::Figures;
 

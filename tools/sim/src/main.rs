@@ -4,37 +4,66 @@ use std::panic::catch_unwind;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use clap::Parser;
+use clap::{Args, Parser};
 use crosstap_sim::{Figures, Scenario, run};
+use crosstap_timing::MILLISECOND;
 
 #[derive(Parser)]
 enum Command {
     /// Check COUNT seeds, starting at FIRST
-    Seeds { first: u64, count: u64 },
+    Seeds {
+        first: u64,
+        count: u64,
+        #[command(flatten)]
+        timing: Timing,
+    },
     /// Print what happens in one seed
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        #[command(flatten)]
+        timing: Timing,
+    },
     /// Kill the leader of a large cluster at light load, and print the control traffic
     Large { nodes: usize, taps: usize },
 }
 
+#[derive(Args, Clone, Copy)]
+struct Timing {
+    /// Use batches of this length in place of the seed's
+    #[arg(long)]
+    batch_ms: Option<u64>,
+    /// Use this commit interval in place of the default
+    #[arg(long)]
+    commit_ms: Option<u64>,
+}
+
+impl Timing {
+    fn scenario(self, seed: u64) -> Scenario {
+        let mut scenario = Scenario::from_seed(seed);
+        self.batch_ms.inspect(|ms| scenario.layout.step_us = ms * MILLISECOND);
+        self.commit_ms.inspect(|ms| scenario.tuning.commit_interval_us = ms * MILLISECOND);
+        scenario
+    }
+}
+
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Seeds { first, count } => return seeds(first, count),
-        Command::Replay { seed } => run(&dbg!(Scenario::from_seed(seed)), true),
+        Command::Seeds { first, count, timing } => return seeds(first, count, timing),
+        Command::Replay { seed, timing } => run(&dbg!(timing.scenario(seed)), true),
         Command::Large { nodes, taps } => run(&Scenario::large(nodes, taps), false),
     };
     println!("{outcome:#?}");
     ExitCode::from(u8::from(outcome.is_err()))
 }
 
-fn seeds(first: u64, count: u64) -> ExitCode {
+fn seeds(first: u64, count: u64, timing: Timing) -> ExitCode {
     let [taken, failed, worst_delay_us, resumed, whole] = [0; 5].map(AtomicU64::new);
     let work = || {
         while let offset = taken.fetch_add(1, Relaxed)
             && offset < count
         {
             let seed = first + offset;
-            match check(seed) {
+            match check(&timing.scenario(seed)) {
                 Ok(figures) => {
                     worst_delay_us.fetch_max(figures.worst_delay_us, Relaxed);
                     resumed.fetch_add(figures.resumed_records as u64, Relaxed);
@@ -56,7 +85,7 @@ fn seeds(first: u64, count: u64) -> ExitCode {
     ExitCode::from(u8::from(failed > 0))
 }
 
-fn check(seed: u64) -> Result<Figures, String> {
-    let outcome = catch_unwind(|| run(&Scenario::from_seed(seed), false)).map_err(|_| "Panic")?;
+fn check(scenario: &Scenario) -> Result<Figures, String> {
+    let outcome = catch_unwind(|| run(scenario, false)).map_err(|_| "Panic")?;
     outcome.map_err(|violation| format!("{violation:?}"))
 }

@@ -21,6 +21,8 @@ pub enum Cut {
 pub struct Network {
     pub sites: usize,
     pub cuts: Vec<Cut>,
+    /// How much longer every message from a tap takes, as when all nodes are starved.
+    pub tap_delay_us: u64,
 }
 
 impl Network {
@@ -30,7 +32,8 @@ impl Network {
     }
 
     pub fn delay_us(&self, from: Party, to: Party) -> u64 {
-        if self.site(from) == self.site(to) { MILLISECOND / 5 } else { 20 * MILLISECOND }
+        let distance_us = if self.site(from) == self.site(to) { MILLISECOND / 5 } else { 20 * MILLISECOND };
+        distance_us + if matches!(from, Party::Tap(_)) { self.tap_delay_us } else { 0 }
     }
 
     pub fn reaches(&self, from: Party, to: Party) -> bool {

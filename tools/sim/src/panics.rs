@@ -62,7 +62,7 @@ fn records_of(world: &World, shard: ShardId) -> Vec<Record> {
 fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
     for seed in 0..4 {
         let mut scenario = scenario(seed, &[]);
-        (scenario.live, scenario.live_buffer_bytes) = (seed < 3, 90_000);
+        (scenario.live, scenario.live_buffer_bytes) = (seed < 3, 50_000);
         scenario.profile.push_str(",skew=0,duration=240s");
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
@@ -129,7 +129,9 @@ fn a_resumed_shard_makes_whole_records_again() {
     let later = |record: &&Record| record.first_seen_us > world.capture_time_us(60 * SECOND);
     let records = records_of(&world, VICTIM);
     assert!(records.iter().filter(later).count() > 50);
-    assert!(records.iter().filter(later).all(|record| record.partial_reasons.is_empty()));
+    // The run ends within a handshake's back-off. `promises` has compared these with the reference.
+    let mut reasons = records.iter().filter(later).flat_map(|record| record.partial_reasons.iter());
+    assert!(reasons.all(|reason| reason == crosstap_record::PartialReason::AfterGap));
 }
 
 /// The nodes are restarted with the fix.
@@ -153,6 +155,7 @@ fn connections_that_panic_as_they_close_are_frozen_and_exported_after_the_fix() 
         let began_early = |record: &Record| record.first_seen_us < world.capture_time_us(15 * SECOND);
         assert!(records_of(&world, shard).iter().any(began_early));
         let refused = uncounted(&world).into_iter().filter(|&(other, _)| other == shard);
-        assert!(refused.count() > 150, "a frozen shard goes on answering");
+        let refused_us = refused.count() as u64 * scenario.layout.step_us;
+        assert!(refused_us > 38 * SECOND, "a frozen shard goes on answering");
     }
 }

@@ -41,6 +41,8 @@ pub struct Reference {
     pub summaries: Summaries,
     /// Keys with packets that a tap sent after the time of its retirement, and that got no answer.
     pub undecided: BTreeSet<FlowKey>,
+    /// By key, the time of each packet that is certain not to be counted, and its tap.
+    left_out: BTreeMap<FlowKey, Vec<(u64, TapId)>>,
     /// Whether an order put the end of all feeds in time that shards had already passed.
     pub ends_in_the_past: bool,
 }
@@ -59,7 +61,7 @@ impl Reference {
         }
 
         let mut steps: BTreeMap<u64, Vec<(TapId, &[u8])>> = BTreeMap::new();
-        let mut undecided = BTreeSet::new();
+        let (mut undecided, mut left_out) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         for (tap, batch) in
             batches.iter().enumerate().flat_map(|(tap, all)| all.iter().map(move |b| (tap, b)))
         {
@@ -69,9 +71,15 @@ impl Reference {
                 let id = (tap, step_us, slice.shard);
                 if taps_stay || world.declarations.cover(tap, step_us) || counted.contains(&id) {
                     step.push((tap as TapId, &slice.bytes[..]));
-                } else if unacked.contains(&id) {
-                    undecided
-                        .extend(runs(&slice.bytes, step_us..step_us + layout.step_us).map(|run| run.key));
+                    continue;
+                }
+                for run in runs(&slice.bytes, step_us..step_us + layout.step_us) {
+                    if unacked.contains(&id) {
+                        undecided.insert(run.key);
+                        continue;
+                    }
+                    let packets = left_out.entry(run.key).or_default();
+                    packets.extend(run.segments().map(|segment| (segment.time_us, tap as TapId)));
                 }
             }
         }
@@ -98,8 +106,19 @@ impl Reference {
             records,
             summaries: summaries.expect("they were just written"),
             undecided,
+            left_out,
             ends_in_the_past,
         }
+    }
+
+    /// Whether a tap that is in the record had more packets on its key, in the time in which they could have
+    /// joined it, while the tap was not declared.
+    pub fn lacks_part_of_a_tap(&self, key: &FlowKey, record: &Record, schedule: &Schedule) -> bool {
+        let window_us =
+            schedule.silent_before_us(record.first_seen_us)..schedule.deadline_us(record.last_seen_us);
+        self.left_out.get(key).into_iter().flatten().any(|(time_us, tap)| {
+            window_us.contains(time_us) && (record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap))
+        })
     }
 }
 

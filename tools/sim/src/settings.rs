@@ -1,8 +1,11 @@
 //! The settings over a run, as the operator's orders have made them.
 
+use std::ops::Range;
+
 use crosstap_conntrack::{Period, Schedule};
 use crosstap_protocol::admin::{MaxLag, SettingsChange};
 use crosstap_timing::SECOND;
+use crosstap_verify::Deadline;
 
 use crate::Violation;
 use crate::silence::RECONNECT_US;
@@ -50,8 +53,27 @@ impl World<'_> {
         schedule
     }
 
+    pub fn deadline(&self) -> Deadline {
+        let mut deadline = Deadline::default();
+        deadline.order_idle_timeout(0, self.scenario.rules.idle_timeout_us);
+        for &AppliedChange { change, from_us, .. } in &self.changes {
+            change
+                .idle_timeout_us
+                .into_iter()
+                .for_each(|idle_us| deadline.order_idle_timeout(from_us, idle_us));
+        }
+        deadline
+    }
+
+    /// For each order of an idle timeout: from the capture time from which it holds, until it was given. That is
+    /// empty unless the shards were waiting.
+    pub fn backdated_orders_us(&self) -> impl Iterator<Item = Range<u64>> {
+        let orders = self.changes.iter().filter(|applied| applied.change.idle_timeout_us.is_some());
+        orders.map(|applied| applied.from_us..self.capture_time_us(applied.at_us))
+    }
+
     /// Each value of `max-lag`, with the time from which it held.
-    fn max_lags_us(&self) -> Vec<(u64, u64)> {
+    pub fn max_lags_us(&self) -> Vec<(u64, u64)> {
         let configured_us = self.scenario.tuning.max_lag_us;
         let changed = self.changes.iter().filter_map(|applied| match applied.change.max_lag? {
             MaxLag::Micros(max_lag_us) => Some((applied.at_us, max_lag_us)),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crosstap_timing::SECOND;
+use crosstap_verify::HARMLESS_US;
 
 use crate::network::Party;
 use crate::scenario::{Fault, Kind};
@@ -10,8 +11,10 @@ use crate::world::{TRAFFIC_STARTS_US, World};
 
 /// A watermark trails the clock by up to a batch, and then it takes this long to be heard again.
 pub const RECONNECT_US: u64 = SECOND;
+/// However long a batch is, it may shorten the wait for a tap by no more than this.
+const RUNS_ON_US: u64 = SECOND * 3 / 4;
 /// A link that a fault has broken can stay silent for this long into the next.
-const LINK_TIMEOUT_US: u64 = 6 * SECOND;
+pub const LINK_TIMEOUT_US: u64 = 6 * SECOND;
 
 pub struct Silence {
     pub tap: usize,
@@ -30,7 +33,7 @@ impl World<'_> {
             spans_us.sort_by_key(|span_us| span_us.start);
             for span_us in spans_us {
                 match silences.last_mut() {
-                    Some(last) if last.tap == tap && span_us.start < last.span_us.end + LINK_TIMEOUT_US => {
+                    Some(last) if last.tap == tap && self.goes_on_at(last, span_us.start) => {
                         last.span_us.end = last.span_us.end.max(span_us.end)
                     }
                     _ => silences.push(Silence { tap, span_us, too_long_us: None }),
@@ -38,11 +41,26 @@ impl World<'_> {
             }
         }
         for Silence { tap, span_us, too_long_us } in &mut silences {
-            let behind_us = self.tap_lag_us[*tap] + scenario.layout.step_us + RECONNECT_US;
-            let (reached_us, _) = self.max_lag_reached_us(span_us.start, behind_us);
+            let behind_us = self.tap_lag_us[*tap] + scenario.layout.step_us.min(RUNS_ON_US) + RECONNECT_US;
+            // A late tap may have been waited for when the last node stopped. That wait goes on after the restart.
+            let blackout_us =
+                self.blackouts_us.iter().find(|blackout_us| blackout_us.contains(&span_us.start));
+            let from_us = blackout_us
+                .filter(|_| self.tap_lag_us[*tap] > HARMLESS_US)
+                .map_or(span_us.start, |us| us.start);
+            let (reached_us, _) = self.max_lag_reached_us(from_us, behind_us);
             *too_long_us = (reached_us < span_us.end).then_some(reached_us);
         }
         silences
+    }
+
+    /// Whether another silence from `from_us` on is the same one to the cluster. A wait that it has committed outlasts
+    /// a time in which no node runs, since nobody can tell what the tap did then.
+    fn goes_on_at(&self, Silence { tap, span_us, .. }: &Silence, from_us: u64) -> bool {
+        let was_awaited = span_us.end - span_us.start + self.tap_lag_us[*tap] > HARMLESS_US;
+        let between_us = |us: &Range<u64>| us.end.min(from_us).saturating_sub(us.start.max(span_us.end));
+        let unseen_us: u64 = self.blackouts_us.iter().filter(|_| was_awaited).map(between_us).sum();
+        from_us < span_us.end + unseen_us + LINK_TIMEOUT_US
     }
 
     fn span_us(&self, fault: &Fault, tap: usize) -> Option<Range<u64>> {

@@ -1,30 +1,41 @@
 //! Whether the summaries in the sink count everything once, in the right minute, and in time.
 
+use std::collections::HashSet;
+
+use crosstap_packet::{Packet, Parser};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{PartialReason, Record};
-use crosstap_verify::Summaries;
+use crosstap_slice::Sharding;
+use crosstap_verify::{Arrival, Closings, PacketTimes, Summaries};
 
 use crate::Violation;
-use crate::deadlines::{DEFAULT_IDLE_US, Deadlines};
+use crate::deadlines::Deadlines;
 use crate::gaps::possible_gaps;
 use crate::reference::Reference;
+use crate::workload::{HASH_KEY, frames};
 use crate::world::World;
 
-pub fn check(world: &mut World, records: &[&Record], reference: Option<&Reference>) -> Result<(), Violation> {
+pub fn check(
+    world: &mut World,
+    records: &[&Record],
+    closings: &Closings,
+    reference: &Reference,
+) -> Result<(), Violation> {
     let files = world.sink.iter().map(|(path, (bytes, arrived_us))| (path.as_str(), &bytes[..], *arrived_us));
     let summaries = Summaries::of(files).map_err(Violation::Misbooked)?;
     // What an operator has given up was booked in part.
     if world.abandoned_before_us > 0 {
         return Ok(());
     }
-    let mut differences = summaries.differences_from_records(records.iter().copied());
-    if let Some(reference) = reference.filter(|_| world.scenario.wrong_clock.is_none()) {
+    let mut differences =
+        summaries.differences_from_records(records.iter().copied(), &world.workload.labels());
+    if world.scenario.wrong_clock.is_none() {
         world.figures.is_whole =
             is_whole(world, records) && !reference.ends_in_the_past && reference.undecided.is_empty();
         let mut gaps_us: Vec<_> = possible_gaps(world).into_iter().map(|gap| gap.span_us).collect();
         gaps_us.extend((world.scenario.cramped || world.bug.is_some()).then_some(0..u64::MAX));
         differences.extend(match world.figures.is_whole {
-            true => summaries.differences(&reference.summaries),
+            true => summaries.differences(&reference.summaries, &world.early_exports().waits),
             false => summaries.differences_in_traffic(&reference.summaries, &gaps_us, records),
         });
     }
@@ -32,21 +43,42 @@ pub fn check(world: &mut World, records: &[&Record], reference: Option<&Referenc
         return Err(Violation::Misbooked(difference));
     }
     let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
-    // Unlike a record's, this deadline does not move with the idle timeout.
-    summaries.arrivals_us(records.iter().copied()).into_iter().try_for_each(|(time_us, arrived_us)| {
+    let arrivals =
+        summaries.arrivals(records.iter().copied(), &packet_times(world), closings, &world.deadline());
+    arrivals.into_iter().try_for_each(|Arrival { time_us, arrived_us, allowed_us }| {
         let late =
             |delay_us| Violation::LateSummary(format!("what happened at {time_us} took {delay_us} us"));
-        deadlines.delay_us(time_us, DEFAULT_IDLE_US, arrived_us).map(drop).map_err(late)
+        deadlines.delay_us(time_us, allowed_us, arrived_us).map(drop).map_err(late)
     })
+}
+
+/// It goes back to the frames, since a slice does not tell when each follower came.
+fn packet_times(world: &World) -> PacketTimes {
+    let (layout, mut times) = (world.scenario.layout, PacketTimes::default());
+    let (traffic, sharding) = (&world.workload.traffic, Sharding::new(HASH_KEY, layout.shards));
+    for tap in 0..world.scenario.taps {
+        let acks = world.agents.iter().filter(|agent| agent.tap == tap).flat_map(|agent| &agent.acks);
+        let counted = acks.filter(|ack| ack.status == AckStatus::Counted);
+        let counted: HashSet<_> = counted.map(|ack| (ack.step_start_us, ack.slice.shard)).collect();
+        let mut parser = Parser::default();
+        for frame in frames(traffic, tap) {
+            let Packet { key, segment } = parser.parse(&frame.borrow()).expect("generated frames are TCP");
+            if counted.contains(&(layout.floor(segment.time_us), sharding.shard_of(&key))) {
+                times.add(&key, &segment);
+            }
+        }
+    }
+    times
 }
 
 /// Whether no tap had a gap, and nothing was evicted.
 fn is_whole(world: &World, records: &[&Record]) -> bool {
     let mut acks = world.agents.iter().flat_map(|agent| &agent.acks);
+    let mut reasons = records.iter().flat_map(|record| record.partial_reasons.iter());
     !world.scenario.cramped
         && world.raft.cluster.gaps_us.is_empty()
         && acks.all(|ack| ack.status == AckStatus::Counted)
-        && records.iter().all(|record| record.partial_reasons.iter().all(is_inherent))
+        && reasons.all(|reason| is_inherent(reason) || reason == PartialReason::TapBehind)
 }
 
 /// Whether it comes from the packets themselves, so that the reference has it too.

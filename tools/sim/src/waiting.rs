@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::SECOND;
+use crosstap_timing::{DEFAULT_MAX_LAG_US, MILLISECOND, SECOND};
 
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::workload::Workload;
@@ -17,21 +17,36 @@ struct Outcome {
     refused: BTreeSet<usize>,
     /// The site in which the first fault's node is.
     site: usize,
-    /// The longest time without a new record file, and when it ended.
-    longest_wait: (u64, u64),
+    /// When the cluster first gave a tap up.
+    first_give_up_us: Option<u64>,
+    /// As `status` counts them.
+    late_records: u64,
+    /// The longest time without a new record file.
+    longest_wait_us: u64,
 }
 
 /// Each fault is its kind, its node (`None` is the leader), and its start and length in seconds.
 fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
-    let fault =
-        |&(kind, node, at, length)| Fault { at_us: at * SECOND, for_us: length * SECOND, kind, node, tap: 0 };
-    let scenario = Scenario {
+    play_with(DEFAULT_MAX_LAG_US, faults)
+}
+
+fn play_with(max_lag_us: u64, faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
+    play_faults(max_lag_us, faults.iter().map(fault).collect())
+}
+
+fn fault(&(kind, node, at, length): &(Kind, Option<usize>, u64, u64)) -> Fault {
+    Fault { at_us: at * SECOND, for_us: length * SECOND, kind, node, tap: 0 }
+}
+
+fn play_faults(max_lag_us: u64, faults: Vec<Fault>) -> Outcome {
+    let mut scenario = Scenario {
         sites: 3,
         profile: "carrier,packets=20,data=30%,taps=6,pps=200,duration=110s".into(),
         storm: faults.len() > 1,
-        faults: faults.iter().map(fault).collect(),
+        faults,
         ..Scenario::calm(1, 6, 6, 12)
     };
+    scenario.tuning.max_lag_us = max_lag_us;
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
     world.run().unwrap();
@@ -40,13 +55,15 @@ fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
     let refused =
         world.agents.iter().filter(|agent| agent.acks.iter().any(|a| a.status != AckStatus::Counted));
     let arrivals_us: BTreeSet<_> = world.sink.values().map(|&(_, at_us)| at_us).collect();
-    let waits = arrivals_us.iter().zip(arrivals_us.iter().skip(1)).map(|(&last, &next)| (next - last, next));
+    let waits = arrivals_us.iter().zip(arrivals_us.iter().skip(1)).map(|(&last, &next)| next - last);
     Outcome {
         figures: world.figures,
         given_up: taps.filter(|(_, tap)| tap.given_up_us > 0).map(|(tap, _)| tap % 3).collect(),
         refused: refused.map(|agent| agent.tap % 3).collect(),
         site: world.begun[0].node.unwrap() % 3,
-        longest_wait: waits.max().unwrap(),
+        first_give_up_us: world.give_ups.first().map(|give_up| give_up.at_us),
+        late_records: world.raft.cluster.totals.late_records,
+        longest_wait_us: waits.max().unwrap(),
     }
 }
 
@@ -55,15 +72,65 @@ fn assert_nothing_lost(Outcome { figures, given_up, refused, .. }: Outcome) {
     assert_eq!((figures.partial_records, given_up.len(), refused.len()), (0, 0, 0));
 }
 
-#[test]
-fn a_tap_that_stalls_for_12_s_loses_nothing() {
-    assert_nothing_lost(play(&[(Kind::TapStall, None, 30, 12)]));
+/// Records were exported early, and nothing else was wrong with any.
+fn assert_only_early(Outcome { figures, given_up, refused, late_records, .. }: Outcome) {
+    assert!(figures.records > 1000 && figures.partial_records > 0, "{figures:?}");
+    assert_eq!((figures.is_whole, given_up.len(), refused.len(), late_records), (true, 0, 0, 0));
 }
 
 #[test]
-fn a_site_that_is_cut_off_for_20_s_loses_nothing() {
+fn a_tap_that_stalls_for_4_s_marks_nothing() {
+    for at in 30..33 {
+        assert_nothing_lost(play(&[(Kind::TapStall, None, at, 4)]));
+    }
+}
+
+#[test]
+fn a_tap_that_stalls_within_max_lag_costs_no_packet_and_no_deadline() {
+    for (max_lag_us, seconds) in
+        [(DEFAULT_MAX_LAG_US, 12), (DEFAULT_MAX_LAG_US, 22), (30 * SECOND, 28), (60 * SECOND, 55)]
+    {
+        assert_only_early(play_with(max_lag_us, &[(Kind::TapStall, None, 30, seconds)]));
+    }
+}
+
+#[test]
+fn a_site_that_is_cut_off_for_20_s_costs_no_packet_and_no_deadline() {
     for node in [None, Some(0), Some(1), Some(2)] {
-        assert_nothing_lost(play(&[(Kind::CutSite, node, 30, 20)]));
+        assert_only_early(play(&[(Kind::CutSite, node, 30, 20)]));
+    }
+}
+
+#[test]
+fn a_long_site_cut_keeps_the_deadline_with_a_long_max_lag() {
+    // The site's nodes have a batch from every tap, and have not committed it.
+    let cut = Fault { at_us: 32_050 * MILLISECOND, ..fault(&(Kind::CutSite, None, 0, 45)) };
+    let Outcome { late_records, given_up, refused, site, .. } = play_faults(60 * SECOND, vec![cut]);
+    assert_eq!((late_records, given_up, refused), (0, [].into(), [site].into()));
+}
+
+#[test]
+fn a_site_cut_beside_a_late_tap_keeps_the_deadline() {
+    // The site's nodes have not committed the last 8 s of its taps.
+    assert_only_early(play(&[(Kind::TapVeryLate, Some(0), 7, 1), (Kind::CutSite, Some(1), 51, 20)]));
+}
+
+#[test]
+fn the_leader_may_die_just_as_held_up_records_come_due() {
+    for at_ms in [53_790, 54_120, 54_560, 55_000, 56_000] {
+        let kill = Fault { at_us: at_ms * MILLISECOND, ..fault(&(Kind::Kill, None, 0, 60)) };
+        let faults = vec![fault(&(Kind::TapStall, None, 31, 45)), kill];
+        assert_eq!(play_faults(DEFAULT_MAX_LAG_US, faults).late_records, 0, "at {at_ms} ms");
+    }
+}
+
+#[test]
+fn a_restart_of_all_nodes_does_not_begin_the_wait_afresh() {
+    for restart_at in [36, 42, 50] {
+        let outcome = play(&[(Kind::TapStall, None, 30, 60), (Kind::PowerCut, None, restart_at, 1)]);
+        // After a restart, nodes find a leader and give the taps 3 s to connect.
+        let latest_us = (30 * SECOND + DEFAULT_MAX_LAG_US + SECOND).max((restart_at + 8) * SECOND);
+        assert!(outcome.first_give_up_us.is_some_and(|us| us <= latest_us), "{:?}", outcome.first_give_up_us);
     }
 }
 
@@ -73,7 +140,13 @@ fn only_the_taps_of_a_site_that_stays_away_are_given_up_on() {
         let outcome = play(&[(Kind::CutSite, node, 30, 60)]);
         assert_eq!([outcome.given_up, outcome.refused], [[outcome.site].into(), [outcome.site].into()]);
         assert!(outcome.figures.partial_records > 0);
-        assert!((60 * SECOND..62 * SECOND).contains(&outcome.longest_wait.1), "{:?}", outcome.longest_wait);
+        let waited_us = outcome.first_give_up_us.unwrap() - 30 * SECOND;
+        assert!(waited_us.abs_diff(DEFAULT_MAX_LAG_US) < SECOND, "{waited_us}");
+        assert!(
+            outcome.late_records == 0 && outcome.figures.worst_delay_us < 30 * SECOND,
+            "{:?}",
+            outcome.figures
+        );
     }
 }
 
@@ -88,7 +161,7 @@ fn a_killed_agent_is_not_waited_for() {
 fn a_tap_that_was_given_up_on_is_not_waited_for_again_after_a_power_cut() {
     let outcome = play(&[(Kind::TapDies, None, 30, 0), (Kind::PowerCut, None, 50, 2)]);
     assert_eq!(outcome.given_up, [0].into());
-    assert!(outcome.longest_wait.0 < 12 * SECOND, "{:?}", outcome.longest_wait);
+    assert!(outcome.longest_wait_us < 12 * SECOND, "{:?}", outcome.longest_wait_us);
 }
 
 #[test]
@@ -97,4 +170,23 @@ fn no_tap_is_given_up_on_while_the_cluster_is_away_for_longer_than_max_lag() {
     assert_nothing_lost(play(&[0, 1, 2].map(|node| (Kind::CutSite, Some(node), 30, 45))));
     assert_nothing_lost(play(&[0, 1, 2, 3, 4, 5].map(|node| (Kind::Pause, Some(node), 30, 45))));
     assert_nothing_lost(play(&[(Kind::CutFromTaps, None, 30, 45)]));
+}
+
+#[test]
+fn a_backlog_at_a_tap_is_waited_for_until_max_lag_if_no_node_has_failed() {
+    // The sink is down, so the nodes stop committing and withhold credit.
+    let faults = [(Kind::SinkOutage, Some(0), 10, 30), (Kind::TapStall, Some(0), 35, 40)];
+    let mut scenario = Scenario {
+        profile: "carrier,packets=20,taps=2,pps=60k,duration=80s".into(),
+        storm: true,
+        faults: faults.iter().map(fault).collect(),
+        ..Scenario::calm(1, 3, 2, 6)
+    };
+    (scenario.tuning.max_lag_us, scenario.tuning.usable_bytes) = (60 * SECOND, 4 << 20);
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.run().unwrap();
+    let acks = world.agents.iter().flat_map(|agent| &agent.acks);
+    let refused: u32 = acks.filter(|ack| ack.status != AckStatus::Counted).map(|ack| ack.slice.packets).sum();
+    assert_eq!(refused, 0);
 }

@@ -12,6 +12,7 @@ pub const HASH_KEY: [u8; 16] = *b"a simulated key.";
 pub struct Workload {
     pub start_us: u64,
     pub end_us: u64,
+    pub traffic: Traffic,
     pub tap_names: Vec<String>,
     /// By tap. Every step has its batch, as from a live tap.
     pub batches: Vec<Vec<Batch>>,
@@ -41,7 +42,14 @@ impl Workload {
         let frames = (0..scenario.taps)
             .map(|tap| scenario.wrong_clock.as_ref().map_or(Vec::new(), |_| frames(&traffic, tap)));
         let (start_us, end_us) = (profile.start_us(), profile.end_us());
-        Workload { start_us, end_us, tap_names: traffic.tap_names(), batches, frames: frames.collect() }
+        Workload {
+            start_us,
+            end_us,
+            tap_names: traffic.tap_names(),
+            batches,
+            frames: frames.collect(),
+            traffic,
+        }
     }
 
     pub fn labels(&self) -> Labels {
@@ -52,7 +60,7 @@ impl Workload {
     }
 }
 
-fn frames(traffic: &Traffic, tap: usize) -> Vec<OwnedFrame> {
+pub fn frames(traffic: &Traffic, tap: usize) -> Vec<OwnedFrame> {
     let (mut source, mut block, mut frames) = (traffic.tap(tap), Block::default(), Vec::new());
     let own = |Frame { time_us, link_type, wire_len, data }: Frame| OwnedFrame {
         time_us,

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
-use crosstap_cluster::node::LinkId;
+use crosstap_cluster::node::{Input, LinkId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_protocol::admin::{Admin, NodeSpec};
@@ -18,7 +18,7 @@ use crate::Violation;
 use crate::agent::Agent;
 use crate::disk::Call;
 use crate::gaps::GiveUp;
-use crate::host::{Bug, Host};
+use crate::host::{Bug, Host, ProcessId};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;
@@ -97,6 +97,9 @@ pub struct Figures {
     /// In both directions.
     pub tap_messages: u64,
     pub tap_bytes: u64,
+    /// From one node to another.
+    pub stored_bytes: u64,
+    pub fetched_bytes: u64,
 }
 
 pub enum Event {
@@ -108,6 +111,7 @@ pub enum Event {
     Sync(Call, Vec<Object>),
     Read(Call, ObjectId),
     Upload(Upload),
+    Post(ProcessId, Box<Input>),
 }
 
 impl<'a> World<'a> {
@@ -120,7 +124,7 @@ impl<'a> World<'a> {
             now_us: 0,
             events: BTreeMap::new(),
             scheduled: 0,
-            network: Network { sites: scenario.sites, cuts: Vec::new() },
+            network: Network { sites: scenario.sites, cuts: Vec::new(), tap_delay_us: 0 },
             raft: Raft::new(ClusterState::genesis(
                 scenario.layout,
                 scenario.rules.into(),
@@ -219,6 +223,7 @@ impl<'a> World<'a> {
             }
             self.now_us += QUANTUM_US;
             self.step_raft();
+            self.step_links();
             while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now_us) {
                 let event = entry.remove();
                 self.happen(event)?;
@@ -274,6 +279,7 @@ impl<'a> World<'a> {
             Event::Append(command) => self.append(&command),
             Event::Sync(call, objects) => self.sync(call, objects),
             Event::Read(call, object_id) => self.read(call, object_id),
+            Event::Post(to, input) => self.post(to, 0, *input),
             Event::Upload(upload) => self.finish_upload(upload)?,
         }
         Ok(())

@@ -1,12 +1,33 @@
 use crosstap_sim::{
-    FIRST_CLOCKS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED, Scenario, run,
+    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED,
+    Scenario, run,
 };
+use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND};
+
+/// The default of the first two releases, which their clusters keep.
+const SHORT_BATCH_US: u64 = 250 * MILLISECOND;
 
 fn check(seeds: impl Iterator<Item = u64>) {
-    for seed in seeds {
-        if let Err(violation) = run(&Scenario::from_seed(seed), false) {
-            panic!("{violation:?}\nreplay it: cargo run -p crosstap-sim -- replay {seed}");
-        }
+    seeds.for_each(|seed| check_scenario(&Scenario::from_seed(seed)));
+}
+
+/// Also with short batches where a seed has the default ones, and the other way round.
+fn check_both_batches(seeds: impl Iterator<Item = u64>) {
+    for mut scenario in seeds.map(Scenario::from_seed) {
+        check_scenario(&scenario);
+        scenario.layout.step_us = match scenario.layout.step_us {
+            DEFAULT_BATCH_US => SHORT_BATCH_US,
+            SHORT_BATCH_US => DEFAULT_BATCH_US,
+            _ => continue,
+        };
+        check_scenario(&scenario);
+    }
+}
+
+fn check_scenario(scenario: &Scenario) {
+    if let Err(violation) = run(scenario, false) {
+        let (seed, batch_ms) = (scenario.seed, scenario.layout.step_us / MILLISECOND);
+        panic!("{violation:?}\nreplay it: cargo run -p crosstap-sim -- replay {seed} --batch-ms {batch_ms}");
     }
 }
 
@@ -41,10 +62,27 @@ fn the_promises_hold_while_connections_resume_and_settings_change() {
 }
 
 #[test]
+fn the_promises_hold_through_long_silences_with_the_default_settings() {
+    check_both_batches(FIRST_DEFAULTS_SEED..FIRST_DEFAULTS_SEED + 20);
+}
+
+#[test]
 fn seeds_that_found_bugs_pass() {
-    check([2469, 4181, 4434, 1_000_990, 1_001_699, 1_001_834, 1_003_782].into_iter());
-    check([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431, 3_001_111].into_iter());
-    check([4_000_003, 4_000_136, 4_000_339, 4_003_085, 4_003_663, 4_003_699].into_iter());
+    check_both_batches([2469, 4181, 4434, 1_000_990, 1_001_699, 1_001_834, 1_003_782].into_iter());
+    check_both_batches([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431, 3_001_111].into_iter());
+    check([612, 970_486, 1_331_433, 4_005_002].into_iter());
+    check_both_batches([797, 1122, 1889].into_iter());
+    check_both_batches([3_000_088, 3_000_358, 3_000_899].into_iter());
+    check_both_batches([4_000_003, 4_000_136, 4_000_339, 4_003_085, 4_003_663, 4_003_699].into_iter());
+    check_both_batches([1075, 2_001_096, 4_000_820, 4_000_928, 4_001_191, 4_001_944].into_iter());
+    check_both_batches([4_000_957, 4_001_513, 2_000_084, 4_000_205, 1_000_271, 1_001_127].into_iter());
+    check_both_batches([30, 185, 3_000_125, 3_000_181, 5_000_643].into_iter());
+    check_both_batches(
+        [3_000_829, 3_501_316, 4_501_049, 800_014, 4_800_349, 4_800_515, 4_950_750].into_iter(),
+    );
+    check(
+        [2_010_416, 5_000_038, 5_000_064, 5_000_085, 2_000_585, 1_900_215, 4_970_109, 5_990_489].into_iter(),
+    );
 }
 
 #[test]

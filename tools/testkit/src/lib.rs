@@ -1,23 +1,27 @@
 //! For tests and benchmarks only: outside programs and captures, S3 servers on loopback, a network
-//! namespace, made-up records and CPU clocks.
+//! namespace, made-up records, the layouts of messages and CPU clocks.
 
 mod cpu;
+mod layout;
 #[cfg(target_os = "linux")]
 mod namespace;
 mod programs;
 mod records;
 mod s3;
 mod s3_mock;
+mod whole;
 
 use std::path::{Path, PathBuf};
 
 pub use cpu::{cpu_seconds, thread_cpu_time};
+pub use layout::layout;
 #[cfg(target_os = "linux")]
 pub use namespace::{add_tun, enter_namespace, ip};
 pub use programs::{DuckDb, find_program};
 pub use records::{RecordMaker, awkward_records};
 pub use s3::S3Server;
 pub use s3_mock::{S3Fault, S3Mock};
+pub use whole::PushWhole;
 
 /// Says why a test cannot run here. The caller then returns early.
 ///

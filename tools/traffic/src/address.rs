@@ -14,12 +14,13 @@ const SERVICES: [u16; 16] = [443, 443, 443, 443, 443, 443, 443, 443, 443, 443, 8
 /// Most lie above some client ports of a NAT gateway, and two above all.
 const SILENT_SERVICES: [u16; 8] = [443, 443, 22, 5223, 8883, 27_017, 50_051, 61_616];
 /// 2001:db8::/32
-const V6_PREFIX: u128 = 0x2001_0db8 << 96;
+pub const V6_PREFIX: [u8; 4] = [0x20, 0x01, 0x0d, 0xb8];
 
-/// A connection's client, then its server. An IPv4 address takes the first four bytes.
+/// A connection's client, then its server. An IPv6 address is without its prefix, and an IPv4 address takes the
+/// first four bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Ends {
-    pub addresses: [[u8; 16]; 2],
+    pub addresses: [[u8; 12]; 2],
     pub ports: [u16; 2],
     pub ipv6: bool,
 }
@@ -35,15 +36,12 @@ impl Ends {
     }
 
     fn v4(client: u32, server: u32, ports: [u16; 2]) -> Ends {
-        Ends {
-            addresses: [client, server].map(|ip| (u128::from(ip) << 96).to_be_bytes()),
-            ports,
-            ipv6: false,
-        }
+        Ends { ipv6: false, ..Ends::v6(u128::from(client) << 64, u128::from(server) << 64, ports) }
     }
 
     fn v6(client: u128, server: u128, ports: [u16; 2]) -> Ends {
-        Ends { addresses: [client, server].map(|ip| (V6_PREFIX | ip).to_be_bytes()), ports, ipv6: true }
+        let low_bytes = |ip: u128| *ip.to_be_bytes().last_chunk().expect("12 of 16 bytes");
+        Ends { addresses: [client, server].map(low_bytes), ports, ipv6: true }
     }
 
     fn carrier(arrival: &mut Arrival, mix: &Mix) -> Ends {
@@ -109,11 +107,18 @@ impl Ends {
         Ends::v6(client, 0x8000_0000 << 64 | 1, [40_000, 443])
     }
 
+    pub fn reversed(self) -> Ends {
+        let Ends { addresses: [client, server], ports: [client_port, server_port], ipv6 } = self;
+        Ends { addresses: [server, client], ports: [server_port, client_port], ipv6 }
+    }
+
     /// 0 is the client, 1 the server.
     pub fn endpoint(&self, who: usize) -> SocketAddr {
-        let bytes = self.addresses[who];
+        let (bytes, mut whole) = (self.addresses[who], [0; 16]);
+        whole[..4].copy_from_slice(&V6_PREFIX);
+        whole[4..].copy_from_slice(&bytes);
         let ip =
-            if self.ipv6 { IpAddr::from(bytes) } else { [bytes[0], bytes[1], bytes[2], bytes[3]].into() };
+            if self.ipv6 { IpAddr::from(whole) } else { [bytes[0], bytes[1], bytes[2], bytes[3]].into() };
         SocketAddr::new(ip, self.ports[who])
     }
 

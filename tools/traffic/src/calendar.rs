@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crosstap_packet::{CACHE_LINE_BYTES, prefetch_far};
+
 /// Slots are made of equal chunks. None is ever copied to grow, and the next to be filled is
 /// the last that was emptied, which is still in the processor's cache.
 pub struct Calendar<T> {
@@ -74,7 +76,8 @@ impl<T> Calendar<T> {
 /// Starts loading the memory of `count` items.
 #[inline(always)]
 fn prefetch<T>(items: *const T, count: usize) {
-    crosstap_packet::prefetch_bytes(items.cast(), count * size_of::<T>());
+    let lines = (count * size_of::<T>()).div_ceil(CACHE_LINE_BYTES);
+    (0..lines).for_each(|line| prefetch_far(items.cast::<u8>().wrapping_add(line * CACHE_LINE_BYTES)));
 }
 
 /// Starts loading the chunk after the one at `index`, which was filled too long ago to be in the cache.

@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, Frame, Marks};
 
-use crate::address::Ends;
+use crate::address::{Ends, V6_PREFIX};
 use crate::wire::Header;
 
 /// No frame's headers are longer. Payload is never captured.
@@ -10,14 +10,55 @@ pub const SNAP_LEN: usize = 98;
 const ETHERNET: [u8; 12] = [2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2];
 const WINDOW_SCALE: u8 = 9;
 
-/// A packet as one tap sees it.
+/// A packet as one tap sees it. It waits a round trip for its turn, and so comes from main memory: hence one cache line.
 #[derive(Clone, Copy)]
+#[repr(align(64))]
 pub struct Sighting {
     /// The source, then the destination.
-    pub ends: Ends,
-    pub header: Header,
+    addresses: [[u8; 12]; 2],
+    ports: [u16; 2],
+    ipv6: bool,
+    seq: u32,
+    ack: u32,
+    ts_val: u32,
+    ts_ecr: u32,
+    /// A SYN has no SACK block, and has its MSS here.
+    sack: [u32; 2],
+    len: u16,
+    window: u16,
+    ip_id: u16,
+    ttl: u8,
+    flags: Flags,
+    options: Marks,
     /// Its time within its block.
     pub offset_us: u16,
+}
+
+const _: () = assert!(size_of::<Sighting>() == 64);
+
+impl Sighting {
+    #[inline(always)]
+    pub fn new(Ends { addresses, ports, ipv6 }: Ends, header: Header, offset_us: u16) -> Sighting {
+        let Header { seq, ack, ts_val, ts_ecr, sack, len, window, ip_id, mss, ttl, flags, options } = header;
+        let sack = if flags.any(Flags::SYN) { [mss.into(), 0] } else { sack };
+        Sighting {
+            addresses,
+            ports,
+            ipv6,
+            seq,
+            ack,
+            ts_val,
+            ts_ecr,
+            sack,
+            len,
+            window,
+            ip_id,
+            ttl,
+            flags,
+            options,
+            offset_us,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +108,7 @@ impl Block {
         for (slot, sighting) in self.slots.iter_mut().zip(sightings) {
             let captured = write_headers(sighting, &mut slot.bytes);
             (slot.captured, slot.offset_us) = (captured, sighting.offset_us);
-            slot.wire_len = (captured + sighting.header.len).max(60);
+            slot.wire_len = (captured + sighting.len).max(60);
         }
     }
 }
@@ -79,20 +120,22 @@ fn put<const N: usize>(out: &mut [u8], at: usize, bytes: [u8; N]) {
 
 /// Returns the length of the headers.
 #[inline]
-fn write_headers(Sighting { ends, header, .. }: &Sighting, out: &mut [u8; SNAP_LEN]) -> u16 {
+fn write_headers(header: &Sighting, out: &mut [u8; SNAP_LEN]) -> u16 {
     put(out, 0, ETHERNET);
-    let [source, destination] = ends.addresses;
-    if ends.ipv6 {
-        let tcp_len = write_tcp(ends, header, &mut out[54..]);
+    let [source, destination] = header.addresses;
+    if header.ipv6 {
+        let tcp_len = write_tcp(header, &mut out[54..]);
         put(out, 12, [0x86, 0xdd, 0x60, 0, 0, 0]);
         put(out, 18, (tcp_len + header.len).to_be_bytes());
         put(out, 20, [6, header.ttl]);
-        put(out, 22, source);
-        put(out, 38, destination);
+        put(out, 22, V6_PREFIX);
+        put(out, 26, source);
+        put(out, 38, V6_PREFIX);
+        put(out, 42, destination);
         54 + tcp_len
     } else {
-        let tcp_len = write_tcp(ends, header, &mut out[34..]);
-        let address = |bytes: [u8; 16]| u32::from_be_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]);
+        let tcp_len = write_tcp(header, &mut out[34..]);
+        let address = |bytes: [u8; 12]| u32::from_be_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]);
         let mut words = [
             0x4500_0000 | u32::from(20 + tcp_len + header.len),
             u32::from(header.ip_id) << 16 | 0x4000,
@@ -113,9 +156,9 @@ fn write_headers(Sighting { ends, header, .. }: &Sighting, out: &mut [u8; SNAP_L
 
 /// Returns the header's length. The checksum, which covers payload that is not there, stays zero.
 #[inline(always)]
-fn write_tcp(ends: &Ends, header: &Header, out: &mut [u8]) -> u16 {
-    put(out, 0, ends.ports[0].to_be_bytes());
-    put(out, 2, ends.ports[1].to_be_bytes());
+fn write_tcp(header: &Sighting, out: &mut [u8]) -> u16 {
+    put(out, 0, header.ports[0].to_be_bytes());
+    put(out, 2, header.ports[1].to_be_bytes());
     put(out, 4, header.seq.to_be_bytes());
     put(out, 8, header.ack.to_be_bytes());
     put(out, 14, header.window.to_be_bytes());
@@ -123,7 +166,7 @@ fn write_tcp(ends: &Ends, header: &Header, out: &mut [u8]) -> u16 {
     let syn = header.flags.any(Flags::SYN);
     let mut len = 20;
     if syn {
-        let [high, low] = header.mss.to_be_bytes();
+        let [high, low] = (header.sack[0] as u16).to_be_bytes();
         put(out, 20, [2, 4, high, low, 1, 3, 3, WINDOW_SCALE]);
         len = 28;
     }

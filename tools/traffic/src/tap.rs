@@ -45,11 +45,6 @@ impl Draft {
     pub fn render(&self, block: &mut Block) {
         block.render(self.span_us.clone(), in_time_order(&self.chunks, self.block_shift));
     }
-
-    /// The watermark of its block.
-    pub fn watermark_us(&self) -> u64 {
-        self.span_us.end
-    }
 }
 
 /// The next arrival of a stream whose route crosses the tap.
@@ -119,7 +114,7 @@ impl TapTraffic {
         for index in 0..due.len() {
             prefetch_next(&due, index);
             let mut chunk = std::mem::take(&mut due[index]);
-            chunk.drain(..).for_each(|connection| self.run(connection, until_ns, &mix));
+            chunk.iter_mut().for_each(|connection| self.run(connection, until_ns, &mix));
             self.sleeping.recycle(chunk);
         }
         for at in 0..self.cursors.len() {
@@ -135,7 +130,7 @@ impl TapTraffic {
                 {
                     cursor.index += 1;
                     let ends = Ends::draw(&mut arrival, &mix);
-                    if let Some(connection) = Connection::begin(arrival, ends, &mix) {
+                    if let Some(connection) = &mut Connection::begin(arrival, ends, &mix) {
                         self.run(connection, until_ns, &mix);
                     }
                 }
@@ -144,16 +139,12 @@ impl TapTraffic {
     }
 
     #[inline]
-    fn run(&mut self, mut connection: Connection, until_ns: i64, mix: &Mix) {
+    fn run(&mut self, connection: &mut Connection, until_ns: i64, mix: &Mix) {
         let route = &mix.network.routes[connection.route as usize];
-        let forward = connection.ends;
-        let [client, server] = forward.addresses;
-        let backward =
-            Ends { addresses: [server, client], ports: [forward.ports[1], forward.ports[0]], ..forward };
         let mut observer = TapObserver {
             route,
             places: route.legs.each_ref().map(|leg| leg.taps().iter().position(|&tap| tap == self.tap)),
-            ends: [forward, backward],
+            ends: [connection.ends, connection.ends.reversed()],
             end_ns: mix.end_ns,
             block_shift: self.block_shift,
             pending: &mut self.pending,
@@ -162,11 +153,11 @@ impl TapTraffic {
             connection.step(mix, &mut self.scratch, &mut observer);
             if connection.is_over() {
                 let Some(successor) = connection.successor(mix) else { return };
-                connection = successor;
+                *connection = successor;
             }
         }
         if connection.wake_ns < mix.end_ns {
-            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || connection);
+            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || connection.clone());
         }
     }
 }
@@ -194,7 +185,7 @@ impl Observer for TapObserver<'_> {
             let offset_us = (stamp_us & ((1 << self.block_shift) - 1)) as u16;
             let mut header = sent.header;
             header.ttl -= leg.routers_before(place);
-            let sighting = || Sighting { ends: self.ends[sent.sender], header, offset_us };
+            let sighting = || Sighting::new(self.ends[sent.sender], header, offset_us);
             self.pending.push((stamp_us >> self.block_shift) as i64, sighting);
         }
     }

@@ -1,5 +1,7 @@
 //! One window of data: its burst, the receiver's ACKs, and the repair of whatever was lost.
 
+use std::hint::select_unpredictable;
+
 use crosstap_packet::Flags;
 
 use crate::random::Chance;
@@ -143,11 +145,10 @@ impl<'a, O: Observer> Flight<'a, O> {
         for index in 0..segments {
             let bits = self.wire.random.bits();
             let to_come = segments - 1 - index;
-            let short = (last && to_come == 0) || ((bits >> 24) as u8) < self.habits.short_in_256;
-            let len =
-                if short { 24 + (((bits >> 32 & 0xffff) * u64::from(full - 24)) >> 16) as u16 } else { full };
-            let mut outgoing =
-                self.wire.bare(sender, if short { Flags::ACK | Flags::PSH } else { Flags::ACK });
+            let short = (last & (to_come == 0)) | (((bits >> 24) as u8) < self.habits.short_in_256);
+            let short_len = 24 + (((bits >> 32 & 0xffff) * u64::from(full - 24)) >> 16) as u16;
+            let len = select_unpredictable(short, short_len, full);
+            let mut outgoing = self.wire.bare(sender, Flags::ACK | Flags(Flags::PSH.0 * u8::from(short)));
             (outgoing.len, outgoing.losable) = (len, true);
             if to_come > 0 && self.habits.reorder.hits(bits) {
                 let passing = self.wire.random.between(1, 4);
@@ -250,15 +251,14 @@ impl<'a, O: Observer> Flight<'a, O> {
         Some([segments[block.start].seq, end_seq(block.end)])
     }
 
-    #[inline]
+    #[inline(always)]
     fn acknowledge(&mut self, at_ns: i64, ack: Outgoing, advanced: bool) -> bool {
         let receiver = 1 - self.window.sender;
         let bits = self.wire.random.bits();
         // The application reads in fits and starts. A duplicate ACK must repeat the window.
-        if advanced && bits & 3 == 0 {
-            let window = &mut self.wire.hosts[receiver].window;
-            *window = (*window + (bits >> 8) as u16 % 8).saturating_sub(3).min(60_000);
-        }
+        let window = &mut self.wire.hosts[receiver].window;
+        let changed = (*window + (bits >> 8) as u16 % 8).saturating_sub(3).min(60_000);
+        *window = select_unpredictable(advanced & (bits & 3 == 0), changed, *window);
         let jitter_ns = ((bits >> 48) as i64 * i64::from(self.habits.spacing_ns.min(100_000))) >> 17;
         let delivery = self.wire.send(receiver, at_ns + jitter_ns, ack, self.route, self.observer);
         self.first_ack = self.first_ack.or(delivery);

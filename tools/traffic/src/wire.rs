@@ -71,14 +71,24 @@ pub struct Delivery {
     pub ts_val: u32,
 }
 
+/// How a host numbers its packets. Masks stand in for a branch, which could not be predicted.
 #[derive(Clone, Copy, Debug, Default)]
-enum IpIds {
-    #[default]
-    Counting,
+struct IpIds {
+    counted: u16,
+    random: u16,
+}
+
+impl IpIds {
+    const COUNTING: IpIds = IpIds { counted: !0, random: 0 };
     /// A counter that the host's other connections advance too.
-    Shared,
-    Zero,
-    Random,
+    const SHARED: IpIds = IpIds { counted: !0, random: 7 };
+    const ZERO: IpIds = IpIds { counted: 0, random: 0 };
+    const RANDOM: IpIds = IpIds { counted: 0, random: !0 };
+
+    #[inline]
+    fn after(self, last: u16, bits: u16) -> u16 {
+        (last.wrapping_add(1) & self.counted).wrapping_add(bits & self.random)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -102,7 +112,7 @@ impl Host {
     pub fn draw(who: usize, random: &mut Random) -> Host {
         let access_ns = if who == CLIENT { random.octaves(MS, 5) } else { random.octaves(250 * US, 7) };
         let (numbers, more) = (random.bits(), random.bits());
-        use IpIds::{Counting, Shared, Zero};
+        let (counting, zero) = (IpIds::COUNTING, IpIds::ZERO);
         Host {
             sent_ns: i64::MIN,
             next_seq: numbers as u32,
@@ -112,7 +122,7 @@ impl Host {
             access_ns: access_ns as u32,
             window: 2048 + (more as u16 >> 2),
             ip_id: (more >> 16) as u16,
-            ip_ids: [Counting, Counting, Counting, Counting, Shared, Zero, Zero, IpIds::Random]
+            ip_ids: [counting, counting, counting, counting, IpIds::SHARED, zero, zero, IpIds::RANDOM]
                 [(more >> 32) as usize % 8],
             ttl: [64, 64, 128, 255][(more >> 40) as usize % 4] - 2 - (more >> 48) as u8 % 16,
         }
@@ -176,12 +186,7 @@ impl Wire {
         let (host, leg) = (&mut self.hosts[who], &route.legs[who]);
         self.packets = self.packets.wrapping_add(1);
         host.sent_ns = host.sent_ns.max(at_ns);
-        host.ip_id = match host.ip_ids {
-            IpIds::Counting => host.ip_id.wrapping_add(1),
-            IpIds::Shared => host.ip_id.wrapping_add(1 + (bits >> 48) as u16 % 8),
-            IpIds::Zero => 0,
-            IpIds::Random => (bits >> 48) as u16,
-        };
+        host.ip_id = host.ip_ids.after(host.ip_id, (bits >> 48) as u16);
         let syn = outgoing.flags.any(Flags::SYN);
         let timestamps = self.timestamps && !outgoing.flags.any(Flags::RST);
         let header = Header {

@@ -2,7 +2,10 @@
 
 mod chain;
 mod compare;
+mod deadline;
+mod early;
 mod entry;
+mod events;
 mod judge;
 mod report;
 mod resumption;
@@ -20,12 +23,15 @@ use crosstap_record::Record;
 use crosstap_sink::{Sink, SinkError};
 use crosstap_timing::{DEFAULT_IDLE_TIMEOUT_US, DEFAULT_RESUME_WINDOW_US};
 use crosstap_traffic::{Block, Sample, Traffic, key_hash};
+pub use deadline::{DEADLINE_US, Deadline};
+pub use early::{EarlyExports, HARMLESS_US, Wait, early_pieces_add_up, is_behind, may_split};
 use entry::Entry;
+pub use events::{Closings, PacketTimes};
 use rayon::prelude::*;
 pub use report::{Agreement, Fault, Measure, Report, Totals};
-pub use resumption::{exposure_us, follows_hidden_tries, without_resuming};
+pub use resumption::{earlier_tries_us, exposure_us, is_in_reference};
 use scan::Scanner;
-pub use summaries::Summaries;
+pub use summaries::{Arrival, Summaries};
 
 /// What to check, and what the run allows.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +67,7 @@ pub fn taps(traffic: &Traffic) -> Vec<Tap> {
         let (mut tap, mut block) = (traffic.tap(index), Block::default());
         Tap::new(name, move |inlet| {
             let more = tap.fill(&mut block);
-            block.frames().for_each(|frame| inlet.frame(&frame, false));
+            inlet.frames(block.frames());
             more
         })
     });
@@ -100,7 +106,7 @@ pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, S
     };
     let (records, all) = scanner.collect(from, pick).await?;
     let mut exporter = Exporter::new(Arc::new(scanner.labels()));
-    records.iter().for_each(|record| exporter.push(record));
+    records.iter().for_each(|record| exporter.push_booked(record));
     // Named by its content, so that machines' extracts never collide and a repeat adds no second file.
     let identities =
         records.iter().map(|record| compare::hash((record.client, record.server, record.first_seen_us)));

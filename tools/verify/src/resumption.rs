@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use crosstap_analyze::Rules;
-use crosstap_conntrack::{Period, Schedule};
-use crosstap_record::{Handshake, Record};
+use crosstap_conntrack::Schedule;
+use crosstap_record::{Handshake, PartialReason, Record};
 
 /// The time in which a missing packet may have changed a record. A later piece builds on all earlier ones, and
 /// one that was picked up midway may have had an earlier piece.
@@ -18,38 +17,49 @@ pub fn exposure_us(record: &Record, schedule: &Schedule) -> Range<u64> {
     schedule.silent_before_us(since_us)..schedule.deadline_us(record.last_seen_us)
 }
 
-/// The same idle timeouts, with no connection remembered.
-pub fn without_resuming(schedule: &Schedule) -> Schedule {
-    let mut forgetful = Schedule::from(Rules { resume_window_us: 0, ..schedule.rules_at(0) });
-    let mut from_us = schedule.period_around(0).end;
-    while from_us != u64::MAX {
-        forgetful.change(Period { resume_window_us: 0, ..schedule.at(from_us + 1) });
-        from_us = schedule.period_around(from_us).end;
-    }
-    forgetful
+/// The time in which a missing packet may have been an earlier try of a record's handshake.
+pub fn earlier_tries_us(record: &Record, schedule: &Schedule) -> Range<u64> {
+    /// As the promise states it.
+    const LONGEST_BACK_OFF_US: u64 = 280_000_000;
+    let began_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
+    let remembered_us = schedule.forgotten_before_us(schedule.forgotten_before_us(began_us));
+    schedule.silent_before_us(remembered_us.max(began_us.saturating_sub(LONGEST_BACK_OFF_US)))..began_us
 }
 
-/// The one way in which a whole record may differ from the fault-free run's, given in `reference` for its key. A
-/// handshake's slow retry looks like a first try if earlier ones were hidden, and so begins a connection of its own.
-///
-/// `hid_a_try` says whether a SYN or SYN-ACK of the key was hidden in a span. The first record must be one that
-/// `is_forgetful_record` finds in a fault-free run [`without_resuming`]. Its later pieces must be the reference's in all
-/// but the first piece that they name.
-pub fn follows_hidden_tries(
-    record: &Record,
-    reference: &[&Record],
-    hid_a_try: impl FnOnce(Range<u64>) -> bool,
-    is_forgetful_record: impl FnOnce(&Record) -> bool,
-) -> bool {
-    let start_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
-    let retry = reference.iter().find(|piece| piece.first_seen_us == start_us);
-    let Some(origin_us) = retry.and_then(|piece| piece.resumed_from_us) else { return false };
-    let mut earlier = reference.iter().filter(|piece| {
-        piece.resumed_from_us.unwrap_or(piece.first_seen_us) == origin_us && piece.first_seen_us < start_us
-    });
-    let is_right = || match record.resumed_from_us {
-        None => record.handshake != Handshake::Midstream && is_forgetful_record(record),
-        Some(_) => reference.contains(&&Record { resumed_from_us: Some(origin_us), ..record.clone() }),
+/// Whether a record is one of the fault-free run's, given in `reference` for its key. The reason `after_gap` leaves
+/// only its origin open: it may differ if the reference has the same packets in a later piece of an earlier attempt,
+/// or has forgotten that attempt by then.
+pub fn is_in_reference(record: &Record, reference: &[&Record]) -> bool {
+    let mut bare = record.clone();
+    bare.partial_reasons.0 &= !(1 << PartialReason::AfterGap as u8);
+    let origin_us = |record: &Record| record.resumed_from_us.unwrap_or(record.first_seen_us);
+    let packets = |record: &Record| {
+        let mut ways = [(record.client, &record.c2s), (record.server, &record.s2c)]
+            .map(|(sender, way)| (sender, way.taps.clone(), way.sightings, way.sighted_bytes, way.bytes));
+        ways.sort_unstable();
+        (record.first_seen_us, record.last_seen_us, ways)
     };
-    earlier.all(|piece| piece.is_attempt()) && hid_a_try(origin_us..start_us) && is_right()
+    let continues_attempt = |piece: &&Record| {
+        let mut earlier = reference
+            .iter()
+            .filter(|other| origin_us(other) == origin_us(piece) && other.first_seen_us < origin_us(record));
+        // A server that missed the handshake's last step repeats its SYN-ACK although the connection was established.
+        let repeats_answer = record.handshake == Handshake::HalfOpen && record.c2s.sightings == 0;
+        origin_us(piece) < origin_us(record)
+            && packets(piece) == packets(record)
+            && (repeats_answer || earlier.all(|other| other.is_attempt()))
+    };
+    // An attempt is remembered for a limited time after its first known try, so for longer if a gap hid the real one.
+    let outlasts_attempt = |piece: &&Record| {
+        let tries = || reference.iter().filter(|other| other.client_isn == record.client_isn);
+        piece.resumed_from_us.is_none()
+            && record.resumed_from_us.is_some()
+            && packets(piece) == packets(record)
+            && tries().all(|other| other.is_attempt())
+            && tries().any(|other| other.first_seen_us < origin_us(record))
+            && tries().any(|other| (other.first_seen_us..=other.last_seen_us).contains(&origin_us(record)))
+    };
+    reference.contains(&&bare)
+        || (bare != *record
+            && reference.iter().any(|piece| continues_attempt(piece) || outlasts_attempt(piece)))
 }

@@ -3,9 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use crosstap_export::Labels;
 use crosstap_export::layout::{self, MINUTE_US};
-use crosstap_export::summary::{Aggregate, Count, Merge, NO_NAME, Scope, Summary, Table, Wanted};
+use crosstap_export::summary::{Aggregate, Count, LinkStats, Merge, NO_NAME, Scope, Summary, Table, Wanted};
 use crosstap_record::{Record, Traffic};
+
+use crate::early::split;
+use crate::{Closings, DEADLINE_US, Deadline, PacketTimes, Wait};
 
 /// A packet's copy at another tap, or a later one at the same, may be this far from it.
 const COPIES_APART_US: u64 = 2 * crosstap_timing::SECOND;
@@ -15,6 +19,8 @@ const SCOPES: [Scope; 5] = [Scope::Total, Scope::Tap, Scope::Site, Scope::Pair, 
 #[derive(Default)]
 pub struct Summaries {
     minutes: BTreeMap<u64, Minute>,
+    /// When each file reached the sink, by its path.
+    arrivals_us: BTreeMap<String, u64>,
 }
 
 #[derive(Default)]
@@ -22,6 +28,14 @@ struct Minute {
     summary: Summary,
     /// When each file reached the sink, and what it added to the total.
     files: Vec<(u64, Aggregate)>,
+}
+
+/// Something that had happened by `time_us` of capture time was in a summary in the sink at `arrived_us`.
+pub struct Arrival {
+    pub time_us: u64,
+    pub arrived_us: u64,
+    /// How long it may take once the slowest tap's watermark has passed it.
+    pub allowed_us: u64,
 }
 
 impl Summaries {
@@ -37,34 +51,83 @@ impl Summaries {
             file.add_file(bytes, Some(path), Wanted::ALL).map_err(|error| format!("{path}: {error}"))?;
             minute.files.push((arrived_us, total(&file)));
             minute.summary.merge(&file);
+            summaries.arrivals_us.insert(path.into(), arrived_us);
         }
         Ok(summaries)
     }
 
     /// Where the sums of all minutes, used or left out, are not those of the records.
-    pub fn differences_from_records<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Vec<String> {
-        let (mut in_records, mut all) = (BTreeMap::<_, i64>::new(), Aggregate::default());
-        for record in records {
-            *in_records.entry("connections").or_default() += i64::from(record.resumed_from_us.is_none());
-            for traffic in Traffic::of(record) {
-                for (column, count) in Traffic::COLUMNS.into_iter().zip(traffic.counts) {
-                    *in_records.entry(column).or_default() += count;
-                }
-            }
-        }
+    pub fn differences_from_records<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a Record>,
+        labels: &Labels,
+    ) -> Vec<String> {
+        let records: Vec<_> = records.into_iter().collect();
+        let (in_records, mut all) = (sums_of(&records), Aggregate::default());
         self.minutes.values().for_each(|minute| all.merge(&total(&minute.summary)));
-        let differ = in_records.into_iter().filter(|&(column, sum)| sum != sum_of(&all, column));
+        // The summaries follow the connection. Its later packets can take back what an early piece has said, and
+        // decide whether it was only an attempt.
+        let of_pieces = sums_of(&split(&records));
+        let of = |column| of_pieces.get(column).copied().unwrap_or(0);
+        let either_way = |most: i64| -most..=most;
+        let allowed_excess = |column| match column {
+            "handshake_packets" => either_way(of("packets")),
+            "retransmissions" | "handshake_retries" => {
+                either_way(of("retransmissions") + of("handshake_retries"))
+            }
+            _ => 0..=of(column),
+        };
+        let differ = in_records
+            .into_iter()
+            .filter(|&(column, sum)| !allowed_excess(column).contains(&(sum - sum_of(&all, column))));
         differ
             .map(|(column, sum)| format!("{column}: {} in summaries, {sum} in records", sum_of(&all, column)))
+            .chain(self.differences_in_missing_taps(&records, labels))
             .collect()
     }
 
+    /// Each tap is named in a minute as often as by the records that ended in it.
+    fn differences_in_missing_taps(&self, records: &[&Record], labels: &Labels) -> Vec<String> {
+        // By minute and tap: the counts in the summaries and in the records.
+        let mut counts = BTreeMap::<_, [u64; 2]>::new();
+        for (&minute, Minute { summary, .. }) in &self.minutes {
+            for ((name, _), row) in summary.tables.aggregates(Scope::Tap).rows() {
+                counts.entry((minute, summary.names.get(*name).unwrap_or("-"))).or_default()[0] +=
+                    row.made_partial;
+            }
+        }
+        for record in records {
+            for &tap in &record.missing_taps {
+                counts.entry((layout::minute_of(record.last_seen_us), labels.tap_name(tap))).or_default()
+                    [1] += 1;
+            }
+        }
+        let describe = |((minute, tap), [own, wanted]): ((u64, &str), [u64; 2])| {
+            let time = layout::minutes_text(minute..minute + 1);
+            format!("tap {tap} made {own} records of {time} partial, not {wanted}")
+        };
+        counts.into_iter().filter(|(_, [own, wanted])| own != wanted).map(describe).collect()
+    }
+
     /// Where any row of a minute differs. The table of servers is left out, since it is approximate.
-    pub fn differences(&self, reference: &Summaries) -> Vec<String> {
-        let [own, wanted] = [self, reference].map(Summaries::rows);
+    ///
+    /// During one of the `waits`, connections are booked as they stand. That can change their rows, paths and
+    /// times, so in those minutes only the totals must be the same, and over all of them the links' loss. The total of
+    /// each handshake and path may be off by two connections and one in 5,000.
+    pub fn differences(&self, reference: &Summaries, waits: &[Wait]) -> Vec<String> {
+        let [own, wanted] = [self, reference].map(|one| one.rows(waits));
         let keys: BTreeSet<_> = own.keys().chain(wanted.keys()).collect();
         let differ = keys.into_iter().filter(|key| own.get(*key) != wanted.get(*key));
-        differ.map(|key| format!("{key} is {:?}, not {:?}", own.get(key), wanted.get(key))).collect()
+        let rows = differ.map(|key| format!("{key} is {:?}, not {:?}", own.get(key), wanted.get(key)));
+        let counts = self.minutes.iter().filter_map(|(&minute, own)| {
+            let [own, wanted] = [own, reference.minutes.get(&minute)?].map(|one| total(&one.summary));
+            let allowed = 2 + sum_of(&wanted, "connections") / 5000;
+            let [own, wanted] = [own, wanted].map(|all| [&all.handshakes[..], &all.paths].concat());
+            let time = layout::minutes_text(minute..minute + 1);
+            (own.iter().zip(&wanted).any(|(own, wanted)| (own.0 - wanted.0).abs() > allowed))
+                .then(|| format!("the handshakes and paths of {time} are {own:?}, not {wanted:?}"))
+        });
+        rows.chain(counts).collect()
     }
 
     /// Where the packets and bytes differ in a minute that none of `gaps_us` can have changed. A later gap only
@@ -97,9 +160,46 @@ impl Summaries {
         minutes.into_iter().filter(is_clear).filter_map(differs).collect()
     }
 
+    /// When what happened reached the sink. Sums alone would let later packets stand in for those of one late
+    /// file, so each file is also due with the records of its commit.
+    pub fn arrivals<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a Record>,
+        packets: &PacketTimes,
+        closings: &Closings,
+        deadline: &Deadline,
+    ) -> Vec<Arrival> {
+        // Unlike a record's, this deadline does not move with the idle timeout.
+        let counted =
+            self.arrivals_by_minute_us(records).into_iter().chain(self.arrivals_of_packets_us(packets));
+        let counted =
+            counted.map(|(time_us, arrived_us)| Arrival { time_us, arrived_us, allowed_us: DEADLINE_US });
+        let closed = closings.0.iter().map(|(path, &time_us)| Arrival {
+            time_us,
+            arrived_us: self.arrivals_us.get(path).copied().unwrap_or(u64::MAX / 4),
+            allowed_us: deadline.allowed_us(time_us).max(DEADLINE_US),
+        });
+        counted.chain(closed).collect()
+    }
+
+    /// Pairs of the time of the n-th packet, and when n were counted.
+    fn arrivals_of_packets_us(&self, packets: &PacketTimes) -> Vec<(u64, u64)> {
+        let mut files: Vec<_> = self.minutes.values().flat_map(|minute| &minute.files).collect();
+        files.sort_by_key(|(arrived_us, _)| arrived_us);
+        let (mut totals, mut all) = (packets.running_totals().peekable(), Aggregate::default());
+        let mut arrivals_us = Vec::new();
+        for (arrived_us, added) in files {
+            all.merge(added);
+            while let Some((time_us, _)) = totals.next_if(|&(_, total)| total <= sum_of(&all, "packets")) {
+                arrivals_us.push((time_us, *arrived_us));
+            }
+        }
+        arrivals_us
+    }
+
     /// Pairs of a capture time, and when something that had happened by then reached the sink: for each file
     /// with packets the end of its minute, and for the n-th connection of a minute when n were counted.
-    pub fn arrivals_us<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Vec<(u64, u64)> {
+    fn arrivals_by_minute_us<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Vec<(u64, u64)> {
         let (mut starts_us, mut end_us) = (BTreeMap::<u64, Vec<u64>>::new(), 0);
         for record in records {
             end_us = end_us.max(record.last_seen_us);
@@ -128,28 +228,71 @@ impl Summaries {
     }
 
     /// Each row that is not empty, as text.
-    fn rows(&self) -> BTreeMap<String, String> {
+    fn rows(&self, waits: &[Wait]) -> BTreeMap<String, String> {
         fn add<V: Merge + PartialEq + std::fmt::Debug>(
             rows: &mut BTreeMap<String, String>,
             title: String,
             summary: &Summary,
             table: &Table<V>,
+            compared: impl Fn(&V) -> V,
         ) {
-            for &((first, second), ref row) in table.rows().iter().filter(|(_, row)| *row != V::default()) {
+            let table = table.rows().iter().map(|(key, row)| (*key, compared(row)));
+            for ((first, second), row) in table.filter(|(_, row)| *row != V::default()) {
                 let names = [first, second].map(|id| summary.names.get(id).unwrap_or("-"));
                 rows.insert(format!("{title} {names:?}"), format!("{row:?}"));
             }
         }
-        let mut rows = BTreeMap::new();
+        let (mut rows, mut lost_on_links) = (BTreeMap::new(), 0);
+        // These two come from records, and the piece after an early export can close at any later time.
+        let has_waited = waits.iter().any(Wait::is_long);
+        let aggregate = |row: &Aggregate| Aggregate {
+            made_partial: row.made_partial * u64::from(!has_waited),
+            ..row.clone()
+        };
+        let link = |row: &LinkStats| LinkStats {
+            least_delay_us: row.least_delay_us.filter(|_| !has_waited),
+            ..row.clone()
+        };
         for (&minute, Minute { summary, .. }) in &self.minutes {
             let time = layout::minutes_text(minute..minute + 1);
-            for scope in SCOPES {
-                add(&mut rows, format!("{time} {scope:?}"), summary, summary.tables.aggregates(scope));
+            if waits.iter().any(|wait| wait.may_book_early(minute * MINUTE_US..(minute + 1) * MINUTE_US)) {
+                let all = total(summary);
+                let sums =
+                    ["connections"].iter().chain(&Traffic::COLUMNS).map(|name| (name, sum_of(&all, name)));
+                let lost: i64 = summary.tables.links.rows().iter().map(|(_, link)| link.lost.0).sum();
+                lost_on_links += lost;
+                for (name, sum) in sums.filter(|&(_, sum)| sum != 0) {
+                    rows.insert(format!("{time} {name}"), sum.to_string());
+                }
+                continue;
             }
-            add(&mut rows, format!("{time} link"), summary, &summary.tables.links);
+            for scope in SCOPES {
+                add(
+                    &mut rows,
+                    format!("{time} {scope:?}"),
+                    summary,
+                    summary.tables.aggregates(scope),
+                    aggregate,
+                );
+            }
+            add(&mut rows, format!("{time} link"), summary, &summary.tables.links, link);
         }
+        rows.insert("the loss on links near waits".into(), lost_on_links.to_string());
         rows
     }
+}
+
+fn sums_of(records: &[&Record]) -> BTreeMap<&'static str, i64> {
+    let mut sums = BTreeMap::new();
+    for record in records {
+        *sums.entry("connections").or_default() += i64::from(record.resumed_from_us.is_none());
+        for traffic in Traffic::of(record) {
+            for (column, count) in Traffic::COLUMNS.into_iter().zip(traffic.counts) {
+                *sums.entry(column).or_default() += count;
+            }
+        }
+    }
+    sums
 }
 
 fn total(summary: &Summary) -> Aggregate {

@@ -1,10 +1,9 @@
 //! Sources that follow the wall clock: interfaces, and pipes from capture tools.
 
-use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crosstap_capture::{Interface, InterfaceOptions};
+use crosstap_capture::{Interface, InterfaceOptions, Round};
 use crosstap_clock::wall_us;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
@@ -12,6 +11,7 @@ use crosstap_timing::SECOND;
 use parking_lot::Mutex;
 
 use super::Slicing;
+use super::holdback::Holdback;
 use super::recording::Capture;
 use crate::shared::{Closed, Delivery, Shared};
 
@@ -23,7 +23,9 @@ const PIPE_DELAY_US: u64 = 2 * SECOND;
 struct LiveFeed {
     guard: ClockGuard,
     shared: Arc<Shared>,
-    capture_drops: u64,
+    holdback: Holdback,
+    /// `None` if the source does not tell.
+    capture_drops: Option<u64>,
     search: TcpSearch,
     /// Whether the operator has been told that the cluster's time is in the future.
     said_cluster_is_ahead: bool,
@@ -33,12 +35,14 @@ impl LiveFeed {
     /// Waits for the cluster's clock: a watermark set by a wrong clock could never be taken back.
     fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: u64) -> Result<LiveFeed, Closed> {
         let clocks = shared.wait_for_clocks()?;
-        let guard =
+        let mut guard =
             ClockGuard::new(slicing.sharding.clone(), slicing.step_us, slicing.max_skew_us, clocks, began_us);
+        guard.set_room(slicing.room);
         let feed = LiveFeed {
             guard,
             shared: Arc::clone(shared),
-            capture_drops: 0,
+            holdback: Holdback::new(0),
+            capture_drops: None,
             search: TcpSearch::default(),
             said_cluster_is_ahead: false,
         };
@@ -47,14 +51,21 @@ impl LiveFeed {
     }
 
     #[inline]
-    fn push(&mut self, frame: &Frame, restamped: bool, segment_len: Option<NonZeroU16>) {
+    fn push(&mut self, frame: &Frame, restamped: bool) {
         if !self.search.is_done() {
             self.search_for_tcp(*frame);
         }
-        match segment_len {
-            None => self.guard.push(frame, restamped),
-            Some(len) => self.guard.push_merged(frame, restamped, len),
+        self.guard.push(frame, restamped);
+    }
+
+    fn push_round(&mut self, round: &Round) {
+        for (frame, ..) in round.frames() {
+            if self.search.is_done() {
+                break;
+            }
+            self.search_for_tcp(frame);
         }
+        self.guard.push_all(round.frames());
     }
 
     #[cold]
@@ -68,6 +79,12 @@ impl LiveFeed {
         } else if let Some(warning) = self.search.warning() {
             tracing::warn!(tap = self.shared.name, "{warning}");
         }
+    }
+
+    fn handle_loss(&mut self, until_us: u64) {
+        self.holdback.handle_loss();
+        self.guard.handle_late_loss();
+        self.guard.declare_gap(until_us);
     }
 
     fn check_clocks(&mut self) {
@@ -100,15 +117,32 @@ impl LiveFeed {
         }
     }
 
-    fn deliver(&mut self) {
-        if let Some(guarded) = self.guard.poll_delivery() {
+    /// The capture has shown every frame that it stamped before `time_us`.
+    fn advance(&mut self, time_us: u64) {
+        let (was_dark, tap) = (self.guard.is_dark(), &self.shared.name);
+        self.guard.advance(time_us);
+        if self.guard.is_dark() != was_dark {
+            self.shared.state.lock().buffer.is_dark = !was_dark;
+            match was_dark {
+                false => tracing::warn!(tap, "it was busy, and now shows no frame; is its mirror down?"),
+                true => tracing::info!(tap, "it shows frames again"),
+            }
+        }
+        let reached_us = self.guard.reached_us();
+        let held =
+            |guard: &mut ClockGuard| self.holdback.is_due(reached_us).then(|| guard.deliver_counters());
+        if let Some(mut guarded) = self.guard.poll_delivery().or_else(|| held(&mut self.guard)) {
+            guarded.batches = self.holdback.pass(guarded.batches, reached_us);
             self.hand_over(guarded);
             self.report_position();
         }
+        let room_bytes = self.shared.state.lock().buffer.room_bytes();
+        self.guard.shed(room_bytes).into_iter().for_each(|shed| self.hand_over(shed));
     }
 
     fn close(mut self) {
-        let guarded = self.guard.close();
+        let mut guarded = self.guard.close();
+        guarded.batches = self.holdback.close(guarded.batches);
         self.hand_over(guarded);
     }
 
@@ -131,17 +165,26 @@ pub fn capture(
     slicing: &Slicing,
 ) -> anyhow::Result<()> {
     let Ok(mut feed) = LiveFeed::start(shared, slicing, interface.started_us()) else { return Ok(()) };
-    let (mut was_up, mut closing_us) = (true, None);
+    feed.holdback = Holdback::new(interface.counter_delay_us());
+    let (mut was_up, mut had_lro, mut closing_us) = (true, false, None);
     let mut rounds = || loop {
         let round = interface.poll()?;
         feed.check_clocks();
-        round.gap_until_us.into_iter().for_each(|until_us| feed.guard.declare_gap(until_us));
-        feed.capture_drops += round.dropped;
-        round.frames().for_each(|(frame, restamped, segment_len)| feed.push(&frame, restamped, segment_len));
-        feed.guard.advance(round.watermark_us);
-        feed.deliver();
+        if let Some(until_us) = round.gap_until_us {
+            feed.handle_loss(until_us);
+        }
+        *feed.capture_drops.get_or_insert(0) += round.dropped;
+        feed.push_round(&round);
+        feed.advance(round.watermark_us);
         if std::mem::replace(&mut was_up, round.is_up) != round.is_up {
             tracing::warn!(tap = shared.name, "{name} is {}", if round.is_up { "up again" } else { "down" });
+        }
+        if !std::mem::replace(&mut had_lro, round.has_lro) && round.has_lro {
+            tracing::error!(
+                tap = shared.name,
+                "{name} merges segments without keeping their sizes, which makes records partial; \
+                 run `ethtool -K {name} lro off`"
+            );
         }
         // What the rings held when the tap was told to stop is still read.
         if shared.state.lock().closing && *closing_us.get_or_insert_with(wall_us) <= round.watermark_us {
@@ -150,7 +193,7 @@ pub fn capture(
         // The clock has been set back, and the interface's own watermark cannot follow it.
         if round.watermark_us > wall_us() + slicing.max_skew_us {
             interface = Interface::open(name, options)?;
-            feed.guard.declare_gap(interface.started_us());
+            feed.handle_loss(interface.started_us());
         }
     };
     let end = rounds();
@@ -162,6 +205,11 @@ pub fn capture(
 pub fn read_pipe(pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
     let (opened, began_us) = (Instant::now(), pipe.first_us().unwrap_or_else(wall_us));
     let Ok(mut feed) = LiveFeed::start(shared, slicing, began_us) else { return Ok(()) };
+    tracing::warn!(
+        tap = shared.name,
+        "a pipe does not tell what its capture drops, so records may lack packets without being partial; \
+         use --interface if you can"
+    );
     if opened.elapsed() > Duration::from_secs(1) {
         // The tool was kept waiting, and cannot say what it dropped.
         feed.guard.declare_gap(wall_us());
@@ -177,7 +225,10 @@ pub fn read_pipe(pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyh
             if feed.guard.is_ahead(frame.time_us) {
                 feed.check_clocks();
             }
-            feed.push(&frame, repair.restamped, None);
+            if repair.after_gap {
+                feed.guard.declare_gap(frame.time_us.saturating_add(1));
+            }
+            feed.push(&frame, repair.restamped);
             if !feed.guard.is_ahead(frame.time_us) {
                 *newest_us = Some(frame.time_us);
             }
@@ -187,8 +238,7 @@ pub fn read_pipe(pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyh
     while !reader.is_finished() && shared.sleep(PIPE_ROUND).is_ok() {
         let (Some(feed), newest_us) = &mut *slot.lock() else { break };
         feed.check_clocks();
-        feed.guard.advance(newest_us.take().unwrap_or_else(|| wall_us() - PIPE_DELAY_US));
-        feed.deliver();
+        feed.advance(newest_us.take().unwrap_or_else(|| wall_us() - PIPE_DELAY_US));
     }
     let ended = reader.is_finished();
     let feed = slot.lock().0.take();

@@ -1,5 +1,6 @@
 //! Where a tap's frames come from.
 
+mod holdback;
 mod limit;
 mod live;
 mod playback;
@@ -12,7 +13,7 @@ use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
-use crosstap_slice::{Feed, Grid, Sharding};
+use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
 use crosstap_timing::SECOND;
 pub use playback::{Faults, FrameSink, Pace};
 pub use recording::{FrameSource, Recording};
@@ -35,7 +36,7 @@ pub struct Source {
 enum Kind {
     Played(Recording, Playback),
     Pipe(Box<Capture>),
-    Interface(String, InterfaceOptions, Interface),
+    Interface(String, InterfaceOptions, Box<Interface>),
 }
 
 /// The cluster's settings for cutting packets into slices, and the clock error that it allows.
@@ -43,12 +44,15 @@ enum Kind {
 pub(crate) struct Slicing {
     pub sharding: Sharding,
     pub step_us: u64,
+    pub room: StepRoom,
     pub max_skew_us: u64,
 }
 
 impl Slicing {
     fn feed(&self) -> Feed {
-        Feed::new(self.sharding.clone(), self.step_us)
+        let mut feed = Feed::new(self.sharding.clone(), self.step_us);
+        feed.batcher.set_room(self.room);
+        feed
     }
 
     fn floor(&self, time_us: u64) -> u64 {
@@ -92,7 +96,7 @@ impl Source {
     }
 
     pub fn interface(name: &str, options: InterfaceOptions) -> anyhow::Result<Source> {
-        Ok(Source::new(None, Kind::Interface(name.into(), options, Interface::open(name, options)?)))
+        Ok(Source::new(None, Kind::Interface(name.into(), options, Interface::open(name, options)?.into())))
     }
 
     fn new(resumable_feed: Option<u64>, kind: Kind) -> Source {
@@ -119,7 +123,7 @@ impl Source {
             Kind::Played(recording, playback) => playback.play(recording, shared, slicing),
             Kind::Pipe(pipe) => live::read_pipe(*pipe, shared, slicing),
             Kind::Interface(name, options, interface) => {
-                live::capture(&name, options, interface, shared, slicing)
+                live::capture(&name, options, *interface, shared, slicing)
             }
         }
     }

@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crosstap_clock::wall_us;
-use crosstap_inputs::{CapturedTap, Event};
+use crosstap_inputs::{CapturedTap, Early, Event};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Feed, ParseCounters};
 
 use super::Slicing;
 use super::limit::TimeLimit;
-use super::recording::{FrameSource, Frames, Recording};
+use super::recording::{Batches, FrameSource, Frames, Recording};
 use crate::shared::{Closed, Delivery, End, Shared};
 
 /// Maps capture time to real time, for playing at the original speed.
@@ -62,6 +62,8 @@ struct Player<'a> {
     shared: &'a Shared,
     slicing: &'a Slicing,
     feed: Feed,
+    /// The batches of a capture that was read early. Then `feed` gets no frames.
+    ready: Vec<Batch>,
     limit: TimeLimit<'a>,
     /// Set for a paced [`FrameSource`], which may be meant to begin or to go on much later.
     supplied_pace: Option<Pace>,
@@ -95,12 +97,12 @@ impl FrameSink<'_, '_> {
         let player = &mut *self.player;
         self.catching_up =
             self.catching_up.filter(|pace| self.reached_us < player.playback.due_us(pace.now_us()));
-        self.reached_us = watermark_us.min(self.end_us - 1);
+        let from_us = std::mem::replace(&mut self.reached_us, watermark_us.min(self.end_us - 1));
         self.is_open = if self.catching_up.is_some() {
             player.feed.batcher.declare_gap(self.reached_us + 1);
             !player.shared.state.lock().closing
         } else {
-            player.push_block(frames, self.reached_us).is_ok()
+            player.push_block(frames, from_us, self.reached_us).is_ok()
         };
         self.is_open
     }
@@ -119,13 +121,14 @@ impl Playback {
             shared,
             slicing,
             feed: slicing.feed(),
+            ready: Vec::new(),
             outage_end_us: 0,
             next_outage_us: 0,
             delivered_packets: 0,
             capture_drops: 0,
         };
         match recording.frames {
-            Frames::Captured(tap) => player.play_captured(*tap)?,
+            Frames::Captured(tap, early) => player.play_captured(*tap, *early)?,
             Frames::Supplied(source) => player.play_supplied(&*source),
         }
         player.limit.check()
@@ -143,11 +146,23 @@ impl Playback {
 }
 
 impl Player<'_> {
-    fn play_captured(&mut self, tap: CapturedTap) -> anyhow::Result<()> {
+    fn play_captured(&mut self, tap: CapturedTap, early: Early<Batches>) -> anyhow::Result<()> {
         self.shared.state.lock().buffer.counters_mut().clock_correction_us = tap.clock_offset_us;
         let (mut is_open, mut gap_until_us, mut faults) = (true, 0, Vec::new());
-        tap.read().read(|event| {
+        let mut reader = match early.filter(|_| self.playback.faults.outages_us.is_empty()) {
+            Some((Batches { batches, counters }, end)) => {
+                (self.ready, *self.feed.counters_mut()) = (batches, counters);
+                tap.read_rest(end)
+            }
+            None => tap.read(),
+        };
+        reader.read(|event| {
             match event {
+                Event::Burst(burst) if gap_until_us == 0 && self.outage_end_us == 0 => {
+                    self.feed.push_all(burst.before(self.next_outage_us));
+                    is_open = self.release_sealed().is_ok();
+                }
+                Event::Burst(_) => {}
                 Event::Frame(frame, restamped) => {
                     // A gap is declared as frames reach it, since it must not carry the feed past its end.
                     if gap_until_us > 0 {
@@ -200,15 +215,20 @@ impl Player<'_> {
         }
     }
 
-    /// A live tap's watermark moves on to `reached_us` even if it is quiet.
+    /// The frames lie between the two times. A live tap's watermark moves on to the second even if it is quiet.
     #[inline]
     fn push_block<'f>(
         &mut self,
         frames: impl Iterator<Item = Frame<'f>>,
+        from_us: u64,
         reached_us: u64,
     ) -> Result<(), Closed> {
-        for frame in frames {
-            self.push(&frame, false)?;
+        if reached_us < self.next_outage_us && self.outage_end_us <= from_us {
+            self.feed.push_all(frames);
+        } else {
+            for frame in frames {
+                self.push(&frame, false)?;
+            }
         }
         if self.playback.live && reached_us < self.next_outage_us {
             self.feed.batcher.advance(reached_us);
@@ -251,12 +271,12 @@ impl Player<'_> {
 
     /// The end goes with the last batch, which may be off the grid.
     fn finish(&mut self, end: End) -> Result<(), Closed> {
-        let until_us = self.feed.batcher.finish();
-        while let Some(batch) = self.feed.batcher.poll_batch() {
-            if batch.to_us == until_us {
-                return self.release(batch, Some(end));
-            }
-            self.release(batch, None)?;
+        self.feed.batcher.finish();
+        let mut batches = std::mem::take(&mut self.ready);
+        batches.extend(std::iter::from_fn(|| self.feed.batcher.poll_batch()));
+        if let Some(last) = batches.pop() {
+            batches.into_iter().try_for_each(|batch| self.release(batch, None))?;
+            return self.release(last, Some(end));
         }
         self.deliver(None, Some(end));
         Ok(())
@@ -308,7 +328,7 @@ impl Player<'_> {
     fn deliver(&mut self, batch: Option<Batch>, end: Option<End>) {
         self.delivered_packets += batch.as_ref().map_or(0, Batch::packets);
         let counters = ParseCounters { packets: self.delivered_packets, ..self.feed.counters().clone() };
-        let (batches, capture_drops) = (Vec::from_iter(batch), self.capture_drops);
+        let (batches, capture_drops) = (Vec::from_iter(batch), Some(self.capture_drops));
         self.shared.deliver(Delivery { batches, strays: Vec::new(), counters, capture_drops, end });
     }
 }

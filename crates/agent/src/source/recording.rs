@@ -6,8 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crosstap_capture::{CaptureError, CaptureFile, Repair};
-use crosstap_inputs::CapturedTap;
+use crosstap_config::{Config, Identity};
+use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped};
 use crosstap_packet::Frame;
+use crosstap_slice::{Batch, Batcher, Feed, ParseCounters, Sharding};
 use siphasher::sip::SipHasher13;
 
 use super::playback::FrameSink;
@@ -28,8 +30,33 @@ pub struct Recording {
 }
 
 pub(super) enum Frames {
-    Captured(Box<CapturedTap>),
+    Captured(Box<CapturedTap>, Box<Early<Batches>>),
     Supplied(Box<dyn FrameSource>),
+}
+
+/// What an agent would make of a whole capture.
+pub(super) struct Batches {
+    pub batches: Vec<Batch>,
+    pub counters: ParseCounters,
+}
+
+struct IntoBatches<'a>(&'a Config);
+
+impl EarlyReader for IntoBatches<'_> {
+    type Cutter = Batcher;
+    type Output = Batches;
+
+    fn start(&self, tap: &CapturedTap) -> Option<Feed> {
+        let IntoBatches(config) = self;
+        let key = config.credentials(&Identity::Tap(tap.name.clone())).ok()?.hash_key();
+        Some(Feed::new(Sharding::new(key, config.shards), config.batch.as_micros() as u64))
+    }
+
+    fn finish(&self, _: &CapturedTap, mut feed: Feed) -> Option<Batches> {
+        feed.batcher.finish();
+        let batches = std::iter::from_fn(|| feed.batcher.poll_batch()).collect();
+        Some(Batches { batches, counters: feed.counters().clone() })
+    }
 }
 
 pub(super) fn hash(bytes: &[u8]) -> u64 {
@@ -38,9 +65,19 @@ pub(super) fn hash(bytes: &[u8]) -> u64 {
 
 impl Recording {
     pub fn captured(tap: CapturedTap) -> anyhow::Result<Recording> {
+        Recording::of_capture(tap, None)
+    }
+
+    /// One for each captured tap. They suit only the cluster of `config`, since small files are cut into batches here.
+    pub fn aligned(grouped: Grouped, config: &Config) -> anyhow::Result<Vec<Recording>> {
+        let (inputs, early) = grouped.align_reading(&IntoBatches(config));
+        inputs.captured.into_iter().zip(early).map(|(tap, early)| Recording::of_capture(tap, early)).collect()
+    }
+
+    fn of_capture(tap: CapturedTap, early: Early<Batches>) -> anyhow::Result<Recording> {
         let mut hasher = SipHasher13::new();
         let id = tap.identify(&mut hasher)?.then(|| hasher.finish());
-        Ok(Recording { id, frames: Frames::Captured(Box::new(tap)) })
+        Ok(Recording { id, frames: Frames::Captured(Box::new(tap), Box::new(early)) })
     }
 
     /// `identity` must be equal for two sources only if their frames are. An agent that is started again
@@ -52,7 +89,7 @@ impl Recording {
     /// When the traffic begins, unless there is none.
     pub fn first_us(&self) -> Option<u64> {
         match &self.frames {
-            Frames::Captured(capture) => capture.first_us(),
+            Frames::Captured(capture, _) => capture.first_us(),
             Frames::Supplied(source) => Some(source.span_us().start),
         }
     }

@@ -5,7 +5,7 @@ use crosstap_analyze::{Analysis, Settings, Tap};
 use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_record::PartialReason;
 
-use crate::drive::{AMPLE_BYTES, RULES, analyse};
+use crate::drive::{AMPLE_BYTES, RULES, analyse, taps, traffic};
 
 /// The `n`th data segment of one of a few connections.
 fn data(connection: u8, n: u64, time_us: u64) -> Packet {
@@ -21,18 +21,34 @@ fn settings(memory_bytes: usize) -> Settings {
     Settings { rules: RULES, threads: 2, memory_bytes }
 }
 
-#[test]
-fn a_capture_whose_clock_stands_still_is_streamed_in_order() {
-    let feeds = || ["a", "b"].map(|name| tap(name, (0..50_000).map(|n| data(1, n, 5)))).into();
-    let mut analysis = Analysis::new(feeds(), settings(8 << 20)).unwrap();
+/// The most frames that a round has read.
+fn watch_rounds(analysis: &mut Analysis) -> Arc<AtomicU64> {
     let (mut read, largest_round) = (0, Arc::new(AtomicU64::new(0)));
     let largest = largest_round.clone();
     analysis.on_progress(move |progress| {
         largest.fetch_max(progress.frames - std::mem::replace(&mut read, progress.frames), Ordering::Relaxed);
     });
+    largest_round
+}
+
+#[test]
+fn a_capture_whose_clock_stands_still_is_streamed_in_order() {
+    let feeds = || ["a", "b"].map(|name| tap(name, (0..50_000).map(|n| data(1, n, 5)))).into();
+    let mut analysis = Analysis::new(feeds(), settings(8 << 20)).unwrap();
+    let largest_round = watch_rounds(&mut analysis);
     analysis.for_each(|_| Ok(())).unwrap();
     assert!(largest_round.load(Ordering::Relaxed) < 10_000);
     assert_eq!(analyse(feeds(), 2, 8 << 20).0, analyse(feeds(), 1, AMPLE_BYTES).0);
+}
+
+#[test]
+fn a_flood_in_one_window_is_streamed_within_the_memory() {
+    let traffic = traffic("lone-syns,taps=1,pps=1M,duration=200ms");
+    let mut analysis = Analysis::new(taps(&traffic), settings(64 << 20)).unwrap();
+    let largest_round = watch_rounds(&mut analysis);
+    let outcome = analysis.for_each(|_| Ok(())).unwrap();
+    assert!(outcome.records > 190_000 && outcome.records == outcome.counters.packets);
+    assert!(largest_round.load(Ordering::Relaxed) < 30_000);
 }
 
 #[test]

@@ -23,7 +23,7 @@ pub fn taps(traffic: &Traffic) -> Vec<Tap> {
         let (mut tap, mut block) = (traffic.tap(index), Block::default());
         Tap::new(name, move |inlet| {
             let more = tap.fill(&mut block);
-            block.frames().for_each(|frame| inlet.frame(&frame, false));
+            inlet.frames(block.frames());
             more
         })
     };

@@ -2,13 +2,13 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use crosstap_analyze::{Outcome, open_taps};
-use crosstap_inputs::Inputs;
+use crosstap_inputs::Options;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, SpoolWriter};
 use crosstap_traffic::Traffic;
 use rand::prelude::*;
 
-use crate::drive::{AMPLE_BYTES, analyse, assert_same_records, batches, taps, traffic};
+use crate::drive::{AMPLE_BYTES, RULES, analyse, assert_same_records, batches, taps, traffic};
 
 const STEP_US: u64 = 250_000;
 
@@ -25,11 +25,9 @@ fn write(path: &Path, batches: &[Batch]) -> PathBuf {
 }
 
 fn read(paths: Vec<PathBuf>) -> (Vec<Record>, Outcome) {
-    analyse(
-        open_taps(Inputs { captured: Vec::new(), spooled: [("a".into(), paths)].into() }).unwrap(),
-        2,
-        AMPLE_BYTES,
-    )
+    let arguments = Vec::from_iter(paths.iter().map(|path| format!("a={}", path.display())));
+    let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+    analyse(open_taps(crosstap_inputs::open(&arguments, options).unwrap(), RULES).unwrap(), 2, AMPLE_BYTES)
 }
 
 #[test]

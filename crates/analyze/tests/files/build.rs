@@ -1,12 +1,13 @@
 //! Small captures, and their records.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
-use crosstap_analyze::{Analysis, Rules, Settings, open_taps};
+use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
 use crosstap_inputs::Options;
-use crosstap_record::Record;
+use crosstap_record::{PartialScope, Record};
 use crosstap_traffic::{Block, Traffic};
 use tempfile::TempDir;
 
@@ -20,7 +21,7 @@ pub struct Frame {
     pub time_us: i64,
     pub is_clients: bool,
     wire_len: u32,
-    data: Vec<u8>,
+    pub data: Vec<u8>,
 }
 
 /// A clean download of 1,000 bytes every `every_us`, with a round trip of 20 ms.
@@ -100,6 +101,17 @@ pub fn without_ip_ids(mut frames: Vec<Frame>) -> Vec<Frame> {
     frames
 }
 
+/// Gives a [`download`] TCP timestamps that count milliseconds.
+pub fn with_timestamps(mut frames: Vec<Frame>) -> Vec<Frame> {
+    for Frame { time_us, wire_len, data, .. } in &mut frames {
+        *wire_len += 12;
+        data[16..18].copy_from_slice(&(*wire_len as u16 - 14).to_be_bytes());
+        data[46] = 0x80;
+        data.extend([[1, 1, 8, 10], ((*time_us / 1000) as u32).to_be_bytes(), [0; 4]].concat());
+    }
+    frames
+}
+
 pub fn shifted(frames: &[Frame], by_us: i64) -> Vec<Frame> {
     frames.iter().map(|frame| Frame { time_us: frame.time_us + by_us, ..frame.clone() }).collect()
 }
@@ -164,8 +176,12 @@ impl PcapNg {
     }
 }
 
-pub struct Folder(TempDir);
+pub struct Folder {
+    dir: TempDir,
+    has_pipe: Cell<bool>,
+}
 
+#[derive(PartialEq)]
 pub struct Run {
     pub taps: Vec<String>,
     pub offsets_us: Vec<i64>,
@@ -175,9 +191,9 @@ pub struct Run {
 
 impl Folder {
     pub fn of(files: &[(&str, Vec<u8>)]) -> Folder {
-        let folder = Folder(TempDir::new().unwrap());
+        let folder = Folder { dir: TempDir::new().unwrap(), has_pipe: Cell::new(false) };
         for (name, bytes) in files {
-            let path = folder.0.path().join(name);
+            let path = folder.dir.path().join(name);
             std::fs::create_dir_all(path.parent().unwrap()).unwrap();
             std::fs::write(path, bytes).unwrap();
         }
@@ -186,7 +202,8 @@ impl Folder {
 
     /// Adds a named pipe that gives `bytes` once.
     pub fn add_pipe(&self, name: &str, bytes: Vec<u8>) {
-        let path = self.0.path().join(name);
+        let path = self.dir.path().join(name);
+        self.has_pipe.set(true);
         assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
         std::thread::spawn(move || File::options().write(true).open(path)?.write_all(&bytes));
     }
@@ -196,31 +213,43 @@ impl Folder {
         self.try_run(arguments).unwrap()
     }
 
+    /// With little memory, no file is read early. That must change nothing.
     pub fn try_run(&self, arguments: &str) -> anyhow::Result<Run> {
-        let inside = |path: &str| self.0.path().join(Path::new(path)).display().to_string();
+        let run = self.run_within(arguments, 1 << 30)?;
+        if !self.has_pipe.get() {
+            assert!(run == self.run_within(arguments, 0)?, "reading early made a difference");
+        }
+        Ok(run)
+    }
+
+    fn run_within(&self, arguments: &str, memory_bytes: u64) -> anyhow::Result<Run> {
+        let inside = |path: &str| self.dir.path().join(Path::new(path)).display().to_string();
         let argument = |word: &str| match word.split_once('=') {
             Some((name, path)) => format!("{name}={}", inside(path)),
             None => inside(word),
         };
         let arguments: Vec<_> = arguments.split(' ').map(argument).collect();
-        let inputs =
-            crosstap_inputs::open(&arguments, Options { max_skew_us: RULES.max_skew_us, threads: 2 })?;
-        let (taps, offsets_us) =
-            inputs.captured.iter().map(|tap| (tap.name.clone(), tap.clock_offset_us)).unzip();
+        let inputs = crosstap_inputs::open(
+            &arguments,
+            Options { max_skew_us: RULES.max_skew_us, threads: 2, memory_bytes },
+        )?;
+        let taps = open_taps(inputs, RULES)?;
+        let offsets_us = taps.iter().map(Tap::clock_correction_us).collect();
         let settings = Settings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
         let mut records = Vec::new();
-        let outcome = Analysis::new(open_taps(inputs)?, settings)?.for_each(|record| {
+        let outcome = Analysis::new(taps, settings)?.for_each(|record| {
             records.push(record.clone());
             Ok(())
         })?;
         let faults = outcome.faults.iter().map(ToString::to_string).collect();
+        let taps = outcome.taps.into_iter().map(|(name, _)| name).collect();
         Ok(Run { taps, offsets_us, records, faults })
     }
 }
 
 impl Run {
     pub fn partial(&self) -> Vec<bool> {
-        self.records.iter().map(|record| !record.partial_reasons.is_empty()).collect()
+        self.records.iter().map(has_doubtful_counts).collect()
     }
 
     /// What a small error in a corrected clock must not change.
@@ -238,9 +267,17 @@ impl Run {
     /// Every record that is not partial is one of `whole`'s, and there are some of each kind.
     #[track_caller]
     pub fn assert_right_or_partial(&self, whole: &Run) {
-        let (right, partial): (Vec<_>, Vec<_>) =
-            self.records.iter().partition(|r| r.partial_reasons.is_empty());
+        let (partial, right): (Vec<_>, Vec<_>) = self.records.iter().partition(|r| has_doubtful_counts(r));
         assert!(!right.is_empty() && !partial.is_empty(), "{} right, {} partial", right.len(), partial.len());
-        right.into_iter().for_each(|record| assert!(whole.records.contains(record), "{record:?}"));
+        for record in right {
+            let bare = Record { partial_reasons: Default::default(), ..record.clone() };
+            assert!(whole.records.contains(&bare), "{record:?}");
+        }
     }
+}
+
+/// These captures are shorter than a handshake's back-off, so all that follows a gap in them has `after_gap`.
+fn has_doubtful_counts(record: &Record) -> bool {
+    record.partial_scope().is_some_and(|scope| scope != PartialScope::Origin)
+        || !record.missing_taps.is_empty()
 }

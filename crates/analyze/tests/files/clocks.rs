@@ -47,6 +47,16 @@ fn the_clocks_that_most_taps_share_are_taken_for_right() {
 }
 
 #[test]
+fn a_few_segments_among_many_other_frames_are_enough_to_correct_a_clock() {
+    let mut others = download(1, SECOND, 35_000, 20);
+    others.iter_mut().for_each(|frame| frame.data[23] = 17);
+    let (a, b) = split(&download(40_000, 0, 3, 100_000));
+    let [a, b] = [a, b].map(|frames| [frames, others.clone()].concat());
+    let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&shifted(&b, 5 * SECOND)))]).run("a b");
+    assert_offsets(&run, &[0, 5 * SECOND]);
+}
+
+#[test]
 fn a_clock_that_was_never_set_is_the_one_that_is_corrected() {
     let (a, b) = split(&download(40_000, 0, 10, 100_000));
     let run = Folder::of(&[("a", pcap(&shifted(&a, 100 * SECOND - START_US))), ("b", pcap(&b))]).run("a b");
@@ -147,6 +157,23 @@ fn a_step_forward_after_the_sample_is_corrected_and_a_silence_is_not() {
         both.records.iter().map(|record| record.last_seen_us as i64 / SECOND).max(),
         Some(START_US / SECOND + 64)
     );
+}
+
+#[test]
+fn a_step_in_a_lull_is_corrected_whether_or_not_senders_show_their_clocks() {
+    let (busy, slow) = (
+        generated("carrier,taps=1,pps=20k,duration=6s").remove(0),
+        download(40_000, 6 * SECOND, 1000, 20_000),
+    );
+    for slow in [with_timestamps(slow.clone()), slow] {
+        let frames = [&busy[..], &slow].concat();
+        for step_us in [2 * SECOND, 60 * SECOND] {
+            let stepped = [during(&frames, 0..16), shifted(&during(&frames, 16..99), step_us)].concat();
+            let run = Folder::of(&[("a", pcap(&frames)), ("b", pcap(&shifted(&stepped, 1000)))]).run("a b");
+            let last_s = run.records.iter().map(|record| record.last_seen_us as i64 / SECOND).max();
+            assert_eq!(last_s, Some(START_US / SECOND + 26));
+        }
+    }
 }
 
 /// Thirty downloads that pause for ten seconds after their handshakes.

@@ -1,6 +1,10 @@
 //! Time that a tap did not cover.
 
+use std::io::Write;
+
 use crosstap_record::Path;
+use flate2::Compression;
+use flate2::write::GzEncoder;
 
 use crate::build::*;
 
@@ -131,4 +135,62 @@ fn only_the_interface_that_dropped_frames_is_missing() {
     file.statistics(1, START_US + SECOND, 3);
     let run = Folder::of(&[("a", file.0)]).run("a");
     assert_eq!((run.records[0].path, &run.records[0].missing_taps[..]), (Path::Asymmetric, &[1][..]));
+}
+
+#[test]
+fn a_mirror_that_goes_dark_is_missing_meanwhile() {
+    let taps = generated("carrier,taps=2,pps=2k,duration=90s");
+    let whole = two_taps(&taps[0], &taps[1]);
+    for back in [42, 60] {
+        let dark = [during(&taps[1], 0..40), during(&taps[1], back..99)].concat();
+        two_taps(&taps[0], &dark).assert_right_or_partial(&whole);
+    }
+}
+
+#[test]
+fn a_frame_that_is_cut_off_before_its_tcp_header_ends_is_a_gap() {
+    let mut frames = minutes().concat();
+    frames[4000].data.truncate(48);
+    assert_eq!(Folder::of(&[("a", pcap(&frames))]).run("a").partial(), [false, true, false]);
+}
+
+/// Over 8 MiB, with drops that only its last block reports.
+fn long_capture_with_drops() -> Vec<u8> {
+    let mut file = PcapNg::new(1);
+    download(40_000, 0, 50_000, 100).iter().for_each(|frame| file.frame(0, frame, 0));
+    file.statistics(0, START_US + 6 * SECOND, 7);
+    file.0
+}
+
+#[test]
+fn drops_in_a_long_compressed_file_are_a_gap() {
+    let mut gzip = GzEncoder::new(Vec::new(), Compression::none());
+    gzip.write_all(&long_capture_with_drops()).unwrap();
+    let run = Folder::of(&[("a", gzip.finish().unwrap())]).run("a");
+    assert_eq!((run.partial(), run.faults), (vec![true], vec![]));
+}
+
+#[test]
+fn drops_that_a_long_pipe_tells_at_its_end_are_a_fault() {
+    let folder = Folder::of(&[]);
+    folder.add_pipe("pipe", long_capture_with_drops());
+    let run = folder.run("pipe");
+    assert_eq!(run.partial(), [true]);
+    assert!(run.faults[0].contains("dropped 7 frames"), "{:?}", run.faults);
+}
+
+#[test]
+fn small_compressed_files_read_like_plain_ones_and_a_cut_one_is_a_fault() {
+    let gzip = |frames: &[Frame]| {
+        let mut gzip = GzEncoder::new(Vec::new(), Compression::fast());
+        gzip.write_all(&pcap(frames)).unwrap();
+        gzip.finish().unwrap()
+    };
+    let taps = generated("carrier,taps=2,pps=1k,duration=10s");
+    let (early, cut) = (during(&taps[1], 0..5), gzip(&taps[1])[..30_000].to_vec());
+    let folder = Folder::of(&[("a", gzip(&taps[0])), ("b", gzip(&early)), ("c", cut)]);
+    let run = folder.run("a b");
+    assert!(run.partial().contains(&true) && run.records == two_taps(&taps[0], &early).records);
+    let faults = folder.run("a c").faults;
+    assert!(faults.len() == 1 && faults[0].contains("truncated"), "{faults:?}");
 }

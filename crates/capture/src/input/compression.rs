@@ -47,7 +47,7 @@ impl Compression {
 }
 
 /// The stream's content. A stream that is cut short ends in [`io::ErrorKind::UnexpectedEof`].
-pub(super) fn decompressed(mut reader: Reader) -> io::Result<Reader> {
+pub fn decompressed(mut reader: Reader) -> io::Result<Reader> {
     let (magic, compression) = loop {
         let mut magic = Vec::new();
         reader.by_ref().take(MAGIC_LEN).read_to_end(&mut magic)?;

@@ -4,8 +4,7 @@ mod compression;
 
 use std::io::{self, Read};
 
-pub use self::compression::Compression;
-use self::compression::decompressed;
+pub use self::compression::{Compression, decompressed};
 
 /// Small enough to stay in the core's own cache between the read and the parse, and to have
 /// a thousand files open.
@@ -32,6 +31,20 @@ impl Input {
     pub fn take(&mut self, len: usize) -> &[u8] {
         self.start += len;
         &self.buffer[self.start - len..self.start]
+    }
+
+    pub fn position(&self) -> usize {
+        self.start
+    }
+
+    pub fn taken_since(&self, position: usize) -> &[u8] {
+        &self.buffer[position..self.start]
+    }
+
+    /// The unread bytes, and the position that taking them moves on.
+    #[inline(always)]
+    pub fn lend(&mut self) -> (&[u8], &mut usize) {
+        (&self.buffer[self.start..self.end], &mut self.start)
     }
 
     /// Reads once, so a pipe's bytes are passed on as they come. Returns false at the end.

@@ -18,6 +18,8 @@ pub(super) struct InterfaceState {
     pub has_carrier: bool,
     /// An `ARPHRD_` number.
     pub hardware: u16,
+    /// Its counters come from a network card, whose driver may fetch them only now and then.
+    pub is_card: bool,
     pub counters: Counters,
 }
 
@@ -62,16 +64,33 @@ impl Links {
             return if error == libc::ENODEV { Ok(None) } else { Err(io::Error::from_raw_os_error(error)) };
         }
         let flags = c_int::from_ne_bytes(field(reply, 24)?);
+        let (hardware, rest) =
+            (u16::from_ne_bytes(field(reply, 18)?), reply.get(HEADERS_LEN..).unwrap_or_default());
+        // Only software interfaces have a kind. A bond or team adds up the counters of its cards.
+        let kind =
+            attribute(rest, libc::IFLA_LINKINFO).and_then(|info| attribute(info, libc::IFLA_INFO_KIND));
         Ok(Some(InterfaceState {
             is_enabled: flags & libc::IFF_UP != 0,
             has_carrier: flags & libc::IFF_LOWER_UP != 0,
-            hardware: u16::from_ne_bytes(field(reply, 18)?),
-            counters: counters(reply.get(HEADERS_LEN..).unwrap_or_default())?,
+            hardware,
+            is_card: hardware != libc::ARPHRD_LOOPBACK && matches!(kind, None | Some(b"bond\0" | b"team\0")),
+            counters: counters(rest)?,
         }))
     }
 }
 
-fn counters(mut attributes: &[u8]) -> io::Result<Counters> {
+fn attribute(mut attributes: &[u8], kind: u16) -> Option<&[u8]> {
+    loop {
+        let &[a, b, c, d] = attributes.first_chunk()?;
+        let len = usize::from(u16::from_ne_bytes([a, b])).max(4);
+        if u16::from_ne_bytes([c, d]) & libc::NLA_TYPE_MASK as u16 == kind {
+            return Some(attributes.get(4..len).unwrap_or_default());
+        }
+        attributes = attributes.get(len.next_multiple_of(4)..)?;
+    }
+}
+
+fn counters(attributes: &[u8]) -> io::Result<Counters> {
     // Places in `struct rtnl_link_stats64`.
     const ERRORS: usize = 4;
     const DROPPED: usize = 6;
@@ -80,21 +99,15 @@ fn counters(mut attributes: &[u8]) -> io::Result<Counters> {
     const MISSED: usize = 15;
 
     let mut counters = Counters::default();
-    while let Some(&[a, b, c, d]) = attributes.first_chunk() {
-        let len = usize::from(u16::from_ne_bytes([a, b])).max(4);
-        let value = attributes.get(4..len).unwrap_or_default();
-        match u16::from_ne_bytes([c, d]) {
-            libc::IFLA_CARRIER_CHANGES => counters.carrier_changes = u32::from_ne_bytes(field(value, 0)?),
-            libc::IFLA_STATS64 => {
-                let counter = |place: usize| field(value, 8 * place).map(u64::from_ne_bytes);
-                // Not every driver adds each kind to the total.
-                let by_kind = KINDS_OF_ERROR.into_iter().map(counter).sum::<io::Result<u64>>()?;
-                counters.missed = counter(ERRORS)?.max(by_kind) + counter(MISSED)?;
-                counters.dropped = counter(DROPPED)?;
-            }
-            _ => {}
-        }
-        attributes = attributes.get(len.next_multiple_of(4)..).unwrap_or_default();
+    if let Some(value) = attribute(attributes, libc::IFLA_CARRIER_CHANGES) {
+        counters.carrier_changes = u32::from_ne_bytes(field(value, 0)?);
+    }
+    if let Some(value) = attribute(attributes, libc::IFLA_STATS64) {
+        let counter = |place: usize| field(value, 8 * place).map(u64::from_ne_bytes);
+        // Not every driver adds each kind to the total.
+        let by_kind = KINDS_OF_ERROR.into_iter().map(counter).sum::<io::Result<u64>>()?;
+        counters.missed = counter(ERRORS)?.max(by_kind) + counter(MISSED)?;
+        counters.dropped = counter(DROPPED)?;
     }
     Ok(counters)
 }

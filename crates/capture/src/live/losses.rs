@@ -1,8 +1,8 @@
 //! Tells which rises of an interface's `rx_dropped` are frames that the capture lacks.
 //!
-//! The counter also rises for a VLAN frame whose protocol the host does not speak, such as MPLS or
-//! PPPoE, although that frame was captured. So each rise waits until the frames from before it have
-//! been collected, and only what they do not explain is a loss.
+//! The counter may also rise for the first captured frames of a protocol, until it has a
+//! [handler](super::handlers). So each rise waits until the frames from before it have been collected, and
+//! only what they do not explain is a loss.
 
 use std::collections::VecDeque;
 
@@ -34,7 +34,7 @@ impl Losses {
         self.last_reading_ns = before_ns;
     }
 
-    /// A captured frame that the kernel goes on to count as dropped.
+    /// A captured frame that the kernel may go on to count as dropped.
     #[inline]
     pub fn handle_unhandled(&mut self, stamp_ns: u64) {
         match self.intervals.iter_mut().find(|interval| stamp_ns <= interval.to_ns) {

@@ -3,6 +3,7 @@
 #![allow(unsafe_code, reason = "packet sockets and their memory-mapped rings")]
 
 mod filter;
+mod handlers;
 mod link;
 mod losses;
 mod ring;
@@ -12,8 +13,9 @@ use std::io;
 use std::num::NonZeroU16;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_packet::{Frame, Parser, link_type};
+use crosstap_packet::{Frame, Parser, Skip, link_type};
 
+use self::handlers::Handlers;
 use self::link::{Counters, Links};
 use self::losses::Losses;
 use self::ring::{Merged, Ring};
@@ -24,6 +26,8 @@ use crate::{CaptureError, Fault};
 const ROUND: Duration = Duration::from_millis(5);
 /// How long a frame may take from its timestamp to its ring, and still be put in order.
 const IN_FLIGHT_NS: u64 = 20_000_000;
+/// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
+const CARD_COUNTER_DELAY_US: u64 = 2_500_000;
 const PREFETCH_FRAMES: usize = 12;
 
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +65,8 @@ pub struct Interface {
     links: Links,
     /// As they were last read.
     counters: Counters,
+    is_card: bool,
+    handlers: Handlers,
     losses: Losses,
     /// Frames in held blocks, in time order. The first `given` were in the last round.
     waiting: Vec<Waiting>,
@@ -85,12 +91,14 @@ struct Waiting {
 
 /// What an interface has to tell since the last round. Take its parts in the order of its fields.
 pub struct Round<'a> {
-    /// Frames may be missing between the last round's watermark and this time.
+    /// Frames may be missing between the last round's watermark, less [`Interface::counter_delay_us`], and this time.
     pub gap_until_us: Option<u64>,
     /// Frames that the card, its driver or the rings lost.
     pub dropped: u64,
     /// False while the interface is disabled or has no carrier. That time is a gap too.
     pub is_up: bool,
+    /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
+    pub has_lro: bool,
     frames: &'a [Waiting],
     /// No later round has an earlier frame.
     pub watermark_us: u64,
@@ -155,7 +163,7 @@ impl Interface {
             let ring = Ring::new(Socket::new(link_headers)?, ring_bytes)?;
             // Between binding and joining the group, a socket would get its own copy of every frame.
             ring.socket.set_filter(filter::NOTHING)?;
-            ring.socket.bind(index)?;
+            ring.socket.bind(index, libc::ETH_P_ALL as u16)?;
             group = Some(ring.socket.join_fanout(group)?);
             rings.push(ring);
         }
@@ -171,6 +179,8 @@ impl Interface {
             rings,
             links,
             counters: link.counters,
+            is_card: link.is_card,
+            handlers: Handlers::default(),
             losses: Losses::default(),
             waiting: Vec::new(),
             given: 0,
@@ -188,6 +198,11 @@ impl Interface {
         self.started_us
     }
 
+    /// How long after a loss the interface may report it.
+    pub fn counter_delay_us(&self) -> u64 {
+        if self.is_card { CARD_COUNTER_DELAY_US } else { 0 }
+    }
+
     /// Waits at most 5 ms and returns the next round, whose watermark moves on a quiet interface too.
     /// A removed interface gives its remaining frames, then [`Fault::InterfaceRemoved`].
     pub fn poll(&mut self) -> Result<Round<'_>, CaptureError> {
@@ -201,11 +216,14 @@ impl Interface {
         let (dropped, is_up) =
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
         let dropped = dropped + self.collect(now_ns);
-        let gap_until_us = (dropped > 0 || !is_up || !self.was_up).then(|| wall_clock_ns() / 1000 + 1);
-        self.was_up = is_up;
         let (frames, watermark_us) =
             (&self.waiting[..self.given], self.watermark_ns.saturating_sub(1) / 1000);
-        Ok(Round { gap_until_us, dropped, is_up, frames, watermark_us, interface: self })
+        let has_lro = self.rings[0].socket.has_lro(self.index);
+        let is_inexact = has_lro && frames.iter().any(|frame| frame.segment_len.is_some());
+        let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
+        let gap_until_us = is_gap.then(|| wall_clock_ns() / 1000 + 1);
+        self.was_up = is_up;
+        Ok(Round { gap_until_us, dropped, is_up, has_lro, frames, watermark_us, interface: self })
     }
 
     /// The frames known to be lost since the last round, and whether the interface stayed up.
@@ -220,6 +238,11 @@ impl Interface {
             self.removed_ns.get_or_insert(now_ns);
             return Ok((dropped, false));
         };
+        // The interface may be removed just now, and the next round will show that.
+        self.handlers.bind(self.index).or_else(|error| match error.raw_os_error() {
+            Some(libc::ENODEV) => Ok(()),
+            _ => Err(error),
+        })?;
         // A driver may reset its counters, which comes with an outage.
         let (before, now) = (std::mem::replace(&mut self.counters, link.counters), link.counters);
         self.losses.handle_reading(now.dropped.saturating_sub(before.dropped), now_ns, wall_clock_ns());
@@ -237,23 +260,26 @@ impl Interface {
         for (index, ring) in self.rings.iter_mut().enumerate() {
             covered_ns = covered_ns.min(ring.collect(now_ns, |found| {
                 let (stamp_ns, offset) = (found.stamp_ns, found.offset);
-                if found.is_unhandled {
+                if found.received_as.is_some_and(|protocol| !self.handlers.handle_frame(protocol, stamp_ns)) {
                     self.losses.handle_unhandled(stamp_ns);
                 }
+                let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
+                let skip = || Parser::default().parse(&Frame { time_us: 0, link_type, wire_len, data }).err();
                 let segment_len = match found.merged {
                     Merged::Nothing => None,
                     Merged::Segments(len) => Some(len),
                     Merged::UdpDatagrams => {
                         // If they are a tunnel's, only the first one's inner headers were copied.
-                        let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
-                        let frame = Frame { time_us: 0, link_type, wire_len, data };
-                        lost += u64::from(Parser::default().parse(&frame).is_ok());
+                        lost += u64::from(skip().is_none());
                         None
                     }
                 };
                 let restamped = !(stand_in_ns..future_ns).contains(&stamp_ns);
                 let time_ns = if restamped { stand_in_ns } else { stamp_ns };
-                self.waiting.push(Waiting { time_ns, offset, ring: index as u8, restamped, segment_len });
+                // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
+                if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
+                    self.waiting.push(Waiting { time_ns, offset, ring: index as u8, restamped, segment_len });
+                }
                 time_ns
             }));
         }

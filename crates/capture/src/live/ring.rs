@@ -38,9 +38,8 @@ pub(super) struct Found<'a> {
     pub data: &'a [u8],
     pub wire_len: u32,
     pub merged: Merged,
-    /// It came with a VLAN tag and is not IP or ARP, so the kernel has no handler for it and counts it as
-    /// dropped.
-    pub is_unhandled: bool,
+    /// The protocol for which the kernel looks for a handler. `None` if the host has sent the frame.
+    pub received_as: Option<u16>,
 }
 
 pub(super) struct Ring {
@@ -197,14 +196,10 @@ impl Ring {
             (UDP, _) => Merged::UdpDatagrams,
             _ => Merged::Nothing,
         };
-        let is_unhandled = header.tp_status & libc::TP_STATUS_VLAN_VALID != 0
-            && address.sll_pkttype != libc::PACKET_OUTGOING
-            && !matches!(
-                u16::from_be(address.sll_protocol).into(),
-                libc::ETH_P_IP | libc::ETH_P_IPV6 | libc::ETH_P_ARP
-            );
+        let received_as =
+            (address.sll_pkttype != libc::PACKET_OUTGOING).then_some(u16::from_be(address.sll_protocol));
         let stamp_ns = u64::from(header.tp_sec) * 1_000_000_000 + u64::from(header.tp_nsec);
-        Found { stamp_ns, offset, data, wire_len, merged, is_unhandled }
+        Found { stamp_ns, offset, data, wire_len, merged, received_as }
     }
 
     /// A frame's captured bytes and its length on the wire.

@@ -61,10 +61,11 @@ impl Socket {
         self.set(libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, &program)
     }
 
-    pub fn bind(&self, index: c_int) -> io::Result<()> {
+    /// `protocol` is an `ETH_P_` number.
+    pub fn bind(&self, index: c_int, protocol: u16) -> io::Result<()> {
         let address = libc::sockaddr_ll {
             sll_family: libc::AF_PACKET as u16,
-            sll_protocol: (libc::ETH_P_ALL as u16).to_be(),
+            sll_protocol: protocol.to_be(),
             sll_ifindex: index,
             sll_hatype: 0,
             sll_pkttype: 0,
@@ -92,6 +93,25 @@ impl Socket {
         let mode = libc::PACKET_FANOUT_CPU | libc::PACKET_FANOUT_FLAG_ROLLOVER | founding;
         self.set(libc::SOL_PACKET, libc::PACKET_FANOUT, &(mode << 16 | u32::from(group.unwrap_or(0))))?;
         self.get(libc::SOL_PACKET, libc::PACKET_FANOUT).map(|[group]| group as u16)
+    }
+
+    /// Whether the interface's card merges segments itself (LRO). It then knows only their mean size.
+    pub fn has_lro(&self, index: c_int) -> bool {
+        // From `linux/ethtool.h`.
+        const ETHTOOL_GFLAGS: u32 = 0x25;
+        const ETH_FLAG_LRO: u32 = 1 << 15;
+        let mut value = [ETHTOOL_GFLAGS, 0];
+        // SAFETY: an all-zero request is valid. The kernel writes only to it and to `value`, which is the
+        // `struct ethtool_value` that this command takes.
+        let is_answered = unsafe {
+            let mut request: libc::ifreq = std::mem::zeroed();
+            request.ifr_ifru.ifru_ifindex = index;
+            libc::ioctl(self.fd(), libc::SIOCGIFNAME as _, &raw mut request) == 0 && {
+                request.ifr_ifru.ifru_data = value.as_mut_ptr().cast();
+                libc::ioctl(self.fd(), libc::SIOCETHTOOL as _, &raw mut request) == 0
+            }
+        };
+        is_answered && value[1] & ETH_FLAG_LRO != 0
     }
 
     /// How many frames the kernel has dropped since the last call.

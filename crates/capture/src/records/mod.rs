@@ -1,5 +1,6 @@
 //! The packet records of a pcap, pcapng, ERF or snoop stream, in file order and with their own timestamps.
 
+mod buffered;
 mod erf;
 mod interfaces;
 mod pcap;
@@ -10,6 +11,7 @@ mod tests;
 
 use std::io::{self, Read};
 
+pub(crate) use self::buffered::Buffered;
 pub(crate) use self::interfaces::{Drops, InterfaceTable, When};
 use self::pcap::{Dialect, Pcap};
 use self::pcapng::Section;
@@ -60,6 +62,21 @@ enum Format {
     Snoop(Snoop),
     /// Before the first header.
     Unknown,
+}
+
+impl Format {
+    /// The record that `unread` starts with, if it is plain pcap or pcapng and reports no drops.
+    #[inline(always)]
+    fn usual_record(&self, unread: &[u8]) -> Option<Record> {
+        match self {
+            Format::Pcap(pcap) => pcap.record(unread).ok(),
+            Format::PcapNg(section) => section
+                .record(unread)
+                .ok()
+                .filter(|record| record.link_type != erf::LINK_TYPE && record.dropped == 0),
+            _ => None,
+        }
+    }
 }
 
 pub(crate) struct Records {
@@ -128,6 +145,14 @@ impl Records {
         matches!(self.format, Format::PcapNg(_))
     }
 
+    pub fn is_one_pcap(&self) -> bool {
+        matches!(self.format, Format::Pcap(_)) && self.headers == 1
+    }
+
+    pub fn frames(&self) -> u64 {
+        self.frames
+    }
+
     /// How many file and section headers have been read.
     pub fn headers(&self) -> u64 {
         self.headers
@@ -138,22 +163,40 @@ impl Records {
         self.interfaces.drain_drops()
     }
 
+    /// The records at the front of the buffer, as long as they are of the usual kinds.
+    #[inline(always)]
+    pub fn all_buffered(&mut self) -> Buffered<'_> {
+        let (unread, position) = self.input.lend();
+        Buffered::new(&self.format, unread, position, &mut self.frames)
+    }
+
+    /// How far the buffer has been read. It holds until the buffer is filled again.
+    pub fn position(&self) -> usize {
+        self.input.position()
+    }
+
+    /// The records that [`Records::all_buffered`] has given out since `position`, each with its frame's bytes.
+    #[inline(always)]
+    pub fn taken_since(&self, position: usize) -> impl Iterator<Item = (Record, &[u8])> {
+        let mut rest = self.input.taken_since(position);
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let record = self.format.usual_record(rest)?;
+                Some((record, &rest.split_off(..record.len)?[record.data_at..][..record.data_len]))
+            },
+        )
+    }
+
     /// The next record, if it is already at the front of the buffer and reports no drops.
     #[inline(always)]
     pub fn buffered(&self) -> Option<Record> {
-        let unread = self.input.unread();
-        let record = match &self.format {
-            Format::Pcap(pcap) => return pcap.record(unread).ok(),
-            Format::PcapNg(section) => {
-                section.record(unread).ok().filter(|record| record.link_type != erf::LINK_TYPE)?
-            }
-            // Rebuilt field by field: a copy of the whole would force the records above out of registers too.
-            _ => {
-                let record = self.front().ok()?;
-                Record { time_us: Some(record.time_us?), ..record }
-            }
-        };
-        (record.dropped == 0).then_some(record)
+        if let Format::Pcap(_) | Format::PcapNg(_) = self.format {
+            return self.format.usual_record(self.input.unread());
+        }
+        // Rebuilt field by field: a copy of the whole would force the record above out of registers too.
+        let record = self.front().ok()?;
+        (record.dropped == 0).then_some(Record { time_us: Some(record.time_us?), ..record })
     }
 
     /// Moves past the record at the front, and returns its frame's bytes.

@@ -3,6 +3,7 @@
 use std::io::{Cursor, Write};
 
 use crosstap_capture::{CaptureError, CaptureFile};
+use crosstap_packet::Frame;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
@@ -87,27 +88,50 @@ pub struct Seen {
 
 /// The frames, and the error that ended them.
 pub fn drain(file: Result<CaptureFile, CaptureError>) -> (Vec<Seen>, Option<CaptureError>) {
+    drain_with_bursts(file, 0)
+}
+
+/// After each single frame it takes a burst of up to `burst_frames`.
+fn drain_with_bursts(
+    file: Result<CaptureFile, CaptureError>,
+    burst_frames: u64,
+) -> (Vec<Seen>, Option<CaptureError>) {
+    let seen = |frame: Frame, restamped| {
+        assert_eq!(frame.wire_len, 1500);
+        Seen { time_us: frame.time_us, link_type: frame.link_type, data: frame.data.to_vec(), restamped }
+    };
     let mut frames = Vec::new();
     let error = file.and_then(|mut file| {
         while let Some((frame, repair)) = file.next_with_repair()? {
-            assert_eq!(frame.wire_len, 1500);
-            frames.push(Seen {
-                time_us: frame.time_us,
-                link_type: frame.link_type,
-                data: frame.data.to_vec(),
-                restamped: repair.restamped,
-            });
+            frames.push(seen(frame, repair.restamped));
             assert_eq!(file.repair(), repair);
+            let Some(burst) = file.burst() else { continue };
+            let taken = Vec::from_iter(burst.at_most(burst_frames).map(|frame| seen(frame, false)));
+            assert!(file.last_burst(0).map(|frame| seen(frame, false)).eq(taken.iter().cloned()));
+            frames.extend(taken);
         }
         Ok(())
     });
     (frames, error.err())
 }
 
+/// Also checks that neither bursts nor trusting a calm start change anything.
 pub fn read_file(bytes: &[u8]) -> (Vec<Seen>, Option<CaptureError>) {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(bytes).unwrap();
-    drain(CaptureFile::open(file.path()))
+    let (frames, error) = drain(CaptureFile::open(file.path()));
+    let starts_calmly = CaptureFile::open(file.path()).is_ok_and(|mut file| {
+        while let Ok(Some(_)) = file.next_frame() {}
+        file.starts_calmly()
+    });
+    for burst_frames in [7, u64::MAX] {
+        let mut again = CaptureFile::open(file.path());
+        again.iter_mut().filter(|_| starts_calmly).for_each(CaptureFile::trust_start);
+        let (same_frames, same_error) = drain_with_bursts(again, burst_frames);
+        assert!(same_frames == frames);
+        assert_eq!(format!("{same_error:?}"), format!("{error:?}"));
+    }
+    (frames, error)
 }
 
 pub fn read_pipe(bytes: &[u8]) -> (Vec<Seen>, Option<CaptureError>) {

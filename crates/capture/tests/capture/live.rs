@@ -305,6 +305,54 @@ fn frames_that_only_the_hosts_own_stack_drops_are_no_gap() {
     assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (300, 0, 0));
 }
 
+/// They would pass for signs of life from a dark mirror.
+#[test]
+fn frames_without_tcp_that_the_host_itself_sends_are_left_out() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut wire = raw_pair();
+    let mut ends = ["a", "b"].map(|name| Interface::open(name, SMALL).unwrap());
+    let solicitation = [&[0x60, 0, 0, 0, 0, 8, 58, 255][..], &[0; 32], &[133, 0, 0, 0, 0, 0, 0, 0]].concat();
+    wire.write_all(&frame(&[0x88, 0xcc], 100)).unwrap();
+    wire.write_all(&[frame(&[0x86, 0xdd], 0), solicitation].concat()).unwrap();
+    assert_eq!(ends.each_mut().map(|end| catch_up(end).unwrap().frames), [0, 2]);
+}
+
+#[test]
+fn an_ingress_hook_makes_no_gap_and_hides_none() {
+    if !enter_namespace() || crosstap_testkit::find_program("tc").is_none() {
+        return;
+    }
+    let mut wire = raw_pair();
+    for command in ["qdisc add dev b clsact", "filter add dev b ingress protocol arp u32 match u32 0 0"] {
+        if !Command::new("tc").args(command.split(' ')).status().unwrap().success() {
+            return crosstap_testkit::skip("this kernel has no tc filters");
+        }
+    }
+    let mut interface = Interface::open("b", SMALL).unwrap();
+    let (lldp, mpls, llc) = (frame(&[0x88, 0xcc], 100), frame(&[0x88, 0x47], 100), frame(&[0, 100], 100));
+    let mut send_with = |too_long: usize| {
+        [&lldp, &mpls, &llc].repeat(100).iter().for_each(|frame| wire.write_all(frame).unwrap());
+        (0..too_long).for_each(|_| _ = wire.write(&frame(&[0x88, 0x47], 1508)));
+        let seen = catch_up(&mut interface).unwrap();
+        catch_up(&mut interface).unwrap();
+        (seen.frames, seen.dropped, seen.gap_until_us > 0)
+    };
+    assert_eq!([0, 0, 5].map(&mut send_with), [(300, 0, false), (300, 0, false), (300, 5, true)]);
+}
+
+#[test]
+fn software_interfaces_report_their_losses_at_once() {
+    if !enter_namespace() {
+        return;
+    }
+    raw_pair();
+    for name in ["lo", "b"] {
+        assert_eq!(Interface::open(name, SMALL).unwrap().counter_delay_us(), 0);
+    }
+}
+
 #[test]
 fn a_loss_of_carrier_between_two_rounds_is_a_gap() {
     if !enter_namespace() {

@@ -1,5 +1,7 @@
 //! Timestamps that step backwards or far ahead.
 
+use crosstap_capture::{CaptureFile, Interfaces};
+
 use crate::build::*;
 
 const NO_FRAMES: [usize; 0] = [];
@@ -35,6 +37,25 @@ fn changed(stamps_us: &[u64], times: &[(u64, bool)]) -> Vec<usize> {
     let positions: Vec<_> = (0..times.len()).filter(|&at| times[at] != (stamps_us[at], false)).collect();
     assert!(positions.iter().all(|&at| times[at].1), "{positions:?}");
     positions
+}
+
+#[test]
+fn a_reading_that_trusts_the_start_says_if_it_should_not_have() {
+    let is_calm = |stamps_us: &[u64]| {
+        let bytes = Box::new(std::io::Cursor::new(LITTLE.pcap(stamps_us)));
+        let mut file = CaptureFile::sorting("", bytes, Interfaces::All).unwrap();
+        file.trust_start();
+        while file.next_frame().unwrap().is_some() {}
+        file.starts_calmly()
+    };
+    assert!(is_calm(&steady(START_US, 5000)));
+    for at in [0, 1, 500, 1024] {
+        for stamp_us in [0, START_US - 2 * SECOND_US, START_US + DECADES_US] {
+            let mut stamps_us = steady(START_US, 2000);
+            stamps_us[at] = stamp_us;
+            assert!(!is_calm(&stamps_us), "{at} {stamp_us}");
+        }
+    }
 }
 
 #[test]

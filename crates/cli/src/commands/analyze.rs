@@ -57,7 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
     let max_skew = Duration::from_micros(settings.rules.max_skew_us);
-    let taps = open_taps(agents::open_inputs(&args.files, max_skew, settings.usable_threads())?)?;
+    let inputs =
+        agents::open_inputs(&args.files, max_skew, settings.usable_threads(), settings.memory_bytes as u64)?;
+    let taps = open_taps(inputs, settings.rules)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
     analysis.on_progress(progress_printer());
@@ -150,6 +152,12 @@ fn print_counters(outcome: &Outcome, out: Option<&str>) {
         eprintln!(
             "{} of them were evicted for want of memory and are partial; raise --memory",
             outcome.evicted
+        );
+    }
+    if outcome.evicted_dormant > 0 {
+        eprintln!(
+            "{} evicted for want of memory: any that resumed count again, and are partial; raise --memory",
+            output::counted(outcome.evicted_dormant, "dormant connection")
         );
     }
 }

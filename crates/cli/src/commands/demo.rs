@@ -46,16 +46,16 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
-    let recordings = if args.files.is_empty() {
-        agents::generate(&args.generate)
+    let (files, mut recordings) = if args.files.is_empty() {
+        (None, agents::generate(&args.generate))
     } else {
-        agents::open_files(&args.files, &Config::default())?
+        (Some(agents::open_captures(&args.files, &Config::default())?), Vec::new())
     };
-    let settings = Config {
-        shards: DEFAULT_SHARDS,
-        taps: recordings.iter().map(|(tap, _)| tap.clone()).collect(),
-        ..args.timeouts.config()
+    let taps = match &files {
+        Some(files) => agents::entries(files)?,
+        None => recordings.iter().map(|(tap, _)| tap.clone()).collect(),
     };
+    let settings = Config { shards: DEFAULT_SHARDS, taps, ..args.timeouts.config() };
     let dir = match args.dir {
         Some(dir) => dir,
         None => tempfile::TempDir::with_prefix("crosstap-demo-")
@@ -65,6 +65,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let launch = args.memory.launch()?;
     let mut cluster = LocalCluster::create(&dir, args.nodes, settings, &launch)?;
     cluster.survives_failures = true;
+    if let Some(files) = files {
+        recordings = agents::record(files, &cluster.config)?;
+    }
     eprintln!(
         "Started {} node processes in {}. Feeding them from {}.",
         args.nodes,

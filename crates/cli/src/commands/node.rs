@@ -9,8 +9,8 @@ use crosstap_node::NodeOptions;
 use crate::arguments::ConfigFile;
 use crate::process;
 
-/// Threads for TLS and Raft. Analysis has its own.
-const NETWORK_THREADS: usize = 4;
+/// The fewest and most threads for TLS and Raft. Between these there is one for each worker, since spare ones wake each other.
+const NETWORK_THREADS: (usize, usize) = (2, 4);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,8 +52,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         force_vote: args.force_vote,
         config,
     };
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(NETWORK_THREADS).enable_all().build()?;
+    let workers = args.workers.map_or_else(std::thread::available_parallelism, Ok)?;
+    let threads = workers.get().clamp(NETWORK_THREADS.0, NETWORK_THREADS.1);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(async {
         let signal = process::stop_signal()?;
         let (mut input, mut nowhere) = (tokio::io::stdin(), tokio::io::sink());

@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             agents::generate(&profile.starting_at(crosstap_agent::wall_us())?)
         }
         Some(profile) => agents::generate(profile),
-        None => agents::open_files(&args.files, &config)?,
+        None => agents::record(agents::open_captures(&args.files, &config)?, &config)?,
     };
     let taps = args.sources(recordings)?;
     crate::declare_taps::declare_replayed(&config, &taps)?;

@@ -192,10 +192,11 @@ fn node_row(node: &NodeStatus, status: &Status) -> Vec<Value> {
 fn tap_row(tap: &TapStatus) -> Vec<Value> {
     let mut row = Vec::from([&*tap.name, &tap.site, tap.state.as_str()].map(text));
     row.extend([tap.lag_us, Some(tap.gap_us)].map(|us| number(us.map(|us| us / 1000))));
-    let counters = tap.books.as_ref().map_or([None; 7], |b| {
-        [b.read, b.skipped.total(), b.counted, b.refused, b.dropped, b.pending, b.capture_drops].map(Some)
+    let counters = tap.books.as_ref().map_or(vec![None; 7], |b| {
+        let books = [b.read, b.skipped.total(), b.counted, b.refused, b.dropped, b.pending];
+        books.map(Some).into_iter().chain([b.capture_drops]).collect()
     });
-    row.extend(counters.map(number));
+    row.extend(counters.into_iter().map(number));
     row
 }
 

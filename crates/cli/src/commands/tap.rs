@@ -20,7 +20,7 @@ use crate::{counters, process};
 #[command(group(clap::ArgGroup::new("source").required(true)))]
 #[command(after_help = "Examples:
   crosstap tap --config cluster/crosstap.toml --name edge-1 --interface eth1
-  tcpdump -i eth1 -s 134 -U -w - | crosstap tap --config cluster/crosstap.toml --name edge-1 --read - --live
+  crosstap tap --config cluster/crosstap.toml --name edge-1 --read 'captures/edge-1-*.pcap'
   crosstap tap --config cluster/crosstap.toml --name dc1-tap001..dc1-tap020 --generate carrier")]
 pub struct Args {
     #[command(flatten)]
@@ -112,7 +112,8 @@ impl Args {
         }
         let named =
             |path: &PathBuf| OsString::from_iter([OsStr::new(name), OsStr::new("="), path.as_os_str()]);
-        let mut taps = agents::open_captures(&Vec::from_iter(self.read.iter().map(named)), config)?;
+        let mut taps =
+            agents::open_captures(&Vec::from_iter(self.read.iter().map(named)), config)?.align().captured;
         let mut tap = taps.pop().context("there is no capture to read")?;
         tap.clock_offset_us = clock_offset_us;
         Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))

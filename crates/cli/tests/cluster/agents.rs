@@ -1,5 +1,6 @@
 //! What an agent does when its input, or its place in the cluster, is not as it should be.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use crosstap_agent::history::{self, Event};
 use crosstap_export::Labels;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Handshake, Record};
+use crosstap_record::{Handshake, PartialReason, Record};
 
 use crate::harness::*;
 
@@ -103,11 +104,19 @@ fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled
         Handshake::Midstream => record.resumed_from_us.unwrap_or(0),
         _ => record.first_seen_us,
     };
-    let mut exposed = late.iter().filter(|record| began_us(record) < outage_us);
-    assert!(exposed.all(|piece| !piece.partial_reasons.is_empty()));
-    let late: Vec<_> = late.into_iter().filter(|record| began_us(record) >= outage_us + 3_000_000).collect();
-    assert!(late.iter().any(|record| record.resumed_from_us.is_some()));
-    assert!(!late.is_empty() && late.iter().all(|record| record.partial_reasons.is_empty()));
+    let mut marks = BTreeSet::new();
+    for record in late {
+        let is_first_piece = |first: &&&Record| {
+            (first.client, first.server, first.first_seen_us)
+                == (record.client, record.server, began_us(record))
+        };
+        let is_exposed = began_us(record) < outage_us
+            || early.iter().find(is_first_piece).is_some_and(|first| !first.missing_taps.is_empty());
+        assert_eq!(!record.missing_taps.is_empty(), is_exposed, "{record:?}");
+        assert!(is_exposed || record.partial_reasons.iter().eq([PartialReason::AfterGap]), "{record:?}");
+        marks.insert((record.resumed_from_us.is_some(), is_exposed));
+    }
+    assert!([(false, false), (true, false), (true, true)].iter().all(|mark| marks.contains(mark)));
 
     two_files(&rig, "seed=4,start=1700000000");
     let counters = fail_with(&mut rig.command("replay a.pcap --spool spool"), "packets were refused");

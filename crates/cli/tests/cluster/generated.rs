@@ -1,8 +1,12 @@
 //! 140 generated taps: the cluster's records equal `analyze`'s and the truth, whatever happens on the way.
 
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crosstap_traffic::Traffic;
 use crosstap_verify::Options;
@@ -64,6 +68,36 @@ fn check_reports(sink: &Path, records: u64, connections: u64) {
 #[test]
 fn one_node() {
     check(start(1, ""));
+}
+
+#[test]
+fn a_stalled_reader_of_the_log_holds_up_no_answer_and_misses_no_line() {
+    let (mut reader, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+
+    let mut rig = Rig::start(1, &TRAFFIC.tap_names(), IDLE_TIMEOUT);
+    rig.cluster.nodes[0].stop().unwrap();
+    // It ends with its standard input, so also if the test fails.
+    let mut node = (rig.command("node --name n1 --memory 512MiB --workers 2 --exit-with-parent"))
+        .stdin(Stdio::piped())
+        .stderr(OwnedFd::from(log))
+        .spawn()
+        .unwrap();
+    let began = Instant::now();
+    while rig.cluster.status().is_err() {
+        assert!(began.elapsed() < LIMIT, "the node does not answer");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let counters = succeed(&mut rig.command(&format!("replay --generate {PROFILE}")));
+    assert_eq!(printed_counter(&counters, "counted"), printed_counter(&counters, "read"));
+
+    drop(node.stdin.take());
+    std::thread::sleep(Duration::from_millis(500));
+    let mut text = String::new();
+    reader.read_to_string(&mut text).unwrap();
+    assert!(node.wait().unwrap().success() && text.contains("node n1 is listening"), "{}", text.trim());
 }
 
 #[test]

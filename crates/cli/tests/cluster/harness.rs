@@ -89,9 +89,10 @@ pub struct Rig {
 }
 
 impl Rig {
+    /// Its batches and commits are short, to suit a short idle timeout.
     pub fn start(nodes: usize, taps: &[impl ToString], idle_timeout: Duration) -> Rig {
-        let commit_interval = Duration::from_millis(500);
-        Rig::with_settings(nodes, taps, Config { idle_timeout, commit_interval, ..Config::default() })
+        let [batch, commit_interval] = [250, 500].map(Duration::from_millis);
+        Rig::with_settings(nodes, taps, Config { batch, idle_timeout, commit_interval, ..Config::default() })
     }
 
     pub fn with_settings(nodes: usize, taps: &[impl ToString], settings: Config) -> Rig {

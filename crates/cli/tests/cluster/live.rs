@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crosstap_agent::wall_us;
 use crosstap_export::Labels;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_record::{Ending, Handshake, Path};
+use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path};
 use crosstap_testkit::ip;
 
 use crate::harness::*;
@@ -58,17 +58,19 @@ fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
     }
     let mut records = rig.wait_for_export(2);
     records.sort_by_key(|record| record.first_seen_us);
-    let is_whole: Vec<_> = records.iter().map(|record| record.partial_reasons.is_empty()).collect();
-    assert_eq!(is_whole, [false, true]);
+    let scopes: Vec<_> = records.iter().map(|record| record.partial_scope()).collect();
+    assert_eq!(scopes, [Some(PartialScope::OwnTaps), Some(PartialScope::Origin)]);
 
     pipe.write_all(&pcap_syn(wall_us() + 600_000_000, 3)).unwrap();
     let dropped =
         |status: &Status| status.taps[0].books.as_ref().is_some_and(|counters| counters.dropped == 1);
-    rig.cluster.wait_for("hear of the drop", LIMIT, dropped).unwrap();
+    let status = rig.cluster.wait_for("hear of the drop", LIMIT, dropped).unwrap();
+    assert_eq!(status.taps[0].books.as_ref().unwrap().capture_drops, None, "a pipe does not tell");
     rig.cluster.nodes[0].kill().unwrap();
     pipe.write_all(&pcap_syn(wall_us(), 4)).unwrap();
     drop(pipe);
     let counters = tap.succeeds();
+    assert!(counters.contains("what the capture lost is unknown"), "{counters}");
     assert_eq!(["counted", "dropped", "pending"].map(|word| printed_counter(&counters, word)), [2, 1, 1]);
     assert_eq!(printed_counter(&counters, "read"), printed_counter(&counters, "skipped") + 4);
     for (kind, port) in [("lost", 1027), ("unanswered", 1028)] {
@@ -80,6 +82,32 @@ fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
             read(&sink, &mut Labels::default()).iter().map(|record| record.client.port()).collect();
         assert_eq!(ports, [port]);
     }
+}
+
+#[test]
+fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    wait_past_lead_in(&mut rig);
+    // The frames follow the clock, but are stamped evenly, so that a pause of this thread does not show.
+    let began_us = wall_us();
+    for number in 0..250 {
+        let time_us = began_us + 20_000 * u64::from(number);
+        thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
+        pipe.write_all(&pcap_syn(time_us, number)).unwrap();
+    }
+    let is = |state| move |status: &Status| status.taps[0].state == state;
+    rig.cluster.wait_for("miss the tap", LIMIT, is(TapState::Missing)).unwrap();
+    let mut records = rig.wait_for_export(250);
+    records.sort_by_key(|record| record.first_seen_us);
+    let has_gap: Vec<_> = records.iter().map(|record| !record.missing_taps.is_empty()).collect();
+    // The last 100 would have been open for another packet when the darkness began.
+    assert!(!has_gap[100..130].contains(&true) && !has_gap[150..].contains(&false), "{has_gap:?}");
+
+    pipe.write_all(&pcap_syn(wall_us(), 255)).unwrap();
+    rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
 
 /// Asymmetric routes need the reverse path filter off.
@@ -149,7 +177,9 @@ fn two_interfaces_on_asymmetric_routes_give_one_whole_record_per_connection() {
     let records = read(&rig.sink(), &mut labels);
     assert_eq!(records.len(), CONNECTIONS);
     for record in records {
-        let summary = (record.handshake, record.ending, record.path, record.partial_reasons.is_empty());
+        // It may be a slow retry from before the taps started. Nothing else is in doubt.
+        let is_whole = record.partial_reasons.iter().eq([PartialReason::AfterGap]);
+        let summary = (record.handshake, record.ending, record.path, is_whole);
         assert_eq!(summary, (Handshake::Complete, Ending::Fin, Path::Asymmetric, true), "{record:?}");
         for (direction, tap, bytes) in
             [(&record.c2s, "out", REQUEST_BYTES), (&record.s2c, "back", REPLY_BYTES)]

@@ -42,7 +42,7 @@ fn the_file_counts_until_a_setting_is_set() {
         let shown = settings(rig);
         [shown.idle_timeout_us, shown.resume_window_us, shown.max_lag_us].map(|us| us / SECOND)
     };
-    assert_eq!(values_s(&mut rig), [2, 600, 30]);
+    assert_eq!(values_s(&mut rig), [2, 600, 24]);
     restart_with(&mut rig, "max-lag = '45s'");
     assert_eq!(values_s(&mut rig), [2, 600, 45]);
 
@@ -89,4 +89,15 @@ fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     succeed(&mut rig.command("admin set --idle-timeout 2s"));
     assert_eq!(rig.wait_for_export(3).len(), 3);
     assert_eq!(rig.cluster.status().unwrap().totals.late_records, 0);
+}
+
+#[test]
+fn no_cluster_begins_with_a_batch_that_ends_inside_a_window_of_folding() {
+    const REASON: &str = "only with a multiple of 250ms";
+    let mut rig = Rig::start(1, &["a"], Duration::from_secs(2));
+    fail_with(crosstap("init odd --node n=127.0.0.1:1 --batch 300ms").current_dir(&rig.dir), REASON);
+    let text = fs::read_to_string(rig.cluster.config_path()).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    fs::write(rig.cluster.config_path(), text.replace("batch = \"250ms\"", "batch = '300ms'")).unwrap();
+    fail_with(&mut rig.command("node --name n1 --data empty"), REASON);
 }

@@ -1,5 +1,5 @@
 //! What an earlier release stored must open whole. `make-samples` and `make-ahead-sample` made
-//! `v1/` with commit ea96e91.
+//! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84 and `silent=1,silence=90s`.
 //!
 //! The samples are never changed. Later releases may add columns and infer differently, so stored values are compared
 //! in the columns that the sample has, and connections that are analysed anew in those that state plain facts.
@@ -17,7 +17,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use harness::{Job, LIMIT, crosstap, printed_counter, succeed};
 use tempfile::TempDir;
 
-const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/v1");
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
+const RELEASED: [&str; 2] = ["v1", "v2"];
 const FACTS: &str = "client_ip,client_port,server_ip,server_port,first_seen,last_seen,\
                      c2s_sightings,s2c_sightings,c2s_bytes,s2c_bytes,c2s_taps,s2c_taps";
 
@@ -25,9 +26,9 @@ const FACTS: &str = "client_ip,client_port,server_ip,server_port,first_seen,last
 struct Samples(TempDir);
 
 impl Samples {
-    fn copy() -> Samples {
+    fn copy(version: &str) -> Samples {
         let dir = TempDir::new().unwrap();
-        succeed(Command::new("cp").args(["-r", &format!("{SAMPLES}/.")]).arg(dir.path()));
+        succeed(Command::new("cp").args(["-r", &format!("{SAMPLES}/{version}/.")]).arg(dir.path()));
         Samples(dir)
     }
 
@@ -42,6 +43,12 @@ impl Samples {
         let output = self.command(&format!("{words} --format csv")).output().unwrap();
         assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
         Table::parse(&output.stdout)
+    }
+
+    /// What the release that made the samples printed.
+    fn answer(&self, name: &str) -> Table {
+        let path = self.0.path().join("answers").join(name);
+        Table::parse(&Command::new("gzip").arg("-dcf").arg(path).output().unwrap().stdout)
     }
 
     /// The nodes' addresses are part of the stored state, so two checkouts take turns.
@@ -75,12 +82,6 @@ impl Table {
         Table(csv::Reader::from_reader(csv).deserialize().map(Result::unwrap).collect())
     }
 
-    /// What the release that made the samples printed.
-    fn answer(name: &str) -> Table {
-        let path = Path::new(SAMPLES).join("answers").join(name);
-        Table::parse(&Command::new("gzip").arg("-dcf").arg(path).output().unwrap().stdout)
-    }
-
     fn columns(&self) -> Vec<&str> {
         self.0[0].keys().map(String::as_str).collect()
     }
@@ -106,23 +107,26 @@ fn facts() -> Vec<&'static str> {
 
 #[test]
 fn records_keep_every_value() {
-    let expected = Table::answer("records.csv.gz");
-    Samples::copy().print("records cluster/records").assert_equals(&expected, &expected.columns());
+    for samples in RELEASED.map(Samples::copy) {
+        let expected = samples.answer("records.csv.gz");
+        samples.print("records cluster/records").assert_equals(&expected, &expected.columns());
+    }
 }
 
 #[test]
 fn summaries_and_roll_ups_give_the_same_reports() {
-    let samples = Samples::copy();
-    for report in ["handshakes", "loss", "rtt"] {
-        let expected = Table::answer(&format!("report-{report}.csv"));
-        let found = samples.print(&format!("report {report} cluster/records --by tap"));
-        found.assert_equals(&expected, &expected.columns());
+    for samples in RELEASED.map(Samples::copy) {
+        for report in ["handshakes", "loss", "rtt"] {
+            let expected = samples.answer(&format!("report-{report}.csv"));
+            let found = samples.print(&format!("report {report} cluster/records --by tap"));
+            found.assert_equals(&expected, &expected.columns());
+        }
     }
 }
 
 #[test]
 fn a_report_spans_summaries_of_both_versions() {
-    let samples = Samples::copy();
+    let samples = Samples::copy("v1");
     // The new summaries begin in the old ones' last minute, and go on into the next.
     succeed(&mut samples.command("gen demo,taps=2,pps=1k,start=2026-01-01T00:02:50Z,duration=20s --out new"));
     succeed(&mut samples.command("analyze new/dc1-tap1.pcap new/dc2-tap2.pcap --out new/records"));
@@ -152,28 +156,33 @@ fn a_report_spans_summaries_of_both_versions() {
 
 #[test]
 fn a_spool_is_analysed() {
-    let spool = Path::new(SAMPLES).join("spool").read_dir().unwrap().next().unwrap().unwrap().file_name();
-    let found = Samples::copy().print(&format!("analyze spool/{}", spool.display()));
-    found.assert_equals(&Table::answer("spool.csv"), &facts());
+    for samples in RELEASED.map(Samples::copy) {
+        let spool = samples.0.path().join("spool").read_dir().unwrap().next().unwrap().unwrap().file_name();
+        let found = samples.print(&format!("analyze spool/{}", spool.display()));
+        found.assert_equals(&samples.answer("spool.csv"), &facts());
+    }
 }
 
 #[test]
 fn a_history_is_read() {
-    let lines = crosstap_agent::history::read(&Path::new(SAMPLES).join("history.jsonl")).unwrap();
-    assert_eq!(lines.len(), include_str!("v1/history.jsonl").lines().count());
+    for version in RELEASED {
+        let path = Path::new(SAMPLES).join(version).join("history.jsonl");
+        let lines = crosstap_agent::history::read(&path).unwrap();
+        assert_eq!(lines.len(), std::fs::read_to_string(&path).unwrap().lines().count());
+    }
 }
 
 #[test]
 fn the_configuration_and_credentials_pass_the_check() {
-    let text = succeed(&mut Samples::copy().command("check cluster"));
-    assert!(text.contains("20s") && text.contains("2 groups") && text.contains("8 of 8"), "{text}");
+    for samples in RELEASED.map(Samples::copy) {
+        let text = succeed(&mut samples.command("check cluster"));
+        assert!(text.contains("20s") && text.contains("2 groups") && text.contains("8 of 8"), "{text}");
+    }
 }
 
 /// Covers the Raft log and snapshot, the bundles, the open connections in them, the outbox and a file's feed id.
-#[test]
-fn a_killed_cluster_carries_on_and_exports_every_packet_once() {
+fn carry_on(samples: &Samples, max_lag_us: u64) -> Table {
     let _turn = Samples::take_turn("cluster");
-    let samples = Samples::copy();
     let start =
         |name| Job::start(&mut samples.command(&format!("node --name {name} --memory 256MiB --workers 2")));
     let _nodes = ["n1", "n2", "n3"].map(start);
@@ -184,13 +193,31 @@ fn a_killed_cluster_carries_on_and_exports_every_packet_once() {
     }
     let status = samples.wait_for("cluster", |status| status["finished"] == true);
     let settings = ["idle_timeout_us", "resume_window_us", "max_lag_us"].map(|key| &status["settings"][key]);
-    assert_eq!(settings, [20_000_000, 600_000_000, 10_000_000]);
+    assert_eq!(settings, [20_000_000, 600_000_000, max_lag_us]);
 
-    let (found, expected) = (samples.print("records cluster/records"), Table::answer("whole-run.csv.gz"));
+    let (found, expected) = (samples.print("records cluster/records"), samples.answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &facts());
     let report = samples.print("report handshakes cluster/records --by total");
-    assert_eq!(report.rows(&["connections"]), [[expected.0.len().to_string()]]);
-    assert_reports_add_up_to(&found, &samples);
+    let is_first = |record: &&Row| record.get("resumed_from").is_none_or(String::is_empty);
+    assert_eq!(report.rows(&["connections"]), [[expected.0.iter().filter(is_first).count().to_string()]]);
+    found
+}
+
+#[test]
+fn a_killed_cluster_of_version_1_carries_on_and_exports_every_packet_once() {
+    let samples = Samples::copy("v1");
+    assert_reports_add_up_to(&carry_on(&samples, 10_000_000), &samples);
+}
+
+#[test]
+fn a_killed_cluster_of_version_2_knows_its_dormant_connections_and_books_nothing_twice() {
+    let samples = Samples::copy("v2");
+    let (found, expected) = (carry_on(&samples, 30_000_000), samples.answer("whole-run.csv.gz"));
+    found.assert_equals(&expected, &["client_ip", "client_port", "first_seen", "resumed_from"]);
+    let bytes =
+        |record: &Row| ["c2s_bytes", "s2c_bytes"].map(|column| record[column].parse::<u64>().unwrap());
+    let report = samples.print("report asymmetry cluster/records --by total");
+    assert_eq!(report.rows(&["bytes"]), [[found.0.iter().flat_map(bytes).sum::<u64>().to_string()]]);
 }
 
 /// The connections that were open in version 1's deltas had booked nothing, so they book all of it afterwards.
@@ -253,7 +280,7 @@ fn assert_reports_add_up_to(records: &Table, samples: &Samples) {
 #[test]
 fn a_cluster_whose_time_had_run_away_says_so_and_counts_again_after_a_reset() {
     let _turn = Samples::take_turn("ahead");
-    let samples = Samples::copy();
+    let samples = Samples::copy("v1");
     let command = |words| samples.command(&format!("{words} --config ahead"));
     let stored = samples.print("records ahead/records");
     let _node = Job::start(&mut command("node --name n1 --memory 256MiB --workers 1"));

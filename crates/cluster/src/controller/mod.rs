@@ -3,6 +3,7 @@
 //! Every voter collects all nodes' reports, so a new leader can act as soon as it is elected.
 
 mod load_shedding;
+mod moves;
 mod node_monitor;
 mod placement;
 mod tap_monitor;
@@ -10,7 +11,8 @@ mod tap_monitor;
 use std::collections::{BTreeMap, BTreeSet};
 
 use load_shedding::LoadShedding;
-use node_monitor::{LastReport, NodeMonitor, Symptoms};
+use moves::Moves;
+use node_monitor::{NodeMonitor, Symptoms};
 use placement::Health;
 use tap_monitor::{TapFindings, TapMonitor};
 
@@ -21,8 +23,9 @@ use crosstap_protocol::messages::Report;
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{COOL_DOWN_US, HEARTBEAT_US, RETRY_US, SECOND, STALL_US, STARTUP_WAIT_US, SteadyTime};
 
-/// The pace at which shards move between running nodes. Their state shares the target's link with its packets.
-const MOVE_BYTES_PER_US: u64 = 50;
+/// A commit has stalled only if it has also taken this many times as long as most nodes' do. When all links are
+/// full, fencing one node adds to the others' load.
+const STALL_FACTOR: u64 = 4;
 
 pub struct Controller {
     failure_timeout_us: u64,
@@ -34,7 +37,7 @@ pub struct Controller {
     /// When that may be proposed again.
     next_placement: SteadyTime,
     next_give_up: SteadyTime,
-    next_move: SteadyTime,
+    moves: Moves,
     cool_down_until: SteadyTime,
     load_shedding: LoadShedding,
     tap_monitor: TapMonitor,
@@ -52,7 +55,7 @@ impl Controller {
             placed_version: 0,
             next_placement: SteadyTime::ZERO,
             next_give_up: SteadyTime::ZERO,
-            next_move: SteadyTime::ZERO,
+            moves: Moves::default(),
             cool_down_until: SteadyTime::ZERO,
         }
     }
@@ -64,7 +67,7 @@ impl Controller {
     }
 
     pub fn handle_report(&mut self, from: NodeId, report: Report, now: SteadyTime) {
-        self.nodes.entry(from).or_default().last_report = Some(LastReport { at: now, report });
+        self.nodes.entry(from).or_default().handle_report(report, now);
     }
 
     pub fn fresh_report(&self, node: NodeId, now: SteadyTime) -> Option<&Report> {
@@ -82,6 +85,7 @@ impl Controller {
         self.leading_since = leading.then(|| self.leading_since.unwrap_or(now));
         let Some(leading_since) = self.leading_since else {
             self.nodes.values_mut().for_each(NodeMonitor::forget_symptoms);
+            self.moves = Moves::default();
             return Vec::new();
         };
         // Just after a partition has healed, some reports are still on their way.
@@ -125,12 +129,9 @@ impl Controller {
                 self.nodes[node].complaint
             );
         }
-        let may_move = now >= self.next_move.max(self.cool_down_until);
-        let shards = placement::plan(cluster, health, self.load_shedding.update(cluster, now), may_move);
-        let leaving =
-            shards.iter().filter(|p| p.moving_to.is_some() && cluster.shard(p.shard).moving_to.is_none());
-        let leaving_bytes: u64 = leaving.map(|p| cluster.shard(p.shard).state_bytes()).sum();
-        self.next_move = self.next_move.max(now + leaving_bytes / MOVE_BYTES_PER_US);
+        let report = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
+        let shed = self.load_shedding.update(cluster, |node| report(node).map_or(0, |r| r.held_us), now);
+        let shards = placement::plan(cluster, health, shed, &mut self.moves, now);
         if fence.is_empty() && shards.is_empty() {
             return None;
         }
@@ -147,11 +148,14 @@ impl Controller {
     ) -> Vec<Health> {
         let counts = cluster.shard_counts();
         let owners = cluster.nodes().filter(|&(node, _)| counts[node.index()] > 0);
-        let ages: Vec<_> =
-            owners.filter_map(|(node, _)| Some(self.fresh_report(node, now)?.commit_age_us)).collect();
+        let heard = owners.filter(|&(node, _)| self.fresh_report(node, now).is_some());
+        let mut usual_us: Vec<_> = heard.map(|(node, _)| self.nodes[&node].longest_commit_us(now)).collect();
+        usual_us.sort_unstable();
+        // The lower median, so that one of two nodes can stall.
+        let usual_us = usual_us.get(usual_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
         // Commits wait for a leader too, so their age means little just after an election.
-        let others_commit = leading_for_us > 2 * SECOND
-            && ages.iter().filter(|&&age| age < STALL_US / 2).count() * 2 >= ages.len();
+        let stall_us =
+            if leading_for_us > 2 * SECOND { STALL_US.max(STALL_FACTOR * usual_us) } else { u64::MAX };
 
         let mut health = vec![Health::Gone; cluster.members.len()];
         let mut failing = Vec::new();
@@ -161,15 +165,21 @@ impl Controller {
             if std::mem::replace(&mut monitor.was_up, member.up) && !member.up {
                 self.cool_down_until = now + COOL_DOWN_US;
             }
+            if !member.up {
+                monitor.down_at = now;
+            }
+            // A node's boot may reach the leader before its first report does.
+            let is_overdue = now >= self.awake_since.max(monitor.down_at) + self.failure_timeout_us;
             let report = monitor.fresh_report(now, self.failure_timeout_us);
             let booted = report.is_some_and(|report| report.epoch == Some(member.epoch));
             let symptoms = Symptoms {
-                gone: !member.up || (report.is_none() && now >= self.awake_since + self.failure_timeout_us),
+                gone: !member.up || (report.is_none() && is_overdue),
                 booted,
                 cut_off: cut_off.contains(&node),
                 out_of_date: member.up
                     && report.is_some_and(|report| !booted || report.shards != counts[index]),
-                slow: others_commit && report.is_some_and(|report| report.commit_age_us > STALL_US),
+                // One that comes back from a partition still reports the commit that was cut short.
+                slow: booted && report.is_some_and(|report| report.commit_age_us > stall_us),
             };
             let diagnosis = monitor.diagnose(symptoms, now);
             health[index] = diagnosis.health;
@@ -182,5 +192,69 @@ impl Controller {
             failing.into_iter().take(1).for_each(|index| health[index] = Health::Gone);
         }
         health
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copy_rule::tests::cluster;
+    use crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US;
+
+    /// The nodes that are fenced in 30 s. `beat` may change the cluster state and a node's report, and says whether
+    /// that arrives.
+    fn fenced_if(beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> BTreeSet<u16> {
+        let mut cluster = cluster("abcde");
+        let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
+        (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
+        let tuning = Tuning {
+            max_lag_us: 24 * SECOND,
+            commit_interval_us: 2 * SECOND,
+            failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
+            workers: 1,
+            memory_bytes: 0,
+            usable_bytes: 0,
+            outbox_bytes: 0,
+        };
+        let (mut controller, mut fenced) = (Controller::new(&tuning), BTreeSet::new());
+        for now_us in (1..120).map(|beat| beat * HEARTBEAT_US) {
+            let now = SteadyTime::from_micros(now_us);
+            for node in NodeId::all().take(5) {
+                let mut report = Report { epoch: Some(0), shards: 1, ..Report::default() };
+                if beat(now_us, node, &mut cluster, &mut report) {
+                    controller.handle_report(node, report, now);
+                }
+            }
+            for command in controller.tick(&cluster, true, now) {
+                let Command::Place { fence, .. } = command else { panic!("no tap is given up on") };
+                fenced.extend(fence.iter().map(|node| node.0));
+            }
+        }
+        fenced
+    }
+
+    #[test]
+    fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
+        // Each node's commits follow each other, and take so many seconds.
+        let fenced = |commits_s: [u64; 5]| {
+            fenced_if(|now_us, node, _, report| {
+                report.commit_age_us = 1 + now_us % (commits_s[node.index()] * SECOND);
+                true
+            })
+        };
+        assert_eq!(fenced([1, 1, 1, 1, 7]), [4].into());
+        assert_eq!(fenced([4, 4, 5, 6, 7]), [].into());
+        assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
+    }
+
+    #[test]
+    fn a_node_that_has_just_booted_has_the_failure_timeout_for_its_first_report() {
+        for (first_report_s, fenced) in [(11, [].into()), (12, [4].into())] {
+            let found = fenced_if(|now_us, node, cluster, _| {
+                std::sync::Arc::make_mut(&mut cluster.members[4]).up = now_us >= 10 * SECOND;
+                node.0 < 4 || now_us >= first_report_s * SECOND
+            });
+            assert_eq!(found, fenced);
+        }
     }
 }

@@ -2,12 +2,16 @@
 
 use super::placement::Health;
 use crosstap_protocol::messages::Report;
-use crosstap_timing::{CUT_OFF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US, SteadyTime};
+use crosstap_timing::{COOL_DOWN_US, CUT_OFF_US, PROBATION_US, STALL_US, STALLED_PROBATION_US, SteadyTime};
 
 #[derive(Default)]
 pub struct NodeMonitor {
-    pub last_report: Option<LastReport>,
+    last_report: Option<LastReport>,
+    /// The greatest age of a commit that it has lately reported, and when.
+    longest_commit: (u64, SteadyTime),
     pub was_up: bool,
+    /// When it was last seen fenced.
+    pub down_at: SteadyTime,
     /// What was wrong with it at the last diagnosis, for the log.
     pub complaint: &'static str,
     cut_off_since: Option<SteadyTime>,
@@ -15,9 +19,9 @@ pub struct NodeMonitor {
     stable_from: SteadyTime,
 }
 
-pub struct LastReport {
-    pub at: SteadyTime,
-    pub report: Report,
+struct LastReport {
+    at: SteadyTime,
+    report: Report,
 }
 
 /// What is true of a node at this instant.
@@ -41,6 +45,20 @@ pub struct Diagnosis {
 }
 
 impl NodeMonitor {
+    pub fn handle_report(&mut self, report: Report, now: SteadyTime) {
+        if report.commit_age_us >= self.longest_commit_us(now) {
+            self.longest_commit = (report.commit_age_us, now);
+        }
+        self.last_report = Some(LastReport { at: now, report });
+    }
+
+    /// How long its commits have lately taken. The one in flight would say too little: it may have just begun, and
+    /// a node that waits for slices on a full link has none.
+    pub fn longest_commit_us(&self, now: SteadyTime) -> u64 {
+        let (age_us, at) = self.longest_commit;
+        if now < at + COOL_DOWN_US { age_us } else { 0 }
+    }
+
     pub fn fresh_report(&self, now: SteadyTime, timeout_us: u64) -> Option<&Report> {
         self.last_report
             .as_ref()

@@ -1,8 +1,10 @@
 //! Where shards and their second copies should be.
 
+use super::moves::Moves;
 use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::status::Membership;
+use crosstap_timing::SteadyTime;
 
 /// How much a node can be trusted with, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,15 +19,18 @@ pub enum Health {
     Stable,
 }
 
-/// At most one shard in this many is on the move, which bounds the cost of a node joining under load.
-const MOVING_ONE_IN: usize = 8;
-
-/// No further move starts together with those of this much state.
-const MOVING_BYTES: u64 = 64 << 20;
+/// A standby takes one shard in this many beyond its share, rather than have another node fetch their state.
+const SLACK_ONE_IN: usize = 10;
 
 /// The changes that the shard map needs, given each member's health, and how many shards fewer than the
-/// others it should have. Unless `may_move`, no shard is taken from a running node.
-pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move: bool) -> Vec<Placement> {
+/// others it should have.
+pub fn plan(
+    cluster: &ClusterState,
+    health: &[Health],
+    shed: &[usize],
+    moves: &mut Moves,
+    now: SteadyTime,
+) -> Vec<Placement> {
     let level = |node: NodeId| health[node.index()];
     let at_least = |wanted| -> Vec<NodeId> {
         cluster
@@ -55,18 +60,20 @@ pub fn plan(cluster: &ClusterState, health: &[Health], shed: &[usize], may_move:
     // The standby usually has the shard's state on its disk, so it is the quickest target. But when a site fails,
     // the standbys alone could be left with far more than their share.
     let fair_share = (plan.len() + shed.iter().sum::<usize>()).div_ceil(healthy.len().max(1));
+    let most = fair_share + fair_share / SLACK_ONE_IN;
     for p in plan.iter_mut().filter(|p| !has_owner(p)) {
-        let standby = p.standby.filter(|&node| healthy.contains(&node) && counts[node.index()] < fair_share);
+        let standby = p.standby.filter(|&node| healthy.contains(&node) && counts[node.index()] < most);
         if let Some(target) = standby.or_else(|| lightest(&healthy, &counts)) {
             p.owner = Some(target);
             counts[target.index()] += 1;
         }
     }
 
-    if may_move {
-        even_out(cluster, &mut plan, &mut counts, &stable, has_owner);
-    }
-    scatter_standbys(cluster, &mut plan, &at_least(Health::Suspect));
+    moves.even_out(cluster, &plan, counts, &stable, |p| {
+        has_owner(p) && p.owner == cluster.shard(p.shard).owner
+    });
+    moves.hand_over(cluster, &mut plan, now);
+    scatter_standbys(cluster, &mut plan, &at_least(Health::Suspect), moves);
     plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
 }
 
@@ -79,39 +86,9 @@ fn lightest(among: &[NodeId], counts: &[usize]) -> Option<NodeId> {
     among.iter().copied().min_by_key(|&node| counts[node.index()])
 }
 
-/// Starts moving shards from draining nodes, and then from the fullest, to the `stable` nodes.
-fn even_out(
-    cluster: &ClusterState,
-    plan: &mut [Placement],
-    counts: &mut [usize],
-    stable: &[NodeId],
-    has_owner: impl Fn(&Placement) -> bool,
-) {
-    let mut moving = plan.iter().filter(|p| p.moving_to.is_some()).count();
-    let limit = plan.len().div_ceil(MOVING_ONE_IN);
-    let mut moving_bytes = 0;
-    while moving < limit
-        && moving_bytes < MOVING_BYTES
-        && let Some(target) = lightest(stable, counts)
-    {
-        let weight = |node: NodeId| if is_active(cluster, node) { counts[node.index()] } else { usize::MAX };
-        let settled =
-            plan.iter_mut().filter(|p| p.moving_to.is_none() && p.owner == cluster.shard(p.shard).owner);
-        let Some(p) = settled.filter(|p| has_owner(p)).max_by_key(|p| p.owner.map(weight)) else { break };
-        let Some(donor) = p.owner.filter(|&donor| weight(donor) > counts[target.index()] + 1) else {
-            break;
-        };
-        p.moving_to = Some(target);
-        counts[donor.index()] -= 1;
-        counts[target.index()] += 1;
-        moving += 1;
-        moving_bytes += cluster.shard(p.shard).state_bytes();
-    }
-}
-
 /// Spreads the standbys of each owner's shards evenly over the nodes of the other sites, or over the other
-/// nodes if there is one site.
-fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[NodeId]) {
+/// nodes if there is one site. The standby of a shard that is to move is its target.
+fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[NodeId], moves: &Moves) {
     let site = |node: NodeId| &cluster.member(node).spec.site;
     let mut owned: Vec<_> = cluster.members.iter().map(|_| Vec::new()).collect();
     for p in plan {
@@ -130,6 +107,10 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
         let mut counts = vec![0; choices.len()];
         let mut unassigned = Vec::new();
         for p in shards {
+            if let Some(target) = moves.target_of(p.shard) {
+                p.standby = Some(target);
+                continue;
+            }
             match choices.iter().position(|&node| Some(node) == p.standby).filter(|&i| counts[i] < share) {
                 Some(index) => counts[index] += 1,
                 None => unassigned.push(p),
@@ -137,7 +118,11 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
         }
         for p in unassigned {
             turn += 1;
-            let index = (0..choices.len()).map(|i| (i + turn) % choices.len()).min_by_key(|&i| counts[i]);
+            // After a move, that is the former owner.
+            let holders = cluster.shard(p.shard).chain.last().map_or(&[][..], |delta| &delta.object.holders);
+            let has_state = |i: usize| counts[i] < share && holders.contains(&choices[i]);
+            let in_turn = (0..choices.len()).map(|i| (i + turn) % choices.len());
+            let index = in_turn.min_by_key(|&i| (!has_state(i), counts[i]));
             p.standby = index.map(|index| choices[index]);
             index.into_iter().for_each(|index| counts[index] += 1);
         }
@@ -150,6 +135,9 @@ mod tests {
 
     use super::Health::{Gone, Healthy, Stable, Suspect};
     use super::*;
+    use crate::state::{Delta, ObjectRef};
+    use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
+    use crosstap_timing::SECOND;
 
     /// 24 shards on one node for each letter, which is its site. They were placed while the nodes had `health`.
     fn placed(sites: &str, health: &[Health]) -> ClusterState {
@@ -161,7 +149,7 @@ mod tests {
     }
 
     fn changes(cluster: &ClusterState, health: &[Health]) -> Vec<Placement> {
-        plan(cluster, health, &vec![0; health.len()], true)
+        plan(cluster, health, &vec![0; health.len()], &mut Moves::default(), SteadyTime::ZERO)
     }
 
     /// Moves finish at once.
@@ -174,8 +162,9 @@ mod tests {
 
     /// Each node's shards once nothing more changes.
     fn settle(cluster: &mut ClusterState, health: &[Health], shed: &[usize]) -> Vec<usize> {
+        let moves = &mut Moves::default();
         for _ in 0..24 {
-            let changes = plan(cluster, health, shed, true);
+            let changes = plan(cluster, health, shed, moves, SteadyTime::ZERO);
             if changes.is_empty() {
                 return cluster.shard_counts();
             }
@@ -230,9 +219,56 @@ mod tests {
         let mut cluster = placed("abc", &[Healthy, Healthy, Gone]);
         let moves = |changes: Vec<Placement>| changes.iter().filter(|p| p.moving_to.is_some()).count();
         assert_eq!(moves(changes(&cluster, &[Stable, Stable, Healthy])), 0);
-        assert_eq!(moves(plan(&cluster, &[Stable; 3], &[0; 3], false)), 0);
         assert_eq!(moves(changes(&cluster, &[Stable; 3])), 3);
         assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [8; 3]);
+    }
+
+    /// Every shard gets a delta of 100 MB on its owner and standby, and keeps its last three.
+    fn commit_deltas(cluster: &mut ClusterState) {
+        for shard in cluster.shards.iter_mut().map(Arc::make_mut) {
+            let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 0 };
+            let object = ObjectRef {
+                id: ObjectId { commit, content: Content::Delta(ShardId(0)) },
+                len: 100_000_000,
+                checksum: 0,
+                holders: shard.owner.into_iter().chain(shard.standby).collect(),
+            };
+            shard.chain.push(Delta { object, position_us: 0, open_connections: 0 });
+            shard.chain.drain(..shard.chain.len().saturating_sub(3));
+        }
+    }
+
+    /// Node 3 joins a loaded cluster. Returns the second of each hand-over, and the deltas that it left to fetch.
+    fn join(sites: &str, deltas_go_on: bool) -> Vec<(u64, usize)> {
+        let (mut cluster, mut moves) = (placed(sites, &[Healthy, Healthy, Healthy, Gone]), Moves::default());
+        (0..3).for_each(|_| commit_deltas(&mut cluster));
+        let mut hand_overs = Vec::new();
+        for second in 0..200 {
+            let now = SteadyTime::from_micros(second * SECOND);
+            let changes = plan(&cluster, &[Stable; 4], &[0; 4], &mut moves, now);
+            for change in changes.iter().filter(|change| change.moving_to.is_some()) {
+                let chain = cluster.shard(change.shard).chain.iter();
+                hand_overs.push((second, chain.filter(|d| !d.object.holders.contains(&NodeId(3))).count()));
+            }
+            apply(&mut cluster, &changes);
+            if deltas_go_on {
+                commit_deltas(&mut cluster);
+            }
+        }
+        assert_eq!(cluster.shard_counts(), [6; 4]);
+        hand_overs
+    }
+
+    #[test]
+    fn a_node_that_joins_takes_large_shards_once_it_has_their_state_and_one_at_a_time() {
+        for sites in ["abcd", "abcc", "aaaa"] {
+            assert_eq!(join(sites, true), [3, 5, 7, 9, 11, 13].map(|second| (second, 0)), "{sites}");
+        }
+    }
+
+    #[test]
+    fn state_that_is_not_replaced_is_fetched_slowly() {
+        assert_eq!(join("abcd", false), [29, 59, 89, 119, 149, 179].map(|second| (second, 3)));
     }
 
     #[test]

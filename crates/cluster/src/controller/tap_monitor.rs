@@ -10,12 +10,22 @@ use crosstap_packet::TapId;
 use crate::state::{ClusterState, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
-use crosstap_timing::{RECONNECT_US, SILENT_US, SteadyTime};
+use crosstap_timing::{RECONNECT_US, SECOND, SILENT_US, SteadyTime};
+
+/// A full link loses packets, and TCP waits twice as long after each loss in a row: 3.6 s for four. Fencing such a node
+/// would only fill the others' links. So while links stutter, a silence must last this much longer to count.
+const STUTTER_US: u64 = 2 * SECOND;
+/// Links count as stuttering for this long after an owner has missed a tap, and then heard it again.
+const STUTTER_MEMORY_US: u64 = 60 * SECOND;
 
 #[derive(Default)]
 pub struct TapMonitor {
     /// When each tap was last silent at most nodes. On its return it does not reach them all at once.
     silent_at: BTreeMap<TapId, SteadyTime>,
+    /// The taps that a few owners missed at the last review, with those owners. Other nodes do not count, since
+    /// one that rejoins misses taps until they reach it.
+    missed: BTreeSet<(TapId, NodeId)>,
+    stutters_until: SteadyTime,
     /// Each reported tap's incarnation, and until when reports may still be about the feed before.
     feeds: BTreeMap<TapId, (u32, SteadyTime)>,
 }
@@ -43,20 +53,29 @@ impl TapMonitor {
             report.lags.iter().for_each(|lag| by_tap.entry(lag.tap).or_default().push((node, *lag)));
         }
 
+        let is_heard = |(tap, node): &(TapId, NodeId)| {
+            let is_silent = |lag: &LagReport| lag.tap == *tap && lag.silent_us > 0;
+            reports.get(node).is_some_and(|report| !report.lags.iter().any(is_silent))
+        };
+        if std::mem::take(&mut self.missed).iter().any(is_heard) {
+            self.stutters_until = now + STUTTER_MEMORY_US;
+        }
+        let limit_us = failure_timeout_us + if now < self.stutters_until { STUTTER_US } else { 0 };
+        let owns_shards = |node: &NodeId| reports[node].shards > 0;
         let mut cut_off = BTreeSet::new();
         for (&tap, lags) in &by_tap {
-            if is_most(lags.iter().filter(|(_, lag)| lag.silent_us > 0).count()) {
+            let silent = lags.iter().filter(|(_, lag)| lag.silent_us > 0);
+            if is_most(silent.clone().count()) {
                 self.silent_at.insert(tap, now);
             } else if self.silent_at.get(&tap).is_none_or(|&silent_at| now >= silent_at + RECONNECT_US) {
-                cut_off.extend(
-                    lags.iter().filter(|(_, lag)| lag.silent_us > failure_timeout_us).map(|(n, _)| n),
-                );
+                let owners = silent.clone().map(|&(node, _)| node).filter(owns_shards);
+                self.missed.extend(owners.map(|node| (tap, node)));
+                cut_off.extend(silent.filter(|(_, lag)| lag.silent_us > limit_us).map(|(node, _)| node));
             }
         }
         // If most nodes are cut off from some tap, too few would be left to take over. So owners keep their
         // shards, and one owner's vote is enough to give a tap up.
         let owners_stay = is_most(cut_off.len());
-        let owns_shards = |node: &NodeId| reports[node].shards > 0;
         cut_off.retain(|node| !(owners_stay && owns_shards(node)));
 
         let give_ups = by_tap.iter().filter_map(|(&tap, lags)| {
@@ -84,7 +103,6 @@ impl TapMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crosstap_timing::SECOND;
 
     const SILENT: LagReport = LagReport { tap: 0, silent_us: 20 * SECOND, hung_up: false, give_up_us: 0 };
     const OVERDUE: LagReport = LagReport { give_up_us: 50 * SECOND, ..SILENT };
@@ -96,12 +114,21 @@ mod tests {
         second: u64,
         said: [(u64, Option<LagReport>); 3],
     ) -> (bool, Vec<u16>) {
+        review_with_shards(tap_monitor, second, said, [1; 3])
+    }
+
+    fn review_with_shards(
+        tap_monitor: &mut TapMonitor,
+        second: u64,
+        said: [(u64, Option<LagReport>); 3],
+        shards: [usize; 3],
+    ) -> (bool, Vec<u16>) {
         let mut cluster = ClusterState::sample(&[SECOND; 2]);
         cluster.members.push(cluster.members[0].clone());
-        let reports = said.map(|(epoch, lag)| Report {
-            epoch: Some(epoch),
-            shards: 1,
-            lags: lag.into_iter().collect(),
+        let reports = [0, 1, 2].map(|node| Report {
+            epoch: Some(said[node].0),
+            shards: shards[node],
+            lags: said[node].1.into_iter().collect(),
             ..Report::default()
         });
         let reports: Vec<_> = NodeId::all().zip(&reports).collect();
@@ -131,6 +158,26 @@ mod tests {
     fn nodes_that_were_fenced_have_no_say() {
         let said = [(7, Some(OVERDUE)), (7, Some(OVERDUE)), (0, None)];
         assert_eq!(review(&mut TapMonitor::default(), 0, said), (false, vec![]));
+    }
+
+    #[test]
+    fn for_a_minute_after_one_link_has_stuttered_another_may_be_silent_for_longer() {
+        let silent = |seconds| (0, Some(LagReport { silent_us: seconds * SECOND, ..SILENT }));
+        let (tap_monitor, well) = (&mut TapMonitor::default(), (0, None));
+        review(tap_monitor, 10, [well, silent(1), well]);
+        review(tap_monitor, 11, [well; 3]);
+        assert_eq!(review(tap_monitor, 69, [silent(3), well, well]), (false, vec![]));
+        assert_eq!(review(tap_monitor, 70, [silent(4), well, well]), (false, vec![0]));
+        assert_eq!(review(tap_monitor, 71, [silent(2), well, well]), (false, vec![0]));
+    }
+
+    #[test]
+    fn a_node_that_rejoins_is_no_sign_of_stuttering_links() {
+        let silent = |seconds| (0, Some(LagReport { silent_us: seconds * SECOND, ..SILENT }));
+        let (tap_monitor, well) = (&mut TapMonitor::default(), (0, None));
+        review_with_shards(tap_monitor, 10, [well, silent(1), well], [1, 0, 1]);
+        review(tap_monitor, 11, [well; 3]);
+        assert_eq!(review(tap_monitor, 20, [silent(2), well, well]), (false, vec![0]));
     }
 
     #[test]

@@ -41,6 +41,10 @@ impl NodeClocks {
         follow(&mut self.taps, link, sample, now);
     }
 
+    pub fn forget_tap(&mut self, link: LinkId) {
+        self.taps.remove(&link);
+    }
+
     pub fn own(&self, now: SteadyTime) -> Option<ClockSample> {
         self.own.map(|(sample, at)| RemoteClock::new(sample, at).sample_at(now))
     }

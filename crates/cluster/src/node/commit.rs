@@ -8,8 +8,9 @@ use crosstap_export::Chunk;
 use super::io::{Context, Output, RequestId};
 use super::replicate::{Replication, SlowDisks};
 use crate::object::Object;
+use crate::settings::Tuning;
 use crate::state::{ClusterState, Command, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit};
-use crate::worker::{Cut, Job, ShardCut, WorkCounters};
+use crate::worker::{Cut, Job, Ration, ShardCut, WorkCounters};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
 use crosstap_timing::{RETRY_US, SteadyTime};
 
@@ -37,9 +38,17 @@ enum Phase {
 }
 
 impl InFlight {
-    pub fn start(cx: &mut Context, id: CommitId, workers: usize, released: Vec<ShardId>) -> InFlight {
+    pub fn start(
+        cx: &mut Context,
+        id: CommitId,
+        workers: usize,
+        released: Vec<ShardId>,
+        least_lag_us: Option<u64>,
+        ration: Option<Ration>,
+    ) -> InFlight {
         for worker in 0..workers {
-            cx.emit(Output::ToWorker { worker, job: Job::Cut { commit: id, release: released.clone() } });
+            let job = Job::Cut { commit: id, release: released.clone(), least_lag_us, ration };
+            cx.emit(Output::ToWorker { worker, job });
         }
         InFlight {
             id,
@@ -59,8 +68,10 @@ impl InFlight {
         (now - self.started_at).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
     }
 
-    pub fn is_slow_to_store(&self, now: SteadyTime) -> bool {
-        matches!(&self.phase, Phase::Storing(replication) if replication.is_overdue(now))
+    /// What each worker may analyse for a commit, judging by this one, which has just ended.
+    pub fn ration(&self, now: SteadyTime, tuning: &Tuning) -> Ration {
+        let packets = self.counters.totals.packets / tuning.workers as u64;
+        Ration::after(packets, now - self.started_at, tuning.commit_interval_us)
     }
 
     pub fn handle_cut(&mut self, cx: &mut Context, worker: usize, cut: Cut) {

@@ -1,17 +1,16 @@
-//! Decides when a node commits, and takes in what its workers produce. `commit.rs` has the stages of one commit.
+//! Starts a node's commits, and takes in what its workers produce. `commit.rs` has the stages of one commit.
 
 use std::cell::LazyCell;
 
 use crosstap_protocol::ids::CommitId;
-use crosstap_timing::SECOND;
 
 use super::commit::InFlight;
-use super::{HURRY_US, Node, deadlines};
+use super::commit_timer::Pace;
+use super::deadlines::BothClocks;
+use super::{Node, deadlines};
 use crate::state::ClusterState;
 use crate::worker::{Done, Outcome};
 
-/// The commit interval while the node hurries: see [`HURRY_US`].
-const HURRY_INTERVAL_US: u64 = SECOND / 2;
 /// Keeps the cluster state small through a sink outage. At two and a half files a commit it lasts over an hour.
 const OUTBOX_FILES: usize = 5120;
 
@@ -22,14 +21,17 @@ impl Node {
         }
         let cx = &mut self.cx;
         match outcome {
-            Outcome::Loaded { shard, ack_states } => {
+            Outcome::Loaded { shard, ack_states, wait, least_lag_us } => {
+                self.lags.loaded_at = cx.now;
+                self.lags.inherit_least_lag(least_lag_us);
                 self.shards.handle_loaded(cx, shard, worker, ack_states);
                 self.unannounced.push(shard);
-                self.hurry_until = cx.now + HURRY_US;
-                return;
+                self.commit_timer.hurry(cx.now);
+                return self.resume_wait(wait);
             }
             Outcome::Progress(progress) => {
                 self.progress[worker] = progress;
+                self.commit_timer.handle_progress(cx.now, self.progress.iter().any(|p| p.changed));
                 self.renew_credit();
             }
             Outcome::Overtaken => return self.start_over(),
@@ -58,7 +60,7 @@ impl Node {
                 deadlines::start_us(
                     cluster,
                     &self.lags,
-                    deadlines::BothClocks { steady: now, wall_us: (*wall_us)? },
+                    BothClocks { steady: now, wall_us: (*wall_us)? },
                     last_seen_us,
                 )
             };
@@ -75,19 +77,38 @@ impl Node {
 
     fn start_commit_if_due(&mut self) {
         let Some(epoch) = self.epoch.filter(|_| self.failures.is_empty()) else { return };
+        let is_due =
+            self.progress.iter().any(|p| p.changed) && self.commit_timer.is_due(self.cx.now, self.pace());
         let (now, cx) = (self.cx.now, &mut self.cx);
-        let interval_us = self.tuning.commit_interval_us;
-        let early_us = if now < self.hurry_until { interval_us.saturating_sub(HURRY_INTERVAL_US) } else { 0 };
-        let due = now + early_us >= self.next_commit;
-        let leaving = self.shards.leaving(cx);
-        let wanted = !leaving.is_empty() || self.progress.iter().any(|p| p.urgent || (p.changed && due));
+        let leaving = if self.waits.keeps_shards(now) { Vec::new() } else { self.shards.leaving(cx) };
+        let wanted = is_due || !leaving.is_empty() || self.progress.iter().any(|p| p.urgent);
         let me = cx.cluster.member(cx.me);
         let backlog_bytes = || me.outbox.values().map(|file| file.object.len).sum::<u64>();
         if wanted && me.outbox.len() < OUTBOX_FILES && backlog_bytes() < self.tuning.outbox_bytes {
             let id = CommitId { node: cx.me, epoch, sequence: me.last_commit + 1 };
+            let oldest_us =
+                cx.cluster.settings.schedule.silent_before_us(self.shards.committed_us().unwrap_or(0));
+            let clocks = self.clocks.time_us(now).map(|wall_us| BothClocks { steady: now, wall_us });
+            let least_lag_us = clocks.and_then(|clocks| self.lags.renew_least_lag(oldest_us, clocks));
             self.shards.release(&leaving);
-            self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving));
-            self.next_commit = now + interval_us;
+            let ration = self.waits.ration();
+            self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving, least_lag_us, ration));
+            self.commit_timer.handle_start(now);
         }
+    }
+
+    fn pace(&self) -> Pace {
+        Pace {
+            interval_us: self.tuning.commit_interval_us,
+            step_us: self.cx.cluster.layout.step_us,
+            committed_us: self.shards.committed_us().unwrap_or(0),
+            analysed_us: self.analysed_us(),
+            passed_us: self.lags.passed_us(),
+        }
+    }
+
+    /// The position of the shard that is furthest behind.
+    pub(super) fn analysed_us(&self) -> u64 {
+        self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0)
     }
 }

@@ -18,14 +18,7 @@ pub(super) struct Credits {
 
 impl Node {
     pub(super) fn credit(&self) -> Credit {
-        let analysed_us = self.progress.iter().filter_map(|progress| progress.analysed_us).min().unwrap_or(0);
-        // While a commit is slow to store, credit stops growing: more slices would compete with it for the
-        // network, and make the next commit larger.
-        let holds_back = self.commit.as_ref().is_some_and(|commit| commit.is_slow_to_store(self.cx.now));
-        Credit {
-            analysed_us: if holds_back { analysed_us.min(self.credits.analysed_us) } else { analysed_us },
-            share_bytes: self.credits.share_bytes,
-        }
+        Credit { analysed_us: self.analysed_us(), share_bytes: self.credits.share_bytes }
     }
 
     pub(super) fn renew_credit(&mut self) {

@@ -25,11 +25,7 @@ pub(super) fn start_us(
     let was_live = |tap: &Tap| {
         tap.feed.is_some_and(|feed| feed.live) && tap.until_us.is_none_or(|until_us| last_seen_us < until_us)
     };
-    cluster.taps.iter().any(was_live).then(|| match lags.knows_delay(last_seen_us, now.steady) {
-        true => now.wall_us.saturating_sub(lags.delay_us(last_seen_us, now.steady)),
-        // No deadline begins before the packet, and a live tap's capture time is the wall clock's.
-        false => last_seen_us.min(now.wall_us),
-    })
+    cluster.taps.iter().any(was_live).then(|| lags.start_us(last_seen_us, now))
 }
 
 /// How late a file's records are if it reaches the sink at a given time.

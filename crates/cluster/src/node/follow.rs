@@ -7,7 +7,7 @@ use crosstap_export::{Labels, PrefixGroups};
 use super::failures::Failures;
 use super::lag::LagTracker;
 use super::shards::Shards;
-use super::{HURRY_US, Node, Output};
+use super::{Node, Output};
 use crate::state::{ClusterState, Member, Tap};
 use crate::worker::{Job, Progress};
 
@@ -32,6 +32,7 @@ impl Node {
             return;
         }
         if let Some(commit) = self.commit.take_if(|commit| commit.id.sequence <= me.last_commit) {
+            self.waits.handle_committed(commit.ration(self.cx.now, &self.tuning));
             let ids: Vec<_> = commit.shards.iter().map(|cut| cut.shard).collect();
             self.shards.handle_committed(commit.shards);
             self.sessions.send_acks(&mut self.cx, &self.shards, &ids);
@@ -59,7 +60,7 @@ impl Node {
             self.labels = labels(taps, &self.groups);
         }
         if pairs.any(|(old, new)| new.was_given_up_since(old)) {
-            self.hurry_until = self.cx.now + HURRY_US;
+            self.commit_timer.hurry(self.cx.now);
         }
         self.share_taps();
         self.review_sessions();
@@ -101,7 +102,9 @@ impl Node {
         self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
         self.lags.sync(&self.cx.cluster, self.cx.now);
         let mut taps = self.cx.cluster.taps.clone();
-        self.returned.iter().for_each(|&id| Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = 0);
+        for &(id, given_up_us) in &self.own_give_ups {
+            Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = given_up_us;
+        }
         for worker in 0..self.tuning.workers {
             let job = Job::Taps { taps: taps.clone(), labels: self.labels.clone() };
             self.cx.emit(Output::ToWorker { worker, job });

@@ -39,6 +39,10 @@ pub enum Input {
         link: LinkId,
         message: ToNode,
     },
+    /// More of a tap's message has arrived, but not all. Due twice a second while that goes on.
+    TapSending {
+        link: LinkId,
+    },
     TapClosed {
         link: LinkId,
     },
@@ -123,7 +127,7 @@ pub enum Output {
     },
     /// Read these back, report each damaged object, and then answer `Scrubbed`.
     Scrub {
-        packs: Vec<PackId>,
+        objects: Vec<(PackId, ObjectId)>,
     },
 }
 

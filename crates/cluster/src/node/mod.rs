@@ -3,6 +3,7 @@
 mod clocks;
 mod commit;
 mod commit_cycle;
+mod commit_timer;
 mod copies;
 mod credit;
 mod deadlines;
@@ -20,10 +21,12 @@ mod sessions;
 mod shards;
 mod status;
 mod taps;
+mod waits;
 
 use std::sync::Arc;
 
 use commit::InFlight;
+use commit_timer::CommitTimer;
 use copies::Copies;
 use credit::Credits;
 use crosstap_export::{Labels, PrefixGroups};
@@ -38,6 +41,7 @@ use refusals::Refusals;
 use replicate::SlowDisks;
 use sessions::{RegisteredFeed, TapSessions};
 use shards::Shards;
+use waits::Waits;
 
 use self::clocks::NodeClocks;
 use crate::controller::Controller;
@@ -46,10 +50,7 @@ use crate::state::{ClusterState, Command};
 use crate::worker::Progress;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::ToTap;
-use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SECOND, SteadyTime};
-
-/// A takeover or a give-up has used up part of the records' deadline, so commits come more often for this long.
-const HURRY_US: u64 = 3 * SECOND;
+use crosstap_timing::{HEARTBEAT_US, PAUSE_US, RETRY_US, SteadyTime};
 
 /// The driver passes everything that happens to `handle`, and then carries out all that `poll` yields.
 pub struct Node {
@@ -66,21 +67,20 @@ pub struct Node {
     has_booted: bool,
     next_boot: SteadyTime,
     next_report: SteadyTime,
-    next_commit: SteadyTime,
-    hurry_until: SteadyTime,
+    commit_timer: CommitTimer,
     progress: Vec<Progress>,
     credits: Credits,
     /// Shards that are loaded, but of which the taps have not been sent an ack yet.
     unannounced: Vec<ShardId>,
-    /// Taps that were given up on and are back. The workers are told to wait for them again. Otherwise a
-    /// shard that is behind would skip the slices which those taps have buffered for it.
-    returned: Vec<TapId>,
+    /// What the workers are told in place of some taps' `given_up_us`.
+    own_give_ups: Vec<(TapId, u64)>,
     commit: Option<InFlight>,
     failures: Failures,
     slow_disks: SlowDisks,
     shards: Shards,
     sessions: TapSessions,
     lags: LagTracker,
+    waits: Waits,
     refusals: Refusals,
     clocks: NodeClocks,
     fetcher: Fetcher,
@@ -110,18 +110,18 @@ impl Node {
             has_booted: false,
             next_boot: SteadyTime::ZERO,
             next_report: SteadyTime::ZERO,
-            next_commit: SteadyTime::ZERO,
-            hurry_until: SteadyTime::ZERO,
+            commit_timer: CommitTimer::default(),
             progress: Vec::new(),
             credits: Credits::default(),
             unannounced: Vec::new(),
-            returned: Vec::new(),
+            own_give_ups: Vec::new(),
             commit: None,
             failures: Failures::default(),
             slow_disks: SlowDisks::new(),
             shards: Shards::new(tuning),
             sessions: TapSessions::default(),
             lags: LagTracker::new(tuning.max_lag_us),
+            waits: Waits::default(),
             refusals: Refusals::default(),
             clocks: NodeClocks::default(),
             fetcher: Fetcher::default(),
@@ -163,9 +163,18 @@ impl Node {
                 }
             }
             Input::FromTap { link, message } => self.handle_tap(link, message),
+            Input::TapSending { link } => self
+                .sessions
+                .registered(link)
+                .into_iter()
+                .for_each(|feed| self.lags.handle_sending(now, feed.tap)),
             Input::TapClosed { link } => {
                 if let Some(RegisteredFeed { tap, .. }) = self.sessions.registered(link) {
                     self.lags.handle_closed(now, tap);
+                }
+                // Its heartbeats may have waited through a pause, and would then show a clock that is far behind.
+                if !self.lags.has_heard(now) {
+                    self.clocks.forget_tap(link);
                 }
                 self.sessions.close(link)
             }
@@ -227,6 +236,7 @@ impl Node {
         }
         self.renew_credit();
         self.review_sessions();
+        self.review_waits();
         self.drive_commit();
         let leading = self.leader == Some(self.cx.me);
         for command in self.controller.tick(&self.cx.cluster, leading, now) {

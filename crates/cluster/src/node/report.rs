@@ -6,7 +6,7 @@ use crosstap_protocol::messages::{Load, Report, ToTap};
 
 impl Node {
     pub(super) fn report(&mut self) {
-        let (now, cx) = (self.cx.now, &mut self.cx);
+        let (now, analysed_us, cx) = (self.cx.now, self.analysed_us(), &mut self.cx);
         let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
         self.progress.iter().for_each(|progress| load.add(&progress.load));
         let clock = self.clocks.own(now);
@@ -24,10 +24,12 @@ impl Node {
                 .filter(|lag| lag.give_up_us > 0 && is_registering(lag.tap))
                 .for_each(|lag| lag.give_up_us = 0);
         }
+        let reaches_us = self.lags.typical_watermark_us(&cx.cluster).zip(self.lags.passed_us());
         let report = Report {
             epoch: self.epoch,
             shards: self.shards.len(),
             commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now)),
+            held_us: reaches_us.map_or(0, |(typical_us, passed_us)| typical_us.saturating_sub(passed_us)),
             lags,
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
             unreadable_files: self
@@ -38,14 +40,14 @@ impl Node {
             load,
             clock,
         };
-        let returned = self.lags.returned(&cx.cluster, now);
+        let own_give_ups = self.lags.own_give_ups(&cx.cluster, analysed_us, now);
         self.controller.handle_report(cx.me, report.clone(), now);
         cx.emit(Output::Report(report));
         if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now) {
             self.sessions.send_to_all(cx, &ToTap::Clocks(clocks));
         }
-        if returned != self.returned {
-            self.returned = returned;
+        if own_give_ups != self.own_give_ups {
+            self.own_give_ups = own_give_ups;
             self.share_taps();
         }
     }

@@ -1,4 +1,7 @@
-//! Reads stored objects back in turn, so that damage is found while the other copy is still there.
+//! Reads stored objects back, so that damage is found while the other copy is still there.
+//!
+//! Under load there is time to read only a sample, which is spread over all pack files. A disk that has damaged
+//! one object has probably damaged more, so then everything is read at once.
 
 use std::collections::BTreeMap;
 
@@ -6,44 +9,124 @@ use super::io::{Context, Output, PackId};
 use crosstap_protocol::ids::ObjectId;
 use crosstap_timing::{SECOND, SteadyTime};
 
-/// Each second, one pack file in this many is read, but no more than `BYTES_PER_US` allows.
+/// Each second, one object in this many is read, but no more than `BYTES_PER_US` allows.
 const ONE_IN: usize = 4;
 const BYTES_PER_US: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Scrubber {
-    next_pack: PackId,
+    /// A place in a pack file, and the pack file. The first objects of all files are read before the second ones.
+    next: (usize, PackId),
     due: SteadyTime,
     /// When the reads under way began.
     started_at: Option<SteadyTime>,
+    mode: Mode,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Mode {
+    #[default]
+    Sampling,
+    Alarmed,
+    ReadingAll,
 }
 
 impl Scrubber {
     pub fn tick(&mut self, cx: &mut Context, held: &BTreeMap<PackId, Vec<ObjectId>>) {
-        if self.started_at.is_some() || cx.now < self.due || held.is_empty() {
+        if self.started_at.is_some() || (cx.now < self.due && self.mode == Mode::Sampling) || held.is_empty()
+        {
             return;
         }
-        let in_turn = held.range(self.next_pack..).chain(held.range(..self.next_pack));
-        let (mut packs, mut bytes) = (Vec::new(), 0);
-        for (&pack, object_ids) in in_turn.take(held.len().div_ceil(ONE_IN)) {
-            bytes += object_ids
-                .iter()
-                .filter_map(|&id| cx.cluster.object(id))
-                .map(|object| object.len)
-                .sum::<u64>();
-            packs.push(pack);
-            self.next_pack = pack + 1;
-            if bytes >= BYTES_PER_US * SECOND {
-                break;
-            }
+        let mut all: Vec<_> = (held.iter())
+            .flat_map(|(&pack, ids)| ids.iter().enumerate().map(move |(place, &id)| ((place, pack), id)))
+            .collect();
+        all.sort_unstable_by_key(|&(turn, _)| (turn < self.next, turn));
+        let mut bytes = 0;
+        if self.mode == Mode::Alarmed {
+            self.mode = Mode::ReadingAll;
+        } else {
+            all.truncate(all.len().div_ceil(ONE_IN));
+            all.retain(|&(_, id)| {
+                let has_room = bytes < BYTES_PER_US * SECOND;
+                bytes += cx.cluster.object(id).filter(|_| has_room).map_or(0, |object| object.len);
+                has_room
+            });
+            self.next = all.last().map_or(self.next, |&((place, pack), _)| (place, pack + 1));
         }
         (self.started_at, self.due) = (Some(cx.now), cx.now + SECOND.max(bytes / BYTES_PER_US));
-        cx.emit(Output::Scrub { packs });
+        cx.emit(Output::Scrub { objects: all.into_iter().map(|((_, pack), id)| (pack, id)).collect() });
+    }
+
+    pub fn handle_damaged(&mut self) {
+        if self.mode == Mode::Sampling {
+            self.mode = Mode::Alarmed;
+        }
     }
 
     /// A slow disk is left alone for nine tenths of the time.
     pub fn handle_scrubbed(&mut self, now: SteadyTime) {
         let took_us = self.started_at.take().map_or(0, |started_at| now - started_at);
         self.due = self.due.max(now + 9 * took_us);
+        if self.mode == Mode::ReadingAll {
+            self.mode = Mode::Sampling;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copy_rule::tests::cluster;
+    use crate::state::{Delta, ObjectRef};
+    use crosstap_protocol::ids::{CommitId, Content, NodeId, ShardId};
+
+    /// Ten pack files, each of ten deltas of 4 MB.
+    fn loaded_disk() -> (Context, BTreeMap<PackId, Vec<ObjectId>>) {
+        let id = |sequence| ObjectId {
+            commit: CommitId { node: NodeId(0), epoch: 0, sequence },
+            content: Content::Delta(ShardId(0)),
+        };
+        let object = |id| ObjectRef { id, len: 4_000_000, checksum: 0, holders: Default::default() };
+        let delta = |id| Delta { object: object(id), position_us: 0, open_connections: 0 };
+        let mut cluster = cluster("a");
+        std::sync::Arc::make_mut(&mut cluster.shards[0]).chain = (0..100).map(id).map(delta).collect();
+        let held = (0..10).map(|pack| (pack, (10 * pack..10 * pack + 10).map(id).collect()));
+        (Context::for_test(NodeId(0), cluster), held.collect())
+    }
+
+    fn read_at(
+        scrubber: &mut Scrubber,
+        (cx, held): &mut (Context, BTreeMap<PackId, Vec<ObjectId>>),
+        now_us: u64,
+    ) -> Vec<(PackId, ObjectId)> {
+        cx.now = SteadyTime::from_micros(now_us);
+        scrubber.tick(cx, held);
+        match cx.outputs.pop_front() {
+            Some(Output::Scrub { objects }) => objects,
+            _ => Vec::new(),
+        }
+    }
+
+    #[test]
+    fn under_load_every_pack_file_is_sampled_soon_and_every_object_read_in_the_end() {
+        let (scrubber, disk, mut read) = (&mut Scrubber::default(), &mut loaded_disk(), Vec::new());
+        for second in 0..50 {
+            read.extend(read_at(scrubber, disk, second * SECOND));
+            scrubber.handle_scrubbed(disk.0.now);
+        }
+        assert!(read[..10].iter().map(|&(pack, _)| pack).eq(0..10));
+        read.sort();
+        assert!(read.iter().map(|(_, id)| id.commit.sequence).eq(0..100));
+    }
+
+    #[test]
+    fn after_any_damage_everything_is_read_at_once_and_only_once() {
+        let (scrubber, disk) = (&mut Scrubber::default(), &mut loaded_disk());
+        for (now_us, objects) in [(0, 2), (1, 100)] {
+            assert_eq!(read_at(scrubber, disk, now_us).len(), objects);
+            scrubber.handle_damaged();
+            scrubber.handle_scrubbed(disk.0.now);
+        }
+        assert_eq!([2, SECOND + 1].map(|now_us| read_at(scrubber, disk, now_us).len()), [0, 2]);
     }
 }

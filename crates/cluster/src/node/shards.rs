@@ -189,6 +189,15 @@ impl Shards {
         }
     }
 
+    /// The committed position of the served shard that is furthest behind.
+    pub fn committed_us(&self) -> Option<u64> {
+        let committed_us = |owned: &Owned| match owned.state {
+            State::Serving { committed_us, .. } => Some(committed_us),
+            _ => None,
+        };
+        self.owned.values().filter_map(committed_us).min()
+    }
+
     /// The shards that the leader wants elsewhere.
     pub fn leaving(&self, cx: &Context) -> Vec<ShardId> {
         let serving = self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Serving { .. }));

@@ -40,7 +40,10 @@ impl Node {
             TapStatus {
                 name: tap.spec.name.clone(),
                 site: tap.spec.site.clone(),
-                state: tap_state(tap, self.lags.silence_us(id, now), lag.watermark_us(), highest_us),
+                state: match tap_state(tap, self.lags.silence_us(id, now), lag.watermark_us(), highest_us) {
+                    TapState::Live if lag.last.as_ref().is_some_and(|beat| beat.is_dark) => TapState::Missing,
+                    state => state,
+                },
                 feed: tap.feed.map(|feed| feed.id),
                 watermark_us: lag.watermark_us(),
                 lag_us: typical_us

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Ending, Record};
+use crosstap_record::{Bare, Ending, Record};
 use crosstap_slice::Grid;
 use crosstap_timing::MILLISECOND;
 
@@ -43,6 +43,14 @@ impl WorkCounters {
         self.totals.partial_records += u64::from(!record.partial_reasons.is_empty());
         self.totals.evicted_records += u64::from(record.ending == Ending::Evicted);
         self.count_last_seen(record.last_seen_us, 1);
+    }
+
+    pub fn count_bare(&mut self, rows: &[Bare]) {
+        self.totals.records += rows.len() as u64;
+        for row in rows {
+            self.totals.partial_records += u64::from(row.shape.is_after_gap);
+            self.count_last_seen(row.last_seen_us(), 1);
+        }
     }
 
     pub fn add(&mut self, other: &WorkCounters) {

@@ -48,11 +48,13 @@ pub struct Coverage {
     pending_gaps: Vec<(TapId, Range<u64>)>,
     /// The tap that held the shard back when it was last asked.
     blocker: usize,
+    passed_us: u64,
 }
 
 impl Coverage {
     pub fn new(ack_states: Vec<AckState>, position_us: u64) -> Coverage {
-        Coverage { received_us: vec![position_us; ack_states.len()], ack_states, ..Coverage::default() }
+        let received_us = vec![position_us; ack_states.len()];
+        Coverage { received_us, ack_states, passed_us: position_us, ..Coverage::default() }
     }
 
     pub fn grow(&mut self, taps: usize, position_us: u64) {
@@ -136,6 +138,17 @@ impl Coverage {
 
     /// Goes on to `to_us`, with or without each tap, and names every gap on the way.
     pub fn pass(&mut self, taps: &[Tap], to_us: u64, mut on_gap: impl FnMut(TapId, Range<u64>)) {
+        let span = std::mem::replace(&mut self.passed_us, to_us)..to_us;
+        // A connection that is open when a tap comes or goes has only some of that tap's packets.
+        for (id, tap) in (0..).zip(taps) {
+            // All the time up to its start is a gap, since it may have been retired only just now.
+            if !span.is_empty() && span.start <= tap.from_us && joins_others(taps, tap) {
+                on_gap(id, span.start..span.end.min(tap.from_us + 1));
+            }
+            if let Some(left_us) = self.left_us(id, tap).filter(|us| (span.start..=span.end).contains(us)) {
+                on_gap(id, left_us - 1..left_us + 1);
+            }
+        }
         let mut report = |id: TapId, gap: Range<u64>| {
             let tap = &taps[usize::from(id)];
             let gap = gap.start.max(tap.from_us)
@@ -166,6 +179,23 @@ impl Coverage {
         }
     }
 
+    /// The shard ends at `end_us`. A retired tap that it had taken more time from must still mark the open connections.
+    pub fn end(&self, taps: &[Tap], end_us: u64, mut on_gap: impl FnMut(TapId, Range<u64>)) {
+        for (id, _) in (0..).zip(taps).filter(|&(id, tap)| self.left_us(id, tap) > Some(self.passed_us)) {
+            on_gap(id, end_us.saturating_sub(1)..end_us + 1);
+        }
+    }
+
+    /// Where this shard stops counting a retired tap, unless a gap began before that. It is after `until_us` if
+    /// the shard had taken more before it learnt of the retirement.
+    fn left_us(&self, id: TapId, tap: &Tap) -> Option<u64> {
+        let until_us = tap.until_us.filter(|_| tap.retired)?;
+        let (received_us, ack_state) = (self.received_us[usize::from(id)], &self.ack_states[usize::from(id)]);
+        let last_uncounted = ack_state.uncounted.within(0..received_us).find(|span| span.end == received_us);
+        Some(last_uncounted.map_or(received_us, |span| span.start))
+            .filter(|&left_us| left_us >= until_us && left_us > tap.from_us)
+    }
+
     /// The ack states as of `position_us`. What was received beyond it would not survive a failover.
     pub fn ack_states(&self, position_us: u64) -> Vec<AckState> {
         let clip = |a: &AckState| AckState {
@@ -174,6 +204,12 @@ impl Coverage {
         };
         self.ack_states.iter().map(clip).collect()
     }
+}
+
+/// Whether `tap` was added while others ran. Taps that begin together, as in a replay, miss nothing of each other.
+fn joins_others(taps: &[Tap], tap: &Tap) -> bool {
+    let runs = |other: &Tap| other.until_us.is_none_or(|until_us| until_us > tap.from_us);
+    runs(tap) && taps.iter().any(|other| other.from_us < tap.from_us && runs(other))
 }
 
 /// The part of `span` in which `tap` is missing because its capture was stopped before others.
@@ -214,6 +250,62 @@ mod tests {
         assert_eq!(gaps(0, Some(2 * SECOND), false), []);
         assert_eq!(gaps(3 * SECOND, None, false), [], "a later replay");
         assert_eq!(gaps(0, None, true), [], "a live tap");
+    }
+
+    fn declared(from_us: u64, until_us: Option<u64>) -> Tap {
+        Tap { from_us, until_us, retired: until_us.is_some(), ..ClusterState::sample(&[0]).taps[0].clone() }
+    }
+
+    /// Passes `span` second by second, and returns the seconds in which gaps end.
+    fn gaps_in(coverage: &mut Coverage, taps: &[Tap], span: Range<u64>) -> Vec<(TapId, u64)> {
+        let mut gaps = Vec::new();
+        for second in span {
+            coverage.pass(taps, (second + 1) * SECOND, |tap, gap| gaps.push((tap, gap.end / SECOND)));
+        }
+        gaps.dedup();
+        gaps
+    }
+
+    #[test]
+    fn a_tap_that_is_added_beside_running_ones_is_missing_until_it_begins() {
+        let gaps = |other: Tap| {
+            let mut coverage = Coverage::new(vec![AckState::default(); 2], 2 * SECOND);
+            (0..2).for_each(|tap| _ = coverage.receive(tap, 1, 0..9 * SECOND, &Spans::default()));
+            gaps_in(&mut coverage, &[other, declared(4 * SECOND, None)], 2..9)
+        };
+        assert_eq!(gaps(declared(0, None)), [(1, 3), (1, 4)]);
+        assert_eq!(gaps(declared(4 * SECOND, None)), []);
+        assert_eq!(gaps(Tap { retired: false, ..declared(0, Some(4 * SECOND)) }), [], "an earlier replay");
+    }
+
+    #[test]
+    fn a_retired_tap_leaves_one_gap_where_the_shard_stops_counting_it() {
+        let retired = [declared(0, Some(2 * SECOND))];
+        // The shard is past the tap's end when it learns of it.
+        let running = || {
+            let mut coverage = Coverage::new(vec![AckState::default()], 0);
+            coverage.receive(0, 1, 0..5 * SECOND, &Spans::default());
+            assert_eq!(gaps_in(&mut coverage, &[declared(0, None)], 0..4), []);
+            coverage
+        };
+        let failed_over = |from: &Coverage, at_us| Coverage::new(from.ack_states(at_us), at_us);
+        assert_eq!(gaps_in(&mut failed_over(&running(), 4 * SECOND), &retired, 4..9), [(0, 4)]);
+
+        let mut coverage = running();
+        let late = coverage.receive(0, 1, 5 * SECOND..7 * SECOND, &Spans::default()).unwrap();
+        assert!(coverage.confine(0, &retired[0], late).is_empty());
+        assert_eq!(gaps_in(&mut coverage, &retired, 4..9), [(0, 5)]);
+        assert_eq!(gaps_in(&mut failed_over(&coverage, 9 * SECOND), &retired, 9..12), []);
+    }
+
+    #[test]
+    fn a_retired_tap_leaves_a_gap_though_the_shard_ends_before_the_time_that_it_had_sent() {
+        let (retired, mut coverage) =
+            ([declared(0, Some(2 * SECOND))], Coverage::new(vec![AckState::default()], 0));
+        coverage.receive(0, 1, 0..5 * SECOND, &Spans::default());
+        let mut gaps = gaps_in(&mut coverage, &retired, 0..4);
+        coverage.end(&retired, 4 * SECOND, |tap, gap| gaps.push((tap, gap.end / SECOND)));
+        assert_eq!(gaps, [(0, 4)]);
     }
 
     /// If it is the last to end, the shard never goes past that line.

@@ -10,7 +10,7 @@ use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
 use crosstap_slice::Slice;
 
-use super::{AckState, WorkCounters};
+use super::{AckState, Ration, Wait, WaitReport, WorkCounters};
 use crate::object::Object;
 use crate::state::{ShardMode, Tap};
 
@@ -27,6 +27,8 @@ pub enum Job {
     Budget {
         shard_bytes: usize,
     },
+    /// Export what is due, in the shards that wait for a tap or have not caught up since.
+    Wait(WaitReport),
     LoadShard(ShardState),
     Data {
         tap: TapId,
@@ -38,6 +40,10 @@ pub enum Job {
     Cut {
         commit: CommitId,
         release: Vec<ShardId>,
+        /// Goes into each delta, for the next owner to date the deadlines of the open records by.
+        least_lag_us: Option<u64>,
+        /// Limits the analysis until the next cut.
+        ration: Option<Ration>,
     },
     /// Join all workers' records into the commit's files.
     Seal {
@@ -65,6 +71,8 @@ pub enum Outcome {
     Loaded {
         shard: ShardId,
         ack_states: Result<Vec<AckState>, String>,
+        wait: Wait,
+        least_lag_us: Option<u64>,
     },
     Progress(Progress),
     /// A new tap or timeout starts in time that a shard has passed, so what is not committed must be done again.
@@ -90,8 +98,10 @@ pub struct Progress {
     /// The position of the shard that is furthest behind.
     pub analysed_us: Option<u64>,
     pub changed: bool,
-    /// Whether to commit at once: the output budget is full, or all feeds have ended.
+    /// Whether to commit at once: the output budget or the ration is used up, records were due, or all feeds have ended.
     pub urgent: bool,
+    /// Whether a shard waits for a tap, or has not caught up since.
+    pub is_waiting: bool,
     pub load: Load,
 }
 

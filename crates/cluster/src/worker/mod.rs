@@ -3,7 +3,10 @@
 mod counters;
 mod coverage;
 mod io;
+mod ration;
 mod shard;
+mod table_budget;
+mod wait;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,7 +17,10 @@ use crosstap_conntrack::{Schedule, Scratch};
 use crosstap_export::{Exporter, Labels};
 
 pub use io::{Cut, Done, Failure, Job, Outcome, Progress, ShardCut, ShardState};
+pub use ration::Ration;
 use shard::Shard;
+use table_budget::TableBudget;
+pub use wait::{Wait, WaitReport};
 
 use crate::object::Object;
 use crate::settings::Layout;
@@ -34,17 +40,23 @@ pub struct Worker {
     hash_key: [u8; 16],
     /// Analysis pauses when changes and records that wait for a cut take this much.
     output_budget_bytes: usize,
-    shard_budget_bytes: usize,
+    /// Oversized shards evict before any more are loaded, since a node that takes shards over has no other room for them.
+    tables: TableBudget,
     boot_nonce: u64,
     taps: Arc<Vec<Tap>>,
     labels: Arc<Labels>,
     shards: BTreeMap<ShardId, Box<Shard>>,
     /// Shards that can work, by position, so that the oldest goes first.
     ready: BTreeSet<(u64, ShardId)>,
-    /// Shards above their budget. They evict before any more are loaded, since a node that takes shards over
-    /// has no other room for them.
-    oversized: Vec<ShardId>,
     loads: VecDeque<ShardState>,
+    wait_report: WaitReport,
+    /// Shards that have yet to act on that report.
+    unreviewed: Vec<ShardId>,
+    /// Whether the work since the last cut includes what was due.
+    has_due: bool,
+    ration: Option<Ration>,
+    /// The earliest position from which a shard has moved since the last cut.
+    moved_from_us: Option<u64>,
     scratch: Scratch,
     exporter: Exporter,
     counters: WorkCounters,
@@ -64,15 +76,19 @@ impl Worker {
             schedule: cluster.settings.schedule.clone(),
             hash_key,
             output_budget_bytes,
-            shard_budget_bytes: usize::MAX,
+            tables: TableBudget::new(usize::MAX, []),
             boot_nonce: 0,
             taps: Arc::default(),
             exporter: Exporter::new(labels.clone()),
             labels,
             shards: BTreeMap::new(),
             ready: BTreeSet::new(),
-            oversized: Vec::new(),
             loads: VecDeque::new(),
+            wait_report: WaitReport::default(),
+            unreviewed: Vec::new(),
+            has_due: false,
+            ration: None,
+            moved_from_us: None,
             scratch: Scratch::default(),
             counters: WorkCounters::new(cluster.layout.step_us),
             delta_bytes: 0,
@@ -87,17 +103,24 @@ impl Worker {
             Job::Reset { boot_nonce } => {
                 self.shards.clear();
                 self.ready.clear();
-                self.oversized.clear();
+                self.tables.clear();
                 self.loads.clear();
+                self.unreviewed.clear();
                 self.discard_output();
-                (self.boot_nonce, self.has_failed) = (boot_nonce, false);
+                (self.boot_nonce, self.has_failed, self.ration) = (boot_nonce, false, None);
             }
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Schedule(schedule) => self.set_schedule(schedule),
             Job::Budget { shard_bytes } => {
-                self.shard_budget_bytes = shard_bytes;
-                self.shards.values_mut().for_each(|shard| shard.tracker.set_budget(shard_bytes));
-                self.oversized = self.shard_ids(|shard| shard.tracker.memory_bytes() > shard_bytes);
+                let sizes = self.shards.iter().map(|(&id, shard)| (id, shard.tracker.memory_bytes()));
+                self.tables = TableBudget::new(shard_bytes, sizes);
+            }
+            Job::Wait(report) => {
+                // Those that the last report did not reach are popped first.
+                let mut shards = self.shard_ids(|_| true);
+                shards.retain(|id| !self.unreviewed.contains(id));
+                self.unreviewed.splice(..0, shards);
+                self.wait_report = report;
             }
             Job::LoadShard(state) => self.loads.push_back(state),
             Job::Data { tap, incarnation, data } => {
@@ -111,7 +134,11 @@ impl Worker {
                     }
                 }
             }
-            Job::Cut { commit, release } => self.cut(commit, &release),
+            Job::Cut { commit, release, least_lag_us, ration } => {
+                (self.ration, self.moved_from_us) = (ration, None);
+                self.shards.values_mut().for_each(|shard| shard.least_lag_us = least_lag_us);
+                self.cut(commit, &release)
+            }
             Job::Seal { commit, name, chunks } => {
                 let files = crosstap_export::seal(&name, chunks).into_iter().zip(0..).map(|(file, index)| {
                     (file.path, Object::new(ObjectId { commit, content: Content::File(index) }, file.bytes))
@@ -121,33 +148,48 @@ impl Worker {
         }
     }
 
-    /// Loads one shard, shrinks one, or moves one on by a step. Returns false if there was nothing to do.
+    /// Loads one shard, shrinks one, exports what is due in one, or moves one on by a step. Returns false if there was nothing to do.
     pub fn work(&mut self) -> bool {
         self.work_observed(|_, _| {})
     }
 
     /// As [`work`](Self::work), and tells `observe` the shard and the step whenever a tracker has taken in slices.
     pub fn work_observed(&mut self, observe: impl FnOnce(ShardId, u64)) -> bool {
-        if let Some(state) = self.loads.pop_front_if(|_| self.oversized.is_empty()) {
+        if let Some(state) = self.loads.pop_front_if(|_| self.tables.oversized().is_none()) {
             if let Some(ack_states) = self.contain(state.shard, |worker| worker.load(&state)) {
                 self.report_progress();
-                self.emit(Outcome::Loaded { shard: state.shard, ack_states });
+                let loaded =
+                    self.shards.get(&state.shard).map(|shard| (shard.wait.clone(), shard.least_lag_us));
+                let (wait, least_lag_us) = loaded.unwrap_or_default();
+                self.emit(Outcome::Loaded { shard: state.shard, ack_states, wait, least_lag_us });
             }
             return true;
         }
         if self.is_full() {
             return false;
         }
-        if let Some(id) = self.oversized.pop() {
+        if let Some(id) = self.tables.oversized() {
             self.contain(id, |worker| worker.shrink(id));
-            if self.is_full() || self.oversized.is_empty() {
+            if self.is_full() || self.tables.oversized().is_none() {
                 self.report_progress();
             }
             return true;
         }
+        if let Some(id) = self.unreviewed.pop() {
+            self.contain(id, |worker| worker.review_wait(id));
+            if self.is_full() || self.unreviewed.is_empty() {
+                self.report_progress();
+            }
+            return true;
+        }
+        if self.has_had_ration() {
+            return false;
+        }
         let Some((position_us, id)) = self.ready.pop_first() else { return false };
+        self.moved_from_us = Some(self.moved_from_us.map_or(position_us, |us| us.min(position_us)));
         self.contain(id, |worker| worker.step(id, |step_start_us| observe(id, step_start_us)));
-        if self.is_full() || self.ready.first().is_none_or(|&(next_us, _)| next_us > position_us) {
+        let is_last = self.ready.first().is_none_or(|&(next_us, _)| next_us > position_us);
+        if is_last || self.is_full() || self.has_had_ration() {
             self.report_progress();
         }
         true
@@ -160,7 +202,9 @@ impl Worker {
     fn step(&mut self, id: ShardId, observe: impl FnOnce(u64)) {
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
         self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
+        shard.tracker.set_budget(self.tables.of(id));
         shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.counters, observe);
+        self.tables.settle(id, shard.tracker.memory_bytes());
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
 
         if shard.is_ready(&self.taps) {
@@ -178,6 +222,7 @@ impl Worker {
         let (step_start_us, slices) =
             self.shards.remove(&id).map(|shard| shard.into_current_step()).unwrap_or_default();
         self.ready.retain(|&(_, other)| other != id);
+        self.tables.remove(id);
         self.discard_output();
         (self.scratch, self.has_failed) = (Scratch::default(), true);
         self.emit(Outcome::Failed(Failure { shard: id, reason, step_start_us, slices }));
@@ -198,6 +243,17 @@ impl Worker {
         self.counters.totals.packets + self.counters.totals.records > 0
             && self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES)
                 >= self.output_budget_bytes
+    }
+
+    /// Whether the next step has to wait for a cut. None would come for a worker with nothing to commit.
+    fn has_had_ration(&self) -> bool {
+        let (Some(ration), Some(from_us), Some(&(next_us, _))) =
+            (self.ration, self.moved_from_us, self.ready.first())
+        else {
+            return false;
+        };
+        ration.is_used_up(next_us.saturating_sub(from_us), self.counters.totals.packets)
+            && self.shards.values().any(|shard| shard.changed)
     }
 
     fn emit(&mut self, outcome: Outcome) {
@@ -250,10 +306,8 @@ impl Worker {
             deltas,
             mode,
         )?);
-        shard.tracker.set_budget(self.shard_budget_bytes);
-        if shard.tracker.memory_bytes() > self.shard_budget_bytes {
-            self.oversized.push(id);
-        }
+        shard.tracker.stagger_deltas(id.0);
+        self.tables.add(id, shard.tracker.memory_bytes());
         shard.coverage.grow(self.taps.len(), position_us);
         if shard.is_ready(&self.taps) {
             self.ready.insert((position_us, id));
@@ -264,14 +318,28 @@ impl Worker {
     }
 
     fn shrink(&mut self, id: ShardId) {
-        // It may have been released, or have failed.
+        let shard = self.shards.get_mut(&id).expect("oversized shards are loaded");
+        self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
+        shard.tracker.set_budget(self.tables.of(id));
+        shard.evict(&mut self.exporter, &mut self.counters);
+        self.tables.settle(id, shard.tracker.memory_bytes());
+        self.delta_bytes += shard.tracker.delta_bytes_estimate();
+    }
+
+    fn review_wait(&mut self, id: ShardId) {
         let Some(shard) = self.shards.get_mut(&id) else { return };
         self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
-        shard.evict(&mut self.exporter, &mut self.counters);
+        self.has_due |= shard.review_wait(&self.wait_report, &mut self.exporter, &mut self.counters);
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
     }
 
     fn cut(&mut self, commit: CommitId, release: &[ShardId]) {
+        // Another worker may have been quicker to find something due. The next commit could be too late for it.
+        while !self.is_full()
+            && let Some(id) = self.unreviewed.pop()
+        {
+            self.contain(id, |worker| worker.review_wait(id));
+        }
         let changed = self.shard_ids(|shard| shard.changed).into_iter();
         let shards =
             changed.filter_map(|id| self.contain(id, |worker| worker.cut_shard(commit, id))).collect();
@@ -279,8 +347,9 @@ impl Worker {
             return;
         }
         self.shards.retain(|id, _| !release.contains(id));
+        release.iter().for_each(|&id| self.tables.remove(id));
         self.ready.retain(|(_, id)| !release.contains(id));
-        self.delta_bytes = 0;
+        (self.delta_bytes, self.has_due) = (0, false);
         self.packets += self.counters.totals.packets;
         let counters = std::mem::replace(&mut self.counters, WorkCounters::new(self.layout.step_us));
         let cut = Cut { shards, chunk: self.exporter.cut(), counters };
@@ -311,10 +380,12 @@ impl Worker {
             load.queued_bytes += shard.queued_bytes;
         }
         let changed = self.shards.values().any(|shard| shard.changed);
+        let has_ended = self.shards.values().all(|shard| shard.ended);
         self.emit(Outcome::Progress(Progress {
             analysed_us: self.shards.values().map(|shard| shard.position_us).min(),
             changed,
-            urgent: changed && (self.is_full() || self.shards.values().all(|shard| shard.ended)),
+            urgent: changed && (self.is_full() || self.has_had_ration() || self.has_due || has_ended),
+            is_waiting: self.shards.values().any(|shard| !shard.wait.taps.is_empty()),
             load,
         }));
     }

@@ -1,29 +1,34 @@
 //! One shard at its owner: slices wait here until every tap has covered their step.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LinkBooking, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, Record};
 use crosstap_slice::Slice;
 
 use super::counters::WorkCounters;
 use super::coverage::{AckState, Coverage, Reach};
+use super::wait::{Wait, WaitReport};
 use crate::settings::Layout;
 use crate::state::{ShardMode, Tap, add_gaps};
 use crosstap_protocol::messages::Part;
 
-/// A delta is this byte, the ack states in postcard encoding, and the tracker's changes, which a frozen shard
-/// leaves out.
-const DELTA_FORMAT: u8 = 1;
+/// A delta is this byte, the ack states, the wait and the least lag in postcard encoding, and the tracker's changes,
+/// which a frozen shard leaves out. Format 1 has no wait and no lag.
+const DELTA_FORMAT: u8 = 2;
 
 pub struct Shard {
     layout: Layout,
     mode: ShardMode,
     pub tracker: Tracker,
     pub coverage: Coverage,
+    pub wait: Wait,
+    /// The node's, as of the last cut.
+    pub least_lag_us: Option<u64>,
     /// By the start of their step.
     queue: BTreeMap<u64, Step>,
     /// The step that `work` is analysing. After a panic its slices are kept for the operator.
@@ -54,12 +59,17 @@ impl Shard {
         mode: ShardMode,
     ) -> Result<Shard, String> {
         let (mut ack_states, mut changes) = (Vec::new(), Vec::new());
+        let (mut wait, mut least_lag_us) = (Wait::default(), None);
         for delta in deltas {
-            let Some((&DELTA_FORMAT, body)) = delta.split_first() else {
+            let Some((format @ 1..=DELTA_FORMAT, body)) = delta.split_first() else {
                 return Err("its state is in a format that this release does not know".into());
             };
-            let rest;
+            let mut rest;
             (ack_states, rest) = postcard::take_from_bytes(body).map_err(|error| error.to_string())?;
+            if *format >= 2 {
+                ((wait, least_lag_us), rest) =
+                    postcard::take_from_bytes(rest).map_err(|error| error.to_string())?;
+            }
             changes.push(rest);
         }
         // With no delta its state was abandoned, and with an empty one it has been frozen.
@@ -75,6 +85,8 @@ impl Shard {
             mode,
             tracker,
             coverage: Coverage::new(ack_states, position_us),
+            wait,
+            least_lag_us,
             queue: BTreeMap::new(),
             current: None,
             queued_bytes: 0,
@@ -134,14 +146,23 @@ impl Shard {
             .map(|entry| entry.remove_entry());
         let to_us =
             self.current.as_ref().map_or(quiet_us, |(step_start_us, _)| step_start_us + self.layout.step_us);
-        self.coverage.pass(taps, to_us, |tap, gap| {
+        // The last step and the end go together, or a commit between them would move the end to the grid.
+        let end_us = match reach {
+            Reach::Ended(end_us) if self.queue.is_empty() && to_us >= end_us => Some(end_us),
+            _ => None,
+        };
+        let mut on_gap = |tap, gap: Range<u64>| {
             // The time before a tap's first start reaches back to 1970, and is no outage.
             if gap.start > 0 {
                 add_gaps(&mut counters.gaps_us, [(tap, gap.end - gap.start)]);
                 exporter.note_gap(tap, gap.clone());
             }
             self.tracker.declare_gap(tap, gap);
-        });
+        };
+        self.coverage.pass(taps, to_us, &mut on_gap);
+        if let Some(end_us) = end_us {
+            self.coverage.end(taps, end_us.max(self.position_us), on_gap);
+        }
         if self.mode != ShardMode::Running {
             self.tracker.declare_state_lost(self.position_us..to_us);
         }
@@ -158,11 +179,7 @@ impl Shard {
             self.queued_bytes -= slices.iter().map(|(_, slice)| slice.len() as u64).sum::<u64>();
             analysed_us = step_start_us;
         }
-        // The last step and the end go together, or a commit between them would move the end to the grid.
-        if let Reach::Ended(end_us) = reach
-            && self.queue.is_empty()
-            && to_us >= end_us
-        {
+        if let Some(end_us) = end_us {
             self.changed |= self.open_connections() > 0;
             self.tracker.finish(if end_us > analysed_us { end_us } else { to_us }, out);
             self.ended = true;
@@ -187,6 +204,24 @@ impl Shard {
         self.count_evicted_dormant(evicted_dormant, counters);
     }
 
+    /// Exports and books what is due although a tap has held the shard up. Returns whether to commit at once.
+    pub fn review_wait(
+        &mut self,
+        report: &WaitReport,
+        exporter: &mut Exporter,
+        counters: &mut WorkCounters,
+    ) -> bool {
+        let named = |wait: &Wait| (wait.taps.len(), wait.behind.len());
+        let before = named(&self.wait);
+        let due = self.wait.review(report, self.position_us);
+        // A shard that has not begun has no state to commit the wait with.
+        self.changed |= named(&self.wait) != before && self.position_us > 0;
+        let out = &mut Export { exporter, counters };
+        self.changed |= due.is_some_and(|due| self.tracker.export_due(due, &self.wait.taps, out));
+        // Records that have closed by themselves may have been nearly due as well.
+        self.changed && due.is_some()
+    }
+
     /// They leave no record that could be counted, so this counts those since the tracker's total was `before`.
     fn count_evicted_dormant(&mut self, before: u64, counters: &mut WorkCounters) {
         let evicted = self.tracker.stats().evicted_dormant - before;
@@ -202,10 +237,10 @@ impl Shard {
     /// What has changed since the last delta, with the ack states that it commits.
     pub fn take_delta(&mut self) -> (Bytes, Vec<AckState>) {
         let ack_states = self.coverage.ack_states(self.position_us);
-        let mut delta = Vec::with_capacity(self.tracker.delta_bytes_estimate() + 4 * ack_states.len());
-        delta.push(DELTA_FORMAT);
-        let mut delta =
-            postcard::to_extend(&ack_states, delta).expect("ack states have no unserialisable parts");
+        // After the end it has no open record, and the next feed may be a replay of another age.
+        let least_lag_us = self.least_lag_us.filter(|_| !self.ended);
+        let mut delta = postcard::to_extend(&(&ack_states, &self.wait, least_lag_us), vec![DELTA_FORMAT])
+            .expect("they have no unserialisable parts");
         if self.mode != ShardMode::Frozen {
             self.tracker.take_delta(&mut delta);
         }
@@ -232,5 +267,14 @@ impl Output for Export<'_> {
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.exporter.book_links(booking);
+    }
+
+    fn takes_bare(&self) -> bool {
+        true
+    }
+
+    fn bare(&mut self, rows: &[Bare]) {
+        self.counters.count_bare(rows);
+        self.exporter.push_bare(rows);
     }
 }

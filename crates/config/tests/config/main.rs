@@ -60,7 +60,7 @@ fn missing_settings_have_defaults_and_paths_start_at_the_file() {
         (config.shards, config.idle_timeout.as_secs(), config.nodes[0].site.as_str()),
         (1024, 18, "main")
     );
-    assert_eq!(config.max_lag.as_secs(), 30);
+    assert_eq!(config.max_lag.as_secs(), 24);
 }
 
 #[test]

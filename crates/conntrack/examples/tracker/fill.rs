@@ -8,6 +8,8 @@ use rand::prelude::*;
 use crate::{Cost, HASH_KEY, RULES};
 
 const STEP_US: u64 = 250_000;
+/// Soon enough to be in the same step, and too late for the connection to be brief.
+const RETRY_US: u64 = 120_000;
 const START_US: u64 = 1_800_000_000_000_000;
 
 #[derive(clap::Args)]
@@ -26,7 +28,12 @@ pub struct Args {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Kind {
+    /// One SYN.
     HalfOpen,
+    /// A SYN and its SYN-ACK.
+    Answered,
+    /// A SYN and a retry.
+    Retried,
     Established,
 }
 
@@ -44,8 +51,9 @@ pub fn run(args: &Args) {
     let mut records = 0;
     for start_us in (0..steps).map(|step| START_US + step * STEP_US) {
         packets.clear();
-        (0..per_slice)
-            .for_each(|at| connect(args, &mut rng, start_us + at * STEP_US / per_slice, &mut packets));
+        (0..per_slice).for_each(|at| {
+            connect(args, &mut rng, start_us + at * (STEP_US - RETRY_US) / per_slice, &mut packets)
+        });
         let slice = encoder.encode(&packets, start_us);
         for tracker in &mut trackers {
             cost.add(|| {
@@ -65,7 +73,7 @@ pub fn run(args: &Args) {
     }
     let stats = trackers.iter().map(Tracker::stats);
     let open: u64 = stats
-        .map(|stats| if args.kind == Kind::HalfOpen { stats.half_open } else { stats.established })
+        .map(|stats| if args.kind == Kind::Established { stats.established } else { stats.half_open })
         .sum();
     assert_eq!(open + records, steps * per_slice * args.shards, "every connection is open or exported");
     println!(
@@ -93,7 +101,14 @@ fn connect(args: &Args, rng: &mut StdRng, time_us: u64, packets: &mut Vec<Packet
         (Side::Low, Flags::ACK, client + 1, server + 1, 500),
         (Side::High, Flags::ACK, server + 1, client + 501, 1400),
     ];
-    for &(sender, flags, seq, ack, len) in &script[..if args.kind == Kind::HalfOpen { 1 } else { 4 }] {
+    let sent: &[(usize, u64)] = match args.kind {
+        Kind::HalfOpen => &[(0, 0)],
+        Kind::Answered => &[(0, 0), (1, 0)],
+        Kind::Retried => &[(0, 0), (0, RETRY_US)],
+        Kind::Established => &[(0, 0), (1, 0), (2, 0), (3, 0)],
+    };
+    for &(line, later_us) in sent {
+        let ((sender, flags, seq, ack, len), time_us) = (script[line], time_us + later_us);
         let segment =
             Segment { time_us, sender, flags, seq, ack, len, window: 1000, ttl: 60, ..Segment::default() };
         packets.push(Packet { key, segment });

@@ -6,9 +6,10 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use crosstap_conntrack::{Rules, Scratch, Tracker};
+use crosstap_conntrack::{Output, Rules, Scratch, Tracker};
+use crosstap_export::{Exporter, Labels};
 use crosstap_packet::TapId;
-use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_record::{Bare, Booking, Ending, Handshake, LinkBooking, PartialReason, Record};
 use crosstap_slice::{Feed, Sharding, Slice};
 use crosstap_traffic::{Block, Profile, Traffic};
 
@@ -32,6 +33,9 @@ pub struct Args {
     /// Per shard.
     #[arg(long)]
     budget: Option<ByteSize>,
+    /// Encodes the records and the summaries too, as a worker does.
+    #[arg(long)]
+    export: bool,
     /// Writes the first shard's last deltas into this directory.
     #[arg(long)]
     dump: Option<PathBuf>,
@@ -83,7 +87,9 @@ pub fn run(args: &Args) {
             }
         }
         for shard in &mut node.shards {
-            shard.tracker.finish(u64::MAX, &mut |record: &Record| node.sightings += sightings(record));
+            let mut out =
+                Export { totals: &mut node.totals, sightings: &mut node.sightings, exporter: &mut None };
+            shard.tracker.finish(u64::MAX, &mut out);
         }
         assert_eq!(node.sightings, packets, "every packet is in one record");
     }
@@ -131,8 +137,42 @@ struct Node {
     rules: Rules,
     commit_us: u64,
     shards: Vec<Shard>,
+    exporter: Option<Exporter>,
     sightings: u64,
     totals: Totals,
+}
+
+struct Export<'a> {
+    totals: &'a mut Totals,
+    sightings: &'a mut u64,
+    exporter: &'a mut Option<Exporter>,
+}
+
+impl Output for Export<'_> {
+    fn record(&mut self, record: &Record) {
+        *self.sightings += sightings(record);
+        self.totals.count(record);
+        self.exporter.iter_mut().for_each(|exporter| exporter.push_booked(record));
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.exporter.iter_mut().for_each(|exporter| exporter.book(booking));
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.exporter.iter_mut().for_each(|exporter| exporter.book_links(booking));
+    }
+
+    fn takes_bare(&self) -> bool {
+        true
+    }
+
+    fn bare(&mut self, rows: &[Bare]) {
+        let sides = rows.iter().flat_map(|row| row.shape.sides);
+        *self.sightings += sides.map(|side| u64::from(side.sightings)).sum::<u64>();
+        self.totals.records += rows.len() as u64;
+        self.exporter.iter_mut().for_each(|exporter| exporter.push_bare(rows));
+    }
 }
 
 struct Shard {
@@ -146,7 +186,11 @@ struct Totals {
     analyse: Cost,
     advance: Cost,
     delta: Cost,
+    cut: Cost,
+    file_bytes: usize,
     delta_bytes: usize,
+    /// Of all shards' deltas in one commit.
+    most_delta_bytes: usize,
     estimated_bytes: usize,
     peak_bytes: usize,
     records: u64,
@@ -179,13 +223,18 @@ fn sightings(record: &Record) -> u64 {
 impl Node {
     fn new(args: &Args, commit: Duration) -> Node {
         let rules = Rules { resume_window_us: args.resume_window.as_micros() as u64, ..RULES };
-        let shards = (0..args.shards).map(|_| {
+        let shards = (0..args.shards).map(|shard| {
             let mut tracker = Tracker::new(rules, HASH_KEY);
             tracker.keep_deltas();
+            tracker.stagger_deltas(shard);
             tracker.set_budget(args.budget.map_or(usize::MAX, |budget| budget.as_u64() as usize));
             Shard { tracker, deltas: VecDeque::new() }
         });
+        let taps = (0..args.profile.taps()).map(|tap| (format!("tap{tap}"), format!("site{}", tap % 7)));
         Node {
+            exporter: args
+                .export
+                .then(|| Exporter::new(Labels::new(taps.collect(), Default::default()).into())),
             rules,
             commit_us: commit.as_micros() as u64,
             shards: shards.collect(),
@@ -197,14 +246,11 @@ impl Node {
     fn step(&mut self, scratch: &mut Scratch, step: std::ops::Range<u64>, slices: &StepSlices) {
         let totals = &mut self.totals;
         let [mut analyse, mut advance] = [&mut totals.analyse, &mut totals.advance].map(std::mem::take);
-        let mut delta = Vec::new();
+        let (mut delta, earlier_bytes) = (Vec::new(), totals.delta_bytes);
         for (number, Shard { tracker, deltas }) in self.shards.iter_mut().enumerate() {
             let own = slices.iter().filter(|(_, slice)| usize::from(slice.shard) == number);
             let own: Vec<_> = own.map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
-            let mut out = |record: &Record| {
-                self.sightings += sightings(record);
-                totals.count(record);
-            };
+            let mut out = Export { totals, sightings: &mut self.sightings, exporter: &mut self.exporter };
             analyse.add(|| tracker.analyse(scratch, step.clone(), &own, &mut out));
             advance.add(|| tracker.advance(step.end, &mut out));
             totals.peak_bytes = totals.peak_bytes.max(tracker.memory_bytes());
@@ -219,16 +265,21 @@ impl Node {
                 }
             }
         }
+        if let Some(exporter) = self.exporter.as_mut().filter(|_| step.end.is_multiple_of(self.commit_us)) {
+            let files = totals.cut.add(|| crosstap_export::seal("load", vec![exporter.cut()]));
+            totals.file_bytes += files.iter().map(|file| file.bytes.len()).sum::<usize>();
+        }
+        totals.most_delta_bytes = totals.most_delta_bytes.max(totals.delta_bytes - earlier_bytes);
         (totals.analyse, totals.advance) = (analyse, advance);
     }
 
     fn report(&self, packets: f64, seconds: f64) {
-        let Totals { analyse, advance, delta, records, .. } = &self.totals;
+        let Totals { analyse, advance, delta, cut, records, .. } = &self.totals;
         let shards = self.shards.len() as f64;
-        let total_ns = (analyse.total_ns + advance.total_ns + delta.total_ns) as f64;
+        let total_ns = (analyse.total_ns + advance.total_ns + delta.total_ns + cut.total_ns) as f64;
         println!("commit every {} ms", self.commit_us / 1000);
         println!("  {:.1} ns a packet, {:.0} ns a record", total_ns / packets, total_ns / *records as f64);
-        for (name, cost) in [("analyse", analyse), ("advance", advance), ("delta", delta)] {
+        for (name, cost) in [("analyse", analyse), ("advance", advance), ("delta", delta), ("files", cut)] {
             let (ns, worst_ms) = (cost.total_ns as f64, cost.worst_ns as f64 / 1e6);
             println!(
                 "    {name}: {:.1} ns a packet, {:.0} ns a record, worst call {worst_ms:.1} ms",
@@ -244,6 +295,12 @@ impl Node {
             bytes / *records as f64,
             self.totals.estimated_bytes as f64 / bytes,
         );
+        let mean_bytes = bytes / seconds * self.commit_us as f64 / 1e6;
+        println!(
+            "  the largest commit has {:.2} times the mean",
+            self.totals.most_delta_bytes as f64 / mean_bytes
+        );
+        println!("  files: {:.2} B a packet", self.totals.file_bytes as f64 / packets);
         let first = &self.shards[0];
         let deltas: Vec<&[u8]> = first.deltas.iter().map(|(_, delta)| &delta[..]).collect();
         let mut restore = Cost::default();

@@ -8,9 +8,12 @@ use std::num::NonZeroU32;
 
 use super::next_line_us;
 use crate::cpu::prefetch_bytes;
+use crate::delta::coding::{put_with_length, take_with_length};
 use crate::table::entry::allocated_bytes;
 
 const CHUNK_BYTES: usize = 1024;
+/// A [`Place`] tells this many chunks apart, which is enough for 60 GB of tables in one shard.
+const MAX_CHUNKS: u32 = u32::MAX / CHUNK_BYTES as u32 + 1;
 
 #[derive(Default)]
 pub(crate) struct Arena {
@@ -26,37 +29,37 @@ struct Chunk {
     until_us: u64,
 }
 
-/// A baseline's place in an [`Arena`].
-#[derive(Clone, Copy)]
-pub(crate) struct Place {
-    chunk: u32,
-    /// The length, then the start in as many bits as [`CHUNK_BYTES`] needs.
-    span: NonZeroU32,
-}
+/// A baseline's place in an [`Arena`]: its chunk's number, and then one more than its start, in as many bits as
+/// [`CHUNK_BYTES`] needs. It starts with its length.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Place(NonZeroU32);
 
 impl Arena {
-    /// Keeps `bytes`, which are not empty, for a connection whose packets all lie before `clock_us`.
+    /// Keeps `bytes`, which are not empty, until the first line after `clock_us`.
     pub fn add(&mut self, bytes: &[u8], clock_us: u64) -> Place {
-        if self.chunks.back().is_none_or(|last| last.bytes.len() + bytes.len() > CHUNK_BYTES) {
-            let chunk = Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(bytes.len())), until_us: 0 };
+        let most_bytes = 1 + size_of::<u64>() + bytes.len();
+        if self.chunks.back().is_none_or(|last| last.bytes.len() + most_bytes > CHUNK_BYTES) {
+            assert!(self.chunks.len() < MAX_CHUNKS as usize, "a shard has over 4 GB of baselines");
+            let chunk = Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(most_bytes)), until_us: 0 };
             self.chunk_bytes += allocated_bytes(chunk.bytes.capacity());
             self.chunks.push_back(chunk);
         }
         let at = self.chunks.len() - 1;
         let chunk = &mut self.chunks[at];
-        let span =
-            NonZeroU32::new((bytes.len() * CHUNK_BYTES + chunk.bytes.len()) as u32).expect("it has a length");
-        chunk.bytes.extend_from_slice(bytes);
-        chunk.until_us = next_line_us(clock_us.saturating_sub(1));
-        Place { chunk: self.freed.wrapping_add(at as u32), span }
+        let place =
+            self.freed.wrapping_add(at as u32) % MAX_CHUNKS * CHUNK_BYTES as u32 + chunk.bytes.len() as u32;
+        put_with_length(&mut chunk.bytes, |out| out.extend_from_slice(bytes));
+        chunk.until_us = chunk.until_us.max(next_line_us(clock_us));
+        Place(NonZeroU32::MIN.saturating_add(place))
     }
 
     /// `None` once it has been freed.
     #[inline]
     pub fn get(&self, place: Place) -> Option<&[u8]> {
-        let (span, chunk) =
-            (place.span.get() as usize, self.chunks.get(place.chunk.wrapping_sub(self.freed) as usize)?);
-        Some(&chunk.bytes[span % CHUNK_BYTES..][..span / CHUNK_BYTES])
+        let place = place.0.get() - 1;
+        let chunk =
+            self.chunks.get(((place / CHUNK_BYTES as u32).wrapping_sub(self.freed) % MAX_CHUNKS) as usize)?;
+        take_with_length(&mut &chunk.bytes[place as usize % CHUNK_BYTES..])
     }
 
     /// Frees what the sweeps up to `horizon_us` have ended.

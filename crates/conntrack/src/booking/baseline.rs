@@ -1,122 +1,114 @@
-//! A connection's record as it was last booked.
+//! What a connection had done when it was last booked.
 
-use crosstap_record::{Handshake, Opening, Path, Record, Taps, Traffic};
+use crosstap_record::{Handshake, Outcome, Path, Record, Taps, Traffic};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use super::difference::{is_short, is_young};
 use crate::cpu::set_bits;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Baseline {
     /// From the connection's first packet to the last that was booked.
     pub age_us: u64,
     /// Later packets can show that the roles are the other way round.
     pub client_is_lower: bool,
-    /// Its RTTs are kept only while the connection is young.
-    pub opening: Option<Opening>,
-    pub taps: [Taps; 2],
+    /// How it is counted, if that may still be replaced.
+    pub attempt: Option<Outcome>,
     pub traffic: [Traffic; 2],
-    /// The sum of the RTT samples, and their number.
+    /// The sum of the RTT samples, and their number. The handshake's is not among them.
     pub rtt_samples: (u64, u32),
-    pub rtt_min_us: Option<u32>,
-    pub rtt_max_us: Option<u32>,
-    /// Kept only while the connection is short.
-    pub rtt_mean_us: Option<u32>,
+    pub has_rtt: bool,
 }
 
 impl Baseline {
-    pub fn of(record: &Record, rtt_samples: (u64, u32)) -> Baseline {
-        let age_us = record.last_seen_us.saturating_sub(record.first_seen_us);
-        let is_young = is_young(record.first_seen_us, age_us);
+    pub fn of(record: &Record, rtt_samples: (u64, u32), attempt: Option<Outcome>) -> Baseline {
         Baseline {
-            age_us,
+            age_us: record.last_seen_us.saturating_sub(record.first_seen_us),
             client_is_lower: record.client < record.server,
-            opening: Opening::of(record)
-                .map(|opening| if is_young { opening } else { without_rtts(opening) }),
-            taps: [Taps::from_slice(&record.c2s.taps), Taps::from_slice(&record.s2c.taps)],
+            attempt,
             traffic: Traffic::of(record),
             rtt_samples,
-            rtt_min_us: record.rtt_min_us,
-            rtt_max_us: record.rtt_max_us,
-            rtt_mean_us: record.rtt_mean_us.filter(|_| is_short(record.first_seen_us, age_us)),
+            has_rtt: record.rtt_min_us.is_some(),
         }
     }
 
-    /// As the arena and deltas hold it.
-    pub fn encode(self) -> SmallVec<[u8; 256]> {
-        let or_zero = |time_us: Option<u32>| time_us.map_or(0, |time_us| u64::from(time_us) + 1);
-        let rtts: [u64; RTTS] = [
-            self.rtt_samples.0,
-            self.rtt_samples.1.into(),
-            or_zero(self.rtt_min_us),
-            or_zero(self.rtt_max_us),
-            or_zero(self.rtt_mean_us),
-            or_zero(self.opening.and_then(|opening| opening.handshake_rtt_us)),
-            self.opening.is_some_and(|opening| opening.rtt_min_us.is_some()).into(),
-        ];
-        let numbers: [u64; NUMBERS] = std::array::from_fn(|at| match at.checked_sub(RTTS) {
-            None => rtts[at],
-            Some(count) => self.traffic[count % 2].counts[count / 2].cast_unsigned(),
-        });
+    pub fn is_turned(&self, record: &Record) -> bool {
+        self.client_is_lower != (record.client < record.server)
+    }
+
+    /// In the order of `record`'s directions.
+    pub fn traffic_of(&self, record: &Record) -> [&Traffic; 2] {
+        [0, 1].map(|at| &self.traffic[at ^ usize::from(self.is_turned(record))])
+    }
+
+    pub fn add_traffic(&mut self, other: &Baseline) {
+        let turn = usize::from(self.client_is_lower != other.client_is_lower);
+        (0..2).for_each(|at| self.traffic[at].add(&other.traffic[at ^ turn]));
+    }
+
+    /// Gives `take` its bytes, as the arena and deltas hold them.
+    #[inline]
+    pub fn encode<T>(&self, take: impl FnOnce(&[u8]) -> T) -> T {
+        let mut numbers = [0; NUMBERS];
+        numbers[..3].copy_from_slice(&[self.rtt_samples.0, self.rtt_samples.1.into(), self.has_rtt.into()]);
+        for (column, pair) in numbers[RTTS..].as_chunks_mut().0.iter_mut().enumerate() {
+            *pair = [0, 1].map(|direction| self.traffic[direction].counts[column].cast_unsigned());
+        }
         let nonzero = numbers.iter().rev().fold(0, |bits, &number| bits << 1 | u32::from(number != 0));
-        let opening =
-            self.opening.map_or(0, |opening| 2 | (opening.path as u8) << 2 | (opening.handshake as u8) << 4);
-        let head = Head {
-            flags: opening | u8::from(self.client_is_lower),
-            age_us: self.age_us,
-            taps: self.taps,
-            nonzero,
-        };
+        let (kinds, taps) = self.attempt.as_ref().map_or_else(Default::default, |attempt| {
+            (
+                2 | (attempt.path as u8) << 2 | (attempt.handshake as u8) << 4,
+                [&attempt.taps[0][..], &attempt.taps[1]],
+            )
+        });
+        let head = Head { flags: kinds | u8::from(self.client_is_lower), age_us: self.age_us, taps, nonzero };
         // Writing into room that is known to suffice is much faster than growing byte by byte.
         const FITS: &str = "there is room for the longest numbers";
-        let count = HEAD_NUMBERS + head.taps[0].len() + head.taps[1].len() + nonzero.count_ones() as usize;
-        let mut bytes = SmallVec::from_elem(0, count * LONGEST_NUMBER_BYTES);
-        let mut len = postcard::to_slice(&head, &mut bytes).expect(FITS).len();
+        let count = HEAD_NUMBERS + taps[0].len() + taps[1].len() + nonzero.count_ones() as usize;
+        let (mut usual, mut large) = ([0; 256], Vec::new());
+        let bytes = usual.get_mut(..count * LONGEST_NUMBER_BYTES).unwrap_or_else(|| {
+            large.resize(count * LONGEST_NUMBER_BYTES, 0);
+            &mut large
+        });
+        let mut len = postcard::to_slice(&head, bytes).expect(FITS).len();
         for at in set_bits(nonzero.into()) {
-            len += postcard::to_slice(&numbers[at], &mut bytes[len..]).expect(FITS).len();
+            // The same bytes as postcard's, which would call `memcpy` for each number.
+            let mut number = numbers[at];
+            while number >= 0x80 {
+                (bytes[len], len, number) = (number as u8 | 0x80, len + 1, number >> 7);
+            }
+            (bytes[len], len) = (number as u8, len + 1);
         }
-        bytes.truncate(len);
-        bytes
+        take(&bytes[..len])
     }
 
+    #[inline]
     pub fn decode(bytes: &[u8]) -> Option<Baseline> {
         let (Head { flags, age_us, taps, nonzero }, mut rest) =
-            postcard::take_from_bytes::<Head>(bytes).ok()?;
+            postcard::take_from_bytes::<Head<Taps>>(bytes).ok()?;
         let mut numbers = [0u64; NUMBERS];
         for at in set_bits(nonzero.into()) {
             (*numbers.get_mut(at)?, rest) = postcard::take_from_bytes(rest).ok()?;
         }
-        let time_us = |at: usize| numbers[at].checked_sub(1).map(|time_us| time_us as u32);
-        let opening = Opening {
-            handshake: *Handshake::ALL.get(usize::from(flags >> 4))?,
-            path: *Path::ALL.get(usize::from(flags >> 2 & 3))?,
-            handshake_rtt_us: time_us(5),
-            rtt_min_us: time_us(2).filter(|_| numbers[6] != 0),
-        };
+        let handshake = *Handshake::ALL.get(usize::from(flags >> 4))?;
+        let outcome = Outcome { handshake, path: *Path::ALL.get(usize::from(flags >> 2 & 3))?, taps };
         let traffic = |direction: usize| Traffic {
             counts: std::array::from_fn(|column| numbers[RTTS + 2 * column + direction].cast_signed()),
-            known: 0,
+            ..Traffic::default()
         };
         rest.is_empty().then(|| Baseline {
             age_us,
             client_is_lower: flags & 1 != 0,
-            opening: (flags & 2 != 0).then_some(opening),
-            taps,
+            // Version 2 kept every connection's outcome.
+            attempt: (flags & 2 != 0 && super::count::is_followed(handshake, outcome.path, true))
+                .then_some(outcome),
             traffic: [traffic(0), traffic(1)],
             rtt_samples: (numbers[0], numbers[1] as u32),
-            rtt_min_us: time_us(2),
-            rtt_max_us: time_us(3),
-            rtt_mean_us: time_us(4),
+            has_rtt: numbers[2] != 0,
         })
     }
 }
 
-pub(super) fn without_rtts(opening: Opening) -> Opening {
-    Opening { handshake_rtt_us: None, rtt_min_us: None, ..opening }
-}
-
-/// The numbers about RTT, which come before the two directions' counts.
+/// The numbers about RTT, which come before the two directions' counts. Only version 2 used the last four.
 const RTTS: usize = 7;
 const NUMBERS: usize = RTTS + 2 * Traffic::COLUMNS.len();
 const _: () = assert!(NUMBERS <= u32::BITS as usize && Path::ALL.len() <= 4);
@@ -128,10 +120,10 @@ const HEAD_NUMBERS: usize = 5;
 
 /// The start of a coded baseline. The numbers that are not zero follow.
 #[derive(Serialize, Deserialize)]
-struct Head {
-    /// From the lowest bit: `client_is_lower`, whether there is an opening, its path and its handshake.
+struct Head<T> {
+    /// From the lowest bit: `client_is_lower`, whether there is an attempt, its path and its handshake.
     flags: u8,
     age_us: u64,
-    taps: [Taps; 2],
+    taps: [T; 2],
     nonzero: u32,
 }

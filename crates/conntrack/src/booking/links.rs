@@ -1,45 +1,102 @@
 //! What a connection books for the links that it crosses.
 
 use crosstap_packet::Side;
-use crosstap_record::{LinkBooking, PartialScope, Passage, Passages, Record, RttTerms};
-use crosstap_tcp::{BookedDirection, Rules};
+use crosstap_record::{
+    Booking, Direction, LinkBooking, PartialScope, Passage, Passages, Record, RttTerms, Traffic,
+};
+use crosstap_tcp::{BookedDirection, Connection, Rules};
 
 use crate::state::Emit;
-use crate::table::entry::{Entry, Tracked, flow_key};
 
-/// What a connection has done since it was last booked.
-#[derive(Clone, Copy)]
-pub(super) struct Since {
+/// What a connection has booked for its links in one period. It is large, so it is filled in place.
+#[derive(Default)]
+pub(super) struct Links {
+    /// `None` if nothing has been booked.
+    client: Option<Side>,
     /// Client to server, then server to client.
-    pub packets: [u64; 2],
-    /// The loss between taps that the totals have had before.
-    pub lost_earlier: [i64; 2],
-    pub rtt: RttTerms,
-    pub scope: Option<PartialScope>,
+    passages: [Passages; 2],
 }
 
-impl Since {
-    /// For a connection that has booked nothing yet.
-    #[inline]
-    pub fn start(record: &Record, scope: Option<PartialScope>) -> Since {
-        let packets = [record.c2s.packets, record.s2c.packets];
-        Since { packets, lost_earlier: [0; 2], rtt: RttTerms::of(record), scope }
+impl Links {
+    /// Books the links of the period whose traffic is in `period`, and takes out of that the loss that it has booked
+    /// in another row. `line_us` is the line up to which the other connections have been booked.
+    pub fn book(
+        &mut self,
+        connection: &Connection,
+        record: &Record,
+        period: &mut Booking,
+        line_us: u64,
+        rules: &Rules,
+        out: Emit,
+    ) {
+        let client = if record.client < record.server { Side::Low } else { Side::High };
+        // Loss that waited would be booked with the next period, which may not be left out.
+        let is_left_out = period.scope == Some(PartialScope::OwnTaps);
+        let open_after_us = if is_left_out { u64::MAX } else { line_us };
+        let direction = |sender, own: &Direction, traffic: &Traffic| {
+            let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
+            BookedDirection { sender, packets, counts_loss: own.lost_between_taps.is_some(), open_after_us }
+        };
+        let booking = LinkBooking {
+            record,
+            passages: [
+                connection.passages(direction(client, &record.c2s, &period.traffic[0]), rules),
+                connection.passages(direction(client.other(), &record.s2c, &period.traffic[1]), rules),
+            ],
+            rtt: period.rtt,
+            scope: period.scope,
+        };
+        if booking.passages.iter().flatten().any(Passage::is_news) {
+            out.book_links(&booking);
+            book_stalls(&booking.passages, period, out);
+        }
+        if is_left_out {
+            // The last period counted, or it would have held nothing back. So what it held back counts too.
+            let new = |at: usize| period.traffic[at].counts[Traffic::LOST_BETWEEN_TAPS];
+            let passages = [0, 1].map(|at| held_back(&booking.passages[at], new(at)));
+            if passages.iter().any(|passages| !passages.is_empty()) {
+                out.book_links(&LinkBooking { record, passages, rtt: RttTerms::default(), scope: None });
+            }
+        }
+        self.client = Some(client);
+        if booking.passages.iter().any(|passages| !passages.is_empty()) {
+            self.passages = booking.passages;
+        }
     }
 
-    /// For one that is booked up to date.
-    #[inline]
-    pub fn end(record: &Record, scope: Option<PartialScope>) -> Since {
-        Since { packets: [0; 2], lost_earlier: lost(record), rtt: RttTerms::default(), scope }
+    pub fn mark_booked(&self, connection: &mut Connection) {
+        let Some(client) = self.client else { return };
+        connection.mark_booked(client, &self.passages[0]);
+        connection.mark_booked(client.other(), &self.passages[1]);
     }
 }
 
-fn lost(record: &Record) -> [i64; 2] {
-    [&record.c2s, &record.s2c].map(|direction| direction.lost_between_taps.unwrap_or(0).into())
+/// Books the loss of stalls in the totals as the links have it: in the minute of the fault, and whatever the gaps.
+fn book_stalls(passages: &[Passages; 2], period: &mut Booking, out: Emit) {
+    for (at, passages) in passages.iter().enumerate() {
+        for passage in passages.iter().filter(|passage| passage.is_of_stall() && passage.lost != 0) {
+            let mut traffic = [Traffic::default(); 2];
+            traffic[at].known = 1 << Traffic::LOST_BETWEEN_TAPS;
+            traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] = passage.lost.into();
+            period.traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] -= i64::from(passage.lost);
+            let time_us = passage.lost_earlier_us().unwrap_or(period.time_us);
+            let scope = period.scope.map(|_| PartialScope::OtherTaps);
+            out.book(&Booking {
+                time_us,
+                scope,
+                traffic,
+                counted: None,
+                rtt: RttTerms::default(),
+                ..*period
+            });
+        }
+    }
 }
 
 /// What `passages` have lost beyond the `new` loss of their period, which is what the last line held back.
 fn held_back(passages: &[Passage], new: i64) -> Passages {
-    let mut rest = passages.iter().map(|passage| i64::from(passage.lost)).sum::<i64>() - new;
+    let flowing = || passages.iter().filter(|passage| !passage.is_of_stall());
+    let mut rest = flowing().map(|passage| i64::from(passage.lost)).sum::<i64>() - new;
     let share = |passage: &Passage| {
         let lost = rest.min(passage.lost.into());
         (lost > 0).then(|| {
@@ -48,49 +105,5 @@ fn held_back(passages: &[Passage], new: i64) -> Passages {
             Passage { lost: lost as i32, lossy_directions, ..Passage::between(passage.up, passage.down) }
         })
     };
-    passages.iter().filter_map(share).collect()
-}
-
-/// `line_us` is the line up to which the other connections have been booked. Returns what it booked, with each direction's sender.
-pub(super) fn book<const N: usize, S: Tracked>(
-    entry: &Entry<N, S>,
-    record: &Record,
-    Since { packets, lost_earlier, rtt, scope }: Since,
-    line_us: u64,
-    rules: &Rules,
-    out: Emit,
-) -> [(Side, Passages); 2] {
-    let client =
-        if flow_key(&entry.key).endpoint(Side::Low) == record.client { Side::Low } else { Side::High };
-    // Loss that waited would be booked with the next period, which may not be left out.
-    let is_left_out = scope == Some(PartialScope::OwnTaps);
-    let open_after_us = if is_left_out { u64::MAX } else { line_us };
-    let passages = |sender, at: usize| {
-        let counts_loss = [&record.c2s, &record.s2c][at].lost_between_taps.is_some();
-        let direction = BookedDirection { sender, packets: packets[at], counts_loss, open_after_us };
-        entry.conn.connection().map_or_else(Passages::new, |connection| connection.passages(direction, rules))
-    };
-    let passages = [passages(client, 0), passages(client.other(), 1)];
-    // A compact entry books each packet at once, but its handshake must not be judged ahead of the others.
-    let until_us = if record.is_attempt() {
-        record.last_seen_us.min(line_us.saturating_sub(1))
-    } else {
-        record.last_seen_us
-    };
-    let booking = LinkBooking { record, until_us, passages, packets, rtt, scope };
-    let has_news = packets != [0; 2] || booking.passages.iter().flatten().any(|passage| passage.lost != 0);
-    if has_news && LinkBooking::concerns(record) {
-        out.book_links(&booking);
-        if is_left_out {
-            // Only a period that counts holds loss back, so this counts too.
-            let passages =
-                [0, 1].map(|at| held_back(&booking.passages[at], lost(record)[at] - lost_earlier[at]));
-            if passages.iter().any(|passages| !passages.is_empty()) {
-                let rtt = RttTerms::default();
-                out.book_links(&LinkBooking { passages, packets: [0; 2], rtt, scope: None, ..booking });
-            }
-        }
-    }
-    let [c2s, s2c] = booking.passages;
-    [(client, c2s), (client.other(), s2c)]
+    flowing().filter_map(share).collect()
 }

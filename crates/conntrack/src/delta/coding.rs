@@ -1,7 +1,10 @@
 //! Entries and numbers as bytes.
 
-use crosstap_tcp::{Connection, HalfOpen};
+use std::num::NonZeroU32;
 
+use crosstap_tcp::{Connection, FIRST_FLAT_VERSION, FlatState, HalfOpen};
+
+use super::patches::{Patch, Patches};
 use crate::booking::{Arena, Baseline};
 use crate::table::Stored;
 use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS};
@@ -15,37 +18,85 @@ const LONG: u8 = u8::MAX;
 
 pub(super) trait Coded: Stored {
     const TYPICAL_BYTES: usize;
+    /// Whether its entries have serials.
+    const IS_NUMBERED: bool;
 
-    fn encode(&self, out: &mut Vec<u8>);
-    fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Self>;
+    /// Writes it whole.
+    fn encode(&mut self, patches: &mut Patches, out: &mut Vec<u8>);
+    /// Leaves the newest baseline in `input`, and the newest `reasons`.
+    fn decode<'a>(
+        input: &mut &'a [u8],
+        reasons: &mut EarlyReasons,
+        exposed_since_us: Option<u64>,
+        source: Source<'a, '_>,
+    ) -> Option<Self>;
+}
+
+/// What it takes to decode an entry, beside its own bytes.
+pub(super) struct Source<'a, 'b> {
+    pub version: u8,
+    /// That of its delta.
+    pub horizon_us: u64,
+    pub serial: Option<NonZeroU32>,
+    pub patches: &'b [Patch<'a>],
+    /// Working memory.
+    pub flat: &'b mut FlatState,
 }
 
 impl Coded for Compact {
     const TYPICAL_BYTES: usize = 26;
+    const IS_NUMBERED: bool = false;
 
     #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&mut self, _: &mut Patches, out: &mut Vec<u8>) {
         { self.0 }.encode(out);
     }
 
-    fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Compact> {
-        HalfOpen::decode(input, version).filter(|_| exposed_since_us.is_none()).map(Compact)
+    fn decode(
+        input: &mut &[u8],
+        _: &mut EarlyReasons,
+        exposed_since_us: Option<u64>,
+        source: Source,
+    ) -> Option<Compact> {
+        HalfOpen::decode(input, source.version).filter(|_| exposed_since_us.is_none()).map(Compact)
     }
 }
 
 impl Coded for Full {
-    /// With its baseline, and a margin: a delta that outgrows its estimate is copied into twice the room.
-    const TYPICAL_BYTES: usize = 190;
+    /// With a margin: a delta that outgrows its estimate is copied into twice the room.
+    const TYPICAL_BYTES: usize = 160;
+    const IS_NUMBERED: bool = true;
 
     #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.connection.encode(out);
+    fn encode(&mut self, patches: &mut Patches, out: &mut Vec<u8>) {
+        self.serial = patches.take_serial();
+        self.connection.flatten(&mut patches.after);
+        patches.after.put_change(&patches.before, out);
     }
 
-    fn decode(input: &mut &[u8], version: u8, exposed_since_us: Option<u64>) -> Option<Full> {
-        let connection = Connection::decode(input, version)?;
+    fn decode<'a>(
+        input: &mut &'a [u8],
+        reasons: &mut EarlyReasons,
+        exposed_since_us: Option<u64>,
+        source: Source<'a, '_>,
+    ) -> Option<Full> {
+        let Source { version, horizon_us, serial, patches, flat } = source;
+        let connection = if version < FIRST_FLAT_VERSION {
+            Connection::decode(input, version)?
+        } else {
+            flat.set_typical(horizon_us);
+            flat.apply(input)?;
+            for &(_, mut patch) in patches {
+                flat.apply(&mut patch)?;
+                if let [newer, baseline @ ..] = patch {
+                    (*reasons, *input) = (EarlyReasons(*newer), baseline);
+                }
+            }
+            Connection::unflatten(flat, version)?
+        };
         Some(Full {
             exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()),
+            serial,
             ..Full::new(connection)
         })
     }
@@ -53,7 +104,12 @@ impl Coded for Full {
 
 /// Writes sibling id and flags, key, length, and then the body, which ends with the baseline if there is one.
 #[inline]
-pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, baselines: &Arena, out: &mut Vec<u8>) {
+pub(super) fn put_entry<const N: usize, S: Coded>(
+    entry: &mut Entry<N, S>,
+    patches: &mut Patches,
+    baselines: &Arena,
+    out: &mut Vec<u8>,
+) {
     let has_reasons = entry.reasons != EarlyReasons::default();
     let has_exposure = entry.conn.exposed_since_us() != entry.conn.first_seen_us();
     out.push(
@@ -67,7 +123,7 @@ pub(super) fn put_entry<const N: usize, S: Coded>(entry: &Entry<N, S>, baselines
         if has_exposure {
             put(out, [entry.conn.exposed_since_us()]);
         }
-        entry.conn.encode(out);
+        entry.conn.encode(patches, out);
         if let Some(baseline) = entry.conn.baseline().and_then(|place| baselines.get(place)) {
             out.extend_from_slice(baseline);
         }
@@ -104,11 +160,12 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
     }
 
     /// The entry, and its coded baseline, which is empty if it has none.
-    pub fn decode<S: Coded>(&self, version: u8) -> Option<(Entry<N, S>, &'a [u8])> {
+    pub fn decode<S: Coded>(&self, source: Source<'a, '_>) -> Option<(Entry<N, S>, &'a [u8])> {
         let body = &mut { self.body };
-        let reasons = EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
+        let mut reasons =
+            EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
         let exposed_since_us = if self.head & HAS_EXPOSURE != 0 { Some(take::<1>(body)?[0]) } else { None };
-        let conn = S::decode(body, version, exposed_since_us)?;
+        let conn = S::decode(body, &mut reasons, exposed_since_us, source)?;
         let entry = Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn };
         (body.is_empty() || Baseline::decode(body).is_some()).then_some((entry, *body))
     }
@@ -131,7 +188,7 @@ pub(crate) fn put<const COUNT: usize>(out: &mut Vec<u8>, numbers: [u64; COUNT]) 
     out.extend_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
 }
 
-pub(super) fn take<const COUNT: usize>(input: &mut &[u8]) -> Option<[u64; COUNT]> {
+pub(crate) fn take<const COUNT: usize>(input: &mut &[u8]) -> Option<[u64; COUNT]> {
     let numbers = input.split_off(..8 * COUNT)?.as_chunks().0;
     Some(std::array::from_fn(|at| u64::from_le_bytes(numbers[at])))
 }

@@ -4,11 +4,13 @@
 //! |---|---|
 //! | versions | one byte for this layout, one for the connections' own |
 //! | header | horizon, clock, evictions so far, and the times before which earlier deltas' entries are void |
+//! | patches | from version 3 on: see `patches` |
 //! | outages | all of them |
 //! | filter | the generations that changed |
-//! | IPv4 | the changed compact and full entries, whole; then key and sibling id of those that left early |
+//! | IPv4 | the other changed compact and full entries, whole; from version 3 on the new blocks of `brief`; then key and sibling id of those that left early |
 //! | IPv6 | the same |
 //! | dormant | from version 2 on: see `dormant` |
+//! | early exports | from version 3 on: see `early` |
 //!
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
 //! this module only promises not to panic on it.
@@ -16,6 +18,7 @@
 pub(crate) mod coding;
 mod dormant;
 mod filter;
+mod patches;
 mod removals;
 mod restore;
 
@@ -23,6 +26,7 @@ use crosstap_tcp::STATE_VERSION;
 
 use self::coding::{Coded, put, put_entry};
 use self::filter::put_filter;
+pub(crate) use self::patches::Patches;
 pub(crate) use self::removals::Removals;
 pub use self::restore::RestoreError;
 use crate::Tracker;
@@ -33,7 +37,7 @@ use crate::table::entry::{Entry, Tracked};
 use crate::table::paged::Table;
 
 /// A restore reads every version from 1 on.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 impl Tracker {
     /// Switches on the change tracking that [`Tracker::take_delta`] needs. Call it before the first delta.
@@ -46,11 +50,15 @@ impl Tracker {
         fn entries<const N: usize, S: Coded>(table: &Table<N, S>) -> usize {
             table.changed() * (2 + N + S::TYPICAL_BYTES)
         }
-        let TrackerState { outages, filter, removals, .. } = &self.state;
-        128 + size_of_val(outages.all())
+        let TrackerState { outages, filter, removals, patches, .. } = &self.state;
+        160 + size_of_val(outages.all())
+            + patches.log_bytes()
             + filter.changed_bytes()
             + self.state.dormant_bytes_estimate()
+            + self.state.early.delta_bytes_estimate()
             + removals.memory_bytes()
+            + self.v4.brief.delta_bytes_estimate()
+            + self.v6.brief.delta_bytes_estimate()
             + entries(&self.v4.tables.compact)
             + entries(&self.v4.tables.full)
             + entries(&self.v6.tables.compact)
@@ -62,15 +70,18 @@ impl Tracker {
     /// A delta is needed until the horizon of the newest one is an idle timeout past its own.
     pub fn take_delta(&mut self, out: &mut Vec<u8>) {
         assert!(self.keeps_deltas, "keep_deltas comes first");
-        out.reserve(self.delta_bytes_estimate());
+        out.reserve_exact(self.delta_bytes_estimate());
+        let idle_timeout_us = self.state.rules.idle_timeout_us;
         let deleted_us = self.state.deadline_us(self.state.horizon_us);
-        let TrackerState { horizon_us, clock_us, outages, filter, removals, baselines, evicted, .. } =
-            &mut self.state;
+        let TrackerState {
+            horizon_us, clock_us, outages, filter, removals, patches, baselines, evicted, ..
+        } = &mut self.state;
         let removals =
             std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
         out.extend([VERSION, STATE_VERSION]);
         put(out, [*horizon_us, *clock_us, *evicted]);
         put(out, removals.before_us);
+        patches.put(*horizon_us, idle_timeout_us, out);
 
         put(out, [outages.all().len() as u64]);
         for outage in outages.all() {
@@ -78,34 +89,39 @@ impl Tracker {
         }
         put_filter(filter, deleted_us, out);
         baselines.prefetch();
-        put_store(&mut self.v4, &removals.named[0], baselines, *horizon_us, out);
-        put_store(&mut self.v6, &removals.named[1], baselines, *horizon_us, out);
+        put_store(&mut self.v4, &removals.named[0], patches, baselines, *horizon_us, out);
+        put_store(&mut self.v6, &removals.named[1], patches, baselines, *horizon_us, out);
         self.state.put_dormant(out);
+        let horizon_us = self.state.horizon_us;
+        self.state.early.put(self.state.timeouts.silent_before_us(horizon_us), horizon_us, out);
     }
 }
 
 fn put_store<const N: usize>(
     store: &mut Store<N>,
     removed: &[u8],
+    patches: &mut Patches,
     baselines: &Arena,
     horizon_us: u64,
     out: &mut Vec<u8>,
 ) {
-    put_table(&mut store.tables.compact, baselines, horizon_us, out);
-    put_table(&mut store.tables.full, baselines, horizon_us, out);
+    put_table(&mut store.tables.compact, patches, baselines, horizon_us, out);
+    put_table(&mut store.tables.full, patches, baselines, horizon_us, out);
+    store.brief.put(horizon_us, out);
     put(out, [removed.len() as u64]);
     out.extend_from_slice(removed);
 }
 
 fn put_table<const N: usize, S: Coded>(
     table: &mut Table<N, S>,
+    patches: &mut Patches,
     baselines: &Arena,
     horizon_us: u64,
     out: &mut Vec<u8>,
 ) {
     put(out, [table.changed() as u64]);
     table.take_changed(|entry| {
-        put_entry(entry, baselines, out);
+        put_entry(entry, patches, baselines, out);
         outlives_delta(entry, horizon_us)
     });
 }

@@ -2,6 +2,8 @@
 //!
 //! After their length come its sibling id with two flags, its key, the time of its last packet, how long before
 //! that its exposure began, the version of its state, and that state.
+//!
+//! A *tombstone* has no state. It stands for the connections up to its time that a full key has dropped.
 
 use crosstap_tcp::STATE_VERSION;
 
@@ -59,6 +61,26 @@ impl<'a> DormantEntry<'a> {
         let body = take_with_length(rest).expect("an entry starts here");
         let head = bytes.len() - rest.len() - body.len();
         bytes[head] |= IS_GONE;
+    }
+
+    /// The tombstone that takes its place.
+    pub fn tombstone(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        put_with_length(&mut bytes, |out| {
+            out.extend_from_slice(self.name);
+            put_with_length(out, |_| {});
+            out.push(self.version);
+        });
+        bytes
+    }
+
+    pub fn is_tombstone(&self) -> bool {
+        self.state.is_empty()
+    }
+
+    /// Orders a key's entries by their last packets, whatever order they were stored in.
+    pub fn age_order(&self) -> (u64, &'a [u8]) {
+        (self.last_seen_us(), self.state)
     }
 
     pub fn is_gone(&self) -> bool {

@@ -2,14 +2,15 @@
 //!
 //! A filter that lasted for the whole resume window would take much of the memory that eviction frees. But a later
 //! piece of an established connection begins without a handshake, which few others do, so all such records are
-//! marked. Only attempts, whose later pieces begin like any new connection, need a filter.
+//! marked. Only a handshake that is retried begins like any new connection, and needs a filter.
 
 use crosstap_packet::{Flags, Segment};
 use crosstap_record::PartialReason;
-use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US};
+use crosstap_tcp::{Connection, MAX_HANDSHAKE_US};
 
 use super::Dormant;
 use crate::state::TrackerState;
+use crate::table::entry::Full;
 
 impl TrackerState {
     /// Evicts the longest silent ones, attempts first, until they have freed `wanted_bytes` or are down to
@@ -22,16 +23,21 @@ impl TrackerState {
         if bytes == 0 || count == 0 {
             return false;
         }
-        if attempts.len() > 0 {
-            attempts.evict(bytes, &self.hasher, |entry| {
-                evicted_attempts.insert(entry.hash(&self.hasher), retries_until_us(entry.last_seen_us()));
-            });
-        } else {
-            let (mut first_us, mut last_us) = (u64::MAX, 0);
-            established.evict(bytes, &self.hasher, |entry| {
-                (first_us, last_us) = (first_us.min(entry.last_seen_us()), last_us.max(entry.last_seen_us()));
-            });
-            [first_us, last_us].into_iter().for_each(|last_seen_us| self.note_evicted(last_seen_us));
+        let (is_established, mut seen_us) = (attempts.len() == 0, None);
+        let table = if is_established { established } else { attempts };
+        table.evict(bytes, &self.hasher, |entry| {
+            let last_seen_us = entry.last_seen_us();
+            let (first_us, last_us) = seen_us.unwrap_or((last_seen_us, last_seen_us));
+            seen_us = Some((first_us.min(last_seen_us), last_us.max(last_seen_us)));
+            let until_us = retries_until_us(last_seen_us);
+            let woken = || Connection::wake(entry.state, entry.version, last_seen_us, last_seen_us);
+            if until_us > self.horizon_us && woken().is_none_or(|woken| woken.may_retry_handshake()) {
+                evicted_attempts.insert(entry.hash(&self.hasher), until_us);
+            }
+        });
+        if let Some((first_us, last_us)) = seen_us.filter(|_| is_established) {
+            self.note_evicted(first_us);
+            self.note_evicted(last_us);
         }
         self.dormant.evicted = self.dormant.evicted.saturating_add((count - self.dormant.len()) as u64);
         true
@@ -48,13 +54,28 @@ impl TrackerState {
         *seen_us = seen_us.start.min(last_seen_us)..seen_us.end.max(until_us);
     }
 
+    /// Notes that a handshake on this key may be retried, and will not be known again.
     pub fn note_evicted_attempt(&mut self, hash: u64, last_seen_us: u64) {
         self.dormant.evicted_attempts.insert(hash, retries_until_us(last_seen_us));
     }
 
+    /// Whether the record that `opener` begins, perhaps as a `resumed` piece, might differ had nothing been evicted.
+    #[inline]
+    pub fn follows_eviction(&mut self, hash: u64, opener: &Segment, resumed: Option<&Full>) -> bool {
+        if self.filter.contains(hash, opener.time_us) {
+            // Eviction may have cut a handshake into parts, none of which shows that a late retry is due.
+            self.note_evicted_attempt(hash, opener.time_us);
+            return true;
+        }
+        match resumed {
+            Some(piece) => self.may_be_evicted_ones(&piece.connection, hash),
+            None => self.may_resume_evicted(hash, opener),
+        }
+    }
+
     /// Whether `opener` might have resumed a connection, had that not been evicted.
     #[inline]
-    pub fn may_resume_evicted(&self, hash: u64, opener: &Segment) -> bool {
+    fn may_resume_evicted(&self, hash: u64, opener: &Segment) -> bool {
         let (seen_us, now_us) = (&self.dormant.evicted_seen_us, opener.time_us);
         let may_be_established = || {
             let from_us = seen_us.start.max(self.timeouts.forgotten_before_us(now_us));
@@ -66,7 +87,7 @@ impl TrackerState {
 
     /// Whether a new later `piece` follows an eviction, or might have resumed a newer connection on its key, had
     /// that not been evicted.
-    pub fn may_be_evicted_ones(&self, piece: &Connection, hash: u64) -> bool {
+    fn may_be_evicted_ones(&self, piece: &Connection, hash: u64) -> bool {
         let closed_us = piece.silent_since_us().map(|since_us| self.deadline_us(since_us));
         piece.inherited_reasons().contains(PartialReason::AfterEviction)
             || self.dormant.evicted_attempts.contains(hash, piece.first_seen_us())
@@ -74,8 +95,10 @@ impl TrackerState {
     }
 }
 
+/// It covers the whole back-off at once. If each marked retry renewed its key, so would each false positive, and a
+/// filter that was once too full would stay so.
 fn retries_until_us(last_seen_us: u64) -> u64 {
-    last_seen_us.saturating_add(MAX_RETRY_SILENCE_US + 1)
+    last_seen_us.saturating_add(MAX_HANDSHAKE_US + 1)
 }
 
 fn is_of_handshake(segment: &Segment) -> bool {

@@ -10,7 +10,7 @@ pub(crate) mod table;
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
-use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
+use crosstap_record::{Handshake, PartialReason, PartialScope, Record};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
 
 use self::entry::DormantEntry;
@@ -37,6 +37,17 @@ pub(crate) struct Dormant {
     pub evicted_seen_us: Range<u64>,
     pub evicted_attempts: EvictionFilter,
     scratch: Vec<u8>,
+}
+
+/// What a key's dormant connections say of a segment that no open one takes.
+#[derive(Default)]
+pub(crate) struct Recall {
+    /// The later piece that it begins. It is boxed, or every new connection would pay for copying its room.
+    pub resumed: Option<Box<Full>>,
+    /// If it begins none, it may still belong to one whose numbers have moved on unseen.
+    pub is_in_doubt: bool,
+    /// It may belong to one that was dropped because the key was full.
+    pub may_be_dropped: bool,
 }
 
 impl Dormant {
@@ -72,31 +83,28 @@ impl TrackerState {
         }
     }
 
-    /// Whether a connection is worth remembering, or would be if a gap in `window` had hidden nothing. `may_go_on`
-    /// is what its own ending says.
+    /// Marks a record if an outage before `window` may have hidden earlier tries of its handshake. Nothing in a slow
+    /// retry says that it is one, so this holds for every connection that begins within a back-off of the outage.
     #[inline]
-    pub fn can_resume(
-        &mut self,
-        conn: &impl Tracked,
-        record: &Record,
-        may_go_on: bool,
-        window: Range<u64>,
-    ) -> bool {
-        if !may_go_on {
-            return record.ending == Ending::Fin
-                && self.outages.overlap(window.clone())
-                && self.old_gap_may_have_closed(conn, window.end);
+    pub fn mark_hidden_tries(&mut self, record: &mut Record, window: Range<u64>) {
+        let began_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
+        if self.may_hide_tries(began_us, window) {
+            record.partial_reasons.insert(PartialReason::AfterGap);
         }
-        conn.rank() != EvictionRank::HalfOpen
-            || is_retry_due(record, &self.rules)
-            || self.outages.touch(record.c2s.taps.iter().chain(&record.s2c.taps), window)
     }
 
-    /// A gap can make one FIN pass for the end. If the gap is recent, it marks whatever follows by itself.
-    #[inline(never)]
-    fn old_gap_may_have_closed(&mut self, conn: &impl Tracked, closed_us: u64) -> bool {
-        !conn.read(&self.rules, Connection::has_shown_both_fins)
-            && !self.outages.overlap(self.silent_before_us(conn.last_seen_us())..closed_us)
+    #[inline(always)]
+    pub fn may_hide_tries(&mut self, began_us: u64, window: Range<u64>) -> bool {
+        let since_us = self.silent_before_us(self.timeouts.tried_since_us(began_us));
+        self.outages.has_ended(since_us + 1, window) && self.timeouts.resumable_since_us(began_us) < began_us
+    }
+
+    /// Whether a connection is worth remembering. `record` is its own.
+    #[inline]
+    pub fn can_resume(&self, conn: &impl Tracked, record: &Record) -> bool {
+        let known_since_us = self.timeouts.forgotten_before_us(record.last_seen_us);
+        (conn.rank() != EvictionRank::HalfOpen || is_retry_due(record, known_since_us, &self.rules))
+            && conn.read(&self.rules, Connection::may_go_on)
     }
 
     /// Takes a connection that can resume, and whose `record` has just closed and is counted under `scope`.
@@ -110,11 +118,15 @@ impl TrackerState {
         scope: Option<PartialScope>,
     ) {
         match cause {
-            CloseCause::Idle => self.remember(entry, record, scope),
-            CloseCause::Evicted if entry.conn.rank() == EvictionRank::HalfOpen => {
-                self.note_evicted_attempt(hash, record.last_seen_us)
+            CloseCause::Idle => self.remember(entry, hash, record, scope),
+            CloseCause::Evicted => {
+                if entry.conn.read(&self.rules, Connection::may_retry_handshake) {
+                    self.note_evicted_attempt(hash, record.last_seen_us);
+                }
+                if entry.conn.rank() != EvictionRank::HalfOpen {
+                    self.note_evicted(record.last_seen_us);
+                }
             }
-            CloseCause::Evicted => self.note_evicted(record.last_seen_us),
             CloseCause::EndOfFeed | CloseCause::Displaced(_) => {}
         }
     }
@@ -122,6 +134,7 @@ impl TrackerState {
     fn remember<const N: usize, S: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
+        hash: u64,
         record: &Record,
         scope: Option<PartialScope>,
     ) {
@@ -140,50 +153,66 @@ impl TrackerState {
             })
         });
         let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
-        [established, attempts][kind].insert(dormant, None, &self.hasher);
+        let table = if kind == ATTEMPTS { attempts } else { established };
+        table.insert(dormant, None, &self.hasher);
+        table.limit_key(&entry.key, hash, &self.hasher);
     }
 
-    /// The later piece that `segment` begins, if it resumes a dormant connection. Of several, the one that was
-    /// seen last gets it.
+    /// Looks for the dormant connection that `segment` resumes. Of several, the one that was seen last gets it.
     #[inline]
-    pub fn resume(&mut self, key: &[u8], hash: u64, tap: TapId, segment: &Segment) -> Option<Full> {
-        let is_syn = segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::ACK);
-        let is_near =
-            self.dormant.attempts.may_hold(hash) || (!is_syn && self.dormant.established.may_hold(hash));
-        if is_near { self.resume_newest(key, hash, tap, segment) } else { None }
+    pub fn resume(&mut self, key: &[u8], hash: u64, tap: TapId, segment: &Segment) -> Recall {
+        if self.may_resume(hash, segment) {
+            self.resume_newest(key, hash, tap, segment)
+        } else {
+            Recall::default()
+        }
+    }
+
+    /// Whether a dormant connection on `key` may have something to say of `segment`.
+    #[inline]
+    pub fn is_dormant(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
+        let mut is_held = false;
+        if self.may_resume(hash, segment) {
+            self.dormant.attempts.find(key, hash, |_, _| is_held = true);
+            self.dormant.established.find(key, hash, |_, _| is_held |= !is_syn(segment));
+        }
+        is_held
+    }
+
+    /// The same by the hash alone.
+    #[inline]
+    fn may_resume(&self, hash: u64, segment: &Segment) -> bool {
+        self.dormant.attempts.may_hold(hash) || (!is_syn(segment) && self.dormant.established.may_hold(hash))
     }
 
     #[inline(never)]
-    fn resume_newest(&mut self, key: &[u8], hash: u64, tap: TapId, segment: &Segment) -> Option<Full> {
+    fn resume_newest(&mut self, key: &[u8], hash: u64, tap: TapId, segment: &Segment) -> Recall {
         let forgotten_before_us = self.timeouts.forgotten_before_us(segment.time_us);
         let tables = [&mut self.dormant.established, &mut self.dormant.attempts];
         let mut known = Vec::new();
         for (kind, table) in tables.iter().enumerate() {
             table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
         }
-        known.sort_unstable_by_key(|(entry, ..)| (entry.last_seen_us(), entry.state));
-        let (connection, exposed_since_us, kind, slot) =
-            known.into_iter().rev().find_map(|(entry, kind, slot)| {
-                let last_seen_us = entry.last_seen_us();
-                let resumed = Connection::resume(
-                    entry.state,
-                    entry.version,
-                    last_seen_us,
-                    (tap, segment),
-                    &self.rules,
-                )?;
-                // A retry that a gap hid would have kept an attempt remembered. Its next one looks like a new
-                // connection, so nothing else would mark it.
-                let is_remembered = last_seen_us >= forgotten_before_us
-                    || (kind == ATTEMPTS
-                        && self
-                            .outages
-                            .touch(resumed.earlier_taps().iter(), last_seen_us..segment.time_us + 1));
-                is_remembered.then_some((resumed, entry.exposed_since_us(), kind, slot))
-            })?;
-        tables[kind].remove(hash, slot, &self.hasher);
-        self.outages.note_exposure(exposed_since_us);
-        Some(Full { exposed_since_us, ..Full::new(connection) })
+        known.retain(|&(entry, kind, _)| {
+            let silence_us = segment.time_us.saturating_sub(entry.last_seen_us());
+            entry.last_seen_us() >= forgotten_before_us
+                && if kind == ATTEMPTS { silence_us <= MAX_RETRY_SILENCE_US } else { !is_syn(segment) }
+        });
+        known.sort_unstable_by_key(|(entry, ..)| entry.age_order());
+        let (mut may_be_dropped, mut is_in_doubt) = (false, false);
+        let found = known.into_iter().rev().find_map(|(entry, kind, slot)| {
+            may_be_dropped |= entry.is_tombstone();
+            let woken = Connection::wake(entry.state, entry.version, entry.last_seen_us(), segment.time_us)?;
+            is_in_doubt |= woken.may_have_reached(tap, segment, &self.rules);
+            let piece = woken.resume(tap, segment, &self.rules)?;
+            Some((Full { exposed_since_us: entry.exposed_since_us(), ..Full::new(piece) }, kind, slot))
+        });
+        let resumed = found.map(|(piece, kind, slot)| {
+            tables[kind].remove(hash, slot, &self.hasher);
+            self.outages.note_exposure(piece.exposed_since_us);
+            Box::new(piece)
+        });
+        Recall { resumed, is_in_doubt, may_be_dropped }
     }
 
     /// A later piece's counts also depend on the taps that saw only the pieces before it.
@@ -213,6 +242,12 @@ impl TrackerState {
     #[inline]
     pub fn swept_before_us(&self) -> [u64; 2] {
         let swept_us = self.horizon_us / SWEEP_US * SWEEP_US;
-        [self.timeouts.forgotten_before_us(swept_us), swept_us.saturating_sub(MAX_RETRY_SILENCE_US)]
+        let forgotten_before_us = self.timeouts.forgotten_before_us(swept_us);
+        [forgotten_before_us, forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US))]
     }
+}
+
+#[inline]
+fn is_syn(segment: &Segment) -> bool {
+    segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::ACK)
 }

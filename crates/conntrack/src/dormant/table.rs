@@ -13,6 +13,8 @@ const OFFSET_BITS: u32 = 12;
 const PAGE_BYTES: usize = 1 << OFFSET_BITS;
 /// A page is packed anew when one part in this many belongs to entries that have resumed.
 const GONE_SHARE: usize = 4;
+/// The most entries on one key, with its tombstone. Every segment that begins a record there decodes them all.
+const MAX_PER_KEY: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct DormantTable {
@@ -38,7 +40,7 @@ struct Page {
 #[derive(Default)]
 pub(crate) struct Changes {
     pub added_bytes: usize,
-    /// The names of the stored entries that have resumed.
+    /// The names of the stored entries that have resumed or were dropped.
     pub resumed: Vec<u8>,
     /// Every stored entry that was last seen before this has been evicted.
     pub evicted_before_us: u64,
@@ -133,7 +135,27 @@ impl DormantTable {
         self.changes.added_bytes += if stored_us.is_none() { len } else { 0 };
     }
 
-    /// Takes out an entry that has resumed.
+    /// Drops the oldest entries of a key that is full, and leaves a tombstone for the newest of them.
+    pub fn limit_key(&mut self, key: &[u8], hash: u64, hasher: &KeyHasher) {
+        loop {
+            let (mut count, mut oldest) = (0, None::<(u32, DormantEntry)>);
+            self.find(key, hash, |slot, entry| {
+                count += 1;
+                if oldest.is_none_or(|(_, oldest)| entry.age_order() < oldest.age_order()) {
+                    oldest = Some((slot, entry));
+                }
+            });
+            let Some((slot, oldest)) = oldest.filter(|_| count >= MAX_PER_KEY) else { return };
+            let tombstone = oldest.tombstone();
+            self.remove(hash, slot, hasher);
+            if count == MAX_PER_KEY {
+                let tombstone = DormantEntry::take(&mut &tombstone[..]).expect("it was just written");
+                return self.insert(tombstone, None, hasher);
+            }
+        }
+    }
+
+    /// Takes out an entry that has resumed or is dropped.
     pub fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) {
         let (number, offset) = locate(slot);
         let DormantEntry { bytes, name, .. } = entry_at(&self.pages, slot);

@@ -4,9 +4,10 @@ pub(crate) mod filter;
 
 use std::ops::Range;
 
-use crosstap_tcp::MAX_RETRY_SILENCE_US;
+use crosstap_tcp::MAX_HANDSHAKE_US;
 
 use crate::Tracker;
+use crate::closer::Closer;
 use crate::state::{CloseCause, Emit};
 use crate::table::entry::{Compact, EvictionRank, Full};
 use crate::table::paged::{Due, Table};
@@ -79,22 +80,47 @@ impl Tracker {
 
     pub(crate) fn fit_attempt_filter(&mut self) {
         let attempt_bytes = (self.budget_bytes / ATTEMPT_FILTER_SHARE).min(MAX_ATTEMPT_FILTER_BYTES);
-        self.state.dormant.evicted_attempts.allow(attempt_bytes, self.state.clock_us, MAX_RETRY_SILENCE_US);
+        self.state.dormant.evicted_attempts.allow(attempt_bytes, self.state.clock_us, MAX_HANDSHAKE_US);
     }
 
     /// Evicts the `wanted` longest silent connections of `rank`, or all. False if there was none.
     fn evict_oldest(&mut self, rank: EvictionRank, wanted: usize, out: Emit) -> bool {
         let mut victims = self.oldest(rank, wanted);
-        let Some(newest_us) = victims.iter().map(|victim| victim.due.last_seen_us).max() else {
-            return false;
-        };
+        let newest_us = victims.iter().map(|victim| victim.due.last_seen_us).max();
+        if rank == EvictionRank::HalfOpen && self.move_rivals(newest_us.filter(|_| victims.len() == wanted)) {
+            victims.into_iter().for_each(|victim| self.spare(victim));
+            return true;
+        }
+        let Some(newest_us) = newest_us else { return false };
         self.state.removals.gone_before(rank, newest_us);
         victims.sort_unstable_by_key(|&Victim { due, is_v6 }| u64::from(is_v6) << 32 | u64::from(!due.slot));
         let v4_count = victims.partition_point(|victim| !victim.is_v6);
         let due: Vec<Due> = victims.into_iter().map(|victim| victim.due).collect();
-        self.v4.close_all(&due[..v4_count], CloseCause::Evicted, &mut self.state, out);
-        self.v6.close_all(&due[v4_count..], CloseCause::Evicted, &mut self.state, out);
+        let mut closer = Closer::new(CloseCause::Evicted, out);
+        self.v4.close_all(&due[..v4_count], &mut closer, &mut self.state, out);
+        self.v6.close_all(&due[v4_count..], &mut closer, &mut self.state, out);
+        closer.flush(out);
         true
+    }
+
+    /// Moves brief connections into the tables if they may be older than the newest victim there, or if there are
+    /// too few victims. They take more room there, so it moves about one step's at most. False if there is none.
+    fn move_rivals(&mut self, newest_victim_us: Option<u64>) -> bool {
+        let (v4, v6) = (&self.v4.brief, &self.v6.brief);
+        let (earliest_us, newest_us) =
+            (v4.earliest_us().min(v6.earliest_us()), newest_victim_us.unwrap_or(u64::MAX - 1));
+        let until_us = newest_us.min(v4.oldest_block_us().min(v6.oldest_block_us()).max(earliest_us));
+        self.v4.move_brief(until_us + 1, &self.state.hasher);
+        self.v6.move_brief(until_us + 1, &self.state.hasher);
+        earliest_us <= until_us
+    }
+
+    /// Keeps one that has been listed.
+    fn spare(&mut self, Victim { due: Due { slot, .. }, is_v6 }: Victim) {
+        match is_v6 {
+            false => in_table!(&mut self.v4.tables, slot, |table| table.keep(slot)),
+            true => in_table!(&mut self.v6.tables, slot, |table| table.keep(slot)),
+        }
     }
 
     /// The `wanted` longest silent connections of `rank`.
@@ -123,12 +149,7 @@ impl Tracker {
         }
         if found.len() > wanted {
             found.select_nth_unstable(wanted);
-            for Victim { due: Due { slot, .. }, is_v6 } in found.drain(wanted..) {
-                match is_v6 {
-                    false => in_table!(&mut self.v4.tables, slot, |table| table.keep(slot)),
-                    true => in_table!(&mut self.v6.tables, slot, |table| table.keep(slot)),
-                }
-            }
+            found.drain(wanted..).for_each(|victim| self.spare(victim));
         }
         found
     }

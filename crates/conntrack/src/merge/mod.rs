@@ -1,16 +1,16 @@
 //! Groups a step's segments by key, and feeds each key's to its connections in order.
 //!
-//! `slices` groups the cluster's input, and `packets` that of a single process. This file is what they share:
+//! `slices` groups the cluster's input, and `runs` that of a single process. This file is what they share:
 //! it works through the keys, fetching each one's memory while the keys before it are analysed.
 
 mod interleave;
-mod packets;
+mod runs;
 mod slices;
 
 use crosstap_packet::FlowKey;
 use crosstap_tcp::Sighting;
 
-pub use self::packets::PacketScratch;
+pub use self::runs::{Keys, PlainRun, RunScratch};
 pub use self::slices::Scratch;
 use crate::Tracker;
 use crate::siblings::SiblingSet;
@@ -30,15 +30,32 @@ pub(crate) struct LookUp {
     pub hint: SlotHint,
 }
 
+/// A key that is kept elsewhere. Where its IP version is known in advance, no branch on that is left.
+#[derive(Clone, Copy)]
+pub(crate) enum Key<'a> {
+    V4(&'a [u8; 12]),
+    V6(&'a [u8; 36]),
+}
+
+impl<'a> From<&'a FlowKey> for Key<'a> {
+    #[inline(always)]
+    fn from(key: &'a FlowKey) -> Key<'a> {
+        match key {
+            FlowKey::V4(key) => Key::V4(key),
+            FlowKey::V6(key) => Key::V6(key),
+        }
+    }
+}
+
 /// Evaluates `$body` with `$store` bound to the store for `$key`'s IP version.
 macro_rules! in_store {
     ($tracker:expr, $key:expr, |$store:ident| $body:expr) => {
         match $key {
-            FlowKey::V4(_) => {
+            Key::V4(_) => {
                 let $store = &$tracker.v4;
                 $body
             }
-            FlowKey::V6(_) => {
+            Key::V6(_) => {
                 let $store = &$tracker.v6;
                 $body
             }
@@ -55,19 +72,15 @@ impl Tracker {
         }
     }
 
-    /// Asks the index about all of a step's keys. `parts` gives each one's key and look-up.
+    /// Asks the index about all of a step's keys. `parts` tells whether each is of IPv6, and its look-up.
     #[inline]
-    pub(crate) fn fill_hints<'k, T>(
-        &self,
-        keys: &mut [T],
-        parts: impl Fn(&mut T) -> (&'k FlowKey, &mut LookUp),
-    ) {
+    pub(crate) fn fill_hints<T>(&self, keys: &mut [T], parts: impl Fn(&mut T) -> (bool, &mut LookUp)) {
         for at in 0..keys.len() + BUCKETS_AHEAD {
-            if let Some((key, ahead)) = keys.get_mut(at).map(&parts) {
-                in_store!(self, key, |store| store.prefetch_index(ahead.hash));
+            if let Some((is_v6, &mut LookUp { hash, .. })) = keys.get_mut(at).map(&parts) {
+                if is_v6 { self.v6.prefetch_index(hash) } else { self.v4.prefetch_index(hash) }
             }
-            if let Some((key, due)) = keys.get_mut(at.wrapping_sub(BUCKETS_AHEAD)).map(&parts) {
-                due.hint = in_store!(self, key, |store| store.hint(due.hash));
+            if let Some((is_v6, due)) = keys.get_mut(at.wrapping_sub(BUCKETS_AHEAD)).map(&parts) {
+                due.hint = if is_v6 { self.v6.hint(due.hash) } else { self.v4.hint(due.hash) };
             }
         }
     }
@@ -78,7 +91,7 @@ impl Tracker {
     pub(crate) fn absorb_keys<'k>(
         &mut self,
         keys: usize,
-        key: impl Fn(usize) -> (&'k FlowKey, LookUp),
+        key: impl Fn(usize) -> (Key<'k>, LookUp),
         mut feed: impl FnMut(usize, &mut dyn FnMut(&[Sighting])),
         slots: &mut Vec<u32>,
         out: Emit,
@@ -95,15 +108,17 @@ impl Tracker {
                 in_store!(self, key, |store| store.prefetch_heap(hint));
             }
             match key(at) {
-                (FlowKey::V4(key), look_up) => {
-                    let mut siblings =
-                        SiblingSet::look_up(&mut self.v4, &mut self.state, out, key, look_up, slots);
-                    feed(at, &mut |sightings| siblings.absorb(sightings));
+                (Key::V4(key), look_up) => {
+                    self.v4.with_patch(key, look_up, &mut self.state, |store, state| {
+                        let mut siblings = SiblingSet::look_up(store, state, out, key, look_up, slots);
+                        feed(at, &mut |sightings| siblings.absorb(sightings));
+                    })
                 }
-                (FlowKey::V6(key), look_up) => {
-                    let mut siblings =
-                        SiblingSet::look_up(&mut self.v6, &mut self.state, out, key, look_up, slots);
-                    feed(at, &mut |sightings| siblings.absorb(sightings));
+                (Key::V6(key), look_up) => {
+                    self.v6.with_patch(key, look_up, &mut self.state, |store, state| {
+                        let mut siblings = SiblingSet::look_up(store, state, out, key, look_up, slots);
+                        feed(at, &mut |sightings| siblings.absorb(sightings));
+                    })
                 }
             }
             if at % BUDGET_CHECK_KEYS == 0 {

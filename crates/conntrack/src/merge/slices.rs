@@ -1,173 +1,192 @@
 //! Brings all taps' runs of one key together and feeds them to the tables in order.
 
+use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
-use crosstap_packet::{FlowKey, TapId};
-use crosstap_slice::{Run, runs};
+use crosstap_packet::TapId;
+use crosstap_slice::{RunPlace, Runs, runs};
 
 use crate::Tracker;
-use crate::cpu::{prefetch, prefetch_bytes, same_key};
-use crate::merge::interleave::Interleaver;
-use crate::merge::{LookUp, STAGE, sort_by_shape};
+use crate::cpu::{prefetch_bytes, same_key};
+use crate::merge::interleave::{Interleaver, ListedRun, Rows};
+use crate::merge::{Key, LookUp, sort_by_shape};
 use crate::state::Emit;
 use crate::table::{SlotHint, is_compact};
 
-/// Covers a short run. The processor's own prefetcher takes over in a long one.
-const RUN_PREFETCH_BYTES: usize = 65;
+/// Covers most runs. The processor's own prefetcher takes over in a long one.
+const RUN_PREFETCH_BYTES: usize = 193;
+/// How many runs ahead their bytes are fetched.
+const RUNS_AHEAD: usize = 6;
 const NONE: u32 = u32::MAX;
 
 /// Working memory for [`Tracker::analyse`]. It carries nothing from call to call; keep one per thread.
 #[derive(Default)]
 pub struct Scratch {
-    /// Always empty. Only their allocations are kept.
-    lists: [Vec<Listed<'static>>; 2],
-    groups: Vec<Group>,
-    spare_groups: Vec<Group>,
-    /// An open-addressed table of positions in `groups`.
-    by_key: Vec<u32>,
-    interleaver: Interleaver,
+    v4: Groups<12>,
+    v6: Groups<36>,
+    lists: Lists,
+    rows: Rows,
+}
+
+/// One IP version's keys, and spare room for sorting them.
+type Groups<const N: usize> = [Vec<Group<N>>; 2];
+
+#[derive(Default)]
+struct Lists {
+    /// The runs in tap order, each with its group's number.
+    by_tap: Vec<(ListedRun, u32)>,
+    /// The same in the order of the sorted groups.
+    by_group: Vec<ListedRun>,
+    /// An open-addressed table of the groups' numbers. Later, where each group's next run goes in `by_group`.
+    table: Vec<u32>,
     slots: Vec<u32>,
 }
 
-struct Listed<'a> {
-    run: Run<'a>,
-    tap: TapId,
-    /// The key's next run.
-    next: u32,
-}
-
-/// The runs of one key, as a chain in tap order.
-#[derive(Clone, Copy, Default)]
-struct Group {
+/// The runs of one key.
+#[derive(Clone, Copy)]
+struct Group<const N: usize> {
     look_up: LookUp,
-    first: u32,
-    last: u32,
+    key: [u8; N],
+    /// Its position before sorting.
+    number: u32,
+    runs: u32,
     /// Equal for keys that have equally many runs of like lengths.
-    shape: u8,
+    shape: u32,
 }
 
-impl Group {
-    #[inline]
+impl<const N: usize> Default for Group<N> {
+    #[inline(always)]
+    fn default() -> Self {
+        Group { look_up: LookUp::default(), key: [0; N], number: 0, runs: 0, shape: 0 }
+    }
+}
+
+impl<const N: usize> Group<N> {
+    #[inline(always)]
     fn class(&self) -> usize {
         let kind = match self.look_up.hint {
             SlotHint::Absent => 0,
             SlotHint::Only(slot) => 1 + usize::from(is_compact(slot)),
             SlotHint::Several => 3,
         };
-        kind << 8 | usize::from(self.shape)
+        kind << 8 | self.shape.min(255) as usize
     }
 
-    #[inline]
-    fn add(&mut self, at: usize, run: &Run) {
-        const LONG: u8 = 5;
-        self.last = at as u32;
-        self.shape = self.shape.saturating_mul(LONG + 1).saturating_add(run.packets.min(LONG.into()) as u8);
+    #[inline(always)]
+    fn add(&mut self, run: &RunPlace) {
+        const LONG: u32 = 5;
+        self.runs += 1;
+        self.shape = self.shape.min(255) * (LONG + 1) + run.items().min(LONG);
     }
 }
 
 impl Scratch {
     /// It grows to suit the largest step that it has seen.
     pub fn memory_bytes(&self) -> usize {
-        (self.lists[0].capacity() + self.lists[1].capacity()) * size_of::<Listed>()
-            + (self.groups.capacity() + self.spare_groups.capacity()) * size_of::<Group>()
-            + self.by_key.capacity() * size_of::<u32>()
-            + self.interleaver.memory_bytes()
+        fn bytes<T>(list: &Vec<T>) -> usize {
+            list.capacity() * size_of::<T>()
+        }
+        let Lists { by_tap, by_group, table, .. } = &self.lists;
+        let groups: usize = self.v4.iter().map(bytes).chain(self.v6.iter().map(bytes)).sum();
+        groups + bytes(by_tap) + bytes(by_group) + bytes(table) + self.rows.memory_bytes()
     }
 }
 
 impl Tracker {
     pub(crate) fn merge(
         &mut self,
-        scratch: &mut Scratch,
+        Scratch { v4, v6, lists, rows }: &mut Scratch,
         step: Range<u64>,
         slices: &[(TapId, &[u8])],
         out: Emit,
     ) {
-        // One IP version at a time, so that the branches on it are predictable.
-        let mut lists = std::mem::take(&mut scratch.lists).map(recycle);
-        for &(tap, bytes) in slices {
-            for run in runs(bytes, step.clone()) {
-                lists[usize::from(matches!(run.key, FlowKey::V6(_)))].push(Listed { run, tap, next: NONE });
-            }
-        }
-        for listed in &mut lists {
-            self.group(listed, scratch);
-            // Any key will do: it only picks the IP version's store.
-            let key = &listed.first().map_or(FlowKey::default(), |listed| listed.run.key);
-            self.fill_hints(&mut scratch.groups, |group| (key, &mut group.look_up));
-            sort_by_shape::<_, 1024>(&mut scratch.groups, &mut scratch.spare_groups, Group::class);
-            self.absorb_groups(listed, scratch, out);
-        }
-        scratch.lists = lists.map(recycle);
+        let mut listings: Vec<_> = slices.iter().map(|(_, bytes)| runs(bytes, step.clone())).collect();
+        let sources = slices.iter().zip(&listings).map(|((tap, _), runs)| (*tap, runs.source())).collect();
+        let interleaver = &mut Interleaver::new(sources, rows);
+        // One IP version at a time, so that no branch depends on it.
+        self.group(&mut listings, Runs::v4_left, Runs::next_v4, &mut v4[0], lists);
+        self.absorb_groups(v4, |key| Key::V4(key), lists, interleaver, out);
+        self.group(&mut listings, Runs::v6_left, Runs::next_v6, &mut v6[0], lists);
+        self.absorb_groups(v6, |key| Key::V6(key), lists, interleaver, out);
     }
 
-    fn absorb_groups(&mut self, listed: &[Listed], scratch: &mut Scratch, out: Emit) {
-        let Scratch { groups, interleaver, slots, .. } = scratch;
-        let chain = |at: usize| {
-            let first = groups.get(at).map(|group| &listed[group.first as usize]);
-            std::iter::successors(first, |run| listed.get(run.next as usize))
-        };
+    /// Lists one IP version's runs, and makes a group for each key.
+    #[inline(never)]
+    fn group<'a, const N: usize>(
+        &self,
+        listings: &mut [Runs<'a>],
+        left: impl Fn(&Runs<'a>) -> usize,
+        next: impl Fn(&mut Runs<'a>) -> Option<([u8; N], RunPlace)>,
+        groups: &mut Vec<Group<N>>,
+        Lists { by_tap, table, .. }: &mut Lists,
+    ) {
+        let most_runs: usize = listings.iter().map(left).sum();
+        let mask = (4 * most_runs).next_power_of_two() - 1;
+        table.clear();
+        table.resize(mask + 1, NONE);
+        groups.clear();
+        by_tap.clear();
+        for (runs, source) in listings.iter_mut().zip(0..) {
+            while let Some((key, place)) = next(runs) {
+                // No predictor can tell whether a key is new. So each gets a group, which is dropped if it has one.
+                let (hash, new) = (self.state.hasher.hash(&key), groups.len() as u32);
+                groups.push(Group {
+                    look_up: LookUp { hash, ..LookUp::default() },
+                    key,
+                    number: new,
+                    ..Group::default()
+                });
+                let mut at = hash as usize & mask;
+                let number = loop {
+                    let number = table[at].min(new);
+                    if same_key(&groups[number as usize].key, &key) {
+                        break number;
+                    }
+                    at = (at + 1) & mask;
+                };
+                table[at] = number;
+                groups[number as usize].add(&place);
+                groups.truncate(select(number == new, new + 1, new) as usize);
+                by_tap.push((ListedRun { place, source }, number));
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn absorb_groups<const N: usize>(
+        &mut self,
+        [groups, spare]: &mut Groups<N>,
+        as_key: impl Fn(&[u8; N]) -> Key,
+        Lists { by_tap, by_group, table, slots }: &mut Lists,
+        interleaver: &mut Interleaver,
+        out: Emit,
+    ) {
+        self.fill_hints(groups, |group| (matches!(as_key(&group.key), Key::V6(_)), &mut group.look_up));
+        sort_by_shape::<_, 1024>(groups, spare, Group::class);
+        groups.iter().fold(0, |start, group| {
+            table[group.number as usize] = start;
+            start + group.runs
+        });
+        by_group.resize(by_tap.len(), ListedRun::default());
+        for &(run, number) in &*by_tap {
+            by_group[table[number as usize] as usize] = run;
+            table[number as usize] += 1;
+        }
+
+        let mut start = 0;
         self.absorb_keys(
             groups.len(),
-            |at| (&listed[groups[at].first as usize].run.key, groups[at].look_up),
+            |at| (as_key(&groups[at].key), groups[at].look_up),
             |at, absorb| {
-                if let Some(ahead) = groups.get(at + 4 * STAGE) {
-                    prefetch(&listed[ahead.first as usize]);
-                    prefetch(&listed[ahead.last as usize]);
+                let own = start..start + groups[at].runs as usize;
+                for ahead in by_group.iter().skip(start + RUNS_AHEAD).take(own.len()) {
+                    prefetch_bytes(interleaver.start(ahead), RUN_PREFETCH_BYTES);
                 }
-                chain(at + STAGE)
-                    .for_each(|ahead| prefetch_bytes(ahead.run.bytes().as_ptr(), RUN_PREFETCH_BYTES));
-                interleaver.feed(chain(at).map(|listed| (listed.tap, &listed.run)), absorb);
+                start = own.end;
+                interleaver.feed(&by_group[own], absorb);
             },
             slots,
             out,
         );
     }
-
-    /// Chains the runs by key. Groups are in the order of their first runs.
-    fn group(&self, listed: &mut [Listed], Scratch { groups, by_key, .. }: &mut Scratch) {
-        let mask = (4 * listed.len()).next_power_of_two() - 1;
-        by_key.clear();
-        by_key.resize(mask + 1, NONE);
-        groups.clear();
-        for run in 0..listed.len() {
-            let hash = self.hash(&listed[run].run.key);
-            let mut at = hash as usize & mask;
-            loop {
-                match groups.get_mut(by_key[at] as usize) {
-                    None => {
-                        by_key[at] = groups.len() as u32;
-                        let look_up = LookUp { hash, ..LookUp::default() };
-                        let group = groups.push_mut(Group { look_up, first: run as u32, ..Group::default() });
-                        group.add(run, &listed[run].run);
-                        break;
-                    }
-                    Some(group)
-                        if group.look_up.hash == hash
-                            && is_same(&listed[group.last as usize].run.key, &listed[run].run.key) =>
-                    {
-                        listed[group.last as usize].next = run as u32;
-                        group.add(run, &listed[run].run);
-                        break;
-                    }
-                    Some(_) => at = (at + 1) & mask,
-                }
-            }
-        }
-    }
-}
-
-#[inline]
-fn is_same(a: &FlowKey, b: &FlowKey) -> bool {
-    match (a, b) {
-        (FlowKey::V4(a), FlowKey::V4(b)) => same_key(a, b),
-        (FlowKey::V6(a), FlowKey::V6(b)) => same_key(a, b),
-        _ => false,
-    }
-}
-
-/// Empties a list and frees it of its borrow. Collecting in place keeps the allocation.
-fn recycle<'a>(mut listed: Vec<Listed<'_>>) -> Vec<Listed<'a>> {
-    listed.clear();
-    listed.into_iter().map(|_| unreachable!()).collect()
 }

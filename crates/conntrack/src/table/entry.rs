@@ -1,5 +1,7 @@
 //! What a table holds for one connection.
 
+use std::num::NonZeroU32;
+
 use crosstap_packet::FlowKey;
 use crosstap_record::{PartialReason, PartialReasons, PartialScope, Record};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
@@ -22,24 +24,48 @@ pub(crate) struct Entry<const N: usize, S> {
 
 /// Reasons for `partial` that are known before the record closes. They are among the first eight, so that an
 /// entry spends only a byte on them. The two lowest bits, whose reasons arise only as it closes, say instead
-/// whether it has been booked, and in which scope.
+/// how it is counted.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct EarlyReasons(pub u8);
 
+/// How a connection stands in the summaries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Counted {
+    No,
+    /// In this scope, until its handshake gets further, or an early count lacks a direction no more.
+    AsAttempt(Option<PartialScope>),
+    Finally,
+}
+
+impl Counted {
+    /// What is left out has no handshake in the summaries, so it need not be followed.
+    #[inline]
+    pub fn of(is_followed: bool, scope: Option<PartialScope>) -> Counted {
+        if is_followed && scope != Some(PartialScope::OwnTaps) {
+            Counted::AsAttempt(scope)
+        } else {
+            Counted::Finally
+        }
+    }
+}
+
 impl EarlyReasons {
     const BOOKED: u8 = 1 << PartialReason::TapGap as u8 | 1 << PartialReason::Evicted as u8;
-    const BOOKED_SCOPES: [Option<Option<PartialScope>>; Self::BOOKED as usize + 1] =
-        [None, Some(None), Some(Some(PartialScope::OwnTaps)), Some(Some(PartialScope::OtherTaps))];
+    /// Version 2 has its three scopes in the last three places, whatever the handshake.
+    const COUNTED: [Counted; Self::BOOKED as usize + 1] = [
+        Counted::No,
+        Counted::AsAttempt(None),
+        Counted::Finally,
+        Counted::AsAttempt(Some(PartialScope::OtherTaps)),
+    ];
 
-    /// `None` if nothing has been booked.
     #[inline]
-    pub fn booked_scope(self) -> Option<Option<PartialScope>> {
-        Self::BOOKED_SCOPES[usize::from(self.0 & Self::BOOKED)]
+    pub fn counted(self) -> Counted {
+        Self::COUNTED[usize::from(self.0 & Self::BOOKED)]
     }
 
-    pub fn set_booked_scope(&mut self, scope: Option<PartialScope>) {
-        let bits =
-            Self::BOOKED_SCOPES.iter().position(|&known| known == Some(scope)).expect("all are listed");
+    pub fn set_counted(&mut self, counted: Counted) {
+        let bits = Self::COUNTED.iter().position(|&known| known == counted).expect("all are listed");
         self.0 = self.0 & !Self::BOOKED | bits as u8;
     }
 
@@ -94,6 +120,11 @@ pub(crate) trait Tracked: Sized {
     /// The compact form never has one.
     fn set_baseline(&mut self, _: Option<Place>) {}
 
+    /// `None` for the full form.
+    fn half_open(&self) -> Option<HalfOpen> {
+        None
+    }
+
     /// `None` for the compact form.
     fn connection(&self) -> Option<&Connection> {
         None
@@ -146,6 +177,11 @@ impl Tracked for Compact {
     fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Connection) -> T) -> T {
         read(&{ self.0 }.promote(rules))
     }
+
+    #[inline(always)]
+    fn half_open(&self) -> Option<HalfOpen> {
+        Some(self.0)
+    }
 }
 
 /// A connection with all its state.
@@ -153,14 +189,16 @@ pub(crate) struct Full {
     pub connection: Connection,
     /// Earlier than the first packet if it is a later piece, or an older connection on its key has tainted it.
     pub exposed_since_us: u64,
-    /// Present if it has been booked, and has had a packet since.
+    /// Present if it has booked traffic, and has had a packet since or is not counted yet.
     pub baseline: Option<Place>,
+    /// What patches call it, once a delta holds it whole.
+    pub serial: Option<NonZeroU32>,
 }
 
 impl Full {
     #[inline]
     pub fn new(connection: Connection) -> Full {
-        Full { exposed_since_us: connection.first_seen_us(), connection, baseline: None }
+        Full { exposed_since_us: connection.first_seen_us(), connection, baseline: None, serial: None }
     }
 }
 

@@ -12,6 +12,8 @@ const WAYS: usize = 12;
 /// Mean entries per bucket at which a part grows, and at which it shrinks.
 const GROW_AT: usize = 10;
 const SHRINK_AT: usize = 4;
+/// A part that grows is sized for this share more than it holds, so that it is rebuilt less often.
+const SPARE_SHARE: usize = 8;
 /// Mean entries per part at which the index gains a part.
 const PART_ENTRIES: usize = 1 << 12;
 
@@ -62,7 +64,7 @@ impl Index {
         }
         let at = self.part_of(hash);
         if self.parts[at].len >= self.parts[at].buckets.len() * GROW_AT {
-            self.resize(at, hashes);
+            self.resize(at, self.parts[at].len / SPARE_SHARE, hashes);
         }
         self.parts[at].insert(hash, slot, |_, bucket| bucket.ways_tagged(FREE).next());
         self.len += 1;
@@ -93,7 +95,7 @@ impl Index {
         }
         for at in 0..self.parts.len() {
             if self.parts[at].len + 2 * GROW_AT < self.parts[at].buckets.len() * SHRINK_AT {
-                self.resize(at, hashes);
+                self.resize(at, 0, hashes);
             }
         }
     }
@@ -106,9 +108,9 @@ impl Index {
     }
 
     #[cold]
-    fn resize(&mut self, at: usize, hashes: &impl Hashes) {
+    fn resize(&mut self, at: usize, spare: usize, hashes: &impl Hashes) {
         let entries = self.parts[at].entries(hashes);
-        self.rebuild(at, &entries);
+        self.rebuild(at, &entries, spare);
     }
 
     #[cold]
@@ -117,19 +119,25 @@ impl Index {
         self.parts.reserve_exact(1);
         self.parts.push(Part::default());
         if new == 0 {
-            return self.rebuild(0, &[]);
+            return self.rebuild(0, &[], 0);
         }
         let old = new - (1 << new.ilog2());
-        let (moving, staying): (Vec<_>, Vec<_>) =
-            self.parts[old].entries(hashes).into_iter().partition(|&(hash, _)| self.part_of(hash) == new);
-        self.rebuild(old, &staying);
-        self.rebuild(new, &moving);
+        let (mut entries, mut stay) = (self.parts[old].entries(hashes), 0);
+        // No branch depends on where an entry goes, which is a toss of a coin.
+        for at in 0..entries.len() {
+            let stays = self.part_of(entries[at].0) == old;
+            entries.swap(stay, at);
+            stay += usize::from(stays);
+        }
+        let (staying, moving) = entries.split_at(stay);
+        self.rebuild(old, staying, staying.len() / SPARE_SHARE);
+        self.rebuild(new, moving, moving.len() / SPARE_SHARE);
     }
 
-    fn rebuild(&mut self, at: usize, entries: &[(u64, u32)]) {
+    fn rebuild(&mut self, at: usize, entries: &[(u64, u32)], spare: usize) {
         let part = &mut self.parts[at];
         self.buckets -= std::mem::take(part).buckets.len();
-        part.buckets = vec![Bucket::default(); buckets_for(entries.len())].into();
+        part.buckets = vec![Bucket::default(); buckets_for(entries.len() + spare)].into();
         self.buckets += part.buckets.len();
         // A separate count avoids reading back tags that were just written, which stalls the processor.
         let mut filled = vec![0u8; part.buckets.len()];
@@ -183,12 +191,16 @@ impl Part {
     }
 
     fn entries(&self, hashes: &impl Hashes) -> Vec<(u64, u32)> {
-        const LOOK_AHEAD: usize = 16;
-        let mut entries = Vec::with_capacity(self.len);
+        const LOOK_AHEAD: usize = 48;
+        let (mut entries, mut len) = (vec![(0, 0); self.len + 1], 0);
         for bucket in &self.buckets {
-            entries
-                .extend((0..WAYS).filter(|&way| bucket.tags[way] != FREE).map(|way| (0, bucket.slots[way])));
+            // No branch depends on which ways are taken.
+            for (&tag, &slot) in bucket.tags.iter().zip(&bucket.slots) {
+                entries[len].1 = slot;
+                len += usize::from(tag != FREE);
+            }
         }
+        entries.truncate(len);
         for at in 0..entries.len() {
             if let Some(&(_, slot)) = entries.get(at + LOOK_AHEAD) {
                 hashes.prefetch(slot);

@@ -4,9 +4,12 @@ pub(crate) mod entry;
 pub(crate) mod index;
 pub(crate) mod paged;
 
+use crosstap_packet::prefetch_far;
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::Rules;
 
+use crate::brief::BriefLog;
+use crate::closer::Closer;
 use crate::cpu::{prefetch, same_key};
 use crate::hash::KeyHasher;
 use crate::state::{CloseCause, Emit, TrackerState};
@@ -17,11 +20,12 @@ use crate::table::paged::{Due, Table};
 /// The open connections of one IP version. `N` is the key's length in bytes: 12 or 36.
 ///
 /// Half-open connections are in the compact table, and move to the full one when they need more state. A
-/// slot is a position in either table, and the index finds a key's slots.
+/// slot is a position in either table, and the index finds a key's slots. Brief connections are in neither.
 #[derive(Default)]
 pub(crate) struct Store<const N: usize> {
     index: Index,
     pub tables: Tables<N>,
+    pub brief: BriefLog<N>,
 }
 
 #[derive(Default)]
@@ -87,7 +91,14 @@ pub(crate) struct Moved {
 impl<const N: usize> Store<N> {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.index.memory_bytes() + self.tables.compact.memory_bytes() + self.tables.full.memory_bytes()
+        self.index.memory_bytes()
+            + self.tables.compact.memory_bytes()
+            + self.tables.full.memory_bytes()
+            + self.brief.memory_bytes()
+    }
+
+    pub fn half_open(&self) -> usize {
+        self.tables.compact.len() + self.brief.len()
     }
 
     /// The first stage of a look-up.
@@ -112,7 +123,8 @@ impl<const N: usize> Store<N> {
     pub fn prefetch_place(&self, hash: u64, hint: SlotHint) {
         match hint {
             SlotHint::Only(slot) => in_table!(&self.tables, slot, |table| table.prefetch_page(slot)),
-            _ => self.index.prefetch(hash),
+            SlotHint::Absent => self.brief.prefetch_index(hash),
+            SlotHint::Several => self.index.prefetch(hash),
         }
     }
 
@@ -120,7 +132,7 @@ impl<const N: usize> Store<N> {
     pub fn prefetch_entries(&self, hash: u64, hint: SlotHint) {
         let fetch = |slot| in_table!(&self.tables, slot, |table| table.try_get(slot).map_or((), prefetch));
         match hint {
-            SlotHint::Absent => {}
+            SlotHint::Absent => self.brief.prefetch_rows(hash),
             SlotHint::Only(slot) => fetch(slot),
             SlotHint::Several => self.index.candidates(hash, fetch),
         }
@@ -223,7 +235,7 @@ impl<const N: usize> Store<N> {
 
     /// Closes the connections in `due`, which is sorted by descending slot, so that no removal moves
     /// one that is still to come.
-    pub fn close_all(&mut self, due: &[Due], cause: CloseCause, state: &mut TrackerState, out: Emit) {
+    pub fn close_all(&mut self, due: &[Due], closer: &mut Closer, state: &mut TrackerState, out: Emit) {
         const LOOK_AHEAD: usize = 8;
         for (at, &Due { slot, .. }) in due.iter().enumerate() {
             if let Some(ahead) = due.get(at + LOOK_AHEAD) {
@@ -234,14 +246,25 @@ impl<const N: usize> Store<N> {
                 prefetch(table.get(table.next_slot() - 2 * LOOK_AHEAD as u32));
                 self.prefetch_index(state.hasher.hash(&table.get(table.next_slot() - LOOK_AHEAD as u32).key));
             });
-            self.close(slot, cause, state, out);
+            if is_compact(slot) && closer.take(self.tables.compact.get(slot), state, out) {
+                self.remove(state.hasher.hash(self.tables.key(slot)), slot, &state.hasher);
+            } else {
+                self.close(slot, closer.cause(), state, out);
+            }
         }
     }
 
     /// Closes every connection. That needs no work on the index.
     pub fn close_rest(&mut self, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        self.close_brief(u64::MAX, cause, state, out);
         let Tables { compact, full } = std::mem::take(self).tables;
-        compact.drain(|entry| state.close(entry, state.hasher.hash(&entry.key), cause, out));
+        let mut closer = Closer::new(cause, out);
+        compact.drain(|entry| {
+            if !closer.take(entry, state, out) {
+                state.close(entry, state.hasher.hash(&entry.key), cause, out);
+            }
+        });
+        closer.flush(out);
         full.drain(|entry| state.close(entry, state.hasher.hash(&entry.key), cause, out));
     }
 
@@ -270,10 +293,14 @@ impl<const N: usize> Tables<N> {
 }
 
 impl<const N: usize> Hashes for (&Tables<N>, &KeyHasher) {
+    #[inline(always)]
     fn prefetch(&self, slot: u32) {
-        prefetch(self.0.key(slot));
+        let key = self.0.key(slot);
+        prefetch_far(&key[0]);
+        prefetch_far(&key[N - 1]);
     }
 
+    #[inline(always)]
     fn hash_of(&self, slot: u32) -> u64 {
         self.1.hash(self.0.key(slot))
     }

@@ -24,6 +24,8 @@ struct Page<const N: usize, S> {
     earliest_us: [u64; 3],
     /// One bit per entry that changed since the last delta.
     changed: u64,
+    /// One bit per entry that has had patches since a delta last held it whole. It is not `changed` by those.
+    patched: u64,
 }
 
 /// An entry that is due to leave.
@@ -51,6 +53,29 @@ impl<const N: usize, S: Tracked> Table<N, S> {
 
     pub fn changed(&self) -> usize {
         self.changed
+    }
+
+    #[inline]
+    pub fn is_changed(&self, slot: u32) -> bool {
+        let (page, at) = Self::locate(slot);
+        self.pages[page].changed >> at & 1 == 1
+    }
+
+    /// Notes that patches hold all of an entry's changes.
+    #[inline]
+    pub fn mark_patched(&mut self, slot: u32) {
+        let (page, at) = Self::locate(slot);
+        let page = &mut self.pages[page];
+        self.changed -= usize::from(replace_bit(&mut page.changed, at, false));
+        page.patched |= 1 << at;
+    }
+
+    /// Makes every patched entry count as changed.
+    pub fn end_patches(&mut self) {
+        for page in &mut self.pages {
+            self.changed += (page.patched & !page.changed).count_ones() as usize;
+            page.changed |= std::mem::take(&mut page.patched);
+        }
     }
 
     pub fn earliest_us(&self) -> u64 {
@@ -142,21 +167,20 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         self.len -= 1;
         let (last_page, last_at) = (&mut self.pages[self.len / Self::PAGE], self.len % Self::PAGE);
         let mut entry = last_page.entries.pop().expect("no page is empty");
-        let mut changed = last_page.changed >> last_at & 1;
-        last_page.changed &= !(1 << last_at);
+        let mut changed = replace_bit(&mut last_page.changed, last_at, false);
+        let patched = replace_bit(&mut last_page.patched, last_at, false);
         if slot != self.next_slot() {
             let (page, at) = Self::locate(slot);
             let page = &mut self.pages[page];
             std::mem::swap(&mut page.entries[at], &mut entry);
-            let was_changed = page.changed >> at & 1;
-            page.changed ^= (was_changed ^ changed) << at;
-            changed = was_changed;
+            changed = replace_bit(&mut page.changed, at, changed);
+            replace_bit(&mut page.patched, at, patched);
             page.lower_bound_to(at);
         }
         if last_at == 0 {
             self.drop_page();
         }
-        self.changed -= changed as usize;
+        self.changed -= usize::from(changed);
         self.heap_bytes -= entry.conn.heap_bytes();
         entry
     }
@@ -228,7 +252,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
     }
 
     /// Visits the changed entries. Each counts as unchanged from now on, unless `visit` returns true.
-    pub fn take_changed(&mut self, mut visit: impl FnMut(&Entry<N, S>) -> bool) {
+    pub fn take_changed(&mut self, mut visit: impl FnMut(&mut Entry<N, S>) -> bool) {
         const LOOK_AHEAD: usize = 2;
         if std::mem::take(&mut self.changed) == 0 {
             return;
@@ -241,8 +265,9 @@ impl<const N: usize, S: Tracked> Table<N, S> {
                 set_bits(next.changed).for_each(|at| next.entries[at].conn.prefetch_heap());
             }
             let page = &mut self.pages[number];
+            page.patched &= !page.changed;
             for at in set_bits(std::mem::take(&mut page.changed)) {
-                let still_changed = visit(&page.entries[at]);
+                let still_changed = visit(&mut page.entries[at]);
                 page.changed |= u64::from(still_changed) << at;
                 self.changed += usize::from(still_changed);
             }
@@ -257,6 +282,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
             entries: Vec::with_capacity(Self::PAGE),
             earliest_us: [u64::MAX; 3],
             changed: 0,
+            patched: 0,
         });
     }
 
@@ -307,6 +333,14 @@ impl<const N: usize, S: Tracked> Page<N, S> {
         let bound = &mut self.earliest_us[conn.rank() as usize];
         *bound = conn.last_seen_us().min(*bound);
     }
+}
+
+/// Returns what the bit was.
+#[inline]
+fn replace_bit(bits: &mut u64, at: usize, value: bool) -> bool {
+    let was = *bits >> at & 1 == 1;
+    *bits ^= u64::from(was != value) << at;
+    was
 }
 
 /// Pages are small, so that four nearly empty ones fit the smallest budget. Of the sizes that

@@ -1,14 +1,14 @@
 //! What connections do is booked once, in its minute, and soon.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use crosstap_conntrack::{Period, Rules, Schedule};
-use crosstap_packet::{Flags, Packet, Side, TapId};
+use crosstap_packet::{Flags, Packet, Segment, Side, TapId};
 use crosstap_record::{Ending, PartialScope};
 use rand::prelude::*;
 
-use crate::drive::{Plan, Shard, end_of, steps};
+use crate::drive::{Plan, Shard, assert_same, end_of, sorted, steps};
 use crate::sums::Sums;
 use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap, in_order};
 use crate::{MS, RULES, SECOND, START_US, seeds};
@@ -53,7 +53,7 @@ fn random_rules(rng: &mut StdRng) -> Rules {
 #[test]
 fn any_steps_shards_and_failovers_book_the_same_in_every_row_and_minute() {
     let mut seen = Sums::default();
-    for seed in seeds(150) {
+    for seed in seeds(150).chain([1426]) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (sightings, rules) = (harsh_traffic(rng, seed), random_rules(rng));
         let end_us = end_of(&sightings);
@@ -61,6 +61,7 @@ fn any_steps_shards_and_failovers_book_the_same_in_every_row_and_minute() {
         let plans = [(); 2].map(|()| random_plan(rng, rules));
         let [first, second] = plans.each_ref().map(|plan| plan.run_booking(&sightings, &outages, end_us).1);
         first.assert_same(&second, (seed, &plans));
+        assert_eq!(first.negative_counts(), [], "{seed}");
         seen.merge(&first);
     }
     for what in ["lost_between_taps", "spurious_retransmissions", "handshake_retries", "half_open", "one_way"]
@@ -75,7 +76,7 @@ fn any_steps_shards_and_failovers_book_the_same_in_every_row_and_minute() {
 #[test]
 fn links_leave_out_the_same_loss_as_the_totals() {
     let mut left_out = 0;
-    for seed in seeds(20) {
+    for seed in [93, 1241].into_iter().chain(seeds(20)) {
         let mut sightings = traffic::generated(&format!(
             "carrier,seed={seed},taps={TAPS},start={},duration=100s,pps=2000,packets=3000,data=90%,\
              established=30,pair-loss=10%,reuse=0%",
@@ -92,6 +93,12 @@ fn links_leave_out_the_same_loss_as_the_totals() {
             goes_on
         });
         sightings.retain(|(_, packet)| busy_until_us[&packet.key] > START_US + 20 * SECOND);
+        // A SYN that is lost between two taps is in the totals, but names no link.
+        let syns = sightings.iter().filter(|(_, packet)| packet.segment.flags.any(Flags::SYN));
+        let mut seen = HashSet::new();
+        let repeats = syns.filter(|&&(tap, packet)| !seen.insert((tap, packet.key, packet.segment.sender)));
+        let retried: HashSet<_> = repeats.map(|(_, packet)| packet.key).collect();
+        sightings.retain(|(_, packet)| !retried.contains(&packet.key));
         let outage = |tap| [21, 68].map(|at| (tap, START_US + at * SECOND..START_US + (at + 1) * SECOND));
         let outages: Vec<_> = (0..TAPS).flat_map(outage).collect();
         let plan = random_plan(&mut StdRng::seed_from_u64(seed), DEFAULTS);
@@ -120,16 +127,17 @@ fn evicted_connections_are_booked_once_too() {
 }
 
 #[test]
-fn short_connections_are_booked_as_their_records_although_they_cross_lines() {
+fn short_connections_are_counted_as_their_records_although_they_cross_lines() {
     for seed in seeds(40) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut sightings = traffic::random(rng, 150);
         sightings
             .retain(|(_, packet)| (5 * SECOND..15 * SECOND).contains(&(packet.segment.time_us - START_US)));
         let end_us = START_US + MINUTE;
-        let outages = random_outages(rng, end_us);
+        // A gap that begins after a connection has been counted changes only its record.
+        let outages = random_outages(rng, START_US + 20 * SECOND);
         let (records, sums) = random_plan(rng, DEFAULTS).run_booking(&sightings, &outages, end_us);
-        sums.assert_same(&Sums::of(&records), seed);
+        sums.counts().assert_same(&Sums::of(&records).counts(), seed);
     }
 }
 
@@ -211,14 +219,11 @@ fn retries(syn: Packet, after_seconds: &[u64]) -> Vec<Packet> {
 fn a_handshake_that_is_retried_is_unanswered_in_its_first_minute_until_it_is_answered() {
     let mut ends = Endpoints::new(1, 7);
     let [syn, rest @ ..] = ends.establish(START_US + 72 * SECOND, MS);
-    let syn = Packet {
-        segment: crosstap_packet::Segment { time_us: START_US + 57 * SECOND, ..syn.segment },
-        ..syn
-    };
+    let syn = Packet { segment: Segment { time_us: START_US + 57 * SECOND, ..syn.segment }, ..syn };
     let sightings = at_one_tap(retries(syn, &[0, 1, 3, 7, 15]).into_iter().chain(rest));
     let mut shard = Shard::with_rules(DEFAULTS);
     follow(&mut shard, &sightings, 2 * MINUTE, |now_us, sums| {
-        let expected = [(60, "unanswered"), (73, "half_open"), (80, "complete")]
+        let expected = [(61, "unanswered"), (73, "half_open"), (80, "complete")]
             .iter()
             .rfind(|(from, _)| now_us >= from * SECOND);
         assert_eq!(sums.by_minute("connections"), [expected.is_some().into(), 0], "{now_us}");
@@ -226,7 +231,7 @@ fn a_handshake_that_is_retried_is_unanswered_in_its_first_minute_until_it_is_ans
         if now_us == 70 * SECOND {
             assert_eq!(
                 [sums.by_minute("handshake_retries"), sums.by_minute("retransmissions")],
-                [[1, 2], [0, 0]]
+                [[3, 0], [0, 0]]
             );
         }
     });
@@ -252,18 +257,125 @@ fn a_lone_syn_is_booked_within_twenty_seconds_whatever_the_idle_timeout() {
 }
 
 #[test]
-fn an_old_connections_new_route_is_booked_when_it_is_taken() {
-    let mut sightings = transfer(|_| MS, |_| false);
-    let is_moved = |packet: &Packet| {
-        packet.segment.sender == Side::High && packet.segment.time_us > START_US + 200 * SECOND
-    };
+fn a_tap_gets_the_traffic_of_the_periods_in_which_it_saw_the_connection() {
+    let mut sightings = transfer(|_| MS, |at_us| at_us / MINUTE == 3 && at_us % SECOND == 0);
+    let is_moved = |packet: &Packet| packet.segment.time_us > START_US + 115 * SECOND;
     sightings.iter_mut().for_each(|(tap, packet)| *tap = is_moved(packet).into());
     let mut shard = Shard::with_rules(DEFAULTS);
     follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
-    assert_eq!(
-        ["symmetric", "asymmetric"].map(|path| shard.sums.by_minute(path)),
-        [[1, 0, 0, -1], [0, 0, 0, 1]]
-    );
+    let at = |tap, what| {
+        [0, 1, 2, 3]
+            .map(|minute| shard.sums.sum(what, |row| row.minute == minute && row.taps[0].contains(&tap)))
+    };
+    assert_eq!([at(0, "packets"), at(1, "packets")], [[1201, 1200, 0, 0], [0, 200, 1200, 1260]]);
+    assert_eq!([at(0, "retransmissions"), at(1, "retransmissions")], [[0; 4], [0, 0, 0, 60]]);
+    assert_eq!([at(0, "connections"), at(1, "connections")], [[1, 0, 0, 0], [0; 4]]);
+}
+
+#[test]
+fn a_minute_has_its_own_extremes_of_rtt_although_the_connection_has_had_greater_ones() {
+    let rtt_us = |at_us| match at_us / (100 * MS) {
+        100 => 90 * MS,
+        101 => 5 * MS,
+        900 => 80 * MS,
+        1500 => 10 * MS,
+        _ => 20 * MS,
+    };
+    let mut shard = Shard::with_rules(DEFAULTS);
+    follow(&mut shard, &transfer(rtt_us, |_| false), 5 * MINUTE, |_, _| {});
+    assert_eq!(shard.sums.rtt_extremes_us()[1..], [(21_000, 81_000), (11_000, 21_000), (21_000, 21_000)]);
+}
+
+/// The gap ends just before a line, and only an acknowledgement after the line shows what it hid.
+#[test]
+fn what_a_gap_hid_is_left_out_also_if_it_shows_in_the_next_period() {
+    let gap_us = START_US + 71 * SECOND..START_US + 79_890 * MS;
+    let mut sightings = transfer(|_| 250 * MS, |_| false);
+    sightings.retain(|(_, packet)| !gap_us.contains(&packet.segment.time_us));
+    let mut shard = Shard::with_rules(DEFAULTS);
+    shard.tracker.declare_gap(0, gap_us);
+    follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
+    let hidden = |scope| shard.sums.sum("gap_bytes", |row| (row.minute, row.scope) == (1, scope));
+    assert_eq!([None, Some(PartialScope::OwnTaps)].map(hidden), [0, 8900]);
+}
+
+#[test]
+fn the_segments_in_merged_frames_are_noted_unless_the_handshake_allows_their_size() {
+    for (mss, merged_segments) in [(1500, 20 * 5 - 2), (9000, 0)] {
+        let mut ends = Endpoints::new(1, 7);
+        let mut packets = ends.establish(START_US, MS)[..3].to_vec();
+        packets[..2].iter_mut().for_each(|syn| syn.segment.mss = mss);
+        packets.extend((1..=20).map(|at| ends.send(START_US + at * 10 * MS, Side::Low, Flags::ACK, 9000)));
+        let mut shard = Shard::with_rules(DEFAULTS);
+        follow(&mut shard, &at_one_tap(packets), MINUTE, |_, _| {});
+        assert_eq!(shard.sums.sum("merged_segments", |_| true), merged_segments);
+    }
+}
+
+/// Two directions are picked up apart just before a minute ends, and then turn out to be one connection.
+#[test]
+fn two_directions_that_are_joined_book_each_packet_once_and_in_its_minute() {
+    let (mut ends, mut sightings) = (Endpoints::new(1, 7), Vec::new());
+    for at in 0..400 {
+        let at_us = START_US + 59_870 * MS + at * 20 * MS;
+        let (mut request, mut reply) =
+            (ends.data(at_us), ends.send(at_us + 90 * MS, Side::High, Flags::ACK, 50));
+        (request.segment.ip_id, reply.segment.ip_id) = (at as u16 + 1, at as u16 + 1);
+        let mut copy = reply;
+        (copy.segment.time_us, copy.segment.ttl) = (reply.segment.time_us + MS, 59);
+        sightings.extend([(0, request), (1, reply), (2, copy)]);
+    }
+    sightings.retain(|(_, packet)| packet.segment.time_us >= START_US + 59_950 * MS);
+    let mut shard = Shard::with_rules(Rules { max_skew_us: 250 * MS, ..DEFAULTS });
+    follow(&mut shard, &in_order(sightings), 2 * MINUTE, |_, _| {});
+    let [record] = &shard.records[..] else { panic!("they were not joined") };
+    assert_eq!([record.c2s.packets, record.s2c.packets], [396, 400]);
+    assert_eq!(shard.sums.by_minute("packets"), [5, 791]);
+    assert_eq!([shard.sums.by_minute("connections"), shard.sums.by_minute("asymmetric")], [[1, 0]; 2]);
+    assert_eq!(shard.sums.packets_on_links(), 400);
+}
+
+#[test]
+fn no_record_depends_on_where_the_lines_fall() {
+    // The last two have shown a dependence on the windows of folding.
+    for seed in seeds(300).chain([1150, 1870]) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (sightings, shift_us) = (harsh_traffic(rng, seed), rng.random_range(1..MINUTE));
+        let mut later = sightings.clone();
+        later.iter_mut().for_each(|(_, packet)| packet.segment.time_us += shift_us);
+        let plan = Plan { chances: [0.0; 3], ..random_plan(rng, DEFAULTS) };
+        let [mut records, shifted] = [sightings, later].map(|all| sorted(plan.run(&all, &[], end_of(&all))));
+        for record in &mut records {
+            let times_us = [&mut record.first_seen_us, &mut record.last_seen_us];
+            times_us.into_iter().chain(&mut record.resumed_from_us).for_each(|time_us| *time_us += shift_us);
+        }
+        assert_same(&shifted, &records, seed);
+    }
+}
+
+/// Two taps seem to be in series and to lose a segment, and a line may pass, before they turn out to be parallel.
+#[test]
+fn a_loss_that_was_booked_and_revised_leaves_no_trace_in_the_record() {
+    let [before_a_line, between_lines] = [8, 2].map(|start_s| {
+        let (mut ends, start_us) = (Endpoints::new(1, 7), START_US + start_s * SECOND);
+        let again = |mut packet: Packet, after_us: u64, ttl| {
+            (packet.segment.time_us, packet.segment.ttl) = (packet.segment.time_us + after_us, ttl);
+            packet
+        };
+        let (first, ack) = (ends.data(start_us), ends.send(start_us + 5 * MS, Side::High, Flags::ACK, 0));
+        let lost = ends.data(start_us + 10 * MS);
+        let mut sightings = vec![(0, first), (1, again(first, MS, 59)), (2, ack)];
+        sightings.extend([(0, lost), (0, again(lost, 300 * MS, 60))]);
+        for at in 0..8 {
+            let tap = at % 2;
+            sightings
+                .push((tap, again(ends.data(start_us + 3 * SECOND), u64::from(at) * MS, 60 - tap as u8)));
+        }
+        let mut shard = Shard::with_rules(DEFAULTS);
+        follow(&mut shard, &sightings, MINUTE, |_, _| {});
+        shard.records.into_iter().map(|record| [record.c2s, record.s2c]).collect::<Vec<_>>()
+    });
+    assert_eq!(before_a_line, between_lines);
 }
 
 #[test]
@@ -301,9 +413,9 @@ fn answered_late(began_s: u64, retries_s: &[u64]) -> Vec<Sighting> {
 }
 
 #[test]
-fn a_handshake_that_is_answered_after_the_idle_timeout_is_corrected_once() {
+fn a_handshake_that_is_answered_after_the_idle_timeout_is_replaced_in_its_first_minute() {
     let (soon, late) = ([0, 1, 3, 7, 15, 31, 63], [0, 1, 3, 7, 15, 31, 63, 127]);
-    for (retries_s, minute) in [(&soon[..], 0), (&late[..], 2)] {
+    for retries_s in [&soon[..], &late] {
         let (sightings, answered_us) =
             (answered_late(5, retries_s), (5 + retries_s.last().unwrap()) * SECOND);
         let mut shard = Shard::with_rules(DEFAULTS);
@@ -315,12 +427,51 @@ fn a_handshake_that_is_answered_after_the_idle_timeout_is_corrected_once() {
         assert!(shard.records.len() > 1);
         assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0]);
         for what in ["connections", "inferred", "asymmetric"] {
-            assert_eq!(shard.sums.sum(what, |row| row.minute == minute && row.taps == [[0], [1]]), 1);
+            assert_eq!(shard.sums.sum(what, |row| row.minute == 0 && row.taps == [[0], [1]]), 1);
         }
         for what in ["connections", "unanswered", "no_reply"] {
             assert_eq!(shard.sums.sum(what, |row| row.taps[1].is_empty()), 0);
         }
     }
+}
+
+#[test]
+fn a_late_retry_counts_as_far_as_its_handshake_gets() {
+    let [mut syn, syn_ack, ack, _] = Endpoints::new(1, 7).establish(START_US + 63 * SECOND, MS);
+    syn.segment.time_us = START_US;
+    let with = |packet: Packet, change: fn(&mut Segment)| {
+        let mut changed = packet;
+        change(&mut changed.segment);
+        changed
+    };
+    let refusal =
+        with(syn_ack, |reset| (reset.flags, reset.seq, reset.mss) = (Flags::RST | Flags::ACK, 0, 0));
+    for (syn, answers, handshake) in [
+        (with(syn, |syn| syn.len = 100), vec![], "unanswered"),
+        (syn, vec![refusal], "refused"),
+        (syn, vec![syn_ack], "half_open"),
+        (syn, vec![syn_ack, with(ack, |reset| reset.flags = Flags::RST)], "half_open"),
+        (syn, vec![syn_ack, ack], "inferred"),
+    ] {
+        let sightings = at_one_tap(retries(syn, &[0, 1, 3, 7, 15, 31, 63]).into_iter().chain(answers));
+        let mut shard = Shard::with_rules(DEFAULTS);
+        follow(&mut shard, &sightings, 2 * MINUTE, |_, _| {});
+        assert_eq!(shard.records.len(), 2);
+        assert_eq!(
+            ["connections", handshake].map(|what| shard.sums.by_minute(what)),
+            [[1, 0]; 2],
+            "{handshake}"
+        );
+        assert_eq!(Sums::of(&shard.records).sum(handshake, |_| true), 1, "{handshake}");
+    }
+}
+
+#[test]
+fn retries_stay_in_their_minute_when_the_handshake_succeeds_in_the_next() {
+    let mut shard = Shard::with_rules(DEFAULTS);
+    follow(&mut shard, &answered_late(50, &[0, 1, 3, 7, 15]), 2 * MINUTE, |_, _| {});
+    let columns = ["retransmissions", "lost_after_tap", "handshake_retries"];
+    assert_eq!(columns.map(|what| shard.sums.by_minute(what)), [[4, 0], [4, 0], [0, 0]]);
 }
 
 #[test]

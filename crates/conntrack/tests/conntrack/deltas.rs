@@ -1,10 +1,11 @@
-//! What a restore does with deltas that it should not have been given.
+//! Patches, and what a restore does with deltas that it should not have been given.
 
-use crosstap_conntrack::{RestoreError, Tracker};
+use crosstap_conntrack::{Period, RestoreError, Tracker};
 use rand::prelude::*;
 
-use crate::drive::Shard;
-use crate::{HASH_KEY, RULES, SECOND, START_US, seeds, traffic};
+use crate::drive::{Plan, Shard, assert_same, end_of, sorted, steps};
+use crate::traffic::{Endpoints, at_one_tap};
+use crate::{DEFAULTS, HASH_KEY, MS, RULES, SECOND, START_US, seeds, traffic};
 
 /// Deltas with every kind of content.
 fn deltas() -> Vec<Vec<u8>> {
@@ -60,4 +61,61 @@ fn damaged_bytes_never_cause_a_panic() {
         }
     }
     assert!(refused > 0 && accepted > 0);
+}
+
+#[test]
+fn a_busy_connection_is_stored_whole_once_a_round_and_shards_take_turns() {
+    let mut packets = Vec::new();
+    for number in 0..100 {
+        let mut ends = Endpoints::new(number, number * 1_000_003);
+        packets.extend(ends.establish(START_US, MS));
+        packets.extend((1..40).map(|second| ends.data(START_US + second * SECOND)));
+    }
+    let sightings = at_one_tap(packets);
+    let mut whole_in_step = [0; 8];
+    for number in 0..16 {
+        let mut shard = Shard::with_rules(DEFAULTS);
+        let mut sizes = Vec::new();
+        for (step, sightings) in steps(&sightings, 2 * SECOND) {
+            shard.tracker.stagger_deltas(number);
+            shard.analyse(step.clone(), sightings);
+            shard.commit(step.end);
+            sizes.push(shard.deltas.back().unwrap().1.len());
+            shard.fail_over();
+        }
+        let whole: Vec<_> = (1..sizes.len()).filter(|&step| 4 * sizes[step] > 3 * sizes[0]).collect();
+        assert!(whole.len() >= 2 && whole.windows(2).all(|pair| pair[1] - pair[0] == 8), "{sizes:?}");
+        whole_in_step[whole[0] % 8] += 1;
+    }
+    assert!(whole_in_step.iter().all(|shards| (1..=3).contains(shards)), "{whole_in_step:?}");
+}
+
+/// A patch must not outlast the delta that holds its connection whole. Silences are of every length up to the idle
+/// timeout, which also falls.
+#[test]
+fn a_failover_loses_no_patched_connection() {
+    for seed in seeds(60) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut packets = Vec::new();
+        for number in 0..40 {
+            let (mut ends, mut now_us) =
+                (Endpoints::new(number, rng.random()), START_US + number as u64 * 300 * MS);
+            packets.extend(ends.establish(now_us, 0));
+            let pace_us = *[2, 8, 19].choose(rng).unwrap() * SECOND;
+            while now_us < START_US + 60 * SECOND {
+                now_us += rng.random_range(0..pace_us);
+                packets.push(ends.data(now_us));
+            }
+        }
+        let sightings = at_one_tap(packets);
+        let changes = vec![Period {
+            from_us: START_US + 2 * SECOND * rng.random_range(10..30),
+            idle_timeout_us: SECOND * rng.random_range(2..20),
+            resume_window_us: 0,
+        }];
+        let step_us = *[500 * MS, 2 * SECOND].choose(rng).unwrap();
+        let plan = Plan { rules: DEFAULTS, step_us, shards: 1, changes, ..Plan::random(rng) };
+        let run = |chances| sorted(Plan { chances, ..plan.clone() }.run(&sightings, &[], end_of(&sightings)));
+        assert_same(&run([plan.chances[0], 0.8, 0.5]), &run([0.0; 3]), &plan);
+    }
 }

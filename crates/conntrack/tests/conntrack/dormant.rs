@@ -1,11 +1,12 @@
 //! Silent connections are known again through failovers, and say so when a gap or an eviction leaves that open.
 
-use crosstap_packet::{Packet, Side};
+use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{Ending, PartialReason, PartialScope, Record};
+use rand::prelude::*;
 
-use crate::drive::Shard;
+use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{IDLE_US, MS, SECOND, START_US, WINDOW_US};
+use crate::{DEFAULTS, IDLE_US, MS, SECOND, START_US, WINDOW_US, seeds};
 
 fn syn_at(key_number: u32, time_us: u64) -> Packet {
     Endpoints::new(key_number, 7).syn(time_us)
@@ -18,11 +19,14 @@ fn silent(count: u32) -> (Shard, Vec<Endpoints>) {
     let starts_us = (START_US..).step_by(MS as usize);
     shard.feed(&at_one_tap(ends.iter_mut().zip(starts_us).flat_map(|(ends, us)| ends.establish(us, 0))));
     shard.commit(START_US + IDLE_US + SECOND);
-    assert_eq!([shard.records.drain(..).count() as u64, shard.tracker.stats().dormant], [count.into(); 2]);
+    assert_eq!(
+        [shard.records.drain(..).count() as u64, shard.tracker.stats().dormant],
+        [u64::from(count); 2]
+    );
     (shard, ends)
 }
 
-fn reasons(record: &Record) -> Vec<PartialReason> {
+pub fn reasons(record: &Record) -> Vec<PartialReason> {
     record.partial_reasons.iter().collect()
 }
 
@@ -82,7 +86,7 @@ fn a_gap_at_a_tap_that_saw_only_an_earlier_piece_touches_its_counts() {
 }
 
 #[test]
-fn a_gap_that_may_hide_an_earlier_piece_marks_only_what_is_picked_up_midway() {
+fn a_gap_that_may_hide_an_earlier_piece_is_named_only_by_what_is_picked_up_midway() {
     for (after_us, is_marked) in [(IDLE_US + WINDOW_US - 1, true), (2 * IDLE_US + WINDOW_US, false)] {
         let mut shard = Shard::new();
         shard.tracker.declare_gap(0, START_US - SECOND..START_US + 1);
@@ -91,7 +95,7 @@ fn a_gap_that_may_hide_an_earlier_piece_marks_only_what_is_picked_up_midway() {
         let now_us = START_US + after_us;
         shard.feed(&at_one_tap([Endpoints::new(1, 7).data(now_us), syn_at(2, now_us)]));
         for record in shard.finish(START_US + 60 * SECOND) {
-            assert_eq!(!record.partial_reasons.is_empty(), is_marked && record.roles_guessed);
+            assert_eq!(record.missing_taps[..] == [0], is_marked && record.roles_guessed);
         }
     }
 }
@@ -115,18 +119,12 @@ fn a_fin_that_an_old_gap_makes_pass_for_the_end_does_not_hide_what_follows() {
 }
 
 #[test]
-fn an_attempt_whose_retries_a_gap_hid_counts_once() {
-    // It tried at 0, 1, 3 and 7 s.
-    for (seen, hidden) in [([0, 3], 1), ([0, 7], 1)] {
-        let mut shard = Shard::new();
-        shard.tracker.declare_gap(0, START_US + hidden * SECOND..START_US + (seen[1] - 2) * SECOND + 1);
-        shard.feed(&at_one_tap(seen.map(|second| syn_at(1, START_US + second * SECOND))));
-        let records = shard.finish(START_US + 60 * SECOND);
-        assert_eq!(
-            (records[1].resumed_from_us, reasons(&records[1])),
-            (Some(START_US), vec![PartialReason::TapGap])
-        );
-    }
+fn a_connection_that_moved_on_unseen_begins_an_ambiguous_record() {
+    let (mut shard, mut ends) = silent(1);
+    let now_us = START_US + IDLE_US + SECOND;
+    let _unseen = [ends[0].data(now_us), ends[0].send(now_us, Side::High, Flags::ACK, 100)];
+    shard.feed(&at_one_tap([ends[0].data(now_us)]));
+    assert_eq!(reasons(&shard.finish(START_US + 60 * SECOND)[0]), [PartialReason::Ambiguous]);
 }
 
 #[test]
@@ -134,7 +132,7 @@ fn the_longest_silent_are_evicted_before_any_open_one_and_their_later_pieces_say
     let (mut shard, mut ends) = silent(600);
     let now_us = START_US + IDLE_US + SECOND;
     shard.feed(&at_one_tap((1000..1300).flat_map(|number| Endpoints::new(number, 7).establish(now_us, 0))));
-    shard.set_budget(shard.tracker.memory_bytes() - 50_000);
+    shard.set_budget(shard.tracker.memory_bytes() - 45_000);
     shard.commit(now_us + 200 * MS);
     let evicted = shard.tracker.stats().evicted_dormant;
     assert!((300..600).contains(&evicted) && shard.records.is_empty(), "{evicted}");
@@ -198,4 +196,52 @@ fn an_evicted_attempts_late_retry_says_so_and_new_connections_do_not() {
     let resumed = records.iter().filter(|record| record.resumed_from_us.is_some()).count();
     assert!(evicted > 500 && marked(false) >= evicted as usize && resumed == 4000 - evicted as usize);
     assert!(marked(true) < 20, "{}", marked(true));
+}
+
+/// Every segment that opens a record on a key is compared with all that the key holds.
+#[test]
+fn a_key_keeps_its_newest_and_marks_what_may_be_an_older_ones() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut ends: Vec<_> = (0..200).map(|_| Endpoints::new(1, rng.random())).collect();
+    let mut shard = Shard::with_rules(DEFAULTS);
+    let starts_us = (START_US..).step_by(SECOND as usize);
+    shard.feed(&at_one_tap(ends.iter_mut().zip(starts_us).flat_map(|(ends, us)| ends.establish(us, 0))));
+    let now_us = START_US + 300 * SECOND;
+    shard.commit(now_us);
+    assert_eq!(shard.tracker.stats().dormant, 32);
+    assert!(shard.records.drain(..).all(|record| record.partial_reasons.is_empty()));
+
+    // Those that are kept leave first, so the mark cannot depend on the key being full.
+    for (number, second) in (169..200).zip((0..).step_by(10)).chain([(168, 330), (0, 350)]) {
+        shard.fail_over();
+        shard.feed(&at_one_tap(ends[number].close(now_us + second * SECOND)));
+    }
+    let records = sorted(shard.finish(START_US + 1000 * SECOND));
+    let (kept, dropped) = records.split_at(31);
+    for record in kept {
+        assert_eq!((record.resumed_from_us.is_some(), reasons(record)), (true, vec![]));
+    }
+    assert_eq!(dropped.iter().map(reasons).collect::<Vec<_>>(), [[PartialReason::Overflow]; 2]);
+}
+
+#[test]
+fn which_ones_a_full_key_keeps_depends_on_the_packets_alone() {
+    let mut marked = 0;
+    for seed in seeds(20) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut packets = Vec::new();
+        for _ in 0..rng.random_range(100..300) {
+            let mut ends = Endpoints::new(1, rng.random());
+            let start_us = START_US + MS * rng.random_range(0..20_000);
+            packets.extend(ends.establish(start_us, 0));
+            packets
+                .extend(rng.random_bool(0.3).then(|| ends.data(start_us + MS * rng.random_range(0..7_000))));
+        }
+        let sightings = at_one_tap(packets);
+        let plans = [(); 2].map(|()| Plan::random(rng));
+        let [one, other] = plans.each_ref().map(|plan| sorted(plan.run(&sightings, &[], end_of(&sightings))));
+        assert_same(&one, &other, (seed, &plans));
+        marked += one.iter().filter(|record| reasons(record) == [PartialReason::Overflow]).count();
+    }
+    assert!(marked > 100, "{marked}");
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crosstap_conntrack::{Output, Period, Rules, Schedule, Scratch, Tracker};
+use crosstap_conntrack::{Due, Output, Period, Rules, Schedule, Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
-use crosstap_record::{Booking, LinkBooking, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, Record};
 use crosstap_slice::{Encoder, Grid, Sharding};
 use rand::prelude::*;
 
@@ -19,12 +19,14 @@ pub struct Shard {
     pub deltas: VecDeque<(u64, Vec<u8>)>,
     pub records: Vec<Record>,
     pub sums: Sums,
+    /// How many bare connections have come in batches. `None` if it takes them as rows.
+    pub batched: Option<usize>,
     schedule: Schedule,
     budget_bytes: usize,
     scratch: Scratch,
 }
 
-struct Collect<'a>(&'a mut Vec<Record>, &'a mut Sums);
+struct Collect<'a>(&'a mut Vec<Record>, &'a mut Sums, &'a mut Option<usize>);
 
 impl Output for Collect<'_> {
     fn record(&mut self, record: &Record) {
@@ -37,6 +39,19 @@ impl Output for Collect<'_> {
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.1.book_links(booking);
+    }
+
+    fn takes_bare(&self) -> bool {
+        self.2.is_some()
+    }
+
+    fn bare(&mut self, rows: &[Bare]) {
+        *self.2.as_mut().unwrap() += rows.len();
+        for row in rows {
+            let record = row.record();
+            self.record(&record);
+            row.booking(&record).inspect(|booking| self.book(booking));
+        }
     }
 }
 
@@ -55,6 +70,7 @@ impl Shard {
             deltas: VecDeque::new(),
             records: Vec::new(),
             sums: Sums::default(),
+            batched: Some(0),
             budget_bytes: usize::MAX,
             scratch: Scratch::default(),
         }
@@ -78,7 +94,7 @@ impl Shard {
             &mut self.scratch,
             step,
             &slices,
-            &mut Collect(&mut self.records, &mut self.sums),
+            &mut Collect(&mut self.records, &mut self.sums, &mut self.batched),
         );
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
     }
@@ -92,8 +108,12 @@ impl Shard {
     }
 
     pub fn advance(&mut self, horizon_us: u64) {
-        self.tracker.advance(horizon_us, &mut Collect(&mut self.records, &mut self.sums));
+        self.tracker.advance(horizon_us, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
+    }
+
+    pub fn export_due(&mut self, due: Due, taps: &[TapId]) -> bool {
+        self.tracker.export_due(due, taps, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched))
     }
 
     pub fn commit(&mut self, horizon_us: u64) {
@@ -114,7 +134,7 @@ impl Shard {
     }
 
     pub fn finish(&mut self, end_us: u64) -> Vec<Record> {
-        self.tracker.finish(end_us, &mut Collect(&mut self.records, &mut self.sums));
+        self.tracker.finish(end_us, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
         std::mem::take(&mut self.records)
     }
 }
@@ -132,6 +152,7 @@ pub struct Plan {
     pub budget_bytes: usize,
     /// Later timeouts, each from a time between steps.
     pub changes: Vec<Period>,
+    pub takes_bare: bool,
     pub seed: u64,
 }
 
@@ -145,6 +166,7 @@ impl Plan {
             notice_us: *[0, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
             budget_bytes: usize::MAX,
             changes: Vec::new(),
+            takes_bare: true,
             seed: rng.random(),
         }
     }
@@ -174,6 +196,7 @@ impl Plan {
                 .collect();
             let mut shard = Shard::with_rules(schedule.clone());
             shard.set_budget(self.budget_bytes);
+            shard.batched = self.takes_bare.then_some(0);
             let mut undeclared = outages.to_vec();
             let mut declare = |shard: &mut Shard, before_us: u64| {
                 for (tap, outage) in
@@ -203,7 +226,13 @@ impl Plan {
             records.extend(shard.finish(end_us));
             sums.merge(&shard.sums);
         }
-        assert_eq!(sums.totals(), Sums::of(&records).totals(), "{self:?}");
+        let of_records = Sums::of(&records);
+        assert_eq!(sums.totals(), of_records.totals(), "{self:?}");
+        if outages.is_empty() && self.budget_bytes == usize::MAX {
+            // A handshake is followed for as long as it is pending.
+            let pending = |sums: &Sums| ["unanswered", "half_open"].map(|what| sums.sum(what, |_| true));
+            assert_eq!(pending(&sums), pending(&of_records), "{self:?}");
+        }
         (records, sums)
     }
 }

@@ -1,12 +1,14 @@
 //! Under a budget nothing is lost, and nothing is wrong without saying so.
 
+use std::collections::HashSet;
+
 use crosstap_packet::Packet;
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, end_of, sightings_in};
 use crate::traffic::{self, Endpoints, at_one_tap};
-use crate::{IDLE_US, MS, SECOND, START_US, model, seeds};
+use crate::{DEFAULTS, IDLE_US, MS, SECOND, START_US, model, seeds};
 
 fn is_evicted(record: &Record) -> bool {
     assert_eq!(record.ending == Ending::Evicted, record.partial_reasons.contains(PartialReason::Evicted));
@@ -31,6 +33,40 @@ fn every_packet_is_in_one_record_and_whole_records_are_right() {
         }
     }
     assert!(evicted > 1000 && whole > 1000, "{evicted} evicted, {whole} whole");
+}
+
+#[test]
+fn whole_records_are_right_also_with_default_timeouts_and_minutes_of_silence() {
+    let (mut marked, mut whole) = (0, 0);
+    // Each seed takes as long as a hundred of the others.
+    for seed in (0..seeds(100).end / 100).chain([3]) {
+        let sightings = traffic::generated(&format!(
+            "carrier,seed={seed},taps=4,start={},duration=400s,pps=300,packets=20,data=40%,established=60,loss=8%,\
+             pair-loss=10%,reorder=3%,reuse=30%,clock-skew=20ms,silent=3,silence=120s",
+            START_US / SECOND
+        ));
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let roomy = Plan {
+            rules: DEFAULTS,
+            step_us: 250 * MS,
+            shards: 1,
+            chances: [0.5, 0.2, 0.1],
+            ..Plan::random(rng)
+        };
+        let cramped = Plan { budget_bytes: rng.random_range(100_000..400_000), ..roomy.clone() };
+        let [complete, records] = [roomy, cramped].map(|plan| plan.run(&sightings, &[], end_of(&sightings)));
+        let complete: HashSet<_> = complete.into_iter().collect();
+        for record in records {
+            marked += usize::from(record.partial_reasons.contains(PartialReason::AfterEviction));
+            whole += usize::from(record.partial_reasons.is_empty());
+            assert!(
+                !record.partial_reasons.is_empty() || complete.contains(&record),
+                "seed {seed}: {record:?}"
+            );
+        }
+    }
+    println!("{marked} marked, {whole} whole");
+    assert!(marked > 100 && whole > 1000, "{marked} marked, {whole} whole");
 }
 
 #[test]
@@ -102,16 +138,14 @@ fn a_burst_with_a_quarter_of_its_memory_spares_real_connections() {
     let sightings = at_one_tap(burst());
     let (rising, falling) = sightings
         .split_at(sightings.partition_point(|(_, packet)| packet.segment.time_us < START_US + 3 * SECOND));
-    let mut unlimited = Shard::new();
-    let empty_bytes = unlimited.tracker.memory_bytes();
-    unlimited.feed(rising);
-
     let mut shard = Shard::new();
-    shard.set_budget(unlimited.tracker.memory_bytes() / 4);
+    let empty_bytes = shard.tracker.memory_bytes();
+    // The first three seconds take over 4 MB as entries of the tables.
+    shard.set_budget(1_000_000);
     shard.feed(rising);
     shard.fail_over();
     shard.feed(falling);
-    shard.commit(START_US + 150 * SECOND);
+    shard.commit(START_US + 300 * SECOND);
     assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
 
     assert_eq!(sightings_in(&shard.records), sightings.len());

@@ -4,25 +4,29 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::FlowKey;
 use crosstap_record::{Ending, Record};
-use crosstap_tcp::{Pieces, Siblings};
+use crosstap_tcp::{Pieces, Rules, Siblings};
 
+use crate::RULES;
 use crate::drive::sorted;
 use crate::traffic::Sighting;
-use crate::{IDLE_US, RULES};
 
 pub fn records(sightings: &[Sighting], end_us: u64) -> Vec<Record> {
+    records_under(RULES, sightings, end_us)
+}
+
+pub fn records_under(rules: Rules, sightings: &[Sighting], end_us: u64) -> Vec<Record> {
     let mut by_key: BTreeMap<FlowKey, Pieces> = BTreeMap::new();
     for &(tap, packet) in sightings {
         by_key.entry(packet.key).or_insert_with(|| Pieces::new(packet.key)).place(
             tap,
             &packet.segment,
-            &RULES,
+            &rules,
         );
     }
     let mut records = Vec::new();
     for pieces in by_key.values() {
-        for mut record in pieces.records(&RULES) {
-            if record.ending == Ending::Idle && record.last_seen_us + IDLE_US > end_us {
+        for mut record in pieces.records(&rules) {
+            if record.ending == Ending::Idle && record.last_seen_us + rules.idle_timeout_us > end_us {
                 record.ending = Ending::EndOfFeed;
             }
             records.push(record);

@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
+use crosstap_conntrack::Rules;
 use crosstap_packet::TapId;
 use crosstap_record::{Handshake, PartialReason, Record};
+use crosstap_verify::is_in_reference;
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{self, Endpoints, TAPS, at_one_tap};
-use crate::{IDLE_US, MS, SECOND, START_US, WINDOW_US, model, seeds};
+use crate::{IDLE_US, MS, RULES, SECOND, START_US, model, seeds};
 
 pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
     (0..rng.random_range(1..5))
@@ -19,8 +21,14 @@ pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
         .collect()
 }
 
-fn taps_missing_around(record: &Record, outages: &[(TapId, Range<u64>)], end_us: u64) -> Vec<TapId> {
-    let picked_up_us = if record.handshake == Handshake::Midstream { IDLE_US + WINDOW_US - 1 } else { 0 };
+fn taps_missing_around(
+    record: &Record,
+    rules: Rules,
+    outages: &[(TapId, Range<u64>)],
+    end_us: u64,
+) -> Vec<TapId> {
+    let may_be_a_piece = record.handshake == Handshake::Midstream && rules.resume_window_us > 0;
+    let picked_up_us = if may_be_a_piece { IDLE_US + rules.resume_window_us - 1 } else { 0 };
     let since_us = record.resumed_from_us.unwrap_or(record.first_seen_us - picked_up_us);
     let overlaps = |outage: &Range<u64>| {
         outage.end - 1 + IDLE_US > since_us && outage.start < end_us.min(record.last_seen_us + IDLE_US)
@@ -30,22 +38,32 @@ fn taps_missing_around(record: &Record, outages: &[(TapId, Range<u64>)], end_us:
 
 #[test]
 fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
+    compare_with_nothing_missing(RULES);
+}
+
+/// With no pieces, nothing but a record's own time exposes it.
+#[test]
+fn most_records_whose_own_time_is_clear_are_whole_if_none_resumes() {
+    compare_with_nothing_missing(Rules { resume_window_us: 0, ..RULES });
+}
+
+fn compare_with_nothing_missing(rules: Rules) {
     let (mut clear, mut whole) = (0, 0);
-    for seed in seeds(150) {
+    for seed in seeds(150).chain([1081]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut sightings = traffic::random(&mut rng, 150);
         let end_us = end_of(&sightings);
-        let complete = model::records(&sightings, end_us);
+        let complete = model::records_under(rules, &sightings, end_us);
         let outages = random_outages(&mut rng);
         sightings.retain(|(tap, packet)| {
             !outages.iter().any(|outage| outage.0 == *tap && outage.1.contains(&packet.segment.time_us))
         });
 
-        let plans = [(); 2].map(|()| Plan::random(&mut rng));
+        let plans = [(); 2].map(|()| Plan { rules, ..Plan::random(&mut rng) });
         let [records, again] = plans.each_ref().map(|plan| sorted(plan.run(&sightings, &outages, end_us)));
         assert_same(&again, &records, (seed, &plans));
         for record in &records {
-            let direct = taps_missing_around(record, &outages, end_us);
+            let direct = taps_missing_around(record, rules, &outages, end_us);
             assert!(direct.iter().all(|tap| record.missing_taps.contains(tap)), "seed {seed}: {record:?}");
             assert!(record.missing_taps.is_sorted_by(|a, b| a < b));
             assert_eq!(
@@ -54,7 +72,11 @@ fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
             );
             clear += usize::from(direct.is_empty());
             if record.missing_taps.is_empty() {
-                assert!(complete.contains(record), "seed {seed}: {record:?}");
+                let of_key = complete.iter().filter(|other| {
+                    [other.client, other.server].contains(&record.client)
+                        && [other.client, other.server].contains(&record.server)
+                });
+                assert!(is_in_reference(record, &of_key.collect::<Vec<_>>()), "seed {seed}: {record:?}");
                 whole += 1;
             }
         }
@@ -77,7 +99,7 @@ fn an_outage_counts_from_one_timeout_before_the_first_packet_to_one_after_the_la
         shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(first_us, MS)));
         let record = &shard.finish(START_US + 60 * SECOND)[0];
         assert_eq!(record.missing_taps[..] == [9], is_partial);
-        assert_eq!(record.partial_reasons.is_empty(), !is_partial);
+        assert_eq!(record.partial_reasons.contains(PartialReason::TapGap), is_partial);
     }
 }
 
@@ -115,7 +137,12 @@ fn a_key_that_is_never_silent_gives_whole_records_again_after_an_outage() {
         ));
     }
     for record in shard.finish(START_US + 60 * SECOND) {
-        assert_eq!(record.partial_reasons.is_empty(), record.first_seen_us >= outage.end + IDLE_US);
+        assert_eq!(record.missing_taps.is_empty(), record.first_seen_us >= outage.end + IDLE_US);
+        let back_off_us = 2 * (IDLE_US + RULES.resume_window_us);
+        assert_eq!(
+            record.partial_reasons.is_empty(),
+            record.first_seen_us >= outage.end + IDLE_US + back_off_us
+        );
     }
 }
 

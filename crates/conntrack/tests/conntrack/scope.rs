@@ -12,7 +12,7 @@ use crate::{model, seeds, traffic};
 #[test]
 fn it_equals_the_record_of_a_run_with_nothing_missing_or_of_one_without_the_missing_taps() {
     let mut checked = 0;
-    for seed in seeds(150) {
+    for seed in seeds(150).chain([1039]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let all = traffic::random(&mut rng, 150);
         let end_us = end_of(&all);

@@ -5,7 +5,7 @@ use crosstap_record::{Ending, PartialReason, Record};
 
 use crate::drive::{Shard, sorted};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{MS, SECOND, START_US};
+use crate::{IDLE_US, MS, SECOND, START_US};
 
 /// An old connection lives through an outage of tap 3. Long after, `later` sends packets on its key.
 /// Returns the record of the connection that they open.
@@ -30,15 +30,27 @@ fn beside_a_tainted_one(
 }
 
 #[test]
-fn a_clean_start_beside_a_silent_connection_is_whole() {
+fn a_clean_start_beside_a_silent_connection_takes_none_of_its_taint() {
     let record = beside_a_tainted_one(true, |_, new, now_us| new.establish(now_us, MS).to_vec());
-    assert!(record.partial_reasons.is_empty());
+    assert!(record.partial_reasons.iter().eq([PartialReason::AfterGap]));
 }
 
 #[test]
 fn a_syn_may_be_a_straggler_of_a_connection_whose_start_was_missed() {
     let record = beside_a_tainted_one(false, |_, new, now_us| new.establish(now_us, MS).to_vec());
     assert_eq!(record.missing_taps[..], [3]);
+}
+
+#[test]
+fn a_connection_that_a_gap_may_have_cut_from_its_earlier_piece_taints_the_next() {
+    let picked_up_us = START_US + SECOND + IDLE_US + SECOND;
+    let mut packets = vec![Endpoints::new(1, 7).data(picked_up_us)];
+    packets.extend(Endpoints::new(1, 0x7000_0000).establish(picked_up_us + 100 * MS, MS));
+    let mut shard = Shard::new();
+    shard.tracker.declare_gap(3, START_US..START_US + SECOND);
+    shard.feed(&at_one_tap(packets));
+    let records = shard.finish(START_US + 60 * SECOND);
+    assert_eq!(records.iter().map(|record| &record.missing_taps[..]).collect::<Vec<_>>(), [[3]; 2]);
 }
 
 #[test]

@@ -7,10 +7,17 @@ use crosstap_record::{Booking, LinkBooking, Opening, Outcome, PartialScope, Reco
 
 use crate::{SECOND, START_US};
 
-/// Keyed by everything that decides a booking's rows, and by what is summed. Zeros are left out. The second field is
-/// the loss on all links that reports do not leave out.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Sums(BTreeMap<(Row, &'static str), i64>, i64);
+pub struct Sums {
+    /// Keyed by everything that decides a booking's rows, and by what is summed. Zeros are left out.
+    sums: BTreeMap<(Row, &'static str), i64>,
+    /// Over all links, of what reports do not leave out.
+    lost_on_links: i64,
+    /// Also of what they leave out.
+    packets_on_links: u64,
+    /// By minute.
+    rtt_extremes_us: BTreeMap<u64, (u32, u32)>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Row {
@@ -56,7 +63,7 @@ impl Sums {
             scope: booking.scope,
             server_port: booking.server.port(),
         };
-        for (opening, sign) in [(booking.counted, 1), (booking.retracted, -1)] {
+        for (opening, sign) in [(booking.counted, 1), (booking.replaced, -1)] {
             let Some(opening) = opening else { continue };
             for what in ["connections", opening.handshake.as_str(), opening.path.as_str()] {
                 self.add(&row, what, sign);
@@ -66,53 +73,93 @@ impl Sums {
         }
         for traffic in &booking.traffic {
             Traffic::COLUMNS.iter().zip(traffic.counts).for_each(|(what, count)| self.add(&row, what, count));
+            self.add(&row, "merged_segments", traffic.merged_segments);
+        }
+        if let Some((min_us, max_us)) = booking.rtt.extremes_us {
+            self.note_extremes(row.minute, (min_us, max_us));
         }
         self.add(&row, "rtt_terms", booking.rtt.count);
         self.add(&row, "rtt_sum_us", booking.rtt.sum_us);
     }
 
     pub fn book_links(&mut self, booking: &LinkBooking) {
-        if booking.scope != Some(PartialScope::OwnTaps) {
-            self.1 += booking.passages.iter().flatten().map(|passage| i64::from(passage.lost)).sum::<i64>();
-        }
+        self.packets_on_links +=
+            booking.passages.iter().flatten().map(|passage| passage.packets).sum::<u64>();
+        let counted = (booking.passages.iter().flatten())
+            .filter(|passage| booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall());
+        self.lost_on_links += counted.map(|passage| i64::from(passage.lost)).sum::<i64>();
     }
 
     pub fn lost_on_links(&self) -> i64 {
-        self.1
+        self.lost_on_links
+    }
+
+    pub fn packets_on_links(&self) -> u64 {
+        self.packets_on_links
     }
 
     fn add(&mut self, row: &Row, what: &'static str, term: i64) {
         if term != 0 {
             let key = (row.clone(), what);
-            let sum = self.0.remove(&key).unwrap_or(0) + term;
-            self.0.extend((sum != 0).then_some((key, sum)));
+            let sum = self.sums.remove(&key).unwrap_or(0) + term;
+            self.sums.extend((sum != 0).then_some((key, sum)));
         }
     }
 
     pub fn merge(&mut self, other: &Sums) {
-        other.0.iter().for_each(|((row, what), &sum)| self.add(row, what, sum));
-        self.1 += other.1;
+        other.sums.iter().for_each(|((row, what), &sum)| self.add(row, what, sum));
+        self.lost_on_links += other.lost_on_links;
+        self.packets_on_links += other.packets_on_links;
+        other
+            .rtt_extremes_us
+            .iter()
+            .for_each(|(&minute, &extremes_us)| self.note_extremes(minute, extremes_us));
+    }
+
+    fn note_extremes(&mut self, minute: u64, (min_us, max_us): (u32, u32)) {
+        let own = self.rtt_extremes_us.entry(minute).or_insert((min_us, max_us));
+        *own = (own.0.min(min_us), own.1.max(max_us));
+    }
+
+    pub fn rtt_extremes_us(&self) -> Vec<(u32, u32)> {
+        self.rtt_extremes_us.values().copied().collect()
     }
 
     pub fn sum(&self, what: &str, is_wanted: impl Fn(&Row) -> bool) -> i64 {
-        self.0.iter().filter(|((row, own), _)| *own == what && is_wanted(row)).map(|(_, sum)| sum).sum()
+        self.sums.iter().filter(|((row, own), _)| *own == what && is_wanted(row)).map(|(_, sum)| sum).sum()
     }
 
     pub fn by_minute<const MINUTES: usize>(&self, what: &str) -> [i64; MINUTES] {
         std::array::from_fn(|minute| self.sum(what, |row| row.minute == minute as u64))
     }
 
-    /// Over all rows, of all that is a sum of records' columns however the records are divided into periods.
+    /// Over all rows, of all that is a sum of records' columns however the records are divided into periods. A
+    /// connection's handshake and path can change after it has been counted.
     pub fn totals(&self) -> BTreeMap<&'static str, i64> {
         let mut totals = BTreeMap::new();
-        self.0.iter().for_each(|((_, what), sum)| *totals.entry(*what).or_default() += sum);
-        totals.retain(|what, sum| *sum != 0 && !what.starts_with("rtt_"));
+        self.sums.iter().for_each(|((_, what), sum)| *totals.entry(*what).or_default() += sum);
+        totals.retain(|what, sum| *sum != 0 && (*what == "connections" || Traffic::COLUMNS.contains(what)));
         totals
+    }
+
+    /// What is counted once for each connection.
+    pub fn counts(&self) -> Sums {
+        let of_periods = ["rtt_terms", "rtt_sum_us", "merged_segments"];
+        let mut sums = self.sums.clone();
+        sums.retain(|(_, what), _| !Traffic::COLUMNS.contains(what) && !of_periods.contains(what));
+        Sums { sums, ..Sums::default() }
+    }
+
+    /// The rows in which more connections of some kind were taken back than counted.
+    pub fn negative_counts(&self) -> Vec<(Row, &'static str)> {
+        self.counts().sums.into_iter().filter(|(_, sum)| *sum < 0).map(|(key, _)| key).collect()
     }
 
     #[track_caller]
     pub fn assert_same(&self, other: &Sums, context: impl std::fmt::Debug) {
-        let differs = self.0.keys().chain(other.0.keys()).find(|key| self.0.get(key) != other.0.get(key));
-        assert_eq!(differs.map(|key| (key, self.0.get(key), other.0.get(key))), None, "{context:?}");
+        let differs =
+            self.sums.keys().chain(other.sums.keys()).find(|key| self.sums.get(key) != other.sums.get(key));
+        assert_eq!(differs.map(|key| (key, self.sums.get(key), other.sums.get(key))), None, "{context:?}");
+        assert_eq!(self.rtt_extremes_us, other.rtt_extremes_us, "{context:?}");
     }
 }

@@ -87,12 +87,10 @@ pub fn generated(profile: &str) -> Vec<Sighting> {
     let traffic = crosstap_traffic::Traffic::new(&profile);
     let (mut sightings, mut block) = (Vec::new(), crosstap_traffic::Block::default());
     for tap in 0..profile.taps() {
-        let (mut source, mut intake) = (traffic.tap(tap), crosstap_slice::Intake::default());
+        let (mut source, mut parser) = (traffic.tap(tap), crosstap_packet::Parser::default());
         while source.fill(&mut block) {
             for frame in block.frames() {
-                let mut packet = Packet::default();
-                assert!(intake.admit(&frame, false, &mut packet));
-                sightings.push((tap as TapId, packet));
+                sightings.push((tap as TapId, parser.parse(&frame).unwrap()));
             }
         }
     }

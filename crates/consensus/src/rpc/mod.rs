@@ -20,7 +20,7 @@ use crate::types::{ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
-struct Envelope<R> {
+pub struct Envelope<R> {
     cluster: Option<ClusterId>,
     request: R,
 }
@@ -48,3 +48,6 @@ pub enum Response {
 
 /// What goes back on the link: a response, or why there is none.
 type Answer = Result<Response, String>;
+
+/// All that replicas send each other, apart from the commands and states inside.
+pub type RaftMessages = (Envelope<Request>, Answer);

@@ -4,11 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
+use crosstap_export::{Exporter, Labels, PrefixGroups};
 use crosstap_record::{Direction, Handshake, PartialReason, Path as Route, Record};
 use crosstap_report::parse_time;
-use crosstap_sink::Sink;
-use crosstap_testkit::find_program;
+use crosstap_testkit::{PushWhole, find_program};
 use serde_json::json;
 
 use crate::server::{MARKUP_TAP, Server};
@@ -20,7 +19,7 @@ async fn render(chromium: &Path, server: &Server, link: &str) -> String {
     command.args(["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking"]);
     command.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=10000"]);
     command.arg(format!("--user-data-dir={}", profile.path().display())).arg("--dump-dom");
-    command.arg(format!("{}{link}", server.url)).kill_on_drop(true);
+    command.arg(format!("{}{link}", server.url)).env("TZ", "Asia/Tokyo").kill_on_drop(true);
     let output = tokio::time::timeout(Duration::from_secs(120), command.output()).await.unwrap().unwrap();
     let document = String::from_utf8(output.stdout).unwrap();
     assert!(document.contains("<section>") && !document.contains("cannot be shown"), "{link}: {document}");
@@ -86,14 +85,107 @@ async fn damaged_files_are_named_above_the_rest_of_the_view() {
     }
 }
 
+/// The address in the first link that contains `text`.
+fn link_with(document: &str, text: &str) -> String {
+    let links = document.split("href=\"").map(|rest| rest.split('"').next().unwrap().replace("&amp;", "&"));
+    links.into_iter().find(|link| link.contains(text)).expect(text)
+}
+
+#[tokio::test]
+async fn links_lead_to_whole_connections_that_did_what_was_counted() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    let at = |time| parse_time(&format!("2027-01-15 {time}")).unwrap();
+    let piece = |port, first, last, retransmissions| Record {
+        client: ([10, 0, 0, 1], port).into(),
+        first_seen_us: at(first),
+        last_seen_us: at(last),
+        handshake: Handshake::Complete,
+        path: Route::OneWay,
+        partial_reasons: Default::default(),
+        missing_taps: Default::default(),
+        rtt_taps: None,
+        c2s: Direction {
+            packets: 50,
+            bytes: 1000,
+            retransmissions,
+            taps: [0][..].into(),
+            ..Direction::default()
+        },
+        s2c: Direction::default(),
+        ..server.records[0].clone()
+    };
+    let later = |first, last, retransmissions| Record {
+        handshake: Handshake::Midstream,
+        resumed_from_us: Some(at("10:00")),
+        ..piece(1001, first, last, retransmissions)
+    };
+    let in_gap_of = |tap, port| {
+        let mut record =
+            Record { missing_taps: [tap][..].into(), ..piece(port, "10:02", "10:02:10", Some(0)) };
+        record.partial_reasons.insert(PartialReason::TapGap);
+        record
+    };
+    let records = [
+        piece(1001, "10:00", "10:00:10", Some(1)),
+        later("10:01", "10:05", Some(2)),
+        later("10:06", "10:06:10", Some(4)),
+        Record { handshake: Handshake::Unanswered, ..piece(1002, "10:02", "10:02:10", Some(3)) },
+        piece(1003, "10:03", "10:04", Some(1)),
+        in_gap_of(0, 1004),
+        in_gap_of(1, 1005),
+    ];
+    let taps = vec![("east".to_owned(), String::new()), ("west".to_owned(), String::new())];
+    let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
+    records.iter().for_each(|record| exporter.push_whole(record));
+    server.publish("n2", exporter).await;
+
+    let ports = |page: &str| {
+        Vec::from_iter((1001..=1005).filter(|port| page.contains(&format!(">10.0.0.1:{port}<"))))
+    };
+    let all = render(&chromium, &server, "?view=connections&range=15m").await;
+    assert!(all.contains("<h2>5 connections</h2>"), "{all}");
+    let overview = render(&chromium, &server, "?range=15m").await;
+    let lossy = render(&chromium, &server, &link_with(&overview, "from=2027-01-15T10%3A02Z")).await;
+    assert_eq!(ports(&lossy), [1001]);
+    assert!(lossy.contains(">3 kB<") && lossy.contains(">7 / –<"), "{lossy}");
+    let caveat = "only before or after the range";
+    assert!(lossy.contains(caveat) && !all.contains(caveat), "{lossy}");
+    assert_eq!(ports(&render(&chromium, &server, &link_with(&overview, "partial")).await), [1004]);
+}
+
+#[tokio::test]
+async fn times_mean_what_they_do_on_the_command_line() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    for (link, period) in [
+        ("?from=2027-01-15+08:01&to=2027-01-15+08:02:30", "2027-01-15 08:01 to 08:03 UTC"),
+        ("?range=7d&to=2027-01-15T10:00%2B01:00", "2027-01-08 09:00 to 2027-01-15 09:00 UTC"),
+        ("?range=7d", "2027-01-08 08:05 to 2027-01-15 08:05 UTC"),
+    ] {
+        let page = render(&chromium, &server, link).await;
+        assert!(page.contains(&format!(">{period}<")), "{link}: {page}");
+    }
+    for (parameters, problem) in [
+        ("from=2026-02-30", "not a time"),
+        ("range=soon", "--range"),
+        ("from=2027-01-16", "must begin before"),
+    ] {
+        let (status, answer) = server.get(&format!("/api/sink?{parameters}"), "Host: localhost").await;
+        assert!(status == 400 && answer.contains(problem), "{answer}");
+    }
+}
+
 #[tokio::test]
 async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
     let Some(chromium) = find_program("chromium") else { return };
     let server = Server::start(None, None).await;
     let taps = vec![("east".to_owned(), String::new()), ("west".to_owned(), String::new())];
-    let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
+    let labels = Arc::new(Labels::new(taps, PrefixGroups::default()));
+    let mut exporter = Exporter::new(labels.clone());
     let time_us = parse_time("2027-01-15 10:00:20").unwrap();
     let mut record = Record {
+        first_seen_us: time_us,
         last_seen_us: time_us,
         handshake: Handshake::Inferred,
         path: Route::OneWay,
@@ -109,12 +201,9 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
         ..server.records[0].clone()
     };
     record.partial_reasons.insert(PartialReason::TapGap);
-    exporter.push(&record);
+    exporter.push_whole(&record);
     exporter.note_gap(1, time_us..time_us + 10_000_000);
-    let sink = Sink::open(server.dir.path().to_str().unwrap()).unwrap();
-    for file in seal("n2", vec![exporter.cut()]) {
-        sink.put(&file.path, file.bytes).await.unwrap();
-    }
+    server.publish("n2", exporter).await;
 
     let overview = render(&chromium, &server, "?range=15m").await;
     for truth in [
@@ -128,4 +217,12 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
     }
     assert!(render(&chromium, &server, "?view=connections&range=15m").await.contains("maybe one_way"));
     assert!(render(&chromium, &server, "?view=health&range=15m").await.contains(">2027-01-15 10:00:30<"));
+
+    // A tap that stays down is listed, however many gaps have begun since.
+    let mut exporter = Exporter::new(labels);
+    exporter.note_gap(1, time_us..time_us + 40_000_000);
+    (1..=12).map(|n| time_us + n * 2_000_000).for_each(|from_us| exporter.note_gap(0, from_us..from_us + 1));
+    server.publish("n3", exporter).await;
+    let health = render(&chromium, &server, "?view=health&range=15m").await;
+    assert!(health.contains(">not back by 2027-01-15 10:01:00<"), "{health}");
 }

@@ -6,7 +6,7 @@ use crosstap_console::{Console, Options, StatusSource};
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_sink::Sink;
-use crosstap_testkit::RecordMaker;
+use crosstap_testkit::{PushWhole, RecordMaker};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -26,19 +26,25 @@ impl Server {
         let mut taps = maker.tap_names_and_sites();
         taps[0].0 = MARKUP_TAP.to_owned();
         let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
-        let records: Vec<Record> = maker.take(4000).inspect(|record| exporter.push(record)).collect();
+        let records: Vec<Record> = maker.take(4000).inspect(|record| exporter.push_whole(record)).collect();
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-        for file in seal("n1", vec![exporter.cut()]) {
-            sink.put(&file.path, file.bytes).await.unwrap();
-        }
         let listen = "127.0.0.1:0".parse().unwrap();
         let console = Console::bind(Options { sink, listen, password: password.map(String::from), status })
             .await
             .unwrap();
         let url = console.url().to_owned();
         tokio::spawn(console.serve());
-        Server { url, records, dir }
+        let server = Server { url, records, dir };
+        server.publish("n1", exporter).await;
+        server
+    }
+
+    pub async fn publish(&self, name: &str, mut exporter: Exporter) {
+        let sink = Sink::open(self.dir.path().to_str().unwrap()).unwrap();
+        for file in seal(name, vec![exporter.cut()]) {
+            sink.put(&file.path, file.bytes).await.unwrap();
+        }
     }
 
     /// The answer's status code, and the whole answer.

@@ -1,25 +1,51 @@
-//! Addresses as text: the same as `Display` gives, several times faster.
+//! A page of addresses, as the text that `Display` gives, in DELTA_BYTE_ARRAY and zstd.
+//!
+//! That encoding leaves out what a value shares with the one before. Here it is the leading octets or groups that a
+//! whole block has in common, so the lengths of those prefixes cost next to nothing.
 
+use std::hint::select_unpredictable as select;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::LazyLock;
 
-use super::bits::append_first;
+use fearless_simd::{Level, dispatch};
 
-/// Each octet's digits and a dot, and their length.
-static OCTETS: [([u8; 4], u8); 256] = {
-    let mut table = [([0; 4], 0); 256];
-    let mut index = 0;
-    while index < 256 {
-        let octet = index as u8;
-        let (hundreds, tens, ones) = (b'0' + octet / 100, b'0' + octet / 10 % 10, b'0' + octet % 10);
-        table[index] = match octet {
-            0..10 => ([ones, b'.', 0, 0], 2),
-            10..100 => ([tens, ones, b'.', 0], 3),
-            _ => ([hundreds, tens, ones, b'.'], 4),
-        };
-        index += 1;
+use super::bits;
+use super::huffman::{BLOCK_CHARACTERS, Blocks, Code, Piece, Stream};
+
+static V4_CODE: Code = Code::new([b"", b".", b"12", b"03456789", b""]);
+static ANY_CODE: Code = Code::new([b"", b"", b":", b"0123456789a", b"bcdef."]);
+/// Fewer IPv4 addresses in a row than this do not pay for a change of code.
+const WORTH_A_CODE: usize = 64;
+const V4_BLOCK: usize = BLOCK_CHARACTERS / "255.255.255.255".len();
+const V6_BLOCK: usize = BLOCK_CHARACTERS / "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff".len();
+
+/// By value: an octet with its dot, and the last one without.
+type Octets = [[Piece; 256]; 2];
+
+struct Pieces {
+    v4_octets: Octets,
+    /// The rest are in the code for any address.
+    octets: Octets,
+    /// A group's high byte, without leading zeros.
+    high: [Piece; 256],
+    /// Its low byte and the colon: after a high byte, and alone.
+    low: [[Piece; 256]; 2],
+    colon: Piece,
+    mapped: Piece,
+}
+
+static PIECES: LazyLock<Pieces> = LazyLock::new(|| {
+    let each = |code: &Code, text: fn(usize) -> String| std::array::from_fn(|byte| code.piece(&text(byte)));
+    let octets = |code| [each(code, |octet| format!("{octet}.")), each(code, |octet| format!("{octet}"))];
+    Pieces {
+        v4_octets: octets(&V4_CODE),
+        octets: octets(&ANY_CODE),
+        high: each(&ANY_CODE, |byte| if byte == 0 { String::new() } else { format!("{byte:x}") }),
+        low: [each(&ANY_CODE, |byte| format!("{byte:02x}:")), each(&ANY_CODE, |byte| format!("{byte:x}:"))],
+        colon: ANY_CODE.piece(":"),
+        mapped: ANY_CODE.piece("::ffff:"),
     }
-    table
-};
+});
 
 /// For each set of zero groups, where the run that `::` replaces starts and ends (RFC 5952, 4.2).
 static ELIDED: [(u8, u8); 256] = {
@@ -39,68 +65,154 @@ static ELIDED: [(u8, u8); 256] = {
     table
 };
 
+/// The compressed page of at least one address, and its size before compression.
+pub fn page(addresses: &[IpAddr]) -> (Vec<u8>, usize) {
+    let (mut prefixes, mut suffixes) = (vec![0; addresses.len()], vec![0; addresses.len()]);
+    // The oldest x86-64 is slow to shift by a variable.
+    let blocks = dispatch!(Level::new(), _ => code(addresses, &mut prefixes, &mut suffixes));
+    let mut head = Vec::with_capacity(2 * addresses.len());
+    bits::with_length(&mut head, |out| bits::run(out, 1, addresses.len(), 1));
+    bits::deltas(&mut head, &prefixes);
+    bits::deltas(&mut head, &suffixes);
+    blocks.frame(&head)
+}
+
+/// Also gives the lengths of each address's two parts.
 #[inline(always)]
-pub fn append_address(out: &mut Vec<u8>, address: IpAddr) {
+fn code(addresses: &[IpAddr], prefixes: &mut [i64], suffixes: &mut [i64]) -> Blocks {
+    let (pieces, mut blocks, mut at) = (&*PIECES, Blocks::with_capacity(12 * addresses.len()), 0);
+    for run in addresses.chunk_by(|a, b| a.is_ipv4() == b.is_ipv4()) {
+        let is_v4 = run[0].is_ipv4();
+        let has_own_code = is_v4 && (run.len() >= WORTH_A_CODE || run.len() == addresses.len());
+        let (code, octets) =
+            if has_own_code { (&V4_CODE, &pieces.v4_octets) } else { (&ANY_CODE, &pieces.octets) };
+        let mut previous = None;
+        for block in run.chunks(if is_v4 { V4_BLOCK } else { V6_BLOCK }) {
+            let (first, (prefixes, suffixes)) =
+                (number(&block[0]), (&mut prefixes[at..][..block.len()], &mut suffixes[at..][..block.len()]));
+            let differences =
+                block.iter().fold(0, |differences, address| differences | number(address) ^ first);
+            let (shared, length) = common_prefix(first, differences, is_v4, pieces);
+            let first_shares = previous.map_or((0, 0), |previous: u128| {
+                common_prefix(first, differences | previous ^ first, is_v4, pieces)
+            });
+            prefixes.fill(length);
+            prefixes[0] = first_shares.1;
+            blocks.add(
+                code,
+                #[inline(always)]
+                |stream| {
+                    for (row, (address, suffix)) in block.iter().zip(&mut *suffixes).enumerate().rev() {
+                        let skipped = if row == 0 { first_shares.0 } else { shared };
+                        *suffix = i64::from(match *address {
+                            IpAddr::V4(address) => prepend_v4(stream, address, skipped, octets),
+                            IpAddr::V6(address) => prepend_v6(stream, address, skipped, pieces),
+                        });
+                    }
+                    suffixes.iter().sum::<i64>() as usize
+                },
+            );
+            (previous, at) = (block.last().map(number), at + block.len());
+        }
+    }
+    blocks
+}
+
+/// An address of either version, from the highest bit down.
+#[inline(always)]
+fn number(address: &IpAddr) -> u128 {
     match address {
-        IpAddr::V4(address) => append_v4(out, address),
-        IpAddr::V6(address) => append_v6(out, address.to_bits()),
+        IpAddr::V4(address) => u128::from(address.to_bits()) << 96,
+        IpAddr::V6(address) => address.to_bits(),
     }
 }
 
-fn append_v4(out: &mut Vec<u8>, address: Ipv4Addr) {
-    for octet in address.octets() {
-        let (text, length) = OCTETS[usize::from(octet)];
-        append_first(out, text, length.into());
+/// How many leading octets or groups of `address` have no `differences`, and the length of their text. It stops
+/// before the last, and before a group that may be elided.
+#[inline(always)]
+fn common_prefix(address: u128, differences: u128, is_v4: bool, pieces: &Pieces) -> (usize, i64) {
+    let (equal_bits, mut prefix) = (differences.leading_zeros() as usize, (0, 0));
+    let mut add = |piece: Piece| prefix = (prefix.0 + 1, prefix.1 + i64::from(piece.characters));
+    if is_v4 {
+        let octets = address.to_be_bytes().into_iter().take((equal_bits / 8).min(3));
+        octets.for_each(|octet| add(pieces.octets[0][usize::from(octet)]));
+    } else {
+        let groups = Ipv6Addr::from_bits(address).segments().into_iter().take((equal_bits / 16).min(7));
+        groups.take_while(|&group| group != 0).for_each(|group| add(pieces.group(group)));
     }
-    out.pop();
+    prefix
 }
 
-/// It takes the address as a number, which is passed in registers.
-fn append_v6(out: &mut Vec<u8>, bits: u128) {
-    let address = Ipv6Addr::from_bits(bits);
+impl Pieces {
+    /// With its colon.
+    #[inline(always)]
+    fn group(&self, group: u16) -> Piece {
+        let [high, low] = group.to_be_bytes().map(usize::from);
+        self.high[high].then(self.low[usize::from(high == 0)][low])
+    }
+}
+
+/// Returns the number of characters.
+#[inline(always)]
+fn prepend_v4(stream: &mut Stream, address: Ipv4Addr, skipped: usize, pieces: &Octets) -> u8 {
+    let [a, b, c, d] = address.octets().map(usize::from);
+    let kept = |index, octet: usize| if index < skipped { Piece::default() } else { pieces[0][octet] };
+    let (head, tail) = (kept(0, a), kept(1, b).then(kept(2, c)).then(pieces[1][d]));
+    stream.prepend(tail);
+    if skipped == 0 {
+        stream.prepend(head);
+    }
+    head.characters + tail.characters
+}
+
+/// Returns the number of characters.
+#[inline(always)]
+fn prepend_v6(stream: &mut Stream, address: Ipv6Addr, skipped: usize, pieces: &Pieces) -> u8 {
     if let Some(mapped) = address.to_ipv4_mapped() {
-        out.extend_from_slice(b"::ffff:");
-        return append_v4(out, mapped);
+        let characters = prepend_v4(stream, mapped, 0, &pieces.octets);
+        stream.prepend(pieces.mapped);
+        return characters + pieces.mapped.characters;
     }
     let groups = address.segments();
     let zeros = groups.iter().rev().fold(0, |zeros, &group| zeros << 1 | usize::from(group == 0));
     let (start, end) = ELIDED[zeros];
-    groups[..start.into()].iter().for_each(|&group| append_group(out, group));
-    if start < end {
-        append_first(out, *b"::", if start == 0 { 2 } else { 1 });
-        groups[end.into()..].iter().for_each(|&group| append_group(out, group));
-    }
-    if start == end || end < 8 {
-        out.pop();
+    // Each address has a copy of the loop that suits it, and a server's or a client's are mostly alike.
+    match start == end {
+        true => prepend_groups(stream, groups, skipped, pieces, |_, piece| piece),
+        false => prepend_groups(
+            stream,
+            groups,
+            skipped,
+            pieces,
+            #[inline(always)]
+            |index, piece| {
+                // Of an elided run only the first group's colon is left. At the start it has none before it.
+                let colon = if index == 0 { pieces.colon.then(pieces.colon) } else { pieces.colon };
+                select(index == start, colon, select((start..end).contains(&index), Piece::default(), piece))
+            },
+        ),
     }
 }
 
-/// Appends the group's digits and a colon.
-fn append_group(out: &mut Vec<u8>, group: u16) {
-    let digit = |shift: u16| b"0123456789abcdef"[usize::from(group >> shift & 15)];
-    let text = u64::from_le_bytes([digit(12), digit(8), digit(4), digit(0), b':', 0, 0, 0]);
-    let skipped = (group | 1).leading_zeros() as usize / 4;
-    append_first(out, (text >> (8 * skipped)).to_le_bytes(), 5 - skipped);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_shape_of_address_reads_as_the_standard_library_writes_it() {
-        let v4 = (0..=255).map(|octet| IpAddr::from([octet, 255 - octet, 0, octet]));
-        let v6 = (0..256).flat_map(|zeros| {
-            [1, 0x20, 0xabc, 0xffff].map(|group| {
-                IpAddr::from(std::array::from_fn::<u16, 8, _>(
-                    |at| if zeros >> at & 1 == 1 { 0 } else { group },
-                ))
-            })
-        });
-        for address in v4.chain(v6) {
-            let mut text = Vec::new();
-            append_address(&mut text, address);
-            assert_eq!(String::from_utf8(text).unwrap(), address.to_string());
+#[inline(always)]
+fn prepend_groups(
+    stream: &mut Stream,
+    groups: [u16; 8],
+    skipped: usize,
+    pieces: &Pieces,
+    elide: impl Fn(u8, Piece) -> Piece,
+) -> u8 {
+    let (last, Piece { bits, .. }) = (pieces.group(groups[7]), pieces.colon);
+    let last = Piece { code: last.code >> bits, bits: last.bits - bits, characters: last.characters - 1 };
+    let mut characters = 0;
+    for pair in (0..4).rev().take_while(|pair| 2 * pair + 1 >= skipped) {
+        let (first, second) = (2 * pair, 2 * pair + 1);
+        let mut piece = elide(second as u8, if second == 7 { last } else { pieces.group(groups[second]) });
+        if first >= skipped {
+            piece = elide(first as u8, pieces.group(groups[first])).then(piece);
         }
+        stream.prepend(piece);
+        characters += piece.characters;
     }
+    characters
 }

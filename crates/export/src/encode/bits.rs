@@ -1,14 +1,31 @@
 //! Parquet's integer encodings, as `Encodings.md` of the format defines them.
 
+use fearless_simd::{Level, dispatch};
+
 const DELTA_BLOCK: usize = 128;
 const DELTA_MINIBLOCK: usize = 32;
 
-/// Appends `values` in the hybrid encoding: one run if they are all equal, else bit-packed.
-pub fn hybrid(out: &mut Vec<u8>, values: &[u16], width: u32) {
-    let Some(&first) = values.first() else { return };
-    if values.iter().fold(0, |difference, value| difference | (value ^ first)) == 0 {
-        return run(out, first, values.len(), width);
+/// Values are looked at so many at a time, to find runs.
+pub const STRETCH: usize = 64;
+
+/// Appends `values` in the hybrid encoding: as runs where they are equal for whole stretches, and else bit-packed.
+pub fn hybrid(out: &mut Vec<u8>, mut values: &[u16], width: u32) {
+    let constant = |stretch: &[u16]| {
+        (stretch.iter().fold(0, |difference, value| difference | (value ^ stretch[0])) == 0)
+            .then_some(stretch[0])
+    };
+    while let Some(first) = values.chunks(STRETCH).next().map(constant) {
+        let alike = values.chunks(STRETCH).take_while(|stretch| constant(stretch) == first);
+        let (some, rest) = values.split_at(alike.map(<[_]>::len).sum());
+        match first {
+            Some(value) => run(out, value, some.len(), width),
+            None => bit_packed(out, some, width),
+        }
+        values = rest;
     }
+}
+
+fn bit_packed(out: &mut Vec<u8>, values: &[u16], width: u32) {
     varint(out, (values.len().div_ceil(8) as u64) << 1 | 1);
     let mut pack = |group: &[u16; 8]| {
         if width <= 8 {
@@ -43,6 +60,12 @@ pub fn with_length(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
 
 /// Appends `values` as DELTA_BINARY_PACKED.
 pub fn deltas(out: &mut Vec<u8>, values: &[i64]) {
+    // The oldest x86-64 cannot compare vectors of 64-bit numbers, and is slow to shift by a variable.
+    dispatch!(Level::new(), _ => append_deltas(out, values));
+}
+
+#[inline(always)]
+fn append_deltas(out: &mut Vec<u8>, values: &[i64]) {
     let first = values.first().copied().unwrap_or(0);
     delta_header(out, DELTA_BLOCK, DELTA_BLOCK / DELTA_MINIBLOCK, values.len(), first);
     for start in (1..values.len()).step_by(DELTA_BLOCK) {
@@ -52,7 +75,7 @@ pub fn deltas(out: &mut Vec<u8>, values: &[i64]) {
         for (delta, (value, previous)) in block.iter_mut().zip(pairs) {
             *delta = value.wrapping_sub(*previous);
         }
-        let least = block[..count].iter().copied().min().unwrap_or(0);
+        let least = block[..count].iter().fold(i64::MAX, |least, &delta| least.min(delta));
         block[..count].iter_mut().for_each(|delta| *delta = delta.wrapping_sub(least));
         varint(out, zigzag(least));
         let miniblocks = block.as_chunks::<DELTA_MINIBLOCK>().0;
@@ -84,26 +107,43 @@ fn delta_header(out: &mut Vec<u8>, block: usize, miniblocks: usize, count: usize
     }
 }
 
+/// With a constant width, every shift and place is a constant too.
 fn pack_miniblock(out: &mut Vec<u8>, values: &[i64; DELTA_MINIBLOCK], width: u32) {
-    let mut packed = [0; DELTA_MINIBLOCK * 8 + 8];
-    let (mut word, mut used, mut at) = (0u64, 0, 0);
-    for &value in values {
-        word |= (value as u64) << used;
-        used += width;
-        if used >= 64 {
-            packed[at..at + 8].copy_from_slice(&word.to_le_bytes());
-            at += 8;
-            used -= 64;
-            word = (value as u64).checked_shr(width - used).unwrap_or(0);
-        }
+    macro_rules! for_widths {
+        ($($width:literal)*) => {
+            match width {
+                $($width => pack(out, values, $width),)*
+                _ => pack(out, values, width as usize),
+            }
+        };
     }
-    packed[at..at + 8].copy_from_slice(&word.to_le_bytes());
-    out.extend_from_slice(&packed[..DELTA_MINIBLOCK / 8 * width as usize]);
+    for_widths!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33);
+}
+
+#[inline(always)]
+fn pack(out: &mut Vec<u8>, values: &[i64; DELTA_MINIBLOCK], width: usize) {
+    let start = out.len();
+    // Eight values fill whole bytes. The last word of each eight reaches into the next, or into this spare room.
+    out.resize(start + DELTA_MINIBLOCK / 8 * width + 8, 0);
+    for (group, values) in values.as_chunks::<8>().0.iter().enumerate() {
+        let room = &mut out[start + group * width..][..width + 8];
+        let mut word = 0u64;
+        for (index, &value) in values.iter().enumerate() {
+            let (at, used) = (index * width / 64 * 8, index * width % 64);
+            word |= (value as u64) << used;
+            if used + width >= 64 {
+                room[at..at + 8].copy_from_slice(&word.to_le_bytes());
+                word = (value as u64).checked_shr(64 - used as u32).unwrap_or(0);
+            }
+        }
+        room[width / 8 * 8..][..8].copy_from_slice(&word.to_le_bytes());
+    }
+    out.truncate(out.len() - 8);
 }
 
 /// Appends the first `count` of `bytes`, with a copy of fixed size.
 #[inline(always)]
-pub fn append_first<const N: usize>(out: &mut Vec<u8>, bytes: [u8; N], count: usize) {
+fn append_first<const N: usize>(out: &mut Vec<u8>, bytes: [u8; N], count: usize) {
     let length = out.len() + count;
     out.extend_from_slice(&bytes);
     out.truncate(length);

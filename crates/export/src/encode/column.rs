@@ -10,9 +10,8 @@ use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
-use super::address::append_address;
 use super::row_group::Scratch;
-use super::{bits, file::IN_MEMORY};
+use super::{address, bits, file::IN_MEMORY};
 use crate::Labels;
 use crate::columns::Kind;
 
@@ -23,7 +22,7 @@ pub const VARYING: i64 = i64::MIN + 1;
 
 /// Stages the cells of one page, and keeps the finished pages.
 ///
-/// A cell is a number, a flag, the number of a word, or the length of a list or an address's text.
+/// A cell is a number, a flag, the number of a word, or the length of a list. Addresses are staged apart.
 /// While cells repeat, nothing is staged, and the repeats run on across pages.
 pub struct ColumnBuilder {
     kind: Kind,
@@ -33,8 +32,7 @@ pub struct ColumnBuilder {
     cells: Vec<i64>,
     /// The words of the staged lists.
     words: Vec<u16>,
-    /// The staged addresses, end to end.
-    text: Vec<u8>,
+    addresses: Vec<IpAddr>,
     dictionary: Dictionary,
     pages: Vec<CompressedPage>,
     bounds: Option<(i64, i64)>,
@@ -50,7 +48,7 @@ impl ColumnBuilder {
             written: 0,
             cells: Vec::new(),
             words: Vec::new(),
-            text: Vec::new(),
+            addresses: Vec::new(),
             dictionary: Dictionary::default(),
             pages: Vec::new(),
             bounds: None,
@@ -65,26 +63,39 @@ impl ColumnBuilder {
     }
 
     #[inline(always)]
+    pub fn stage_all(&mut self, cells: impl Iterator<Item = i64>) {
+        self.cells.extend(cells);
+    }
+
+    /// Returns them as they are staged.
+    #[inline(always)]
+    pub fn stage_words(&mut self, words: impl Iterator<Item = u16>) -> &mut [u16] {
+        let start = self.words.len();
+        self.words.extend(words);
+        &mut self.words[start..]
+    }
+
+    #[inline(always)]
     pub fn stage_word(&mut self, word: u16) {
         self.words.push(word);
     }
 
-    /// Stages the address's text and returns its length.
     #[inline(always)]
-    pub fn stage_text(&mut self, address: IpAddr) -> i64 {
-        let start = self.text.len();
-        append_address(&mut self.text, address);
-        (self.text.len() - start) as i64
+    pub fn stage_addresses(&mut self, addresses: impl IntoIterator<Item = IpAddr>) {
+        self.addresses.extend(addresses);
     }
 
     pub fn memory_bytes(&self) -> usize {
         let pages: usize = self.pages.iter().map(|page| page.compressed_size() + size_of_val(page)).sum();
-        pages + self.cells.capacity() * 8 + self.words.capacity() * 2 + self.text.capacity()
+        pages
+            + self.cells.capacity() * 8
+            + self.words.capacity() * 2
+            + self.addresses.capacity() * size_of::<IpAddr>()
     }
 
     /// Encodes what is staged, up to row `rows`. Returns the cell that later rows need not stage.
     pub fn end_page(&mut self, rows: usize, scratch: &mut Scratch) -> i64 {
-        if !(self.cells.is_empty() && self.words.is_empty() && self.text.is_empty()) {
+        if !(self.cells.is_empty() && self.words.is_empty() && self.addresses.is_empty()) {
             self.encode(rows, scratch);
         }
         self.repeated
@@ -93,28 +104,34 @@ impl ColumnBuilder {
     fn encode(&mut self, rows: usize, scratch: &mut Scratch) {
         /// Fewer repeats than this are not worth a page's header.
         const REPEATS_WORTH_A_PAGE: usize = 256;
+        if self.kind == Kind::Address {
+            if !self.addresses.is_empty() {
+                let (stored, size) = address::page(&self.addresses);
+                self.add_stored_page(stored, size, self.addresses.len());
+            }
+            return self.addresses.clear();
+        }
         let repeats = rows - self.written - self.cells.len();
-        let stands_alone = !matches!(self.kind, Kind::Address | Kind::List(_)) || self.repeated <= 0;
+        let stands_alone = !matches!(self.kind, Kind::List(_)) || self.repeated <= 0;
         if stands_alone && repeats >= REPEATS_WORTH_A_PAGE {
-            self.encode_repeats(repeats, scratch);
+            self.encode_repeats(repeats);
         } else {
             self.cells.splice(..0, std::iter::repeat_n(self.repeated, repeats));
         }
         self.written = rows;
         let Some(&last) = self.cells.last() else { return };
         self.repeated = last;
-        let mut body = Vec::new();
+        let mut body = Vec::with_capacity(5 * self.cells.len());
         let values = match self.kind {
             Kind::List(_) => self.encode_lists(&mut body, scratch),
             _ => self.encode_scalars(&mut body, scratch),
         };
-        self.add_page(body, values, scratch);
+        self.add_page(body, values);
         self.cells.clear();
         self.words.clear();
-        self.text.clear();
     }
 
-    fn encode_repeats(&mut self, count: usize, scratch: &mut Scratch) {
+    fn encode_repeats(&mut self, count: usize) {
         let (cell, mut body) = (self.repeated, Vec::new());
         let present = if cell == NULL { 0 } else { count };
         let mut levels = |level: bool, width| {
@@ -143,16 +160,19 @@ impl ColumnBuilder {
             }
             Kind::Word(_) | Kind::List(_) => self.dictionary.append_indexes(&mut body, &mut []),
         }
-        self.add_page(body, count, scratch);
+        self.add_page(body, count);
     }
 
     fn encode_scalars(&mut self, body: &mut Vec<u8>, scratch: &mut Scratch) -> usize {
         let count = self.cells.len();
         let small = &mut scratch.levels;
-        small.clear();
-        small.extend(self.cells.iter().map(|&cell| u16::from(cell != NULL)));
-        bits::with_length(body, |out| bits::hybrid(out, small, 1));
-        if small.contains(&0) {
+        // Only `NULL` is negative while its predecessor is not, and this form needs no 64-bit comparison.
+        if self.cells.iter().fold(0, |signs, &cell| signs | cell & !cell.wrapping_sub(1)) >= 0 {
+            bits::with_length(body, |out| bits::run(out, 1, count, 1));
+        } else {
+            small.clear();
+            small.extend(self.cells.iter().map(|&cell| u16::from(cell != NULL)));
+            bits::with_length(body, |out| bits::hybrid(out, small, 1));
             let mut kept = 0;
             for (index, &present) in small.iter().enumerate() {
                 self.cells[kept] = self.cells[index];
@@ -181,7 +201,6 @@ impl ColumnBuilder {
                     self.widen_bounds(least, most);
                 }
                 bits::deltas(body, &self.cells);
-                body.extend_from_slice(&self.text);
             }
         }
         count
@@ -191,12 +210,21 @@ impl ColumnBuilder {
         let Scratch { levels: definitions, repetitions, .. } = scratch;
         definitions.clear();
         repetitions.clear();
-        for &length in &self.cells {
-            repetitions.push(0);
-            definitions.push(u16::from(length != NULL) + u16::from(length > 0));
-            for _ in 1..length {
-                repetitions.push(1);
-                definitions.push(2);
+        // Lists of one length mostly follow each other, and those of no or one word need no loop of their own.
+        for cells in self.cells.chunks(bits::STRETCH) {
+            let definition = |length: i64| u16::from(length != NULL) + u16::from(length > 0);
+            if cells.iter().fold(0, |any, &length| any | length as u32) <= 1 {
+                repetitions.resize(repetitions.len() + cells.len(), 0);
+                definitions.extend(cells.iter().map(|&length| definition(length)));
+                continue;
+            }
+            for &length in cells {
+                repetitions.push(0);
+                definitions.push(definition(length));
+                for _ in 1..length {
+                    repetitions.push(1);
+                    definitions.push(2);
+                }
             }
         }
         bits::with_length(body, |out| bits::hybrid(out, repetitions, 1));
@@ -213,16 +241,19 @@ impl ColumnBuilder {
 
     fn encoding(&self) -> Encoding {
         match self.kind {
-            Kind::Address => Encoding::DELTA_LENGTH_BYTE_ARRAY,
+            Kind::Address => Encoding::DELTA_BYTE_ARRAY,
             Kind::Flag => Encoding::RLE,
             Kind::Number | Kind::Time => Encoding::DELTA_BINARY_PACKED,
             Kind::Word(_) | Kind::List(_) => Encoding::RLE_DICTIONARY,
         }
     }
 
-    fn add_page(&mut self, body: Vec<u8>, values: usize, scratch: &mut Scratch) {
+    fn add_page(&mut self, body: Vec<u8>, values: usize) {
         let size = body.len();
-        let stored = if self.kind == Kind::Address { scratch.compress(&body) } else { body };
+        self.add_stored_page(body, size, values);
+    }
+
+    fn add_stored_page(&mut self, stored: Vec<u8>, size: usize, values: usize) {
         let page = Page::DataPage {
             buf: stored.into_boxed_slice().into(),
             num_values: values as u32,
@@ -291,14 +322,16 @@ struct Dictionary {
 impl Dictionary {
     #[inline]
     fn index_of(&mut self, word: u16) -> u16 {
-        let number = usize::from(word);
-        if number >= self.indexes.len() {
-            self.indexes.resize(number + 1, None);
-        }
-        *self.indexes[number].get_or_insert_with(|| {
-            self.words.push(word);
-            (self.words.len() - 1) as u16
-        })
+        self.indexes.get(usize::from(word)).copied().flatten().unwrap_or_else(|| self.add(word))
+    }
+
+    #[cold]
+    fn add(&mut self, word: u16) -> u16 {
+        let (number, index) = (usize::from(word), self.words.len() as u16);
+        self.indexes.resize(self.indexes.len().max(number + 1), None);
+        self.indexes[number] = Some(index);
+        self.words.push(word);
+        index
     }
 
     fn append_width(&self, body: &mut Vec<u8>) -> u32 {

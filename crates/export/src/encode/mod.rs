@@ -7,6 +7,7 @@ mod address;
 mod bits;
 mod column;
 mod file;
+mod huffman;
 mod row_group;
 
 pub use file::{SCHEMA, write_file};

@@ -1,11 +1,13 @@
 //! Splits records into columns, a page at a time.
 
+use std::hint::select_unpredictable as select;
+use std::net::IpAddr;
+
 use bytes::Bytes;
-use crosstap_record::Record;
+use crosstap_packet::TapId;
+use crosstap_record::{Bare, Record};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::writer::TrackedWrite;
-use zstd::bulk::Compressor;
-use zstd::zstd_safe::{CParameter, ParamSwitch};
 
 use super::column::{ColumnBuilder, NULL, VARYING};
 use super::file::{IN_MEMORY, SCHEMA};
@@ -45,14 +47,35 @@ impl RowGroupBuilder {
 
     pub fn push(&mut self, record: &Record, labels: &Labels, scratch: &mut Scratch) {
         columns::visit(record, &mut Stager { builder: self, labels, column: 0 });
-        self.rows += 1;
+        self.count_rows(1, scratch);
+    }
+
+    /// Takes as many of `rows` as fit the page, and returns how many. They are of one shape, and `like` is the record
+    /// of one.
+    pub fn push_bare(
+        &mut self,
+        like: &Record,
+        rows: &[Bare],
+        labels: &Labels,
+        scratch: &mut Scratch,
+    ) -> usize {
+        let rows = &rows[..rows.len().min(PAGE_ROWS - self.rows % PAGE_ROWS)];
+        columns::visit(like, &mut BatchStager { builder: self, ranks: labels.ranks(), rows, column: 0 });
+        self.count_rows(rows.len(), scratch);
+        rows.len()
+    }
+
+    /// They do not cross the end of a page.
+    #[inline]
+    fn count_rows(&mut self, count: usize, scratch: &mut Scratch) {
+        self.rows += count;
         if self.rows.is_multiple_of(PAGE_ROWS) {
             for (repeated, column) in self.repeated.iter_mut().zip(&mut self.columns) {
                 *repeated = column.end_page(self.rows, scratch);
             }
         }
         // Buffers grow by doubling, so this follows them closely.
-        if self.rows.is_multiple_of(PAGE_ROWS) || (self.rows - 1).is_power_of_two() {
+        if self.rows.is_multiple_of(PAGE_ROWS) || self.rows > (self.rows - count).next_power_of_two() {
             self.memory_bytes = self.columns.iter().map(ColumnBuilder::memory_bytes).sum();
         }
     }
@@ -75,6 +98,108 @@ impl RowGroupBuilder {
     }
 }
 
+/// Stages a batch of bare connections, a column at a time. It visits the record of one, whose cells stand for all
+/// unless the rows have their own.
+struct BatchStager<'a> {
+    builder: &'a mut RowGroupBuilder,
+    ranks: &'a [u16],
+    rows: &'a [Bare],
+    column: usize,
+}
+
+impl Visitor for BatchStager<'_> {
+    #[inline(always)]
+    fn cell(&mut self, prefix: &str, name: &str, cell: Cell) {
+        let (side, has_span) = (usize::from(prefix == "s2c_"), name == "last_seen");
+        match (name, cell) {
+            ("client_ip", _) => self.addresses(|row| row.client().0),
+            ("server_ip", _) => self.addresses(|row| row.server().0),
+            ("client_port", _) => self.own(|row| row.client().1.into()),
+            ("server_port", _) => self.own(|row| row.server().1.into()),
+            ("first_seen" | "last_seen", _) => {
+                self.own(|row| if has_span { row.last_seen_us() } else { row.first_seen_us }.cast_signed())
+            }
+            ("client_isn" | "first_seq", Cell::Number(Some(_))) => self.own(|row| row.isns[side].into()),
+            ("last_seq", Cell::Number(Some(_))) => self.own(|row| row.isns[side].wrapping_add(1).into()),
+            ("server_rtt_us", Cell::Number(Some(_))) => self.own(|row| row.server_rtt_us.into()),
+            ("rtt_taps", Cell::TapPair(Some(_))) => self.lists(|row| row.rtt_taps),
+            ("taps", Cell::Taps(taps)) => self.taps(side, taps.len()),
+            (_, Cell::Reasons(reasons)) => {
+                let column = &mut self.builder.columns[self.column];
+                for _ in 0..if reasons.is_empty() { 0 } else { self.rows.len() } {
+                    reasons.iter().for_each(|reason| column.stage_word(reason as u16));
+                }
+                self.shared(reasons.0.count_ones().into());
+            }
+            (_, Cell::Taps(_)) => self.shared(0),
+            _ => self.shared(scalar(cell)),
+        }
+        self.column += 1;
+    }
+}
+
+impl BatchStager<'_> {
+    #[inline]
+    fn shared(&mut self, cell: i64) {
+        if cell != self.builder.repeated[self.column] {
+            let count = self.rows.len();
+            self.varying().stage_all(std::iter::repeat_n(cell, count));
+        }
+    }
+
+    #[inline]
+    fn own(&mut self, cell: impl Fn(&Bare) -> i64) {
+        let rows = self.rows;
+        self.varying().stage_all(rows.iter().map(cell));
+    }
+
+    #[inline]
+    fn addresses(&mut self, address: impl Fn(&Bare) -> IpAddr) {
+        self.builder.columns[self.column].stage_addresses(self.rows.iter().map(address));
+    }
+
+    fn taps(&mut self, side: usize, count: usize) {
+        let ranks = self.ranks;
+        let ordered =
+            |a: TapId, b: TapId| select(ranks[usize::from(a)] < ranks[usize::from(b)], [a, b], [b, a]);
+        match count {
+            0 => self.shared(0),
+            1 => self.lists(|row| [row.taps[side][0]]),
+            2 => self.lists(|row| ordered(row.taps[side][0], row.taps[side][1])),
+            _ => self.lists(|row| {
+                let [a, b] = ordered(row.taps[side][0], row.taps[side][1]);
+                let [b, c] = ordered(b, row.taps[side][2]);
+                let [a, b] = ordered(a, b);
+                [a, b, c]
+            }),
+        }
+    }
+
+    #[inline]
+    fn lists<const LENGTH: usize>(&mut self, words: impl Fn(&Bare) -> [u16; LENGTH]) {
+        self.builder.columns[self.column].stage_words(self.rows.iter().flat_map(words));
+        self.shared(LENGTH as i64);
+    }
+
+    #[inline]
+    fn varying(&mut self) -> &mut ColumnBuilder {
+        self.builder.repeated[self.column] = VARYING;
+        &mut self.builder.columns[self.column]
+    }
+}
+
+/// The staged form of a cell that has no words.
+#[inline(always)]
+fn scalar(cell: Cell) -> i64 {
+    match cell {
+        Cell::Flag(flag) => flag.map_or(NULL, i64::from),
+        Cell::Number(number) | Cell::Time(number) => number.unwrap_or(NULL),
+        Cell::Word(_, word) => word.map_or(NULL, i64::from),
+        _ => NULL,
+    }
+}
+
+/// Stages one record.
 struct Stager<'a> {
     builder: &'a mut RowGroupBuilder,
     labels: &'a Labels,
@@ -86,11 +211,10 @@ impl Visitor for Stager<'_> {
     fn cell(&mut self, _: &str, _: &str, cell: Cell) {
         let column = &mut self.builder.columns[self.column];
         let cell = match cell {
-            Cell::Address(address) => column.stage_text(address),
-            Cell::Flag(flag) => flag.map_or(NULL, i64::from),
-            Cell::Number(number) => number.unwrap_or(NULL),
-            Cell::Time(time) => time.unwrap_or(NULL),
-            Cell::Word(_, word) => word.map_or(NULL, i64::from),
+            Cell::Address(address) => {
+                column.stage_addresses([address]);
+                NULL
+            }
             Cell::Taps(taps) => {
                 match *taps {
                     [] => {}
@@ -108,6 +232,7 @@ impl Visitor for Stager<'_> {
             Cell::Reasons(reasons) => {
                 reasons.iter().map(|reason| column.stage_word(reason as u16)).count() as i64
             }
+            _ => scalar(cell),
         };
         let repeated = &mut self.builder.repeated[self.column];
         if cell != *repeated {
@@ -119,7 +244,8 @@ impl Visitor for Stager<'_> {
 }
 
 fn stage_by_name(column: &mut ColumnBuilder, taps: &[u16], labels: &Labels) {
-    labels.sorted_by_name(taps).into_iter().for_each(|tap| column.stage_word(tap));
+    let ranks = labels.ranks();
+    column.stage_words(taps.iter().copied()).sort_unstable_by_key(|&tap| ranks[usize::from(tap)]);
 }
 
 /// Buffers that all columns of one exporter share.
@@ -127,28 +253,10 @@ fn stage_by_name(column: &mut ColumnBuilder, taps: &[u16], labels: &Labels) {
 pub struct Scratch {
     pub(super) levels: Vec<u16>,
     pub(super) repetitions: Vec<u16>,
-    zstd: Option<Compressor<'static>>,
 }
 
 impl Scratch {
-    pub(super) fn compress(&mut self, body: &[u8]) -> Vec<u8> {
-        let zstd = self.zstd.get_or_insert_with(address_compressor);
-        zstd.compress(body).expect(IN_MEMORY)
-    }
-
     pub fn memory_bytes(&self) -> usize {
-        /// What zstd needs for a page of long addresses.
-        const ZSTD_BYTES: usize = 400_000;
-        self.zstd.as_ref().map_or(0, |_| ZSTD_BYTES)
-            + 2 * (self.levels.capacity() + self.repetitions.capacity())
+        2 * (self.levels.capacity() + self.repetitions.capacity())
     }
-}
-
-/// Addresses have few distinct characters and only short repeats. So Huffman coding saves much space cheaply,
-/// while searching for matches is slow and saves little.
-fn address_compressor() -> Compressor<'static> {
-    const HARDLY_SEARCH: i32 = -50;
-    let mut compressor = Compressor::new(HARDLY_SEARCH).expect(IN_MEMORY);
-    compressor.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable)).expect(IN_MEMORY);
-    compressor
 }

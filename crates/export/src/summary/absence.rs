@@ -21,12 +21,22 @@ pub struct Absence {
     pub missing_seconds: u64,
     /// The cluster no longer waited for it.
     pub retired: bool,
+    /// It made records of version 1 partial. That release did not note when a gap was.
+    pub has_untimed_gap: bool,
+}
+
+/// As version 2 stored it.
+impl From<(u64, bool)> for Absence {
+    fn from((missing_seconds, retired): (u64, bool)) -> Absence {
+        Absence { missing_seconds, retired, has_untimed_gap: false }
+    }
 }
 
 impl Merge for Absence {
     fn merge(&mut self, other: &Absence) {
         self.missing_seconds |= other.missing_seconds;
         self.retired |= other.retired;
+        self.has_untimed_gap |= other.has_untimed_gap;
     }
 }
 

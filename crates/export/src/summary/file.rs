@@ -6,13 +6,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::version_1::{AggregateV1, LinkStatsV1};
+use super::version_2::LinkStatsV2;
 use super::{
-    HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Scope, Summary, Table, Tables, Wanted,
+    Aggregate, HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Scope, Summary, Table, Tables,
+    Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
@@ -29,11 +31,11 @@ struct FileBody<'a> {
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
     clock_corrections_us: Vec<(NameId, i64)>,
     absences: &'a [u8],
+    /// Version 2 has one more table after it, which is not read.
     servers: &'a [u8],
-    onward: &'a [u8],
     /// Says how to read the rows.
     #[serde(skip)]
-    is_version_1: bool,
+    version: u8,
 }
 
 /// How a tap's feed is doing. The last three are running totals, which may start again from zero.
@@ -54,6 +56,11 @@ pub struct TapHealth {
     pub clock_correction_us: i64,
     /// A retired tap has no sample.
     pub retired: bool,
+}
+
+impl TapHealth {
+    /// How often the leader takes a sample.
+    pub const INTERVAL_US: u64 = 10_000_000;
 }
 
 /// A summary file with one sample for each tap. `name` is unique to the call; `time_us` is capture time.
@@ -133,23 +140,34 @@ impl Summary {
         for (place, correction_us) in contents.clock_corrections_us {
             self.clock_corrections_us.insert(own_key((place, 0), &ids)?.0, correction_us);
         }
+        let add_aggregates = |table: &mut Table<Aggregate>, rows| match contents.version {
+            1 => add_rows_from::<AggregateV1, _>(table, rows, &ids),
+            _ => add_rows(table, rows, &ids),
+        };
         for (scope, (table, rows)) in self.tables.aggregates.iter_mut().zip(contents.aggregates).enumerate() {
             if wanted.scope.is_none_or(|wanted| wanted as usize == scope) || scope == Scope::Tap as usize {
-                match contents.is_version_1 {
-                    true => add_rows_from::<AggregateV1, _>(table, rows, &ids)?,
-                    false => add_rows(table, rows, &ids)?,
-                }
+                add_aggregates(table, rows)?;
             }
         }
         if wanted.links {
-            match contents.is_version_1 {
-                true => add_rows_from::<LinkStatsV1, _>(&mut self.tables.links, contents.links, &ids)?,
-                false => add_rows(&mut self.tables.links, contents.links, &ids)?,
+            match contents.version {
+                1 => add_rows_from::<LinkStatsV1, _>(&mut self.tables.links, contents.links, &ids)?,
+                2 => add_rows_from::<LinkStatsV2, _>(&mut self.tables.links, contents.links, &ids)?,
+                _ => add_rows(&mut self.tables.links, contents.links, &ids)?,
             }
-            add_rows(&mut self.tables.onward, contents.onward, &ids)?;
         }
         add_rows(&mut self.tables.health, contents.health, &ids)?;
-        add_rows(&mut self.tables.absences, contents.absences, &ids)?;
+        if contents.version > 2 {
+            add_rows(&mut self.tables.absences, contents.absences, &ids)?;
+        } else {
+            add_rows_from::<(u64, bool), _>(&mut self.tables.absences, contents.absences, &ids)?;
+            // Once merged, the records that a gap of version 1 made partial cannot be told from later ones.
+            let mut taps = Table::default();
+            add_aggregates(&mut taps, contents.aggregates[Scope::Tap as usize])?;
+            for (tap, _) in taps.rows.iter().filter(|(_, row)| row.has_version_1 && row.made_partial > 0) {
+                self.tables.absences.row(*tap).has_untimed_gap = true;
+            }
+        }
         if wanted.servers {
             self.tables.servers.add_encoded(contents.servers).map_err(FormatError::damaged)?;
         }
@@ -175,7 +193,6 @@ fn encode(
     let aggregates = tables.aggregates.each_ref().map(|table| encode_rows(table, &mut used));
     let (links, health) = (encode_rows(&tables.links, &mut used), encode_rows(&tables.health, &mut used));
     let absences = encode_rows(&tables.absences, &mut used);
-    let onward = encode_rows(&tables.onward, &mut used);
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
@@ -189,9 +206,8 @@ fn encode(
         links: &links,
         health: &health,
         absences: &absences,
-        onward: &onward,
         servers: &tables.servers.encode().expect(PLAIN_DATA),
-        is_version_1: false,
+        version: VERSION,
     };
     contents.encode()
 }
@@ -237,10 +253,12 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
     let (checked, checksum) =
         file.split_last_chunk().ok_or_else(|| FormatError::damaged("it is too short"))?;
     match checked.strip_prefix(MAGIC) {
-        Some([1 | VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
+        Some([1..=VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
             Err(FormatError::damaged("its checksum is wrong"))
         }
-        Some([VERSION, contents @ ..]) => postcard::from_bytes(contents).map_err(FormatError::damaged),
+        Some(&[version @ 2..=VERSION, ref contents @ ..]) => {
+            Ok(FileBody { version, ..postcard::from_bytes(contents).map_err(FormatError::damaged)? })
+        }
         Some([1, contents @ ..]) => {
             let (covers, names, sites, aggregates, links, health) =
                 postcard::from_bytes(contents).map_err(FormatError::damaged)?;
@@ -253,9 +271,8 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 health,
                 clock_corrections_us: Vec::new(),
                 absences: &[],
-                onward: &[],
                 servers: &[],
-                is_version_1: true,
+                version: 1,
             })
         }
         Some([version, ..]) => Err(FormatError::Version(version.to_string())),

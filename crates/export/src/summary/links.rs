@@ -1,28 +1,31 @@
-//! What a summary holds about links, and about the directions whose last tap is the end of what can be seen.
-//! Fields and their order are part of the file format.
+//! What a summary holds about links. Fields and their order are part of the file format.
 //!
 //! A field that is named `seconds` has bit n set if that happened in second n of the minute.
 
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Direction, Fate, Handshake, LinkBooking, PartialScope, Passage, Record};
-use crosstap_timing::BOOKING_PERIOD_US;
+use crosstap_record::{Fate, LinkBooking, PartialScope, Passage};
+use crosstap_timing::{BOOKING_PERIOD_US, SECOND};
 use serde::{Deserialize, Serialize};
 
 use super::rows::least;
-use super::{AddressHash, Count, Mean, Merge, NO_NAME, NameId, Sample, Seen, Tables};
+use super::{Count, Mean, Merge};
 use crate::layout::MINUTE_US;
 
-const SECOND_US: u64 = 1_000_000;
-/// One lost SYN is chance.
-const RETRIES_OF_A_STOPPED_HANDSHAKE: u32 = 2;
+/// So many receivers do not vanish together by chance.
+const SEVERAL: usize = 3;
 
 /// The way from one tap to another.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LinkStats {
     /// The packets of established connections that entered it.
     pub packets: Count,
+    /// Those of them of which only the taps' clocks say that they went this way, and not the opposite one.
+    pub guessed_packets: Count,
+    /// Those that are not in `packets`, because a tap had a gap.
+    pub left_out_packets: Count,
     /// Segments lost on the way.
     pub lost: Count,
     /// The directions of connections that lost them.
@@ -38,21 +41,19 @@ pub struct LinkStats {
     /// End to end, of the connections that crossed it.
     pub rtt_us: Mean,
     pub rtt_extremes_us: Option<(u32, u32)>,
-    /// For each [`Fate`], when directions met it and how many did.
     pub crossed_seconds: u64,
     pub stopped_seconds: u64,
-    pub bypassed_seconds: u64,
-    pub stopped: u64,
-    pub bypassed: u64,
-    /// The earliest packet that was stopped, which may be of an earlier minute.
-    pub stopped_since_us: Option<u64>,
-    /// Where the packets that crossed it were going.
-    pub receivers: Sample,
+    /// By the second in which they began.
+    pub stops: BTreeMap<u8, Stops>,
+    /// By booking period: the directions that went on without the downstream tap.
+    pub bypassed: [u32; (MINUTE_US / BOOKING_PERIOD_US) as usize],
 }
 
 impl Merge for LinkStats {
     fn merge(&mut self, other: &LinkStats) {
         self.packets.merge(&other.packets);
+        self.guessed_packets.merge(&other.guessed_packets);
+        self.left_out_packets.merge(&other.left_out_packets);
         self.lost.merge(&other.lost);
         self.lossy_directions.merge(&other.lossy_directions);
         self.has_version_1 |= other.has_version_1;
@@ -63,127 +64,93 @@ impl Merge for LinkStats {
         widen(&mut self.rtt_extremes_us, other.rtt_extremes_us);
         self.crossed_seconds |= other.crossed_seconds;
         self.stopped_seconds |= other.stopped_seconds;
-        self.bypassed_seconds |= other.bypassed_seconds;
-        self.stopped = self.stopped.saturating_add(other.stopped);
-        self.bypassed = self.bypassed.saturating_add(other.bypassed);
-        self.stopped_since_us = least(self.stopped_since_us, other.stopped_since_us);
-        self.receivers.merge(&other.receivers);
+        other.stops.iter().for_each(|(&second, stops)| self.stops.entry(second).or_default().merge(stops));
+        self.bypassed.iter_mut().zip(other.bypassed).for_each(|(sum, more)| *sum = sum.saturating_add(more));
     }
 }
 
-/// What became of the packets that passed a tap. A new connection has no link yet, so its handshake is noted
-/// here, and a report compares its receiver with those of the tap's links.
+/// Directions that were stopped on a link.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Onward {
-    /// The receivers to which a SYN or SYN-ACK was sent again and again.
-    pub stopped: Sample,
-    /// The SYN-ACKs among those. The client went on repeating its SYN, so it is there.
-    pub unheard: Seen,
-    /// The receivers of handshakes that completed without passing a further tap.
-    pub delivered: Sample,
-    /// An established connection had packets both ways.
-    pub carried_seconds: u64,
+pub struct Stops {
+    pub directions: u32,
+    /// The lowest hashes of their receivers' addresses. Which those are does not depend on the order of merging.
+    receivers: BTreeSet<u32>,
 }
 
-impl Merge for Onward {
-    fn merge(&mut self, other: &Onward) {
-        self.stopped.merge(&other.stopped);
-        self.unheard.merge(&other.unheard);
-        self.delivered.merge(&other.delivered);
-        self.carried_seconds |= other.carried_seconds;
+impl Stops {
+    fn of(receiver: IpAddr) -> Stops {
+        Stops { directions: 1, receivers: [crc32fast::hash(receiver.to_string().as_bytes())].into() }
+    }
+
+    /// For a summary from before receivers were kept, when any stop could make a link dead.
+    pub(super) fn of_any_receivers(directions: u32) -> Stops {
+        Stops { directions, receivers: (0..).take(SEVERAL).collect() }
+    }
+
+    pub fn has_several_receivers(&self) -> bool {
+        self.receivers.len() >= SEVERAL
     }
 }
 
-/// Adds a booking to the tables of its minute.
+impl Merge for Stops {
+    fn merge(&mut self, other: &Stops) {
+        self.directions = self.directions.saturating_add(other.directions);
+        self.receivers = self.receivers.union(&other.receivers).copied().take(SEVERAL).collect();
+    }
+}
+
+/// `edit` applies a change to the row of the link from one tap to another, in the minute of a time.
 ///
-/// What shows that packets got through stays true if others were missed, so it is always added. The rest needs
-/// the connection's own taps to have been whole.
-pub(super) fn book(tables: &mut Tables, booking: &LinkBooking, name: impl Fn(TapId) -> NameId) {
-    let (record, is_whole) = (booking.record, booking.scope != Some(PartialScope::OwnTaps));
-    let period = Period::of(booking);
-    // A client's port changes with each connection. A firewall may stop one port of a server.
-    let receivers = [record.server, SocketAddr::new(record.client.ip(), 0)].map(AddressHash::of);
-    if record.is_attempt() {
-        // At an earlier line it may have had too few retries to be booked.
-        let first_us = record.first_seen_us.max(period.last_us - period.last_us % MINUTE_US);
-        let since_first_try = Period { first_us, ..period };
-        if let Some(at) = stopped_direction(record).filter(|_| is_whole) {
-            for &tap in &[&record.c2s, &record.s2c][at].taps {
-                let onward = tables.onward.row((name(tap), NO_NAME));
-                let seen = Seen::of(since_first_try.all_seconds(), record.client);
-                onward.stopped.add(receivers[at], seen);
-                if at == 1 {
-                    onward.unheard.merge(&seen);
+/// What became of packets stays true if others were missed, so it is always added. Counts need the connection's own
+/// taps to have been whole, unless they are a stall's.
+pub(super) fn book(booking: &LinkBooking, mut edit: impl FnMut(u64, TapId, TapId, &dyn Fn(&mut LinkStats))) {
+    let (record, last_us) = (booking.record, booking.record.last_seen_us);
+    let first_us = record.first_seen_us.max(last_us - last_us % BOOKING_PERIOD_US);
+    for (passages, receiver) in booking.passages.iter().zip([record.server, record.client]) {
+        for passage @ &Passage { up, down, .. } in passages {
+            let counts = booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall();
+            edit(last_us, up, down, &|link| {
+                link.add_fate(passage.fate, first_us, last_us);
+                match counts {
+                    true => link.add_traffic(passage, booking),
+                    false => link.left_out_packets.add(passage.packets.cast_signed()),
                 }
+            });
+            match passage.fate {
+                Fate::Crossed { .. } if passage.is_guessed => {
+                    edit(last_us, down, up, &|link| link.add_fate(passage.fate, first_us, last_us));
+                }
+                Fate::Stopped { since_us } if passage.stalled_us.is_none() => {
+                    edit(since_us, up, down, &|link| {
+                        link.stops.entry(second_of(since_us)).or_default().merge(&Stops::of(receiver.ip()));
+                    })
+                }
+                _ => {}
             }
-        }
-    } else {
-        for (at, direction) in [&record.c2s, &record.s2c].into_iter().enumerate() {
-            let is_new = record.handshake != Handshake::Midstream && booking.packets[at] == direction.packets;
-            for tap in last_taps(direction, &booking.passages[at]).filter(|_| !booking.packets.contains(&0)) {
-                let onward = tables.onward.row((name(tap), NO_NAME));
-                onward.carried_seconds |= period.all_seconds();
-                if is_new {
-                    onward
-                        .delivered
-                        .add(receivers[at], Seen::of(period.seconds(0, record.first_seen_us), record.client));
-                }
+            if counts && passage.lost != 0 {
+                edit(passage.lost_earlier_us().unwrap_or(last_us), up, down, &|link| {
+                    link.lost.add(passage.lost.into());
+                    link.lossy_directions.add(passage.lossy_directions.into());
+                });
             }
         }
     }
-    for (passages, receiver) in booking.passages.iter().zip(receivers) {
-        for passage in passages {
-            let link = tables.links.row((name(passage.up), name(passage.down)));
-            link.add_fate(passage.fate, period, receiver, is_whole);
-            if is_whole {
-                link.add_counts(passage, booking);
-            }
-        }
-    }
-}
-
-/// The direction whose handshake packet keeps being sent: 0 for the SYN, and 1 for the SYN-ACK. A scanner
-/// does not repeat a SYN that has been answered, and a forged address sends nothing at all.
-fn stopped_direction(record: &Record) -> Option<usize> {
-    let is_retried = record.c2s.retransmissions >= Some(RETRIES_OF_A_STOPPED_HANDSHAKE);
-    (is_retried && record.ending != crosstap_record::Ending::Reset)
-        .then_some(usize::from(record.s2c.packets > 0))
-}
-
-/// The tap behind which no other saw a direction, if that is known.
-fn last_taps(direction: &Direction, passages: &[Passage]) -> impl Iterator<Item = TapId> {
-    let is_known = direction.taps.len() == 1 || !passages.is_empty();
-    direction
-        .taps
-        .iter()
-        .copied()
-        .filter(move |&tap| is_known && passages.iter().all(|passage| passage.up != tap))
 }
 
 impl LinkStats {
-    fn add_fate(&mut self, fate: Fate, period: Period, receiver: AddressHash, is_whole: bool) {
+    /// The times bound the part of a booking period in which the connection had packets.
+    fn add_fate(&mut self, fate: Fate, first_us: u64, last_us: u64) {
         match fate {
-            Fate::Crossed { until_us } => {
-                self.crossed_seconds |= period.seconds(0, until_us);
-                self.receivers.add(receiver, Seen::default());
-            }
-            Fate::Stopped { since_us } if is_whole => {
-                self.stopped_seconds |= period.seconds(since_us, u64::MAX);
-                self.stopped += 1;
-                self.stopped_since_us = least(self.stopped_since_us, Some(since_us));
-            }
-            Fate::Bypassed => {
-                self.bypassed_seconds |= period.all_seconds();
-                self.bypassed += 1;
-            }
-            Fate::Stopped { .. } | Fate::Unknown => {}
+            Fate::Crossed { until_us } => self.crossed_seconds |= seconds(first_us, until_us.min(last_us)),
+            Fate::Stopped { since_us } => self.stopped_seconds |= seconds(since_us.max(first_us), last_us),
+            Fate::Bypassed => self.bypassed[(last_us % MINUTE_US / BOOKING_PERIOD_US) as usize] += 1,
+            Fate::Unknown => {}
         }
     }
 
-    fn add_counts(&mut self, passage: &Passage, booking: &LinkBooking) {
+    fn add_traffic(&mut self, passage: &Passage, booking: &LinkBooking) {
         self.packets.add(passage.packets.cast_signed());
-        self.lost.add(passage.lost.into());
-        self.lossy_directions.add(passage.lossy_directions.into());
+        self.guessed_packets.add(if passage.is_guessed { passage.packets.cast_signed() } else { 0 });
         if let Some(delay_us) = passage.delay_us {
             self.delay_us.merge(&Mean { terms: Count(1), sum: Count(delay_us.into()) });
             widen(&mut self.delay_extremes_us, Some((delay_us, delay_us)));
@@ -195,29 +162,13 @@ impl LinkStats {
     }
 }
 
-/// The part of a booking period from a connection's first packet, or the period's start, to its last packet.
-#[derive(Clone, Copy)]
-struct Period {
-    first_us: u64,
-    last_us: u64,
+fn second_of(time_us: u64) -> u8 {
+    (time_us % MINUTE_US / SECOND) as u8
 }
 
-impl Period {
-    fn of(booking: &LinkBooking) -> Period {
-        let last_us = booking.until_us;
-        Period { first_us: booking.record.first_seen_us.max(last_us - last_us % BOOKING_PERIOD_US), last_us }
-    }
-
-    fn all_seconds(self) -> u64 {
-        self.seconds(0, u64::MAX)
-    }
-
-    /// Its seconds from one time to another, both included.
-    fn seconds(self, from_us: u64, to_us: u64) -> u64 {
-        let (from_us, to_us) = (from_us.max(self.first_us), to_us.min(self.last_us));
-        let second = |time_us| time_us % MINUTE_US / SECOND_US;
-        if from_us <= to_us { (2 << second(to_us)) - (1 << second(from_us)) } else { 0 }
-    }
+/// The seconds from one time to another in the same minute, both included.
+fn seconds(from_us: u64, to_us: u64) -> u64 {
+    if from_us <= to_us { (2 << second_of(to_us)) - (1 << second_of(from_us)) } else { 0 }
 }
 
 fn widen<T: Ord + Copy>(extremes: &mut Option<(T, T)>, other: Option<(T, T)>) {

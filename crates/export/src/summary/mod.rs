@@ -7,10 +7,11 @@ mod absence;
 mod file;
 mod links;
 mod rows;
-mod sample;
 mod servers;
 mod summariser;
+mod tallies;
 mod version_1;
+mod version_2;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,9 +19,8 @@ use std::sync::Arc;
 pub use absence::Absence;
 pub(crate) use absence::Gaps;
 pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
-pub use links::{LinkStats, Onward};
+pub use links::{LinkStats, Stops};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
-pub use sample::{AddressHash, Sample, Seen};
 pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
 
@@ -79,8 +79,6 @@ pub struct Tables {
     aggregates: [Table<Aggregate>; SCOPES],
     /// From one tap to another.
     pub links: Table<LinkStats>,
-    /// By tap. It is read with the links.
-    pub onward: Table<Onward>,
     /// By tap.
     pub health: Table<Vec<HealthSample>>,
     /// By tap. It means something only within one minute.
@@ -99,9 +97,7 @@ impl Tables {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.aggregates.iter().map(Table::memory_bytes).sum::<usize>()
-            + self.links.memory_bytes()
-            + self.onward.memory_bytes()
+        self.aggregates.iter().map(Table::memory_bytes).sum::<usize>() + self.links.memory_bytes()
     }
 }
 
@@ -116,7 +112,6 @@ impl Summary {
         }
         self.problems.extend_from_slice(&other.problems);
         self.tables.links.merge(&other.tables.links, own);
-        self.tables.onward.merge(&other.tables.onward, own);
         self.tables.health.merge(&other.tables.health, own);
         self.tables.absences.merge(&other.tables.absences, own);
         self.tables.servers.merge(&other.tables.servers);

@@ -2,14 +2,15 @@
 
 use crosstap_packet::prefetch_bytes;
 use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path, RttTerms, Traffic};
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Merging is commutative and associative, so files can be combined in any grouping.
 pub trait Merge: Default {
     fn merge(&mut self, other: &Self);
 }
 
-/// A sum whose terms may be negative, since a booking can take back an earlier one.
+/// A sum whose terms may be negative, since a booking can revise an earlier one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Count(pub i64);
 
@@ -112,10 +113,10 @@ impl Aggregate {
         prefetch_bytes(std::ptr::from_ref(self).cast(), size_of::<Aggregate>());
     }
 
-    /// Adds all of the booking.
+    /// Adds all of a booking, which stands for so many `connections`.
     #[inline(always)]
-    pub(super) fn add(&mut self, booking: &Booking) {
-        self.add_connection(booking);
+    pub(super) fn add(&mut self, booking: &Booking, connections: i64) {
+        self.add_connection(booking, connections);
         // A direction that no tap saw has no traffic.
         for direction in (0..2).filter(|&direction| !booking.taps[direction].is_empty()) {
             self.add_direction(booking, direction);
@@ -124,12 +125,12 @@ impl Aggregate {
 
     /// Adds all of the booking but its traffic.
     #[inline(always)]
-    pub(super) fn add_connection(&mut self, booking: &Booking) {
+    pub(super) fn add_connection(&mut self, booking: &Booking, connections: i64) {
         if let Some(opening) = &booking.counted {
-            self.count(opening, booking.scope, 1);
+            self.count(opening, booking.scope, connections);
         }
-        if let Some(opening) = &booking.retracted {
-            self.count(opening, booking.scope, -1);
+        if let Some(opening) = &booking.replaced {
+            self.count(opening, booking.scope, -connections);
         }
         if booking.rtt != RttTerms::default() && booking.scope != Some(PartialScope::OwnTaps) {
             let RttTerms { count, sum_us, extremes_us } = booking.rtt;
@@ -147,13 +148,24 @@ impl Aggregate {
         if is_used { &mut self.traffic } else { &mut self.left_out_traffic }.add(&booking.traffic[direction]);
     }
 
+    /// Merges the sums of one bare connection, `times` over. It has no RTT and is not partial.
+    #[inline]
+    pub(super) fn merge_times(&mut self, bare: &Aggregate, times: i64) {
+        let add = |(own, other): (&mut Count, &Count)| own.add(other.0 * times);
+        self.handshakes.iter_mut().zip(&bare.handshakes).for_each(add);
+        self.paths.iter_mut().zip(&bare.paths).for_each(add);
+        let TrafficSums { sums, known, .. } = bare.traffic;
+        self.traffic.add(&Traffic { counts: sums.map(|sum| sum * times), known, merged_segments: 0 });
+    }
+
     #[inline(always)]
     fn count(&mut self, opening: &Opening, scope: Option<PartialScope>, sign: i64) {
         if let Some(scope) = scope {
             self.partial.add(sign);
-            match scope {
-                PartialScope::OwnTaps => return self.left_out.add(sign),
-                PartialScope::OtherTaps => self.undetermined.count(opening, sign),
+            if scope == PartialScope::OwnTaps {
+                return self.left_out.add(sign);
+            } else if scope == PartialScope::OtherTaps {
+                self.undetermined.count(opening, sign);
             }
         }
         self.handshakes[opening.handshake as usize].add(sign);
@@ -201,20 +213,66 @@ impl Merge for Undetermined {
 }
 
 /// Sums over directions of connections.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TrafficSums {
     pub(super) sums: [i64; Traffic::COLUMNS.len()],
     /// A bit for each sum that had a term. As in SQL, a sum of nothing but nulls is null.
     pub(super) known: u16,
     /// A bit for each sum that lacks terms, because version 1 did not keep them.
     pub(super) lacking: u16,
+    /// See [`Traffic::merged_segments`]. Stored since version 3.
+    pub merged_segments: Count,
+}
+
+/// Set in the stored `known` if `merged_segments` follows, which is rare. So version 2 reads the same way.
+const HAS_MERGED: u16 = 1 << 15;
+const _: () = assert!(Traffic::COLUMNS.len() <= HAS_MERGED.ilog2() as usize);
+
+impl Serialize for TrafficSums {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.merged_segments {
+            Count(0) => (&self.sums, self.known, self.lacking).serialize(serializer),
+            merged => ((&self.sums, self.known | HAS_MERGED, self.lacking), merged).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TrafficSums {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<TrafficSums, D::Error> {
+        deserializer.deserialize_tuple(2, TrafficSums::default())
+    }
+}
+
+impl<'de> Visitor<'de> for TrafficSums {
+    type Value = TrafficSums;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("sums of traffic")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<TrafficSums, A::Error> {
+        let (sums, known, lacking): (_, u16, _) = parts.next_element()?.unwrap_or_default();
+        let merged = if known & HAS_MERGED != 0 { parts.next_element()? } else { None };
+        Ok(TrafficSums {
+            sums,
+            known: known & !HAS_MERGED,
+            lacking,
+            merged_segments: merged.unwrap_or_default(),
+        })
+    }
 }
 
 impl TrafficSums {
     #[inline(always)]
     pub(super) fn add(&mut self, terms: &Traffic) {
         self.known |= terms.known;
+        self.merged_segments.add(terms.merged_segments);
         self.sums.iter_mut().zip(&terms.counts).for_each(|(sum, term)| *sum = sum.wrapping_add(*term));
+    }
+
+    /// Whether merged frames make `packets` too few for a rate of segments. It is then at least a tenth too high.
+    pub fn has_merged_frames(&self) -> bool {
+        self.merged_segments.get() > self.sums[Traffic::PACKETS].unsigned_abs() / 10
     }
 
     /// The sum of one of [`Traffic::COLUMNS`], or zero if that is negative.
@@ -235,7 +293,11 @@ impl TrafficSums {
 
 impl Merge for TrafficSums {
     fn merge(&mut self, other: &TrafficSums) {
-        self.add(&Traffic { counts: other.sums, known: other.known });
+        self.add(&Traffic {
+            counts: other.sums,
+            known: other.known,
+            merged_segments: other.merged_segments.0,
+        });
         self.lacking |= other.lacking;
     }
 }

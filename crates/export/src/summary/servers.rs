@@ -3,7 +3,8 @@
 //! When the table is full, the servers that lead by no [`Measure`] are dropped. The most that any of them had is
 //! remembered, which bounds what a server's row can lack.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::LazyLock;
 
 use crosstap_record::{Handshake, Traffic};
 use serde::{Deserialize, Serialize};
@@ -26,10 +27,10 @@ pub enum Measure {
 }
 
 /// By [`Measure`].
-type Amounts = [u64; 5];
+pub(super) type Amounts = [u64; 5];
 
 /// Corrections are negative, and count by their size.
-fn amounts(aggregate: &Aggregate) -> Amounts {
+pub(super) fn amounts(aggregate: &Aggregate) -> Amounts {
     let traffic = |column| aggregate.traffic.signed_sum_at(column).unwrap_or_default().0;
     let failed = [Handshake::Refused, Handshake::Unanswered, Handshake::HalfOpen];
     [
@@ -42,10 +43,28 @@ fn amounts(aggregate: &Aggregate) -> Amounts {
     .map(i64::unsigned_abs)
 }
 
+/// An address, and whether it is IPv6, in a form that hashes and compares without a branch.
+pub(super) type Key = (u64, u64, bool);
+
+#[inline(always)]
+pub(super) fn key(address: IpAddr) -> Key {
+    match address {
+        IpAddr::V4(address) => (0, address.to_bits().into(), false),
+        IpAddr::V6(address) => ((address.to_bits() >> 64) as u64, address.to_bits() as u64, true),
+    }
+}
+
+pub(super) fn address((high, low, is_v6): Key) -> IpAddr {
+    match is_v6 {
+        false => Ipv4Addr::from_bits(low as u32).into(),
+        true => Ipv6Addr::from_bits(u128::from(high) << 64 | u128::from(low)).into(),
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Servers {
     #[serde(skip)]
-    indexes: foldhash::HashMap<IpAddr, u32>,
+    indexes: foldhash::HashMap<Key, u32>,
     rows: Vec<Server>,
     /// Summed over every time that rows were dropped: the most that one of them had.
     dropped: Amounts,
@@ -75,20 +94,42 @@ impl Servers {
         self.dropped[measure as usize].saturating_sub(server.survived[measure as usize])
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn row(&mut self, address: IpAddr) -> &mut Aggregate {
-        let index = self.indexes.get(&address).copied().unwrap_or_else(|| {
+        let index = self.indexes.get(&key(address)).copied().unwrap_or_else(|| {
             self.limit(WRITTEN_ROWS - 1);
             self.append(address)
         });
         &mut self.rows[index as usize].aggregate
     }
 
+    pub(super) fn rows_mut(&mut self) -> impl Iterator<Item = (IpAddr, &mut Aggregate)> {
+        self.rows.iter_mut().map(|server| (server.address, &mut server.aggregate))
+    }
+
+    pub(super) fn has_room_for(&self, rows: usize) -> bool {
+        self.rows.len() + rows <= WRITTEN_ROWS
+    }
+
+    /// What a worker's row must exceed to lead among `amounts`.
+    pub(super) fn bar(amounts: Vec<u64>) -> u64 {
+        bar(amounts, WRITTEN_ROWS - 1)
+    }
+
+    /// Notes that servers other than those with a row have lost up to `most`.
+    pub(super) fn note_dropped(&mut self, most: &Amounts) {
+        add(&mut self.dropped, most);
+        self.rows.iter_mut().for_each(|server| add(&mut server.survived, most));
+    }
+
     pub(super) fn merge(&mut self, other: &Servers) {
         add(&mut self.dropped, &other.dropped);
         for server in &other.rows {
-            let index =
-                self.indexes.get(&server.address).copied().unwrap_or_else(|| self.append(server.address));
+            let index = self
+                .indexes
+                .get(&key(server.address))
+                .copied()
+                .unwrap_or_else(|| self.append(server.address));
             let own = &mut self.rows[index as usize];
             own.aggregate.merge(&server.aggregate);
             add(&mut own.survived, &server.survived);
@@ -114,13 +155,18 @@ impl Servers {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<Server>() + self.indexes.capacity() * size_of::<(IpAddr, u32)>()
+        self.rows.capacity() * size_of::<Server>() + self.indexes.capacity() * size_of::<(Key, u32)>()
     }
 
     fn append(&mut self, address: IpAddr) -> u32 {
         let index = self.rows.len() as u32;
-        self.rows.push(Server { address, aggregate: Aggregate::default(), survived: Amounts::default() });
-        self.indexes.insert(address, index);
+        // A row that is built on the stack and then copied stalls the processor.
+        static BLANK: LazyLock<[Server; 1]> = LazyLock::new(|| {
+            [Server { address: [0; 4].into(), aggregate: Aggregate::default(), survived: Amounts::default() }]
+        });
+        self.rows.extend_from_slice(&*BLANK);
+        self.rows[index as usize].address = address;
+        self.indexes.insert(key(address), index);
         index
     }
 
@@ -132,8 +178,7 @@ impl Servers {
         }
         let all: Vec<Amounts> = self.rows.iter().map(|server| amounts(&server.aggregate)).collect();
         let bars: Amounts = std::array::from_fn(|measure| {
-            let mut column: Vec<u64> = all.iter().map(|amounts| amounts[measure]).collect();
-            *column.select_nth_unstable_by(max_rows / 8, |a, b| b.cmp(a)).1
+            bar(all.iter().map(|amounts| amounts[measure]).collect(), max_rows)
         });
         let (mut all, mut dropped) = (all.iter(), Amounts::default());
         self.rows.retain(|_| {
@@ -144,12 +189,26 @@ impl Servers {
             }
             leads
         });
-        add(&mut self.dropped, &dropped);
+        self.note_dropped(&dropped);
         self.indexes.clear();
-        for (server, index) in self.rows.iter_mut().zip(0..) {
-            add(&mut server.survived, &dropped);
-            self.indexes.insert(server.address, index);
+        for (server, index) in self.rows.iter().zip(0..) {
+            self.indexes.insert(key(server.address), index);
         }
+    }
+}
+
+/// The least of `amounts` that no more than an eighth of `max_rows` exceed.
+fn bar(mut amounts: Vec<u64>, max_rows: usize) -> u64 {
+    // Most rows of a scan have the same amounts, and need no sorting.
+    let least = amounts.iter().copied().min().unwrap_or(0);
+    let mut above = 0;
+    for at in 0..amounts.len() {
+        amounts[above] = amounts[at];
+        above += usize::from(amounts[at] > least);
+    }
+    match above > max_rows / 8 {
+        true => *amounts[..above].select_nth_unstable_by(max_rows / 8, |a, b| b.cmp(a)).1,
+        false => least,
     }
 }
 
@@ -160,7 +219,6 @@ fn add(sums: &mut Amounts, terms: &Amounts) {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-    use std::net::Ipv4Addr;
 
     use super::*;
 
@@ -189,7 +247,7 @@ mod tests {
             assert!(truth[&server.address] - server.amount(measure) <= error, "{}", server.address);
         }
         for (address, &failed) in truth.iter().take(20) {
-            let server = &rolled_up.rows[rolled_up.indexes[address] as usize];
+            let server = &rolled_up.rows[rolled_up.indexes[&key(*address)] as usize];
             assert_eq!(server.amount(measure), failed);
         }
     }

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LinkBooking, PartialScope, Path, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, PartialScope, Path, Record};
 use smallvec::SmallVec;
 
+use super::tallies::Tallies;
 use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Servers, Table, Tables, file, links};
 use crate::labels::{Labels, NameIds};
 use crate::layout::minute_of;
 
 /// Tables larger than this are encoded, which makes them ten times smaller, and started afresh.
 const TABLE_BYTES: usize = 1_500_000;
+/// The same for the servers. It has room for two minutes' at their fullest.
+const SERVER_BYTES: usize = 2_000_000;
 const BOOKINGS_BETWEEN_CHECKS: u32 = 256;
 
 /// Keys are ids in [`Labels::names`].
@@ -19,7 +22,7 @@ const BOOKINGS_BETWEEN_CHECKS: u32 = 256;
 pub struct Summariser {
     minutes: BTreeMap<u64, Minute>,
     /// By minute. Each is bounded, so they need not be encoded whenever the pairs of taps fill the other tables.
-    servers: BTreeMap<u64, Servers>,
+    servers: BTreeMap<u64, (Servers, Tallies)>,
     /// A minute, and a summary file for it.
     encoded: Vec<(u64, Vec<u8>)>,
     encoded_bytes: usize,
@@ -39,24 +42,65 @@ impl Summariser {
     pub fn book(&mut self, booking: &Booking, labels: &Labels) {
         let minute = minute_of(booking.time_us);
         // A server's row is seldom in the cache, so it is fetched while the other tables take the booking.
-        let server = self.servers.entry(minute).or_default().row(booking.server.ip());
+        let server = self.servers.entry(minute).or_default().0.row(booking.server.ip());
         server.prefetch();
-        self.minutes.entry(minute).or_default().book(booking, labels);
-        server.add(booking);
+        let tables = self.minutes.entry(minute).or_default();
+        tables.book_groups(booking, labels);
+        tables.book_taps(booking, 1, labels);
+        server.add(booking, 1);
+        self.count_booking(labels);
+    }
+
+    #[inline]
+    fn count_booking(&mut self, labels: &Labels) {
         if self.bookings.is_multiple_of(BOOKINGS_BETWEEN_CHECKS) {
-            self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
-            if self.server_bytes() > TABLE_BYTES {
-                self.encode_all(labels);
-            } else if self.table_bytes > TABLE_BYTES {
-                self.encode(labels);
-            }
+            self.check_size(labels);
         }
         self.bookings = self.bookings.wrapping_add(1);
     }
 
+    /// Books `rows`, which are of one shape and minute, with their endpoints. `like` is the record of one.
+    pub fn book_bare_endpoints(&mut self, like: &Record, rows: &[Bare], labels: &Labels) {
+        let Some(mut booking) = rows[0].booking(like) else { return };
+        let minute = minute_of(booking.time_us);
+        let (servers, tallies) = self.servers.entry(minute).or_default();
+        tallies.add(&booking, rows.iter().map(|row| row.server().0), servers);
+        if !labels.groups().names().is_empty() {
+            let tables = self.minutes.entry(minute).or_default();
+            for row in rows {
+                (booking.client, booking.server) = (row.client().into(), row.server().into());
+                tables.book_groups(&booking, labels);
+            }
+        }
+        self.check_size(labels);
+    }
+
+    /// Books so many `connections` with the taps of `like`, which has the least of their RTTs.
+    pub fn book_bare_taps(&mut self, like: &Bare, connections: u32, labels: &Labels) {
+        let record = like.record();
+        self.note_record(&record, labels);
+        let Some(mut booking) = like.booking(&record) else { return };
+        let counts = booking.traffic.iter_mut().flat_map(|traffic| &mut traffic.counts);
+        counts.for_each(|count| *count *= i64::from(connections));
+        let tables = self.minutes.entry(minute_of(booking.time_us)).or_default();
+        tables.book_taps(&booking, connections.into(), labels);
+        self.count_booking(labels);
+    }
+
+    fn check_size(&mut self, labels: &Labels) {
+        self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
+        if self.server_bytes() > SERVER_BYTES {
+            self.encode_all(labels);
+        } else if self.table_bytes > TABLE_BYTES {
+            self.encode(labels);
+        }
+    }
+
     pub fn book_links(&mut self, booking: &LinkBooking, labels: &Labels) {
-        let tables = &mut self.minutes.entry(minute_of(booking.until_us)).or_default().tables;
-        links::book(tables, booking, |tap| labels.name_ids(tap).tap);
+        links::book(booking, |time_us, up, down, add| {
+            let key = (labels.name_ids(up).tap, labels.name_ids(down).tap);
+            add(self.minutes.entry(minute_of(time_us)).or_default().tables.links.row(key));
+        });
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -64,7 +108,7 @@ impl Summariser {
     }
 
     fn server_bytes(&self) -> usize {
-        self.servers.values().map(Servers::memory_bytes).sum()
+        self.servers.values().map(|(servers, tallies)| servers.memory_bytes() + tallies.memory_bytes()).sum()
     }
 
     /// Summary files with their minutes; a minute may have several.
@@ -74,7 +118,8 @@ impl Summariser {
     }
 
     fn encode_all(&mut self, labels: &Labels) {
-        for (minute, servers) in std::mem::take(&mut self.servers) {
+        for (minute, (mut servers, mut tallies)) in std::mem::take(&mut self.servers) {
+            tallies.settle(&mut servers);
             self.minutes.entry(minute).or_default().tables.servers = servers;
         }
         self.encode(labels);
@@ -106,27 +151,30 @@ struct Minute {
 }
 
 impl Minute {
-    fn book(&mut self, booking: &Booking, labels: &Labels) {
-        let tables = &mut self.tables;
-        let add_to = |aggregate: &mut Aggregate| {
-            aggregate.add_connection(booking);
-            aggregate.add_direction(booking, 0);
-            aggregate.add_direction(booking, 1);
-        };
+    #[inline]
+    fn book_groups(&mut self, booking: &Booking, labels: &Labels) {
         if !labels.groups().names().is_empty() {
             let [client, server] =
                 [booking.client, booking.server].map(|end| labels.groups().group_of(end.ip()));
             for group in client.into_iter().chain(server.filter(|_| server != client)) {
-                add_to(tables.row(Scope::Group, (group.into(), NO_NAME)));
+                add_both_directions(self.tables.row(Scope::Group, (group.into(), NO_NAME)), booking, 1);
             }
         }
+    }
+
+    /// The booking's traffic is that of all the `connections`.
+    fn book_taps(&mut self, booking: &Booking, connections: i64, labels: &Labels) {
+        let tables = &mut self.tables;
+        let add_to = |aggregate: &mut Aggregate| add_both_directions(aggregate, booking, connections);
+        // Some rows get their names only at the cut, where a panic would end the process and not just stop a shard.
+        booking.taps[0].iter().for_each(|&tap| _ = labels.name_ids(tap));
         match booking.taps {
             [[tap], []] => {
                 let tap = usize::from(*tap);
                 if tap >= self.unanswered.len() {
                     self.unanswered.resize(tap + 1, Aggregate::default());
                 }
-                self.unanswered[tap].add(booking);
+                self.unanswered[tap].add(booking, connections);
             }
             [[out], [back]] if out == back => add_to(self.symmetric.row(((*out).into(), NO_NAME))),
             [c2s, s2c] => {
@@ -137,10 +185,10 @@ impl Minute {
                 let site_name = |tap: TapId| labels.name_ids(tap).site;
                 let taps = || c2s.iter().chain(s2c).copied();
                 if taps().any(|tap| taps().any(|other| tap < other && site_name(tap) == site_name(other))) {
-                    add_places(&mut tables.aggregates[Scope::Tap as usize], booking, tap_name);
-                    add_places(&mut tables.aggregates[Scope::Site as usize], booking, site_name);
+                    add_places(&mut tables.aggregates[Scope::Tap as usize], booking, connections, tap_name);
+                    add_places(&mut tables.aggregates[Scope::Site as usize], booking, connections, site_name);
                 } else {
-                    add_places(&mut self.alone_in_site, booking, NameId::from);
+                    add_places(&mut self.alone_in_site, booking, connections, NameId::from);
                 }
                 for out in 0..c2s.len().max(1) {
                     for back in 0..s2c.len().max(1) {
@@ -199,9 +247,21 @@ impl Minute {
     }
 }
 
+#[inline(always)]
+fn add_both_directions(aggregate: &mut Aggregate, booking: &Booking, connections: i64) {
+    aggregate.add_connection(booking, connections);
+    aggregate.add_direction(booking, 0);
+    aggregate.add_direction(booking, 1);
+}
+
 /// Adds the booking once to each place, a tap or a site, that saw it, with the directions seen there.
 #[inline(always)]
-fn add_places(table: &mut Table<Aggregate>, booking: &Booking, place_of: impl Fn(TapId) -> NameId) {
+fn add_places(
+    table: &mut Table<Aggregate>,
+    booking: &Booking,
+    connections: i64,
+    place_of: impl Fn(TapId) -> NameId,
+) {
     let is_among = |taps: &[TapId], place| taps.iter().any(|&tap| place_of(tap) == place);
     let [c2s, s2c] = booking.taps;
     for (direction, taps, earlier) in [(0, c2s, &[][..]), (1, s2c, c2s)] {
@@ -211,7 +271,7 @@ fn add_places(table: &mut Table<Aggregate>, booking: &Booking, place_of: impl Fn
                 let aggregate = table.row((place, NO_NAME));
                 aggregate.add_direction(booking, direction);
                 if !is_among(earlier, place) {
-                    aggregate.add_connection(booking);
+                    aggregate.add_connection(booking, connections);
                 }
             }
         }

@@ -38,6 +38,7 @@ impl From<AggregateV1> for Aggregate {
                 sums,
                 known: old.known,
                 lacking: lacking(old.paths != [0; 4], u16::MAX << old.sums.len()),
+                ..Default::default()
             },
             partial: count(old.partial),
             left_out: count(old.partial),

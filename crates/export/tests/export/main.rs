@@ -1,2 +1,3 @@
+mod bare;
 mod prefixes;
 mod records;

@@ -5,6 +5,7 @@
 
 mod network;
 mod pair;
+mod senders;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -16,16 +17,17 @@ use rayon::prelude::*;
 use self::network::Network;
 use self::pair::{Comparison, Delays};
 pub use self::steps::StepFinder;
-use crate::input::{HEAD_FRAMES, Input};
-use crate::sample::{Role, SAMPLE_FRAMES, Sample};
+use crate::early::{self, Attempt, Early, EarlyReader};
+use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
+use crate::sample::{SAMPLE_FRAMES, Sample};
 use crate::seconds;
+use crate::sieve::Role;
 use crate::tap::CapturedTap;
 
 /// Samples grow by this factor until every tap is tied to the others.
 const GROWTH: u64 = 8;
-/// Every tap may be read this far, and a tap with about this many bytes is read whole.
+/// Every tap may be read this far, and a small one is.
 const ALWAYS_FRAMES: u64 = GROWTH * SAMPLE_FRAMES;
-const SMALL_BYTES: u64 = 6 << 20;
 /// Beyond that, a frame may be read for every so many bytes of its files: a few percent of a capture of
 /// headers, or about half if taps begin at different times and so give reason for doubt.
 const BYTES_PER_FRAME: u64 = 3200;
@@ -35,9 +37,23 @@ const SIGHTINGS: usize = 1 << 17;
 const MIN_SIGHTINGS: usize = 1 << 10;
 const MAX_SIGHTINGS: usize = 1 << 13;
 
-/// Sets the offset of each tap that needs one, and returns the samples that it took.
-pub fn align(taps: &mut [CapturedTap], tolerance_us: i64) -> Vec<Sample> {
-    let (samples, network) = compare_until_tied(taps, tolerance_us);
+/// Sets the offset of each tap that needs one, and returns the samples that it took, and what `reader` made of them.
+pub fn align<R: EarlyReader>(
+    taps: &mut [CapturedTap],
+    tolerance_us: i64,
+    memory_bytes: u64,
+    reader: &R,
+) -> (Vec<Sample>, Vec<Early<R::Output>>) {
+    let max_sightings = (SIGHTINGS / taps.len()).clamp(MIN_SIGHTINGS, MAX_SIGHTINGS);
+    let has_room = early::has_room(taps, memory_bytes);
+    let first_look = |tap: &CapturedTap| {
+        let frames = if tap.plain_bytes() <= SMALL_BYTES { ALWAYS_FRAMES } else { SAMPLE_FRAMES };
+        let mut attempt = if has_room { Attempt::start(reader, tap) } else { Attempt::without_feed() };
+        let sample = Sample::of_start(tap, frames, max_sightings, &mut attempt);
+        (sample, attempt.finish(reader, tap))
+    };
+    let (mut samples, early): (Vec<_>, _) = taps.par_iter().map(first_look).unzip();
+    let network = compare_until_tied(taps, &mut samples, max_sightings, tolerance_us);
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
     for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(network.offsets(&starts_us)) {
@@ -69,29 +85,30 @@ pub fn align(taps: &mut [CapturedTap], tolerance_us: i64) -> Vec<Sample> {
             tolerance_us,
         );
     }
-    samples
+    (samples, early)
 }
 
-fn compare_until_tied(taps: &[CapturedTap], tolerance_us: i64) -> (Vec<Sample>, Network) {
+fn compare_until_tied(
+    taps: &[CapturedTap],
+    samples: &mut [Sample],
+    max_sightings: usize,
+    tolerance_us: i64,
+) -> Network {
     let starts_us = || taps.iter().filter_map(CapturedTap::first_us);
     let in_doubt = starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance_us as u64);
     let bytes_per_frame = if in_doubt { BYTES_PER_FRAME_IN_DOUBT } else { BYTES_PER_FRAME };
-    let max_sightings = (SIGHTINGS / taps.len()).clamp(MIN_SIGHTINGS, MAX_SIGHTINGS);
-    let size_bytes = |tap: &CapturedTap| tap.files.iter().map(|file| file.plain_bytes()).sum::<u64>();
-    let limit = |tap: &CapturedTap| ALWAYS_FRAMES.max(size_bytes(tap) / bytes_per_frame);
+    let limit = |tap: &CapturedTap| ALWAYS_FRAMES.max(tap.plain_bytes() / bytes_per_frame);
     let take = |tap: &CapturedTap, frames: u64| {
-        let frames = if size_bytes(tap) <= SMALL_BYTES { ALWAYS_FRAMES } else { frames.min(limit(tap)) };
-        Sample::take(&tap.files, &tap.interfaces, frames, max_sightings)
+        Sample::take(0, &tap.files, &tap.interfaces, frames.min(limit(tap)), max_sightings)
     };
     let mut frames = SAMPLE_FRAMES;
-    let mut samples: Vec<_> = taps.par_iter().map(|tap| take(tap, frames)).collect();
     loop {
-        let network = Network::new(taps.len(), compare(&samples, tolerance_us), tolerance_us);
+        let network = Network::new(taps.len(), compare(samples, tolerance_us), tolerance_us);
         let can_grow = |sample: &Sample, tap: &CapturedTap| !sample.is_exhausted && frames < limit(tap);
         // Before a clock is corrected, take a larger sample than is needed to find that nothing is wrong.
         let is_settled = network.is_connected() && (network.agrees() || frames >= ALWAYS_FRAMES);
         if is_settled || !samples.iter().zip(taps).any(|(sample, tap)| can_grow(sample, tap)) {
-            return (samples, network);
+            return network;
         }
         let growing = samples.par_iter_mut().zip(taps).filter(|(sample, tap)| can_grow(sample, tap));
         growing.for_each(|(sample, tap)| *sample = take(tap, frames * GROWTH));
@@ -101,24 +118,26 @@ fn compare_until_tied(taps: &[CapturedTap], tolerance_us: i64) -> (Vec<Sample>, 
 
 /// Whether two files that seem to follow each other were captured at once, on different clocks.
 pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: i64) -> bool {
-    let take = |file| Sample::take(std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS);
+    let take =
+        |file| Sample::take(0, std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS);
     let comparisons = compare(&[take(a), take(b)], tolerance_us);
     comparisons.values().any(|comparison| matches!(comparison, Comparison::Offset { is_proved: true, .. }))
 }
 
 /// For each pair of taps that share traffic, the lower number first.
 fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
-    let mut sightings = Vec::new();
-    for (tap, sample) in samples.iter().enumerate() {
-        let certain = sample.sightings.iter().filter(|(_, sighting)| !sighting.is_repeated);
-        sightings.extend(certain.map(|(&(hash, role), &sighting)| (hash, role, tap, sighting)));
+    let mut sightings = Vec::with_capacity(samples.iter().map(|sample| sample.sightings.len()).sum());
+    for (sample, tap) in samples.iter().zip(0u32..) {
+        sightings.extend(sample.sightings.iter().zip(0u32..).map(|(sighting, at)| (sighting.hash, tap, at)));
     }
     sightings.sort_unstable_by_key(|&(hash, ..)| hash);
+    let find =
+        |&(_, tap, at): &(u64, u32, u32)| (tap as usize, &samples[tap as usize].sightings[at as usize]);
     let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
     for alike in sightings.chunk_by(|a, b| a.0 == b.0) {
-        for &(_, role, from, first) in alike {
-            for &(_, other_role, to, second) in alike.iter().filter(|other| other.2 != from) {
-                let is_before = match (role, other_role) {
+        for (from, first) in alike.iter().map(find) {
+            for (to, second) in alike.iter().map(find).filter(|&(to, _)| to != from) {
+                let is_before = match (first.role, second.role) {
                     (Role::Question, Role::Answer) => true,
                     (Role::Itself, Role::Itself) => first.ttl >= second.ttl,
                     _ => false,

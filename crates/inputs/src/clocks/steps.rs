@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
+use crosstap_packet::Frame;
 
 use super::pair::Comparison;
+use super::senders::Senders;
 use super::{ALWAYS_FRAMES, MAX_SIGHTINGS, compare};
 use crate::input::Input;
 use crate::sample::Sample;
@@ -14,13 +16,16 @@ use crate::tap::CapturedTap;
 /// Each comparison reads a peer's file up to the silence, so there are only a few.
 const MAX_PEERS: usize = 3;
 const MAX_SEARCHES: u32 = 4;
+/// Senders' clocks are read after silences of this part of a step. Traffic has many before it has a long one.
+const PAUSES_PER_STEP: u64 = 64;
 
 pub struct StepFinder {
     own: Captures,
     peers: Vec<Captures>,
     tolerance_us: i64,
     /// Shorter silences are usual on this link.
-    pub shortest_step_us: u64,
+    shortest_step_us: u64,
+    senders: Senders,
     failed_searches: u32,
 }
 
@@ -43,12 +48,12 @@ impl Captures {
     }
 
     fn sample_from(&self, stamp_us: u64) -> Sample {
-        Sample::take_from(stamp_us, &self.files, &self.interfaces, ALWAYS_FRAMES, MAX_SIGHTINGS)
+        Sample::take(stamp_us, &self.files, &self.interfaces, ALWAYS_FRAMES, MAX_SIGHTINGS)
     }
 }
 
 impl StepFinder {
-    /// `peers` share traffic with `tap`.
+    /// `peers` share traffic with `tap`. A step within the sample has shown in the first comparison.
     pub fn new<'a>(
         tap: &CapturedTap,
         sample: &Sample,
@@ -56,14 +61,36 @@ impl StepFinder {
         tolerance_us: i64,
     ) -> Option<StepFinder> {
         let peers: Vec<_> = peers.filter_map(Captures::of).take(MAX_PEERS).collect();
-        let own = Captures::of(tap).filter(|_| !peers.is_empty())?;
+        let own = Captures::of(tap).filter(|_| !peers.is_empty() && !sample.is_whole)?;
         let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us as u64);
-        Some(StepFinder { own, peers, tolerance_us, shortest_step_us, failed_searches: 0 })
+        let senders = Senders::default();
+        Some(StepFinder { own, peers, tolerance_us, shortest_step_us, senders, failed_searches: 0 })
     }
 
-    /// The clock's new offset, if it stepped between the frame at `last_us` and the next, which is stamped
-    /// `stamp_us`. Until then it was `offset_us`.
-    pub fn find(&mut self, last_us: u64, stamp_us: u64, offset_us: i64) -> Option<i64> {
+    /// It must be shown every frame that follows a longer silence.
+    pub fn pause_us(&self) -> u64 {
+        self.shortest_step_us / PAUSES_PER_STEP
+    }
+
+    /// The clock's new offset, if it stepped between the frame at `last_us` and this one, which is as it was stamped.
+    /// Until then it was `offset_us`.
+    pub fn find(&mut self, last_us: u64, frame: &Frame, offset_us: i64) -> Option<i64> {
+        let time_us = frame.time_us.saturating_add_signed(-offset_us);
+        let (silence_us, lead_us) = (time_us.saturating_sub(last_us), self.senders.lead_us(frame, time_us));
+        if silence_us <= self.shortest_step_us {
+            return None;
+        }
+        let is_vouched_for = lead_us.is_some_and(|lead_us| lead_us.abs() <= self.tolerance_us / 2);
+        let found = if is_vouched_for { None } else { self.search(last_us, frame.time_us, offset_us) };
+        match found {
+            Some(_) => self.senders = Senders::default(),
+            // The clock did not step, so silences this long are normal on this link.
+            None => self.shortest_step_us = silence_us.saturating_mul(2),
+        }
+        found
+    }
+
+    fn search(&mut self, last_us: u64, stamp_us: u64, offset_us: i64) -> Option<i64> {
         if self.failed_searches == MAX_SEARCHES {
             return None;
         }

@@ -94,6 +94,14 @@ async fn a_persistent_client_does_not_wait_for_an_attempt_that_hangs() {
 }
 
 #[tokio::test]
+async fn attempts_that_hang_do_not_pile_up() {
+    let ((client, target, accepted), mut events) = (serve(&[Treatment::Hang]).await, Vec::new());
+    let run = client.run(Recorder::<true> { target, demands: 1, events: &mut events });
+    assert!(tokio::time::timeout(Duration::from_millis(1800), run).await.is_err());
+    assert!(accepted.load(Ordering::Relaxed) <= 2);
+}
+
+#[tokio::test]
 async fn a_pool_uses_a_link_again_and_replaces_one_that_falls_silent() {
     let (client, target, accepted) = serve(&[Treatment::Answer(2)]).await;
     let pool = Pool::new(client);

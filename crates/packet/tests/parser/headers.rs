@@ -2,8 +2,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Skip, SkipCounts};
+use crosstap_packet::{Flags, FlowKey, Frame, Marks, Packet, Parsed, Parser, Segment, Skip, SkipCounts};
+use crosstap_packet::{parse_plain, vector_levels};
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TcpOptionElement, TransportSlice, VlanId};
+use fearless_simd::dispatch;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -88,6 +90,59 @@ fn agrees_with_etherparse_on_random_frames() {
     for _ in 0..20_000 {
         let bytes = random_frame(&mut rng);
         assert_eq!(parse(&bytes), Ok(by_etherparse(&bytes)), "{bytes:02x?}");
+    }
+}
+
+#[test]
+fn every_set_of_vector_instructions_reads_a_plain_frame_as_the_walk_does() {
+    let (mut rng, mut plain) = (StdRng::seed_from_u64(3), 0);
+    for _ in 0..20_000 {
+        let mut data = random_frame(&mut rng);
+        if rng.random() {
+            data.splice(12..12, [0x81, 0, 0, 1]);
+        }
+        let at = rng.random_range(0..data.len().min(100));
+        data[at] ^= 1 << rng.random_range(0..8);
+        let frame = Frame { data: &data[..rng.random_range(40..200).min(data.len())], ..frame(1, &data) };
+        let mut walked = Parsed::default();
+        let walked = Parser::default().walk_into(&frame, &mut walked).map(|()| walked.packet(0));
+        for level in vector_levels() {
+            let mut out = Parsed::default();
+            if dispatch!(level, simd => parse_plain(simd, &frame, 0, &mut out)) == Some(Ok(())) {
+                assert_eq!(Ok(out.packet(0)), walked, "{level:?}: {data:02x?}");
+                plain += 1;
+            }
+        }
+    }
+    assert!(plain > 1000, "{plain}");
+}
+
+#[test]
+fn the_short_way_reads_any_sequence_of_a_syns_usual_options_as_the_walk_does() {
+    const WORDS: [[u8; 4]; 8] = [
+        [2, 4, 5, 180],
+        [1, 3, 3, 7],
+        [1, 1, 4, 2],
+        [4, 2, 0, 0],
+        [1, 1, 8, 10],
+        [4, 2, 8, 10],
+        [1, 1, 5, 10],
+        [9; 4],
+    ];
+    let mut rng = StdRng::seed_from_u64(4);
+    for _ in 0..30_000 {
+        let mut words = Vec::from_iter((0..rng.random_range(1..=10)).map(|_| WORDS[rng.random_range(0..8)]));
+        words[0] = WORDS[rng.random_range(0..8) * usize::from(rng.random_bool(0.1))];
+        let mut segment = tcp(words.as_flattened(), 0);
+        segment[13] = [Flags::SYN, Flags::SYN | Flags::ACK, Flags::ACK][rng.random_range(0..3)].0;
+        let data = ethernet(0x0800, &ipv4(6, &segment));
+        let (frame, mut walked) = (frame(1, &data), Parsed::default());
+        Parser::default().walk_into(&frame, &mut walked).unwrap();
+        for level in vector_levels() {
+            let mut out = Parsed::default();
+            assert_eq!(dispatch!(level, simd => parse_plain(simd, &frame, 0, &mut out)), Some(Ok(())));
+            assert_eq!(out.packet(0), walked.packet(0), "{level:?}: {words:?}");
+        }
     }
 }
 
@@ -247,6 +302,17 @@ fn a_short_snap_length_keeps_the_counts_and_marks_the_options_unknown() {
         };
         let seen = parse_first(snap_len, &bytes).map(|packet| (packet.segment.len, packet.segment.marks));
         assert_eq!(seen, marks.map(|marks| (1400, marks)).ok_or(Skip::Truncated), "{snap_len}");
+    }
+}
+
+/// A truncated frame makes records partial, which stray datagrams to a tunnel's port must not do.
+#[test]
+fn a_whole_packet_that_ends_within_a_header_is_malformed_and_not_truncated() {
+    let to_port =
+        |port: u16, payload: &[u8]| ipv4(17, &[&[9, 9][..], &port.to_be_bytes(), &[0; 4], payload].concat());
+    let (short_vxlan, long_geneve) = (to_port(4789, &[8, 0]), to_port(6081, &[60, 0, 8, 0, 0, 0, 0, 0]));
+    for packet in [ipv4(17, &[1, 2]), short_vxlan, long_geneve] {
+        assert_eq!(parse_ip(&packet).err(), Some(Skip::Malformed));
     }
 }
 

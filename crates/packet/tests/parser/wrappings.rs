@@ -1,6 +1,6 @@
 //! Link types, tags and tunnels change nothing about the packet inside.
 
-use crosstap_packet::{Frame, Parser, Skip, link_type};
+use crosstap_packet::{Frame, Parsed, Parser, Skip, link_type};
 
 use crate::build::*;
 
@@ -28,6 +28,7 @@ fn check(wrappings: fn(&Inner) -> Cases<u16>) {
     for inner in [v4, v6] {
         let expected = parse_ip(&inner.ip).unwrap();
         for (name, link, bytes) in wrappings(&inner) {
+            check_damaged(name, link, &bytes);
             for snap_len in 0..=bytes.len() {
                 let seen =
                     Parser::default().parse(&Frame { data: &bytes[..snap_len], ..frame(link, &bytes) });
@@ -38,6 +39,20 @@ fn check(wrappings: fn(&Inner) -> Cases<u16>) {
                     "{name}, {snap_len} bytes: {seen:?}"
                 );
             }
+        }
+    }
+}
+
+/// The parser's short way agrees with its walk, whatever bit of the headers is wrong and whatever trails them.
+fn check_damaged(name: &str, link: u16, bytes: &[u8]) {
+    for bit in 0..8 * (bytes.len() - PAYLOAD_LEN) {
+        let mut data = bytes.to_vec();
+        data[bit / 8] ^= 1 << (bit % 8);
+        for trailer in [0, 200] {
+            let frame = Frame { wire_len: data.len() as u32 + trailer, ..frame(link, &data) };
+            let mut walked = Parsed::default();
+            let walked = Parser::default().walk_into(&frame, &mut walked).map(|()| walked.packet(0));
+            assert_eq!(Parser::default().parse(&frame), walked, "{name}, bit {bit}, {trailer} bytes more");
         }
     }
 }

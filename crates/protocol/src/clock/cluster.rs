@@ -59,6 +59,8 @@ pub struct ClusterClock {
     first_heard_at: Option<SteadyTime>,
     voted_at: SteadyTime,
     estimate: Option<Estimate>,
+    /// The first result, while only this host vouches for it: no other has been heard, and nothing committed since.
+    unconfirmed_us: Option<u64>,
 }
 
 struct HeardNode {
@@ -77,6 +79,7 @@ impl ClusterClock {
             first_heard_at: None,
             voted_at: SteadyTime::ZERO,
             estimate: None,
+            unconfirmed_us: None,
         }
     }
 
@@ -144,8 +147,10 @@ impl ClusterClock {
 
     fn vote(&mut self, own: ClockSample, latest: &Clocks, steady: SteadyTime) {
         let sources = self.sources(own, steady);
+        self.unconfirmed_us.take_if(|first_us| *first_us <= self.position_us);
+        let previous = self.estimate.filter(|_| self.unconfirmed_us.is_none());
         let previous_us =
-            self.estimate.map(|estimate| steady.as_micros().saturating_add_signed(estimate.offset_us));
+            previous.map(|estimate| steady.as_micros().saturating_add_signed(estimate.offset_us));
         let tie_breakers =
             TieBreakers { max_skew_us: self.max_skew_us, position_us: self.position_us, previous_us };
         let Some(winner) = vote(&sources, &tie_breakers) else { return };
@@ -153,10 +158,13 @@ impl ClusterClock {
         // Processes on the tap's own host share its clock and cannot confirm it, so the first vote waits
         // while other hosts may still be heard. A cluster of several nodes cannot commit before two are up,
         // so waiting for two costs nothing.
-        let has_heard_enough = (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps)
-            || sources.iter().any(|source| source.sample.id.host != own.id.host);
+        let is_alone = sources.iter().all(|source| source.sample.id.host == own.id.host);
+        let has_heard_enough =
+            !is_alone || (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps);
         let has_waited = self.first_heard_at.is_some_and(|first| steady >= first + FIRST_VOTE_US);
         if self.estimate.is_some() || (has_heard_enough && (winner.is_clear || has_waited)) {
+            let first_us = self.estimate.is_none().then_some(winner.time_us);
+            self.unconfirmed_us = self.unconfirmed_us.or(first_us).filter(|_| is_alone);
             let offset_us = steady.offset_to(winner.time_us);
             self.estimate = Some(Estimate { offset_us, transit_us: winner.transit_us });
             self.voted_at = steady;

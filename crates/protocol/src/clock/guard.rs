@@ -1,16 +1,20 @@
 //! Keeps a live feed's watermark on the cluster's time when the clock that stamps its frames is wrong.
 
 use std::num::NonZeroU16;
+use std::ops::Range;
 
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Feed, Grid, ParseCounters, Sharding};
+use crosstap_slice::{Batch, Feed, Grid, ParseCounters, Sharding, StepRoom};
 
 use super::{CLOCK_JUMP_US, Reading};
+
+/// So many items are written in 10 to 20 ms. A full tap's rings hold 200 ms, and its batch has fifteen times as many.
+const ROUND_ITEMS: usize = 250_000;
 
 /// What a live feed has produced since it was last asked.
 pub struct Guarded {
     pub batches: Vec<Batch>,
-    /// Batches on a wrong clock, which go to the spool and not to the cluster.
+    /// Batches on a wrong clock, or without room, which go to the spool and not to the cluster.
     pub strays: Vec<Batch>,
     /// Totals since the feed began.
     pub counters: ParseCounters,
@@ -21,6 +25,7 @@ pub struct Guarded {
 pub struct ClockGuard {
     sharding: Sharding,
     step_us: u64,
+    room: StepRoom,
     max_skew_us: u64,
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
@@ -31,7 +36,10 @@ pub struct ClockGuard {
     skew_us: Option<i64>,
     /// No frame from before this time is expected any more.
     watermark_us: u64,
+    /// The same, not rounded down to the grid.
+    reached_us: u64,
     newest_us: u64,
+    is_dark: bool,
 }
 
 impl ClockGuard {
@@ -48,12 +56,15 @@ impl ClockGuard {
             strays: Feed::new(sharding.clone(), step_us),
             sharding,
             step_us,
+            room: StepRoom::DEFAULT,
             max_skew_us,
             earlier_stray_counters: ParseCounters::default(),
             clocks,
             skew_us: None,
             watermark_us: 0,
+            reached_us: 0,
             newest_us: 0,
+            is_dark: false,
         };
         // Frames that were captured before the guard started may have been stamped before the clock stepped.
         guard.declare_gap(if clocks.has_stepped { u64::MAX } else { began_us });
@@ -61,8 +72,24 @@ impl ClockGuard {
         guard
     }
 
+    pub fn set_room(&mut self, room: StepRoom) {
+        self.room = room;
+        self.feed.batcher.set_room(room);
+        self.strays.batcher.set_room(room);
+    }
+
     pub fn skew_us(&self) -> Option<i64> {
         self.skew_us
+    }
+
+    /// How far the capture has come, by a clock that is trusted.
+    pub fn reached_us(&self) -> u64 {
+        self.reached_us
+    }
+
+    /// Whether the tap was busy, and has shown no frame for seconds.
+    pub fn is_dark(&self) -> bool {
+        self.is_dark
     }
 
     pub fn handle_clocks(&mut self, clocks: Reading) {
@@ -81,6 +108,7 @@ impl ClockGuard {
         }
         if self.skew_us.is_some() {
             self.move_watermark(clocks.cluster_us());
+            self.feed.batcher.advance(clocks.cluster_us());
         }
     }
 
@@ -95,9 +123,36 @@ impl ClockGuard {
         self.feed_for(frame.time_us).push(frame, restamped);
     }
 
-    /// See [`Feed::push_merged`].
-    pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
+    fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
         self.feed_for(frame.time_us).push_merged(frame, restamped, segment_len);
+    }
+
+    /// Takes frames, each with whether it is restamped, and the length of its segments if it is merged.
+    #[inline]
+    pub fn push_all<'f>(&mut self, mut frames: impl Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>) {
+        loop {
+            let (trusted_us, mut newest_us, mut other) = (self.trusted_us(), self.newest_us, None);
+            self.feed.push_all(frames.by_ref().map_while(|(frame, restamped, segment_len)| {
+                if restamped || segment_len.is_some() || !trusted_us.contains(&frame.time_us) {
+                    other = Some((frame, restamped, segment_len));
+                    return None;
+                }
+                newest_us = newest_us.max(frame.time_us);
+                Some(frame)
+            }));
+            self.newest_us = newest_us;
+            match other {
+                Some((frame, restamped, Some(len))) => self.push_merged(&frame, restamped, len),
+                Some((frame, restamped, None)) => self.push(&frame, restamped),
+                None => return,
+            }
+        }
+    }
+
+    /// The timestamps that show no gap.
+    fn trusted_us(&self) -> Range<u64> {
+        let end_us = if self.skew_us.is_some() { 0 } else { self.latest_us().saturating_add(1) };
+        self.watermark_us.saturating_sub(self.max_skew_us)..end_us
     }
 
     /// Where a frame with this timestamp goes, once any gap that it shows has been declared.
@@ -121,10 +176,16 @@ impl ClockGuard {
         self.feed.batcher.declare_gap(until_us.min(self.latest_us()));
     }
 
+    /// The capture has reported a loss late, which may lie in any batch that has yet to be delivered.
+    pub fn handle_late_loss(&mut self) {
+        self.feed.batcher.doubt_uncollected();
+    }
+
     /// The capture has shown every frame that it stamped before `time_us`.
     pub fn advance(&mut self, time_us: u64) {
         if self.skew_us.is_none() && !self.is_ahead(time_us) {
             self.move_watermark(time_us);
+            self.is_dark = self.feed.advance(time_us);
         }
     }
 
@@ -133,18 +194,37 @@ impl ClockGuard {
         let end_us = self.newest_us.max(self.watermark_us);
         self.feed.batcher.declare_gap(end_us + 1);
         self.feed.batcher.advance(end_us + self.step_us);
-        self.poll_delivery().unwrap_or_else(|| self.delivery(Vec::new()))
+        let batches = std::iter::from_fn(|| self.feed.batcher.poll_batch()).collect();
+        self.delivery(batches)
     }
 
+    /// A delivery although no batch is ready.
+    pub fn deliver_counters(&mut self) -> Guarded {
+        self.delivery(Vec::new())
+    }
+
+    /// Gives up what has been coded of the open batch beyond `room_bytes`, if anything has.
+    pub fn shed(&mut self, room_bytes: u64) -> Option<Guarded> {
+        let shed = self.feed.batcher.shed_parts(room_bytes);
+        (!shed.is_empty()).then(|| {
+            let mut guarded = self.deliver_counters();
+            guarded.strays.extend(shed);
+            guarded
+        })
+    }
+
+    /// A large batch takes several calls.
     pub fn poll_delivery(&mut self) -> Option<Guarded> {
-        let batches: Vec<_> = std::iter::from_fn(|| self.feed.batcher.poll_batch()).collect();
+        let batches: Vec<_> =
+            std::iter::from_fn(|| self.feed.batcher.poll_batch_within(ROUND_ITEMS)).collect();
         (!batches.is_empty()).then(|| self.delivery(batches))
     }
 
     fn delivery(&mut self, batches: Vec<Batch>) -> Guarded {
         self.strays.batcher.finish();
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
-        let fresh = Feed::new(self.sharding.clone(), self.step_us);
+        let mut fresh = Feed::new(self.sharding.clone(), self.step_us);
+        fresh.batcher.set_room(self.room);
         self.earlier_stray_counters.merge(std::mem::replace(&mut self.strays, fresh).counters());
         let mut counters = self.feed.counters().clone();
         counters.merge(&self.earlier_stray_counters);
@@ -152,8 +232,8 @@ impl ClockGuard {
     }
 
     fn move_watermark(&mut self, time_us: u64) {
+        self.reached_us = self.reached_us.max(time_us);
         self.watermark_us = self.watermark_us.max(Grid::new(self.step_us).floor(time_us));
-        self.feed.batcher.advance(time_us);
     }
 
     #[inline]
@@ -205,7 +285,8 @@ mod tests {
         for steady_us in (0..10 * SECOND).step_by(ROUND_US as usize) {
             guard.handle_clocks(clocks(steady_us));
             let time_us = off(steady_us, stamp_ms(steady_us / SECOND));
-            guard.push(&Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN }, false);
+            let frame = Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
+            guard.push_all([(frame, false, None)].into_iter());
             guard.advance(clocks(steady_us).wall_us);
             deliveries.extend(guard.poll_delivery());
             let watermark_us = deliveries.last().map_or(0, |delivery| delivery.batches.last().unwrap().to_us);
@@ -278,7 +359,8 @@ mod tests {
         guard.advance(EPOCH_US);
         let time_us = EPOCH_US - 3600 * SECOND;
         guard.handle_clocks(at(time_us));
-        guard.push(&Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN }, false);
+        let frame = Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
+        guard.push_all([(frame, false, None)].into_iter());
         let Guarded { batches, strays, .. } = guard.close();
         assert_eq!([batches, strays].map(|all| all.iter().map(Batch::packets).sum::<u64>()), [0, 1]);
     }

@@ -43,12 +43,22 @@ struct Run<'a> {
     other_taps: &'a [Host],
     /// By the node and the second.
     hears: fn(usize, u64) -> bool,
+    /// As the nodes report it.
+    node_count: usize,
     position_us: u64,
     seconds: u64,
 }
 
 fn run(tap: Host, nodes: &[Host]) -> Run<'_> {
-    Run { tap, nodes, other_taps: &[], hears: |_, _| true, position_us: 0, seconds: 20 }
+    Run {
+        tap,
+        nodes,
+        other_taps: &[],
+        hears: |_, _| true,
+        node_count: nodes.len(),
+        position_us: 0,
+        seconds: 20,
+    }
 }
 
 impl Run<'_> {
@@ -64,7 +74,7 @@ impl Run<'_> {
                 hosts().zip(&mut clocks).map(|(host, clock)| clock.sample(host.now(tick_us))).collect();
             let (nodes, taps) = samples.split_at(self.nodes.len());
             for node in (0..nodes.len()).filter(|&node| (self.hears)(node, tick_us / SECOND)) {
-                let (node_count, position_us) = (nodes.len(), self.position_us);
+                let (node_count, position_us) = (self.node_count, self.position_us);
                 let message = Clocks {
                     node: nodes[node],
                     taps: taps.to_vec(),
@@ -120,6 +130,16 @@ fn a_tap_does_not_start_on_the_word_of_its_own_host() {
     assert_eq!(Run { hears, ..run(ahead(0), &[ahead(0), right(1), right(2)]) }.errors(), [(10, 0)]);
     run(ahead(0), &[ahead(0), right(1)]).is_right_throughout();
     Run { other_taps: &[right(8)], ..run(ahead(0), &[ahead(0)]) }.is_right_throughout();
+}
+
+#[test]
+fn a_tap_does_not_hold_on_to_its_own_hosts_word_against_an_earlier_clock_that_comes_later() {
+    let hears = |node, second| node == 0 || second >= 5;
+    let (tap, nodes) = (ahead(0), [ahead(0), right(1)]);
+    assert_eq!(Run { hears, node_count: 1, ..run(tap, &nodes) }.errors(), [(0, HOUR_S), (5, 0)]);
+    // What the cluster has committed since vouches for it.
+    let nodes = [right(0), Host(1, |_| -5)];
+    Run { hears, node_count: 1, position_us: EPOCH_US, ..run(right(0), &nodes) }.is_right_throughout();
 }
 
 #[test]

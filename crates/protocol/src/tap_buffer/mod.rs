@@ -19,6 +19,11 @@ use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime, TRANSMIT_POLL_
 
 /// A data message takes no further slices past this size, so that heartbeats get their turn.
 const MESSAGE_BYTES: usize = 2 << 20;
+/// A message's slices share its memory at the node. So a step goes in this many, unless they would be small, and the
+/// node frees each as soon as it has analysed those shards.
+const MESSAGES_PER_STEP: usize = 8;
+const SMALL_MESSAGE_BYTES: usize = 128 << 10;
+const _: () = assert!(STEPS_AHEAD as usize * MESSAGES_PER_STEP < MAX_MESSAGES_AHEAD);
 
 /// How many steps a tap may send ahead of a node's analysis. More would compete with commits for the node's
 /// network when it is behind. Beyond them a tap may have only `FAR_AHEAD_BYTES` waiting, which is enough for
@@ -48,6 +53,10 @@ impl Capacity {
         capacity
     }
 
+    pub fn bytes(self) -> u64 {
+        self.bytes
+    }
+
     /// It never shrinks, since that would drop packets that are already waiting.
     fn outlast(&mut self, max_lag_us: u64) {
         let bytes = max_lag_us.saturating_add(BUFFER_MARGIN_US).saturating_mul(FULL_TAP_BYTES_PER_US);
@@ -59,7 +68,7 @@ impl Capacity {
 ///
 /// The driver keeps a connection to each of [`nodes`](Self::nodes), addressed by index, and reports
 /// them with `handle_connected`, `handle_disconnected` and `handle_message`. It calls `poll_transmit`
-/// for a node whenever that connection can take a frame: after any input, and at least every 100 ms.
+/// for a node whenever that connection can take a frame: after any input, and within 100 ms of `next_heartbeat`.
 /// It must drain `poll_ack`.
 pub struct TapBuffer {
     hello: Hello,
@@ -68,8 +77,9 @@ pub struct TapBuffer {
     queues: Vec<ShardQueue>,
     nodes: Vec<NodeAddress>,
     sessions: Vec<Option<NodeSession>>,
-    /// The end of the last batch.
+    /// The end of the last batch, and when that was pushed.
     captured_us: u64,
+    pushed_at: SteadyTime,
     /// The quiet time before the feed's start.
     lead_in_us: Option<u64>,
     took_over: bool,
@@ -81,6 +91,8 @@ pub struct TapBuffer {
     counters: TapCounters,
     /// The driver updates it, and heartbeats report it.
     pub spool: SpoolState,
+    /// Likewise.
+    pub is_dark: bool,
     acks: VecDeque<Ack>,
 }
 
@@ -135,6 +147,7 @@ impl TapBuffer {
             sessions: nodes.iter().map(|_| None).collect(),
             nodes,
             captured_us: 0,
+            pushed_at: SteadyTime::ZERO,
             lead_in_us: None,
             took_over: false,
             settled_us: 0,
@@ -143,6 +156,7 @@ impl TapBuffer {
             rejection: None,
             counters: TapCounters::default(),
             spool: SpoolState::default(),
+            is_dark: false,
             acks: VecDeque::new(),
         }
     }
@@ -161,9 +175,9 @@ impl TapBuffer {
         self.capacity.bytes.saturating_sub(self.held_bytes)
     }
 
-    pub fn push(&mut self, batch: Batch) {
+    pub fn push(&mut self, batch: Batch, now: SteadyTime) {
         assert!(batch.from_us == self.captured_us && batch.to_us > batch.from_us, "batches must tile time");
-        self.captured_us = batch.to_us;
+        (self.captured_us, self.pushed_at) = (batch.to_us, now);
         let step_start_us = self.step_of(batch.to_us - 1);
         if self.lead_in_us.is_none() {
             self.lead_in_us = Some(if batch.slices.is_empty() { batch.to_us } else { step_start_us });
@@ -263,7 +277,9 @@ impl TapBuffer {
         match message {
             ToTap::Welcome { took_over, ended, nodes, max_lag_us } => {
                 self.capacity.outlast(max_lag_us);
-                session.welcomed = true;
+                // The node has ignored the heartbeats so far, and needs one to date what follows.
+                (session.welcomed, session.next_heartbeat, session.has_new_batch) =
+                    (true, SteadyTime::ZERO, false);
                 self.end_is_committed |= ended;
                 if took_over && !self.took_over {
                     self.took_over = true;
@@ -315,12 +331,17 @@ impl TapBuffer {
         let session = self.sessions[node].as_mut().filter(|_| is_due || has_new_batch)?;
         // One that cannot wait for the slices does not stand for the one after them.
         (session.next_heartbeat, session.has_new_batch) = (now + HEARTBEAT_US, has_new_batch && is_due);
-        self.heartbeat(node).map(ToNode::Heartbeat)
+        self.heartbeat(node, now).map(ToNode::Heartbeat)
+    }
+
+    /// Without new input, [`poll_transmit`](Self::poll_transmit) has nothing for the node before this.
+    pub fn next_heartbeat(&self, node: usize) -> SteadyTime {
+        self.sessions[node].as_ref().map_or(SteadyTime::ZERO, |session| session.next_heartbeat)
     }
 
     /// Unsent time counts towards the watermark only if the cluster caused the backlog. So a tap on too
     /// narrow a link shows as lagging, and one that the cluster held back does not.
-    fn heartbeat(&mut self, node: usize) -> Option<Heartbeat> {
+    fn heartbeat(&mut self, node: usize, now: SteadyTime) -> Option<Heartbeat> {
         let session = self.sessions[node].as_mut()?;
         let sent_us = session.sent_us(&self.queues, self.captured_us);
         let backlog_us = self.captured_us - sent_us;
@@ -328,9 +349,11 @@ impl TapBuffer {
         session.excused_us = Some(excused_us).filter(|_| sent_us > 0);
         Some(Heartbeat {
             watermark_us: sent_us + excused_us,
+            watermark_age_us: if excused_us == backlog_us { now.saturating_since(self.pushed_at) } else { 0 },
             end: self.end,
             counters: self.counters.clone(),
             spool: self.spool,
+            is_dark: self.is_dark,
             clock: None,
         })
     }
@@ -354,7 +377,9 @@ impl TapBuffer {
         let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
         for &shard in &session.shards {
             let queue = &mut self.queues[shard.index()];
-            if queue.sent_us == step_start_us && bytes < MESSAGE_BYTES {
+            let has_its_share = parts.len() * MESSAGES_PER_STEP >= session.shards.len();
+            let most_bytes = if has_its_share { SMALL_MESSAGE_BYTES } else { MESSAGE_BYTES };
+            if queue.sent_us == step_start_us && bytes < most_bytes {
                 let part = queue.next_part(shard, self.captured_us);
                 (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
                 parts.push(part);
@@ -362,6 +387,10 @@ impl TapBuffer {
         }
         session.waiting.push(step_start_us, bytes as u64 + slices * shard_queue::SLICE_OVERHEAD_BYTES);
         self.counters.sent_bytes += bytes as u64;
+        // On a narrow link, the next heartbeat might otherwise queue behind several batches.
+        if self.hello.live && session.sent_us(&self.queues, self.captured_us) > step_start_us {
+            (session.next_heartbeat, session.has_new_batch) = (SteadyTime::ZERO, false);
+        }
         Some(Data { step_start_us, settled_us: self.settled_us, parts })
     }
 

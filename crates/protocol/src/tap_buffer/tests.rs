@@ -15,7 +15,10 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     for step in 0..STEPS {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
-        buffer.push(Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices });
+        buffer.push(
+            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices },
+            SteadyTime::ZERO,
+        );
     }
     buffer.handle_connected(0);
     buffer.handle_message(
@@ -76,7 +79,10 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
     buffer.handle_message(0, ToTap::Credit(Credit { analysed_us: 9 * SECOND, share_bytes: 1 << 30 }));
     for (step, now_ms) in (0..).zip([0, 100, 350, 600, 2000]) {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
-        buffer.push(Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices });
+        buffer.push(
+            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices },
+            SteadyTime::ZERO,
+        );
         let last =
             std::iter::from_fn(|| buffer.poll_transmit(0, SteadyTime::from_micros(now_ms * 1000))).last();
         assert!(
@@ -84,4 +90,32 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
             "{last:?}"
         );
     }
+}
+
+#[test]
+fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
+    let parts_of_messages = |slice_kib: usize| {
+        let hello = Hello { feed: 1, live: false, shards: 32, step_us: SECOND };
+        let node = NodeAddress { name: "n".into(), address: "n".into() };
+        let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
+        let bytes = Bytes::from(vec![0; slice_kib << 10]);
+        let slices = (0..32).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
+        buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+        buffer.handle_connected(0);
+        buffer.handle_message(
+            0,
+            ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 },
+        );
+        let ack = |shard| ShardAck {
+            shard: ShardId(shard),
+            assigned_version: 1,
+            committed_us: 0,
+            refused: Spans::default(),
+        };
+        buffer.handle_message(0, ToTap::ShardAcks((0..32).map(ack).collect()));
+        buffer.handle_message(0, ToTap::Credit(Credit { analysed_us: 0, share_bytes: 1 << 30 }));
+        let parts = |message| if let ToNode::Data(data) = message { Some(data.parts.len()) } else { None };
+        std::iter::from_fn(|| buffer.poll_transmit(0, SteadyTime::ZERO)).filter_map(parts).collect::<Vec<_>>()
+    };
+    assert_eq!([1, 8, 64, 1024].map(parts_of_messages), [vec![32], vec![16; 2], vec![4; 8], vec![2; 16]]);
 }

@@ -11,58 +11,50 @@ use crosstap_record::Record;
 
 use super::version_1;
 
-/// What the pieces of a connection have in common.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Family {
-    /// Version 1 does not say, so there all connections of a key are one family.
-    pub began_us: Option<u64>,
-    endpoints: [SocketAddr; 2],
-}
-
-impl Family {
-    pub fn of(record: &Record, is_version_1: bool) -> Family {
-        Family {
-            began_us: (!is_version_1).then(|| record.resumed_from_us.unwrap_or(record.first_seen_us)),
-            endpoints: [record.client.min(record.server), record.client.max(record.server)],
-        }
-    }
-
-    pub fn digest(&self) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        self.hash(&mut hasher);
-        hasher.finish()
-    }
-}
-
 pub struct Piece {
     pub record: Record,
     pub is_version_1: bool,
+    /// What the pieces of a connection have in common: its family is its endpoints and this beginning. Version 1 does
+    /// not say, so all connections of a key that may have begun there are one family.
+    pub began_us: Option<u64>,
     /// Its family's.
     pub digest: u64,
 }
 
 impl Piece {
-    pub fn new(record: Record, is_version_1: bool) -> Piece {
-        Piece { digest: Family::of(&record, is_version_1).digest(), record, is_version_1 }
+    pub fn new(record: Record, is_version_1: bool, version_1_reach_us: u64) -> Piece {
+        let began_us = Some(began_us(&record)).filter(|&us| !is_version_1 && us >= version_1_reach_us);
+        let mut hasher = DefaultHasher::new();
+        (began_us, endpoints(&record)).hash(&mut hasher);
+        Piece { digest: hasher.finish(), record, is_version_1, began_us }
     }
 
-    pub fn family(&self) -> Family {
-        Family::of(&self.record, self.is_version_1)
+    /// Whether it is sure to have no piece before it.
+    pub fn is_first(&self) -> bool {
+        self.began_us.is_some() && self.record.resumed_from_us.is_none()
     }
+}
+
+fn began_us(record: &Record) -> u64 {
+    record.resumed_from_us.unwrap_or(record.first_seen_us)
+}
+
+fn endpoints(record: &Record) -> [SocketAddr; 2] {
+    [record.client.min(record.server), record.client.max(record.server)]
 }
 
 /// A piece in a third of the memory.
 struct Packed {
     digest: u64,
-    /// Its family's, or 0 in version 1.
+    /// Its family's, or 0.
     began_us: u64,
     bytes: Box<[u8]>,
 }
 
 impl Packed {
     fn unpack(self) -> Piece {
-        let (record, is_version_1) = postcard::from_bytes(&self.bytes).expect("it was packed here");
-        Piece { record, is_version_1, digest: self.digest }
+        let (record, is_version_1, began_us) = postcard::from_bytes(&self.bytes).expect("it was packed here");
+        Piece { record, is_version_1, began_us, digest: self.digest }
     }
 }
 
@@ -102,9 +94,9 @@ impl Held {
         }
         self.digests.insert(piece.digest);
         self.scratch.clear();
-        postcard::to_io(&(&piece.record, piece.is_version_1), &mut self.scratch)
+        postcard::to_io(&(&piece.record, piece.is_version_1, piece.began_us), &mut self.scratch)
             .expect("memory takes any record");
-        let began_us = piece.family().began_us.unwrap_or(0);
+        let began_us = piece.began_us.unwrap_or(0);
         self.pieces.push(Packed { digest: piece.digest, began_us, bytes: self.scratch[..].into() });
     }
 
@@ -138,12 +130,15 @@ impl Held {
 
 /// Sorts pieces into their connections.
 fn connections(mut pieces: Vec<Piece>) -> Vec<Vec<Record>> {
-    pieces.sort_unstable_by_key(|piece| {
-        (piece.family(), piece.record.first_seen_us, piece.record.last_seen_us)
+    pieces.sort_unstable_by_key(|Piece { record, .. }| {
+        (endpoints(record), began_us(record), record.first_seen_us, record.last_seen_us)
     });
-    let connections = pieces.chunk_by(|previous, next| {
-        previous.family() == next.family()
-            && (!next.is_version_1 || version_1::continues(&previous.record, &next.record))
+    let connections = pieces.chunk_by(|Piece { record: previous, is_version_1, .. }, next| {
+        endpoints(previous) == endpoints(&next.record)
+            && match is_version_1 {
+                true => version_1::continues(previous, next),
+                false => began_us(previous) == began_us(&next.record),
+            }
     });
     let records = |pieces: &[Piece]| {
         let mut records: Vec<_> = pieces.iter().map(|piece| piece.record.clone()).collect();

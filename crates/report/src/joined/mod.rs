@@ -46,7 +46,8 @@ pub struct Joined<'a> {
 }
 
 /// Calls `each` with the connections that pass `filter`, until it breaks. The time range and the link need hold
-/// for only one piece, and the other filters judge the joined row. Returns why the answer may not be whole.
+/// for only one piece, and the other filters judge the joined row. With `active`, the piece that was open in the range
+/// must have the retransmission. Returns why the answer may not be whole.
 pub async fn find_connections(
     sink: &Sink,
     filter: RecordFilter,
@@ -54,9 +55,23 @@ pub async fn find_connections(
     each: impl FnMut(Joined) -> ControlFlow<()>,
 ) -> Result<Vec<Problem>, ReportError> {
     filter.check()?;
-    let mut reader = Reader { sink, filter: &filter, read: filter.time, problems: Vec::new() };
+    let RecordFilter { time, active, retransmitted, .. } = filter;
+    let margin_us = u64::try_from(limits.margin.as_micros()).unwrap_or(u64::MAX);
+    let last_seen = filter.last_seen(margin_us);
+    let mut reader = Reader {
+        sink,
+        filter: RecordFilter { time: last_seen, ..filter.clone() },
+        version_1_reach_us: version_1::reach_us(sink).await?,
+        read: last_seen,
+        problems: Vec::new(),
+    };
     let mut output = Output {
-        time: filter.time,
+        in_range: RecordFilter {
+            time,
+            active,
+            retransmitted: active && retransmitted,
+            ..RecordFilter::default()
+        },
         of_a_piece: RecordFilter { link: filter.link.clone(), ..RecordFilter::default() },
         of_the_row: RecordFilter { link: None, time: TimeRange::default(), ..filter.clone() },
         each,
@@ -64,7 +79,7 @@ pub async fn find_connections(
     let mut next_digest = Some(0);
     while let Some(first_digest) = next_digest {
         let mut held = Held::new(first_digest..=u64::MAX);
-        reader.gather_later_pieces(&mut held, limits).await?;
+        reader.gather_later_pieces(&mut held, limits.held_pieces, margin_us).await?;
         if reader.pass_on(&mut held, &mut output).await?.is_break() {
             return Ok(reader.problems);
         }
@@ -82,7 +97,7 @@ fn is_last(piece: &Record) -> bool {
 }
 
 struct Output<F> {
-    time: TimeRange,
+    in_range: RecordFilter,
     of_a_piece: RecordFilter,
     of_the_row: RecordFilter,
     each: F,
@@ -90,8 +105,9 @@ struct Output<F> {
 
 impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
     fn offer(&mut self, pieces: &[Record], labels: &Labels) -> ControlFlow<()> {
-        if pieces.iter().any(|piece| self.time.contains(piece.last_seen_us))
-            && pieces.iter().any(|piece| self.of_a_piece.passes(piece, labels))
+        if [&self.in_range, &self.of_a_piece]
+            .iter()
+            .all(|filter| pieces.iter().any(|piece| filter.passes(piece, labels)))
         {
             let record = combine(pieces);
             if self.of_the_row.passes(&record, labels) {
@@ -104,7 +120,9 @@ impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
 
 struct Reader<'a> {
     sink: &'a Sink,
-    filter: &'a RecordFilter,
+    /// Its range is of `last_seen`.
+    filter: RecordFilter,
+    version_1_reach_us: u64,
     /// Covers all that has been read.
     read: TimeRange,
     problems: Vec<Problem>,
@@ -118,23 +136,26 @@ enum Choice {
 }
 
 impl Reader<'_> {
-    /// Holds every piece of the connections in the time range, except version 2's first pieces within it.
-    async fn gather_later_pieces(&mut self, held: &mut Held, limits: JoinLimits) -> Result<(), SinkError> {
-        let (TimeRange { from_us, to_us }, most) = (self.filter.time, limits.held_pieces);
-        let margin_us = u64::try_from(limits.margin.as_micros()).unwrap_or(u64::MAX);
+    /// Holds every piece of the connections in the time range, except the first pieces within it.
+    async fn gather_later_pieces(
+        &mut self,
+        held: &mut Held,
+        most: usize,
+        margin_us: u64,
+    ) -> Result<(), SinkError> {
+        let TimeRange { from_us, to_us } = self.filter.time;
         let hold_if = |wanted| if wanted { Choice::Hold } else { Choice::Skip };
         // The earliest beginning of a connection with a piece before the range, and of one that may go on after it.
         let (mut resumed_us, mut open_us) = (u64::MAX, u64::MAX);
         self.scan(self.filter.time, held, most, |piece, _, _| {
-            let began_us = piece.family().began_us.unwrap_or(0);
-            let may_be_later = piece.is_version_1 || piece.record.resumed_from_us.is_some();
-            if may_be_later {
+            let began_us = piece.began_us.unwrap_or(0);
+            if !piece.is_first() {
                 resumed_us = resumed_us.min(began_us);
             }
-            if piece.is_version_1 || !is_last(&piece.record) {
+            if piece.began_us.is_none() || !is_last(&piece.record) {
                 open_us = open_us.min(began_us);
             }
-            hold_if(may_be_later)
+            hold_if(!piece.is_first())
         })
         .await?;
         if let Some(from_us) = from_us {
@@ -164,7 +185,7 @@ impl Reader<'_> {
     ) -> Result<ControlFlow<()>, SinkError> {
         let mut flow = ControlFlow::Continue(());
         self.scan(self.filter.time, held, usize::MAX, |piece, held, labels| {
-            if piece.is_version_1 || piece.record.resumed_from_us.is_some() {
+            if !piece.is_first() {
                 return Choice::Skip;
             } else if held.has_family_of(piece) {
                 return Choice::Hold;
@@ -203,7 +224,7 @@ impl Reader<'_> {
             let tap_ids = tap_ids
                 .ok_or_else(|| self.sink.unreadable("", FormatError::damaged("it names too many taps")))?;
             for record in found.records {
-                let piece = Piece::new(record, found.is_version_1);
+                let piece = Piece::new(record, found.is_version_1, self.version_1_reach_us);
                 if held.share.contains(&piece.digest) {
                     match choose(&piece, held, &found.labels) {
                         Choice::Hold => held.add(piece, &tap_ids),

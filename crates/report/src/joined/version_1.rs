@@ -1,14 +1,55 @@
-//! Finds the connections among version 1 records, which have no `resumed_from`.
+//! Finds the connections among version 1 records, which have no `resumed_from`, and those that went on after the upgrade.
 
 use std::mem::swap;
 
+use crosstap_export::layout::{LONG_RECORDS, MINUTE_US, RECORDS, RecordPath, minute_folder};
 use crosstap_record::{Handshake, Record};
+use crosstap_sink::{MinuteWalk, Order, Sink, SinkError};
+
+use super::held::Piece;
 
 /// How far a piece's first sequence number may lie from the last one of the piece before it.
 const NEAR_BYTES: u32 = 1 << 20;
+/// The longest silence across the upgrade. Without a limit, every look-up would have to read all of version 1.
+const MAX_SILENCE_US: u64 = 60 * MINUTE_US;
 
-/// Whether `next` goes on with the connection of `previous`, the record before it on the same key.
-pub fn continues(previous: &Record, next: &Record) -> bool {
+/// A connection that began at this time or later continues no record of version 1.
+pub async fn reach_us(sink: &Sink) -> Result<u64, SinkError> {
+    /// For the files that the search passes over, and that end a little later.
+    const SLACK_US: u64 = 5 * MINUTE_US;
+    let mut reach_us = 0;
+    for root in [RECORDS, LONG_RECORDS] {
+        // Its files are the oldest, so bisection finds the last of them.
+        let (mut minutes, mut probe) = (0..u64::from(u32::MAX), 0);
+        while !minutes.is_empty() {
+            let mut walk = MinuteWalk::new(sink, root, probe..minutes.end, Order::OldestFirst);
+            let mut old_file = None;
+            while let Some(minute) = walk.next().await? {
+                let paths = sink.list(&minute_folder(root, minute)).await?;
+                let Some(file) = paths.iter().find_map(|path| RecordPath::parse(path)) else { continue };
+                match sink.footer(&file.path).await {
+                    Err(SinkError::Unreadable { .. }) => continue,
+                    footer => old_file = footer?.is_version_1().then_some((minute, file.minutes.end)),
+                }
+                break;
+            }
+            if let Some((_, end)) = old_file {
+                reach_us = reach_us.max(end * MINUTE_US + SLACK_US + MAX_SILENCE_US);
+            }
+            minutes = old_file.map_or(minutes.start..probe, |(minute, _)| minute + 1..minutes.end);
+            probe = minutes.start.midpoint(minutes.end);
+        }
+    }
+    Ok(reach_us)
+}
+
+/// Whether `next` goes on with the connection of `previous`, the record of version 1 before it on the same key.
+pub fn continues(previous: &Record, next: &Piece) -> bool {
+    let Piece { record: next, is_version_1, .. } = next;
+    let is_soon = next.first_seen_us <= previous.last_seen_us.saturating_add(MAX_SILENCE_US);
+    if !is_version_1 && (!is_soon || next.resumed_from_us.is_some()) {
+        return false;
+    }
     let before = [previous.c2s.last_seq, previous.s2c.last_seq];
     let mut after = [next.c2s.first_seq, next.s2c.first_seq];
     if next.client != previous.client {

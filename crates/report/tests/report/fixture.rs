@@ -1,5 +1,6 @@
 //! A sink as three nodes would fill it from 2027-01-15 08:00 to 08:06.
 
+use std::process::Command;
 use std::sync::Arc;
 
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
@@ -7,7 +8,7 @@ use crosstap_record::Record;
 use crosstap_report::text::Format;
 use crosstap_report::{Kind, Query, report};
 use crosstap_sink::Sink;
-use crosstap_testkit::RecordMaker;
+use crosstap_testkit::{PushWhole, RecordMaker};
 use tempfile::TempDir;
 
 pub const TAPS: u16 = 12;
@@ -44,7 +45,7 @@ impl Fixture {
             self.records.iter().partition(|r| r.client.port() % 10 == 0);
         let commit = |(number, records): (usize, &[&Record])| {
             let mut exporters = [(); 2].map(|()| Exporter::new(self.labels.clone()));
-            records.iter().enumerate().for_each(|(index, record)| exporters[index % 2].push(record));
+            records.iter().enumerate().for_each(|(index, record)| exporters[index % 2].push_whole(record));
             seal(&format!("n{}-0-{number}", number % 3), exporters.iter_mut().map(Exporter::cut).collect())
         };
         rest.chunks(700).chain([&spread[..]]).enumerate().map(commit).collect()
@@ -54,6 +55,21 @@ impl Fixture {
         for file in files {
             self.sink.put(&file.path, file.bytes.clone()).await.unwrap();
         }
+    }
+
+    /// Adds a sink in `tests/` that released versions wrote.
+    pub fn copy_in(&self, sample: &str) {
+        let sample = format!("{}/tests/{sample}/.", env!("CARGO_MANIFEST_DIR"));
+        assert!(Command::new("cp").args(["-r", &sample]).arg(self.dir.path()).status().unwrap().success());
+    }
+
+    /// A cluster that was upgraded from ea96e91 to 0209a84 in the middle of
+    /// `silences,seed=7,taps=4,scale=0.002`, which has 404 connections. `dc2-tap2` had a gap
+    /// from 00:05:30 to :32, and all taps from 00:05:55 to 00:06:03.
+    pub fn upgraded() -> Fixture {
+        let fixture = Fixture::empty();
+        fixture.copy_in("upgraded");
+        fixture
     }
 
     pub fn glob(&self) -> String {

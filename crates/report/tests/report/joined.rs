@@ -1,7 +1,6 @@
 //! A connection's pieces as one row.
 
 use std::ops::ControlFlow;
-use std::process::Command;
 use std::time::Duration;
 
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
@@ -27,6 +26,13 @@ pub async fn sink_with_pieces() -> Fixture {
             (piece.handshake, piece.handshake_rtt_us) = (Handshake::Midstream, None);
             piece.first_seen_us = piece.first_seen_us.max(piece.last_seen_us - 10 * SECOND);
             piece.resumed_from_us = Some(first_seen_us);
+            if later % 5 < 2 {
+                // The handshake is still pending, or refused.
+                (piece.c2s.lost_before_tap, piece.s2c.lost_before_tap) = (None, None);
+                if later % 5 == 0 {
+                    (piece.s2c.last_seq, piece.ending) = (None, Ending::Reset);
+                }
+            }
             if let Some(&reason) = PartialReason::ALL.get(later % 97) {
                 piece.partial_reasons.insert(reason);
             }
@@ -41,8 +47,7 @@ pub async fn sink_with_pieces() -> Fixture {
 /// Adds what `analyze` of ea96e91 made of `silences,seed=5,taps=7,scale=0.002,loss=4%,start=2027-01-15T07:40:00Z`:
 /// 1,101 records of 425 connections.
 pub fn add_version_1_files(fixture: &Fixture) {
-    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version-1/.");
-    assert!(Command::new("cp").args(["-r", sample]).arg(fixture.dir.path()).status().unwrap().success());
+    fixture.copy_in("version-1");
 }
 
 /// The rows as `records --joined` prints them, in the order of their beginning.
@@ -137,6 +142,36 @@ async fn a_connection_is_found_whole_though_only_some_pieces_match() {
         "--link dc2-tap01>dc5-tap01",
     ] {
         assert!(joined_rows(&fixture, filter, JoinLimits::default()).await.is_empty(), "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn an_active_connection_is_found_by_what_it_did_in_the_range() {
+    let fixture = three_pieces().await;
+    let whole = joined_rows(&fixture, "", JoinLimits::default()).await;
+    // Each piece lasts a second, and only the first has retransmissions.
+    for (filter, is_found) in [
+        ("--to T08:00:00.5", false),
+        ("--to T08:00:00.5 --active --retransmitted --established --partial-scope other_taps", true),
+        ("--to T08:00:00.5 --active --partial-scope own_taps", false),
+        ("--from T08:02 --to T08:02:00.5 --active", true),
+        ("--from T08:02 --to T08:02:00.5 --active --retransmitted", false),
+        ("--from T08:01 --to T08:02 --active", false),
+    ] {
+        let rows = joined_rows(&fixture, &filter.replace('T', "2027-01-15T"), JoinLimits::default()).await;
+        assert_eq!(rows, whole[..is_found.into()], "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn connections_go_on_across_the_upgrade() {
+    let fixture = Fixture::upgraded();
+    let all = joined_rows(&fixture, "", JoinLimits::default()).await;
+    assert_eq!(all.len(), 402, "the gap hid all of the other two");
+    let tight = JoinLimits { held_pieces: 200, ..JoinLimits::default() };
+    for range in ["--to T00:05", "--from T00:06 --to T00:08", "--from T00:13"] {
+        let rows = joined_rows(&fixture, &range.replace('T', "2026-01-01T"), tight).await;
+        assert!(rows.len() > 50 && rows.iter().all(|row| all.contains(row)), "{range}");
     }
 }
 

@@ -1,9 +1,13 @@
 //! What reports say while a tap is missing or retired.
 
+use crosstap_export::layout::{SUMMARIES, minute_folder, minute_of};
+use crosstap_export::summary::{Wanted, summary_path};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Direction, Handshake, PartialReason, Path, Record};
 use crosstap_report::text::Format;
 use crosstap_report::{Kind, parse_time, report};
+use crosstap_sink::read_minute;
+use crosstap_testkit::PushWhole;
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, options};
@@ -61,7 +65,7 @@ async fn with_a_tap_down() -> Fixture {
         in_gap(connection(&fixture, "08:02:30", &[0], &[])),
         in_gap(lone_syn),
     ];
-    records.iter().for_each(|record| exporter.push(record));
+    records.iter().for_each(|record| exporter.push_whole(record));
     exporter.note_gap(MISSING, at("08:01:10")..at("08:03:05"));
     fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
     fixture
@@ -96,7 +100,9 @@ async fn every_format_names_the_missing_tap_and_its_time() {
     let (from, to) = ("2027-01-15T08:01:10.000000Z", "2027-01-15T08:03:05.000000Z");
     assert_eq!(
         fixture.report(Kind::Gaps, &options("")).await,
-        [json!({"tap": tap, "site": "dc2", "state": "missing", "from": from, "to": to, "exact": true})]
+        [
+            json!({"tap": tap, "site": "dc2", "state": "missing", "from": from, "to": to, "exact": true, "ongoing": false})
+        ]
     );
     assert!(fixture.report(Kind::Gaps, &options("--site dc1")).await.is_empty());
     let note = format!("Tap {tap} was missing from 2027-01-15T08:01:10Z to 2027-01-15T08:03:05Z.\n");
@@ -113,7 +119,7 @@ async fn every_format_names_the_missing_tap_and_its_time() {
     let rows = fixture.report(Kind::Rtt, &options("--by minute")).await;
     assert_eq!(column(&rows, "missing_taps"), json!([[], [tap], [tap], [tap]]));
     let no_links = printed(&fixture, Kind::Loss, "--by link", Format::Table).await;
-    assert!(no_links.contains(&note) && no_links.contains("Nothing is known of a link"), "{no_links}");
+    assert!(no_links.contains(&note) && no_links.contains("a link shows only"), "{no_links}");
 }
 
 #[tokio::test]
@@ -121,8 +127,8 @@ async fn conclusions_from_absence_are_undetermined() {
     let fixture = with_a_tap_down().await;
     let rows = fixture.report(Kind::Asymmetry, &options("--by minute --to 2027-01-15T08:03")).await;
     assert_eq!(column(&rows, "asymmetric_pct"), json!([50.0, null, null]));
-    assert_eq!(column(&rows, "asymmetric_min_pct"), json!([50.0, null, 0.0]));
-    assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, null, 200.0 / 3.0]));
+    assert_eq!(column(&rows, "asymmetric_min_pct"), json!([50.0, 0.0, 0.0]));
+    assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, 100.0, 100.0]));
     assert_eq!(json!([rows[2]["one_way"], rows[2]["no_reply"], rows[2]["undetermined"]]), json!([0, 0, 2]));
 
     let row = &fixture.report(Kind::Handshakes, &options("--by minute")).await[2];
@@ -135,33 +141,110 @@ async fn retiring_a_tap_does_not_make_its_routes_symmetric() {
     let fixture = Fixture::empty();
     let mut exporter = Exporter::new(fixture.labels.clone());
     for (time, back) in [("08:00", &[0][..]), ("08:00", &[MISSING]), ("08:01", &[0]), ("08:01", &[])] {
-        exporter.push(&connection(&fixture, time, &[0], back));
+        exporter.push_whole(&connection(&fixture, time, &[0], back));
     }
     fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
     let tap = fixture.labels.tap_name(MISSING);
     let retired = TapHealth { tap: tap.into(), retired: true, ..TapHealth::default() };
-    fixture.publish(&[health_file("n1-1", at("08:01:10"), &[retired])]).await;
+    let remaining = TapHealth { tap: fixture.labels.tap_name(0).into(), ..TapHealth::default() };
+    fixture.publish(&[health_file("n1-1", at("08:01:10"), &[retired, remaining])]).await;
 
     let rows = fixture.report(Kind::Asymmetry, &options("--by minute")).await;
     assert_eq!(column(&rows, "asymmetric_pct"), json!([50.0, null]));
-    assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, 50.0]));
+    assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, 100.0]));
     assert_eq!(column(&rows, "retired_taps"), json!([[], [tap]]));
     let table = printed(&fixture, Kind::Asymmetry, "", Format::Table).await;
-    assert!(table.contains(&format!("Tap {tap} was retired from 2027-01-15T08:01:00Z")), "{table}");
+    assert!(table.contains(&format!("Tap {tap} was retired since 2027-01-15T08:01:00Z.")), "{table}");
+}
+
+async fn commit(fixture: &Fixture, name: &str, records: &[Record]) {
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    records.iter().for_each(|record| exporter.push_whole(record));
+    fixture.publish(&seal(name, vec![exporter.cut()])).await;
 }
 
 #[tokio::test]
-async fn a_gap_of_unknown_time_is_named_for_the_minutes_that_it_made_partial() {
+async fn a_biased_remainder_gives_no_rate_and_the_bounds_hold_the_truth() {
     let fixture = Fixture::empty();
-    let mut exporter = Exporter::new(fixture.labels.clone());
-    exporter.push(&in_gap(connection(&fixture, "08:02:30", &[0], &[0])));
-    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
-    let rows = fixture.report(Kind::Gaps, &options("")).await;
-    assert_eq!(column(&rows, "from"), json!(["2027-01-15T08:02:00.000000Z"]));
-    assert_eq!(column(&rows, "exact"), json!([false]));
+    let timed = |time, back| Record {
+        handshake_rtt_us: Some(900),
+        rtt_min_us: Some(900),
+        rtt_mean_us: Some(1000),
+        rtt_max_us: Some(1100),
+        rtt_samples: 3,
+        ..connection(&fixture, time, &[0], &[back])
+    };
+    // Of 100 connections in each minute, so many come back through a tap that blinks.
+    for (time, asymmetric) in [("08:00", 76), ("08:01", 11), ("08:02", 10)] {
+        let records =
+            [vec![in_gap(timed(time, MISSING)); asymmetric], vec![timed(time, 0); 100 - asymmetric]];
+        commit(&fixture, &format!("n1-0-{asymmetric}"), &records.concat()).await;
+    }
+    for (kind, name, rate) in [
+        (Kind::Asymmetry, "asymmetric_pct", json!(0.0)),
+        (Kind::Loss, "retransmitted_pct", json!(1.0)),
+        (Kind::Handshakes, "established_pct", json!(100.0)),
+        (Kind::Rtt, "rtt_mean_us", json!(1000)),
+        (Kind::Rtt, "rtt_base_us", json!(900)),
+        (Kind::Rtt, "handshake_rtt_us", json!(900)),
+    ] {
+        let rows = fixture.report(kind, &options("--by minute")).await;
+        assert_eq!(column(&rows, name), json!([null, null, rate]), "{name}");
+    }
+    let rows = fixture.report(Kind::Asymmetry, &options("--by minute")).await;
+    assert_eq!(column(&rows, "asymmetric_min_pct"), json!([0.0, 0.0, 0.0]));
+    assert_eq!(column(&rows, "asymmetric_max_pct"), json!([76.0, 11.0, 10.0]));
+}
+
+#[tokio::test]
+async fn records_that_a_gap_marks_much_later_make_no_further_gap() {
+    let fixture = with_a_tap_down().await;
+    let gaps = fixture.report(Kind::Gaps, &options("")).await;
+    let late =
+        ["08:05:30", "08:06:30", "08:09:00"].map(|time| in_gap(connection(&fixture, time, &[0], &[0])));
+    commit(&fixture, "n1-0-2", &late).await;
+    assert_eq!(fixture.report(Kind::Gaps, &options("")).await, gaps);
+    assert!(
+        !printed(&fixture, Kind::Loss, "--from 2027-01-15T08:04", Format::Table).await.contains("issing")
+    );
+}
+
+#[tokio::test]
+async fn a_gap_has_no_end_until_the_cluster_is_past_it() {
+    let fixture = with_a_tap_down().await;
     let tap = fixture.labels.tap_name(MISSING);
-    for (line, taps) in [("--by total", json!([tap])), ("--by minute", json!([]))] {
-        assert_eq!(fixture.report(Kind::Loss, &options(line)).await[0]["missing_taps"], taps);
+    let sample = async |time| {
+        let health = TapHealth { tap: tap.into(), ..TapHealth::default() };
+        fixture.publish(&[health_file(&format!("n1-{}", at(time)), at(time), &[health])]).await;
+    };
+    let is_ongoing = async |line| fixture.report(Kind::Gaps, &options(line)).await[0]["ongoing"] == true;
+    sample("08:02:58").await;
+    assert!(is_ongoing("").await);
+    let note =
+        format!("Tap {tap} was missing since 2027-01-15T08:01:10Z and not back by 2027-01-15T08:03:05Z.");
+    assert!(printed(&fixture, Kind::Loss, "", Format::Table).await.contains(&note));
+    sample("08:03:08").await;
+    assert!(!is_ongoing("").await);
+    assert!(is_ongoing("--to 2027-01-15T08:02").await, "the range's end is not the gap's");
+}
+
+#[tokio::test]
+async fn a_gap_of_version_1_is_listed_beside_the_upgrades() {
+    let fixture = Fixture::upgraded();
+    for is_merged in [false, true] {
+        if is_merged {
+            let minute = minute_of(parse_time("2026-01-01 00:05").unwrap());
+            let merged = read_minute(&fixture.sink, minute, Wanted::ALL).await.unwrap();
+            std::fs::remove_dir_all(fixture.dir.path().join(minute_folder(SUMMARIES, minute))).unwrap();
+            fixture.sink.put(&summary_path(minute, "all"), merged.encode(&[]).into()).await.unwrap();
+        }
+        let rows = fixture.report(Kind::Gaps, &options("")).await;
+        assert_eq!(column(&rows, "tap"), json!(["dc2-tap2", "dc1-tap1", "dc2-tap2", "dc3-tap3", "dc4-tap4"]));
+        assert_eq!(column(&rows, "exact"), json!([false, true, true, true, true]));
+        assert_eq!(
+            [&rows[0]["from"], &rows[0]["to"]],
+            ["2026-01-01T00:05:00.000000Z", "2026-01-01T00:06:00.000000Z"]
+        );
     }
 }
 

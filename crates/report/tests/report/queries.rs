@@ -3,10 +3,10 @@
 use std::process::Command;
 
 use crosstap_export::{Exporter, seal};
-use crosstap_record::{Handshake, PartialScope};
+use crosstap_record::{Direction, Handshake, PartialScope};
 use crosstap_report::JoinLimits;
 use crosstap_report::text::{Format, RecordPrinter};
-use crosstap_testkit::{DuckDb, RecordMaker, find_program};
+use crosstap_testkit::{DuckDb, PushWhole, RecordMaker, find_program};
 use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
@@ -75,6 +75,11 @@ async fn the_views_join_a_sink_of_both_versions_as_the_look_up_does() {
 }
 
 #[tokio::test]
+async fn the_views_join_across_the_upgrade_as_the_look_up_does() {
+    check_connections(&Fixture::upgraded(), Versions::Both).await;
+}
+
+#[tokio::test]
 async fn clickhouse_reads_every_value() {
     let mut fixture = sink_with_pieces().await;
     // Enough alike for pages of one repeated value.
@@ -82,7 +87,7 @@ async fn clickhouse_reads_every_value() {
     maker.unanswered = 1.0;
     let burst: Vec<_> = maker.take(7000).collect();
     let mut exporter = Exporter::new(fixture.labels.clone());
-    burst.iter().for_each(|record| exporter.push(record));
+    burst.iter().for_each(|record| exporter.push_whole(record));
     fixture.publish(&seal("burst", vec![exporter.cut()])).await;
     fixture.records.extend(burst);
     let Some(read) = ask_clickhouse(&fixture, Versions::One, "SELECT * FROM records") else { return };
@@ -100,11 +105,56 @@ async fn clickhouse_reads_every_value() {
 async fn the_ready_queries_answer_alike_on_a_sink_of_both_versions() {
     let fixture = sink_with_pieces().await;
     add_version_1_files(&fixture);
+    check_ready_queries(&fixture, Versions::Both);
+}
+
+#[tokio::test]
+async fn the_ready_queries_answer_alike_where_all_that_can_be_null_is() {
+    let mut fixture = sink_with_pieces().await;
+    // The same again, from servers of which nothing else is known.
+    for record in &mut fixture.records {
+        record.server.set_port(1);
+        record.first_seen_us -= 1;
+        record.resumed_from_us = record.resumed_from_us.map(|began_us| began_us - 1);
+        (record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us, record.rtt_taps) =
+            (None, None, None, None);
+        for direction in [&mut record.c2s, &mut record.s2c] {
+            let (taps, retransmissions) =
+                (direction.taps.clone(), direction.retransmissions.map(|_| 1 << 20));
+            *direction = Direction { taps, retransmissions, ..Direction::default() };
+        }
+    }
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    fixture.records.iter().for_each(|record| exporter.push_whole(record));
+    fixture.publish(&seal("unknown", vec![exporter.cut()])).await;
+    check_ready_queries(&fixture, Versions::One);
+}
+
+#[tokio::test]
+async fn the_ready_queries_count_the_pieces_of_version_1_as_one_connection() {
+    let fixture = Fixture::upgraded();
+    let mut rows = joined_rows(&fixture, "", JoinLimits::default()).await;
+    rows.retain(|row| row["partial_scope"] != "own_taps");
+    let sum = |each: fn(&Value) -> usize| rows.iter().map(each).sum::<usize>();
+    let timed_at =
+        |row: &Value| row["c2s_taps"].as_array().unwrap().len() * usize::from(row["rtt_min_us"].is_u64());
+    for (name, expected) in [
+        ("asymmetric-routes.sql", sum(|row| (row["path"] == "asymmetric").into())),
+        ("lossy-servers.sql", sum(|row| row["s2c_retransmissions"].is_u64().into())),
+        ("rtt-percentiles.sql", sum(timed_at)),
+    ] {
+        let Some(found) = ask_duckdb(&fixture, &sql("duckdb", name).replace("LIMIT 20", "")) else { return };
+        let found: u64 = found.iter().map(|row| row["connections"].as_u64().unwrap()).sum();
+        assert!(found as usize == expected && expected > 0, "{name}: {found} for {expected}");
+    }
+}
+
+fn check_ready_queries(fixture: &Fixture, versions: Versions) {
     for file in std::fs::read_dir(format!("{QUERIES}/duckdb")).unwrap() {
         let name = file.unwrap().file_name().into_string().unwrap();
         if name != "views.sql"
-            && let Some(expected) = ask_duckdb(&fixture, &sql("duckdb", &name))
-            && let Some(found) = ask_clickhouse(&fixture, Versions::Both, &sql("clickhouse", &name))
+            && let Some(expected) = ask_duckdb(fixture, &sql("duckdb", &name))
+            && let Some(found) = ask_clickhouse(fixture, versions, &sql("clickhouse", &name))
         {
             assert!(!expected.is_empty(), "{name}");
             assert_eq!(comparable(&found), comparable(&expected), "{name}");

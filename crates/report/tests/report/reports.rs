@@ -36,18 +36,39 @@ fn measures(kind: Kind) -> String {
     let retries = format!("{} AS handshake_retries", sum("retries"));
     let percent =
         |part: String, whole: String, name: &str| format!("100.0 * {part} / nullif({whole}, 0) AS {name}");
-    let mean = |column: &str, name: &str| format!("floor(avg(r.{column}) FILTER (whole))::BIGINT AS {name}");
+    let left_out = "count(*) FILTER (NOT whole)";
+    let left_out_packets =
+        "coalesce(sum(c2s_packets * c::INT + s2c_packets * s::INT) FILTER (NOT whole), 0)::BIGINT";
+    let has_the_packets =
+        format!("{left_out_packets} * 10 <= {left_out_packets} + coalesce({}, 0)", sum("packets"));
+    let has_both = format!("{has_the_packets} AND {left_out} * 10 <= count(*)");
+    let only_if = |condition: &str, value: String| format!("if({condition}, {value}, NULL)");
+    let mean = |column: &str, condition: &str, name: &str| {
+        format!("{} AS {name}", only_if(condition, format!("floor(avg(r.{column}) FILTER (whole))::BIGINT")))
+    };
     let mut columns = match kind {
         Kind::Asymmetry => [
             counts("path", &["symmetric", "asymmetric", "one_way", "no_reply"]),
             {
                 let [asymmetric, answered] = ["path = 'asymmetric'", "path != 'no_reply'"].map(count);
-                let [one_way, no_reply] = ["one_way", "no_reply"].map(|path| count(&format!("r.partial AND path = '{path}'")));
-                let is_known = format!("4 * {one_way} <= {asymmetric} AND ({asymmetric} > 0 OR {no_reply} = 0)");
+                let [one_way, no_reply] =
+                    ["one_way", "no_reply"].map(|path| count(&format!("r.partial AND path = '{path}'")));
+                let is_known = format!(
+                    "4 * {one_way} <= {asymmetric} AND ({asymmetric} > 0 OR {no_reply} = 0) AND {has_both}"
+                );
+                let symmetric = format!(
+                    "least({}, {})",
+                    count("path = 'symmetric'"),
+                    count("r.partial AND path IN ('symmetric', 'asymmetric')")
+                );
                 vec![
-                    percent(format!("if({is_known}, {asymmetric}, NULL)"), answered.clone(), "asymmetric_pct"),
-                    percent(asymmetric.clone(), answered.clone(), "asymmetric_min_pct"),
-                    percent(format!("({asymmetric} + {one_way} + {no_reply})"), format!("{answered} + {no_reply}"), "asymmetric_max_pct"),
+                    percent(only_if(&is_known, asymmetric.clone()), answered.clone(), "asymmetric_pct"),
+                    percent(asymmetric.clone(), format!("{answered} + {left_out}"), "asymmetric_min_pct"),
+                    percent(
+                        format!("({asymmetric} + {symmetric} + {one_way} + {no_reply} + {left_out})"),
+                        format!("{answered} + {no_reply} + {left_out}"),
+                        "asymmetric_max_pct",
+                    ),
                 ]
             },
             sums(&[("bytes", "bytes")]),
@@ -61,17 +82,24 @@ fn measures(kind: Kind) -> String {
                 ("gaps", "capture_gaps"),
                 ("gap_bytes", "capture_gap_bytes"),
             ]),
-            vec![percent(sum("retransmissions"), sum("packets"), "retransmitted_pct"), retries],
-            vec!["coalesce(sum(c2s_packets * c::INT + s2c_packets * s::INT) FILTER (NOT whole), 0)::BIGINT AS left_out_packets".into()],
+            vec![
+                percent(
+                    only_if(&has_the_packets, sum("retransmissions")),
+                    sum("packets"),
+                    "retransmitted_pct",
+                ),
+                retries,
+            ],
+            vec![format!("{left_out_packets} AS left_out_packets")],
         ]
         .concat(),
         Kind::Rtt => vec![
             format!("{} AS measured", count("r.rtt_min_us IS NOT NULL")),
             "min(r.rtt_min_us) FILTER (whole) AS rtt_min_us, max(r.rtt_max_us) FILTER (whole) AS rtt_max_us"
                 .into(),
-            mean("rtt_min_us", "rtt_base_us"),
-            mean("rtt_mean_us", "rtt_mean_us"),
-            mean("handshake_rtt_us", "handshake_rtt_us"),
+            mean("rtt_min_us", &has_both, "rtt_base_us"),
+            mean("rtt_mean_us", &has_the_packets, "rtt_mean_us"),
+            mean("handshake_rtt_us", &has_both, "handshake_rtt_us"),
         ],
         Kind::Handshakes => {
             let attempts = count("handshake != 'midstream'");
@@ -80,10 +108,19 @@ fn measures(kind: Kind) -> String {
                 "handshake",
                 &["complete", "inferred", "refused", "midstream", "unanswered", "half_open"],
             );
-            [ends, vec![format!("{attempts} AS attempts"), percent(established, attempts, "established_pct"), retries]]
-                .concat()
+            [
+                ends,
+                vec![
+                    format!("{attempts} AS attempts"),
+                    percent(only_if(&has_both, established), attempts, "established_pct"),
+                    retries,
+                ],
+            ]
+            .concat()
         }
-        Kind::Taps | Kind::Gaps => sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")]),
+        Kind::Taps | Kind::Gaps => {
+            sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")])
+        }
     };
     columns.push("count(*) FILTER (whole) AS connections, count(*) FILTER (NOT whole) AS partial".into());
     columns.push(format!("{} AS other_taps", count("r.partial")));

@@ -1,7 +1,7 @@
 use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
 use crosstap_report::{Kind, Query, parse_time};
 use crosstap_sink::roll_up;
-use crosstap_testkit::RecordMaker;
+use crosstap_testkit::{PushWhole, RecordMaker};
 use serde_json::json;
 
 use crate::fixture::{Fixture, TAPS, options};
@@ -119,9 +119,9 @@ async fn a_tap_that_changes_site_within_a_commit_keeps_its_connections() {
     taps[0].1 = "annex".into();
     let mut exporter = Exporter::new(moved.labels.clone());
     let (before, after) = moved.records.split_at(4000);
-    before.iter().for_each(|record| exporter.push(record));
+    before.iter().for_each(|record| exporter.push_whole(record));
     exporter.set_labels(Labels::new(taps, moved.labels.groups().clone()).into());
-    after.iter().for_each(|record| exporter.push(record));
+    after.iter().for_each(|record| exporter.push_whole(record));
     moved.publish(&seal("n1", vec![exporter.cut()])).await;
 
     for kind in [Kind::Handshakes, Kind::Loss] {

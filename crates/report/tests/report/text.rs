@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_report::text::{Format, RecordPrinter};
-use crosstap_testkit::{DuckDb, awkward_records};
+use crosstap_testkit::{DuckDb, PushWhole, awkward_records};
 
 #[test]
 fn duckdb_reads_the_same_values_as_the_text_output_shows() {
@@ -15,7 +15,7 @@ fn duckdb_reads_the_same_values_as_the_text_output_shows() {
     let labels = Arc::new(Labels::new(taps, PrefixGroups::default()));
     let chunks = records.chunks(records.len().div_ceil(2)).map(|share| {
         let mut exporter = Exporter::new(labels.clone());
-        share.iter().for_each(|record| exporter.push(record));
+        share.iter().for_each(|record| exporter.push_whole(record));
         exporter.cut()
     });
     std::fs::write(dir.path().join("r.parquet"), &seal("n1-0-1", chunks.collect())[0].bytes).unwrap();

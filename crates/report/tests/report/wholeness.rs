@@ -8,6 +8,7 @@ use crosstap_export::Problem;
 use crosstap_report::text::Value;
 use crosstap_report::{Kind, find_records, report};
 use crosstap_sink::{Order, roll_up};
+use crosstap_testkit::PushWhole;
 use futures::TryStreamExt;
 
 use crate::fixture::{Fixture, options};
@@ -158,7 +159,7 @@ async fn the_documented_retention_is_no_problem() {
 async fn a_nodes_file_may_be_on_its_way_or_among_the_first_to_expire() {
     let fixture = Fixture::full().await;
     let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
-    exporter.push(&fixture.records[2000]);
+    exporter.push_whole(&fixture.records[2000]);
     let [records, summary] = crosstap_export::seal("n1-f6ae-3-17", vec![exporter.cut()]).try_into().unwrap();
     for (file, is_summary) in [(records, false), (summary, true)] {
         fixture.publish(std::slice::from_ref(&file)).await;

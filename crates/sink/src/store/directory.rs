@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use crosstap_export::ExportFile;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
@@ -44,6 +45,32 @@ impl Directory {
         let root = self.open()?;
         write_file(&root, path, bytes)?;
         self.check_unchanged(&root)
+    }
+
+    /// Syncs the whole file system twice, in place of three syncs for each file.
+    #[cfg(target_os = "linux")]
+    pub fn put_many(&self, files: &[ExportFile]) -> io::Result<()> {
+        let (root, tag, mut staged) = (self.open()?, RandomState::new().hash_one(()), Vec::new());
+        let stage = |ExportFile { path, bytes }: &ExportFile| {
+            let (folder, name) = path.rsplit_once('/').unwrap_or((".", path));
+            make_folders(&root, folder)?;
+            let temporary = format!("{folder}/.{name}.{tag:016x}.tmp");
+            let mut file = create_file(&root, &temporary)?;
+            staged.push(temporary);
+            file.write_all(bytes)
+        };
+        let written = files.iter().try_for_each(stage).and_then(|()| {
+            rustix::fs::syncfs(&root)?;
+            let rename = |(temporary, file): (_, &ExportFile)| {
+                rustix::fs::renameat(&root, temporary, &root, &file.path)
+            };
+            staged.iter().zip(files).try_for_each(rename)?;
+            Ok(rustix::fs::syncfs(&root)?)
+        });
+        if written.is_err() {
+            staged.iter().for_each(|temporary| _ = rustix::fs::unlinkat(&root, temporary, AtFlags::empty()));
+        }
+        written.and_then(|()| self.check_unchanged(&root))
     }
 
     /// What is written to a lazily unmounted file system may vanish with its last handle.
@@ -131,14 +158,29 @@ fn write_file(root: &File, path: &str, bytes: &[u8]) -> io::Result<()> {
     let folder = parts.try_fold(root.try_clone()?.into(), make_folder)?;
     // Two machines may write the same file at once.
     let staged = format!(".{:016x}.tmp", RandomState::new().hash_one(path));
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-    let mut file = File::from(rustix::fs::openat(&folder, &staged, flags, Mode::from_raw_mode(0o666))?);
+    let mut file = create_file(&folder, &staged)?;
     let written = file.write_all(bytes).and_then(|()| file.sync_all());
     drop(file);
     written
         .and_then(|()| Ok(rustix::fs::renameat(&folder, &staged, &folder, name)?))
         .inspect_err(|_| _ = rustix::fs::unlinkat(&folder, &staged, AtFlags::empty()))?;
     Ok(rustix::fs::fsync(&folder)?)
+}
+
+fn create_file(parent: impl rustix::fd::AsFd, path: &str) -> io::Result<File> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat(parent, path, flags, Mode::from_raw_mode(0o666))?.into())
+}
+
+/// It syncs nothing.
+#[cfg(target_os = "linux")]
+fn make_folders(root: &File, path: &str) -> io::Result<()> {
+    let make = || rustix::fs::mkdirat(root, path, Mode::from_raw_mode(0o777));
+    let made = match (make(), path.rsplit_once('/')) {
+        (Err(Errno::NOENT), Some((parent, _))) => make_folders(root, parent).map(|()| make())?,
+        (made, _) => made,
+    };
+    if made == Err(Errno::EXIST) { Ok(()) } else { Ok(made?) }
 }
 
 fn make_folder(parent: OwnedFd, name: &str) -> io::Result<OwnedFd> {
@@ -165,6 +207,21 @@ fn naming(path: &str, error: io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn many_files_are_all_stored_or_leave_nothing_staged() {
+        let dir = tempfile::tempdir().unwrap();
+        let sink = Directory { root: dir.path().into(), marker: None };
+        let files = |paths: &[&'static str]| {
+            Vec::from_iter(paths.iter().map(|&path| ExportFile { path: path.into(), bytes: path.into() }))
+        };
+        let paths = ["top", "a/b/c/1", "a/b/c/2", "a/d/1"];
+        sink.put_many(&files(&paths)).unwrap();
+        paths.iter().for_each(|path| assert_eq!(sink.get(path).unwrap(), path.as_bytes()));
+        sink.put_many(&files(&["a/d/2", "top/1"])).unwrap_err();
+        assert_eq!(std::fs::read_dir(dir.path().join("a/d")).unwrap().count(), 1);
+    }
 
     #[test]
     fn a_write_during_which_the_sink_is_swapped_fails_and_leaves_the_other_directory_empty() {

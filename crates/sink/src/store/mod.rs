@@ -9,11 +9,17 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use directory::Directory;
+use futures::{StreamExt, TryStreamExt, stream};
 use s3::Bucket;
 
 use crate::off_thread;
 use crosstap_export::layout::{NODES, RECORDS, SUMMARIES};
-use crosstap_export::{FormatError, Problem};
+use crosstap_export::{ExportFile, FormatError, Problem};
+
+const PUTS_AT_ONCE: usize = 8;
+/// Syncing a file system also waits for other programs' writes, so it pays only for so many files.
+#[cfg(target_os = "linux")]
+const MANY_FILES: usize = 256;
 
 /// Paths are relative to the sink, with `/` between their parts.
 #[derive(Clone, Debug)]
@@ -123,6 +129,16 @@ impl Sink {
             Store::S3(bucket) => bucket.put(path, bytes).await,
         };
         self.describe("write", path, outcome)
+    }
+
+    /// [`Sink::put`] for each file, in any order.
+    pub async fn put_all(&self, files: Vec<ExportFile>) -> Result<(), SinkError> {
+        #[cfg(target_os = "linux")]
+        if let (Store::Directory(dir), MANY_FILES..) = (&self.store, files.len()) {
+            return self.describe("write to", "", on_disk(dir, "", move |dir, _| dir.put_many(&files)).await);
+        }
+        let put = |file: ExportFile| async move { self.put(&file.path, file.bytes).await };
+        stream::iter(files).map(put).buffer_unordered(PUTS_AT_ONCE).try_collect().await
     }
 
     /// Like [`Sink::put`], for a caller that tries again by itself. An upload to S3 may take `allowance` or

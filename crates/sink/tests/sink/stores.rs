@@ -1,12 +1,12 @@
 use bytes::Bytes;
 use crosstap_export::{Exporter, Labels, seal};
 use crosstap_sink::{Sink, read_records};
-use crosstap_testkit::{RecordMaker, S3Server};
+use crosstap_testkit::{PushWhole, RecordMaker, S3Server};
 
 async fn stores_lists_and_reads(sink: Sink) {
     let maker = RecordMaker::new(1, 5);
     let mut exporter = Exporter::new(Labels::new(maker.tap_names_and_sites(), Default::default()).into());
-    maker.take(1000).for_each(|record| exporter.push(&record));
+    maker.take(1000).for_each(|record| exporter.push_whole(&record));
     assert!(sink.list("").await.unwrap().is_empty());
     let files = seal("n1-0-1", vec![exporter.cut()]);
     for file in files.iter().chain(&files) {

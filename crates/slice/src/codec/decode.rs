@@ -3,32 +3,34 @@
 use std::ops::Range;
 
 use crosstap_packet::{FlowKey, Segment};
+use fearless_simd::{Level, dispatch};
 
-use super::directory::{Directory, Entry};
-use super::model::{MIN_SEGMENT_BYTES, Model, Step};
-use super::{HEADER_BYTES, VERSION};
+use super::VERSION;
+use super::bytes::{read_varint, window};
+use super::directory::{RunSize, V6Keys};
+use super::item::{MIN_ITEM_BYTES, Reader, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SliceError {
-    #[error("the slice has format version {0}, and this release reads only version {VERSION}")]
+    #[error("the slice has format version {0}, and this release takes only version {VERSION}")]
     Version(u8),
-    #[error("the slice is malformed")]
+    #[error("the slice's runs do not add up to what it holds")]
     Malformed,
 }
 
-/// Checks a slice's directory and returns its number of packets. After that, [`runs`] yields exactly
-/// so many segments whatever the other bytes hold, each run in time order and inside the step.
+/// Checks a slice's directory, and counts its packets. After that, [`runs`] yields exactly
+/// so many whatever the other bytes hold, each run in time order and inside the step.
 pub fn check(bytes: &[u8]) -> Result<u32, SliceError> {
     let mut runs = open(bytes, 0..1)?;
-    let packets = runs.by_ref().map(|run| u64::from(run.packets)).sum::<u64>();
-    if runs.entry_at != runs.entries.len() || runs.unclaimed != 0 {
+    let packets: u64 = runs.by_ref().map(|run| u64::from(run.items) + u64::from(run.place.followers)).sum();
+    if runs.left != [0; 2] || runs.directory_at != bytes.len() || runs.bytes_left | runs.followers_left != 0 {
         return Err(SliceError::Malformed);
     }
     packets.try_into().map_err(|_| SliceError::Malformed)
 }
 
-/// The runs of a slice, in order of their first packets. `step` is the grid step that the slice was
-/// cut from. Bytes that fail [`check`] give fewer runs or none.
+/// The runs of a slice, IPv4 first. `step` is the grid step that the slice was cut from. Bytes that fail [`check`]
+/// may give fewer runs or none.
 #[inline]
 pub fn runs(bytes: &[u8], step: Range<u64>) -> Runs<'_> {
     open(bytes, step).unwrap_or_default()
@@ -36,97 +38,188 @@ pub fn runs(bytes: &[u8], step: Range<u64>) -> Runs<'_> {
 
 #[inline]
 fn open(bytes: &[u8], step: Range<u64>) -> Result<Runs<'_>, SliceError> {
-    let ([version, offset @ ..], coded) =
-        bytes.split_first_chunk::<HEADER_BYTES>().ok_or(SliceError::Malformed)?;
-    if *version != VERSION {
-        return Err(SliceError::Version(*version));
+    match *bytes.first().ok_or(SliceError::Malformed)? {
+        VERSION => {}
+        other => return Err(SliceError::Version(other)),
     }
-    let unclaimed =
-        (u32::from_le_bytes(*offset) as usize).checked_sub(HEADER_BYTES).ok_or(SliceError::Malformed)?;
-    let entries = coded.get(unclaimed..).ok_or(SliceError::Malformed)?;
-    Ok(Runs { entries, coded, unclaimed, step: step.into(), ..Runs::default() })
+    let mut at = 1;
+    let [v4_runs, v6_runs, bytes_left, followers_left] = [(); 4].map(|()| read_varint(bytes, &mut at));
+    let directory_at = at as u64 + u64::from(bytes_left);
+    if directory_at > bytes.len() as u64 || u32::try_from(bytes.len()).is_err() {
+        return Err(SliceError::Malformed);
+    }
+    Ok(Runs {
+        source: Source { bytes, step: step.into() },
+        left: [v4_runs, v6_runs],
+        directory_at: directory_at as usize,
+        v6_keys: V6Keys::default(),
+        at: at as u32,
+        bytes_left,
+        followers_left,
+    })
 }
 
 #[derive(Clone, Default)]
 pub struct Runs<'a> {
-    directory: Directory,
-    entries: &'a [u8],
-    entry_at: usize,
-    /// From the next run's segments to the end of the slice.
-    coded: &'a [u8],
-    /// How many bytes of `coded` precede the directory.
-    unclaimed: usize,
-    step: Step,
+    source: Source<'a>,
+    /// How many runs are left, of IPv4 and of IPv6.
+    left: [u32; 2],
+    directory_at: usize,
+    v6_keys: V6Keys,
+    /// Where the next run begins, and what no run has claimed yet.
+    at: u32,
+    bytes_left: u32,
+    followers_left: u32,
+}
+
+impl<'a> Runs<'a> {
+    #[inline(always)]
+    pub fn source(&self) -> Source<'a> {
+        self.source
+    }
+
+    /// No more runs of IPv4 than this are left.
+    #[inline(always)]
+    pub fn v4_left(&self) -> usize {
+        self.left[0].min(self.bytes_left) as usize
+    }
+
+    #[inline(always)]
+    pub fn v6_left(&self) -> usize {
+        self.left[1].min(self.bytes_left) as usize
+    }
+
+    /// The next run, if it is of IPv4.
+    #[inline(always)]
+    pub fn next_v4(&mut self) -> Option<([u8; 12], RunPlace)> {
+        self.next_of(0, |_, bytes, at| {
+            *at += 12;
+            *window(bytes, *at - 12, &mut None)
+        })
+    }
+
+    /// The next run, if it is of IPv6.
+    #[inline(always)]
+    pub fn next_v6(&mut self) -> Option<([u8; 36], RunPlace)> {
+        if self.left[0] == 0 { self.next_of(1, V6Keys::read) } else { None }
+    }
+
+    #[inline(always)]
+    fn next_of<K>(
+        &mut self,
+        family: usize,
+        read_key: impl FnOnce(&mut V6Keys, &[u8], &mut usize) -> K,
+    ) -> Option<(K, RunPlace)> {
+        let left = self.left[family].checked_sub(1)?;
+        let mut at = self.directory_at;
+        let RunSize { items, followers, bytes } = RunSize::read(self.source.bytes, &mut at);
+        let key = read_key(&mut self.v6_keys, self.source.bytes, &mut at);
+        if at > self.source.bytes.len()
+            || bytes > self.bytes_left
+            || items > bytes / MIN_ITEM_BYTES
+            || followers > self.followers_left.min(items.saturating_mul(u8::MAX.into()))
+        {
+            return None;
+        }
+        let place = RunPlace { at: self.at, items, followers };
+        (self.left[family], self.directory_at) = (left, at);
+        (self.bytes_left, self.followers_left) = (self.bytes_left - bytes, self.followers_left - followers);
+        self.at += bytes;
+        Some((key, place))
+    }
 }
 
 impl<'a> Iterator for Runs<'a> {
     type Item = Run<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Run<'a>> {
-        let mut at = self.entry_at;
-        let Entry { packets, bytes, key } = self.directory.read(self.entries, &mut at)?;
-        let bytes = bytes as usize;
-        if packets == 0 || bytes > self.unclaimed || packets as usize > bytes / MIN_SEGMENT_BYTES {
-            return None;
-        }
-        let run = Run { key, packets, coded: self.coded, step: self.step };
-        self.entry_at = at;
-        self.coded = &self.coded[bytes..];
-        self.unclaimed -= bytes;
-        Some(run)
+        let (key, place) = match self.next_v4() {
+            Some((key, place)) => (FlowKey::V4(key), place),
+            None => self.next_v6().map(|(key, place)| (FlowKey::V6(key), place))?,
+        };
+        let packets = place.items.saturating_add(place.followers);
+        Some(Run { key, items: place.items, packets, place, source: self.source })
     }
 }
 
-/// One key's packets in a slice, both directions, in the tap's order.
+/// A slice and its step.
+#[derive(Clone, Copy, Default)]
+pub struct Source<'a> {
+    bytes: &'a [u8],
+    step: Step,
+}
+
+/// Where a run is in its slice. With the key, it is all that a list of many runs needs for each.
+#[derive(Clone, Copy, Default)]
+pub struct RunPlace {
+    at: u32,
+    items: u32,
+    followers: u32,
+}
+
+impl RunPlace {
+    /// At least one.
+    #[inline(always)]
+    pub fn items(&self) -> u32 {
+        self.items
+    }
+}
+
+impl<'a> Source<'a> {
+    #[inline(always)]
+    pub fn segments(&self, place: &RunPlace) -> Segments<'a> {
+        let mut segments = Segments::default();
+        segments.restart(self, place);
+        segments
+    }
+
+    /// Where a run's items begin, for a reader that fetches them ahead.
+    #[inline(always)]
+    pub fn start(&self, place: &RunPlace) -> *const u8 {
+        self.bytes.as_ptr().wrapping_add(place.at as usize)
+    }
+}
+
+/// One key's items in a slice, both directions, in the tap's order.
 #[derive(Clone, Copy)]
 pub struct Run<'a> {
     pub key: FlowKey,
     /// At least one.
+    pub items: u32,
+    /// How many packets its items stand for.
     pub packets: u32,
-    /// Reaches to the end of the slice, so that the reader may load whole words past the run's end.
-    coded: &'a [u8],
-    step: Step,
+    place: RunPlace,
+    source: Source<'a>,
 }
 
 impl<'a> Run<'a> {
-    /// Starts with the run's coded bytes, for a reader that fetches them ahead.
-    #[inline]
-    pub fn bytes(&self) -> &'a [u8] {
-        self.coded
-    }
-
     #[inline]
     pub fn segments(&self) -> Segments<'a> {
-        Segments { model: Model::BLANK, coded: self.coded, at: 0, left: self.packets, step: self.step }
+        self.source.segments(&self.place)
     }
 }
 
-#[derive(Clone)]
-pub struct Segments<'a> {
-    model: Model,
-    coded: &'a [u8],
-    /// Zero until the run's opening has been read.
-    at: usize,
-    left: u32,
-    step: Step,
-}
+#[derive(Clone, Default)]
+pub struct Segments<'a>(Reader<'a>);
 
-impl Segments<'_> {
+impl<'a> Segments<'a> {
+    /// Turns to another run. That is faster than making a new one.
+    #[inline(always)]
+    pub fn restart(&mut self, source: &Source<'a>, place: &RunPlace) {
+        self.0.restart(source.bytes, source.step, place.at, [place.items, place.followers]);
+    }
+
     /// Decodes into `out` until either ends, and returns how many. It is much faster than `next`.
     pub fn fill(&mut self, out: &mut [Segment]) -> usize {
         self.fill_stamping(out, |_, _| {})
     }
 
-    /// As [`fill`](Self::fill), and tells `stamp` each segment's place in `out` and its time within the step.
+    /// As [`fill`](Self::fill), and tells `stamp` each item's place in `out` and its time within the step.
     #[inline(always)]
     pub fn fill_stamping(&mut self, out: &mut [Segment], stamp: impl FnMut(usize, u32)) -> usize {
-        let count = out.len().min(self.left as usize);
-        self.left -= count as u32;
-        if self.at == 0 {
-            self.model.read_opening(self.coded, &mut self.at);
-        }
-        self.at = self.model.read(self.coded, self.at, self.step, &mut out[..count], stamp);
+        let count = out.len().min(self.0.items_left());
+        dispatch!(Level::new(), simd => self.0.read(simd, &mut out[..count], stamp));
         count
     }
 }
@@ -140,8 +233,9 @@ impl Iterator for Segments<'_> {
         (self.fill(&mut place) == 1).then_some(place[0])
     }
 
+    #[inline(always)]
     fn size_hint(&self) -> (usize, Option<usize>) {
-        (self.left as usize, Some(self.left as usize))
+        (self.0.items_left(), Some(self.0.items_left()))
     }
 }
 

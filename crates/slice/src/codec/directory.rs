@@ -1,74 +1,107 @@
 //! A slice's list of runs: each one's size and key.
 
-use crosstap_packet::{FlowKey, KeyWords};
+use super::bytes::{Buffer, FieldReader, Fields, window};
 
-use super::bytes::{FieldReader, Fields, Output, read_varint};
-
-/// An IPv6 key's control byte, eight address words and two ports.
-const V6_BYTES: usize = 37;
-
-pub struct Entry {
-    pub packets: u32,
-    /// The length of the run's coded segments.
+/// How much a run holds.
+#[derive(Clone, Copy, Default)]
+pub struct RunSize {
+    pub items: u32,
+    /// Those of all its items.
+    pub followers: u32,
+    /// The length of the coded items.
     pub bytes: u32,
-    pub key: FlowKey,
 }
 
-/// The state of a directory, kept alike by its writer and its reader. An IPv6 address leaves out its
+/// A size's first two bits choose how many bits the items less one take, the followers, and the bytes.
+const SIZE_BITS: [[u32; 3]; 3] = [[0, 0, 6], [3, 4, 7], [8, 11, 11]];
+/// The fourth choice is a byte of its own, and three whole numbers.
+const HUGE: u32 = 3;
+
+impl RunSize {
+    #[inline(always)]
+    pub fn write(self, out: &mut Buffer) {
+        let numbers = [self.items - 1, self.followers, self.bytes];
+        let exceeds =
+            |[a, b, c]: [u32; 3]| u32::from(numbers[0] >> a | numbers[1] >> b | numbers[2] >> c != 0);
+        let choice = exceeds(SIZE_BITS[0]) + exceeds(SIZE_BITS[1]) + exceeds(SIZE_BITS[2]);
+        out.write::<13>(|room| {
+            let Some(&[items_bits, followers_bits, _]) = SIZE_BITS.get(choice as usize) else {
+                room[0] = HUGE as u8;
+                room[1..].copy_from_slice(numbers.map(u32::to_le_bytes).as_flattened());
+                return room.len();
+            };
+            let packed = (numbers[2] << followers_bits | numbers[1]) << items_bits | numbers[0];
+            room[..4].copy_from_slice(&(packed << 2 | choice).to_le_bytes());
+            1 << choice
+        });
+    }
+
+    /// Reads the size at `at`, which may end up past the end.
+    #[inline(always)]
+    pub fn read(bytes: &[u8], at: &mut usize) -> RunSize {
+        let number = |at: usize| u32::from_le_bytes(*window(bytes, at, &mut None));
+        let mut packed = number(*at);
+        let choice = packed % 4;
+        let [items, followers, bytes] = match SIZE_BITS.get(choice as usize) {
+            Some(widths) => {
+                (*at, packed) = (*at + (1 << choice), packed >> 2);
+                let mut take = |bits: u32| {
+                    let number = packed & ((1 << bits) - 1);
+                    packed >>= bits;
+                    number
+                };
+                [take(widths[0]), take(widths[1]), take(widths[2])]
+            }
+            None => {
+                *at += 13;
+                [number(*at - 12), number(*at - 8), number(*at - 4)]
+            }
+        };
+        RunSize { items: items.saturating_add(1), followers, bytes }
+    }
+}
+
+/// The state of a directory's IPv6 keys, kept alike by its writer and its reader. An address leaves out its
 /// first word if that repeats the previous key's, and its other words if they are zero.
 #[derive(Clone, Copy, Default)]
-pub struct Directory {
+pub struct V6Keys {
     prefixes: [u32; 2],
 }
 
-impl Directory {
+/// A control byte, eight address words and two ports.
+const V6_BYTES: usize = 37;
+
+impl V6Keys {
     #[inline(always)]
-    pub fn write(&mut self, packets: u32, bytes: u32, key: &KeyWords, out: &mut impl Output) {
-        out.varint(packets << 1 | u32::from(key.v6().is_some()));
-        out.varint(bytes);
-        match key.v6() {
-            None => out.write(|room| {
-                *room = key.v4();
-                room.len()
-            }),
-            Some(key) => out.write::<V6_BYTES>(|room| {
-                let mut fields = Fields::new(room, 0);
-                for side in 0..2 {
-                    let (words, port) = key[18 * side..][..18].as_chunks::<4>();
-                    let prefix = u32::from_le_bytes(words[0]);
-                    let change = prefix ^ std::mem::replace(&mut self.prefixes[side], prefix);
-                    for (at, word) in
-                        [change.to_le_bytes(), words[1], words[2], words[3]].into_iter().enumerate()
-                    {
-                        fields.optional(1 << (4 * side + at), word != [0; 4], word);
-                    }
-                    fields.always([port[0], port[1]]);
+    pub fn write(&mut self, key: &[u8; 36], out: &mut Buffer) {
+        out.write::<V6_BYTES>(|room| {
+            let mut fields = Fields::new(room, 0);
+            for side in 0..2 {
+                let (words, port) = key[18 * side..][..18].as_chunks::<4>();
+                let mut words = [0, 1, 2, 3].map(|at| u32::from_le_bytes(words[at]));
+                words[0] ^= std::mem::replace(&mut self.prefixes[side], words[0]);
+                for (at, word) in words.into_iter().enumerate() {
+                    fields.unless_zero::<4>(1 << (4 * side + at), word);
                 }
-                fields.finish()
-            }),
-        }
+                fields.always([port[0], port[1]]);
+            }
+            fields.finish()
+        });
     }
 
-    /// Reads the entry at `at`, which may end up past the end if the entry is cut short.
+    /// Reads the key at `at`, which may end up past the end.
     #[inline(always)]
-    pub fn read(&mut self, directory: &[u8], at: &mut usize) -> Option<Entry> {
-        let (head, bytes) = (read_varint(directory, at), read_varint(directory, at));
-        let key = if head & 1 == 0 {
-            *at += 12;
-            FlowKey::V4(*directory.get(*at - 12..)?.first_chunk()?)
-        } else {
-            let (spare, mut key) = (&mut [0; V6_BYTES], [0; 36]);
-            let mut fields = FieldReader::new(directory, *at, spare);
-            for side in 0..2 {
-                let mut word = |at: usize| fields.optional::<4>(1 << (4 * side + at));
-                self.prefixes[side] ^= word(0) as u32;
-                let halves = [u64::from(self.prefixes[side]) | word(1) << 32, word(2) | word(3) << 32];
-                key[18 * side..][..16].copy_from_slice(halves.map(u64::to_le_bytes).as_flattened());
-                key[18 * side + 16..][..2].copy_from_slice(&fields.always::<2>());
-            }
-            *at += fields.len;
-            FlowKey::V6(key)
-        };
-        (*at <= directory.len()).then_some(Entry { packets: head >> 1, bytes, key })
+    pub fn read(&mut self, bytes: &[u8], at: &mut usize) -> [u8; 36] {
+        let (spare, mut key) = (&mut None, [0; 36]);
+        let mut fields = FieldReader::<V6_BYTES>::new(window(bytes, *at, spare));
+        for side in 0..2 {
+            let mut word = |at: usize| fields.optional::<4>(1 << (4 * side + at));
+            self.prefixes[side] ^= word(0) as u32;
+            let halves = [u64::from(self.prefixes[side]) | word(1) << 32, word(2) | word(3) << 32];
+            key[18 * side..][..16].copy_from_slice(halves.map(u64::to_le_bytes).as_flattened());
+            key[18 * side + 16..][..2].copy_from_slice(&fields.always::<2>());
+        }
+        *at += fields.len;
+        key
     }
 }

@@ -1,111 +1,120 @@
-//! The bytes of a slice: a header, the runs' coded segments, then a directory of the runs.
+//! The bytes of a slice, version 2.
 //!
-//! A slice stands alone: to read it, only the start of its step is needed. Coding is lossless for every field that
-//! the analysis uses, and the same packets always give the same bytes. Integers are little-endian, and varints are
-//! LEB128 of at most five bytes.
-//!
-//! # A slice, version 1
+//! A slice holds one *run* for each key, and a run holds [items](crate::fold) of both directions in the tap's order. A slice
+//! stands alone: to read it, only the start of its step is needed. Coding is lossless for every field of an item, and the
+//! same items always give the same bytes. Integers are little-endian, and varints are LEB128 of at most five bytes.
 //!
 //! | bytes | content |
 //! |---|---|
 //! | 1 | version |
-//! | 4 | the directory's offset |
-//! | | each run's opening and segments, in the order of the runs' first packets |
-//! | | the directory, one entry per run |
+//! | 4 varints | how many IPv4 runs, IPv6 runs, bytes of items, and followers |
+//! | | each run's items |
+//! | | the directory: each run's size and key, IPv4 first |
 //!
-//! A node checks the version and that the directory adds up. After that, any bytes decode to the stated number of segments,
-//! in time order and inside the step. A slice has no checksum, because TLS and the spool each have their own.
+//! [`check`] makes sure that the directory claims exactly what the slice holds, and adds up the items and their followers. After
+//! that, any bytes of items decode to just those packets, in time order, inside the step and in possible stretches. So no count
+//! is believed: the reader makes it true. A slice has no checksum, because TLS and the spool each have their own.
 //!
 //! # Directory entry
 //!
-//! | bytes | content |
-//! |---|---|
-//! | varint | packets × 2, plus 1 for IPv6 |
-//! | varint | the run's length in bytes |
-//! | 12 | IPv4: the key |
-//! | 5 to 37 | IPv6: a mask, then for each endpoint the non-zero ones of its four 4-byte words, and its port |
+//! The size's two lowest bits choose its form. The three numbers follow from the low bits up.
 //!
-//! Bits 0 to 3 of the mask are the lower endpoint's words, and bits 4 to 7 the higher's. Each address's first word is XORed
-//! with the same word of the slice's previous IPv6 key.
+//! | form | bytes | bits for the items less one | for their followers | for the items' bytes |
+//! |---|---|---|---|---|
+//! | 0 | 1 | 0 | 0 | 6 |
+//! | 1 | 2 | 3 | 4 | 7 |
+//! | 2 | 4 | 8 | 11 | 11 |
+//! | 3 | 13 | 32, from the second byte on | 32 | 32 |
 //!
-//! # Opening
+//! An IPv4 key takes its 12 bytes. An IPv6 key is a mask, then for each endpoint the non-zero ones of its four 4-byte words,
+//! and its port. Bits 0 to 3 of the mask are the lower endpoint's words, and bits 4 to 7 the higher's. Each address's first
+//! word is XORed with the same word of the slice's previous IPv6 key.
 //!
-//! A control byte, the TTL (1 byte) and the sequence number (4) of the run's first segment, then the optional fields.
+//! # A run's first item
 //!
-//! | control bit | meaning |
-//! |---|---|
-//! | 0 | the higher endpoint sent it |
-//! | 1 | the ACK number follows (4); otherwise it is zero |
-//! | 2 | TSval and TSecr follow (8); otherwise they are zero |
-//! | 3 to 7 | the run's clock starts this many times 65,536 µs into the step |
+//! It begins with a control byte, whose lowest bit says that the higher endpoint sent it. Each other bit announces a field.
 //!
-//! The opening sets what is expected of its sender. The other endpoint is expected to mirror it, with sequence and ACK
-//! swapped, and TSval and TSecr swapped. Both start with this TTL, the ACK flag, the timestamps mark if bit 2 is set, and
-//! zero for the rest.
-//!
-//! # Segment
-//!
-//! Every segment, the first included, is coded as its difference from what is expected of its sender.
-//!
-//! | field | expected | difference |
+//! | bit | bytes | content |
 //! |---|---|---|
-//! | time | the run's previous segment's, in either direction | subtraction |
-//! | sequence | the last one plus its length, plus 1 after SYN or FIN | subtraction |
-//! | the ACK's advance | the low 16 bits of its last advance | XOR |
-//! | TSval, TSecr | unchanged | subtraction |
-//! | IP ID | one more if it changed last time, else unchanged | subtraction |
-//! | length, flags, window, TTL, marks | unchanged | XOR |
-//! | MSS, SACK block | absent | |
+//! | | 3 | whether a tail follows, and above that the time within the step in µs |
+//! | | 1, 4, 2 | TTL, sequence number, window |
+//! | 1, 2, 3 | 4 each | ACK, TSval, TSecr |
+//! | 4, 5 | 2 each | IP ID, length |
+//! | 6 | 1 | flags, XOR SYN if it has an MSS, or else XOR ACK |
+//! | 7 | 2 | MSS |
+//! | | 4, 4 | time and length, if one does not fit above. The time there is then all ones |
 //!
-//! A control byte and the time's low byte come first. Each further field is present only if its bit is set.
+//! Only a run of one item without followers or more has no tail. Otherwise a tail's control byte follows, the tail, and any more.
 //!
-//! | control bit | bytes | difference |
+//! # A later item
+//!
+//! It is a control byte, the number of its head's layout, the head, the tail, and any more. From its low bits up, the control byte
+//! has whether the higher endpoint sent it, whether more follows, and the number of the tail's layout. Head and tail are eight *lanes*
+//! each. A lane is the difference from what is expected of the sender. Signed ones are zigzag-coded.
+//!
+//! | lane | head | expected |
 //! |---|---|---|
-//! | 0 | | the higher endpoint sent it |
-//! | 1 | 1 | time, bits 8 to 15 |
-//! | 2 | 2 | ACK, low 16 bits |
-//! | 3 | 2 | length, low 11 bits; above them FIN, SYN, RST, PSH and ACK |
-//! | 4 | 2 | TSval and TSecr, low byte of each |
-//! | 5 | 2 | IP ID |
-//! | 6 | 2 | window |
-//! | 7 | 1 | a second control byte, for the varints below |
+//! | 0 | time in µs | the run's previous item's, in either direction |
+//! | 1 | IP ID | the last follower's, plus 1 unless the head's was zero |
+//! | 2 | sequence number, signed | the end of the last item's payload |
+//! | 3 | ACK | the last follower's |
+//! | 4 | TSval, signed | the last head's, plus the milliseconds since if it had timestamps |
+//! | 5 | TSecr, signed | the same, or the previous item's TSval if the other endpoint sent that |
+//! | 6 | length | zero |
+//! | 7 | window, signed | the last one |
 //!
-//! | bit | varints (signed ones are zigzag-coded) |
-//! |---|---|
-//! | 0 | time >> 16 |
-//! | 1 | sequence, signed |
-//! | 2 | ACK >> 16, signed |
-//! | 3 | length >> 11 |
-//! | 4 | TTL, marks << 8, and URG, ECE and CWR << 16 |
-//! | 5 | MSS |
-//! | 6 | TSval >> 8 and TSecr >> 8, both signed |
-//! | 7 | the SACK block's start less the ACK number, signed; its length |
+//! In lanes 3 and 6, the sender's last difference that was not zero changes places with 1.
+//!
+//! | lane | tail | expected |
+//! |---|---|---|
+//! | 0 | the number of followers | zero |
+//! | 1 | their `bytes`, or `acked` if the head has no data; signed | for each, the head's length, or the ACK's last advance |
+//! | 2, 4, 5 | their `span_us`, `ts_val` and `ts_ecr` | zero |
+//! | 3 | their `ip_id` | 1 for each, unless the head's is zero |
+//! | 6 | flags, and TTL << 8, by XOR | the flag ACK, and the last TTL |
+//! | 7 | MSS | zero |
+//!
+//! A layout gives each lane a width, as `layouts.rs` lists them. The lanes follow from the low bits up, to the end of a byte. The highest
+//! number stands for loose lanes: twice a byte with two bits a lane, which choose 0, 1, 2 or 4 bytes, and four lanes.
+//!
+//! After a run's first item, the other endpoint is expected to mirror it: with its window, TTL and marks, and with sequence and ACK
+//! swapped, and TSval and TSecr. A SYN takes a number there.
+//!
+//! # More
+//!
+//! It is a byte that lists fields, and then those. The marks are expected to be the sender's last ones, less SACK and D-SACK. In a
+//! first item they are expected to be the timestamps mark if TSval is not zero.
+//!
+//! | bit | bytes | content |
+//! |---|---|---|
+//! | 0 and 1 | twice 0, 2, 3 or 4 | the SACK block's start less the ACK, signed; its length. It implies the SACK mark |
+//! | 2 | 1 | marks, XOR the expected ones |
+//! | 3 | 2 | `followers.acked` of a stretch with data |
 //!
 //! # Example
 //!
-//! 10.0.0.1:50000 sends two 1,400-byte segments to 10.0.0.2:443, 5 and 17 µs into the step.
+//! 10.0.0.1:50000 sends 1,400-byte segments to 10.0.0.2:443: one 5 µs into the step, and at 37 µs one with two followers.
 //!
 //! ```text
-//! 01 17000000                             version 1, directory at 23
-//! 02 40 e8030000 d0070000                 opening: TTL 64, sequence 1000, ACK 2000
-//! 48 05 7805 0002                         +5 µs, length 1400, window 512
-//! 00 0c                                   +12 µs, all else as expected
-//! 04 12 0a000001 c350 0a000002 01bb       2 packets in 18 bytes, and the key
+//! 02 01 00 18 02                               version 2, one IPv4 run, 24 bytes of items, two followers
+//! 22 0b0000 40 e8030000 0002 d0070000 7805 00  at 5 µs, TTL 64, sequence 1000, window 512, ACK 2000, length 1400, an empty tail
+//! 14 00 2080 8202                              in tail layout 5 and head layout 0: +32 µs, the length repeats; two followers in 20 µs
+//! 4530 0a000001 c350 0a000002 01bb             2 items and 2 followers in 24 bytes, and the key
 //! ```
 
 mod bytes;
 mod decode;
 mod directory;
-mod encode;
-mod model;
+mod item;
+mod lanes;
+mod layouts;
+pub(crate) mod version_1;
+mod write;
 
-pub use decode::{Run, Runs, Segments, SliceError, check, runs};
-pub use encode::Encoder;
-pub(crate) use encode::{GROUP_PACKETS, StepEncoder};
+pub use decode::{Run, RunPlace, Runs, Segments, SliceError, Source, check, runs};
+pub use write::{Encoder, SliceWriter};
 
 /// The longest step whose times a slice can hold.
 pub const MAX_STEP_US: u64 = u32::MAX as u64;
 
-const VERSION: u8 = 1;
-/// The version and the directory's offset.
-const HEADER_BYTES: usize = 5;
+const VERSION: u8 = 2;

@@ -1,5 +1,9 @@
-use crosstap_packet::{FlowKey, Marks, Packet, Segment};
-use crosstap_slice::{Batch, Batcher, Sharding, check};
+use std::num::NonZeroU16;
+
+use crosstap_packet::{FlowKey, Frame, Marks, Packet, Parsed, Parser, Segment, link_type};
+use crosstap_slice::{Batch, Batcher, Cutter, Feed, Sharding, StepRoom, StepSize, check};
+use crosstap_timing::SECOND;
+use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
 use crate::packets::{by_key, decode, random_packets};
@@ -56,6 +60,169 @@ fn batches_tile_time_hold_every_packet_and_repeat_exactly() {
 }
 
 #[test]
+fn batches_that_are_written_bit_by_bit_among_later_packets_are_the_same() {
+    for seed in 0..30 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let packets = random_packets(rng, 2000, 0, 10_000);
+        let [mut whole, mut piecemeal] = [(); 2].map(|()| Batcher::new(Sharding::new([0; 16], 40), 100_000));
+        let (mut batches, items) = (Vec::new(), rng.random_range(1..9));
+        for some in packets.chunks(rng.random_range(1..50)) {
+            some.iter()
+                .for_each(|packet| [&mut whole, &mut piecemeal].into_iter().for_each(|to| to.push(packet)));
+            batches.extend(piecemeal.poll_batch_within(items));
+        }
+        assert_eq!(whole.finish(), piecemeal.finish());
+        batches.extend(drain(&mut piecemeal));
+        assert_eq!(batches, drain(&mut whole), "seed {seed}");
+    }
+}
+
+fn batcher_with(sharding: Sharding, step_us: u64, room: StepRoom) -> Batcher {
+    let mut batcher = Batcher::new(sharding, step_us);
+    batcher.set_room(room);
+    batcher
+}
+
+/// Each slice's batch, shard, packets and number of runs, and all items.
+fn contents(batches: &[Batch]) -> impl PartialEq {
+    let slices = || batches.iter().flat_map(|batch| batch.slices.iter().map(move |slice| (batch, slice)));
+    let outline = slices().map(|(batch, slice)| {
+        let runs = crosstap_slice::runs(&slice.bytes, batch.step(SECOND)).count();
+        (batch.to_us, batch.lossy, slice.shard, slice.packets, runs)
+    });
+    let items = slices().flat_map(|(batch, slice)| decode(&slice.bytes, batch.step(SECOND)));
+    (Vec::from_iter(outline), by_key(items))
+}
+
+#[test]
+fn a_step_that_is_coded_in_parts_has_the_same_runs() {
+    let traffic = Traffic::new(&"carrier,taps=1,pps=10k,packets=30,duration=2500ms".parse().unwrap());
+    let cut = |enough_bytes, items| {
+        let room = StepRoom { enough_bytes, ..StepRoom::DEFAULT };
+        let mut feed = Feed::with(batcher_with(Sharding::new([0; 16], 300), SECOND, room));
+        let (mut tap, mut block, mut batches) = (traffic.tap(0), Block::default(), Vec::new());
+        while tap.fill(&mut block) {
+            feed.push_all(block.frames());
+            batches.extend(feed.batcher.poll_batch_within(items));
+        }
+        feed.batcher.finish();
+        batches.extend(drain(&mut feed.batcher));
+        batches
+    };
+    let whole = cut(usize::MAX, usize::MAX);
+    for (enough_bytes, items) in [(1, usize::MAX), (1, 20), (150_000, 300)] {
+        let in_parts = cut(enough_bytes, items);
+        // Joining changes the order of runs, which shows that there were parts.
+        assert!(in_parts != whole && contents(&in_parts) == contents(&whole), "{enough_bytes} B");
+    }
+}
+
+/// 20,000 packets with a key each, so many microseconds apart. Returns the most that the open step held.
+fn flood(batcher: &mut Batcher, pause_us: u64) -> usize {
+    let sizes = (0..20_000u32).map(|at| {
+        let key =
+            FlowKey::V4(std::array::from_fn(|byte| if byte < 8 { 0 } else { at.to_le_bytes()[byte - 8] }));
+        batcher.push(&Packet { key, ..packet_at(u64::from(at) * pause_us) });
+        if at % 1000 == 0 { batcher.open_step().size().bytes() } else { 0 }
+    });
+    sizes.max().unwrap()
+}
+
+#[test]
+fn a_flood_takes_the_room_and_a_window_but_never_more_than_the_most() {
+    const ROOM: StepRoom = StepRoom { enough_bytes: 100_000, most_bytes: 1_000_000 };
+    let window_bytes = 2_500 * StepSize::MOST_PACKET_BYTES;
+    for (pause_us, bound) in [(100, ROOM.enough_bytes + window_bytes), (0, ROOM.most_bytes * 11 / 10)] {
+        let mut batcher = batcher_with(Sharding::new([0; 16], 4), 2 * SECOND, ROOM);
+        assert!(flood(&mut batcher, pause_us) <= bound, "{pause_us} us apart");
+        let end_us = batcher.finish();
+        assert_eq!(outline(&mut batcher), [(0, end_us, false, 20_000)]);
+    }
+}
+
+#[test]
+fn only_parts_that_do_not_fit_are_shed_and_they_leave_a_gap() {
+    let shed = |room_bytes| {
+        let room = StepRoom { enough_bytes: 1, ..StepRoom::DEFAULT };
+        let mut batcher = batcher_with(Sharding::new([0; 16], 4), 2 * SECOND, room);
+        flood(&mut batcher, 100);
+        assert_eq!(batcher.poll_batch(), None);
+        let shed = batcher.shed_parts(room_bytes);
+        assert!(shed.iter().all(|part| part.step(2 * SECOND).start == 0));
+        let bytes = shed.iter().flat_map(|part| &part.slices).map(|slice| slice.bytes.len() as u64).sum();
+        batcher.advance(4 * SECOND);
+        (shed.len(), bytes, outline(&mut batcher))
+    };
+    let kept = |lossy, packets| vec![(0, 2 * SECOND, lossy, packets), (2 * SECOND, 4 * SECOND, false, 0)];
+    let (parts, bytes, batches) = shed(0);
+    assert_eq!((parts, batches), (7, kept(true, 2_500)));
+    assert_eq!(shed(bytes), (0, 0, kept(false, 20_000)));
+    assert_eq!(shed(bytes - 1).2, kept(true, 17_500));
+}
+
+#[test]
+fn a_late_loss_marks_the_batch_that_is_being_written() {
+    let mut batcher = batcher();
+    (0..40).for_each(|byte| batcher.push(&Packet { key: FlowKey::V4([byte; 12]), ..packet_at(50) }));
+    batcher.push(&packet_at(150));
+    assert_eq!(batcher.poll_batch_within(1), None);
+    batcher.doubt_uncollected();
+    batcher.finish();
+    assert_eq!(outline(&mut batcher), [(0, 100, true, 40), (100, 151, false, 1)]);
+}
+
+#[test]
+fn blocks_of_frames_give_the_batches_of_their_packets() {
+    let traffic = Traffic::new(&"carrier,taps=2,pps=30k,duration=2s".parse().unwrap());
+    let (mut tap, mut block, rng) = (traffic.tap(0), Block::default(), &mut StdRng::seed_from_u64(1));
+    let sharding = Sharding::new([0; 16], 4);
+    let (mut feed, mut batcher) = (Feed::new(sharding.clone(), 500_000), Batcher::new(sharding, 500_000));
+    let (mut parser, mut parsed, mut others) = (Parser::default(), Parsed::default(), 0);
+    while tap.fill(&mut block) {
+        // Some frames are late, some are UDP, and some have a VLAN tag.
+        let changed = Vec::from_iter(block.frames().map(|frame| {
+            let (mut data, mut time_us) = (frame.data.to_vec(), frame.time_us);
+            match rng.random_range(0..30) {
+                0 => time_us -= 100,
+                1..6 => data[if frame.data[12] == 8 { 23 } else { 20 }] = 17,
+                6..9 => drop(data.splice(12..12, [0x81, 0, 0, 1])),
+                _ => {}
+            }
+            (time_us, frame.wire_len + 4, data)
+        }));
+        let frames = changed.iter().map(|&(time_us, wire_len, ref data)| Frame {
+            time_us,
+            link_type: 1,
+            wire_len,
+            data,
+        });
+        feed.push_all(frames.clone());
+        for frame in frames.clone() {
+            match parser.walk_into(&frame, &mut parsed) {
+                Ok(()) => batcher.push(&parsed.packet(frame.time_us)),
+                Err(_) => others += 1,
+            }
+        }
+        // The block's last frame again, as if offload had merged it.
+        if let Some(frame) =
+            frames.clone().next_back().filter(|frame| parser.walk_into(frame, &mut parsed).is_ok())
+        {
+            let segment_len = NonZeroU16::new(100).unwrap();
+            feed.push_merged(&frame, false, segment_len);
+            parsed.packet(frame.time_us).split(segment_len).for_each(|packet| batcher.push(&packet));
+        }
+    }
+    assert_eq!(feed.batcher.finish(), batcher.finish());
+    let batches = drain(&mut feed.batcher);
+    assert!(batches == drain(&mut batcher) && others > 1000);
+    let counters = feed.counters();
+    assert_eq!(
+        (counters.packets, counters.skipped.total()),
+        (batches.iter().map(Batch::packets).sum(), others)
+    );
+}
+
+#[test]
 fn an_empty_feed_has_no_batch() {
     let mut batcher = batcher();
     assert_eq!(batcher.finish(), 0);
@@ -105,4 +272,25 @@ fn a_gap_after_the_last_packet_is_reported() {
     batcher.declare_gap(230);
     assert_eq!(batcher.finish(), 300);
     assert_eq!(outline(&mut batcher), [(0, 100, true, 1), (100, 300, true, 0)]);
+}
+
+#[test]
+fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
+    let mut feed = Feed::new(Sharding::new([0; 16], 4), SECOND);
+    for tick in (1000..1500).chain(2250..2600u64) {
+        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+        let tcp = [4, tick as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
+        let data = &[ip, tcp].concat()[..if tick == 2450 { 30 } else { 40 }];
+        feed.push(
+            &Frame { time_us: tick * SECOND / 100, link_type: link_type::RAW, wire_len: 40, data },
+            false,
+        );
+    }
+    feed.batcher.finish();
+    let seconds =
+        outline(&mut feed.batcher).into_iter().map(|(from_us, _, lossy, n)| (from_us / SECOND, lossy, n));
+    let (whole, lossy) = (|second| (second, false, 100), |second, packets| (second, true, packets));
+    let expected =
+        [whole(13), lossy(14, 100), lossy(15, 0), lossy(22, 50), whole(23), lossy(24, 99), whole(25)];
+    assert_eq!(seconds.skip(4).collect::<Vec<_>>(), expected);
 }

@@ -2,6 +2,8 @@
 
 mod batching;
 mod codec;
+mod fold;
 mod packets;
 mod sharding;
 mod spool;
+mod step;

@@ -3,7 +3,7 @@ use std::io::Cursor;
 use crosstap_slice::{Batch, Batcher, Sharding, SpoolError, SpoolReader, SpoolWriter};
 use rand::prelude::*;
 
-use crate::packets::random_packets;
+use crate::packets::{by_key, decode, random_packets};
 
 /// Some batches, their spool, and the offset at which each entry ends.
 fn spool() -> (Vec<Batch>, Vec<u8>, Vec<usize>) {
@@ -60,4 +60,29 @@ fn an_unknown_version_is_named() {
     let (_, mut bytes, _) = spool();
     bytes[8] = 7;
     assert!(matches!(read(&bytes).1, Err(SpoolError::Version(7))));
+}
+
+/// Both released versions of the product wrote this format. The sample has every field in every width, and is never changed.
+#[test]
+fn a_spool_of_version_1_keeps_every_field() {
+    let mut reader = SpoolReader::new(Cursor::new(include_bytes!("../samples/version-1.spool"))).unwrap();
+    let mut packets = Vec::new();
+    while let Some(entry) = reader.next_entry().unwrap() {
+        let batch = reader.read(&entry).unwrap();
+        packets
+            .extend(batch.slices.iter().flat_map(|slice| decode(&slice.bytes, batch.step(reader.step_us()))));
+    }
+    let mut lines = include_str!("../samples/version-1.txt").lines();
+    for (key, segments) in by_key(packets) {
+        for s in segments {
+            let small = [s.window, s.flags.0.into(), s.ttl.into()].map(u32::from);
+            let last = [s.mss, s.ip_id, s.marks.0.into()].map(u32::from);
+            let numbers =
+                [&[s.seq, s.ack, s.ts_val, s.ts_ecr, s.len][..], &small, &[s.sack_start, s.sack_end], &last];
+            let fields =
+                Vec::from_iter([s.time_us].into_iter().chain(numbers.concat().into_iter().map(u64::from)));
+            assert_eq!(lines.next(), Some(&*format!("{} {fields:x?}", key.endpoint(s.sender))));
+        }
+    }
+    assert_eq!(lines.next(), None);
 }

@@ -15,7 +15,12 @@ impl FullState {
             .max_by_key(|&side| {
                 [SeenFlags::SYN_ACK, SeenFlags::SENT_FIRST].map(|what| self.pair(side).0.has(what))
             })
-            .or_else(|| showing(SeenFlags::SYN_ACK | SeenFlags::REFUSAL).next().map(Side::other))
+            .or_else(|| showing(SeenFlags::SYN_ACK).next().map(Side::other))
+            // A closed port resets any segment without ACK alike, such as a scanner's FIN.
+            .or_else(|| {
+                let mut refused = showing(SeenFlags::REFUSAL).map(Side::other);
+                refused.find(|&side| !self.pair(side).0.has(SeenFlags::POSITION))
+            })
     }
 }
 

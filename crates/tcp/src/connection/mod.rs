@@ -4,6 +4,7 @@
 mod full_state;
 mod half_connection;
 mod handshake;
+mod period;
 pub mod record;
 mod seen_flags;
 
@@ -15,6 +16,7 @@ pub use self::half_connection::{HalfConnection, is_ordinary, is_refusal};
 pub use self::seen_flags::SeenFlags;
 use crate::fit::Resemblance;
 use crate::middlebox::Intercepted;
+use crate::stored::flat::FlatState;
 use crate::stored::{Reader, Stored};
 use crate::{Fit, HalfOpen, Rules, Sighting};
 
@@ -32,7 +34,12 @@ enum State {
     Intercepted(Box<Intercepted>),
 }
 
-const _: () = assert!(size_of::<Connection>() <= 232);
+/// The variants of [`State`], as stored.
+const OPENING: u32 = 0;
+const FULL: u32 = 1;
+const INTERCEPTED: u32 = 2;
+
+const _: () = assert!(size_of::<Connection>() <= 240);
 
 impl Connection {
     pub fn open(tap: TapId, segment: &Segment, rules: &Rules) -> Connection {
@@ -62,8 +69,13 @@ impl Connection {
 
     #[inline]
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if let State::Opening(half_open) = &self.0
+            && !segment.flags.any(Flags::SYN | Flags::RST)
+        {
+            self.0 = State::Full(half_open.expand(rules));
+        }
         if let State::Full(full) = &mut self.0
-            && full.fast_path(&[(tap, segment)], rules) == 1
+            && (full.fast_path(&[(tap, segment)], rules) == 1 || full.observe_milestone(tap, segment, rules))
         {
             return;
         }
@@ -88,6 +100,19 @@ impl Connection {
 
     #[inline(never)]
     fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        if rules.has_expired(self.last_seen_us(), segment.time_us) {
+            return false;
+        }
+        let State::Full(full) = &mut self.0 else {
+            return self.fit(tap, segment, rules).map(|_| self.observe(tap, segment, rules)).is_some();
+        };
+        if full.observe_milestone(tap, segment, rules) {
+            return true;
+        }
+        if full.fits_plainly(segment) {
+            full.observe_general(tap, segment, rules);
+            return true;
+        }
         self.fit(tap, segment, rules).map(|_| self.observe_by_general_path(tap, segment, rules)).is_some()
     }
 
@@ -255,35 +280,57 @@ impl Connection {
         }
     }
 
-    /// Appends the state, in the format of [`crate::STATE_VERSION`].
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        match &self.0 {
-            State::Full(full) => {
-                1u8.put(out);
-                full.put(out);
-            }
-            State::Opening(half_open) => {
-                0u8.put(out);
-                half_open.encode(out);
-            }
-            State::Intercepted(intercepted) => {
-                2u8.put(out);
-                intercepted.put(out);
-            }
+    /// Replaces `flat` by the state, in the layout of [`crate::STATE_VERSION`].
+    pub fn flatten(&self, flat: &mut FlatState) {
+        flat.clear();
+        let full = match self.full() {
+            Ok(full) => full,
+            Err(half_open) => return half_open.encode(&mut flat.rare),
+        };
+        full.flatten(if self.is_intercepted() { INTERCEPTED } else { FULL }, flat);
+        if let State::Intercepted(intercepted) = &self.0 {
+            intercepted.put_beside(&mut flat.rare);
         }
+    }
+
+    /// Reads what [`Connection::flatten`] laid out in `version`.
+    pub fn unflatten(flat: &FlatState, version: u8) -> Option<Connection> {
+        let input = &mut flat.reader(version);
+        let full = if flat.kind() == OPENING { None } else { Some(FullState::unflatten(input)?) };
+        Connection::complete(flat.kind(), full, &mut input.rare)
+    }
+
+    /// Appends the state, in the format of [`crate::STATE_VERSION`]: as a change from the empty [`FlatState`].
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let mut flat = FlatState::default();
+        self.flatten(&mut flat);
+        flat.put_change(&FlatState::default(), out);
     }
 
     /// Reads what [`Connection::encode`] wrote in `version`, and moves `input` past it.
     pub fn decode(input: &mut &[u8], version: u8) -> Option<Connection> {
+        if version >= crate::FIRST_FLAT_VERSION {
+            let mut flat = FlatState::default();
+            flat.apply(input)?;
+            return Connection::unflatten(&flat, version);
+        }
         let reader = &mut Reader { bytes: input, version };
-        let state = match u8::get(reader)? {
-            1 => State::Full(FullState::get(reader)?),
-            0 => State::Opening(HalfOpen::decode(&mut reader.bytes, version)?),
-            2 => State::Intercepted(Stored::get(reader)?),
-            _ => return None,
-        };
+        let kind = u8::get(reader)?.into();
+        let full = if kind == OPENING { None } else { Some(FullState::get_old(reader)?) };
+        let connection = Connection::complete(kind, full, reader)?;
         *input = reader.bytes;
-        Some(Connection(state))
+        Some(connection)
+    }
+
+    /// Reads what a state of `kind` has beside `full`.
+    #[inline]
+    fn complete(kind: u32, full: Option<FullState>, input: &mut Reader) -> Option<Connection> {
+        Some(Connection(match (kind, full) {
+            (OPENING, _) => State::Opening(HalfOpen::decode(&mut input.bytes, input.version)?),
+            (FULL, Some(full)) => State::Full(full),
+            (INTERCEPTED, Some(full)) => State::Intercepted(Box::new(Intercepted::get_beside(full, input)?)),
+            _ => return None,
+        }))
     }
 
     /// The record if the connection ended now. Without a FIN or reset, its ending is `Idle`.

@@ -10,7 +10,16 @@ use crate::seq::MAX_JUMP;
 use crate::sequence::{CaptureLoss, Hole};
 
 impl FullState {
+    #[inline]
     pub fn record(&self, key: &FlowKey) -> Record {
+        let Some(resumed) = &self.resumed else { return self.own_record(key) };
+        let mut record = self.own_record(key);
+        resumed.amend(self, &mut record);
+        record
+    }
+
+    /// A record and its directions are large. They are not copied if each is built as its function's last expression.
+    fn own_record(&self, key: &FlowKey) -> Record {
         let known_client = self.client();
         let resumed_client = self.resumed.as_ref().map(|resumed| resumed.origin.client);
         let side = resumed_client.or(known_client).unwrap_or_else(|| self.guess_client(key));
@@ -18,8 +27,9 @@ impl FullState {
         let handshake = if known_client.is_some() { handshake(client, server) } else { Handshake::Midstream };
         let established =
             matches!(handshake, Handshake::Complete | Handshake::Inferred | Handshake::Midstream);
-        let c2s = direction(client, server, established, self.may_have_passed_uncaptured(side));
-        let s2c = direction(server, client, established, self.may_have_passed_uncaptured(side.other()));
+        // A later piece can have vantages that have shown nothing.
+        let taps = |sender: &HalfConnection| if sender.sightings == 0 { Taps::new() } else { sender.taps() };
+        let (c2s_taps, s2c_taps) = (taps(client), taps(server));
 
         let answered_once = !server.has(SeenFlags::SYN_ACK) || client.first_ack == server.stream.start + 1;
         let handshake_rtt_us = self.rtt.handshake_us().filter(|_| {
@@ -41,7 +51,7 @@ impl FullState {
         if client.has(SeenFlags::AMBIGUOUS) || server.has(SeenFlags::AMBIGUOUS) {
             partial_reasons.insert(PartialReason::Ambiguous);
         }
-        let mut record = Record {
+        Record {
             client: key.endpoint(side),
             server: key.endpoint(side.other()),
             roles_guessed: known_client.is_none(),
@@ -53,7 +63,7 @@ impl FullState {
             last_seen_us: self.last_us,
             handshake,
             ending: self.ending(),
-            path: Path::of(&c2s.taps, &s2c.taps, client.has(SeenFlags::ACK) || server.has(SeenFlags::ACK)),
+            path: Path::of(&c2s_taps, &s2c_taps, client.has(SeenFlags::ACK) || server.has(SeenFlags::ACK)),
             partial_reasons,
             missing_taps: Taps::new(),
             handshake_rtt_us,
@@ -65,14 +75,10 @@ impl FullState {
             server_rtt_us,
             rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
             rtt_taps,
-            c2s,
-            s2c,
             resumed_from_us: None,
-        };
-        if let Some(resumed) = &self.resumed {
-            resumed.amend(self, &mut record);
+            c2s: direction(self, side, established, c2s_taps),
+            s2c: direction(self, side.other(), established, s2c_taps),
         }
-        record
     }
 
     pub fn ending(&self) -> Ending {
@@ -108,8 +114,11 @@ impl FullState {
         let starts_in_recovery = sender.has(SeenFlags::EARLY_JUMP)
             && !peer.has(SeenFlags::ANY_SYN)
             && peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE);
-        // Acknowledgements that are stamped before their data outrun it when all taps stop at one time.
-        let is_outrun = self.rtt.side_us(side).is_some_and(|side_us| side_us < 0)
+        // Acknowledgements that are stamped before their data outrun it when all taps stop at one time. Picked
+        // up midway on two clocks, a connection may have nothing to show that.
+        let may_be_early =
+            sender.tap != peer.tap && !(sender.seen | peer.seen).intersects(SeenFlags::ANY_SYN);
+        let is_outrun = self.rtt.side_us(side).map_or(may_be_early, |side_us| side_us < 0)
             && peer.ack.is_after(sender.stream.next)
             && self.ending() == Ending::Idle;
         starts_in_recovery || is_outrun
@@ -160,12 +169,8 @@ fn capture_loss(sender: &HalfConnection, peer: &HalfConnection) -> CaptureLoss {
 
 /// One direction's columns. Loss is only claimed of an established connection: a SYN that goes unanswered may
 /// well have arrived.
-fn direction(
-    sender: &HalfConnection,
-    peer: &HalfConnection,
-    established: bool,
-    gaps_unsure: bool,
-) -> Direction {
+fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Direction {
+    let (sender, peer) = full.pair(side);
     let (first_seq, last_seq) = if sender.has(SeenFlags::POSITION) {
         (Some(sender.stream.start), Some(sender.stream.next))
     } else {
@@ -190,36 +195,47 @@ fn direction(
             *count = count.saturating_sub(1);
         }
     }
+    if let Some(layers) = sender.layers(peer) {
+        copies = copies.min(sender.sightings - sender.sightings.div_ceil(layers));
+        copied_bytes = copied_bytes.min(sender.sighted_bytes - sender.sighted_bytes.div_ceil(layers));
+    }
     // An assumed shift is confirmed if the acknowledgements end where the stream does.
     let acks_match = !peer.has(SeenFlags::ASSUMED_SHIFT) || peer.ack == sender.stream.next;
     let acks_seen = established && acks_match && peer.has(SeenFlags::ACK) && sender.has(SeenFlags::POSITION);
     // A retransmission was spurious if its bytes had been acknowledged, or if the receiver reported them with
     // a D-SACK (RFC 2883, section 4). Both may be true of one segment, so the counts are not added.
-    let spurious =
-        acks_seen.then(|| counters.spurious.max(peer.stream.counters().dsacks).min(counters.retransmissions));
+    let dsacks = if peer.has(SeenFlags::FALSE_SACK) { 0 } else { peer.stream.counters().dsacks };
+    let spurious = acks_seen.then(|| counters.spurious.max(dsacks).min(counters.retransmissions));
     let capture_loss = acks_seen
         .then(|| capture_loss(sender, peer))
-        .filter(|capture_loss| capture_loss.count == 0 || !gaps_unsure);
+        .filter(|capture_loss| capture_loss.count == 0 || !full.may_have_passed_uncaptured(side));
     let between =
-        vantages.and_then(|vantages| vantages.loss_between(peer.highest_ack())).filter(|_| established);
+        vantages.and_then(|vantages| vantages.loss_between(&sender.stream, peer)).filter(|_| established);
     if let (Some(vantages), Some(between)) = (vantages, between) {
         counters.unclassified -= vantages.classified_upstream(counters.unclassified, between.lost);
     }
     let unrequested = if peer.lacks_sack() { counters.unrequested } else { 0 };
-    let explained =
-        spurious.unwrap_or(0).max(unrequested).saturating_add(between.map_or(0, |between| between.lost));
+    // A server that declines a SYN's data acknowledges the SYN alone, and gets the data again (RFC 7413,
+    // section 4.2.2).
+    let is_declined = sender.has(SeenFlags::SYN_DATA)
+        && peer.has(SeenFlags::SYN_ACK)
+        && peer.first_ack == sender.stream.start + 1
+        && full.resumed.is_none();
+    let explained = (spurious.unwrap_or(0).max(unrequested))
+        .saturating_add(between.map_or(0, |between| between.lost))
+        .saturating_add(is_declined.into());
     // Without the acknowledgements, nothing tells a segment that was lost from one that was retransmitted
     // spuriously.
     let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
     let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
     // Between parallel taps, reordering looks just like a longer route or a later clock.
     let is_sprayed = sender.has(SeenFlags::SPRAYED) && !vantages.is_some_and(|vantages| vantages.in_series());
-    let mut direction = Direction {
+    let counted = || Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
         packets: sender.sightings.saturating_sub(copies),
         bytes: sender.sighted_bytes.saturating_sub(copied_bytes),
-        taps: sender.taps(),
+        taps,
         retransmissions: Some(counters.retransmissions),
         retransmitted_bytes: Some(counters.retransmitted_bytes),
         spurious_retransmissions: spurious,
@@ -236,16 +252,17 @@ fn direction(
         last_seq,
     };
     if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
-        clear_loss_counts(&mut direction);
+        return without_loss_counts(counted());
     }
-    direction
+    counted()
 }
 
 /// For a direction in which a copy at another tap cannot be told from a retransmission.
 #[cold]
-fn clear_loss_counts(direction: &mut Direction) {
+fn without_loss_counts(mut direction: Direction) -> Direction {
     (direction.retransmissions, direction.retransmitted_bytes) = (None, None);
     (direction.spurious_retransmissions, direction.reordered, direction.unclassified) = (None, None, None);
     (direction.lost_before_tap, direction.lost_after_tap) = (None, None);
     (direction.lost_between_taps, direction.lost_between) = (None, None);
+    direction
 }

@@ -19,7 +19,7 @@ bitflags! {
         const FIN = 1 << 6;
         const RESET = 1 << 7;
         const ZERO_WINDOW = 1 << 8;
-        /// The latest acknowledgement was a duplicate.
+        /// The latest acknowledgement was a duplicate, or had a SACK block.
         const DUPLICATE_ACK = 1 << 9;
         /// The SYN was retransmitted or its capture time is unreliable, so it gives no RTT sample.
         const SYN_UNTIMED = 1 << 10;
@@ -62,8 +62,8 @@ bitflags! {
         /// Its acknowledgements are in another numbering than the peer's segments, by an offset that was
         /// assumed.
         const ASSUMED_SHIFT = 1 << 28;
-        /// A SACK block in another numbering than its acknowledgement.
-        const UNSHIFTED_SACK = 1 << 29;
+        /// A D-SACK block that cannot be true, so that none is believed.
+        const FALSE_SACK = 1 << 29;
         /// Packets of this connection and of another on the same ports may have been mixed up.
         const AMBIGUOUS = 1 << 30;
         /// A FIN far from the stream, which nothing has confirmed yet.
@@ -71,5 +71,13 @@ bitflags! {
 
         const ANY_SYN = SeenFlags::SYN.bits() | SeenFlags::SYN_ACK.bits();
         const DOUBTED_COPY = SeenFlags::QUICK_RETRY.bits() | SeenFlags::SUSPECTED_DUPLICATE.bits();
+    }
+}
+
+impl SeenFlags {
+    /// These flags or none, without a branch.
+    #[inline(always)]
+    pub fn only_if(self, condition: bool) -> SeenFlags {
+        SeenFlags::from_bits_retain(self.bits() * u32::from(condition))
     }
 }

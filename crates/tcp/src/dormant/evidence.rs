@@ -1,15 +1,16 @@
 //! Whether a segment proves that a dormant connection has resumed.
 //!
 //! A silent connection's numbers stand still, so the first segment after the silence has one of them exactly. That
-//! is asked for, because after minutes nearness proves even less than it does in `fit`.
+//! is asked for, because after minutes nearness proves even less than it does in `fit`. A segment that is only near
+//! begins a record of its own, which is ambiguous.
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
-use super::MAX_RETRY_SILENCE_US;
+use super::{MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, Resumed};
 use crate::Rules;
 use crate::connection::{FullState, SeenFlags, is_refusal};
 use crate::fit::CLOSE;
-use crate::seq::{LARGEST_FLIGHT, SegmentExt, SeqNumber};
+use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, SegmentExt, SeqNumber};
 
 /// The fastest timestamp clocks, with a tick of a microsecond, seem to go back after 35 minutes.
 const TIMESTAMPS_RISE_US: u64 = 1_800_000_000;
@@ -26,39 +27,55 @@ enum Match {
 }
 
 impl FullState {
-    pub(super) fn is_resumed_by(
-        &self,
-        tap: TapId,
-        segment: &Segment,
-        silence_us: u64,
-        rules: &Rules,
-    ) -> bool {
+    pub(super) fn is_resumed_by(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        let Some(&Resumed { origin, silence_us, .. }) = self.resumed.as_deref() else { return false };
         let (sender, _) = self.pair(segment.sender);
         let (is_attempt, acks) = (self.is_half_open(), segment.flags.any(Flags::ACK));
-        if is_attempt && silence_us > MAX_RETRY_SILENCE_US {
+        let is_syn = segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::RST);
+        // A refusal answers a SYN, so it is not an established connection's.
+        if ((is_attempt || is_syn) && silence_us > MAX_RETRY_SILENCE_US)
+            || (is_refusal(segment) && !is_attempt)
+        {
             return false;
         }
-        let is_syn = segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::RST);
         // Another of a service's hosts may answer a retry, on another clock.
-        let has_older_timestamp = segment.marks.any(Marks::TIMESTAMPS)
-            && sender.has(SeenFlags::TIMESTAMPS)
-            && !(is_syn && acks)
-            && silence_us <= TIMESTAMPS_RISE_US
-            && sender.ts_val.is_after(segment.ts_val());
-        if has_older_timestamp {
+        if !(is_syn && acks) && self.has_older_timestamp(segment) {
             return false;
         }
         if is_syn {
-            // A server that never got the handshake's last step goes on repeating its SYN-ACK.
             let repeats_answer = acks
-                && sender.seen & (SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK) == SeenFlags::SYN_ACK
-                && segment.seq() == sender.stream.start;
+                && sender.may_repeat_answer()
+                && segment.seq() == sender.stream.start
+                && segment.time_us.saturating_sub(origin.first_us) <= MAX_HANDSHAKE_US;
             return (is_attempt || repeats_answer) && self.mismatch(tap, segment, rules) == Some(0);
         }
         let seq =
             if is_refusal(segment) { Match::Unknown } else { self.locate(segment.sender, segment.seq()) };
         let ack = if acks { self.locate(segment.sender.other(), segment.ack()) } else { Match::Unknown };
         [seq, ack].contains(&Match::Exact) && ![seq, ack].contains(&Match::Far)
+    }
+
+    /// Nearness proves nothing, since the next connection on these ports may start just above this one. But that one
+    /// would hardly be seen without its handshake, whereas a route that avoids all taps for a while hides any numbers.
+    pub(super) fn may_have_reached(&self, segment: &Segment) -> bool {
+        let acked = self.position(segment.sender.other()).filter(|_| segment.flags.any(Flags::ACK));
+        let distances = [
+            self.position(segment.sender).map(|next| segment.seq().distance_to(next)),
+            acked.map(|next| segment.ack().distance_to(next)),
+        ];
+        let distances = || distances.into_iter().flatten();
+        let is_near = distances().any(|distance| distance <= CLOSE)
+            || distances().max().is_some_and(|farthest| farthest <= MAX_JUMP);
+        let is_of_handshake = segment.flags.any(Flags::SYN) || is_refusal(segment);
+        is_near && !is_of_handshake && !self.is_half_open() && !self.has_older_timestamp(segment)
+    }
+
+    fn has_older_timestamp(&self, segment: &Segment) -> bool {
+        let (sender, _) = self.pair(segment.sender);
+        segment.marks.any(Marks::TIMESTAMPS)
+            && sender.has(SeenFlags::TIMESTAMPS)
+            && self.resumed.as_ref().is_some_and(|resumed| resumed.silence_us <= TIMESTAMPS_RISE_US)
+            && sender.ts_val.is_after(segment.ts_val())
     }
 
     /// Where a side's stream stands. If no tap saw it, its acknowledgements tell.

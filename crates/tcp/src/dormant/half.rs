@@ -25,7 +25,7 @@ const LASTING: SeenFlags = SeenFlags::POSITION
     .union(SeenFlags::SACK)
     .union(SeenFlags::PER_CONNECTION_IP_IDS)
     .union(SeenFlags::ASSUMED_SHIFT)
-    .union(SeenFlags::UNSHIFTED_SACK);
+    .union(SeenFlags::FALSE_SACK);
 
 /// Every rule treats longer silences alike, and a [`ShortTime`] can hold this one.
 const LONGEST_SILENCE_US: u64 = 600_000_000;

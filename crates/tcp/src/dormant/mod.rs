@@ -4,22 +4,24 @@
 //! each tap. It has no counts, so the *piece* that resumes it counts from zero, and yet judges its segments
 //! against what came before.
 
+mod attempt;
 mod evidence;
 mod half;
 mod origin;
 mod outlook;
 mod pieces;
-mod recount;
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
-use crosstap_record::{Outcome, PartialReasons, PartialScope, Record};
+use crosstap_record::{PartialReasons, PartialScope, Record};
 
+pub use self::attempt::Attempt;
 pub use self::half::{Revival, Standing};
 use self::origin::Origin;
 pub use self::origin::Resumed;
-pub use self::outlook::{MAX_RETRY_SILENCE_US, is_retry_due, may_go_on};
+pub use self::outlook::{
+    MAX_BACK_OFF_US, MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, is_retry_due, may_retry_late,
+};
 pub use self::pieces::Pieces;
-pub use self::recount::Recount;
 use crate::connection::FullState;
 use crate::rtt::Estimate;
 use crate::stored::{Reader, Stored};
@@ -49,39 +51,48 @@ impl Connection {
         taps.sort_unstable();
         taps.dedup();
         taps.put(out);
-        Recount::after(record, self.recount(), scope).put(out);
+        Attempt::after(record, self.attempt(), scope).put(out);
         self.put_shifts(out);
     }
 
-    /// The piece that begins with `segment`, if that proves to belong to a `dormant` connection. That one's last
-    /// packet was at `last_seen_us`, and `version` is the one in which it was encoded.
-    pub fn resume(
-        dormant: &[u8],
-        version: u8,
-        last_seen_us: u64,
-        (tap, segment): (TapId, &Segment),
-        rules: &Rules,
-    ) -> Option<Connection> {
+    /// The piece that begins with `segment`, if that proves to belong to a connection that has been [woken](Self::wake).
+    pub fn resume(mut self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Connection> {
+        let translated = self.translate(tap, segment);
+        self.read(rules, |full| full.is_resumed_by(tap, &translated, rules)).then(|| {
+            self.observe_by_general_path(tap, segment, rules);
+            self
+        })
+    }
+
+    /// Whether a woken connection may have got as far as `segment` unseen. If the segment resumes none, its record
+    /// is then [in doubt](Self::open_in_doubt).
+    pub fn may_have_reached(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        self.read(rules, |full| full.may_have_reached(&self.translate(tap, segment)))
+    }
+
+    /// Opens a connection whose record is ambiguous, because it may be a later piece of a dormant one.
+    pub fn open_in_doubt(tap: TapId, segment: &Segment, rules: &Rules) -> Connection {
+        let mut connection = Connection::open(tap, segment, rules);
+        connection.edit(rules, FullState::mark_ambiguous);
+        connection
+    }
+
+    /// The state of a `dormant` connection's next piece, before its first segment at `now_us`. Its last packet was
+    /// at `last_seen_us`, and `version` is the one in which it was encoded.
+    pub fn wake(dormant: &[u8], version: u8, last_seen_us: u64, now_us: u64) -> Option<Connection> {
         let input = &mut Reader { bytes: dormant, version };
         let origin = Origin::get_before(last_seen_us, input)?;
-        let mut full = FullState::starting_at(segment.time_us);
+        let mut full = FullState::starting_at(now_us);
         if let Some(rtt_us) = u32::get(input)?.checked_sub(1) {
             // The route may have changed, so it is not a sample.
             full.rtt.note_handshake(rtt_us, false);
         }
-        let silence_us = segment.time_us.saturating_sub(last_seen_us);
+        let silence_us = now_us.saturating_sub(last_seen_us);
         full.get_dormant_halves(silence_us, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
-        let (earlier_taps, recount) = Stored::get(input)?;
-        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps, recount }));
-
-        let mut connection = Connection::with_shifts(full, input)?;
-        let translated = connection.translate(tap, segment);
-        let is_own = connection.read(rules, |full| full.is_resumed_by(tap, &translated, silence_us, rules));
-        is_own.then(|| {
-            connection.observe_by_general_path(tap, segment, rules);
-            connection
-        })
+        let (earlier_taps, attempt) = Stored::get(input)?;
+        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps, attempt }));
+        Connection::with_shifts(full, input)
     }
 
     /// Why the pieces before this one were partial, apart from outages.
@@ -100,17 +111,10 @@ impl Connection {
         self.resumed().map_or(&[], |resumed| &resumed.earlier_taps)
     }
 
-    /// Present in a later piece, if the first one left the handshake pending.
+    /// Present in a later piece, if those before it left the handshake pending.
     #[inline]
-    pub fn recount(&self) -> Option<&Recount> {
-        self.resumed()?.recount.as_deref()
-    }
-
-    /// Notes that the summaries now count the connection as `outcome`.
-    pub fn mark_recounted(&mut self, outcome: Outcome) {
-        if let Some(recount) = self.full_mut().and_then(|full| full.resumed.as_mut()?.recount.as_mut()) {
-            recount.booked = Some(outcome);
-        }
+    pub fn attempt(&self) -> Option<&Attempt> {
+        self.resumed()?.attempt.as_deref()
     }
 
     #[inline]

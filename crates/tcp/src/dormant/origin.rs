@@ -3,7 +3,7 @@
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Handshake, PartialReasons, Path, Record};
 
-use super::Recount;
+use super::Attempt;
 use crate::connection::{FullState, SeenFlags};
 use crate::seq::SeqNumber;
 use crate::stored::{Reader, Stored};
@@ -11,7 +11,7 @@ use crate::stored::{Reader, Stored};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Origin {
     /// When the first piece began.
-    first_us: u64,
+    pub(super) first_us: u64,
     pub client: Side,
     /// `None` if the roles are guessed.
     client_isn: Option<u32>,
@@ -27,7 +27,7 @@ pub struct Resumed {
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
     pub(super) earlier_taps: Vec<TapId>,
-    pub(super) recount: Option<Box<Recount>>,
+    pub(super) attempt: Option<Box<Attempt>>,
 }
 
 impl Origin {
@@ -57,7 +57,7 @@ impl Resumed {
     pub fn heap_bytes(&self) -> usize {
         size_of::<Resumed>()
             + self.earlier_taps.capacity() * size_of::<TapId>()
-            + self.recount.as_deref().map_or(0, Recount::heap_bytes)
+            + self.attempt.as_deref().map_or(0, Attempt::heap_bytes)
     }
 
     pub fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
@@ -65,15 +65,15 @@ impl Resumed {
         self.silence_us.put(out);
         self.positions.iter().for_each(|position| position.put(out));
         self.earlier_taps.put(out);
-        self.recount.put(out);
+        self.attempt.put(out);
     }
 
     pub fn get_before(now_us: u64, input: &mut Reader) -> Option<Resumed> {
         let origin = Origin::get_before(now_us, input)?;
         let silence_us = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
-        let (earlier_taps, recount) = Stored::get(input)?;
-        Some(Resumed { origin, silence_us, positions, earlier_taps, recount })
+        let (earlier_taps, attempt) = Stored::get(input)?;
+        Some(Resumed { origin, silence_us, positions, earlier_taps, attempt })
     }
 
     /// Turns the record of `full`, whose client is the origin's, into a later piece's.

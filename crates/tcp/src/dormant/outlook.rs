@@ -1,44 +1,66 @@
 //! Which connections are worth remembering when their record closes.
 
-use crosstap_record::{Ending, Handshake, Path, Record};
+use crosstap_record::{Ending, Record};
 
-use crate::connection::SeenFlags;
+use crate::connection::{HalfConnection, SeenFlags};
 use crate::{Connection, Rules};
 
 /// No stack waits longer between two SYNs or SYN-ACKs: Linux caps its timer at 120 s, and may fire an eighth late.
 pub const MAX_RETRY_SILENCE_US: u64 = 136_000_000;
-/// A sender whose timer has backed off to the idle timeout has retransmitted at least this often.
-const BACKED_OFF: u32 = 3;
+/// An attempt's earlier pieces speak for another retry only this long after its first try: Linux's eighth is due after
+/// 127 s, and may be an eighth late. With no limit, one missed try could change records for ever.
+pub const MAX_BACK_OFF_US: u64 = 144_000_000;
+/// So no try shows a connection to be older than this, unless it follows a burst of tries that is known by itself.
+pub const MAX_HANDSHAKE_US: u64 = MAX_BACK_OFF_US + MAX_RETRY_SILENCE_US;
 
-/// Whether a record's ending leaves room for more packets. With one direction unseen, the other's FIN is taken
-/// for the end. Nearly always it is, but not if it is being retransmitted. After a silence, or with no handshake
-/// seen, such records are few enough to keep in any case.
-#[inline]
-pub fn may_go_on(record: &Record) -> bool {
-    match record.ending {
-        Ending::Idle => true,
-        Ending::Fin if matches!(record.path, Path::OneWay | Path::NoReply) => {
-            record.handshake == Handshake::Midstream
-                || record.c2s.retransmissions.max(record.s2c.retransmissions) >= Some(BACKED_OFF)
+impl Connection {
+    /// Whether its ending leaves room for more packets. A FIN that no tap showed may not have been sent: with one
+    /// direction unseen, a connection that is half closed looks just like one that is over.
+    #[inline]
+    pub fn may_go_on(&self) -> bool {
+        let Ok(full) = self.full() else { return !self.is_closed() };
+        match full.ending() {
+            Ending::Idle => true,
+            Ending::Fin => !full.halves.iter().all(|sender| sender.has(SeenFlags::FIN)),
+            _ => false,
         }
-        _ => false,
+    }
+
+    /// Whether a segment of its handshake could still resume it.
+    pub fn may_retry_handshake(&self) -> bool {
+        self.full().map_or(true, |full| {
+            full.is_half_open() || full.halves.iter().any(HalfConnection::may_repeat_answer)
+        })
     }
 }
 
-impl Connection {
-    pub fn has_shown_both_fins(&self) -> bool {
-        self.full().is_ok_and(|full| full.halves.iter().all(|sender| sender.has(SeenFlags::FIN)))
+impl HalfConnection {
+    /// A server that never got the handshake's last step goes on repeating its SYN-ACK.
+    pub(super) fn may_repeat_answer(&self) -> bool {
+        self.seen & (SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK) == SeenFlags::SYN_ACK
     }
+}
+
+/// No wait is more than this many times as long as all those before it.
+const FASTEST_BACK_OFF: u64 = 4;
+
+/// False if no retry [is due](is_retry_due) of a first piece whose packets span `span_us`.
+#[inline]
+pub fn may_retry_late(span_us: u64, rules: &Rules) -> bool {
+    span_us.saturating_mul(FASTEST_BACK_OFF) >= rules.idle_timeout_us
 }
 
 /// Whether an attempt's next retry can come after its record has closed. Its timer doubles (RFC 6298, section
 /// 5.5), so the next wait is as long as all those before it and the first again. But BSD's second is four times
-/// its first.
+/// its first. Earlier pieces count only if they began at `known_since_us` or later, where the resume window of its
+/// last packet starts.
 #[inline]
-pub fn is_retry_due(record: &Record, rules: &Rules) -> bool {
-    let span_us = record.last_seen_us.saturating_sub(record.resumed_from_us.unwrap_or(record.first_seen_us));
+pub fn is_retry_due(record: &Record, known_since_us: u64, rules: &Rules) -> bool {
+    let since_us = known_since_us.max(record.last_seen_us.saturating_sub(MAX_BACK_OFF_US));
+    let first_us = record.resumed_from_us.filter(|&first_us| first_us >= since_us);
+    let span_us = record.last_seen_us.saturating_sub(first_us.unwrap_or(record.first_seen_us));
     let longest_wait_us = match record.c2s.packets.max(record.s2c.packets) {
-        ..=2 => span_us.saturating_mul(4),
+        ..=2 => span_us.saturating_mul(FASTEST_BACK_OFF),
         3..=4 => span_us.saturating_mul(2),
         _ => span_us.saturating_add(span_us / 8),
     };

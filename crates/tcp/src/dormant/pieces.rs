@@ -3,7 +3,7 @@
 use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::Record;
 
-use super::{is_retry_due, may_go_on};
+use super::is_retry_due;
 use crate::{Connection, Rules, STATE_VERSION, Siblings};
 
 /// Every piece that there has been on one key, oldest first.
@@ -27,7 +27,10 @@ impl Pieces {
         let (piece, is_resumed) = &self.all[member];
         let closed_for_us = now_us.checked_sub(piece.last_seen_us().saturating_add(rules.idle_timeout_us))?;
         let record = piece.record(&self.key, rules);
-        let can_resume = may_go_on(&record) && (!piece.is_half_open() || is_retry_due(&record, rules));
+        let remembered_us = rules.idle_timeout_us.saturating_add(rules.resume_window_us);
+        let known_since_us = record.last_seen_us.saturating_add(1).saturating_sub(remembered_us);
+        let can_resume =
+            piece.may_go_on() && (!piece.is_half_open() || is_retry_due(&record, known_since_us, rules));
         (can_resume && !is_resumed && closed_for_us < rules.resume_window_us).then(|| {
             let mut bytes = Vec::new();
             piece.encode_dormant(&self.key, &record, None, rules, &mut bytes);
@@ -62,12 +65,16 @@ impl Siblings for Pieces {
             |member| Some((self.last_seen_us(member), self.dormant(member, segment.time_us, rules)?, member));
         let mut dormant: Vec<_> = (0..self.all.len()).filter_map(dormant).collect();
         dormant.sort();
+        let mut is_in_doubt = false;
         let resumed = dormant.into_iter().rev().find_map(|(last_seen_us, bytes, member)| {
-            let piece = Connection::resume(&bytes, STATE_VERSION, last_seen_us, (tap, segment), rules)?;
+            let woken = Connection::wake(&bytes, STATE_VERSION, last_seen_us, segment.time_us)?;
+            is_in_doubt |= woken.may_have_reached(tap, segment, rules);
+            let piece = woken.resume(tap, segment, rules)?;
             self.all[member].1 = true;
             Some(piece)
         });
-        self.all.push((resumed.unwrap_or_else(|| Connection::open(tap, segment, rules)), false));
+        let open = if is_in_doubt { Connection::open_in_doubt } else { Connection::open };
+        self.all.push((resumed.unwrap_or_else(|| open(tap, segment, rules)), false));
         self.all.len() - 1
     }
 

@@ -18,6 +18,7 @@ use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary, is_refusal};
 use crate::fit::timestamps::Timestamps;
 use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
+use crate::sequence::Stream;
 
 /// If one of a segment's two numbers is this close to the expected one, the other may be far off.
 pub const CLOSE: u32 = 1 << 20;
@@ -106,6 +107,22 @@ impl FullState {
             return Some(Fit::at_cost(acked / 8));
         }
         self.fit_general(tap, segment, rules)
+    }
+
+    /// Whether a segment lies near its stream's edge and acknowledges what was lately sent. Then it fits beyond doubt,
+    /// and shows no middlebox. Retransmissions and the segments behind a hole are so.
+    #[inline]
+    pub fn fits_plainly(&self, segment: &Segment) -> bool {
+        let (sender, peer) = self.pair(segment.sender);
+        let Stream { start, next, .. } = sender.stream;
+        let needed = SeenFlags::POSITION | SeenFlags::PLAIN_ACK;
+        is_ordinary(segment)
+            && sender.seen & (needed | SeenFlags::FIN | SeenFlags::RESET | SeenFlags::RIVAL_ISNS) == needed
+            && sender.sightings > 0
+            && segment.seq().distance_to(next) <= CLOSE
+            && !start.is_after(segment.seq())
+            && sender.ack.distance_to(segment.ack()) <= CLOSE
+            && peer.has_lately_sent(segment.ack())
     }
 
     #[inline(never)]
@@ -278,6 +295,16 @@ impl FullState {
         // A client ignores a refusal that does not acknowledge its SYN (RFC 9293, section 3.10.7.3).
         let is_false_refusal = peer.has(SeenFlags::SYN) && segment.ack() == peer.stream.start;
         segment.flags.any(Flags::RST) && (!segment.flags.any(Flags::ACK) || is_false_refusal)
+    }
+}
+
+impl HalfConnection {
+    /// Whether `ack` covers a part of what it has lately sent, and no more.
+    #[inline(always)]
+    pub fn has_lately_sent(&self, ack: SeqNumber) -> bool {
+        let (first, next) = (self.stream.start + self.has(SeenFlags::ANY_SYN).into(), self.stream.next);
+        self.seen & (SeenFlags::POSITION | SeenFlags::RIVAL_ISNS) == SeenFlags::POSITION
+            && next - ack <= (next - first).min(MAX_JUMP)
     }
 }
 

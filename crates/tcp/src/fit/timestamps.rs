@@ -6,7 +6,7 @@ use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, Timestamp};
 
 /// Timestamps more than this many ticks apart are from different clocks.
-const SAME_CLOCK: u32 = 1 << 26;
+pub const SAME_CLOCK: u32 = 1 << 26;
 /// Timestamps are only compared within this time, in which the fastest clocks, with a tick of a microsecond,
 /// advance by less than [`SAME_CLOCK`].
 const COMPARABLE_US: u32 = 60_000_000;
@@ -70,13 +70,18 @@ impl FullState {
     #[inline]
     pub fn note_echo(&mut self, segment: &Segment) {
         let (sender, peer) = self.pair(segment.sender);
-        let is_first =
-            !sender.has(SeenFlags::PLAIN_ACK | SeenFlags::TIMESTAMPS) && !peer.has(SeenFlags::TIMESTAMPS);
-        let is_believed = segment.flags.any(Flags::ACK) && !segment.flags.any(Flags::RST);
-        if is_first && is_believed && segment.marks.any(Marks::TIMESTAMPS) {
-            self.halves[segment.sender.other() as usize].ts_val = segment.ts_ecr();
+        if let Some(echo) = first_echo(segment, sender, peer) {
+            self.halves[segment.sender.other() as usize].ts_val = echo;
         }
     }
+}
+
+#[inline]
+pub fn first_echo(segment: &Segment, sender: &HalfConnection, peer: &HalfConnection) -> Option<Timestamp> {
+    let is_first =
+        !sender.has(SeenFlags::PLAIN_ACK | SeenFlags::TIMESTAMPS) && !peer.has(SeenFlags::TIMESTAMPS);
+    let is_believed = segment.flags.any(Flags::ACK) && !segment.flags.any(Flags::RST);
+    (is_first && is_believed && segment.marks.any(Marks::TIMESTAMPS)).then_some(segment.ts_ecr())
 }
 
 /// Whether a segment echoes a timestamp that `peer` must have sent after all that the taps showed of it.

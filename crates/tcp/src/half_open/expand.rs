@@ -12,23 +12,31 @@ use crate::sequence::Mss;
 impl HalfOpen {
     /// The full state, made by playing back packets like the ones that were seen.
     pub(crate) fn expand(&self, rules: &Rules) -> FullState {
+        self.play_back::<true>(rules)
+    }
+
+    /// Tests hold the `SHORT_CUT` against the general path.
+    #[inline(always)]
+    pub(super) fn play_back<const SHORT_CUT: bool>(&self, rules: &Rules) -> FullState {
         let (head, halves) = (self.head, self.halves);
         let mut full = FullState::starting_at(self.first_seen_us());
         let first = head.server_first() as usize;
         let reply_at_us = self.first_seen_us() + self.reply_us();
-        self.replay_round(&mut full, first, 0, self.first_seen_us(), rules);
+        self.replay_round::<SHORT_CUT>(&mut full, first, 0, self.first_seen_us(), rules);
         let mut replayed = [1; 2];
         if self.answers_a_retry() {
             replayed[CLIENT] = halves[CLIENT].packets().saturating_sub(head.client_reset()).max(1);
-            (1..replayed[CLIENT])
-                .for_each(|round| self.replay_round(&mut full, CLIENT, round, reply_at_us, rules));
+            (1..replayed[CLIENT]).for_each(|round| {
+                self.replay_round::<SHORT_CUT>(&mut full, CLIENT, round, reply_at_us, rules)
+            });
         }
         if halves[1 - first].packets() > 0 {
-            self.replay_round(&mut full, 1 - first, 0, reply_at_us, rules);
+            self.replay_round::<SHORT_CUT>(&mut full, 1 - first, 0, reply_at_us, rules);
         }
         for (at, half) in halves.iter().enumerate() {
-            (replayed[at]..half.packets())
-                .for_each(|round| self.replay_round(&mut full, at, round, self.last_seen_us(), rules));
+            (replayed[at]..half.packets()).for_each(|round| {
+                self.replay_round::<SHORT_CUT>(&mut full, at, round, self.last_seen_us(), rules)
+            });
             let side = if at == CLIENT { self.client() } else { self.client().other() };
             let sender = &mut full.halves[side as usize];
             sender.seen.set(SeenFlags::PER_CONNECTION_IP_IDS, half.is_linux() == 1);
@@ -55,7 +63,14 @@ impl HalfOpen {
         head.server_first() == 0 && is_late
     }
 
-    fn replay_round(&self, full: &mut FullState, at: usize, round: u64, time_us: u64, rules: &Rules) {
+    fn replay_round<const SHORT_CUT: bool>(
+        &self,
+        full: &mut FullState,
+        at: usize,
+        round: u64,
+        time_us: u64,
+        rules: &Rules,
+    ) {
         let (head, halves, [client_isn, server_isn]) = (self.head, self.halves, self.isns);
         let (half, after_syn) = (halves[at], client_isn + 1);
         let is_latest = round + 1 == half.packets();
@@ -78,8 +93,12 @@ impl HalfOpen {
             marks: if untimed { Marks::RESTAMPED } else { Marks::default() },
             ..Segment::default()
         };
-        for index in (0..half.tap_count()).filter(|index| !is_latest || half.seen_at() >> index & 1 == 1) {
-            full.observe(half.tap(index), &segment, rules);
+        let indexes = (0..half.tap_count()).filter(|index| !is_latest || half.seen_at() >> index & 1 == 1);
+        let taps = indexes.map(|index| half.tap(index));
+        if SHORT_CUT && round == 0 && flags.any(Flags::SYN) && !untimed && head.server_first() == 0 {
+            full.observe_first_syn(taps, &segment, rules);
+        } else {
+            taps.for_each(|tap| full.observe(tap, &segment, rules));
         }
     }
 }

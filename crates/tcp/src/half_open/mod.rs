@@ -1,4 +1,4 @@
-//! A handshake without data, in 36 bytes, so that a SYN flood takes little memory.
+//! A handshake without data, in 40 bytes, so that a SYN flood takes little memory.
 //!
 //! It holds the regular patterns only: a SYN, a SYN-ACK or refusal, retries of them and the client's reset,
 //! with each direction at up to three taps in series. Anything else needs the full state.
@@ -9,6 +9,7 @@
 mod expand;
 mod packing;
 mod record;
+mod single;
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
@@ -16,15 +17,18 @@ use self::packing::{
     Head, HeaderHash, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, PackedHalf, REPLY_BITS, SPAN_BITS, TAP_BITS,
     TIME_BITS, TTL_BITS,
 };
+pub use self::single::SingleSyn;
 use crate::connection::{is_ordinary, is_refusal};
 use crate::dedup::same_tap::{COPY_US, LATE_COPY_US, lacks_id_and_timestamp};
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::{Mss, is_linux_syn};
-use crate::stored::{Reader, get_array};
+use crate::stored::{Reader, Stored, get_array};
 use crate::{Connection, Fit, Rules};
 
 const CLIENT: usize = 0;
 const SERVER: usize = 1;
+/// Set in the stored length if the high bits of the taps follow. Stored since version 3.
+const HAS_HIGH_TAPS: u8 = 0x80;
 const UNTIMED: u64 = (1 << REPLY_BITS) - 1;
 
 /// A connection that has shown nothing but a SYN, its answer and their retries.
@@ -40,7 +44,7 @@ pub struct HalfOpen {
     span: u32,
 }
 
-const _: () = assert!(size_of::<HalfOpen>() == 36);
+const _: () = assert!(size_of::<HalfOpen>() == 40);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -61,6 +65,8 @@ enum Repeat {
     QuickRetry,
     /// A later retry has come twice as well, so both that and the earlier quick one were copies.
     SecondQuickRetry,
+    /// A retry that follows too closely to mean loss. Only the full state counts those.
+    Queued,
     Retry,
 }
 
@@ -96,7 +102,7 @@ impl Step {
 
 impl HalfOpen {
     /// `None` unless the segment is a SYN or its answer.
-    #[inline]
+    #[inline(always)]
     pub fn open(tap: TapId, segment: &Segment, _rules: &Rules) -> Option<HalfOpen> {
         let step = Step::of(segment).filter(|&step| match step {
             Step::ClientReset => false,
@@ -179,17 +185,24 @@ impl HalfOpen {
         } else {
             21
         };
-        bytes[0] = len;
+        let has_high_taps = client.1 | server.1 != 0;
+        bytes[0] = len | if has_high_taps { HAS_HIGH_TAPS } else { 0 };
         let end = out.len() + usize::from(len);
         out.extend_from_slice(&bytes);
         out.truncate(end);
+        if has_high_taps {
+            (client.1, server.1).put(out);
+        }
     }
 
     /// Reads what [`HalfOpen::encode`] wrote in `version`, and moves `input` past it.
     pub fn decode(input: &mut &[u8], version: u8) -> Option<HalfOpen> {
-        let len = *input.first().filter(|len| [21, 25, 37].contains(len))?;
+        let first = *input.first()?;
+        let len = Some(first & !HAS_HIGH_TAPS).filter(|len| [21, 25, 37].contains(len))?;
         let (stored, rest) = input.split_at_checked(len.into())?;
-        *input = rest;
+        let rest = &mut Reader { bytes: rest, version };
+        let (client_high, server_high) = if first & HAS_HIGH_TAPS == 0 { (0, 0) } else { Stored::get(rest)? };
+        *input = rest.bytes;
         let mut bytes = [0; 37];
         bytes[..stored.len()].copy_from_slice(stored);
         let input = &mut Reader { bytes: &bytes[1..], version };
@@ -198,7 +211,7 @@ impl HalfOpen {
             (u32::from_le_bytes(get_array(input)?), u32::from_le_bytes(get_array(input)?));
         let (server, server_isn) =
             (u64::from_le_bytes(get_array(input)?), u32::from_le_bytes(get_array(input)?));
-        let mut halves = [PackedHalf(client), PackedHalf(server)];
+        let mut halves = [PackedHalf(client, client_high), PackedHalf(server, server_high)];
         if version == 1 {
             // In version 1, this bit was the highest of the TTL.
             halves.iter_mut().for_each(|half| half.set_is_linux(0));
@@ -240,6 +253,11 @@ impl HalfOpen {
         // IP IDs or timestamps, wrongly assuming a mirror would turn quick retransmissions into copies.
         let may_be_mirror = half.tap_count() > 1 && !lacks_id_and_timestamp(segment);
         let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == half.ttl() || may_be_mirror;
+        let is_known = ![HeaderHash::UNKNOWN, HeaderHash::QUICK_RETRY].contains(&half.header_hash());
+        let differs = is_known && half.header_hash() != HeaderHash::of(segment);
+        if at == CLIENT && same_ttl && differs && repeat_us <= LATE_COPY_US.into() {
+            return Repeat::Queued;
+        }
         if repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
             return Repeat::Copy { same_ttl };
         }
@@ -322,15 +340,9 @@ impl HalfOpen {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn first_round(tap: TapId, segment: &Segment) -> PackedHalf {
-    let mut half = PackedHalf::default();
-    half.set_taps(tap.into());
-    half.set_tap_count(1);
-    half.set_header_hash(HeaderHash::of(segment));
-    half.set_seen_at(1);
-    half.set_packets(1);
-    half.set_sightings(1);
+    let mut half = PackedHalf::first_sighting(tap, HeaderHash::of(segment));
     half.set_is_linux((segment.flags.any(Flags::SYN) & is_linux_syn(segment)).into());
     half.set_mss(Mss::of(segment.mss).0.into());
     half.set_ttl(segment.ttl.into());
@@ -369,7 +381,7 @@ fn next_sighting(
         half.set_mirrored(1);
         half.set_header_hash(HeaderHash::of(segment));
     } else {
-        if !half.is_seen_everywhere() || half.packets() == MAX_PACKETS {
+        if repeat == Repeat::Queued || !half.is_seen_everywhere() || half.packets() == MAX_PACKETS {
             return None;
         }
         half.set_packets(half.packets() + 1);

@@ -4,18 +4,14 @@ use crosstap_packet::Segment;
 
 use crate::dedup::same_tap::lacks_id_and_timestamp;
 
-/// Defines getters and setters for the fields of a `u64`, lowest bits first. Setters cut off what does not
-/// fit.
+/// Defines getters and setters for the fields of a struct's first `u64`, lowest bits first. Setters cut off what
+/// does not fit.
 macro_rules! bit_fields {
-    ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident, $setter:ident: $bits:expr;)* }) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-        pub struct $name(pub u64);
-
+    ($name:ident { $($(#[$field_doc:meta])* $field:ident, $setter:ident: $bits:expr;)* }) => {
         bit_fields!(@fields $name, 0, $($(#[$field_doc])* $field, $setter: $bits;)*);
     };
     (@fields $name:ident, $shift:expr,) => {
-        const _: () = assert!($shift <= 64);
+        const _: () = assert!($shift <= u64::BITS);
     };
     (@fields $name:ident, $shift:expr, $(#[$doc:meta])* $field:ident, $setter:ident: $bits:expr; $($rest:tt)*) => {
         impl $name {
@@ -38,13 +34,18 @@ macro_rules! bit_fields {
 
 pub const TIME_BITS: u32 = 52;
 pub const SPAN_BITS: u32 = 28;
-pub const TAP_BITS: u32 = 10;
+pub const TAP_BITS: u32 = LOW_TAP_BITS + HIGH_TAP_BITS;
+const LOW_TAP_BITS: u32 = 10;
+const HIGH_TAP_BITS: u32 = 5;
 pub const TTL_BITS: u32 = 7;
 pub const MAX_TAPS: u64 = 3;
 pub const MAX_PACKETS: u64 = 15;
 pub const MAX_SIGHTINGS: u64 = 63;
 /// The reply's delay has 22 bits: 4 beside the span, 6 in each direction and 6 in the head.
 pub const REPLY_BITS: u32 = 22;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Head(pub u64);
 
 bit_fields! {
     Head {
@@ -61,10 +62,15 @@ bit_fields! {
     }
 }
 
+/// What one side has sent: one or more rounds of the same packet, each of them seen at the same taps. The second
+/// field has the high bits of the taps' numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C, packed(2))]
+pub struct PackedHalf(pub u64, pub u16);
+
 bit_fields! {
-    /// What one side has sent: one or more rounds of the same packet, each of them seen at the same taps.
     PackedHalf {
-        taps, set_taps: TAP_BITS * 3;
+        taps, set_taps: LOW_TAP_BITS * 3;
         tap_count, set_tap_count: 2;
         /// One bit for each tap that has shown the latest round.
         seen_at, set_seen_at: 3;
@@ -81,9 +87,29 @@ bit_fields! {
     }
 }
 
+/// What a [`SingleSyn`](super::SingleSyn) keeps of a [`Head`] and a [`PackedHalf`].
+#[derive(Clone, Copy)]
+pub struct SynBits(pub u64);
+
+impl SynBits {
+    pub const OFFSET_BITS: u32 = 26;
+}
+
+bit_fields! {
+    SynBits {
+        offset_us, set_offset_us: SynBits::OFFSET_BITS;
+        client_is_high, set_client_is_high: 1;
+        tap, set_tap: TAP_BITS;
+        is_linux, set_is_linux: 1;
+        header_hash, set_header_hash: LOW_TAP_BITS;
+        mss, set_mss: 4;
+        ttl, set_ttl: TTL_BITS;
+    }
+}
+
 /// A hash of the latest round's IP ID and TCP timestamp, which a copy repeats and a retry does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct HeaderHash(u16);
+pub struct HeaderHash(pub u16);
 
 impl HeaderHash {
     pub const UNKNOWN: HeaderHash = HeaderHash(0);
@@ -95,8 +121,8 @@ impl HeaderHash {
 
     #[inline]
     pub fn of(segment: &Segment) -> HeaderHash {
-        let hash =
-            (segment.ts_val ^ u32::from(segment.ip_id) << 16).wrapping_mul(0x9e37_79b1) >> (32 - TAP_BITS);
+        let hash = (segment.ts_val ^ u32::from(segment.ip_id) << 16).wrapping_mul(0x9e37_79b1)
+            >> (32 - LOW_TAP_BITS);
         std::hint::select_unpredictable(
             lacks_id_and_timestamp(segment),
             HeaderHash::NEITHER,
@@ -106,9 +132,23 @@ impl HeaderHash {
 }
 
 impl PackedHalf {
+    #[inline(always)]
+    pub fn first_sighting(tap: u16, header_hash: HeaderHash) -> PackedHalf {
+        let mut half = PackedHalf::default();
+        half.set_tap(0, tap);
+        half.set_tap_count(1);
+        half.set_header_hash(header_hash);
+        half.set_seen_at(1);
+        half.set_packets(1);
+        half.set_sightings(1);
+        half
+    }
+
     #[inline]
     pub fn tap(self, index: u64) -> u16 {
-        (self.taps() >> (index as u32 * TAP_BITS) & ((1 << TAP_BITS) - 1)) as u16
+        let high = self.1 >> (index as u32 * HIGH_TAP_BITS) & ((1 << HIGH_TAP_BITS) - 1);
+        high << LOW_TAP_BITS
+            | (self.taps() >> (index as u32 * LOW_TAP_BITS) & ((1 << LOW_TAP_BITS) - 1)) as u16
     }
 
     /// The place of the last tap holds a [`HeaderHash`] while it is free.
@@ -126,8 +166,12 @@ impl PackedHalf {
 
     #[inline]
     pub fn set_tap(&mut self, index: u64, tap: u16) {
-        let shift = index as u32 * TAP_BITS;
-        self.set_taps(self.taps() & !(((1 << TAP_BITS) - 1) << shift) | u64::from(tap) << shift);
+        let replace = |all: u64, bits: u32, value: u16| {
+            let (shift, mask) = (index as u32 * bits, (1 << bits) - 1);
+            all & !(mask << shift) | (u64::from(value) & mask) << shift
+        };
+        self.set_taps(replace(self.taps(), LOW_TAP_BITS, tap));
+        self.1 = replace(self.1.into(), HIGH_TAP_BITS, tap >> LOW_TAP_BITS) as u16;
     }
 
     #[inline]

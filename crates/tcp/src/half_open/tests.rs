@@ -32,6 +32,7 @@ fn the_compact_record_and_fit_equal_those_of_the_full_state() {
             }
             let Some(state) = half_open.filter(|_| half_open != before) else { continue };
             assert_eq!(state.record(&key, &RULES), state.expand(&RULES).record(&key), "{state:?}");
+            assert_eq!(state.expand(&RULES), state.play_back::<false>(&RULES), "{state:?}");
             if let Some(before) = before {
                 assert_eq!(before.fit(tap, &segment, &RULES), Some(Fit::EXACT));
                 assert!(before.expand(&RULES).fit(tap, &segment, &RULES).is_some_and(Fit::is_certain));
@@ -40,4 +41,43 @@ fn the_compact_record_and_fit_equal_those_of_the_full_state() {
         longest = longest.max(taken);
     }
     assert!(longest >= 12);
+}
+
+#[test]
+fn the_numbers_of_the_taps_change_nothing_else() {
+    let key = FlowKey::V4([1, 1, 1, 1, 0, 80, 2, 2, 2, 2, 9, 9]);
+    let (mut rng, mut most_taps) = (StdRng::seed_from_u64(7), 0);
+    // The same low bits, and the highest number that a configuration allows.
+    const HIGH: [TapId; 4] = [1, 1_025, 4_097, 9_999];
+    for _ in 0..2_000 {
+        let (mut time_us, mut pair) = (1_700_000_000_000_000, [None::<HalfOpen>; 2]);
+        for _ in 0..12 {
+            let (flags, sender, seq, ack) = match rng.random() {
+                true => (Flags::SYN, Side::High, u32::MAX, 0),
+                false => (Flags::SYN | Flags::ACK, Side::Low, 500, 0),
+            };
+            time_us += [0, 30, 20_000, 1_000_000][rng.random_range(0..4)];
+            let (tap, ip_id) = (rng.random_range(0..4), rng.random_range(0..3));
+            let segment =
+                Segment { time_us, flags, sender, seq, ack, ip_id, window: 9, ..Segment::default() };
+            for (half_open, tap) in pair.iter_mut().zip([tap, HIGH[usize::from(tap)]]) {
+                match half_open {
+                    None => *half_open = HalfOpen::open(tap, &segment, &RULES),
+                    Some(state) => _ = state.try_observe(tap, &segment, &RULES),
+                }
+            }
+        }
+        let [low, high] = pair.map(Option::unwrap);
+        let mut expected = low.record(&key, &RULES);
+        let rtt_taps = expected.rtt_taps.iter_mut().flat_map(|(c2s, s2c)| [c2s, s2c]);
+        let taps = expected.c2s.taps.iter_mut().chain(&mut expected.s2c.taps).chain(rtt_taps);
+        taps.for_each(|tap| *tap = HIGH[usize::from(*tap)]);
+        assert_eq!(high.record(&key, &RULES), expected);
+        most_taps = most_taps.max(expected.c2s.taps.len() + expected.s2c.taps.len());
+
+        let mut bytes = Vec::new();
+        high.encode(&mut bytes);
+        assert_eq!(HalfOpen::decode(&mut &bytes[..], crate::STATE_VERSION), Some(high));
+    }
+    assert_eq!(most_taps, 6);
 }

@@ -12,7 +12,7 @@ use crosstap_record::Record;
 use self::reset::DisputedReset;
 use self::shifts::Shifts;
 use crate::connection::FullState;
-use crate::stored::{Stored, stored_struct};
+use crate::stored::{Reader, Stored};
 use crate::{Fit, Rules};
 
 /// The full state, and what is known of the middlebox.
@@ -22,8 +22,6 @@ pub struct Intercepted {
     pub shifts: Option<Shifts>,
     reset: Option<DisputedReset>,
 }
-
-stored_struct!(Intercepted { full, shifts, reset });
 
 impl FullState {
     /// Whether it takes an [`Intercepted`] to understand a segment. That is never so on the fast path.
@@ -45,6 +43,17 @@ impl Intercepted {
 
     pub fn with_shifts(full: FullState, shifts: Option<Shifts>) -> Intercepted {
         Intercepted { full, shifts, reset: None }
+    }
+
+    /// Appends what it has beside the full state.
+    pub fn put_beside(&self, out: &mut Vec<u8>) {
+        self.shifts.put(out);
+        self.reset.put(out);
+    }
+
+    pub fn get_beside(full: FullState, input: &mut Reader) -> Option<Intercepted> {
+        let (shifts, reset) = Stored::get(input)?;
+        Some(Intercepted { full, shifts, reset })
     }
 
     /// Whether nothing is left to remember of the middlebox, so that the full state alone will do.

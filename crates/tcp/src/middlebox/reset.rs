@@ -60,8 +60,7 @@ impl DisputedReset {
             return false;
         }
         // Across parallel taps, the reset may only have been stamped before what it followed.
-        let is_in_order =
-            resetter.vantages.as_ref().is_none_or(|vantages| vantages.loss_between(None).is_some());
+        let is_in_order = resetter.vantages.as_ref().is_none_or(|vantages| vantages.has_crossed_link());
         let is_one_clock =
             resetter.vantages.is_none() && receiver.vantages.is_none() && resetter.tap == receiver.tap;
         let max_wait_us = match full.rtt.estimate() {

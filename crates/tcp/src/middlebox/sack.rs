@@ -1,29 +1,35 @@
-//! SACK blocks that a firewall left in another numbering than the acknowledgement beside them.
+//! SACK blocks that a device on the way has spoilt.
+//!
+//! A firewall may shift the acknowledgement and not the blocks. A packet broker may cut a frame inside them and
+//! append a trailer. Either can make any block look like a D-SACK (RFC 2883, section 4).
 
 use crosstap_packet::{Marks, Segment};
 
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{LARGEST_FLIGHT, SegmentExt};
+use crate::sequence::Context;
 
 impl HalfConnection {
-    /// Takes the D-SACK mark off a block that cannot report a duplicate.
-    ///
-    /// A first block below the acknowledgement is a D-SACK (RFC 2883, section 4). But a firewall that shifts
-    /// the acknowledgement and not the blocks can put any block there. After one block that is impossibly far
-    /// back, none below the acknowledgement is believed.
+    /// Notes a D-SACK of bytes that cannot have arrived.
     #[inline]
-    pub fn check_sack(&mut self, segment: &mut Segment, peer: &HalfConnection) {
-        if !segment.marks.any(Marks::DSACK) || !segment.ack().is_after(segment.sack_start()) {
+    pub fn check_sack(&mut self, segment: &Segment, peer: &HalfConnection, context: &Context) {
+        if !segment.marks.any(Marks::DSACK) {
             return;
         }
-        let precedes_syn = peer.has(SeenFlags::ANY_SYN)
-            && peer.start_is_comparable()
-            && peer.stream.start.is_after(segment.sack_start());
-        if precedes_syn || segment.ack() - segment.sack_start() > LARGEST_FLIGHT {
-            self.seen.insert(SeenFlags::UNSHIFTED_SACK);
-        }
-        if self.has(SeenFlags::UNSHIFTED_SACK) {
-            segment.marks.0 &= !Marks::DSACK.0;
+        let (ack, start) = (segment.ack(), segment.sack_start());
+        let last_end = match () {
+            _ if ack.is_after(start) => ack,
+            _ if context.clocks_agree && peer.has(SeenFlags::POSITION) => peer.stream.next,
+            _ => ack + LARGEST_FLIGHT,
+        };
+        let precedes_syn =
+            peer.has(SeenFlags::ANY_SYN) && peer.start_is_comparable() && peer.stream.start.is_after(start);
+        if precedes_syn
+            || ack.distance_to(start) > LARGEST_FLIGHT
+            || !segment.sack_end().is_within(start, last_end)
+            || start.is_after(last_end)
+        {
+            self.seen.insert(SeenFlags::FALSE_SACK);
         }
     }
 }

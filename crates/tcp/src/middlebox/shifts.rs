@@ -225,7 +225,7 @@ impl Shifts {
     /// After each segment, tells `full` how far its handshake is to be believed.
     pub(super) fn limit_handshake_claims(&self, full: &mut FullState) {
         let any = |test: fn(&Numbering) -> bool| self.numberings.iter().any(test);
-        let is_assumed = any(|numbering| numbering.has_syn_ack)
+        let is_assumed = self.numberings.len() > 1
             && any(|numbering| numbering.is_acknowledged)
             && !any(|numbering| numbering.has_syn_ack && numbering.is_acknowledged);
         full.halves[self.server.other() as usize].seen.set(SeenFlags::ASSUMED_SHIFT, is_assumed);

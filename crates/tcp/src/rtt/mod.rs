@@ -8,15 +8,19 @@ mod parallel;
 mod sample;
 mod sampling;
 
-use crosstap_packet::Side;
+use crosstap_packet::{Segment, Side};
 
 pub use self::parallel::{BACK_TO_BACK_US, ParallelRtt, PriorState};
 pub use self::sample::RttSample;
 pub use self::sampling::TIMEOUT_US;
-use crate::stored::{Reader, Stored};
+use crate::stored::flat::{join, split};
+use crate::stored::{Reader, Stored, unzigzag, zigzag};
 
 /// Set in a handshake's time if that is only an upper bound of the round trip.
 const ONLY_A_BOUND: u32 = 1 << 31;
+
+/// The extremes of no samples.
+pub const NO_SAMPLES_US: (u32, u32) = (u32::MAX, 0);
 
 /// What is known so far of the shortest round trip.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +39,8 @@ pub struct Rtt {
     handshake_us: u32,
     /// By sender: the shortest time from one of its segments to the acknowledgement.
     side_us: [i32; 2],
+    /// The lowest and the highest sample since the connection was last booked.
+    pub period_us: (u32, u32),
 }
 
 /// The end-to-end samples so far.
@@ -49,12 +55,17 @@ pub struct RttStats {
 
 impl Default for Rtt {
     fn default() -> Rtt {
-        Rtt { stats: RttStats::default(), handshake_us: u32::MAX, side_us: [i32::MAX; 2] }
+        Rtt {
+            stats: RttStats::default(),
+            handshake_us: u32::MAX,
+            side_us: [i32::MAX; 2],
+            period_us: NO_SAMPLES_US,
+        }
     }
 }
 
 impl RttStats {
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, rtt_us: u32) {
         self.min_us = if self.count == 0 { rtt_us } else { self.min_us.min(rtt_us) };
         self.max_us = self.max_us.max(rtt_us);
@@ -84,7 +95,7 @@ impl Rtt {
         self.handshake_us = self.handshake_us.min(if is_exact { rtt_us } else { rtt_us | ONLY_A_BOUND });
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn side_us(&self, sender: Side) -> Option<i32> {
         Some(self.side_us[sender as usize]).filter(|&us| us != i32::MAX)
     }
@@ -93,13 +104,32 @@ impl Rtt {
         u32::try_from(i64::from(self.side_us(Side::Low)?) + i64::from(self.side_us(Side::High)?)).ok()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn estimate(&self) -> Estimate {
         let sampled_us = if self.stats.count > 0 { self.stats.min_us } else { u32::MAX };
         match sampled_us.min(self.handshake_us) {
             u32::MAX => Estimate::Unknown,
             rtt_us @ ..ONLY_A_BOUND => Estimate::About(rtt_us),
             bound => Estimate::AtMost(bound - ONLY_A_BOUND),
+        }
+    }
+
+    /// Call it after the head of a stretch, with the `stats` from before. If the head has given a sample, that counts
+    /// again for each one that its followers hide. Otherwise the mean would lean to the times when little is folded.
+    #[inline(always)]
+    pub fn weigh(&mut self, before: RttStats, stretch: &Segment) {
+        if self.stats.count != before.count {
+            let timed = if stretch.len > 0 { stretch.sender } else { stretch.sender.other() };
+            let interval_us = self.side_us[timed as usize].unsigned_abs().max(1);
+            let hidden = (stretch.followers.span_us / interval_us).min(stretch.folded.into());
+            let hidden = hidden.min(u32::MAX - self.stats.count);
+            // The answer to a burst's first segment has often waited for the second.
+            let gap_us = stretch.followers.span_us / u32::from(stretch.folded.max(1));
+            let head_us = self.stats.sum_us.saturating_sub(before.sum_us);
+            let waited_us = if gap_us <= BACK_TO_BACK_US { gap_us } else { 0 };
+            let sample_us = head_us.saturating_sub(waited_us.into()).max(self.stats.min_us.into());
+            self.stats.count += hidden;
+            self.stats.sum_us = self.stats.sum_us.saturating_add(sample_us.saturating_mul(hidden.into()));
         }
     }
 
@@ -110,7 +140,7 @@ impl Rtt {
     /// Takes in one side's time. Adding the other side's minimum and its present queueing delay, `queue_us`,
     /// gives an end-to-end sample. The handshake gives none here, because it is timed as a whole on one
     /// clock.
-    #[inline]
+    #[inline(always)]
     fn add_side(&mut self, sender: Side, side_us: i32, queue_us: u32, of_handshake: bool) {
         let least_us = &mut self.side_us[sender as usize];
         *least_us = side_us.min(*least_us);
@@ -118,28 +148,50 @@ impl Rtt {
             && let Ok(rtt_us) = u32::try_from(i64::from(side_us) + i64::from(other_us))
             && !of_handshake
         {
-            self.stats.add(rtt_us.saturating_add(queue_us));
+            let sample_us = rtt_us.saturating_add(queue_us);
+            self.stats.add(sample_us);
             self.stats.min_us = rtt_us.min(self.stats.min_us);
+            self.period_us = (self.period_us.0.min(rtt_us), self.period_us.1.max(sample_us));
         }
     }
 }
 
-impl Stored for Rtt {
-    #[inline]
-    fn put(&self, out: &mut Vec<u8>) {
-        let RttStats { sum_us, count, min_us, max_us } = self.stats;
-        ((sum_us, count), (min_us, max_us)).put(out);
-        self.handshake_us.wrapping_add(1).put(out);
-        self.side_us(Side::Low).put(out);
-        self.side_us(Side::High).put(out);
+/// Added to a side's stored time, so that an unknown one is zero.
+const UNKNOWN_SIDE: u32 = 2;
+
+impl Rtt {
+    /// The numbers that samples change, and the others. Each is zero while nothing is known.
+    #[inline(always)]
+    pub fn lanes(&self) -> ([u32; 6], [u32; 4]) {
+        let (RttStats { sum_us, count, min_us, max_us }, (lowest_us, highest_us)) =
+            (self.stats, self.period_us);
+        let (sum_us, sum_high) = split(sum_us);
+        let [low_side, high_side] = self.side_us.map(|side_us| zigzag(side_us).wrapping_add(UNKNOWN_SIDE));
+        (
+            [sum_us, count, highest_us, lowest_us.wrapping_add(1), min_us, max_us],
+            [sum_high, self.handshake_us.wrapping_add(1), low_side, high_side],
+        )
     }
 
-    fn get(input: &mut Reader) -> Option<Rtt> {
+    pub fn from_lanes(
+        [sum_us, count, highest_us, lowest, min_us, max_us]: [u32; 6],
+        [sum_high, handshake, low_side, high_side]: [u32; 4],
+    ) -> Rtt {
+        Rtt {
+            stats: RttStats { sum_us: join(sum_us, sum_high), count, min_us, max_us },
+            handshake_us: handshake.wrapping_sub(1),
+            side_us: [low_side, high_side].map(|side| unzigzag(side.wrapping_sub(UNKNOWN_SIDE))),
+            period_us: (lowest.wrapping_sub(1), highest_us),
+        }
+    }
+
+    /// As versions 1 and 2 stored it.
+    pub fn get_old(input: &mut Reader) -> Option<Rtt> {
         let ((sum_us, count), (min_us, max_us)) = Stored::get(input)?;
         let stats = RttStats { sum_us, count, min_us, max_us };
         let handshake_us = u32::get(input)?.wrapping_sub(1);
         let side_us =
             [Option::<i32>::get(input)?, Option::<i32>::get(input)?].map(|us| us.unwrap_or(i32::MAX));
-        Some(Rtt { stats, handshake_us, side_us })
+        Some(Rtt { stats, handshake_us, side_us, period_us: NO_SAMPLES_US })
     }
 }

@@ -1,13 +1,14 @@
 //! The one packet of a direction that is being timed.
 
-use crosstap_packet::{Marks, Segment};
+use crosstap_packet::{Followers, Marks, Segment};
 
 use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
-use crate::stored::{Reader, Stored, get_array};
+use crate::stored::{Reader, Stored, get_array, unzigzag, zigzag};
 
 /// The bits of a TCP timestamp that a sample keeps. They tell 4 s apart even where the tick is a microsecond.
 const STAMP_BITS: u32 = 23;
 const STAMP_MASK: u32 = (1 << STAMP_BITS) - 1;
+const SPARE_BITS: u32 = u32::BITS - STAMP_BITS;
 const STAMPED: u32 = 1 << STAMP_BITS;
 
 /// An RTT sample in progress: a packet whose answer is awaited.
@@ -36,7 +37,7 @@ pub enum Awaits {
 }
 
 impl RttSample {
-    #[inline]
+    #[inline(always)]
     pub(super) fn of_data(segment: &Segment) -> RttSample {
         RttSample::new(Awaits::Ack, segment.end().0, segment.ts_val(), segment)
     }
@@ -45,7 +46,7 @@ impl RttSample {
         RttSample::new(Awaits::Data, segment.ack().0, segment.ts_ecr(), segment)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn of_pure_ack(segment: &Segment, queue_us: u32) -> RttSample {
         RttSample::new(Awaits::Echo, queue_us, segment.ts_val(), segment)
     }
@@ -54,14 +55,14 @@ impl RttSample {
         RttSample { awaits: Awaits::NextAck, ack_or_queue_us: queue_us, ..RttSample::default() }
     }
 
-    #[inline]
+    #[inline(always)]
     fn new(awaits: Awaits, ack_or_queue_us: u32, stamp: Timestamp, segment: &Segment) -> RttSample {
         let stamp = if segment.marks.any(Marks::TIMESTAMPS) { stamp.0 & STAMP_MASK | STAMPED } else { 0 };
         RttSample { awaits, ack_or_queue_us, time_us: segment.short_time(), stamp: pack(stamp) }
     }
 
     /// Whether it times neither a segment nor an early acknowledgement.
-    #[inline]
+    #[inline(always)]
     pub(super) fn is_free(&self) -> bool {
         !matches!(self.awaits, Awaits::Ack | Awaits::Data)
     }
@@ -74,32 +75,31 @@ impl RttSample {
 
     /// The other direction's queueing delay: how much longer than their minimum its packets last took to
     /// reach the taps.
-    #[inline]
+    #[inline(always)]
     pub(super) fn queue_us(&self) -> u32 {
         if self.is_free() { self.ack_or_queue_us } else { 0 }
     }
 
-    #[inline]
+    #[inline(always)]
     fn stamp(&self) -> u32 {
         let [low, middle, high] = self.stamp;
         u32::from_le_bytes([low, middle, high, 0])
     }
 
     /// How many ticks `stamp`, from `segment`, is past the sample's. `None` unless both have timestamps.
-    #[inline]
+    #[inline(always)]
     pub(super) fn ticks_to(&self, stamp: Timestamp, segment: &Segment) -> Option<i32> {
-        const SPARE_BITS: u32 = u32::BITS - STAMP_BITS;
         (self.stamp() & STAMPED != 0 && segment.marks.any(Marks::TIMESTAMPS))
             .then(|| stamp.offset_from(Timestamp(self.stamp())) << SPARE_BITS >> SPARE_BITS)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn age_us(&self, segment: &Segment) -> u32 {
         segment.short_time() - self.time_us
     }
 
     /// How long ago the timed segment came, if `segment` has its end and its timestamp.
-    #[inline]
+    #[inline(always)]
     pub fn age_of(&self, segment: &Segment) -> Option<u32> {
         let is_same = self.awaits == Awaits::Ack
             && self.awaited_ack() == segment.end()
@@ -109,9 +109,10 @@ impl RttSample {
 
     /// The time from the data to its acknowledgement, `segment` being whichever of them was awaited.
     /// `None` if the acknowledgement echoes a later transmission, or the time is too long to hold.
-    #[inline]
+    #[inline(always)]
     pub(super) fn side_us(&self, segment: &Segment) -> Option<i32> {
-        let age_us = i32::try_from(self.age_us(segment)).ok()?;
+        let age_us = Some(self.age_us(segment).cast_signed())
+            .filter(|&us| us > -Followers::MAX_SPAN_US.cast_signed())?;
         let (echoes_later, side_us) = match self.awaits {
             Awaits::Data => {
                 (self.ticks_to(segment.ts_val(), segment).is_some_and(|ticks| ticks < 0), -age_us)
@@ -130,15 +131,49 @@ impl RttSample {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn pack(stamp: u32) -> [u8; 3] {
     let [low, middle, high, _] = stamp.to_le_bytes();
     [low, middle, high]
 }
 
 impl RttSample {
+    /// What it awaits and its stamp, its number, and its time: as distances from its direction's newest.
+    #[inline(always)]
+    pub fn lanes(&self, next: SeqNumber, ts_val: Timestamp, now_us: ShortTime) -> [u32; 3] {
+        let is_stamped = self.stamp() & STAMPED != 0;
+        let ticks = ts_val.offset_from(Timestamp(self.stamp())) << SPARE_BITS >> SPARE_BITS;
+        let stamp = if is_stamped { zigzag(ticks) + 1 } else { 0 };
+        let is_timed = !matches!(self.awaits, Awaits::Nothing | Awaits::NextAck);
+        [
+            stamp << 3 | self.awaits as u32,
+            if self.is_free() { self.ack_or_queue_us } else { zigzag(next.offset_from(self.awaited_ack())) },
+            if is_timed { zigzag(now_us.offset_from(self.time_us)) } else { 0 },
+        ]
+    }
+
+    pub fn from_lanes(
+        [state, number, age]: [u32; 3],
+        next: SeqNumber,
+        ts_val: Timestamp,
+        now_us: ShortTime,
+    ) -> Option<RttSample> {
+        let awaited_ack = (next - unzigzag(number).cast_unsigned()).0;
+        let (awaits, ack_or_queue_us) = match state & 7 {
+            0 => return Some(RttSample::default()),
+            1 => (Awaits::Ack, awaited_ack),
+            2 => (Awaits::Data, awaited_ack),
+            3 => (Awaits::Echo, number),
+            4 => return Some(RttSample::after_echo(number)),
+            _ => return None,
+        };
+        let ticks = (state >> 3).checked_sub(1).map(|ticks| unzigzag(ticks).cast_unsigned());
+        let stamp = pack(ticks.map_or(0, |ticks| ts_val.0.wrapping_sub(ticks) & STAMP_MASK | STAMPED));
+        Some(RttSample { awaits, ack_or_queue_us, time_us: now_us - unzigzag(age).cast_unsigned(), stamp })
+    }
+
     /// Stores its time as the distance from `now_us`.
-    #[inline]
+    #[inline(always)]
     pub fn put_near(&self, now_us: ShortTime, out: &mut Vec<u8>) {
         (self.awaits as u8).put(out);
         if self.awaits != Awaits::Nothing {

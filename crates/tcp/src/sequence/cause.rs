@@ -9,18 +9,19 @@ use crosstap_packet::{Marks, Segment};
 use super::holes::HoleOpener;
 use crate::rtt::Estimate;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
+use crate::stretch::Merged;
 
 /// With no round-trip time to go by, a hole filled sooner than this was reordering...
 const SURELY_REORDERED_US: u32 = 3_000;
 /// ...and one filled later than this, Linux's shortest timeout, was loss.
-const SURELY_RETRANSMITTED_US: u32 = 200_000;
+pub const SURELY_RETRANSMITTED_US: u32 = 200_000;
 /// It takes firm evidence to believe that a segment was held up for longer than this.
-const LONG_HOLD_US: u32 = 9_000;
+pub const LONG_HOLD_US: u32 = 9_000;
 /// A longer silence is not put down to a retransmission timer.
-const LONGEST_TIMER_US: u32 = 2_000_000;
+pub const LONGEST_TIMER_US: u32 = 2_000_000;
 
 /// The tick of TCP timestamps in today's stacks.
-const TICK_US: u32 = 1_000;
+pub const TICK_US: u32 = 1_000;
 /// IP IDs further apart than this may as well be random.
 const NEAR_IDS: u32 = 64;
 
@@ -120,7 +121,7 @@ impl Overtaken {
         // A delayed first transmission is behind by at least one IP ID for each segment that followed it. So
         // is a retransmission that reuses its ID, which is the likelier of the two unless the round trip is
         // short.
-        let segments_behind = (newest.next - segment.end()).checked_div(segment.len)?;
+        let segments_behind = (newest.next - segment.end()).checked_div(segment.len / segment.count())?;
         match ids_behind.checked_sub(segments_behind) {
             None => (ids_behind <= NEAR_IDS).then_some(Overtaken::Briefly),
             Some(more) => (more <= NEAR_IDS && rtt_us < LONG_HOLD_US).then_some(Overtaken::ByARoundTrip),

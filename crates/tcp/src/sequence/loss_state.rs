@@ -5,6 +5,7 @@
 
 use super::counters::SequenceCounters;
 use super::holes::{CaptureLoss, Holes};
+use crate::stored::flat::FlatReader;
 use crate::stored::{Reader, Stored, stored_struct};
 
 /// A stream's counters and holes, in 16 bytes.
@@ -18,7 +19,7 @@ pub enum LossState {
 pub struct Boxed {
     pub(super) holes: Holes,
     pub(super) capture_loss: CaptureLoss,
-    counters: SequenceCounters,
+    pub(super) counters: SequenceCounters,
 }
 
 const _: () = assert!(size_of::<LossState>() == 16);
@@ -99,7 +100,7 @@ fn boxed(counters: SequenceCounters) -> LossState {
 
 #[inline]
 fn inline(counters: &SequenceCounters) -> Option<LossState> {
-    if counters.unrequested > 0 || counters.run.is_some() {
+    if counters.unrequested > 0 || counters.run.is_some() || counters.early_run.is_some() {
         return None;
     }
     let SequenceCounters {
@@ -121,25 +122,40 @@ fn inline(counters: &SequenceCounters) -> Option<LossState> {
     })
 }
 
-impl Stored for LossState {
-    #[inline]
-    fn put(&self, out: &mut Vec<u8>) {
-        match self {
-            LossState::Boxed(boxed) => {
-                2u8.put(out);
-                boxed.put(out);
-            }
-            _ if *self == NONE => 0u8.put(out),
-            &LossState::Inline { counts: [a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes } => {
-                1u8.put(out);
-                // The rarest counts are the highest bytes, which cost nothing when they are zero.
-                (u64::from_le_bytes([a, b, d, c, f, g, e, 0]), (retransmitted_bytes, repeated_bytes))
-                    .put(out);
-            }
-        }
+/// A [`LossState`] in a flat state: the common counts, the bytes retransmitted into holes, the repeated bytes, and
+/// the rare counts.
+#[derive(Clone, Copy)]
+pub struct LossLanes(pub [u32; 4]);
+
+/// In the last lane, if the state is among the rare parts instead.
+const IS_BOXED: u32 = 1 << 24;
+
+impl LossState {
+    /// Those of a boxed state say only that it is.
+    #[inline(always)]
+    pub(super) fn lanes(&self) -> LossLanes {
+        LossLanes(match *self {
+            LossState::Boxed(_) => [0, 0, 0, IS_BOXED],
+            // The rarest counts are the highest bytes, which cost nothing when they are zero.
+            LossState::Inline { counts: [a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes } => [
+                u32::from_le_bytes([a, b, d, c]),
+                retransmitted_bytes.wrapping_sub(repeated_bytes),
+                repeated_bytes,
+                u32::from_le_bytes([f, g, e, 0]),
+            ],
+        })
     }
 
-    fn get(input: &mut Reader) -> Option<LossState> {
+    pub(super) fn from_lanes(LossLanes(lanes): LossLanes, input: &mut FlatReader) -> Option<LossState> {
+        let [counts, refilled_bytes, repeated_bytes, rare_counts] = lanes;
+        let ([a, b, d, c], [f, g, e, _]) = (counts.to_le_bytes(), rare_counts.to_le_bytes());
+        let retransmitted_bytes = refilled_bytes.wrapping_add(repeated_bytes);
+        let inline = LossState::Inline { counts: [a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes };
+        Some(input.rare_if(rare_counts & IS_BOXED != 0)?.map_or(inline, LossState::Boxed))
+    }
+
+    /// As versions 1 and 2 stored it.
+    pub(super) fn get_old(input: &mut Reader) -> Option<LossState> {
         match u8::get(input)? {
             0 => Some(NONE),
             1 => {

@@ -8,6 +8,7 @@
 mod cause;
 mod counters;
 mod dormant;
+mod early_run;
 mod holes;
 mod jump;
 mod loss_state;
@@ -15,9 +16,12 @@ mod observation;
 mod stream;
 mod tail_loss;
 
-pub use self::cause::StreamFront;
+pub use self::cause::{
+    LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, StreamFront, TICK_US, fits_timer,
+};
 pub use self::counters::{Mss, SequenceCounters, is_zero_window};
 pub use self::holes::{CaptureLoss, Hole, HoleOpener};
+pub use self::loss_state::LossLanes;
 pub use self::observation::{Ack, Data, Observation};
 pub use self::stream::{Context, Coverage, Stream};
 pub use self::tail_loss::is_linux_syn;

@@ -5,10 +5,11 @@ use crosstap_packet::{Flags, Marks, Segment};
 use super::cause::StreamFront;
 use super::counters::{Mss, SequenceCounters};
 use super::holes::{CaptureLoss, Hole, HoleOpener};
-use super::loss_state::LossState;
+use super::loss_state::{LossLanes, LossState};
 use crate::rtt::Estimate;
 use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
-use crate::stored::{Reader, Stored, stored_struct};
+use crate::stored::flat::FlatReader;
+use crate::stored::{Reader, Stored};
 
 /// Holes are swept whenever the stream crosses a multiple of 2 to this power.
 const SWEEP_BITS: u32 = 18;
@@ -25,8 +26,6 @@ pub struct Stream {
     pub(super) loss: LossState,
 }
 
-stored_struct!(Stream { start, next - start, loss });
-
 /// What the rest of the connection knows at the moment a segment arrives.
 #[derive(Clone, Copy, Debug)]
 pub struct Context {
@@ -42,6 +41,8 @@ pub struct Context {
     /// The receiver seems to lack SACK. Of taps in series, only the one that times the direction goes by
     /// this.
     pub peer_lacks_sack: bool,
+    /// The receiver's latest acknowledgement asks for a retransmission.
+    pub peer_repeats_ack: bool,
     pub peer_finished: bool,
     pub peer_had_zero_window: bool,
     /// Either side has retransmitted its SYN after a timeout.
@@ -51,6 +52,10 @@ pub struct Context {
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub start_is_comparable: bool,
     pub silence_us: u32,
+    /// These are the followers of a head that was a copy at its own tap.
+    pub follows_copy: bool,
+    /// These are the followers of a head that looked like the copy of a packet at another tap.
+    pub follows_match: bool,
     /// Stands in for the [`HoleOpener`] of everything before the stream's start, which no segment opened.
     pub origin: HoleOpener,
     /// `None` if another tap may have shown the newest packets, so that their order proves nothing.
@@ -63,7 +68,7 @@ pub struct Coverage {
     /// Sequence numbers above everything seen.
     pub ahead: u32,
     /// Sequence numbers in holes or below the start.
-    pub(super) filled: u32,
+    pub filled: u32,
     pub repeated: u32,
     /// Set if anything was filled.
     pub opener: Option<HoleOpener>,
@@ -97,21 +102,51 @@ impl Stream {
         Stream { start: seq, next: seq, loss: LossState::default() }
     }
 
-    /// Stores it as its distances from another stream's ends.
-    pub fn put_near(&self, start: SeqNumber, next: SeqNumber, out: &mut Vec<u8>) {
-        (self.start.offset_from(start), self.next.offset_from(next)).put(out);
-        self.loss.put(out);
+    /// The part of it that precedes `seq`.
+    pub fn before(&self, seq: SeqNumber) -> Stream {
+        let mut stream = Stream { next: seq, ..self.clone() };
+        stream.loss.edit_holes(|holes, capture_loss| holes.fill(seq, self.next, capture_loss));
+        stream
     }
 
-    pub fn get_near(start: SeqNumber, next: SeqNumber, input: &mut Reader) -> Option<Stream> {
-        let ((to_start, to_next), loss) = Stored::get(input)?;
+    #[inline(always)]
+    pub fn inline_loss_lanes(&self) -> LossLanes {
+        self.loss.lanes()
+    }
+
+    /// The same, and appends to a flat state's `rare` parts what they leave out.
+    #[inline(always)]
+    pub fn loss_lanes(&self, rare: &mut Vec<u8>) -> LossLanes {
+        self.loss.boxed().into_iter().for_each(|boxed| boxed.put(rare));
+        self.loss.lanes()
+    }
+
+    pub fn from_lanes(
+        start: SeqNumber,
+        next: SeqNumber,
+        loss: LossLanes,
+        input: &mut FlatReader,
+    ) -> Option<Stream> {
+        Some(Stream { start, next, loss: LossState::from_lanes(loss, input)? })
+    }
+
+    /// As versions 1 and 2 stored a direction's.
+    pub fn get_old(input: &mut Reader) -> Option<Stream> {
+        let (start, length): (SeqNumber, _) = Stored::get(input)?;
+        Some(Stream { start, next: start.offset_by(length), loss: LossState::get_old(input)? })
+    }
+
+    /// As they stored a vantage's: its distances from the direction's ends.
+    pub fn get_old_near(start: SeqNumber, next: SeqNumber, input: &mut Reader) -> Option<Stream> {
+        let ((to_start, to_next), loss) = (Stored::get(input)?, LossState::get_old(input)?);
         Some(Stream { start: start.offset_by(to_start), next: next.offset_by(to_next), loss })
     }
 
     /// Whether a segment of `len` bytes at `seq` needs nothing but moving `next`.
     #[inline]
     pub fn simply_continues(&self, seq: SeqNumber, len: u32) -> bool {
-        seq == self.next && (u64::from(seq.0) ^ (u64::from(seq.0) + u64::from(len))) >> SWEEP_BITS == 0
+        let is_short = (u64::from(seq.0) ^ (u64::from(seq.0) + u64::from(len))) >> SWEEP_BITS == 0;
+        seq == self.next && (is_short || (len >> SWEEP_BITS == 0 && !self.has_holes()))
     }
 
     #[inline]
@@ -131,12 +166,6 @@ impl Stream {
 
     pub fn holes(&self) -> impl DoubleEndedIterator<Item = &Hole> {
         self.loss.boxed().into_iter().flat_map(|boxed| boxed.holes.iter())
-    }
-
-    /// Whether a segment ends at or before `next`, and touches no hole.
-    #[inline]
-    pub fn holds(&self, segment: &Segment) -> bool {
-        !segment.end().is_after(self.next) && self.first_hole_in(segment.seq(), segment.end()).is_none()
     }
 
     /// Where the first hole that overlaps `start..end` begins.

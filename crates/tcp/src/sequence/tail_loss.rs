@@ -6,9 +6,10 @@
 use crosstap_packet::{Flags, Segment};
 
 use super::cause::fits_timer;
-use super::stream::Context;
 use crate::connection::{HalfConnection, SeenFlags};
+use crate::rtt::Estimate;
 use crate::seq::SegmentExt;
+use crate::stretch::Merged;
 
 /// IP IDs that have counted up by one for this many packets are taken to be the connection's own.
 const PACKETS_TO_TRUST_IP_IDS: u64 = 3;
@@ -42,13 +43,37 @@ impl HalfConnection {
         skips & !self.has(SeenFlags::UNRELIABLE_IP_IDS)
     }
 
+    /// Notes it if the IP IDs of a stretch's followers do not count them.
+    #[inline(always)]
+    pub fn check_ip_ids_of_followers(&mut self, segment: &Segment) {
+        let (followers, count) = (&segment.followers, u32::from(segment.folded));
+        let skips =
+            (u32::from(followers.ip_id) > count) | (u32::from(followers.bytes) > count * MAX_UNMERGED_BYTES);
+        self.seen |= SeenFlags::UNRELIABLE_IP_IDS.only_if(skips);
+    }
+
+    /// Whether a segment whose IP ID skips is otherwise like the retransmission of a lost tail.
+    #[inline]
+    pub fn may_repeat_lost_tail(&self, segment: &Segment, silence_us: u32, rtt: Estimate) -> bool {
+        segment.seq() == self.stream.next
+            && segment.span() > 0
+            && segment.ip_id.wrapping_sub(self.fingerprint.ip_id) <= MAX_TAIL + 1
+            && self.highest_ack() == Some(segment.ack())
+            && self.sightings >= PACKETS_TO_TRUST_IP_IDS
+            && segment.ttl <= LINUX_TTL
+            && fits_timer(silence_us, rtt)
+    }
+
     /// Counts a retransmission if the IP IDs skip and the sequence numbers do not.
     ///
     /// If the last segments of a burst are lost before the tap, they leave no hole, and their retransmission
     /// looks like new data. But they used up IP IDs. The skipped IDs were not pure ACKs if the
     /// acknowledgement has not moved, and were not another connection's if the sender counts IDs per
     /// connection. Where that is not known, the segment is unclassified.
-    pub fn check_ip_id(&mut self, segment: &Segment, context: &Context) {
+    pub fn check_ip_id(&mut self, segment: &Segment, silence_us: u32, rtt: Estimate) {
+        if segment.is_followers() {
+            return self.check_ip_ids_of_followers(segment);
+        }
         if segment.len > MAX_UNMERGED_BYTES {
             self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
         }
@@ -60,14 +85,7 @@ impl HalfConnection {
         if !self.skips_ip_ids(segment) || self.fingerprint.ip_id == 0 || hole_explains {
             return;
         }
-        let is_retransmitted = at_edge
-            && segment.span() > 0
-            && step <= MAX_TAIL + 1
-            && self.highest_ack() == Some(segment.ack())
-            && self.sightings >= PACKETS_TO_TRUST_IP_IDS
-            && segment.ttl <= LINUX_TTL
-            && fits_timer(context.silence_us, context.rtt);
-        if !is_retransmitted {
+        if !self.may_repeat_lost_tail(segment, silence_us, rtt) {
             self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
         } else if self.has(SeenFlags::PER_CONNECTION_IP_IDS) {
             self.stream.edit_counters(|counters| counters.count_retransmissions(1, segment.len.into()));

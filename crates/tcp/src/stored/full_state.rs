@@ -1,91 +1,199 @@
-//! The stored form of a connection's full state.
+//! Where a connection's full state lies in a [`FlatState`].
+//!
+//! The groups that change with every packet come first. Where one number
+//! predicts another, the lane holds their difference, which seldom changes.
 
-use super::{Reader, Stored, get_array};
+use std::hint::select_unpredictable as select;
+
+use super::flat::{FlatReader, FlatState, Group, join, split};
+use super::{unzigzag, zigzag};
 use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::dedup::same_tap::Fingerprint;
 use crate::dedup::vantages::Vantages;
 use crate::dormant::Resumed;
 use crate::rtt::{Rtt, RttSample};
 use crate::seq::{SeqNumber, ShortTime, Timestamp};
-use crate::sequence::{Mss, Stream};
+use crate::sequence::{LossLanes, Mss, Stream};
 
-impl Stored for FullState {
-    #[inline]
-    fn put(&self, out: &mut Vec<u8>) {
-        let [low, high] = &self.halves;
-        (self.first_us, self.last_us.wrapping_sub(self.first_us)).put(out);
-        self.rtt.put(out);
-        low.stream.put(out);
-        high.stream.put(out);
-        low.put(ShortTime::of(self.last_us), &high.stream, out);
-        high.put(ShortTime::of(self.last_us), &low.stream, out);
-        self.resumed.is_some().put(out);
-        self.resumed.iter().for_each(|resumed| resumed.put_before(self.first_us, out));
+/// Which variant of the connection's state it is. It is read before anything else.
+const KIND: (usize, usize) = (5, 7);
+const USUAL_KIND: u32 = 1;
+const IS_RESUMED: u32 = 1 << 2;
+/// Beside an IP ID less the sightings, which stays the same if the sender counts its packets.
+const HAS_IP_ID: u32 = 1 << 16;
+/// A SYN and a FIN take a sequence number each, and carry no bytes.
+const MOST_PHANTOM_BYTES: u32 = 2;
+
+impl FlatState {
+    /// Makes it what most connections are near at `now_us`. Whole states are stored as their change from that.
+    pub fn set_typical(&mut self, now_us: u64) {
+        let (low, high) = split(now_us);
+        let (loss, fixed) = ([0, 0, 0, MOST_PHANTOM_BYTES, 0, 0, 0, 0], [0, 0, 0, 0, 0, 0, 0, zigzag(1)]);
+        self.clear();
+        self.groups.extend([
+            [0; 8],
+            [0; 8],
+            loss,
+            [0; 8],
+            loss,
+            [0, 0, low, high, 0, 0, 0, USUAL_KIND],
+            fixed,
+            fixed,
+        ]);
     }
 
-    fn get(input: &mut Reader) -> Option<FullState> {
-        let (first_us, span_us): (u64, u64) = Stored::get(input)?;
-        let last_us = first_us.wrapping_add(span_us);
-        let rtt = Rtt::get(input)?;
-        let (low, high): (Stream, Stream) = Stored::get(input)?;
-        let (low_ends, high_ends) = ((low.start, low.next), (high.start, high.next));
-        let low = HalfConnection::get(ShortTime::of(last_us), low, high_ends, input)?;
-        let high = HalfConnection::get(ShortTime::of(last_us), high, low_ends, input)?;
-        let resumed =
-            if input.since(2)? { Some(Box::new(Resumed::get_before(first_us, input)?)) } else { None };
-        Some(FullState { first_us, last_us, rtt, resumed, halves: [low, high] })
+    pub(crate) fn kind(&self) -> u32 {
+        self.groups.get(KIND.0).map_or(0, |group| group[KIND.1] % IS_RESUMED)
+    }
+}
+
+impl FullState {
+    #[inline]
+    pub fn flatten(&self, kind: u32, flat: &mut FlatState) {
+        let ([low, high], now_us) = (&self.halves, ShortTime::of(self.last_us));
+        let (first_us, first_high) = split(self.first_us);
+        let (span_us, span_high) = split(self.last_us.wrapping_sub(self.first_us));
+        let ([sum, count, highest, lowest, min, max], [sum_high, handshake, low_side, high_side]) =
+            self.rtt.lanes();
+        let [low_packets, low_loss, low_fixed] = low.groups(now_us, &high.stream, &mut flat.rare);
+        let [high_packets, high_loss, high_fixed] = high.groups(now_us, &low.stream, &mut flat.rare);
+        let kind = kind | if self.resumed.is_some() { IS_RESUMED } else { 0 };
+        flat.groups.extend([
+            [span_us, sum, count, highest, lowest, min, max, 0],
+            low_packets,
+            low_loss,
+            high_packets,
+            high_loss,
+            [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind],
+            low_fixed,
+            high_fixed,
+        ]);
+        for sender in &self.halves {
+            sender.vantages.iter().for_each(|vantages| vantages.flatten(sender, flat));
+        }
+        self.resumed.iter().for_each(|resumed| resumed.put_before(self.first_us, &mut flat.rare));
+    }
+
+    pub fn unflatten(input: &mut FlatReader) -> Option<FullState> {
+        let [busy, low_packets, low_loss, high_packets, high_loss, fixed, low_fixed, high_fixed] =
+            std::array::from_fn(|_| input.group());
+        let [span_us, sum, count, highest, lowest, min, max, _] = busy;
+        let [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind] = fixed;
+        let first_us = join(first_us, first_high);
+        let last_us = first_us.wrapping_add(join(span_us, span_high));
+        let rtt = Rtt::from_lanes(
+            [sum, count, highest, lowest, min, max],
+            [sum_high, handshake, low_side, high_side],
+        );
+        let groups = [[low_packets, low_loss, low_fixed], [high_packets, high_loss, high_fixed]];
+        let streams = [stream_of(&groups[0], input)?, stream_of(&groups[1], input)?];
+        let ends = streams.each_ref().map(|stream| (stream.start, stream.next));
+        let ([low, high], now_us) = (streams, ShortTime::of(last_us));
+        let halves = [
+            HalfConnection::unflatten(groups[0], now_us, low, ends[1], input)?,
+            HalfConnection::unflatten(groups[1], now_us, high, ends[0], input)?,
+        ];
+        let resumed = match kind & IS_RESUMED {
+            0 => None,
+            _ => Some(Box::new(Resumed::get_before(first_us, &mut input.rare)?)),
+        };
+        Some(FullState { first_us, last_us, rtt, resumed, halves })
     }
 }
 
 impl HalfConnection {
-    /// Times are stored as distances from the connection's last one, and acknowledgements as distances from
-    /// the other direction's stream, which the caller stores.
-    #[inline]
-    fn put(&self, now_us: ShortTime, peer: &Stream, out: &mut Vec<u8>) {
-        (self.sightings, self.sighted_bytes).put(out);
-        (self.seen.bits(), now_us.offset_from(self.last_us)).put(out);
-        (self.first_ack.offset_from(peer.start), self.ack.offset_from(peer.next)).put(out);
-        out.extend_from_slice(&self.ts_val.0.to_le_bytes());
-        self.fingerprint.put(out);
-        (self.tap, (self.ttl, self.mss.0)).put(out);
-        self.sample.put_near(self.last_us, out);
-        self.vantages.is_some().put(out);
-        self.vantages.iter().for_each(|vantages| vantages.put(self, out));
+    #[inline(always)]
+    fn groups(&self, now_us: ShortTime, peer: &Stream, rare: &mut Vec<u8>) -> [Group; 3] {
+        let (sightings, sightings_high) = split(self.sightings);
+        let (bytes, bytes_high) = split(self.sighted_bytes);
+        let (now_us, peer_start, peer_next) = bases(sightings, now_us, (peer.start, peer.next));
+        let LossLanes([counts, refilled, repeated, rare_counts]) = self.stream.loss_lanes(rare);
+        let length = self.stream.next - self.stream.start;
+        // Most of a direction's bytes are new, unless it has vantages.
+        let unexplained = match self.vantages {
+            None => most_length(bytes, repeated).wrapping_sub(length),
+            Some(_) => length,
+        };
+        let [ip_id, hash] = self.fingerprint.lanes();
+        let ip_id = select(ip_id != 0, ip_id.wrapping_sub(sightings) | HAS_IP_ID, 0) % (2 * HAS_IP_ID);
+        let ts_val = self.ts_val.0.wrapping_sub(ticks(self.seen, self.last_us));
+        let [awaits, awaited, age] = self.sample.lanes(self.stream.next, self.ts_val, self.last_us);
+        let (silence, ack) =
+            (zigzag(now_us.offset_from(self.last_us)), zigzag(self.ack.offset_from(peer_next)));
+        let first_ack = zigzag(self.first_ack.offset_from(peer_start));
+        let (tap, ttl, mss) = (self.tap.into(), self.ttl.into(), u32::from(self.mss.0));
+        let mss = mss << 1 | u32::from(self.vantages.is_some());
+        [
+            [sightings, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()],
+            [counts, repeated, refilled, unexplained, rare_counts, awaits, awaited, age],
+            [self.stream.start.0, 0, sightings_high, bytes_high, tap, ttl, mss, first_ack],
+        ]
     }
 
-    fn get(
+    fn unflatten(
+        [packets, loss, fixed]: [Group; 3],
         now_us: ShortTime,
         stream: Stream,
         peer: (SeqNumber, SeqNumber),
-        input: &mut Reader,
+        input: &mut FlatReader,
     ) -> Option<HalfConnection> {
-        let (sightings, sighted_bytes) = Stored::get(input)?;
-        let (seen, silence_us): (u32, i32) = Stored::get(input)?;
-        let (first_ack, ack) = Stored::get(input)?;
-        let ts_val = Timestamp(u32::from_le_bytes(get_array(input)?));
-        let fingerprint = Stored::get(input)?;
-        let (tap, (ttl, mss)) = Stored::get(input)?;
+        let [sightings, bytes, ts_val, ip_id, hash, silence, ack, seen] = packets;
+        let [.., awaits, awaited, age] = loss;
+        let [_, _, sightings_high, bytes_high, tap, ttl, mss, first_ack] = fixed;
+        let (now_us, peer_start, peer_next) = bases(sightings, now_us, peer);
+        let (seen, last_us) = (SeenFlags::from_bits(seen)?, now_us - unzigzag(silence).cast_unsigned());
+        let ts_val = Timestamp(ts_val.wrapping_add(ticks(seen, last_us)));
+        let ip_id = select(ip_id != 0, ip_id.wrapping_add(sightings), 0);
         let mut sender = HalfConnection {
-            sightings,
-            sighted_bytes,
+            sightings: join(sightings, sightings_high),
+            sighted_bytes: join(bytes, bytes_high),
+            sample: RttSample::from_lanes([awaits, awaited, age], stream.next, ts_val, last_us)?,
             stream,
-            seen: SeenFlags::from_bits(seen)?,
-            last_us: now_us - silence_us as u32,
-            first_ack: peer.0.offset_by(first_ack),
-            ack: peer.1.offset_by(ack),
+            seen,
+            last_us,
+            first_ack: peer_start.offset_by(unzigzag(first_ack)),
+            ack: peer_next.offset_by(unzigzag(ack)),
             ts_val,
-            fingerprint,
-            tap,
-            ttl,
-            mss: Mss(mss),
-            sample: RttSample::get_near(now_us - silence_us as u32, input)?,
+            fingerprint: Fingerprint::from_lanes([ip_id, hash]),
+            tap: tap.try_into().ok()?,
+            ttl: ttl.try_into().ok()?,
+            mss: Mss((mss >> 1).try_into().ok()?),
             vantages: None,
         };
-        if input.version == 1 {
-            sender.sample.widen_stamp(ts_val);
-        }
-        if bool::get(input)? {
-            sender.vantages = Some(Box::new(Vantages::get(&sender, input)?));
+        if mss & 1 != 0 {
+            sender.vantages = Some(Box::new(Vantages::unflatten(&sender, input)?));
         }
         Some(sender)
     }
+}
+
+fn stream_of(&[packets, loss, fixed]: &[Group; 3], input: &mut FlatReader) -> Option<Stream> {
+    let ([_, bytes, ..], [start, .., mss, _]) = (packets, fixed);
+    let [counts, repeated, refilled, unexplained, rare_counts, ..] = loss;
+    let length =
+        if mss & 1 == 0 { most_length(bytes, repeated).wrapping_sub(unexplained) } else { unexplained };
+    let loss = LossLanes([counts, refilled, repeated, rare_counts]);
+    Stream::from_lanes(SeqNumber(start), SeqNumber(start) + length, loss, input)
+}
+
+/// Most hosts' timestamps count milliseconds.
+#[inline(always)]
+fn ticks(seen: SeenFlags, time_us: ShortTime) -> u32 {
+    select(seen.contains(SeenFlags::TIMESTAMPS), time_us.0 / 1000, 0)
+}
+
+/// A stream without holes is no longer than this.
+#[inline(always)]
+fn most_length(bytes: u32, repeated_bytes: u32) -> u32 {
+    bytes.wrapping_sub(repeated_bytes).wrapping_add(MOST_PHANTOM_BYTES)
+}
+
+/// What a direction's time and acknowledgements are measured from. Those of one that is unseen stay at zero.
+#[inline(always)]
+fn bases(
+    sightings: u32,
+    now_us: ShortTime,
+    (peer_start, peer_next): (SeqNumber, SeqNumber),
+) -> (ShortTime, SeqNumber, SeqNumber) {
+    if sightings == 0 { Default::default() } else { (now_us, peer_start, peer_next) }
 }

@@ -1,9 +1,12 @@
-//! The stored form of connection state: fields in order, wide integers in as few bytes as they need.
+//! The stored form of connection state.
 //!
-//! Every changed connection is encoded at every commit, so integers are written without a branch per byte:
-//! the low bits of the first byte give the length.
+//! The full state is laid out as numbers (`full_state`), of which only those that changed are written (`flat`).
+//! Its rare parts, and dormant connections, are [`Stored`]: fields in order. Integers take as few bytes as they
+//! need, and are written without a branch per byte: the low bits of the first byte give the length.
 
+pub mod flat;
 mod full_state;
+mod version_2;
 
 use std::collections::VecDeque;
 
@@ -17,7 +20,6 @@ pub struct Reader<'a> {
     pub version: u8,
 }
 
-#[allow(dead_code, reason = "no field has been added yet")]
 impl Reader<'_> {
     /// Reads a field that has been stored since `version`. Older state gets the default.
     pub fn since<T: Stored + Default>(&mut self, version: u8) -> Option<T> {
@@ -63,30 +65,51 @@ pub fn get_array<const N: usize>(input: &mut Reader) -> Option<[u8; N]> {
     Some(*bytes)
 }
 
+/// A value of up to `7 * n` bits takes `n` bytes, the first of which ends in a one and `n - 1` zeros. Returns them
+/// and `n`, which must be at most 8.
+#[inline(always)]
+fn number_bytes(value: u64) -> ([u8; 8], usize) {
+    let len = (value | 1).ilog2() * 37 / 256 + 1;
+    (((value << 1 | 1) << (len - 1)).to_le_bytes(), len as usize)
+}
+
+/// Makes numbers near zero small, whatever their sign.
+#[inline(always)]
+pub fn zigzag(number: i32) -> u32 {
+    (number << 1 ^ number >> 31).cast_unsigned()
+}
+
+#[inline(always)]
+pub fn unzigzag(number: u32) -> i32 {
+    (number >> 1).cast_signed() ^ -(number & 1).cast_signed()
+}
+
 impl Stored for u64 {
-    /// A value of up to `7 * n` bits takes `n` bytes, the first of which ends in a one and `n - 1` zeros.
-    /// One of more than 56 bits follows a zero byte.
+    /// A value of more than 56 bits follows a zero byte.
     #[inline]
     fn put(&self, out: &mut Vec<u8>) {
-        let len = ((self | 1).ilog2() * 37 / 256 + 1) as usize;
-        if len > 8 {
+        if self >> 56 != 0 {
             out.push(0);
             out.extend_from_slice(&self.to_le_bytes());
             return;
         }
+        let (bytes, len) = number_bytes(*self);
         let end = out.len() + len;
-        out.extend_from_slice(&((self << 1 | 1) << (len - 1)).to_le_bytes());
+        out.extend_from_slice(&bytes);
         out.truncate(end);
     }
 
+    #[inline]
     fn get(input: &mut Reader) -> Option<u64> {
         let len = input.bytes.first()?.trailing_zeros() as usize + 1;
-        let (bytes, rest) = input.bytes.split_at_checked(len)?;
-        input.bytes = rest;
+        let word = input.bytes.first_chunk().copied().map(u64::from_le_bytes);
+        let bytes = input.bytes.split_off(..len)?;
         if len > 8 {
             return bytes.last_chunk().copied().map(u64::from_le_bytes);
         }
-        Some(bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte)) >> len)
+        let word =
+            word.unwrap_or_else(|| bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)));
+        Some(word << (64 - 8 * len) >> (64 - 7 * len))
     }
 }
 
@@ -96,6 +119,7 @@ impl Stored for u32 {
         u64::from(*self).put(out);
     }
 
+    #[inline]
     fn get(input: &mut Reader) -> Option<u32> {
         u64::get(input)?.try_into().ok()
     }
@@ -104,11 +128,11 @@ impl Stored for u32 {
 impl Stored for i32 {
     #[inline]
     fn put(&self, out: &mut Vec<u8>) {
-        ((self << 1 ^ self >> 31) as u32).put(out);
+        zigzag(*self).put(out);
     }
 
     fn get(input: &mut Reader) -> Option<i32> {
-        u32::get(input).map(|zigzag| (zigzag >> 1) as i32 ^ -((zigzag & 1) as i32))
+        u32::get(input).map(unzigzag)
     }
 }
 

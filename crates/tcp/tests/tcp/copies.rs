@@ -7,31 +7,6 @@ use crate::script::*;
 
 const D: TapId = 3;
 
-/// What a sender's headers offer to tell its packets apart.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Headers {
-    Bare,
-    Ids,
-    Timestamps,
-}
-
-const ALL_HEADERS: [Headers; 3] = [Headers::Bare, Headers::Ids, Headers::Timestamps];
-
-fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> {
-    sightings.sort_by_key(|sighting| sighting.segment.time_us);
-    let mut ids = [100, 7_000];
-    let dress = |sighting: Sighting| {
-        let id = &mut ids[sighting.segment.sender as usize];
-        *id += 1;
-        match headers {
-            Headers::Bare => sighting,
-            Headers::Ids => sighting.id(*id),
-            Headers::Timestamps => sighting.stamped((sighting.segment.time_us / 1_000) as u32, 0),
-        }
-    };
-    sightings.into_iter().map(dress).collect()
-}
-
 /// Five bursts of `burst` segments, 40 ms apart, and one retransmission.
 fn upload(burst: u32, headers: Headers) -> Vec<Sighting> {
     let sent_ms = |index: u32| 40.05 + f64::from(index / burst) * 40.0 + f64::from(index % burst) * 0.01;
@@ -202,12 +177,21 @@ fn late_copies_may_trail_by_thousands_of_packets_and_by_varying_times() {
 
 #[test]
 fn late_copies_are_found_in_midstream() {
-    for headers in [Headers::Ids, Headers::Timestamps] {
-        let sent = &upload(10, headers)[3..];
+    for (headers, burst) in ALL_HEADERS.into_iter().flat_map(|headers| [(headers, 1), (headers, 10)]) {
+        let sent = &upload(burst, headers)[3..];
         for late_ms in [2.0, 20.0, 45.0] {
             let copies: Vec<_> = sent.iter().map(|sighting| sighting.later(late_ms)).collect();
-            assert_copies_vanish(sent, &copies, &format!("{headers:?}, {late_ms} ms"));
+            assert_copies_vanish(sent, &copies, &format!("{headers:?}, bursts of {burst}, {late_ms} ms"));
         }
+    }
+}
+
+#[test]
+fn the_first_segment_in_midstream_is_no_copy_if_it_was_asked_for_again() {
+    for headers in ALL_HEADERS {
+        let asks = ack(6.0, 0).sacking(1_100, 1_200, Marks::SACK);
+        let c2s = record(&dressed(vec![data(0.0, 0), data(1.0, 1), asks, data(16.0, 0)], headers)).c2s;
+        assert_eq!((c2s.bytes, c2s.retransmissions), (300, Some(1)), "{headers:?}");
     }
 }
 

@@ -66,6 +66,29 @@ fn conversation(rng: &mut StdRng) -> Vec<Sighting> {
     sent
 }
 
+/// A handshake, a few segments and a close, which are nearly all milestones.
+fn exchange(rng: &mut StdRng) -> Vec<Sighting> {
+    let (mut sent, mut ms, mut next) = (handshake(), 40.0, [1_000, 5_000]);
+    sent.truncate(rng.random_range(1..=3));
+    let (count, mut is_finished) = (rng.random_range(1..12), [false; 2]);
+    for at in 0..count {
+        ms += *[0.0, 0.1, 5.0, 300.0].choose(rng).unwrap();
+        let from = usize::from(rng.random_bool(0.5));
+        let is_fin = !is_finished[from] && at + 4 >= count && rng.random();
+        let len = if is_finished[from] { 0 } else { *[0, 100, 2_000].choose(rng).unwrap() };
+        sent.push([client, server][from](
+            ms,
+            if is_fin { "FA" } else { "A" },
+            next[from],
+            next[1 - from],
+            len,
+        ));
+        next[from] += len + u32::from(is_fin);
+        is_finished[from] |= is_fin;
+    }
+    dressed(sent, *ALL_HEADERS.choose(rng).unwrap())
+}
+
 /// One direction's packets as its taps show them: in series or sprayed, with their own clocks, missing some,
 /// delaying some and repeating some, and with taps that come and go.
 fn capture(sent: &[Sighting], side: Side, rng: &mut StdRng) -> Vec<Sighting> {
@@ -107,9 +130,54 @@ fn both_paths_agree_on_lossy_traffic_at_many_taps() {
 }
 
 #[test]
+fn both_paths_agree_on_stretches() {
+    let mut stretches = 0;
+    for (seed, mut rng) in seeds() {
+        let sent = conversation(&mut rng);
+        let items = folded(&[Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat());
+        stretches += items.iter().filter(|item| item.segment.folded > 0).count();
+        compare_paths(items, seed);
+        compare_paths(random::with_followers(random::sightings(&mut rng), &mut rng), seed);
+    }
+    assert!(stretches > 5_000, "only {stretches} stretches");
+}
+
+#[test]
+fn both_paths_agree_on_short_connections() {
+    for (seed, mut rng) in seeds() {
+        for _ in 0..8 {
+            let sent = exchange(&mut rng);
+            let sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
+            compare_paths(folded(&sightings), seed);
+            compare_paths(sightings, seed);
+        }
+    }
+}
+
+/// The state keeps only 32 bits of most times.
+#[test]
+fn no_record_depends_on_where_the_short_times_wrap() {
+    for (seed, mut rng) in seeds() {
+        let sent = if rng.random() { exchange(&mut rng) } else { conversation(&mut rng) };
+        let sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
+        let wrap_us = sent[0].segment.time_us.saturating_add_signed(rng.random_range(-700_000..700_000));
+        let shift_us = wrap_us.next_multiple_of(1 << 32) - wrap_us;
+        let later = |sighting: &Sighting| sighting.with(|segment| segment.time_us += shift_us);
+        let mut shifted = records(&sightings.iter().map(later).collect::<Vec<_>>());
+        for record in &mut shifted {
+            (record.first_seen_us, record.last_seen_us) =
+                (record.first_seen_us - shift_us, record.last_seen_us - shift_us);
+        }
+        assert_eq!(shifted, records(&sightings), "seed {seed}");
+    }
+}
+
+#[test]
 fn both_paths_agree_on_nonsense() {
-    let taken: usize = seeds().map(|(seed, mut rng)| compare_paths(random::sightings(&mut rng), seed)).sum();
-    assert!(taken > 500, "the fast path took only {taken}");
+    // Most of this looks sprayed or mirrored, which only the general path takes. So each seed has two sequences.
+    let compare = |(seed, mut rng)| [(); 2].map(|()| compare_paths(random::sightings(&mut rng), seed));
+    let taken: usize = seeds().flat_map(compare).sum();
+    assert!(taken > 1_000, "the fast path took only {taken}");
 }
 
 /// The fast path serves up to three taps in series, and the general path more.

@@ -232,3 +232,27 @@ fn a_missed_fin_is_proved_by_its_acknowledgement_and_a_wild_reset_ends_nothing()
     assert_eq!(record(&after_handshake([server(50.0, "R", 0x9000_0000, 0, 0)])).ending, Ending::Idle);
     assert_eq!(record(&after_handshake([server(50.0, "R", 5_000, 0, 0)])).ending, Ending::Reset);
 }
+
+#[test]
+fn data_on_a_syn_that_the_server_declines_is_not_lost() {
+    let declined = [client(0.0, "S", 999, 0, 100), handshake()[1], data(40.0, 0), ack(50.0, 1)];
+    let c2s = record(&declined).c2s;
+    assert_eq!((c2s.retransmissions, c2s.lost_after_tap), (Some(1), Some(0)));
+    // If the SYN with the data never arrived, it was.
+    let lost = [declined[0].later(-1_000.0), handshake()[0]];
+    let c2s = record(&[&lost, &declined[1..]].concat()).c2s;
+    assert_eq!((c2s.retransmissions, c2s.lost_after_tap), (Some(2), Some(1)));
+}
+
+#[test]
+fn a_reset_of_a_scanners_fin_refuses_no_handshake() {
+    for (flags, offset_ms) in ["F", "FPU"].into_iter().flat_map(|flags| [(flags, 0.0), (flags, -50.0)]) {
+        let scan = [client(0.0, flags, 999, 0, 0), server(10.0, "RA", 0, 1_000, 0)];
+        let record = record(&shifted(&scan, B, offset_ms));
+        assert_eq!(
+            (record.handshake, record.client_isn),
+            (Handshake::Midstream, None),
+            "{flags} {offset_ms}"
+        );
+    }
+}

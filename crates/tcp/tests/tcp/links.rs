@@ -65,10 +65,6 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
     ((1..).zip(periods).map(&mut book_period).collect(), connections[0].record(&KEY, &RULES))
 }
 
-fn is_stopped(passage: &Passage) -> bool {
-    matches!(passage.fate, Fate::Stopped { .. })
-}
-
 #[test]
 fn a_link_without_loss_is_not_named() {
     let direction = record(&start(&[C])).c2s;
@@ -114,7 +110,7 @@ fn a_stall_is_put_on_the_link_that_caused_it_while_it_lasts_and_afterwards() {
     let recovery: Vec<_> = recovery.chain([ack(19_100.0, 22)]).collect();
     for (reached, dead) in [(&[][..], (A, C)), (&[C], (C, D))] {
         let (booked, record) = book(Side::Low, &[start(&[C, D]), stall(reached), recovery.clone()]);
-        let stopped: Vec<_> = booked[1].iter().filter(|passage| is_stopped(passage)).collect();
+        let stopped: Vec<_> = booked[1].iter().filter(|passage| passage.is_stopped()).collect();
         let since_us = sent(1_050.0, 10).segment.time_us;
         let found: Vec<_> = stopped.iter().map(|at| ((at.up, at.down), at.lost, at.fate)).collect();
         assert_eq!(found, [(dead, 5, Fate::Stopped { since_us })]);
@@ -127,10 +123,11 @@ fn a_stall_is_put_on_the_link_that_caused_it_while_it_lasts_and_afterwards() {
 }
 
 #[test]
-fn a_retransmission_on_its_way_is_no_loss_until_it_fails_to_arrive() {
+fn a_retransmission_on_its_way_is_no_loss_until_a_later_packet_arrives_without_it() {
     let retransmission = through(sent(1_500.0, 10), &[C]);
     let before = [start(&[C]), through(sent(1_050.0, 10), &[C]), retransmission[..1].to_vec()].concat();
-    for (rest, lost) in [(&retransmission[1..], 0), (&[], 1)] {
+    let later = through(sent(1_600.0, 11), &[C]);
+    for (rest, lost) in [(&retransmission[1..], 0), (&[], 0), (&later, 1)] {
         let (booked, _) = book(Side::Low, &[before.clone(), rest.to_vec()]);
         assert_eq!([booked[0][0].lost, booked[1][0].lost], [0, lost]);
     }
@@ -140,7 +137,7 @@ fn a_retransmission_on_its_way_is_no_loss_until_it_fails_to_arrive() {
 fn a_stall_shows_without_the_acknowledgements() {
     let one_way = |period: Vec<Sighting>| period.into_iter().filter(|sighting| sighting.tap != B).collect();
     let (booked, _) = book(Side::Low, &[one_way(start(&[C])), stall(&[])]);
-    assert!(is_stopped(&booked[1][0]), "{booked:?}");
+    assert!(booked[1][0].is_stopped(), "{booked:?}");
 }
 
 #[test]
@@ -154,7 +151,7 @@ fn a_link_that_carries_only_acknowledgements_stops_them_too() {
     });
     let (booked, _) = book(Side::High, &[before, answers.chain(stall(&[])).collect()]);
     assert_eq!(
-        booked[1].iter().map(|at| (at.up, at.down, is_stopped(at))).collect::<Vec<_>>(),
+        booked[1].iter().map(|at| (at.up, at.down, at.is_stopped())).collect::<Vec<_>>(),
         [(B, C, true)]
     );
 }
@@ -189,5 +186,154 @@ fn a_rise_in_delay_is_on_its_link_whatever_the_clocks() {
         let rise_us = |link: usize| booked[1][link].delay_us.unwrap() - booked[0][link].delay_us.unwrap();
         assert_eq!([rise_us(0), rise_us(1)], [0, 50_000], "{offset_ms}");
         assert_eq!(booked[0][0].delay_us, Some(1_000 + 1_000 * offset_ms as i32));
+    }
+}
+
+/// Ten more acknowledged segments from `ms` on, of which the sixth first gets only as far as `lost_after`.
+fn flow(ms: f64, first: u32, further: &[TapId], lost_after: Option<&[TapId]>) -> Vec<Sighting> {
+    let exchange = |at: u32| {
+        let (ms, index) = (ms + 700.0 * f64::from(at), first + at);
+        let arrives = |ms, index| through(sent(ms, index), further);
+        match (at, lost_after) {
+            (5, Some(taps)) => [through(sent(ms, index), taps), arrives(ms + 1.0, index + 1)].concat(),
+            (6, Some(_)) => [arrives(ms, index - 1), vec![ack(ms + 20.0, index + 1)]].concat(),
+            _ => [arrives(ms, index), vec![ack(ms + 20.0, index + 1)]].concat(),
+        }
+    };
+    (0..10).flat_map(exchange).collect()
+}
+
+/// Each link that was booked, with its loss.
+fn losses(booked: &[Passages]) -> Vec<((TapId, TapId), i32)> {
+    let mut losses = std::collections::BTreeMap::new();
+    booked.iter().flatten().for_each(|at| *losses.entry((at.up, at.down)).or_default() += at.lost);
+    losses.into_iter().collect()
+}
+
+#[test]
+fn a_tap_that_replaces_another_is_not_its_neighbour_and_has_its_own_loss() {
+    for offset_ms in OFFSETS_MS {
+        // Too few packets follow for the old tap to be retired.
+        let moved = [sent(1_500.0, 10), sent(1_510.0, 12), sent(1_800.0, 11)];
+        let moved = moved.into_iter().flat_map(|sighting| through(sighting, &[D]));
+        let moved: Vec<_> = moved.chain([sent(1_505.0, 11), ack(1_850.0, 13)]).collect();
+        let (booked, record) = book(Side::Low, &[start(&[C]), shifted(&moved, D, offset_ms)]);
+        assert_eq!(losses(&booked), [((A, C), 0), ((A, D), 1)], "{offset_ms}");
+        assert_eq!((record.c2s.lost_between, record.c2s.lost_after_tap), (Some((A, D)), Some(0)));
+    }
+}
+
+#[test]
+fn each_of_three_routes_keeps_its_own_loss() {
+    let periods = [
+        [start(&[C]), flow(2_000.0, 10, &[C], Some(&[]))].concat(),
+        flow(10_000.0, 20, &[D], Some(&[D])),
+        flow(18_000.0, 30, &[C], Some(&[])),
+    ];
+    for offset_ms in OFFSETS_MS {
+        let (booked, record) =
+            book(Side::Low, &periods.each_ref().map(|period| shifted(period, D, offset_ms)));
+        assert_eq!(losses(&booked), [((A, C), 2), ((A, D), 0)], "{offset_ms}");
+        assert_eq!((record.c2s.lost_between_taps, record.c2s.lost_after_tap), (Some(2), Some(1)));
+    }
+}
+
+#[test]
+fn a_flight_that_is_retransmitted_over_a_backup_was_lost_on_the_dead_link() {
+    let recovery = (10..22).flat_map(|index| through(sent(19_000.0 + f64::from(index), index), &[D]));
+    let recovery = [recovery.chain([ack(19_100.0, 22)]).collect(), flow(20_000.0, 22, &[D], None)].concat();
+    for offset_ms in OFFSETS_MS {
+        let (booked, record) = book(Side::Low, &[start(&[C]), stall(&[]), shifted(&recovery, D, offset_ms)]);
+        assert_eq!(losses(&booked), [((A, C), 17), ((A, D), 0)], "{offset_ms}");
+        let old = booked[2].iter().find(|passage| passage.down == C).unwrap();
+        let last_retry_us = stall(&[]).last().unwrap().segment.time_us;
+        assert_eq!((old.fate, old.lost_earlier_us()), (Fate::Bypassed, Some(last_retry_us)));
+        assert_eq!((record.c2s.retransmissions, record.c2s.lost_after_tap), (Some(17), Some(0)));
+    }
+}
+
+#[test]
+fn retries_of_what_has_crossed_a_link_are_not_its_loss_once_the_route_has_left_it() {
+    for further in [&[][..], &[D]] {
+        let retries = TIMEOUTS_MS.into_iter().flat_map(|ms| through(sent(1_050.0 + ms, 10), further));
+        let before = [start(&[C]), through(sent(1_050.0, 10), &[C])].concat();
+        let (booked, record) = book(Side::Low, &[before, retries.collect()]);
+        assert!(booked[1].iter().all(|at| at.up == A && at.lost == 0 && !at.is_stopped()), "{booked:?}");
+        assert_eq!((record.c2s.lost_between_taps, record.c2s.lost_after_tap), (Some(0), Some(5)));
+    }
+}
+
+#[test]
+fn a_syn_that_is_lost_before_any_packet_has_crossed_names_no_link() {
+    for offset_ms in OFFSETS_MS {
+        let lost = handshake()[0].later(-1_000.0);
+        let all = [vec![lost], start(&[C]), flow(2_000.0, 10, &[C], Some(&[]))].concat();
+        let (booked, record) = book(Side::Low, &[shifted(&all, C, offset_ms)]);
+        assert_eq!(losses(&booked), [((A, C), 1)], "{offset_ms}");
+        assert_eq!((record.c2s.lost_between_taps, record.c2s.lost_after_tap), (Some(2), Some(0)));
+    }
+}
+
+/// With A and C in both directions, C nearer the server.
+fn both_ways(client_side: Vec<Sighting>, ttl_change: i8) -> Vec<Sighting> {
+    let change = |sighting: Sighting| {
+        sighting.with(|segment| segment.ttl = (segment.ttl + 1).wrapping_add_signed(ttl_change))
+    };
+    let sightings = client_side.into_iter().flat_map(|sighting| match sighting.tap {
+        B => vec![sighting.at(C), change(sighting.routed(A, 1.0))],
+        C => vec![change(sighting)],
+        _ => vec![sighting],
+    });
+    sightings.collect()
+}
+
+#[test]
+fn round_trips_order_two_taps_whatever_their_ttls_and_clocks() {
+    for (ttl_change, offset_ms) in [-1, 0, 4].into_iter().flat_map(|ttl| OFFSETS_MS.map(|ms| (ttl, ms))) {
+        for (lost_after, lost) in [(None, 0), (Some(&[][..]), 1)] {
+            let all = both_ways([start(&[C]), flow(2_000.0, 10, &[C], lost_after)].concat(), ttl_change);
+            let (booked, _) = book(Side::Low, &[shifted(&all, C, offset_ms)]);
+            assert_eq!(losses(&booked), [((A, C), lost)], "{ttl_change} {offset_ms}");
+            assert!(!booked[0][0].is_guessed);
+        }
+    }
+}
+
+#[test]
+fn what_a_proxy_between_two_taps_retransmits_is_not_lost_on_the_opposite_link() {
+    let resent = sent(5_700.0, 15).routed(C, 0.0);
+    let all = both_ways([start(&[C]), flow(2_000.0, 10, &[C], None), vec![resent]].concat(), 0);
+    assert_eq!(losses(&book(Side::Low, &[all]).0), [((A, C), 0)]);
+}
+
+#[test]
+fn a_tap_whose_late_clock_shows_the_first_syn_after_a_loss_does_not_count_that_loss_again() {
+    let lossy = [through(sent(50.0, 0), &[C]), through(sent(90.0, 0), &[C, D]), vec![ack(110.0, 1)]];
+    let opening =
+        handshake().into_iter().flat_map(|own| through(own, if own.tap == A { &[C, D] } else { &[] }));
+    let (booked, record) =
+        book(Side::Low, &[shifted(&opening.chain(lossy.concat()).collect::<Vec<_>>(), C, 200.0)]);
+    assert_eq!((losses(&booked), record.c2s.lost_between_taps), (vec![((A, C), 0), ((C, D), 1)], Some(1)));
+}
+
+#[test]
+fn a_quick_second_syn_that_both_taps_show_is_no_loss_between_them() {
+    for offset_ms in OFFSETS_MS {
+        let all = [through(handshake()[0].later(-100.0).id(9), &[C]), start(&[C])].concat();
+        assert_eq!(record(&shifted(&all, C, offset_ms)).c2s.lost_between_taps, Some(0), "{offset_ms}");
+    }
+}
+
+#[test]
+fn sprayed_taps_that_a_quick_retry_makes_seem_in_series_have_no_loss_between_them() {
+    // The third SYN looks like the second's copy.
+    let syn = handshake()[0];
+    let opening = [vec![syn.later(-1_000.0), syn.later(1.0).at(C)], handshake()].concat();
+    for (segments, retries) in [(4, 0), (400, 5)] {
+        let sprayed = (0..segments).map(|at| sent(50.0 + f64::from(at), at).at([A, C][at as usize % 2]));
+        let retries = (0..retries).map(|at| sent(900.0 + f64::from(at), segments - 10 + 2 * at));
+        let all = sprayed.chain(retries).chain([ack(950.0, segments)]).chain(opening.clone());
+        let direction = record(&all.collect::<Vec<_>>()).c2s;
+        assert_eq!(direction.lost_between_taps.unwrap_or(0), 0, "{direction:?}");
     }
 }

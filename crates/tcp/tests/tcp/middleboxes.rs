@@ -141,6 +141,17 @@ fn an_assumed_shift_that_nothing_bears_out_claims_no_gaps() {
 }
 
 #[test]
+fn a_shift_assumed_without_any_syn_ack_invents_no_gap() {
+    for stamped in [false, true] {
+        let near = download(stamped);
+        // The far tap's clock is early, and the first acknowledgement that it shows is of 1,000 bytes.
+        let far: Vec<_> = near[4..].iter().map(|&sighting| beyond(sighting, B, [0, SHIFTS[0]])).collect();
+        let s2c = record(&shifted(&capture(&near, &far, ["near far", "far"]), B, -250.0)).s2c;
+        assert_eq!((s2c.bytes, s2c.gaps, s2c.gap_bytes), (10_000, None, None), "{stamped}");
+    }
+}
+
+#[test]
 fn a_syn_proxys_second_handshake_is_no_retransmission_and_times_nothing() {
     for (layout, stamped) in LAYOUTS.iter().flat_map(|&layout| [(layout, false), (layout, true)]) {
         let mut near: Vec<_> = download(stamped).iter().map(|sighting| sighting.later(20.0)).collect();
@@ -222,6 +233,51 @@ fn sack_blocks_that_were_not_shifted_hide_no_loss() {
         ];
         let c2s = record(&after_handshake(sent)).c2s;
         assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(0), Some(1)), "{shift}");
+    }
+}
+
+#[test]
+fn a_trailer_in_place_of_a_sack_edge_hides_no_loss() {
+    let spurious_and_lost = |blocks: &[(u32, u32)]| {
+        let segments = (0..4).map(|index| data(50.0 + f64::from(index), index));
+        let duplicates = blocks.iter().map(|&(start, end)| ack(62.0, 1).sacking(start, end, Marks::DSACK));
+        let rest = [ack(60.0, 1), data(92.0, 1), ack(102.0, 4)];
+        let c2s = record(&after_handshake(segments.chain(duplicates).chain(rest))).c2s;
+        (c2s.spurious_retransmissions, c2s.lost_after_tap)
+    };
+    let possible = (1_200, 1_400);
+    assert_eq!(spurious_and_lost(&[possible]), (Some(1), Some(0)));
+    for impossible in [(1_200, 40_000), (1_200, 0x7000_0000), (1_050, 1_300), (1_050, 0xc000_0000)] {
+        assert_eq!(spurious_and_lost(&[possible, impossible]), (Some(0), Some(1)), "{impossible:?}");
+    }
+}
+
+#[test]
+fn timestamps_that_a_firewall_shifts_between_the_taps_add_no_packets() {
+    let segments = (0..20).flat_map(|index| {
+        let ms = 50.0 + f64::from(index) * 5.0;
+        [data(ms, index), ack(ms + 10.0, index + 1)]
+    });
+    let sent =
+        dressed(after_handshake(segments.chain([data(400.0, 20), data(700.0, 20)])), Headers::Timestamps);
+    let through_firewall = |sent: &[Sighting], shift: u32, offset_ms: f64| {
+        let behind = sent.iter().map(|s| s.routed(s.tap + C, 1.0 + offset_ms));
+        let behind = behind.map(|s| s.stamped(s.segment.ts_val.wrapping_add(shift), 0));
+        record(&sent.iter().copied().chain(behind).collect::<Vec<_>>())
+    };
+    let counts = |direction: Direction| (direction.packets, direction.bytes, direction.retransmissions);
+    for offset_ms in CLOCK_OFFSETS_MS {
+        // If the shift is small, a SYN that another clock shows late looks like a retry on another route.
+        for &shift in &SHIFTS[..if offset_ms == 0.0 { SHIFTS.len() } else { 2 }] {
+            let Record { c2s, s2c, .. } = through_firewall(&sent, shift, offset_ms);
+            assert_eq!(
+                [c2s, s2c].map(counts),
+                [(24, 2_200, Some(1)), (21, 0, Some(0))],
+                "{shift} {offset_ms}"
+            );
+        }
+        let midstream = through_firewall(&sent[3..], SHIFTS[0], offset_ms);
+        assert_eq!(counts(midstream.c2s), (22, 2_200, Some(1)), "{offset_ms}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Connections that go on after their record has closed for silence.
 
 use crosstap_packet::Flags;
-use crosstap_record::{Ending, Handshake, Path, Record};
+use crosstap_record::{Ending, Handshake, PartialReason, Path, Record};
 
 use crate::script::*;
 
@@ -227,6 +227,36 @@ fn a_fin_that_is_retransmitted_resumes_it_also_with_the_other_direction_unseen()
 }
 
 #[test]
+fn a_half_closed_connection_resumes_also_with_the_other_direction_unseen() {
+    let rest = [client(70.0, "FA", 1_200, 5_000, 0), client(200.0 * SECOND, "A", 1_201, 5_001, 0)];
+    let seen: Vec<_> = after_exchange(rest).into_iter().filter(|sighting| sighting.tap == A).collect();
+    assert_eq!(pieces(&seen).iter().map(|piece| piece.ending).collect::<Vec<_>>(), [Ending::Fin; 2]);
+}
+
+#[test]
+fn numbers_that_may_have_moved_on_unseen_begin_an_ambiguous_record() {
+    const FAR: u32 = 900_000_000;
+    for (seq, ack, ts_val, is_ambiguous) in [
+        (1_300, 5_100, 200, true),
+        (1_200, FAR, 200, true),
+        (FAR, 5_100, 200, true),
+        (9_000_000, 9_000_000, 200, true),
+        (FAR, FAR, 200, false),
+        (1_300, 5_100, 50, false),
+    ] {
+        let earlier = [data(0.0, 0).stamped(100, 7), data(1.0, 1).stamped(100, 7)];
+        let later = [30.0, 60.0].map(|second| client(second * SECOND, "A", seq, ack, 0).stamped(ts_val, 7));
+        let marks: Vec<_> = records(&[earlier, later].concat())
+            .iter()
+            .map(|record| {
+                (record.resumed_from_us.is_some(), record.partial_reasons.contains(PartialReason::Ambiguous))
+            })
+            .collect();
+        assert_eq!(marks, [(false, false), (false, is_ambiguous), (true, is_ambiguous)], "{seq}, {ack}");
+    }
+}
+
+#[test]
 fn an_attempt_with_no_retry_due_is_not_remembered() {
     assert_eq!(connections(&syns(&[0, 30])), 2);
     assert_eq!(connections(&syns(&[0, 1, 3, 7, 37])), 2);
@@ -234,6 +264,17 @@ fn an_attempt_with_no_retry_due_is_not_remembered() {
     let mut sightings = syns(&[0, 1, 3, 7, 15, 31, 63]);
     sightings[6].segment.seq += 1;
     assert_eq!(connections(&sightings), 2);
+}
+
+#[test]
+fn lone_retries_are_known_only_for_as_long_as_a_back_off_lasts() {
+    assert_eq!(connections(&syns(&[0, 1, 3, 7, 15, 31, 63, 143, 278])), 1);
+    assert_eq!(connections(&syns(&[0, 1, 3, 7, 15, 31, 63, 127, 247, 367])), 2);
+}
+
+#[test]
+fn a_refusal_resumes_no_established_connection() {
+    assert_eq!(connections(&after_exchange([server(30.0 * SECOND, "RA", 0, 1_200, 0)])), 2);
 }
 
 #[test]

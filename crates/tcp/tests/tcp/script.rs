@@ -1,6 +1,6 @@
 //! Writes down what taps saw, and turns it into records.
 
-use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
+use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Side, TapId};
 use crosstap_record::Record;
 use crosstap_tcp::{Pieces, Rules, Siblings};
 
@@ -78,10 +78,47 @@ impl Sighting {
         self.with(|segment| segment.ip_id = ip_id)
     }
 
+    /// With a SACK block, and [`Marks::DSACK`] if it is to read as a duplicate's.
+    pub fn sacking(self, start: u32, end: u32, marks: Marks) -> Sighting {
+        self.with(|segment| {
+            (segment.sack_start, segment.sack_end, segment.marks) =
+                (start, end, segment.marks | Marks::SACK | marks)
+        })
+    }
+
+    pub fn ms(&self) -> f64 {
+        self.segment.time_us.wrapping_sub(EPOCH_US).cast_signed() as f64 / 1e3
+    }
+
     /// The same packet one router further on.
     pub fn routed(self, tap: TapId, ms: f64) -> Sighting {
         self.at(tap).later(ms).with(|segment| segment.ttl -= 1)
     }
+}
+
+/// What a sender's headers offer to tell its packets apart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Headers {
+    Bare,
+    Ids,
+    Timestamps,
+}
+
+pub const ALL_HEADERS: [Headers; 3] = [Headers::Bare, Headers::Ids, Headers::Timestamps];
+
+pub fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> {
+    sightings.sort_by_key(|sighting| sighting.segment.time_us);
+    let mut ids = [100, 7_000];
+    let dress = |sighting: Sighting| {
+        let id = &mut ids[sighting.segment.sender as usize];
+        *id += 1;
+        match headers {
+            Headers::Bare => sighting,
+            Headers::Ids => sighting.id(*id),
+            Headers::Timestamps => sighting.stamped((sighting.segment.time_us / 1_000) as u32, 0),
+        }
+    };
+    sightings.into_iter().map(dress).collect()
 }
 
 /// Moves one tap's clock.
@@ -112,4 +149,19 @@ pub fn record(sightings: &[Sighting]) -> Record {
     let mut records = records(sightings);
     assert_eq!(records.len(), 1, "{records:#?}");
     records.remove(0)
+}
+
+/// What the taps make of their sightings, in time order.
+pub fn folded(sightings: &[Sighting]) -> Vec<Sighting> {
+    let mut sightings = sightings.to_vec();
+    sightings.sort_by_key(|sighting| (sighting.tap, sighting.segment.time_us));
+    let at_taps = sightings.chunk_by(|a, b| a.tap == b.tap).flat_map(|own| {
+        let packets = own.iter().map(|sighting| Packet { key: KEY, segment: sighting.segment });
+        crosstap_slice::fold(packets)
+            .into_iter()
+            .map(|item| Sighting { tap: own[0].tap, segment: item.segment })
+    });
+    let mut items: Vec<_> = at_taps.collect();
+    items.sort_by_key(|item| item.segment.time_us);
+    items
 }

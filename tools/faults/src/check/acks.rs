@@ -7,8 +7,9 @@ use crosstap_packet::TapId;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::tap_buffer::AckStatus;
 
+use super::excuses::{Excuses, UNCOMMITTED_US};
 use super::{Check, Verdict, into_run};
-use crate::evidence::{Agent, Evidence, Spooled};
+use crate::evidence::{Agent, Evidence, Note, Spooled};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SliceId {
@@ -31,7 +32,11 @@ pub struct Sent {
     pub ack: Option<AckStatus>,
 }
 
-pub fn check_counters(evidence: &Evidence, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
+pub fn check_counters(
+    evidence: &Evidence,
+    excuses: &Excuses,
+    verdict: &mut Verdict,
+) -> HashMap<SliceId, Sent> {
     let mut all = HashMap::new();
     for agent in &evidence.agents {
         for (id, sent) in check_agent(evidence, agent, verdict) {
@@ -51,7 +56,23 @@ pub fn check_counters(evidence: &Evidence, verdict: &mut Verdict) -> HashMap<Sli
         let balanced = tap.books.as_ref().is_none_or(balances);
         verdict.require(balanced, Check::Books, || format!("status showed {}: {:?}", tap.name, tap.books));
     }
+    recall_forgotten_answers(evidence, excuses, &mut all);
     all
+}
+
+/// A shard's answers are lost with its state. If its owner died between a commit and the acks, the abandoned shard
+/// refuses that commit's slices. They were counted, and are held to all that counted ones are.
+fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut HashMap<SliceId, Sent>) {
+    for note in &evidence.notes {
+        let Note::StateLost { from_us, .. } = *note else { continue };
+        let last_commit_us = from_us - UNCOMMITTED_US..from_us - evidence.step_us();
+        let forgotten = slices.iter_mut().filter(|(id, sent)| {
+            excuses.unreadable_shards.contains(&id.shard)
+                && last_commit_us.contains(&id.step_us)
+                && sent.ack == Some(AckStatus::Refused)
+        });
+        forgotten.for_each(|(_, sent)| sent.ack = Some(AckStatus::Counted));
+    }
 }
 
 fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {

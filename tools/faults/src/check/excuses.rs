@@ -1,11 +1,14 @@
 //! The losses and delays that the injected faults allow, worked out from the run's notes. The limits here are the test's own, and do not follow the system's.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use crosstap_packet::TapId;
 use crosstap_timing::SECOND;
+use crosstap_verify::Wait;
 
+use super::timing::CATCH_UP_US;
 use crate::evidence::{Evidence, Note};
 
 /// What was sent but not committed can be lost with a tap or a shard: a commit interval and some slack.
@@ -26,6 +29,8 @@ pub struct Excuses {
     pub retired: Vec<TapId>,
     pub outages: Vec<Range<u64>>,
     pub lost_state: Vec<Range<u64>>,
+    /// The shards that `status` showed as unreadable. No other may lose its state.
+    pub unreadable_shards: HashSet<u16>,
     pub memory_short: bool,
 }
 
@@ -54,10 +59,14 @@ impl Excuses {
                 must_be_given_up: until_us > due_us + GIVE_UP_SLACK_US + RETURN_US,
             }
         };
-        let mut excuses = Excuses::default();
+        let unreadable = evidence.samples.iter().flat_map(|sample| &sample.status.unreadable_shards);
+        let mut excuses = Excuses {
+            unreadable_shards: unreadable.map(|(shard, _)| shard.0).collect(),
+            ..Excuses::default()
+        };
         for note in &evidence.notes {
             match note {
-                Note::Traffic { .. } | Note::Set { .. } => {}
+                Note::Traffic { .. } | Note::ConnectionsResume | Note::Set { .. } => {}
                 Note::Fault { what, wall_us, .. } => ensure!(
                     (evidence.profile.start_us()..evidence.profile.end_us() - AFTER_FAULT_US)
                         .contains(wall_us),
@@ -89,6 +98,19 @@ impl Excuses {
         self.gaps.iter().cloned().chain(given_up)
     }
 
+    /// The times in which a tap held the cluster up. One that is down does until it is given up on.
+    pub fn waits(&self) -> Vec<Wait> {
+        let silences = self.silences.iter().map(|silence| (silence.tap, silence.span_us.clone()));
+        let wait = |(tap, span_us): (TapId, Range<u64>)| {
+            let outages = self.outages.iter().filter(|outage| overlap(outage, &span_us));
+            let all_us = outages.fold(span_us.clone(), |all_us, outage| {
+                all_us.start.min(outage.start)..all_us.end.max(outage.end)
+            });
+            Wait { tap, span_us, backlog_us: all_us.start - UNCOMMITTED_US..all_us.end + CATCH_UP_US }
+        };
+        silences.chain(self.gaps.iter().cloned()).map(wait).collect()
+    }
+
     pub fn allows_gap(&self, tap: TapId, window: &Range<u64>) -> bool {
         self.gaps_us().any(|(of, gap)| of == tap && overlap(&gap, window))
     }
@@ -97,8 +119,8 @@ impl Excuses {
         self.gaps.iter().any(|(down, gap)| *down == tap && overlap(gap, window))
     }
 
-    pub fn allows_lost_state(&self, window: &Range<u64>) -> bool {
-        self.lost_state.iter().any(|lost| overlap(lost, window))
+    pub fn allows_lost_state(&self, shard: u16, window: &Range<u64>) -> bool {
+        self.unreadable_shards.contains(&shard) && self.lost_state.iter().any(|lost| overlap(lost, window))
     }
 }
 

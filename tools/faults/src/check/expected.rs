@@ -1,18 +1,18 @@
 //! Makes every tap's packets again, to learn what the records must hold.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use crosstap_analyze::{Analysis, Settings, Tap};
 use crosstap_conntrack::Schedule;
 use crosstap_export::decode_records;
-use crosstap_packet::{Flags, FlowKey, Packet, Segment, TapId};
+use crosstap_packet::{FlowKey, Packet, Parser, Segment, TapId};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_sink::Sink;
-use crosstap_slice::{Grid, Intake, Slice, runs};
+use crosstap_slice::{Grid, Slice, runs};
 use crosstap_traffic::Block;
-use crosstap_verify::{Summaries, without_resuming};
+use crosstap_verify::{PacketTimes, Summaries};
 
 use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
@@ -43,10 +43,8 @@ pub struct Expected {
     /// The records and summaries of the fault-free run.
     pub reference: Vec<Record>,
     pub summaries: Summaries,
-    /// The times of the SYNs and SYN-ACKs that were not acknowledged, or went with an abandoned shard.
-    pub hidden_tries_us: HashMap<FlowKey, Vec<u64>>,
-    /// If there are any, the records of a fault-free run that remembers no connection.
-    pub forgetful: HashSet<Record>,
+    /// Of the acknowledged packets.
+    pub packet_times: PacketTimes,
 }
 
 impl Expected {
@@ -62,8 +60,7 @@ impl Expected {
             lost_us: BTreeMap::new(),
             reference: Vec::new(),
             summaries: Summaries::default(),
-            hidden_tries_us: HashMap::new(),
-            forgetful: HashSet::new(),
+            packet_times: PacketTimes::default(),
         };
         let mut unseen = slices.clone();
         let mut declared = Vec::new();
@@ -89,14 +86,11 @@ impl Expected {
         for id in unseen.into_keys() {
             verdict.require(false, Check::Books, || format!("{} is not in the traffic", name(evidence, id)));
         }
-        let taps = || {
-            let all = declared.iter().cloned();
-            all.map(|(tap, name, declared_us)| reference_tap(evidence, tap, name, declared_us)).collect()
-        };
-        (expected.reference, expected.summaries) = analyse(evidence, taps(), expected.schedule.clone())?;
-        if !expected.hidden_tries_us.is_empty() {
-            expected.forgetful.extend(analyse(evidence, taps(), without_resuming(&expected.schedule))?.0);
-        }
+        let taps = declared
+            .into_iter()
+            .map(|(tap, name, declared_us)| reference_tap(evidence, tap, name, declared_us));
+        (expected.reference, expected.summaries) =
+            analyse(evidence, taps.collect(), expected.schedule.clone())?;
         Ok(expected)
     }
 
@@ -126,18 +120,13 @@ impl Expected {
         if let Some(packet) = lost.first() {
             self.lost_us.entry((shard, tap)).or_default().push(packet.segment.time_us);
         }
-        for (at, Packet { key, segment }) in packets.iter().enumerate() {
-            let open_us = segment.time_us..self.schedule.deadline_us(segment.time_us);
-            if segment.flags.any(Flags::SYN)
-                && (at < lost.len() || ack.is_none() || excuses.allows_lost_state(&open_us))
-            {
-                self.hidden_tries_us.entry(*key).or_default().push(segment.time_us);
-            }
-        }
         for Packet { key, segment } in kept {
+            if ack.is_some() {
+                self.packet_times.add(key, segment);
+            }
             let owed = self.owed.entry(*key).or_default();
             let open_us = segment.time_us..self.schedule.deadline_us(segment.time_us);
-            owed.abandoned |= excuses.allows_lost_state(&open_us);
+            owed.abandoned |= excuses.allows_lost_state(shard, &open_us);
             let side = segment.sender as usize;
             for tally in [Some(&mut owed.most), ack.map(|_| &mut owed.least)].into_iter().flatten() {
                 tally[side] += 1;
@@ -172,14 +161,25 @@ fn analyse(
     Ok((records, summaries.map_err(anyhow::Error::msg)?))
 }
 
-/// Whether each packet of the slice is one of `packets`, by its key, time, sequence number and length.
+/// Whether each head in the slice is one of `packets`, by its key, time, sequence number and length, and its followers
+/// are the next of that direction.
 fn is_among(slice: &Slice, step_us: Range<u64>, packets: &[Packet]) -> bool {
-    let mark = |key, segment: &Segment| (key, segment.time_us, segment.sender, segment.seq, segment.len);
-    let mut left: Vec<_> = packets.iter().map(|packet| mark(packet.key, &packet.segment)).collect();
+    let mark = |segment: &Segment| (segment.time_us, segment.seq, segment.len);
+    let mut left = HashMap::<_, Vec<_>>::new();
+    for Packet { key, segment } in packets {
+        left.entry((*key, segment.sender)).or_default().push(segment);
+    }
     runs(&slice.bytes, step_us).all(|run| {
         let key = run.key;
-        run.segments().all(|segment| {
-            left.iter().position(|&one| one == mark(key, &segment)).map(|at| left.swap_remove(at)).is_some()
+        run.segments().all(|item| {
+            let own = left.entry((key, item.sender)).or_default();
+            let is_item = |stretch: &[&Segment]| {
+                let bytes: u32 = stretch[1..].iter().map(|follower| follower.len).sum();
+                (mark(stretch[0]), bytes) == (mark(&item), item.followers.bytes.into())
+                    && stretch[stretch.len() - 1].time_us == item.last_us()
+            };
+            let packets = item.packets() as usize;
+            own.windows(packets).position(is_item).map(|at| own.drain(at..at + packets)).is_some()
         })
     })
 }
@@ -200,8 +200,8 @@ fn declared_us(
 
 /// Cuts a tap's packets into slices without the agent's batcher.
 fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId, &[Packet])) {
-    let (mut frames, mut block, mut intake) =
-        (evidence.traffic.tap(tap.into()), Block::default(), Intake::default());
+    let (mut frames, mut block, mut parser) =
+        (evidence.traffic.tap(tap.into()), Block::default(), Parser::default());
     let (mut shards, mut step_us) = (vec![Vec::new(); evidence.config.shards.into()], 0);
     let mut flush = |shards: &mut [Vec<Packet>], step_us| {
         for (shard, packets) in (0..).zip(shards).filter(|(_, packets)| !packets.is_empty()) {
@@ -215,8 +215,7 @@ fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId,
                 flush(&mut shards, step_us);
                 step_us = Grid::new(evidence.step_us()).floor(frame.time_us);
             }
-            let mut packet = Packet::default();
-            if intake.admit(&frame, false, &mut packet) {
+            if let Ok(packet) = parser.parse(&frame) {
                 shards[usize::from(evidence.sharding.shard_of(&packet.key))].push(packet);
             }
         }
@@ -229,7 +228,7 @@ fn reference_tap(evidence: &Evidence, tap: TapId, name: String, declared_us: Ran
     Tap::new(name, move |inlet| {
         let more = frames.fill(&mut block);
         let declared = block.frames().filter(|frame| declared_us.contains(&frame.time_us));
-        declared.for_each(|frame| inlet.frame(&frame, false));
+        inlet.frames(declared);
         more
     })
 }

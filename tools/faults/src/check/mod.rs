@@ -1,10 +1,12 @@
 //! Judges a run's evidence, with one checker for each promise.
 
 mod acks;
+mod declarations;
 mod excuses;
 mod expected;
 mod losses;
 mod records;
+mod resumptions;
 mod status;
 mod summaries;
 mod timing;
@@ -29,12 +31,14 @@ pub enum Check {
     CountedOnce,
     /// Every connection has one record, and a file in the sink never changes.
     OneRecord,
-    /// A record that is not partial equals the fault-free run's.
+    /// A record that is not partial equals the fault-free run's, and so do the pieces of an early export together.
     WholeIsRight,
     /// A record whose time lacks some tap's packets is partial, and names the tap.
     GapIsMarked,
     /// Only a tap that was down or `max-lag` behind loses packets or is given up on, and only near its gap are records partial.
     PartialHasCause,
+    /// Silent connections are known again through every fault, and a gap marks none for longer than `resume-window`.
+    Resumption,
     /// A tap that stayed silent for longer than `max-lag` is given up on, and has packets refused.
     GiveUp,
     /// The spools of lost packets hold exactly those that were refused or dropped.
@@ -63,8 +67,8 @@ pub struct Verdict {
     /// From a packet to its summary in the sink.
     pub worst_booking_delay_us: u64,
     pub resumed_records: u64,
-    /// Records that were open when a tap fell silent, and missed their deadline by the wait for it.
-    pub held_records: u64,
+    /// Those with the reason `tap_behind`.
+    pub early_records: u64,
     /// As `status` counts them.
     pub late_records: u64,
     pub spooled_packets: u64,
@@ -86,9 +90,11 @@ pub struct Recovery {
 pub fn check(evidence: &Evidence) -> anyhow::Result<Verdict> {
     let mut verdict = Verdict::default();
     let excuses = Excuses::new(evidence)?;
-    let slices = acks::check_counters(evidence, &mut verdict);
+    let slices = acks::check_counters(evidence, &excuses, &mut verdict);
     let expected = Expected::regenerate(evidence, &slices, &excuses, &mut verdict)?;
     records::check(evidence, &expected, &excuses, &mut verdict);
+    declarations::check(evidence, &slices, &excuses, &mut verdict);
+    resumptions::check(evidence, &expected, &excuses, &mut verdict);
     losses::check_give_ups(evidence, &slices, &excuses, &mut verdict);
     losses::check_spools(evidence, &mut verdict);
     timing::check_deadline(evidence, &excuses, &mut verdict);
@@ -126,8 +132,8 @@ impl fmt::Display for Verdict {
         if self.late_records + self.spooled_packets > 0 {
             write!(f, "\n  {} records late, {} packets spooled", self.late_records, self.spooled_packets)?;
         }
-        if self.held_records > 0 {
-            write!(f, "\n  {} records were open when a tap fell silent, and late for it", self.held_records)?;
+        if self.early_records > 0 {
+            write!(f, "\n  {} records are partial because a tap was behind", self.early_records)?;
         }
         for Recovery { what, silence_us, worst_delay_us } in &self.faults {
             let (silence, delay) = (seconds(*silence_us), seconds(*worst_delay_us));

@@ -1,13 +1,14 @@
 //! Compares the sink's records with the acknowledged packets and the fault-free run, key by key.
 
 use std::collections::HashMap;
-use std::ops::Range;
 
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Ending, PartialReason, Record};
-use crosstap_verify::{exposure_us, follows_hidden_tries};
+use crosstap_verify::{
+    EarlyExports, earlier_tries_us, early_pieces_add_up, exposure_us, is_behind, is_in_reference, may_split,
+};
 
-use super::excuses::Excuses;
+use super::excuses::{Excuses, overlap};
 use super::expected::{Expected, ExpectedSightings, Sightings};
 use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
@@ -22,6 +23,7 @@ struct Judge<'a> {
     evidence: &'a Evidence,
     expected: &'a Expected,
     excuses: &'a Excuses,
+    early: EarlyExports,
     verdict: &'a mut Verdict,
 }
 
@@ -31,6 +33,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         keys.entry(key_of(record).0).or_default().exported.push(record);
         verdict.records += 1;
         verdict.resumed_records += u64::from(record.resumed_from_us.is_some());
+        verdict.early_records += u64::from(is_behind(record));
         verdict.partial_records += u64::from(!record.partial_reasons.is_empty());
     }
     for record in &expected.reference {
@@ -40,13 +43,27 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         verdict
             .require(false, Check::OneRecord, || format!("{path} changed or vanished after it had arrived"));
     }
-    let mut judge = Judge { evidence, expected, excuses, verdict };
+    let early = EarlyExports {
+        waits: excuses.waits(),
+        schedule: expected.schedule.clone(),
+        deadline: evidence.deadline(),
+    };
+    for (record, arrival_us) in evidence.records.iter().filter(|(record, _)| is_behind(record)) {
+        let of_key = keys[&key_of(record).0].exported.iter().copied();
+        verdict.require(early.has_cause(record, *arrival_us, of_key), Check::PartialHasCause, || {
+            format!("{} was not due at {}", brief(evidence, record), into_run(evidence, *arrival_us))
+        });
+    }
+    let mut judge = Judge { evidence, expected, excuses, early, verdict };
     for (key, Key { exported, reference }) in &mut keys {
         exported.sort_by_key(|record| record.first_seen_us);
         judge.counted_once(key, exported);
         judge.one_record(exported, reference);
+        if let Err(difference) = early_pieces_add_up(exported, reference) {
+            judge.verdict.require(false, Check::WholeIsRight, || difference);
+        }
         for record in exported.iter() {
-            judge.whole_is_right(key, record, reference);
+            judge.whole_is_right(record, reference);
             judge.gap_is_marked(key, record);
             judge.partial_has_cause(record, exported, reference);
         }
@@ -71,13 +88,14 @@ impl Judge<'_> {
         });
     }
 
-    /// Only an eviction, or a silence that a gap may have made, splits a connection.
+    /// Only an eviction, an early export, or a silence that a gap may have made, splits a connection.
     fn one_record(&mut self, exported: &[&Record], reference: &[&Record]) {
         for (at, pair) in exported.windows(2).enumerate() {
             let (earlier, later) = (pair[0], pair[1]);
             let is_copy = exported[..=at].contains(&later);
             let is_split = reference.len() == 1
                 && earlier.ending != Ending::Evicted
+                && !may_split(earlier, later)
                 && later.first_seen_us < self.expected.schedule.deadline_us(earlier.last_seen_us);
             self.verdict.require(!is_copy && !is_split, Check::OneRecord, || {
                 format!(
@@ -89,14 +107,9 @@ impl Judge<'_> {
         }
     }
 
-    fn whole_is_right(&mut self, key: &FlowKey, record: &Record, reference: &[&Record]) {
-        let Expected { hidden_tries_us, forgetful, .. } = self.expected;
-        let hid_a_try = |span_us: Range<u64>| {
-            hidden_tries_us.get(key).is_some_and(|times_us| times_us.iter().any(|us| span_us.contains(us)))
-        };
-        let is_right = !record.partial_reasons.is_empty()
-            || reference.contains(&record)
-            || follows_hidden_tries(record, reference, hid_a_try, |record| forgetful.contains(record));
+    fn whole_is_right(&mut self, record: &Record, reference: &[&Record]) {
+        let is_right = record.partial_reasons.iter().any(|reason| reason != PartialReason::AfterGap)
+            || is_in_reference(record, reference);
         self.verdict.require(is_right, Check::WholeIsRight, || {
             let nearest =
                 reference.iter().min_by_key(|other| other.first_seen_us.abs_diff(record.first_seen_us));
@@ -110,10 +123,10 @@ impl Judge<'_> {
 
     fn gap_is_marked(&mut self, key: &FlowKey, record: &Record) {
         let shard = self.evidence.sharding.shard_of(key);
-        // An evicted record is partial as it is, and closes before it can know of a later gap.
-        let until_us = match record.ending {
-            Ending::Evicted => record.last_seen_us,
-            _ => self.expected.schedule.deadline_us(record.last_seen_us),
+        // An evicted or early record is partial as it is, and leaves before it can know of a later gap.
+        let until_us = match record.ending == Ending::Evicted || is_behind(record) {
+            true => record.last_seen_us,
+            false => self.expected.schedule.deadline_us(record.last_seen_us),
         };
         let from_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
         for (&(_, tap), lost_us) in self.expected.lost_us.range((shard, 0)..=(shard, TapId::MAX)) {
@@ -130,6 +143,7 @@ impl Judge<'_> {
 
     fn partial_has_cause(&mut self, record: &Record, exported: &[&Record], reference: &[&Record]) {
         let Judge { evidence, excuses, .. } = *self;
+        let shard = evidence.sharding.shard_of(&key_of(record).0);
         // The packets of a connection whose port was reused could have joined its neighbours too.
         let reach_us = |record: &Record| exposure_us(record, &self.expected.schedule);
         let mut window = reach_us(record);
@@ -143,23 +157,36 @@ impl Judge<'_> {
         {
             window.start = window.start.min(reach_us(first).start);
         }
+        let had_gap = |&tap: &TapId| excuses.allows_gap(tap, &window);
+        let was_behind = |&tap: &TapId| self.early.may_name(tap, record);
+        let names_no_other = record.missing_taps.iter().all(|tap| had_gap(tap) || was_behind(tap));
         for reason in record.partial_reasons.iter() {
             let (check, has_cause) = match reason {
                 PartialReason::TapGap | PartialReason::EarlierTapGap => {
-                    let named = &record.missing_taps;
-                    (
-                        Check::PartialHasCause,
-                        !named.is_empty() && named.iter().all(|&tap| excuses.allows_gap(tap, &window)),
-                    )
+                    (Check::PartialHasCause, names_no_other && record.missing_taps.iter().any(had_gap))
                 }
-                PartialReason::StateLost => (Check::PartialHasCause, excuses.allows_lost_state(&window)),
+                PartialReason::TapBehind => {
+                    (Check::PartialHasCause, names_no_other && record.missing_taps.iter().any(was_behind))
+                }
+                PartialReason::AfterGap => {
+                    let tries_us = earlier_tries_us(record, &self.expected.schedule);
+                    let has_gap = excuses.gaps_us().any(|(_, gap)| overlap(&gap, &tries_us));
+                    (Check::PartialHasCause, has_gap || excuses.allows_lost_state(shard, &tries_us))
+                }
+                PartialReason::StateLost => {
+                    (Check::PartialHasCause, excuses.allows_lost_state(shard, &window))
+                }
                 PartialReason::Evicted | PartialReason::AfterEviction => {
                     (Check::Evictions, excuses.memory_short)
                 }
                 // These come from the packets themselves, so it takes missing packets to change them.
                 PartialReason::Overflow | PartialReason::Ambiguous => (
                     Check::PartialHasCause,
-                    record.partial_reasons.iter().count() > 1 || reference.contains(&record),
+                    record
+                        .partial_reasons
+                        .iter()
+                        .any(|other| other != reason && other != PartialReason::AfterGap)
+                        || is_in_reference(record, reference),
                 ),
             };
             self.verdict.require(has_cause, check, || format!("nothing excuses {}", brief(evidence, record)));

@@ -6,7 +6,7 @@ use crosstap_record::Ending;
 use crosstap_timing::SECOND;
 
 use super::excuses::{Excuses, GIVE_UP_SLACK_US};
-use super::timing::{ALLOWANCE_US, CATCH_UP_US, ClockStarts};
+use super::timing::{CATCH_UP_US, ClockStarts};
 use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
@@ -55,14 +55,13 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
 
 /// From those that were surely late to those that may have been.
 fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
-    let (starts, schedule) = (ClockStarts::new(evidence, excuses), evidence.schedule());
+    let (starts, deadline) = (ClockStarts::new(evidence, excuses), evidence.deadline());
     // A start after a give-up is the latest that is allowed, and the cluster's own is earlier.
     let early_us = NODE_ERROR_US
         + if excuses.silences.iter().any(|one| one.may_be_given_up) { GIVE_UP_SLACK_US } else { 0 };
     let (mut surely, mut maybe) = (0, 0);
     for (record, arrival_us) in &evidence.records {
-        let idle_us = schedule.deadline_us(record.last_seen_us) - record.last_seen_us;
-        let due_us = starts.of(record.last_seen_us) + idle_us + ALLOWANCE_US;
+        let due_us = starts.of(record.last_seen_us) + deadline.allowed_us(record.last_seen_us);
         // If the cluster went down before it knew of a file's arrival, it dates that by a second upload.
         let mut outages = excuses.outages.iter();
         let unnoticed = outages.find(|outage| outage.start.abs_diff(*arrival_us) <= WATCHER_DELAY_US);

@@ -1,10 +1,10 @@
 //! Whether the summaries count everything once, in the right minute, and in time.
 
-use crosstap_verify::Summaries;
+use crosstap_verify::{Arrival, Summaries};
 
 use super::excuses::Excuses;
 use super::expected::Expected;
-use super::timing::{DEFAULT_IDLE_US, Deadlines};
+use super::timing::Deadlines;
 use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
@@ -25,22 +25,24 @@ pub fn check(
     let gaps_us: Vec<_> =
         excuses.gaps_us().map(|(_, gap)| gap).chain(excuses.memory_short.then_some(0..u64::MAX)).collect();
     let differences = match gaps_us.is_empty() {
-        true => summaries.differences(&expected.summaries),
+        true => summaries.differences(&expected.summaries, &excuses.waits()),
         false => {
             summaries.differences_in_traffic(&expected.summaries, &gaps_us, &records().collect::<Vec<_>>())
         }
     };
-    for difference in summaries.differences_from_records(records()).into_iter().chain(differences) {
+    let labels = crosstap_verify::labels(&evidence.traffic);
+    for difference in summaries.differences_from_records(records(), &labels).into_iter().chain(differences) {
         verdict.require(false, Check::Summaries, || difference);
     }
 
-    // Unlike a record's, this deadline does not move with the idle timeout.
     let deadlines = Deadlines::new(evidence, excuses);
-    for (time_us, arrival_us) in summaries.arrivals_us(records()) {
+    let arrivals =
+        summaries.arrivals(records(), &expected.packet_times, &evidence.closings, &evidence.deadline());
+    for Arrival { time_us, arrived_us: arrival_us, allowed_us } in arrivals {
         verdict.worst_booking_delay_us =
             verdict.worst_booking_delay_us.max(arrival_us.saturating_sub(time_us));
-        let (_, held_us) = deadlines.due_us(time_us, DEFAULT_IDLE_US, arrival_us);
-        verdict.require(arrival_us <= held_us, Check::SummaryDeadline, || {
+        let due_us = deadlines.due_us(time_us, allowed_us, arrival_us);
+        verdict.require(arrival_us <= due_us, Check::SummaryDeadline, || {
             let [time, arrival] = [time_us, arrival_us].map(|us| into_run(evidence, us));
             format!("what happened by {time} was in a summary only at {arrival}")
         });

@@ -6,27 +6,22 @@ use crosstap_agent::history::Event;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::SECOND;
 
-use super::excuses::{Excuses, UNCOMMITTED_US, overlap};
+use super::excuses::{Excuses, overlap};
 use super::records::brief;
 use super::{Check, Recovery, Verdict, into_run, seconds};
 use crate::evidence::{Evidence, Note};
 
-pub const DEFAULT_IDLE_US: u64 = 18 * SECOND;
-/// What the promised 30 s leave after the default idle timeout.
-pub const ALLOWANCE_US: u64 = 30 * SECOND - DEFAULT_IDLE_US;
 const FAILOVER_US: u64 = 4 * SECOND;
-/// How long after an outage or a wait for a tap the records that it held up may take.
+/// How long after an outage the records that it held up may take.
 pub const CATCH_UP_US: u64 = 12 * SECOND;
 
 pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
-    let (deadlines, schedule) = (Deadlines::new(evidence, excuses), evidence.schedule());
+    let (deadlines, deadline) = (Deadlines::new(evidence, excuses), evidence.deadline());
     for (record, arrival_us) in &evidence.records {
         let seen_us = record.last_seen_us;
         verdict.worst_delay_us = verdict.worst_delay_us.max(arrival_us.saturating_sub(seen_us));
-        let (due_us, held_us) =
-            deadlines.due_us(seen_us, schedule.deadline_us(seen_us) - seen_us, *arrival_us);
-        verdict.held_records += u64::from((due_us + 1..=held_us).contains(arrival_us));
-        verdict.require(*arrival_us <= held_us, Check::Deadline, || {
+        let due_us = deadlines.due_us(seen_us, deadline.allowed_us(seen_us), *arrival_us);
+        verdict.require(*arrival_us <= due_us, Check::Deadline, || {
             format!("{} arrived at {}", brief(evidence, record), into_run(evidence, *arrival_us))
         });
     }
@@ -42,18 +37,11 @@ impl<'a> Deadlines<'a> {
         Deadlines { starts: ClockStarts::new(evidence, excuses), excuses }
     }
 
-    /// When something is due that the tracker lets go `idle_us` after `time_us`, and when if a tap held it up.
-    pub fn due_us(&self, time_us: u64, idle_us: u64, arrival_us: u64) -> (u64, u64) {
+    /// When something is due that happened at `time_us` and may take `allowed_us`.
+    pub fn due_us(&self, time_us: u64, allowed_us: u64, arrival_us: u64) -> u64 {
         let (start_us, excuses) = (self.starts.of(time_us), self.excuses);
         let outages = excuses.outages.iter().filter(|outage| overlap(outage, &(start_us..arrival_us)));
-        let due_us =
-            outages.map(|outage| outage.end + CATCH_UP_US).fold(start_us + idle_us + ALLOWANCE_US, u64::max);
-        // The tap had passed this record's last packet, but not the end of its idle timeout. It can be on time
-        // only by being partial, so it is counted apart, and due soon after the wait.
-        let committed_us = start_us + idle_us + UNCOMMITTED_US;
-        let waits =
-            excuses.silences.iter().filter(|wait| (start_us..committed_us).contains(&wait.span_us.start));
-        (due_us, waits.map(|wait| wait.waited_us + CATCH_UP_US).fold(due_us, u64::max))
+        outages.map(|outage| outage.end + CATCH_UP_US).fold(start_us + allowed_us, u64::max)
     }
 }
 

@@ -16,8 +16,9 @@ use rustix::process::Signal;
 use super::nodes::{kill, kill_all_and, kill_now};
 use super::{FAULT_AT, Role, await_return, pick};
 use crate::evidence::Note;
-use crate::rig::Rig;
 use crate::rig::command::{run, send};
+use crate::rig::network::TAPS;
+use crate::rig::{Rig, TAP};
 
 /// Holds up every `fdatasync` for 25 s. Nodes sync their own files that way, and the sink's with `fsync`.
 pub fn slow(rig: &mut Rig, role: Role, delay: &str) -> anyhow::Result<()> {
@@ -125,8 +126,7 @@ fn rely_on(rig: &mut Rig, node: &str) -> anyhow::Result<()> {
 /// The two members are in different sites, so each has second copies of the other's shards.
 pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
-    let members = rig.config.nodes.iter().filter(|node| !node.voter).map(|node| node.name.clone());
-    let members: Vec<_> = members.collect();
+    let members = members(rig);
     let from_us = rig.fault(&format!("kill {} for good, and abandon their shards", members.join(" and ")))?;
     members.iter().try_for_each(|node| rig.process(node).crash())?;
     rig.wait_for("say that shards have stopped", |status| !status.unreadable_shards.is_empty())?;
@@ -134,8 +134,18 @@ pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
     ensure!(rig.operate(&["admin", "abandon"]).is_err(), "shards were abandoned without --lose-data");
     rig.operate(&["admin", "abandon", "--lose-data"])?;
     let until_us = wall_us();
-    rig.note(Note::StateLost { from_us, until_us })?;
-    rig.note(Note::Outage { from_us, until_us })
+    rig.note(Note::StateLost { from_us, until_us })
+}
+
+/// The taps get no acks for the last commits of the lost shards.
+pub fn both_copies_lost_unanswered(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT - 2);
+    rig.network.cut(&[(&members(rig), &[TAPS.into(), TAP.into()])])?;
+    both_copies_lost(rig)
+}
+
+fn members(rig: &Rig) -> Vec<String> {
+    rig.config.nodes.iter().filter(|node| !node.voter).map(|node| node.name.clone()).collect()
 }
 
 /// A node that dies meanwhile leaves files that only its second copies can publish.

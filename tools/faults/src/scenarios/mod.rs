@@ -11,6 +11,7 @@ mod taps;
 use std::time::Duration;
 
 use anyhow::Context;
+use crosstap_timing::DEFAULT_MAX_LAG_US;
 
 use crate::evidence::Note;
 use crate::rig::{ON_TIME, Rig, Setup};
@@ -30,7 +31,7 @@ const USUAL: Setup = Setup {
     s3: false,
     last_tap: Some(ON_TIME),
     tap_site: false,
-    max_lag: Duration::from_secs(30),
+    max_lag: Duration::from_micros(DEFAULT_MAX_LAG_US),
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
@@ -39,7 +40,7 @@ const SITE_AWAY: Setup = Setup { seconds: 125, ..SITE };
 const SERIES: Setup = Setup { seconds: series::SECONDS, ..ISOLATED };
 /// 100 connections a second fall silent, each time for up to 50 s.
 const SILENCES: Setup = Setup { traffic: ",silent=100,silence=50s", ..LONG };
-/// The budget leaves the tables 12 MiB.
+/// The budget leaves the tables about 15 MiB.
 const SYN_BURST: Setup =
     Setup { nodes: 3, memory: "82MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
 
@@ -62,6 +63,11 @@ pub const ALL: &[Scenario] = &[
     scenario("site-20s-leader", SITE, |rig| partitions::cut_site_with_taps(rig, Leader, 20)),
     scenario("site-20s-follower", SITE, |rig| partitions::cut_site_with_taps(rig, Follower, 20)),
     scenario("tap-stalled-45s", LONG, |rig| taps::stall(rig, 45)),
+    scenario("tap-stalled-and-restart", LONG, taps::stall_through_restart),
+    scenario("tap-stalled-28s", LONG, |rig| taps::stall(rig, 28)),
+    scenario("tap-stalled-28s-waited-for", Setup { max_lag: Duration::from_secs(30), ..LONG }, |rig| {
+        taps::stall(rig, 28)
+    }),
     scenario("set-max-lag-longer", Setup { max_lag: Duration::from_secs(10), ..USUAL }, |rig| {
         settings::max_lag(rig, "40s", 25)
     }),
@@ -69,7 +75,10 @@ pub const ALL: &[Scenario] = &[
     scenario("set-timeouts-longer", SILENCES, |rig| settings::timeouts(rig, [["40s", "5s"], ["45s", "10m"]])),
     scenario("set-timeouts-shorter", SILENCES, |rig| settings::timeouts(rig, [["5s", "20s"], ["2s", "0s"]])),
     scenario("resume-and-kill", SILENCES, nodes::kill_while_dormant),
-    scenario("resume-after-gap", SILENCES, |rig| taps::die_with(rig, Leader)),
+    scenario("resume-after-gap", SILENCES, |rig| {
+        rig.note(Note::ConnectionsResume).and_then(|()| taps::die_with(rig, Leader))
+    }),
+    scenario("resume-window-passes", SILENCES, settings::resume_window_and_gap),
     scenario(
         "resume-after-eviction",
         Setup {
@@ -120,6 +129,7 @@ pub const ALL: &[Scenario] = &[
     scenario("damaged-log", USUAL, |rig| disks::damaged(rig, "raft")),
     scenario("full-disk", ISOLATED, disks::full),
     scenario("both-copies-lost", USUAL, disks::both_copies_lost),
+    scenario("both-copies-lost-unanswered", ISOLATED, disks::both_copies_lost_unanswered),
     scenario("sink-read-only", ISOLATED, disks::sink_read_only),
     scenario("sink-unmounted", ISOLATED, disks::sink_unmounted),
     scenario("outbox-full", Setup { traffic: ",burst=20k,burst-at=0s", ..ISOLATED }, disks::outbox_full),
@@ -131,21 +141,27 @@ pub const ALL: &[Scenario] = &[
         taps::late_and_leader_dies,
     ),
     scenario("tap-stalled-12s", USUAL, |rig| taps::stall(rig, 12)),
+    scenario("tap-stalled-22s", Setup { seconds: 85, ..USUAL }, |rig| taps::stall(rig, 22)),
     scenario("tap-stalled-3s", USUAL, taps::hiccup),
     scenario("tap-9s-late", Setup { last_tap: Some("--lag=9s"), ..USUAL }, leave_alone),
-    scenario("tap-25s-late", Setup { last_tap: Some("--lag=25s"), ..USUAL }, leave_alone),
+    scenario(
+        "tap-25s-late",
+        Setup { last_tap: Some("--lag=25s"), max_lag: Duration::from_secs(30), ..USUAL },
+        leave_alone,
+    ),
     scenario(
         "tap-12s-late",
         Setup { last_tap: Some("--lag=12s"), max_lag: Duration::from_secs(10), ..USUAL },
         taps::too_late,
     ),
     scenario("tap-replaced", USUAL, taps::replace),
-    scenario("tap-overflows", Setup { last_tap: Some("--buffer=1500KiB"), ..USUAL }, taps::overflow),
+    scenario("tap-overflows", Setup { last_tap: Some("--buffer=400KiB"), ..USUAL }, taps::overflow),
     scenario("tap-dead", USUAL, taps::dead),
     scenario("tap-restarted", USUAL, taps::restart),
     scenario("tap-and-owner-die", USUAL, |rig| taps::die_with(rig, Follower)),
     scenario("tap-and-leader-die", USUAL, |rig| taps::die_with(rig, Leader)),
-    scenario("tap-then-leader-die", USUAL, taps::dead_before_leader),
+    scenario("tap-then-leader-die", USUAL, |rig| taps::dead_before_leader(rig, 4500)),
+    scenario("tap-then-leader-die-sooner", USUAL, |rig| taps::dead_before_leader(rig, 2500)),
     scenario("tap-added", Setup { last_tap: None, ..USUAL }, taps::add),
     scenario("tap-retired", USUAL, taps::retire),
     scenario("strangers", USUAL, strangers::call),

@@ -35,6 +35,7 @@ pub fn restart(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
 
 /// By then silent connections have outlived the deltas that they were last open in.
 pub fn kill_while_dormant(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.note(Note::ConnectionsResume)?;
     rig.at(FAULT_AT + 20);
     let node = kill_now(rig, Role::Leader)?;
     rig.at(FAULT_AT + 30);

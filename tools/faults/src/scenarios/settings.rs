@@ -2,10 +2,14 @@
 
 use anyhow::ensure;
 use crosstap_agent::wall_us;
+use crosstap_timing::SECOND;
 
 use super::{FAULT_AT, Role, await_return, nodes, taps};
 use crate::evidence::Note;
 use crate::rig::Rig;
+
+/// New timeouts hold no later than this after the order, apart from the rest of a batch.
+const TIMEOUTS_DELAY_US: u64 = 5 * SECOND;
 
 /// The nodes restart with their old files, and then a tap stalls for a time between the two values.
 pub fn max_lag(rig: &mut Rig, max_lag: &str, stall_seconds: u64) -> anyhow::Result<()> {
@@ -35,6 +39,14 @@ pub fn timeouts(rig: &mut Rig, changes: [[&str; 2]; 2]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The window is so short that a gap stops excusing anything within the run.
+pub fn resume_window_and_gap(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.note(Note::ConnectionsResume)?;
+    rig.at(5);
+    set(rig, &["--resume-window", "10s"])?;
+    taps::restart(rig)
+}
+
 /// Notes the options as they were given, and from the cluster only the time from which they hold.
 fn set(rig: &Rig, options: &[&str]) -> anyhow::Result<()> {
     let value_us = |name: &str| {
@@ -52,5 +64,8 @@ fn set(rig: &Rig, options: &[&str]) -> anyhow::Result<()> {
             && max_lag_us.is_none_or(|us| us == shown.max_lag_us),
         "after {options:?}, status shows {shown:?}"
     );
+    // The deadlines go by it, so the cluster cannot be left to name any time that it likes.
+    let latest_us = crosstap_agent::wall_us() + TIMEOUTS_DELAY_US + rig.config.batch.as_micros() as u64;
+    ensure!(shown.from_us <= latest_us, "after {options:?}, status shows too late a start: {shown:?}");
     rig.note(Note::Set { wall_us, from_us: shown.from_us, idle_timeout_us, resume_window_us, max_lag_us })
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use crosstap_agent::wall_us;
 use crosstap_protocol::status::Status;
+use crosstap_timing::SECOND;
 use crosstap_traffic::Traffic;
 use rustix::process::Signal;
 
@@ -12,6 +13,9 @@ use super::{FAULT_AT, Role, pick};
 use crate::evidence::Note;
 use crate::rig::network::TAPS;
 use crate::rig::{ON_TIME, Rig, TAP};
+
+/// An added tap counts from up to this long after the order.
+const DECLARED_AHEAD_US: u64 = 5 * SECOND;
 
 pub fn late_and_leader_dies(rig: &mut Rig) -> anyhow::Result<()> {
     super::nodes::kill(rig, Role::Leader).map(drop)
@@ -22,6 +26,24 @@ pub fn stall(rig: &mut Rig, seconds: u64) -> anyhow::Result<()> {
     let from_us = rig.fault(&format!("pause a tap for {seconds} s"))?;
     rig.process(TAP).signal(Signal::STOP)?;
     rig.at(FAULT_AT + seconds);
+    rig.process(TAP).signal(Signal::CONT)?;
+    rig.note_silent(from_us)
+}
+
+/// All nodes are restarted in the middle of the wait, which must still end after `max-lag`.
+pub fn stall_through_restart(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let from_us = rig.fault("pause a tap for 50 s")?;
+    rig.process(TAP).signal(Signal::STOP)?;
+    rig.at(FAULT_AT + 14);
+    let killed_us = rig.fault("kill all nodes, and start them at once")?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
+    rig.note(Note::Outage { from_us: killed_us, until_us: wall_us() })?;
+    rig.wait_for("give the tap up", |status| status.taps.iter().any(|tap| tap.waived_us.is_some()))?;
+    let waited = Duration::from_micros(wall_us() - from_us);
+    ensure!(waited < rig.config.max_lag + Duration::from_secs(2), "the tap was waited for {waited:.1?}");
+    rig.at(FAULT_AT + 50);
     rig.process(TAP).signal(Signal::CONT)?;
     rig.note_silent(from_us)
 }
@@ -87,11 +109,11 @@ pub fn dead(rig: &mut Rig) -> anyhow::Result<()> {
     rig.note(Note::TapDown { tap: rig.last_tap(), from_us, until_us: rig.profile.end_us() })
 }
 
-/// The leader dies just as it should give up on the tap, so that the two delays add up.
-pub fn dead_before_leader(rig: &mut Rig) -> anyhow::Result<()> {
+/// The leader dies just before or after it gives up on the tap, so that the two delays add up.
+pub fn dead_before_leader(rig: &mut Rig, after_ms: u64) -> anyhow::Result<()> {
     dead(rig)?;
     let node = pick(rig, Role::Leader)?;
-    std::thread::sleep(Duration::from_millis(2500));
+    std::thread::sleep(Duration::from_millis(after_ms));
     rig.fault(&format!("kill {node} (Leader)"))?;
     rig.process(&node).crash()
 }
@@ -124,8 +146,8 @@ pub fn add(rig: &mut Rig) -> anyhow::Result<()> {
     rig.operate(&["init", &rig.config.dir.to_string_lossy(), "--issue-tap", &tap])?;
     rig.operate(&["admin", "add-tap", &tap, "--site", "new"])?;
     rig.launch_taps(TAP, &tap, ON_TIME)?;
-    rig.note(Note::TapAdded { tap })?;
-    note_down(rig, from_us)
+    rig.note(Note::TapAdded { tap: tap.clone() })?;
+    rig.note(Note::TapDown { tap, from_us, until_us: wall_us() + DECLARED_AHEAD_US })
 }
 
 pub fn retire(rig: &mut Rig) -> anyhow::Result<()> {

@@ -1,13 +1,16 @@
 //! Changes to the evidence of real runs, each of which one checker must catch.
 
+use std::collections::HashMap;
+
 use crosstap_agent::history::Event;
 use crosstap_export::layout::minute_of;
 use crosstap_export::summary::commit_file;
 use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Evidence, Note};
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_timing::SECOND;
+use crosstap_verify::is_behind;
 
 pub type Tampering = (&'static str, Check, fn(&mut Evidence));
 
@@ -51,6 +54,13 @@ pub const OF_RECORDS: &[Tampering] = &[
         let last = records(evidence, false).max_by_key(|record| record.first_seen_us).unwrap();
         (last.partial_reasons, last.missing_taps) = (marked.partial_reasons, marked.missing_taps);
     }),
+    ("a record follows a gap that is still to come", Check::PartialHasCause, |evidence| {
+        let first = records(evidence, false).min_by_key(|record| record.first_seen_us).unwrap();
+        first.partial_reasons.insert(crosstap_record::PartialReason::AfterGap);
+    }),
+    ("a record after a gap is wrong", Check::WholeIsRight, |evidence| {
+        records(evidence, false).find(|record| !record.partial_reasons.is_empty()).unwrap().rtt_samples += 1;
+    }),
     ("a healthy tap is given up on", Check::PartialHasCause, |evidence| {
         evidence.notes.retain(|note| !matches!(note, Note::TapDown { .. }));
     }),
@@ -65,11 +75,17 @@ pub const OF_RECORDS: &[Tampering] = &[
         let sample = evidence.samples.last_mut().unwrap();
         sample.status.taps[0].waived_us = Some(sample.wall_us);
     }),
-    ("a record is held for long after a silence", Check::Deadline, |evidence| {
-        let (tap, from_us) =
-            (evidence.config.taps[0].name.clone(), evidence.records[0].0.last_seen_us + 10 * SECOND);
+    ("a record waits with a silent tap", Check::Deadline, |evidence| {
+        // The 30 s begin when the batch with the record's last packet is sent, which may be 2 s after that packet.
+        let seen_us = evidence.records[0].0.last_seen_us;
+        let sent_us = events(evidence).filter_map(|event| match *event {
+            Event::Pushed { from_us, wall_us, .. } if from_us <= seen_us => Some(wall_us),
+            _ => None,
+        });
+        let from_us = sent_us.max().unwrap() + 10 * SECOND;
+        let tap = evidence.config.taps[0].name.clone();
         evidence.notes.push(Note::TapSilent { tap, from_us, until_us: from_us + 20 * SECOND });
-        evidence.records[0].1 = from_us + 33 * SECOND;
+        evidence.records[0].1 = from_us + 21 * SECOND;
     }),
     ("an eviction is not counted", Check::Evictions, |evidence| {
         evidence.notes.push(Note::MemoryShort);
@@ -101,14 +117,45 @@ pub const OF_RECORDS: &[Tampering] = &[
     }),
 ];
 
+/// These need a run in which a tap was waited for, and nothing was lost.
+pub const OF_EARLY_EXPORTS: &[Tampering] = &[
+    ("a short stall marks records", Check::PartialHasCause, |evidence| {
+        for note in &mut evidence.notes {
+            if let Note::TapSilent { from_us, until_us, .. } = note {
+                *until_us = *from_us + 4 * SECOND;
+            }
+        }
+    }),
+    ("a record is exported long before it is due", Check::PartialHasCause, |evidence| {
+        let early = evidence.records.iter_mut().filter(|(record, _)| is_behind(record));
+        let (record, arrival_us) = early.min_by_key(|(record, _)| record.last_seen_us).unwrap();
+        *arrival_us = record.last_seen_us + 20 * SECOND;
+    }),
+    ("an early record names a healthy tap", Check::PartialHasCause, |evidence| {
+        records(evidence, true).next().unwrap().missing_taps.insert(0, 0);
+    }),
+    ("an early record is wrong", Check::WholeIsRight, |evidence| {
+        let is_lone_syn = |record: &&mut Record| record.handshake == Handshake::Unanswered;
+        records(evidence, true).filter(is_lone_syn).for_each(|record| record.rtt_samples += 1);
+    }),
+    ("a later piece is not linked", Check::WholeIsRight, |evidence| {
+        let two_way = |record: &&mut Record| record.c2s.sightings > 0 && record.s2c.sightings > 0;
+        records(evidence, true).filter(two_way).find_map(|record| record.resumed_from_us.take()).unwrap();
+    }),
+];
+
 /// These need a run in which packets were refused.
 pub const OF_SPOOLS: &[Tampering] = &[
     ("a refused slice is in no spool", Check::Spool, |evidence| drop(evidence.spooled.remove(0))),
     ("a slice is spooled twice", Check::Spool, |evidence| evidence.spooled.push(evidence.spooled[0].clone())),
     ("a spool holds other packets", Check::Spool, |evidence| {
-        let first = evidence.spooled[0].slice.clone();
-        let mut others = evidence.spooled.iter_mut().skip(1).map(|spooled| &mut spooled.slice);
-        others.find(|slice| slice.packets == first.packets).unwrap().bytes = first.bytes;
+        // Only the contents may differ, so it takes two slices with as many packets.
+        let mut by_packets = HashMap::new();
+        let mut slices = evidence.spooled.iter_mut().map(|spooled| &mut spooled.slice);
+        let pair =
+            slices.find_map(|slice| Some((by_packets.insert(slice.packets, slice.bytes.clone())?, slice)));
+        let (other_bytes, slice) = pair.unwrap();
+        slice.bytes = other_bytes;
     }),
     ("status never shows the tap as given up on", Check::GiveUp, |evidence| {
         let taps = evidence.samples.iter_mut().flat_map(|sample| &mut sample.status.taps);
@@ -120,6 +167,50 @@ pub const OF_SPOOLS: &[Tampering] = &[
 pub const OF_WHOLE_RUNS: &[Tampering] = &[
     ("a connection is not known again", Check::WholeIsRight, |evidence| {
         records(evidence, false).find_map(|record| record.resumed_from_us.take()).unwrap();
+    }),
+    ("a partial piece is not linked", Check::Resumption, |evidence| {
+        let piece = records(evidence, false).find(|record| record.resumed_from_us.is_some()).unwrap();
+        piece.resumed_from_us = None;
+        piece.partial_reasons.insert(PartialReason::TapGap);
+    }),
+    ("nothing resumes across a fault", Check::Resumption, |evidence| {
+        let wall_us = evidence.profile.start_us();
+        evidence.notes.extend([
+            Note::ConnectionsResume,
+            Note::Fault { what: "nothing".into(), wall_us, failover: false },
+        ]);
+    }),
+    ("a gap marks a midstream record after the resume window", Check::PartialHasCause, |evidence| {
+        let (tap, from_us) =
+            (evidence.config.taps[0].name.clone(), evidence.profile.start_us() + 10 * SECOND);
+        evidence.notes.push(Note::TapDown { tap, from_us, until_us: from_us + SECOND });
+        // Its window and idle timeout lie after the first change of settings, which holds from 37 s at the latest.
+        // An earlier piece in that time would pass its own excuse on.
+        let ends_us: Vec<_> =
+            records(evidence, false).map(|r| (r.client, r.server, r.last_seen_us)).collect();
+        let is_picked_up = |record: &&mut Record| {
+            let is_near = |&(client, server, end_us): &(_, _, u64)| {
+                [(client, server), (server, client)].contains(&(record.client, record.server))
+                    && (record.first_seen_us - 31 * SECOND..record.first_seen_us).contains(&end_us)
+            };
+            (record.handshake, record.resumed_from_us) == (Handshake::Midstream, None)
+                && record.first_seen_us > from_us + 53 * SECOND
+                && !ends_us.iter().any(is_near)
+        };
+        let record =
+            records(evidence, false).filter(is_picked_up).min_by_key(|record| record.first_seen_us).unwrap();
+        record.partial_reasons.insert(PartialReason::TapGap);
+        record.missing_taps = [0].into_iter().collect();
+    }),
+    ("a retirement marks nothing", Check::GapIsMarked, |evidence| {
+        evidence.notes.push(Note::TapRetired { tap: evidence.config.taps[0].name.clone() });
+        let record = &mut evidence.records[0].0;
+        record.last_seen_us = evidence.profile.end_us() + 10 * SECOND;
+    }),
+    ("a healthy shard loses a record while others are abandoned", Check::CountedOnce, |evidence| {
+        let (from_us, until_us) = (evidence.profile.start_us(), evidence.profile.end_us());
+        evidence.notes.push(Note::StateLost { from_us, until_us });
+        evidence.records.remove(0);
     }),
     ("a summary is lost", Check::Summaries, |evidence| {
         _ = evidence.summaries.remove(largest_summary(evidence))
@@ -134,7 +225,7 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
     }),
     ("a summary is late", Check::SummaryDeadline, |evidence| {
         let at = largest_summary(evidence);
-        evidence.summaries[at].2 += 90 * SECOND;
+        evidence.summaries[at].2 += 30 * SECOND;
     }),
 ];
 
@@ -156,7 +247,7 @@ pub fn each_is_caught(tamperings: &[Tampering], honest: &Evidence) {
 
 fn records(evidence: &mut Evidence, partial: bool) -> impl Iterator<Item = &mut Record> {
     let records = evidence.records.iter_mut().map(|(record, _)| record);
-    records.filter(move |record| record.partial_reasons.is_empty() != partial)
+    records.filter(move |record| record.missing_taps.is_empty() != partial)
 }
 
 fn events(evidence: &mut Evidence) -> impl Iterator<Item = &mut Event> {

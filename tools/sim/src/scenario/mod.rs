@@ -8,7 +8,7 @@ mod waiting;
 use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_protocol::admin::SettingsChange;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -21,6 +21,8 @@ pub const FIRST_WAITING_SEED: u64 = 2_000_000;
 pub const FIRST_CLOCKS_SEED: u64 = 3_000_000;
 /// Seeds from this one on add silent connections and changes of settings.
 pub const FIRST_SETTINGS_SEED: u64 = 4_000_000;
+/// Seeds from this one on keep taps silent for long, with the default settings.
+pub const FIRST_DEFAULTS_SEED: u64 = 5_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -35,6 +37,8 @@ pub struct Scenario {
     pub profile: String,
     /// Whether the taps follow the clock, or read recorded traffic.
     pub live: bool,
+    /// How old the traffic is, if live taps replay it at its own pace.
+    pub replay_age_us: u64,
     /// One that reads recorded traffic although the others are live.
     pub recorded_tap: Option<usize>,
     pub live_buffer_bytes: u64,
@@ -166,6 +170,7 @@ impl Scenario {
             FIRST_OPERATIONS_SEED..FIRST_WAITING_SEED => operations::scenario(Scenario::ordinary(seed)),
             FIRST_WAITING_SEED..FIRST_CLOCKS_SEED => waiting::scenario(seed),
             FIRST_CLOCKS_SEED..FIRST_SETTINGS_SEED => clocks::scenario(seed),
+            FIRST_DEFAULTS_SEED.. => waiting::with_defaults(seed),
             _ if seed.is_multiple_of(4) => settings::scenario(waiting::scenario(seed)),
             _ => settings::scenario(Scenario::ordinary(seed)),
         }
@@ -250,7 +255,7 @@ impl Scenario {
             nodes,
             sites: 1,
             taps,
-            layout: Layout { shards, step_us: 250 * MILLISECOND },
+            layout: Layout { shards, step_us: DEFAULT_BATCH_US },
             rules: Rules {
                 idle_timeout_us: 18 * SECOND,
                 resume_window_us: 600 * SECOND,
@@ -267,6 +272,7 @@ impl Scenario {
             },
             profile: String::new(),
             live: true,
+            replay_age_us: 0,
             recorded_tap: None,
             live_buffer_bytes: 1 << 30,
             cramped: false,

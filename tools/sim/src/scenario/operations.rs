@@ -26,7 +26,7 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     scenario.faults.iter_mut().for_each(|fault| fault.tap = 0);
     scenario.live = rng.random_bool(0.75);
     if rng.random_bool(0.4) {
-        scenario.layout.step_us = [50, 100, 1000, 2000].choose(rng).expect("there are lengths") * MILLISECOND;
+        scenario.layout.step_us = [50, 100, 1000, 250].choose(rng).expect("there are lengths") * MILLISECOND;
     }
     if rng.random_bool(0.5) {
         scenario.rules.idle_timeout_us = [2, 5, 40].choose(rng).expect("there are timeouts") * SECOND;

@@ -1,7 +1,7 @@
-//! The third family of seeds: one long silence of a tap, a site or all taps, at one node or all, on either side
-//! of `max-lag`.
+//! The third and sixth families of seeds: one long silence of a tap, a site or all taps, at one node or all, on
+//! either side of `max-lag`.
 
-use crosstap_timing::SECOND;
+use crosstap_timing::{DEFAULT_MAX_LAG_US, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -47,5 +47,13 @@ pub fn scenario(seed: u64) -> Scenario {
         let (at_us, for_us) = (at_us + rng.random_range(0..for_us), rng.random_range(SECOND..45 * SECOND));
         scenario.faults.push(Fault { at_us, for_us, ..beside });
     }
+    scenario
+}
+
+/// The promises are made for the default `max-lag`, which no other family has. Some connections fall silent.
+pub fn with_defaults(seed: u64) -> Scenario {
+    let mut scenario = scenario(seed);
+    scenario.tuning.max_lag_us = DEFAULT_MAX_LAG_US;
+    scenario.profile += ",silent=4,silence=1m";
     scenario
 }

@@ -14,7 +14,7 @@ async fn store(dir: &Path, name: &str, labels: Labels, records: &[Record], per_f
     let sink = Sink::open(dir.join(name).to_str().unwrap()).unwrap();
     let mut exporter = Exporter::new(Arc::new(labels));
     for (index, records) in records.chunks(per_file).enumerate() {
-        records.iter().for_each(|record| exporter.push(record));
+        records.iter().for_each(|record| exporter.push_booked(record));
         for file in seal(&format!("n-{index}"), vec![exporter.cut()]) {
             sink.put(&file.path, file.bytes).await.unwrap();
         }

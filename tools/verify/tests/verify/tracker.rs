@@ -3,7 +3,7 @@
 use crosstap_analyze::{Analysis, Rules, Settings};
 use crosstap_record::Record;
 use crosstap_traffic::Traffic;
-use crosstap_verify::{Options, Report, check_records, taps};
+use crosstap_verify::{Fault, Options, Report, check_records, taps};
 
 fn analyse(profile: &str) -> Report {
     let traffic = Traffic::new(&profile.parse().unwrap());
@@ -46,7 +46,12 @@ fn the_pieces_of_long_silent_connections_add_up() {
 #[test]
 fn connections_with_silences_of_five_minutes_are_counted_to_one_in_a_thousand() {
     let report = analyse("silences,seed=3,taps=14,scale=0.2");
-    assert!(report.passed() && report.in_pieces > 20_000 && report.forgotten == 0, "{report}");
+    assert!(report.passed() && report.in_pieces > 20_000, "{report}");
+    // A few whose numbers moved on unseen count again, and say so.
+    assert!(
+        report.faults(Fault::NotResumed) == 0 && report.forgotten * 10_000 <= report.connections,
+        "{report}"
+    );
     // The run begins while some handshakes are backing off.
     assert!(report.after_unseen_tries * 250 <= report.connections, "{report}");
     let counted = report.counted - report.after_unseen_tries;

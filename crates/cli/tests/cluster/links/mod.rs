@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -23,15 +24,17 @@ use self::network::{EXTRA_DELAY, Fault, Load, Network, Route, Switches, Truths};
 use crate::harness::*;
 
 const DEADLINE: Duration = Duration::from_secs(30);
-/// Long enough to raise a false alarm.
-const FAULTS_LAST: Duration = Duration::from_secs(20);
+/// Long enough to raise a false alarm, and for stalled transfers to find the backup.
+const FAULTS_LAST: Duration = Duration::from_secs(32);
 const SECOND_US: u64 = 1_000_000;
 
 const ROUTES: &[Route] = &[
     Route { tap: "loss-long", fault: Fault::Loss, load: Load::OneTransfer },
     Route { tap: "loss-short", fault: Fault::Loss, load: Load::ShortConnections },
-    Route { tap: "dead-long", fault: Fault::Dead, load: Load::OneTransfer },
-    Route { tap: "dead-short", fault: Fault::Dead, load: Load::ShortConnections },
+    Route { tap: "dead", fault: Fault::Dead, load: Load::Mixed },
+    Route { tap: "failed-over", fault: Fault::Failover, load: Load::Mixed },
+    Route { tap: "drained", fault: Fault::Drain { to_backup: true }, load: Load::Mixed },
+    Route { tap: "drained-unseen", fault: Fault::Drain { to_backup: false }, load: Load::Mixed },
     Route { tap: "delay-long", fault: Fault::Delay, load: Load::OneTransfer },
     Route { tap: "delay-short", fault: Fault::Delay, load: Load::ShortConnections },
     Route { tap: "dark-long", fault: Fault::DarkMirror, load: Load::OneTransfer },
@@ -44,8 +47,10 @@ type Row = BTreeMap<String, String>;
 fn loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail() {
     let Some(network) = enter_namespace().then(|| Network::new(ROUTES)).flatten() else { return };
     let (_down, flooded) = (add_tun("down"), add_tun("dropping").unwrap());
-    let names: Vec<_> =
-        ["down", "dropping", "up", "core"].into_iter().chain(ROUTES.iter().map(|route| route.tap)).collect();
+    let names: Vec<_> = ["down", "dropping", "up", "core", "backup"]
+        .into_iter()
+        .chain(ROUTES.iter().map(|route| route.tap))
+        .collect();
     let mut rig = Rig::with_settings(3, &names, Config::default());
     let start = |tap: &&str| {
         let ring = if *tap == "dropping" { "4MiB" } else { "32MiB" };
@@ -62,17 +67,24 @@ fn loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail() {
     thread::sleep(rig.cluster.config.idle_timeout + Duration::from_secs(2));
 
     let switches = Switches::default();
-    let truths = thread::scope(|scope| {
+    thread::scope(|scope| {
         let _stop = StopOnDrop(&switches);
+        // Without these, the taps would go dark when the traffic stops.
+        let (_until_the_end, ended) = mpsc::channel::<()>();
+        let network = &network;
+        scope.spawn(move || {
+            while ended.recv_timeout(Duration::from_millis(500)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                network.say_hello();
+            }
+        });
         let running = scope.spawn(|| network.run(&switches));
         scope.spawn(|| keep_overflowing(&mut taps[1], &flooded, &switches));
         spoil_links(&rig, &switches);
         switches.stop.store(true, Relaxed);
-        running.join().unwrap()
+        check_counts(&rig, &running.join().unwrap());
+        check_places(&rig);
+        check_other_taps(&rig);
     });
-    check_counts(&rig, &truths);
-    check_places(&rig);
-    check_other_taps(&rig);
 }
 
 /// Ends the other threads also if the test fails.
@@ -116,8 +128,10 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
     }
     switches.faults.store(true, Relaxed);
     let (began, fault_us) = (Instant::now(), wall_us());
-    let mut unseen: Vec<_> =
-        ROUTES.iter().filter(|route| !matches!(route.fault, Fault::None | Fault::DarkMirror)).collect();
+    let mut unseen: Vec<_> = ROUTES
+        .iter()
+        .filter(|route| !matches!(route.fault, Fault::None | Fault::DarkMirror | Fault::Drain { .. }))
+        .collect();
     while !unseen.is_empty() {
         thread::sleep(Duration::from_secs(1));
         unseen.retain(|route| {
@@ -137,7 +151,7 @@ fn has_shown(rig: &Rig, route: &Route, fault_us: u64) -> bool {
     let kind = if route.fault == Fault::Delay { "rtt" } else { "loss" };
     minutes(rig, kind, route).get(&time(fault_us - fault_us % MINUTE_US)).is_some_and(|row| {
         match route.fault {
-            Fault::Dead => {
+            Fault::Dead | Fault::Failover => {
                 (0..=2).any(|late| row["dead_since"] == time((fault_us / SECOND_US + 1 - late) * SECOND_US))
             }
             Fault::Delay => number(row, "delay_max_us") >= EXTRA_DELAY.as_micros() as f64,
@@ -163,8 +177,18 @@ fn check_places(rig: &Rig) {
     };
     assert_eq!(
         links_where("loss --by link", &|row| !row["dead_since"].is_empty()),
-        routes_with(&[Fault::Dead])
+        routes_with(&[Fault::Dead, Fault::Failover])
     );
+    assert_eq!(
+        links_where("loss --by link", &|row| !row["dead_until"].is_empty()),
+        routes_with(&[Fault::Failover])
+    );
+    assert_eq!(
+        links_where("loss --by link", &|row| number(row, "lost_between_taps") > 0.0),
+        routes_with(&[Fault::Loss, Fault::Dead, Fault::Failover])
+    );
+    assert_eq!(links_where("rtt --by link", &|row| row["upstream_tap"] != "core"), [""; 0]);
+    assert_eq!(links_where("rtt --by link", &|row| row["downstream_tap"] == "backup"), ["core>backup"]);
     assert_eq!(
         links_where("loss --by link", &|row| row["dead_since"].is_empty()),
         routes_with(&[Fault::Loss])
@@ -191,7 +215,7 @@ fn check_other_taps(rig: &Rig) {
     let mut failing: Vec<_> = gaps.iter().filter(|gap| gap["to"] > recently).map(|gap| &gap["tap"]).collect();
     failing.sort();
     failing.dedup();
-    assert_eq!(failing, ["down", "dropping"], "{gaps:#?}");
+    assert_eq!(failing, ["dead", "down", "dropping"], "{gaps:#?}");
 }
 
 /// Waits until the last seconds are booked, and the counts are the network's own, minute by minute.

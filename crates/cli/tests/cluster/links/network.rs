@@ -3,6 +3,7 @@
 //! ```text
 //! clients --- up ------------------------------> servers
 //! clients <-- ROUTE <-- (its fault) <-- core --- servers
+//! clients <-- backup <----------------- core --- servers
 //! ```
 //!
 //! Each tap is an interface that gets a copy of the packets, as from a mirror port.
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread::{self, Scope};
@@ -24,7 +26,13 @@ const LINK_DELAY: Duration = Duration::from_millis(2);
 pub const EXTRA_DELAY: Duration = Duration::from_millis(50);
 /// The lossy links drop one data segment in this many.
 const LOSS_ONE_IN: u64 = 50;
+/// A dead link's traffic moves to the backup after this time.
+const FAILOVER_AFTER: Duration = Duration::from_secs(14);
+/// A link is drained this long after some of its receivers have gone.
+const DRAIN_AFTER: Duration = Duration::from_secs(2);
 
+/// The last byte of a route's client addresses. Under [`Fault::Drain`], all but the first lose their coverage.
+const CLIENTS: RangeInclusive<u8> = 1..=5;
 const PORT: u16 = 443;
 const CHUNK_BYTES: usize = 14_000;
 const CHUNK_EVERY: Duration = Duration::from_millis(25);
@@ -41,15 +49,23 @@ pub enum Fault {
     Delay,
     /// The link works, and the mirror at its far end shows nothing.
     DarkMirror,
+    /// The link dies, and later its traffic moves to the backup.
+    Failover,
+    /// The link works. Receivers behind it vanish, and then its traffic moves to the backup or to a way without a tap.
+    Drain {
+        to_backup: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Load {
     OneTransfer,
     ShortConnections,
+    /// A transfer to each client, and short connections.
+    Mixed,
 }
 
-/// The way from one server to one client, named after its own tap.
+/// The way from one server to its clients, named after its own tap.
 #[derive(Clone, Copy, Debug)]
 pub struct Route {
     pub tap: &'static str,
@@ -77,6 +93,7 @@ pub struct Network {
     routes: &'static [Route],
     up: File,
     core: File,
+    backup: File,
     mirrors: Vec<File>,
 }
 
@@ -84,15 +101,34 @@ impl Network {
     /// Adds the taps' interfaces to the caller's namespace.
     pub fn new(routes: &'static [Route]) -> Option<Network> {
         let mirrors = routes.iter().map(|route| add_tun(route.tap)).collect::<Option<_>>()?;
-        Some(Network { routes, up: add_tun("up")?, core: add_tun("core")?, mirrors })
+        Some(Network {
+            routes,
+            up: add_tun("up")?,
+            core: add_tun("core")?,
+            backup: add_tun("backup")?,
+            mirrors,
+        })
+    }
+
+    /// Sends every tap a routing protocol's hello, as a link carries even when it is drained. A dead one's far tap goes dark.
+    pub fn say_hello(&self) {
+        const OSPF: u8 = 89;
+        let hello = [0x45, 0, 0, 20, 0, 0, 0, 0, 1, OSPF, 0, 0, 10, 6, 0, 1, 224, 0, 0, 5];
+        let mirrors = self.routes.iter().zip(&self.mirrors);
+        let lit = mirrors
+            .filter(|(route, _)| !matches!(route.fault, Fault::DarkMirror | Fault::Dead))
+            .map(|(_, mirror)| mirror);
+        lit.chain([&self.up, &self.core, &self.backup]).for_each(|tap| send(tap, &hello));
     }
 
     /// Runs the hosts and the links until they are switched off.
     pub fn run(&self, switches: &Switches) -> Truths {
         thread::scope(|scope| {
             let servers = self.host(scope, 8, 7, move |scope, index| {
-                let listener = TcpListener::bind(server(index)).unwrap();
-                scope.spawn(move || serve(scope, &listener, self.routes[index].load, switches));
+                for (last, is_long) in CLIENTS.map(|last| (last, true)).chain([(1, false)]) {
+                    let listener = TcpListener::bind(server(index, last, is_long)).unwrap();
+                    scope.spawn(move || serve(scope, &listener, is_long, chunk_bytes(last), switches));
+                }
             });
             let clients = self.host(scope, 7, 8, move |scope, index| {
                 scope.spawn(move || fetch(scope, index, self.routes[index].load, switches));
@@ -101,7 +137,7 @@ impl Network {
         })
     }
 
-    /// A namespace with the address 10.`own`.N.1 for route N, on which `start` is called. Returns its wire.
+    /// A namespace with the addresses 10.`own`.N.* for route N, on which `start` is called. Returns its wire.
     fn host<'s>(
         &'s self,
         scope: &'s Scope<'s, '_>,
@@ -114,8 +150,10 @@ impl Network {
             assert!(enter_namespace());
             let wire = add_tun("wire").unwrap();
             for index in 0..self.routes.len() {
-                ip(&format!("addr add 10.{own}.{index}.1 dev wire"));
-                ip(&format!("route add 10.{far}.{index}.1 dev wire src 10.{own}.{index}.1"));
+                for last in CLIENTS {
+                    ip(&format!("addr add 10.{own}.{index}.{last} dev wire"));
+                    ip(&format!("route add 10.{far}.{index}.{last} dev wire src 10.{own}.{index}.{last}"));
+                }
             }
             (0..self.routes.len()).for_each(|index| start(scope, index));
             sender.send(wire).unwrap();
@@ -126,12 +164,19 @@ impl Network {
     fn carry(&self, clients: &File, servers: &File, switches: &Switches) -> Truths {
         let mut truths = Truths::new();
         let mut links = vec![(0, VecDeque::new()); self.routes.len()];
+        let mut began = None;
         while !switches.stop.load(Relaxed) {
-            let fault_of =
-                |route: &Route| if switches.faults.load(Relaxed) { route.fault } else { Fault::None };
+            began = began.or(switches.faults.load(Relaxed).then(Instant::now));
+            let fault_of = |route: &Route| if began.is_some() { route.fault } else { Fault::None };
+            let has_lasted = |time| began.is_some_and(|began| began.elapsed() >= time);
+            let has_vanished = |client: &[u8]| {
+                matches!(fault_of(&self.routes[usize::from(client[2])]), Fault::Drain { .. }) && client[3] > 1
+            };
             while let Some(packet) = receive(clients) {
-                send(&self.up, &packet);
-                send(servers, &packet);
+                if !has_vanished(&packet[SOURCE_AT..]) {
+                    send(&self.up, &packet);
+                    send(servers, &packet);
+                }
             }
             while let Some(mut packet) = receive(servers) {
                 let index = usize::from(packet[SOURCE_AT + 2]);
@@ -139,23 +184,32 @@ impl Network {
                 let (fault, has_data) = (fault_of(route), packet.len() > HEADER_BYTES);
                 send(&self.core, &packet);
                 *segments += u64::from(has_data);
+                let far_tap = match fault {
+                    Fault::DarkMirror => None,
+                    Fault::Failover if has_lasted(FAILOVER_AFTER) => Some(&self.backup),
+                    Fault::Drain { to_backup } if has_lasted(DRAIN_AFTER) => {
+                        to_backup.then_some(&self.backup)
+                    }
+                    _ => Some(&self.mirrors[index]),
+                };
                 let is_lost = fault == Fault::Dead
+                    || (fault == Fault::Failover && !has_lasted(FAILOVER_AFTER))
                     || (fault == Fault::Loss && has_data && *segments % LOSS_ONE_IN == 0);
                 let truth = truths.entry((route.tap, minute_of(wall_us()))).or_default();
                 (truth.packets, truth.lost) = (truth.packets + 1, truth.lost + u64::from(is_lost));
                 if !is_lost {
                     pass_router(&mut packet);
                     let extra = if fault == Fault::Delay { EXTRA_DELAY } else { Duration::ZERO };
-                    queue.push_back((Instant::now() + LINK_DELAY + extra, packet));
+                    queue.push_back((Instant::now() + LINK_DELAY + extra, far_tap, packet));
                 }
             }
-            for ((_, queue), (route, mirror)) in links.iter_mut().zip(self.routes.iter().zip(&self.mirrors)) {
-                while queue.front().is_some_and(|(due, _)| *due <= Instant::now()) {
-                    let (_, packet) = queue.pop_front().unwrap();
-                    if fault_of(route) != Fault::DarkMirror {
-                        send(mirror, &packet);
+            for (_, queue) in &mut links {
+                while queue.front().is_some_and(|(due, ..)| *due <= Instant::now()) {
+                    let (_, far_tap, packet) = queue.pop_front().unwrap();
+                    far_tap.into_iter().for_each(|mirror| send(mirror, &packet));
+                    if !has_vanished(&packet[DESTINATION_AT..]) {
+                        send(clients, &packet);
                     }
-                    send(clients, &packet);
                 }
             }
             thread::sleep(Duration::from_millis(1));
@@ -164,11 +218,23 @@ impl Network {
     }
 }
 
-fn server(index: usize) -> SocketAddr {
-    (Ipv4Addr::new(10, 8, index as u8, 1), PORT).into()
+/// The port says what it serves. Of its addresses, each is reached from the client with the same last byte.
+fn server(index: usize, last: u8, is_long: bool) -> SocketAddr {
+    (Ipv4Addr::new(10, 8, index as u8, last), PORT + u16::from(is_long)).into()
 }
 
-fn serve<'s>(scope: &'s Scope<'s, '_>, listener: &TcpListener, load: Load, switches: &'s Switches) {
+/// The further clients need only be there. With full chunks for all, the links' thread would be short of time.
+fn chunk_bytes(client: u8) -> usize {
+    if client == 1 { CHUNK_BYTES } else { CHUNK_BYTES / 10 }
+}
+
+fn serve<'s>(
+    scope: &'s Scope<'s, '_>,
+    listener: &TcpListener,
+    is_long: bool,
+    bytes: usize,
+    switches: &'s Switches,
+) {
     listener.set_nonblocking(true).unwrap();
     while !switches.stop.load(Relaxed) {
         let Ok((mut stream, _)) = listener.accept() else {
@@ -176,20 +242,22 @@ fn serve<'s>(scope: &'s Scope<'s, '_>, listener: &TcpListener, load: Load, switc
             continue;
         };
         stream.set_write_timeout(Some(CONNECT_EVERY)).unwrap();
-        let chunks = if load == Load::OneTransfer { usize::MAX } else { SHORT_CHUNKS };
+        let chunks = if is_long { usize::MAX } else { SHORT_CHUNKS };
         scope.spawn(move || {
             for _ in (0..chunks).take_while(|_| !switches.stop.load(Relaxed)) {
                 // Behind a dead link it times out, and is tried again.
-                _ = stream.write(&[7; CHUNK_BYTES]);
-                thread::sleep(if load == Load::OneTransfer { CHUNK_EVERY } else { Duration::ZERO });
+                _ = stream.write(&[7; CHUNK_BYTES][..bytes]);
+                thread::sleep(if is_long { CHUNK_EVERY } else { Duration::ZERO });
             }
         });
     }
 }
 
 fn fetch<'s>(scope: &'s Scope<'s, '_>, index: usize, load: Load, switches: &'s Switches) {
-    let download = move || {
-        let Ok(mut stream) = TcpStream::connect_timeout(&server(index), PATIENCE) else { return };
+    let download = move |last, is_long| {
+        let Ok(mut stream) = TcpStream::connect_timeout(&server(index, last, is_long), PATIENCE) else {
+            return;
+        };
         stream.set_read_timeout(Some(CONNECT_EVERY)).unwrap();
         while !switches.stop.load(Relaxed) {
             match stream.read(&mut [0; CHUNK_BYTES]) {
@@ -200,10 +268,13 @@ fn fetch<'s>(scope: &'s Scope<'s, '_>, index: usize, load: Load, switches: &'s S
         }
     };
     if load == Load::OneTransfer {
-        return download();
+        return download(1, true);
+    }
+    if load == Load::Mixed {
+        CLIENTS.for_each(|last| _ = scope.spawn(move || download(last, true)));
     }
     while !switches.stop.load(Relaxed) {
-        scope.spawn(download);
+        scope.spawn(move || download(1, false));
         thread::sleep(CONNECT_EVERY);
     }
 }
@@ -211,6 +282,7 @@ fn fetch<'s>(scope: &'s Scope<'s, '_>, index: usize, load: Load, switches: &'s S
 const TTL_AT: usize = 8;
 const CHECKSUM_AT: usize = 10;
 const SOURCE_AT: usize = 12;
+const DESTINATION_AT: usize = 16;
 /// No packet without data is longer.
 const HEADER_BYTES: usize = 80;
 

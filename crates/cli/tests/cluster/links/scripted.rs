@@ -1,4 +1,4 @@
-//! Which links are called dead and which are not, from written captures through `analyze` to the report.
+//! Which links are blamed and which are not, from written captures through `analyze` to the report.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,6 +34,8 @@ struct Routes {
 
 const OUT: Routes = Routes { c2s: &["a", "b"], s2c: &["other"] };
 const BACK: Routes = Routes { c2s: &["other"], s2c: &["a", "b"] };
+/// In place of `BACK`: a route through another tap, and one that no second tap sees.
+const DETOURS: [Routes; 2] = [Routes { s2c: &["a", "c"], ..BACK }, Routes { s2c: &["a"], ..BACK }];
 
 #[derive(Default)]
 struct Captures {
@@ -41,6 +43,9 @@ struct Captures {
     packets: BTreeMap<&'static str, Vec<(u64, Vec<u8>)>>,
     /// This tap's file is cut short at this time.
     cut: Option<(&'static str, u64)>,
+    /// The taps are on one switch, and b's clock is ahead by this.
+    switched_offset_us: Option<i64>,
+    has_one_client: bool,
     clients: u16,
     ip_id: u16,
 }
@@ -78,11 +83,14 @@ impl Flow<'_> {
         for (tap, hops) in route.iter().zip(0..) {
             let sizes = [0x4500, 40 + len, self.captures.ip_id, 0].map(u16::to_be_bytes);
             let (ports, numbers) = ([from.1, to.1].map(u16::to_be_bytes), numbers.map(u32::to_be_bytes));
-            let ip = [sizes.as_flattened(), &[60 - hops, 6, 0, 0], &from.0, &to.0].concat();
+            let ttl = if self.captures.switched_offset_us.is_some() { 60 } else { 60 - hops };
+            let ip = [sizes.as_flattened(), &[ttl, 6, 0, 0], &from.0, &to.0].concat();
             let tcp =
                 [ports.as_flattened(), numbers.as_flattened(), &[0x50, flags, 1, 0, 0, 0, 0, 0]].concat();
             self.now_us += 2_000;
-            self.captures.packets.entry(tap).or_default().push((self.now_us, [ip, tcp].concat()));
+            let offset_us = self.captures.switched_offset_us.filter(|_| *tap == "b").unwrap_or(0);
+            let time_us = self.now_us.wrapping_add_signed(offset_us);
+            self.captures.packets.entry(tap).or_default().push((time_us, [ip, tcp].concat()));
         }
         self
     }
@@ -96,11 +104,36 @@ impl Flow<'_> {
         self.server(s2c, ACK, 1 + 100 * index, 1, 100).client(c2s, ACK, 1, 101 + 100 * index)
     }
 
-    /// That segment is sent from `second` on, gets as far as `route` goes, and is never acknowledged.
-    fn stall(&mut self, second: u32, route: Route, index: u32) {
-        for retry_s in RETRIES_S {
-            self.at(second + retry_s).server(route, ACK, 1 + 100 * index, 1, 100);
-        }
+    /// A segment in each of the seconds, from the `first`th on.
+    fn segments(&mut self, seconds: Range<u32>, routes: Routes, first: u32) -> &mut Self {
+        seconds.zip(first..).for_each(|(second, index)| _ = self.at(second).segment(routes, index));
+        self
+    }
+
+    /// Four segments from that one on are sent at the start of `seconds`, get as far as `route` goes, and are not
+    /// acknowledged. The first is retried until their end.
+    fn stall(&mut self, seconds: Range<u32>, route: Route, index: u32) -> &mut Self {
+        self.at(seconds.start);
+        (index..index + 4).for_each(|index| _ = self.server(route, ACK, 1 + 100 * index, 1, 100));
+        self.retry(
+            RETRIES_S[1..].iter().map(|s| seconds.start + s).filter(|&s| s < seconds.end),
+            route,
+            index,
+        )
+    }
+
+    fn retry(&mut self, seconds: impl IntoIterator<Item = u32>, route: Route, index: u32) -> &mut Self {
+        seconds
+            .into_iter()
+            .for_each(|second| _ = self.at(second).server(route, ACK, 1 + 100 * index, 1, 100));
+        self
+    }
+
+    /// The four segments of a stall get through at `second`, and the transfer goes on for 20 s.
+    fn recover(&mut self, second: u32, routes: Routes, index: u32) -> &mut Self {
+        self.at(second);
+        (index..index + 4).for_each(|index| _ = self.segment(routes, index));
+        self.segments(second + 1..second + 21, routes, index + 4)
     }
 }
 
@@ -118,8 +151,9 @@ impl Captures {
 
     fn flow(&mut self, second: u32, server: Address) -> Flow<'_> {
         self.clients += 1;
+        let [high, low] = if self.has_one_client { [0, 1] } else { self.clients.to_be_bytes() };
         let mut flow =
-            Flow { ends: [([10, 1, 0, 1], 10_000 + self.clients), server], captures: self, now_us: 0 };
+            Flow { ends: [([10, 1, high, low], 10_000 + self.clients), server], captures: self, now_us: 0 };
         flow.at(second);
         flow
     }
@@ -154,9 +188,14 @@ impl Captures {
     /// One connection with a segment in each of the seconds.
     fn transfer(&mut self, seconds: Range<u32>, routes: Routes) -> Flow<'_> {
         let mut flow = self.flow(seconds.start, SERVER);
-        flow.handshake(routes);
-        seconds.zip(0..).for_each(|(second, index)| _ = flow.at(second + 1).segment(routes, index));
+        flow.handshake(routes).segments(seconds.start + 1..seconds.end + 1, routes, 0);
         flow
+    }
+
+    /// Three transfers, each of which `goes_on` after its 64th segment, at 01:34.
+    fn transfers(&mut self, routes: Routes, goes_on: impl Fn(&mut Flow)) -> &mut Self {
+        (0..3).for_each(|_| goes_on(&mut self.transfer(30..94, routes)));
+        self
     }
 
     fn analyze(&mut self) -> TempDir {
@@ -199,22 +238,35 @@ fn dead_links(dir: &TempDir, options: &str) -> Vec<String> {
         .collect()
 }
 
+/// As "a>b 12", for each link in a report, with that column.
+fn links(dir: &TempDir, kind: &str, column: &str) -> Vec<String> {
+    let describe = |row: &Row| format!("{}>{} {}", row["upstream_tap"], row["downstream_tap"], row[column]);
+    let mut links: Vec<_> =
+        report(&dir.path().join("sink"), &format!("{kind} --by link")).iter().map(describe).collect();
+    links.sort();
+    links
+}
+
+fn losses(dir: &TempDir) -> Vec<String> {
+    links(dir, "loss", "lost_between_taps")
+}
+
+fn by_minute(dir: &TempDir, options: &str, column: &str) -> Vec<String> {
+    let rows = report(&dir.path().join("sink"), &format!("loss --by minute {options}"));
+    rows.iter().map(|row| row[column].clone()).collect()
+}
+
 const NONE: [&str; 0] = [];
 
 #[test]
-fn a_link_that_dies_under_one_transfer_is_named_in_every_minute_since() {
-    let mut captures = Captures::new();
-    captures.transfer(30..94, BACK).stall(95, &["a"], 64);
-    let dir = captures.analyze();
+fn a_link_on_which_three_transfers_stop_is_named_in_every_minute_since() {
+    let dir = Captures::new().transfers(BACK, |flow| _ = flow.stall(95..END_S, &["a"], 64)).analyze();
     assert_eq!(dead_links(&dir, ""), ["a>b 01:35-"]);
     assert_eq!(dead_links(&dir, "--from 2027-01-15T08:03:00Z"), ["a>b 01:35-"]);
     assert_eq!(dead_links(&dir, "--to 2027-01-15T08:01:00Z"), NONE);
     assert_eq!(dead_links(&dir, "--tap other"), NONE);
-    let sink = dir.path().join("sink");
-    let by_minute: Vec<_> =
-        report(&sink, "loss --by minute").iter().map(|row| row["dead_links"].clone()).collect();
-    assert_eq!(by_minute, ["", "a>b", "a>b", "a>b"]);
-    let text = succeed(crosstap("report handshakes").arg(&sink));
+    assert_eq!(by_minute(&dir, "", "dead_links"), ["", "a>b", "a>b", "a>b"]);
+    let text = succeed(crosstap("report handshakes").arg(dir.path().join("sink")));
     assert!(
         text.contains("Link a>b is dead: it has dropped everything since 2027-01-15T08:01:35Z."),
         "{text}"
@@ -222,133 +274,160 @@ fn a_link_that_dies_under_one_transfer_is_named_in_every_minute_since() {
 }
 
 #[test]
-fn new_handshakes_show_a_dead_link_in_either_direction_until_it_works_again() {
-    for (routes, cut) in [(OUT, Routes { c2s: &["a"], s2c: &[] }), (BACK, Routes { s2c: &["a"], ..BACK })] {
-        let mut captures = Captures::new();
-        captures.requests(30..95, routes).attempts(95..140, SERVER, cut).requests(150..200, routes);
-        assert_eq!(captures.dead_links(), ["a>b 01:35-02:30"]);
+fn stalls_that_are_few_or_apart_or_of_one_receiver_are_loss_and_no_death() {
+    for (starts, has_one_client) in
+        [(&[95][..], false), (&[95, 95], false), (&[95, 110, 125], false), (&[95; 3], true)]
+    {
+        let mut captures = Captures { has_one_client, ..Captures::new() };
+        for &start in starts {
+            captures.transfer(30..94, BACK).stall(start..END_S, &["a"], 64);
+        }
+        let dir = captures.analyze();
+        assert_eq!(losses(&dir), [format!("a>b {}", 5 * starts.len())], "{starts:?}");
+        assert_eq!(dead_links(&dir, ""), NONE, "{starts:?}");
     }
 }
 
 #[test]
 fn a_link_that_dies_just_before_a_booking_line_is_dead_since_then() {
     let mut captures = Captures::new();
-    captures.requests(30..98, BACK).attempts(98..140, SERVER, Routes { s2c: &["a"], ..BACK });
+    captures.transfers(BACK, |flow| _ = flow.stall(98..END_S, &["a"], 64));
     assert_eq!(captures.dead_links(), ["a>b 01:38-"]);
 }
 
 #[test]
-fn of_three_taps_in_series_the_link_at_which_handshakes_stop_is_named() {
+fn of_three_taps_in_series_the_link_at_which_transfers_stop_is_named() {
     for (reached, dead) in [(&["a"][..], "a>b 01:35-"), (&["a", "b"], "b>c 01:35-")] {
         let mut captures = Captures::new();
-        captures.requests(30..95, Routes { s2c: &["a", "b", "c"], ..BACK });
-        assert_eq!(captures.attempts(95..140, SERVER, Routes { s2c: reached, ..BACK }).dead_links(), [dead]);
+        captures.transfers(Routes { s2c: &["a", "b", "c"], ..BACK }, |flow| {
+            _ = flow.stall(95..END_S, reached, 64)
+        });
+        assert_eq!(captures.dead_links(), [dead]);
     }
 }
 
 #[test]
-fn a_dead_spell_ends_when_the_traffic_takes_another_route() {
+fn a_link_that_is_dead_one_way_is_named_although_packets_cross_it_the_other_way() {
     let mut captures = Captures::new();
-    let without_b = Routes { s2c: &["a"], ..BACK };
-    captures.requests(30..95, BACK).attempts(95..120, SERVER, without_b).requests(130..200, without_b);
-    assert_eq!(captures.dead_links(), ["a>b 01:35-02:10"]);
-}
-
-#[test]
-fn answers_that_never_arrive_name_their_last_tap_if_no_link_is_known() {
-    let mut captures = Captures::new();
-    assert_eq!(
-        captures.attempts(95..140, SERVER, Routes { s2c: &["a"], ..BACK }).dead_links(),
-        ["a> 01:35-"]
-    );
-    captures.transfer(30..200, Routes { s2c: &["a"], ..BACK });
-    assert_eq!(captures.dead_links(), NONE);
-}
-
-#[test]
-fn a_link_whose_traffic_stops_is_not_dead_although_scans_go_unanswered() {
-    let (mut captures, unanswered) = (Captures::new(), Routes { c2s: &["a"], s2c: &[] });
-    captures.requests(30..95, OUT).attempts(60..200, ([10, 0, 0, 2], 443), unanswered);
-    assert_eq!(captures.attempts(60..200, (SERVER.0, 23), unanswered).dead_links(), NONE);
-}
-
-#[test]
-fn two_failed_handshakes_do_not_make_a_quiet_link_dead() {
-    let mut captures = Captures::new();
-    assert_eq!(
-        captures
-            .requests(30..95, OUT)
-            .attempts(100..102, SERVER, Routes { c2s: &["a"], s2c: &[] })
-            .dead_links(),
-        NONE
-    );
-}
-
-#[test]
-fn handshakes_that_failed_while_a_link_worked_do_not_make_it_dead_when_it_is_quiet() {
-    let mut captures = Captures::new();
-    captures.attempts(10..200, SERVER, Routes { c2s: &["a"], s2c: &[] });
-    assert_eq!(captures.requests(40..45, OUT).requests(100..105, OUT).dead_links(), NONE);
-    captures.transfer(110..124, BACK).stall(125, &["a"], 14);
-    assert_eq!(captures.dead_links(), ["a>b 02:05-"]);
-}
-
-#[test]
-fn a_link_that_dies_again_is_named_again() {
-    let (mut captures, cut) = (Captures::new(), Routes { c2s: &["a"], s2c: &[] });
-    captures.requests(30..95, OUT).attempts(95..110, SERVER, cut);
-    assert_eq!(captures.requests(120..125, OUT).attempts(125..140, SERVER, cut).dead_links(), ["a>b 02:05-"]);
-}
-
-#[test]
-fn a_link_that_is_dead_one_way_is_named_although_handshakes_cross_it_the_other_way() {
-    let (mut captures, routes) = (Captures::new(), Routes { c2s: &["b", "a"], s2c: &["a", "b"] });
-    captures.requests(30..95, routes).attempts(95..140, SERVER, Routes { s2c: &["a"], ..routes });
+    captures.transfers(BACK, |flow| _ = flow.stall(95..END_S, &["a"], 64));
+    captures.transfer(30..200, Routes { s2c: &["b", "a"], ..BACK });
     assert_eq!(captures.dead_links(), ["a>b 01:35-"]);
 }
 
 #[test]
-fn a_server_that_dies_behind_a_link_does_not_make_it_dead() {
+fn a_link_that_dies_again_is_named_again() {
     let mut captures = Captures::new();
-    assert_eq!(
-        captures.requests(30..95, OUT).attempts(95..140, SERVER, Routes { s2c: &[], ..OUT }).dead_links(),
-        NONE
-    );
+    captures.transfers(BACK, |flow| {
+        flow.stall(95..120, &["a"], 64).recover(120, BACK, 64).stall(145..END_S, &["a"], 88);
+    });
+    let dir = captures.analyze();
+    assert_eq!(dead_links(&dir, "--to 2027-01-15T08:02:00Z"), ["a>b 01:35-"]);
+    assert_eq!(dead_links(&dir, ""), ["a>b 02:25-"]);
+}
+
+/// The later retry comes after a silence that ends the connection's first piece.
+#[test]
+fn after_a_failover_the_dead_link_keeps_its_spell_and_its_loss_and_the_backup_has_none() {
+    for detour in DETOURS {
+        for (second, spell) in [(120, "a>b 01:35-02:00"), (140, "a>b 01:35-02:20")] {
+            let mut captures = Captures::new();
+            captures.transfers(BACK, |flow| _ = flow.stall(95..120, &["a"], 64).recover(second, detour, 64));
+            // Handshakes that fail on the dead link, and complete on the backup.
+            for first in second - 3..second {
+                let mut flow = captures.flow(first, SERVER);
+                flow.client(BACK.c2s, SYN, 0, 0).server(&["a"], SYN | ACK, 0, 1, 0);
+                flow.at(second).handshake(detour).segments(second + 1..second + 5, detour, 0);
+            }
+            let dir = captures.analyze();
+            assert_eq!(dead_links(&dir, ""), [spell], "{:?}", detour.s2c);
+            assert_eq!(losses(&dir), ["a>b 24"], "{:?} at {second}", detour.s2c);
+        }
+    }
 }
 
 #[test]
-fn one_stalled_connection_does_not_make_a_link_dead_that_another_crosses() {
+fn a_drain_among_dying_receivers_blames_no_link_and_makes_up_none() {
+    for detour in DETOURS {
+        for is_undone in [false, true] {
+            let mut captures = Captures::new();
+            captures.transfers(BACK, |flow| {
+                flow.stall(95..97, BACK.s2c, 64).retry([98, 102, 110, 126, 158], detour.s2c, 64);
+                if is_undone {
+                    flow.retry([190], BACK.s2c, 64).recover(200, BACK, 64);
+                }
+            });
+            let dir = captures.analyze();
+            assert_eq!(losses(&dir), NONE, "{:?} {is_undone}", detour.s2c);
+            let mut known = links(&dir, "rtt", "packets");
+            known.retain(|link| !link.starts_with("a>"));
+            assert_eq!(known, NONE);
+        }
+    }
+}
+
+#[test]
+fn a_stalls_loss_is_in_the_minute_of_the_fault_and_not_in_that_of_the_repair() {
+    for second in [125, 140] {
+        let mut captures = Captures::new();
+        captures.transfer(30..94, BACK).stall(95..120, &["a"], 64).recover(second, BACK, 64);
+        let dir = captures.analyze();
+        assert_eq!(by_minute(&dir, "--link a>b", "lost_between_taps")[..3], ["0", "8", "0"], "{second}");
+        assert_eq!(by_minute(&dir, "", "lost_between_taps")[..3], ["0", "8", "0"], "{second}");
+    }
+}
+
+#[test]
+fn failed_handshakes_name_no_link() {
+    for (routes, cut) in [(OUT, Routes { c2s: &["a"], s2c: &[] }), (BACK, Routes { s2c: &["a"], ..BACK })] {
+        let mut captures = Captures::new();
+        captures.requests(30..95, routes).attempts(95..140, SERVER, cut);
+        assert_eq!(losses(&captures.analyze()), NONE);
+    }
+}
+
+#[test]
+fn stalled_connections_do_not_make_a_link_dead_that_another_crosses() {
     let mut captures = Captures::new();
-    captures.transfer(30..94, BACK).stall(95, &["a"], 64);
-    captures.transfer(30..200, BACK);
+    captures.transfers(BACK, |flow| _ = flow.stall(95..END_S, &["a"], 64)).transfer(30..200, BACK);
     assert_eq!(captures.dead_links(), NONE);
 }
 
 /// A dark mirror looks the same.
 #[test]
-fn a_link_that_the_route_has_left_is_not_dead_although_a_receiver_has_gone() {
-    let without_b = Routes { s2c: &["a"], ..BACK };
-    for has_new_connections in [false, true] {
-        let mut captures = Captures::new();
-        captures.transfer(30..90, BACK).stall(100, &["a"], 60);
-        if has_new_connections {
-            captures.requests(30..95, BACK).requests(95..200, without_b);
-        } else {
-            let mut flow = captures.transfer(30..94, BACK);
-            (95..200).zip(64..).for_each(|(second, index)| _ = flow.at(second).segment(without_b, index));
-        }
-        assert_eq!(captures.dead_links(), NONE);
-    }
+fn a_link_that_the_route_has_left_is_not_dead_although_idle_receivers_have_gone() {
+    let mut captures = Captures::new();
+    captures.transfers(BACK, |flow| _ = flow.stall(105..END_S, &["a"], 64));
+    captures.transfer(30..94, BACK).segments(95..200, DETOURS[1], 64);
+    assert_eq!(captures.dead_links(), NONE);
 }
 
 #[test]
-fn nothing_is_said_of_a_link_whose_far_tap_is_missing() {
-    let mut captures = Captures::new();
-    captures.transfer(30..94, BACK).stall(95, &["a"], 64);
-    captures.requests(30..95, OUT).attempts(95..140, SERVER, Routes { c2s: &["a"], s2c: &[] });
-    assert_eq!(captures.dead_links(), ["a>b 01:35-"]);
-    captures.cut = Some(("b", 95_000_000));
-    assert_eq!(captures.dead_links(), NONE);
+fn a_gap_of_the_far_tap_hides_neither_loss_nor_death_and_makes_up_neither() {
+    let mut captures = Captures { cut: Some(("b", 95_000_000)), ..Captures::new() };
+    let dir = captures.transfers(BACK, |flow| _ = flow.stall(96..END_S, &["a"], 64)).analyze();
+    assert_eq!((dead_links(&dir, ""), losses(&dir)), (vec!["a>b 01:36-".into()], vec!["a>b 15".into()]));
+
+    let mut captures = Captures { cut: Some(("b", 95_000_000)), ..Captures::new() };
+    captures.transfers(BACK, |flow| _ = flow.segments(96..99, BACK, 64).stall(100..END_S, BACK.s2c, 67));
+    assert_eq!(losses(&captures.analyze()), NONE);
+}
+
+/// The link takes 2 ms, so with these offsets the clocks put either direction or none in the wrong order.
+#[test]
+fn between_taps_with_equal_ttls_the_rate_does_not_depend_on_the_clocks() {
+    for routes in [BACK, Routes { c2s: &["b", "a"], ..BACK }] {
+        for offset_us in [0, -3_000, 3_000] {
+            let mut captures = Captures { switched_offset_us: Some(offset_us), ..Captures::new() };
+            (0..4).for_each(|_| _ = captures.transfer(30..39, routes));
+            captures.transfer(30..33, routes).retry([34], &["a"], 3).segments(35..41, routes, 3);
+            assert_eq!(
+                links(&captures.analyze(), "loss", "packets"),
+                ["a>b 51"],
+                "{:?} {offset_us}",
+                routes.c2s
+            );
+        }
+    }
 }
 
 #[test]

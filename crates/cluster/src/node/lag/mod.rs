@@ -6,21 +6,31 @@
 
 #[cfg(test)]
 mod tests;
+mod transit;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crosstap_packet::TapId;
 
+use super::deadlines::BothClocks;
 use crate::median;
 use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
-use crosstap_timing::{PROMPT_CLOSE_US, RECONNECT_US, SILENT_US, SteadyTime};
+use crosstap_slice::Grid;
+use crosstap_timing::{
+    DEFAULT_IDLE_TIMEOUT_US, DEFAULT_MAX_LAG_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, PROMPT_CLOSE_US,
+    RECONNECT_US, RUN_ON_US, SILENT_US, SteadyTime,
+};
+use transit::Transit;
 
 /// A review adds at most one pass, so these cover over an hour.
 const PASSES_KEPT: usize = 1 << 14;
 
 pub(super) struct LagTracker {
     pub max_lag_us: u64,
+    /// The length of a batch.
+    step_us: u64,
     taps: Vec<TapLag>,
     /// Since when the process has run without a pause.
     awake_since: SteadyTime,
@@ -29,11 +39,20 @@ pub(super) struct LagTracker {
     out_of_touch_at: SteadyTime,
     /// The present in capture time. It runs on by itself while no tap is heard.
     present: Option<Observation>,
+    /// Whether `present` has been set by a watermark that came since the node woke.
+    is_present_fresh: bool,
     /// The progress of the slowest live tap, in ascending order.
     passes: VecDeque<Pass>,
     /// Whether a shard had gone further than this node had heard at the last review. Other nodes then hear a tap
     /// that this one does not.
     is_outrun: bool,
+    /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
+    /// what this node has not witnessed. It includes the age of replayed traffic, and is committed with each shard.
+    least_lag_us: Option<u64>,
+    /// When this node last knew that no tap had ever been heard. No deadline began before that.
+    unfed_at: Option<SteadyTime>,
+    /// When this node last loaded a shard.
+    pub loaded_at: SteadyTime,
 }
 
 /// A capture time, and when this node learnt of it.
@@ -56,8 +75,8 @@ struct Pass {
     /// Whether the node was listening before this pass, and had no sign that others heard more. If not, earlier
     /// capture time may have been passed sooner than this.
     witnessed: bool,
-    /// Whether some tap was still capturing, so that the observation shows how far behind the taps run.
-    is_running: bool,
+    /// How long before the observation the slowest tap got there.
+    unheard_us: u64,
 }
 
 #[derive(Default)]
@@ -65,11 +84,20 @@ pub(super) struct TapLag {
     declared_version: u64,
     pub last: Option<Heartbeat>,
     heard_at: SteadyTime,
+    /// When part of a long message last arrived. On a full link, heartbeats wait behind it for seconds.
+    sending_at: SteadyTime,
     /// A live feed's watermark, and when it last moved.
     watermark: Option<Observation>,
+    /// How long the watermark had stood there when this node learnt of it.
+    unheard_us: u64,
+    /// How long the last heartbeat waited for this node's pause to end. The tap may have gone on meanwhile.
+    paused_us: u64,
+    transit: Transit,
     /// When a tap that has shown no watermark was first missed. It is not in capture time, because the present
     /// leaps when a node that started from an old position first hears another tap.
     missed_since: Option<SteadyTime>,
+    /// Where such a tap stood, if a shard was already waiting for it when this node loaded that.
+    awaited_from_us: Option<u64>,
     /// The tap's `given_up_us` when it was last found to be back. That give-up no longer counts, even if the
     /// watermark has yet to pass it.
     recovered_from_us: u64,
@@ -87,18 +115,34 @@ impl TapLag {
         self.last.as_ref().is_some_and(|beat| beat.end.is_some_and(|end| end.until_us == beat.watermark_us))
     }
 
-    fn is_back(&self, present_us: u64, now: SteadyTime, max_lag_us: u64) -> bool {
-        now - self.heard_at <= SILENT_US
-            && self.watermark_us().is_some()
-            && self.behind_us(present_us, now) <= max_lag_us
+    /// How far a live tap lets the shards go, as far as this node has heard. `None` if it has no more to capture.
+    pub fn reach_us(&self, tap: &Tap) -> Option<u64> {
+        let heard_us = self.watermark.map_or(0, |watermark| watermark.capture_us);
+        (tap.until_us.is_none() && !self.has_ended() && tap.feed.is_none_or(|feed| feed.live))
+            .then_some(heard_us.max(tap.given_up_us).max(tap.from_us))
     }
 
-    fn behind_us(&self, present_us: u64, now: SteadyTime) -> u64 {
+    fn is_back(&self, present_us: u64, now: SteadyTime, step_us: u64, max_lag_us: u64) -> bool {
+        now - self.heard_at <= SILENT_US
+            && self.watermark_us().is_some()
+            && self.behind_us(present_us, now, step_us) <= max_lag_us
+    }
+
+    fn behind_us(&self, present_us: u64, now: SteadyTime, step_us: u64) -> u64 {
         match self.watermark {
             // It has no more to capture, and only has to stay until the cluster has what it holds.
             _ if self.has_ended() => now - self.heard_at,
-            Some(own) => present_us.max(own.advanced_to(now)) - own.capture_us,
-            None => self.missed_since.map_or(0, |missed_since| now - missed_since),
+            // A watermark moves by batches, and the capture goes on between them.
+            Some(own) => {
+                let trails_us =
+                    present_us.saturating_sub(own.capture_us + (now - own.at).min(step_us) + self.paused_us);
+                let stopped_at = self.heard_at.min(own.at + step_us.min(RUN_ON_US));
+                trails_us.max(now - stopped_at)
+            }
+            None => match self.awaited_from_us {
+                Some(from_us) => present_us.saturating_sub(from_us + step_us.min(RUN_ON_US)),
+                None => self.missed_since.map_or(0, |missed_since| now - missed_since),
+            },
         }
     }
 }
@@ -108,12 +152,17 @@ impl LagTracker {
         let (taps, passes) = Default::default();
         LagTracker {
             max_lag_us,
+            step_us: 1,
             taps,
             awake_since: SteadyTime::ZERO,
             out_of_touch_at: SteadyTime::ZERO,
             present: None,
+            is_present_fresh: false,
             passes,
             is_outrun: false,
+            least_lag_us: None,
+            unfed_at: None,
+            loaded_at: SteadyTime::ZERO,
         }
     }
 
@@ -121,11 +170,13 @@ impl LagTracker {
     /// fault.
     pub fn wake(&mut self, now: SteadyTime) {
         (self.awake_since, self.out_of_touch_at, self.present) = (now, now, None);
+        self.is_present_fresh = false;
         self.taps.iter_mut().for_each(|lag| lag.missed_since = None);
     }
 
     /// Makes room for new taps, and forgets the past of those that were declared anew.
     pub fn sync(&mut self, cluster: &ClusterState, now: SteadyTime) {
+        self.step_us = cluster.layout.step_us;
         self.taps.resize_with(cluster.taps.len(), TapLag::default);
         for (lag, tap) in self.taps.iter_mut().zip(cluster.taps.iter()) {
             if lag.declared_version != tap.declared_version {
@@ -138,10 +189,17 @@ impl LagTracker {
         let is_live = cluster.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
         let lag = &mut self.taps[usize::from(tap)];
         let capture_us = beat.watermark_us;
+        let transit_us = beat.clock.map_or(0, |sample| lag.transit.handle_sample(sample, now));
         if capture_us > 0 && lag.watermark.is_none_or(|known| known.capture_us != capture_us) {
             lag.watermark = is_live.then_some(Observation { capture_us, at: now });
+            lag.unheard_us = transit_us + beat.watermark_age_us;
         }
+        lag.paused_us = if now < self.awake_since + SILENT_US { transit_us } else { 0 };
         (lag.last, lag.heard_at, lag.hung_up) = (Some(beat), now, false);
+    }
+
+    pub fn handle_sending(&mut self, now: SteadyTime, tap: TapId) {
+        self.taps[usize::from(tap)].sending_at = now;
     }
 
     pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId) {
@@ -150,12 +208,41 @@ impl LagTracker {
         lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE_US && lag.heard_at >= self.awake_since + SILENT_US;
     }
 
+    /// Takes up a wait that a shard has committed: from where `tap` stood, until the present of that commit.
+    pub fn resume_wait(&mut self, now: SteadyTime, tap: TapId, waited_us: Range<u64>) {
+        let from_us = &mut self.taps[usize::from(tap)].awaited_from_us;
+        *from_us = Some(waited_us.start).max(*from_us);
+        if self.present_us(now) < Some(waited_us.end) {
+            self.present = Some(Observation { capture_us: waited_us.end, at: now });
+        }
+    }
+
+    /// The present in capture time, if any open tap is known to be live.
+    pub fn present_us(&self, now: SteadyTime) -> Option<u64> {
+        self.present.map(|present| present.advanced_to(now))
+    }
+
+    /// Whether a tap has shown how long this node was away, or has had time to.
+    pub fn knows_present(&self, now: SteadyTime) -> bool {
+        self.is_present_fresh || self.has_heard(now)
+    }
+
+    /// When this node started or its last pause ended, in capture time. Zero if it does not know the present.
+    pub fn woke_us(&self, now: SteadyTime) -> u64 {
+        self.present_us(now).map_or(0, |present_us| present_us.saturating_sub(now - self.awake_since))
+    }
+
+    /// How far all live taps had come at the last review, if any open tap is known to be live.
+    pub fn passed_us(&self) -> Option<u64> {
+        self.present.and(self.passes.back()).map(|pass| pass.observation.capture_us)
+    }
+
     pub fn of(&self, tap: usize) -> &TapLag {
         &self.taps[tap]
     }
 
     pub fn silence_us(&self, tap: usize, now: SteadyTime) -> u64 {
-        now - self.taps[tap].heard_at.max(self.awake_since)
+        now - self.taps[tap].heard_at.max(self.taps[tap].sending_at).max(self.awake_since)
     }
 
     /// Whether the running taps have had time to show their watermarks since the node woke.
@@ -177,41 +264,103 @@ impl LagTracker {
     /// How much of a record's deadline had gone by at `at`. It runs from when the slowest live tap's
     /// watermark passed `last_seen_us`, or that tap was given up on. Recorded traffic has none.
     pub fn delay_us(&self, last_seen_us: u64, at: SteadyTime) -> u64 {
-        let index = self.pass_after(last_seen_us);
-        self.passes.get(index).map_or(0, |Pass { observation, witnessed, .. }| {
-            let earlier_us = if *witnessed && index > 0 { 0 } else { observation.capture_us - last_seen_us };
-            (at + earlier_us).saturating_since(observation.at)
-        })
+        let (index, sent_us) = (self.pass_after(last_seen_us), self.sent_us(last_seen_us));
+        let Some(Pass { observation, witnessed, .. }) = self.passes.get(index) else {
+            // A shard has the packet, so it was passed, although this node has not heard that.
+            let age_us = self.present_us(at).map_or(0, |present_us| present_us.saturating_sub(sent_us));
+            return self.passes.back().map_or(age_us, |last| age_us.min(at - last.observation.at));
+        };
+        let earlier_us =
+            if *witnessed && index > 0 { 0 } else { observation.capture_us.saturating_sub(sent_us) };
+        (at + earlier_us).saturating_since(observation.at)
     }
 
-    /// Whether [`delay_us`](Self::delay_us) can be trusted. It cannot in a node that has only just begun to
-    /// listen, or that first heard the taps after their end.
-    pub fn knows_delay(&self, last_seen_us: u64, now: SteadyTime) -> bool {
-        let pass = self.passes.get(self.pass_after(last_seen_us));
-        pass.map_or(self.has_heard(now), |pass| pass.witnessed || pass.is_running)
+    /// When a record's deadline began, by the wall clock. Unlike [`delay_us`](Self::delay_us) it includes the time
+    /// that the news took to reach this node, which counts against a record but not against a tap.
+    pub fn start_us(&self, last_seen_us: u64, now: BothClocks) -> u64 {
+        let index = self.pass_after(last_seen_us);
+        let pass = self.passes.get(index);
+        let delay_us = self.delay_us(last_seen_us, now.steady) + pass.map_or(0, |pass| pass.unheard_us);
+        let heard_us = now.wall_us.saturating_sub(delay_us);
+        let is_witnessed = index > 0 && pass.is_some_and(|pass| pass.witnessed);
+        let lag_us = self.least_lag_us.filter(|_| !is_witnessed);
+        let start_us =
+            lag_us.map_or(heard_us, |lag_us| heard_us.min(self.sent_us(last_seen_us).saturating_add(lag_us)));
+        // A new cluster can take in a few packets from a clock that is far behind.
+        self.unfed_at
+            .map_or(start_us, |unfed_at| start_us.max(now.wall_us.saturating_sub(now.steady - unfed_at)))
+    }
+
+    /// Brings the least lag up to date for a commit whose open records are from `oldest_us` on, and returns it.
+    pub fn renew_least_lag(&mut self, oldest_us: u64, now: BothClocks) -> Option<u64> {
+        let lags_us = self.passes.range(self.pass_after(oldest_us)..).map(|pass| {
+            let seen_us = pass.observation.capture_us - 1;
+            self.start_us(seen_us, now).saturating_sub(seen_us)
+        });
+        self.least_lag_us = lags_us.min().or(self.least_lag_us);
+        self.least_lag_us
+    }
+
+    /// Takes in the least lag that a loaded shard was committed with.
+    pub fn inherit_least_lag(&mut self, lag_us: Option<u64>) {
+        self.least_lag_us = self.least_lag_us.into_iter().chain(lag_us).min();
+    }
+
+    /// When a punctual tap's watermark passes a packet: at the end of its batch. This errs early by a heartbeat.
+    fn sent_us(&self, seen_us: u64) -> u64 {
+        (Grid::new(self.step_us).floor(seen_us) + self.step_us).saturating_sub(HEARTBEAT_US).max(seen_us)
     }
 
     fn pass_after(&self, capture_us: u64) -> usize {
         self.passes.partition_point(|pass| pass.observation.capture_us <= capture_us)
     }
 
-    /// The taps that were given up on, and that this node hears within `max-lag` again.
-    pub fn returned(&self, cluster: &ClusterState, now: SteadyTime) -> Vec<TapId> {
-        let present_us = self.present.map_or(0, |present| present.advanced_to(now));
-        let is_back = |&(_, (lag, tap)): &(TapId, (&TapLag, &Tap))| {
-            tap.given_up_us > 0 && !tap.retired && lag.is_back(present_us, now, self.max_lag_us)
+    /// The taps for which this node's shards go by another `given_up_us` than the cluster state's, with that time.
+    /// Its slowest shard is at `analysed_us`.
+    pub fn own_give_ups(
+        &self,
+        cluster: &ClusterState,
+        analysed_us: u64,
+        now: SteadyTime,
+    ) -> Vec<(TapId, u64)> {
+        let (present_us, passed_us) = (self.present_us(now).unwrap_or(0), self.passed_us().unwrap_or(0));
+        let own_us = |id: usize| {
+            let (lag, tap) = (&self.taps[id], &cluster.taps[id]);
+            // A shard that is behind must not skip the slices that a tap which is back has kept for it.
+            if tap.given_up_us > 0
+                && !tap.retired
+                && lag.is_back(present_us, now, self.step_us, self.max_lag_us)
+            {
+                return Some(0);
+            }
+            // The deadlines of what all taps have passed are running. A shard that lacks some of it, because its last
+            // owner had not committed that, waits for it no longer than it would by default. A backlog that is late
+            // already has nothing to gain.
+            let is_overdue = self.max_lag_us > DEFAULT_MAX_LAG_US
+                && self.loaded_at > lag.heard_at
+                && self.delay_us(analysed_us, now) < DEFAULT_IDLE_TIMEOUT_US + EXPORT_ALLOWANCE_US
+                && self.is_settled(now)
+                && self.silence_us(id, now) > DEFAULT_MAX_LAG_US - RUN_ON_US
+                && lag.behind_us(present_us, now, self.step_us) > DEFAULT_MAX_LAG_US;
+            (is_overdue && lag.reach_us(tap).is_some() && passed_us > tap.given_up_us).then_some(passed_us)
         };
-        (0..).zip(self.taps.iter().zip(cluster.taps.iter())).filter(is_back).map(|(id, _)| id).collect()
+        (0..self.taps.len()).filter_map(|id| Some((id as TapId, own_us(id)?))).collect()
     }
 
     /// Names the taps that are silent or too far behind. `in_touch` says that this node has a leader and an epoch.
     pub fn review(&mut self, cluster: &ClusterState, now: SteadyTime, in_touch: bool) -> Vec<LagReport> {
         if !in_touch {
             self.out_of_touch_at = now;
+        } else if cluster.taps.iter().all(|tap| tap.incarnation == 0) {
+            self.unfed_at = Some(now);
         }
         let (lowest_us, highest_us) = (cluster.lowest_position_us(), cluster.highest_position_us());
         let open: Vec<_> = (0..self.taps.len()).filter(|&id| !cluster.taps[id].is_over(lowest_us)).collect();
         self.present = self.find_present(cluster, &open, highest_us, now);
+        self.is_present_fresh |=
+            self.taps.iter().any(|lag| lag.watermark.is_some_and(|own| own.at >= self.awake_since));
+        // The next live feed may be a replay of another age.
+        self.least_lag_us = self.least_lag_us.filter(|_| self.present.is_some());
         self.note_pass(cluster, highest_us, now);
         open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now)).collect()
     }
@@ -237,26 +386,39 @@ impl LagTracker {
 
     fn note_pass(&mut self, cluster: &ClusterState, position_us: u64, now: SteadyTime) {
         let Some(present) = self.present else { return };
-        let awaited = self.taps.iter().zip(cluster.taps.iter()).filter(|(lag, tap)| {
-            tap.until_us.is_none() && !lag.has_ended() && tap.feed.is_none_or(|feed| feed.live)
-        });
-        let reach_us = |(lag, tap): (&TapLag, &Tap)| {
-            lag.watermark.map_or(0, |watermark| watermark.capture_us).max(tap.given_up_us).max(tap.from_us)
-        };
-        let slowest_us = awaited.map(reach_us).min();
+        let taps = self.taps.iter().zip(cluster.taps.iter());
+        let slowest_us = taps.filter_map(|(lag, tap)| lag.reach_us(tap)).min();
         let capture_us = slowest_us.unwrap_or(present.advanced_to(now));
         let was_outrun = std::mem::replace(&mut self.is_outrun, capture_us < position_us);
         if capture_us > self.passes.back().map_or(0, |pass| pass.observation.capture_us) {
             let observation = Observation { capture_us, at: now };
-            let (witnessed, is_running) = (self.is_settled(now) && !was_outrun, slowest_us.is_some());
+            let (witnessed, unheard_us) =
+                (self.is_settled(now) && !was_outrun, self.unheard_us(slowest_us, present, now));
             // Heartbeats that waited for this node showed the taps further behind than they were.
             let is_stale = |pass: &mut Pass| {
-                is_running && !witnessed && !pass.witnessed && pass.observation.advanced_to(now) < capture_us
+                !witnessed && !pass.witnessed && pass.observation.advanced_to(now) < capture_us
             };
             while self.passes.pop_back_if(is_stale).is_some() {}
-            self.passes.push_back(Pass { observation, witnessed, is_running });
+            self.passes.push_back(Pass { observation, witnessed, unheard_us });
             self.passes.drain(..self.passes.len().saturating_sub(PASSES_KEPT));
         }
+    }
+
+    /// How long ago the last tap reached `slowest_us`. Once all have ended, it is by how much the present is
+    /// behind the one that ran latest.
+    fn unheard_us(&self, slowest_us: Option<u64>, present: Observation, now: SteadyTime) -> u64 {
+        let heard = self.taps.iter().filter_map(|lag| Some((lag.watermark?, lag.unheard_us)));
+        let unheard_us = match slowest_us {
+            Some(slowest_us) => {
+                let slowest = heard.filter(|(watermark, _)| watermark.capture_us == slowest_us);
+                slowest.map(|(watermark, unheard_us)| now - watermark.at + unheard_us).min()
+            }
+            None => heard
+                .map(|(watermark, unheard_us)| watermark.advanced_to(now) + unheard_us)
+                .min()
+                .map(|reached_us| reached_us.saturating_sub(present.advanced_to(now))),
+        };
+        unheard_us.unwrap_or(0)
     }
 
     fn report(&mut self, tap: &Tap, id: usize, position_us: u64, now: SteadyTime) -> Option<LagReport> {
@@ -268,9 +430,9 @@ impl LagTracker {
         if let Some(present) = self.present.filter(|_| tap.feed.is_none_or(|feed| feed.live)) {
             let (lag, present_us) = (&mut self.taps[id], present.advanced_to(now));
             lag.missed_since.get_or_insert(now);
-            let is_far_behind = lag.behind_us(present_us, now) > self.max_lag_us;
+            let is_far_behind = lag.behind_us(present_us, now, self.step_us) > self.max_lag_us;
             let is_away = silence_us > RECONNECT_US;
-            if lag.is_back(present_us, now, self.max_lag_us) {
+            if lag.is_back(present_us, now, self.step_us, self.max_lag_us) {
                 lag.recovered_from_us = tap.given_up_us;
             }
             let is_given_up = tap.given_up_us > lag.recovered_from_us.max(tap.recovered_from_us)

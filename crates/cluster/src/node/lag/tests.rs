@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::state::TapChange;
-use crosstap_timing::{HEARTBEAT_US, SECOND, SteadyTime};
+use crosstap_timing::{DEFAULT_BATCH_US, HEARTBEAT_US, MILLISECOND, SECOND, SteadyTime};
 
 const MAX_LAG_US: u64 = 30 * SECOND;
 /// Capture time less this node's own clock.
@@ -20,6 +20,7 @@ impl Listener {
     fn new() -> Listener {
         let mut cluster = ClusterState::sample(&[OFFSET_US; 2]);
         cluster.taps = Arc::new(vec![cluster.taps[0].clone(); 3]);
+        cluster.layout.step_us = HEARTBEAT_US;
         let mut lags = LagTracker::new(MAX_LAG_US);
         lags.sync(&cluster, SteadyTime::ZERO);
         let mut listener = Listener { cluster, lags, now: SteadyTime::ZERO, in_touch: true };
@@ -69,9 +70,9 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
     let mut node = Listener::new();
     assert_eq!(node.give_up_us(5, Some(31)), node.present_us());
     node.give_up();
-    assert!(node.lags.returned(&node.cluster, node.now).is_empty());
+    assert!(node.lags.own_give_ups(&node.cluster, 0, node.now).is_empty());
     assert_eq!(node.listen(1, Some(29)), None);
-    assert_eq!(node.lags.returned(&node.cluster, node.now), [2]);
+    assert_eq!(node.lags.own_give_ups(&node.cluster, 0, node.now), [(2, 0)]);
 }
 
 #[test]
@@ -190,4 +191,34 @@ fn a_deadline_waits_for_a_silent_tap_only_if_no_shard_has_gone_on() {
         listener.lags.delay_us(last_seen_us, listener.now) / SECOND
     };
     assert_eq!([delay_s(false), delay_s(true)], [0, 10]);
+}
+
+/// The milliseconds from a stall to the vote to give up, with batches of 2 s. The tap is `late_s` seconds late.
+fn patience_ms(late_s: u64, stall_at_ms: u64) -> u64 {
+    let mut node = Listener::new();
+    node.listen(1, Some(late_s));
+    node.cluster.layout.step_us = DEFAULT_BATCH_US;
+    node.lags.sync(&node.cluster, node.now);
+    let stall_at = node.now + 40 * SECOND + stall_at_ms * MILLISECOND;
+    loop {
+        node.now += HEARTBEAT_US;
+        for (tap, late_s) in
+            [(0, 0), (1, 0), (2, late_s)].into_iter().take(2 + usize::from(node.now <= stall_at))
+        {
+            let watermark_us = node.cluster.layout.floor(node.present_us() - late_s * SECOND);
+            let beat = Heartbeat { watermark_us, ..Default::default() };
+            node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
+        }
+        if node.lags.review(&node.cluster, node.now, true).iter().any(|report| report.give_up_us > 0) {
+            return node.now.saturating_since(stall_at) / MILLISECOND;
+        }
+    }
+}
+
+#[test]
+fn long_batches_neither_shorten_the_wait_nor_make_a_tap_look_later_than_it_is() {
+    for stall_at_ms in (0..2000).step_by(250) {
+        assert!((29_500..=30_250).contains(&patience_ms(0, stall_at_ms)), "{stall_at_ms}");
+        assert!(patience_ms(29, stall_at_ms) >= 1000, "{stall_at_ms}");
+    }
 }

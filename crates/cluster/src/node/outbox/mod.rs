@@ -51,13 +51,13 @@ impl Outbox {
     }
 
     /// A file is reported as published only once the wall clock is known, since its delay is measured by
-    /// that.
+    /// that. Recorded traffic has no delay.
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
         for (&id, state) in &mut self.files {
             if let State::Published { at, due } = state
                 && cx.now >= *due
-                && let Some(wall_us) = wall_us()
+                && let Some(wall_us) = wall_us().or(outbox_file(cx, id).deadlines.is_empty().then_some(0))
             {
                 *due = cx.now + RETRY_US;
                 let arrived_us = wall_us.saturating_sub(cx.now - *at);

@@ -2,13 +2,15 @@
 
 use crosstap_packet::{Flags, Marks, Segment};
 
-use super::{BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, is_distinctive, lacks_id_and_timestamp};
+use super::{
+    BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, MAX_IDS_APART, is_distinctive, lacks_id_and_timestamp,
+};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{Ack, Context, Stream};
-
-/// An IP ID that is further behind than this may as well be random.
-const MAX_IDS_BEHIND: u16 = 2_048;
+use crate::sequence::{
+    Ack, Context, LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, Stream, TICK_US,
+};
+use crate::stretch::Merged;
 
 /// One vantage's latest packet, and what else tells a copy from a retransmission.
 pub struct LatestPacket<'a> {
@@ -35,7 +37,7 @@ impl LatestPacket<'_> {
     /// Whether a segment shows that its tap delivers copies.
     #[inline]
     pub fn is_copied_by(&self, segment: &Segment, fingerprint: Fingerprint) -> Option<CopyPattern> {
-        if segment.span() > 0 && self.seen_span(segment) == 0 {
+        if segment.is_followers() || (segment.span() > 0 && self.seen_span(segment) == 0) {
             return None;
         }
         let silence_us = self.silence_us(segment);
@@ -56,8 +58,40 @@ impl LatestPacket<'_> {
         interleaves.then_some(CopyPattern::Interleaved)
     }
 
+    /// Whether a repeat is the first transmission over again, as when a cell forwards its queue in a handover:
+    /// nothing asked for it, and it still has the timestamp or IP ID with which it was sent.
+    #[inline]
+    pub fn is_followed_by_old_packet(&self, segment: &Segment) -> bool {
+        let (sender, silence_us) = (self.sender, self.silence_us(segment));
+        if segment.len <= 1
+            || self.seen_span(segment) < segment.span()
+            || silence_us >= SURELY_RETRANSMITTED_US
+            || self.context.peer_repeats_ack
+            || self.is_older_than(segment)
+            || self.has_disorder()
+        {
+            return false;
+        }
+        if segment.marks.any(Marks::TIMESTAMPS) && sender.has(SeenFlags::TIMESTAMPS) {
+            // How much longer than the latest packet it took to reach the tap.
+            let held_us =
+                (sender.ts_val - segment.ts_val()).saturating_mul(TICK_US).saturating_add(silence_us);
+            return (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us);
+        }
+        // Some stacks retransmit with the old ID, but not so soon.
+        let segments_behind = (self.stream.next - segment.end()) / (segment.len / segment.count()).max(1);
+        silence_us <= LATE_COPY_US
+            && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
+    }
+
+    /// How far a segment's IP ID is behind the latest packet's, if it is.
+    fn ids_behind(&self, segment: &Segment) -> Option<u16> {
+        Some(self.fingerprint.ip_id.wrapping_sub(segment.ip_id))
+            .filter(|&ids| segment.ip_id != 0 && ids <= MAX_IDS_APART)
+    }
+
     pub(super) fn silence_us(&self, segment: &Segment) -> u32 {
-        segment.short_time() - self.time_us
+        segment.short_time().since(self.time_us)
     }
 
     /// How much of a segment the vantage has shown: all, none, or its head up to a hole or the stream's `next`.
@@ -94,7 +128,7 @@ impl LatestPacket<'_> {
     /// However late a mirror's copies are, the first of them repeats the direction's first packet.
     #[cold]
     fn repeats_first_packet(&self, segment: &Segment) -> bool {
-        let (sender, silence_us) = (self.sender, self.silence_us(segment));
+        let sender = self.sender;
         if segment.flags.any(Flags::SYN) {
             return self.repeats_syn(segment);
         }
@@ -104,16 +138,18 @@ impl LatestPacket<'_> {
         {
             return false;
         }
-        let has_old_id =
-            segment.ip_id != 0 && self.fingerprint.ip_id.wrapping_sub(segment.ip_id) <= MAX_IDS_BEHIND;
-        let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
-        let has_old_headers = has_old_id || (is_stamped && sender.ts_val.is_after(segment.ts_val()));
         if segment.span() == 0 {
-            return (has_old_id || is_stamped) && self.has_passed(segment);
+            return self.has_passed(segment)
+                || (self.is_first()
+                    && !segment.marks.any(Marks::SACK)
+                    && Fingerprint::of(segment) == self.fingerprint);
         }
-        let is_at_once = segment.short_time() - self.context.origin.time_us <= BURST_COPY_US
-            || (self.is_first() && silence_us <= BURST_COPY_US);
-        (has_old_headers || is_at_once || (is_stamped && silence_us >= COPY_US)) && !self.has_disorder()
+        let has_old_headers = self.ids_behind(segment).is_some()
+            || (segment.marks.any(Marks::TIMESTAMPS) && sender.ts_val.is_after(segment.ts_val()));
+        // A retransmission's ID would be a little ahead, unless the IDs are random and say nothing.
+        let lacks_id =
+            segment.ip_id == 0 || segment.ip_id.wrapping_sub(self.fingerprint.ip_id) > MAX_IDS_APART;
+        (has_old_headers || (lacks_id && !self.context.peer_repeats_ack)) && !self.has_disorder()
     }
 
     /// No timer retransmits a SYN within the time of a late copy (RFC 6298, section 2.1). But a challenge ACK

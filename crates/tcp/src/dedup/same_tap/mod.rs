@@ -10,12 +10,15 @@
 mod discovery;
 mod filter;
 
-use crosstap_packet::{Marks, Segment};
+use std::hint::select_unpredictable;
+
+use crosstap_packet::{Flags, Marks, Segment};
 
 pub use self::discovery::{CopyPattern, LatestPacket};
 pub use self::filter::{Copied, DuplicateFilter};
 use crate::seq::SegmentExt;
 use crate::stored::{Stored, stored_struct};
+use crate::stretch::{Merged, Stretch};
 
 /// Identical headers this close together are one packet.
 pub const COPY_US: u32 = 1_000;
@@ -25,6 +28,9 @@ pub const LATE_COPY_US: u32 = 50_000;
 
 /// A repeat that comes this soon is a copy even without matching headers: no sender reacts so fast.
 const BURST_COPY_US: u32 = 200;
+
+/// IP IDs that are further apart than this may as well be random.
+const MAX_IDS_APART: u16 = 2_048;
 
 /// The IP ID, and a hash of the other header fields that routers leave alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,17 +42,45 @@ pub struct Fingerprint {
 stored_struct!(Fingerprint { ip_id, hash });
 
 impl Fingerprint {
-    /// Every packet pays for this, so it takes one multiplication.
+    /// That of a whole segment, or of the last of merged followers.
     #[inline(always)]
     pub fn of(segment: &Segment) -> Fingerprint {
+        if segment.is_followers() { Fingerprint::of_follower(segment) } else { Fingerprint::of_head(segment) }
+    }
+
+    /// That of a stretch's last segment.
+    #[inline(always)]
+    pub fn of_last(stretch: &Segment) -> Fingerprint {
+        let (whole, follower) = (Fingerprint::of_head(stretch), Fingerprint::of_follower(&stretch.last()));
+        select_unpredictable(stretch.folded > 0, follower, whole)
+    }
+
+    /// Every packet pays for this, so it takes one multiplication.
+    #[inline(always)]
+    pub fn of_head(segment: &Segment) -> Fingerprint {
         let [numbers, options, shape] = fields(segment);
-        let folded = numbers.wrapping_add(options.rotate_left(13)).wrapping_add(shape.rotate_left(22));
-        Fingerprint { ip_id: segment.ip_id, hash: (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16 }
+        let sum = numbers.wrapping_add(options.rotate_left(13)).wrapping_add(shape.rotate_left(22));
+        Fingerprint { ip_id: segment.ip_id, hash: (sum.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16 }
+    }
+
+    /// A follower's length, window and flags are not known. So it matches only where it is a follower too.
+    #[inline(always)]
+    fn of_follower(last: &Segment) -> Fingerprint {
+        Fingerprint::of_head(&Segment { seq: last.end().0, len: 0, window: 0, flags: Flags::ACK, ..*last })
     }
 
     #[inline(always)]
     pub(super) fn bits(self) -> u32 {
         u32::from(self.ip_id) << 16 | u32::from(self.hash)
+    }
+
+    #[inline(always)]
+    pub fn lanes(self) -> [u32; 2] {
+        [self.ip_id.into(), self.hash.into()]
+    }
+
+    pub fn from_lanes([ip_id, hash]: [u32; 2]) -> Fingerprint {
+        Fingerprint { ip_id: ip_id as u16, hash: hash as u16 }
     }
 
     /// Whether the IP IDs show that this packet was sent shortly after `earlier`.

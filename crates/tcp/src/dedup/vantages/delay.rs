@@ -8,7 +8,7 @@ use crosstap_packet::Segment;
 use super::Vantage;
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SegmentExt, ShortTime};
-use crate::stored::{Reader, Stored};
+use crate::stored::{Reader, Stored, unzigzag, zigzag};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Probe {
@@ -21,6 +21,7 @@ pub(super) struct Probe {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C, packed)]
 pub(super) struct Timing {
+    /// One more than that time, or zero if no probe has reached it.
     after_us: u32,
     awaits_probe: bool,
     /// `after_us` has been measured since the last booking.
@@ -28,6 +29,11 @@ pub(super) struct Timing {
 }
 
 impl Probe {
+    /// One that has had all its time by `now_us`.
+    pub(super) fn over_by(now_us: ShortTime) -> Probe {
+        Probe { mark: 0, time_us: now_us.long_before() }
+    }
+
     /// Takes in a sighting at vantage `at`. A packet's `first` sighting starts a probe, once every vantage
     /// has had time to show the last one.
     #[inline(always)]
@@ -46,43 +52,66 @@ impl Probe {
         if first && age_us > lag_us {
             *self = Probe { mark: mark(), time_us: segment.short_time() };
             list.iter_mut().for_each(|vantage| vantage.timing.awaits_probe = true);
-            list[at].timing = Timing { after_us: 0, awaits_probe: false, is_fresh: true };
+            list[at].timing = Timing { after_us: 1, awaits_probe: false, is_fresh: true };
         } else if list[at].timing.awaits_probe && !first && age_us <= lag_us && mark() == self.mark {
-            list[at].timing = Timing { after_us: age_us, awaits_probe: false, is_fresh: true };
+            list[at].timing = Timing { after_us: age_us + 1, awaits_probe: false, is_fresh: true };
         }
     }
 
-    pub(super) fn put_near(&self, now_us: ShortTime, out: &mut Vec<u8>) {
-        (self.mark, now_us.offset_from(self.time_us)).put(out);
+    #[inline(always)]
+    pub(super) fn lanes(&self, now_us: ShortTime) -> [u32; 2] {
+        [self.mark, zigzag(now_us.offset_from(self.time_us))]
     }
 
-    pub(super) fn get_near(now_us: ShortTime, input: &mut Reader) -> Option<Probe> {
+    pub(super) fn from_lanes([mark, age]: [u32; 2], now_us: ShortTime) -> Probe {
+        Probe { mark, time_us: now_us - unzigzag(age).cast_unsigned() }
+    }
+
+    /// As version 2 stored it.
+    pub(super) fn get_old(now_us: ShortTime, input: &mut Reader) -> Option<Probe> {
         let (mark, age_us): (u32, i32) = Stored::get(input)?;
         Some(Probe { mark, time_us: now_us - age_us.cast_unsigned() })
     }
 }
 
 impl Timing {
-    /// The delay from an upstream vantage, if both have been timed since the last booking.
-    pub(super) fn since(self, up: Timing) -> Option<i32> {
-        (self.is_fresh && up.is_fresh).then(|| self.after_us.wrapping_sub(up.after_us).cast_signed())
+    /// The delay from another vantage, if both have been timed.
+    pub(super) fn after(self, other: Timing) -> Option<i32> {
+        (self.after_us != 0 && other.after_us != 0)
+            .then(|| self.after_us.wrapping_sub(other.after_us).cast_signed())
+    }
+
+    /// The same, if they have been since the last booking.
+    pub(super) fn freshly_after(self, other: Timing) -> Option<i32> {
+        self.after(other).filter(|_| self.is_fresh && other.is_fresh)
+    }
+
+    /// Whether it showed its latest probe before all others. `None` if none has reached it.
+    pub(super) fn was_first(self) -> Option<bool> {
+        (self.after_us != 0).then_some(self.after_us == 1)
+    }
+
+    pub(super) fn await_probe(&mut self) {
+        self.awaits_probe = true;
     }
 
     pub(super) fn mark_booked(&mut self) {
-        (self.after_us, self.is_fresh) = (0, false);
-    }
-}
-
-impl Stored for Timing {
-    #[inline]
-    fn put(&self, out: &mut Vec<u8>) {
-        (u64::from(self.after_us) << 2 | u64::from(self.awaits_probe) << 1 | u64::from(self.is_fresh))
-            .put(out);
+        self.is_fresh = false;
     }
 
-    fn get(input: &mut Reader) -> Option<Timing> {
+    /// Its time, and its flags in two bits.
+    #[inline(always)]
+    pub(super) fn lanes(self) -> [u32; 2] {
+        [self.after_us, u32::from(self.awaits_probe) << 1 | u32::from(self.is_fresh)]
+    }
+
+    pub(super) fn from_lanes([after_us, flags]: [u32; 2]) -> Timing {
+        Timing { after_us, awaits_probe: flags & 2 != 0, is_fresh: flags & 1 != 0 }
+    }
+
+    /// As version 2 stored it.
+    pub(super) fn get_old(input: &mut Reader) -> Option<Timing> {
         let bits = u64::get(input)?;
-        let after_us = (bits >> 2).try_into().ok()?;
-        Some(Timing { after_us, awaits_probe: bits & 2 != 0, is_fresh: bits & 1 != 0 })
+        Some(Timing::from_lanes([(bits >> 2).try_into().ok()?, bits as u32]))
     }
 }

@@ -1,6 +1,7 @@
 //! What a dormant direction keeps of its vantages: where each one in a series stands, and whether a mirror
 //! copies its packets. Vantages in parallel have nothing of their own to remember.
 
+use super::delay::Probe;
 use super::series_score::SeriesScore;
 use super::stall::Silence;
 use super::{Vantage, Vantages};
@@ -13,11 +14,14 @@ use crate::stored::{Reader, Stored};
 impl Vantages {
     pub fn put_dormant(sender: &HalfConnection, standing: Standing, out: &mut Vec<u8>) {
         let is_needed = |vantages: &&Vantages| {
-            vantages.has_duplicates() || (vantages.in_series() && vantages.active().count() > 1)
+            vantages.has_duplicates() || (vantages.in_series() && vantages.on_route().count() > 1)
         };
         let Some(vantages) = sender.vantages.as_deref().filter(is_needed) else { return 0u8.put(out) };
         let is_timing = |vantage: &Vantage| (vantage.tap, vantage.ttl) == (sender.tap, sender.ttl);
-        let kept = || vantages.active().filter(|vantage| vantages.in_series() || is_timing(vantage));
+        let kept = || {
+            let on_route = vantages.on_route().map(|(_, vantage)| vantage).filter(|_| vantages.in_series());
+            on_route.chain(vantages.active().filter(|vantage| !vantages.in_series() && is_timing(vantage)))
+        };
         let count = kept().count() as u8;
         count.put(out);
         if count == 0 {
@@ -28,8 +32,9 @@ impl Vantages {
             let states =
                 u8::from(vantage.has_position) | u8::from(vantage.has_ack) << 1 | vantage.silence.0 << 2;
             (vantage.tap, (vantage.ttl, (vantage.missed, states))).put(out);
-            // A vantage that is alone keeps no stream of its own.
-            let is_level = count == 1 || vantage.stream.next == sender.stream.next;
+            // A vantage that is alone keeps no stream of its own. A new one does not lack what was sent before it came.
+            let is_new = vantages.join().is_some_and(|join| join.front == sender.stream.next);
+            let is_level = count == 1 || is_new || vantage.stream.next == sender.stream.next;
             let next = if is_level { standing.next } else { vantage.stream.next };
             (next.offset_from(standing.next), vantage.ack.offset_from(sender.ack)).put(out);
             vantage.stream.put_open_holes(next, standing.ack, out);
@@ -62,7 +67,10 @@ impl Vantages {
         let list = (0..count).map(&mut get_vantage).collect::<Option<_>>()?;
         let duplicates = is_mirrored.then(|| Box::new(DuplicateFilter::with_multiplicity(2)));
         sender.ttl = ttl;
-        sender.vantages = Some(Box::new(Vantages { list, series_score, duplicates, ..Vantages::default() }));
+        let probe = Probe::over_by(revival.last_us);
+        let mut vantages = Vantages { list, series_score, duplicates, probe, ..Vantages::default() };
+        vantages.resume_stall(revival.last_us);
+        sender.vantages = Some(Box::new(vantages));
         Some(())
     }
 }

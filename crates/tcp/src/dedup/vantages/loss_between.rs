@@ -1,13 +1,19 @@
 //! Loss between taps in series.
+//!
+//! If a segment is lost between two taps and retransmitted, the upstream tap sees its bytes twice and the downstream
+//! tap once. So the loss is the difference between their counts of repeats. That holds only for bytes that were sent
+//! while the route crossed both, so other repeats are left out of it.
 
 use std::cmp::Reverse;
 
-use crosstap_packet::TapId;
+use crosstap_packet::{Flags, Segment, TapId};
 use smallvec::SmallVec;
 
-use super::{Vantage, Vantages};
-use crate::seq::SeqNumber;
-use crate::sequence::{SequenceCounters, Stream};
+use super::route::Hop;
+use super::{Extras, Vantage, Vantages};
+use crate::connection::HalfConnection;
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
+use crate::sequence::{Context, SequenceCounters, Stream};
 use crate::stored::{Reader, Stored, stored_struct};
 
 /// The upstream and the downstream tap.
@@ -17,42 +23,65 @@ pub(super) type Link = (TapId, TapId);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LossBetweenTaps {
     pub lost: u32,
-    /// The link that lost the most, if any lost something.
+    /// The link that lost the most, if any is known to have lost something.
     pub worst: Option<Link>,
 }
 
-/// What the vantages' counts do not say of a link's loss.
+/// What the vantages' counts do not say of a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct LinkLoss {
     pub(super) link: Link,
-    /// Lost before a vantage retired, which resets those counts.
+    /// Lost before the route last changed.
     settled: u32,
     pub(super) booked: u32,
+    /// Only a booking has made this entry, so the record must not depend on it.
+    is_only_booked: bool,
+    /// The direction was stopped here when the route changed, so what is retransmitted from before was lost here.
+    pub(super) holds_flight: bool,
+    /// The route has changed since the last booking.
+    pub(super) may_be_left: bool,
+    /// See [`crosstap_record::Passage::stalled_us`].
+    pub(super) stalled_us: Option<ShortTime>,
 }
 
-stored_struct!(LinkLoss { link, settled, booked });
+stored_struct!(LinkLoss {
+    link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled_us @ 3
+});
 
 impl LinkLoss {
     /// Version 1 kept one sum for all links, with the worst link and its share.
     pub(super) fn get_v1(input: &mut Reader) -> Option<LinkLoss> {
         let ((settled, link), _share): (_, u32) = Stored::get(input)?;
-        Some(LinkLoss { link, settled, booked: 0 })
-    }
-
-    /// A link's entry, which is added if need be.
-    pub(super) fn among(links: &mut Vec<LinkLoss>, link: Link) -> &mut LinkLoss {
-        let at = links.iter().position(|entry| entry.link == link).unwrap_or_else(|| {
-            links.reserve_exact(1);
-            links.push(LinkLoss { link, ..LinkLoss::default() });
-            links.len() - 1
-        });
-        &mut links[at]
+        Some(LinkLoss { link, settled, ..LinkLoss::default() })
     }
 }
 
+impl Extras {
+    /// A link's entry, which is added if need be.
+    pub(super) fn link(&mut self, link: Link) -> &mut LinkLoss {
+        let at = self.links.iter().position(|entry| entry.link == link).unwrap_or_else(|| {
+            self.links.reserve_exact(1);
+            self.links.push(LinkLoss { link, is_only_booked: true, ..LinkLoss::default() });
+            self.links.len() - 1
+        });
+        &mut self.links[at]
+    }
+
+    /// Leaves more of a vantage's repeats out of its links' loss.
+    fn leave_out(&mut self, at: usize, repeats: u32) {
+        if repeats != 0 {
+            self.left_out.resize(self.left_out.len().max(at + 1), 0);
+            self.left_out[at] = self.left_out[at].saturating_add(repeats);
+        }
+    }
+}
+
+/// A packet that equals a tap's latest after a longer time is a retransmission without IP ID or timestamp.
+const LONGEST_LEAD_US: u32 = 1_000_000;
+
 /// A vantage that lacks more than one byte in this many is taken to see only a share of the packets, as
 /// behind a load balancer. A lossy mirror port lacks fewer.
-const PARTIAL_SHARE: u64 = 5;
+pub(super) const PARTIAL_SHARE: u64 = 5;
 /// Fewer bytes than this may be missing by chance.
 const PARTIAL_BYTES: u64 = 6_000;
 
@@ -60,16 +89,12 @@ impl Vantages {
     /// Whether the vantages are in series and yet each lacks much of `union`. That happens when packets cross
     /// one set of parallel taps and then another. Copies then cannot be told from retransmissions.
     pub fn all_see_part_of(&self, union: &Stream) -> bool {
-        let missing = |stream: &Stream| {
-            let open: u64 = stream.holes().map(|hole| u64::from(hole.end - hole.start)).sum();
-            stream.capture_loss().bytes.saturating_add(open)
-        };
-        let sees_part = |vantage: &Vantage| {
-            let lacks = missing(&vantage.stream).saturating_sub(missing(union));
-            let span = u64::from(union.next - union.start).max(self.copied_bytes);
-            lacks > PARTIAL_BYTES.max(span / PARTIAL_SHARE)
-        };
-        self.in_series() && self.active().count() > 2 && self.active().all(sees_part)
+        self.in_series() && self.active().count() > 2 && self.all_lack_much_of(union)
+    }
+
+    fn all_lack_much_of(&self, union: &Stream) -> bool {
+        let span = u64::from(union.next - union.start).max(self.copied_bytes);
+        self.active().all(|vantage| vantage.lacks(union) > PARTIAL_BYTES.max(span / PARTIAL_SHARE))
     }
 
     /// How many of the direction's `unclassified` segments are explained by the `lost` ones: a tap upstream
@@ -80,62 +105,161 @@ impl Vantages {
         unclassified.saturating_sub(everywhere).min(lost)
     }
 
-    /// `None` unless the direction has crossed two taps in series. `ack` is the receiver's acknowledgement.
-    pub fn loss_between(&self, ack: Option<SeqNumber>) -> Option<LossBetweenTaps> {
-        let losses = self.losses(ack);
+    /// `None` unless the direction has crossed two taps in series. A quick retry can make sprayed taps seem so, but
+    /// they then lack each other's bytes.
+    pub fn loss_between(&self, union: &Stream, peer: &HalfConnection) -> Option<LossBetweenTaps> {
+        let hops = self.hops(peer.vantages.as_deref());
+        if !hops.is_empty() && self.all_lack_much_of(union) {
+            return None;
+        }
+        let losses = self.losses(&hops, peer.highest_ack());
         // Of equals, the one nearest the sender. The list's own order would depend on when the links were booked.
-        let place = |link: Link| self.neighbours().position(|(up, down)| (up.tap, down.tap) == link);
-        let rank = |&&(link, lost): &&(Link, u32)| (Reverse(lost), place(link).unwrap_or(usize::MAX), link);
-        let &(worst, most) = losses.iter().min_by_key(rank)?;
-        let lost = losses.iter().fold(0, |sum: u32, &(_, lost)| sum.saturating_add(lost));
+        let place = |link: Link| hops.iter().position(|hop| hop.link() == link).unwrap_or(usize::MAX);
+        let &(worst, most) = losses.iter().min_by_key(|&&(link, lost)| (Reverse(lost), place(link), link))?;
+        let sees_all = hops.first().is_none_or(|hop| hop.up.lacks(union) == 0);
+        let unnamed = self.extras.as_ref().filter(|_| sees_all).map_or(0, |extras| extras.lost_syns);
+        let lost = losses.iter().fold(unnamed, |sum, &(_, lost)| sum.saturating_add(lost));
         Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst) })
     }
 
-    /// Each link that the direction has crossed, with all that it has lost there.
-    pub(super) fn losses(&self, ack: Option<SeqNumber>) -> SmallVec<[(Link, u32); 4]> {
-        let known = self.extras.iter().flat_map(|extras| &extras.links);
+    pub fn has_crossed_link(&self) -> bool {
+        !self.losses(&self.hops(None), None).is_empty()
+    }
+
+    pub(super) fn link_losses(&self) -> &[LinkLoss] {
+        self.extras.as_ref().map_or(&[], |extras| &extras.links)
+    }
+
+    /// Each link that the direction has crossed, with all that it has lost there. `ack` is the receiver's.
+    pub(super) fn losses(&self, hops: &[Hop], ack: Option<SeqNumber>) -> SmallVec<[(Link, u32); 4]> {
+        let known = self.link_losses().iter().filter(|entry| !entry.is_only_booked);
         let mut losses: SmallVec<[_; 4]> = known.map(|entry| (entry.link, entry.settled)).collect();
-        for (up, down) in self.neighbours() {
-            let (link, lost) = ((up.tap, down.tap), lost_from(up, down, ack));
-            match losses.iter_mut().find(|(other, _)| *other == link) {
+        for hop in hops {
+            let lost = self.lost_on(hop, ack);
+            match losses.iter_mut().find(|(link, _)| *link == hop.link()) {
                 Some((_, sum)) => *sum = sum.saturating_add(lost),
-                None => losses.push((link, lost)),
+                None => losses.push((hop.link(), lost)),
             }
         }
         losses
     }
 
-    /// Keeps the losses so far, before the counts that they come from are reset.
+    /// Keeps the losses so far, before the route changes. The vantages' repeats then count anew.
     pub(super) fn settle_losses(&mut self, ack: Option<SeqNumber>) {
-        for (link, lost) in self.losses(ack) {
-            self.edit_extras(|extras| LinkLoss::among(&mut extras.links, link).settled = lost);
+        let hops = self.hops(None);
+        let losses = self.losses(&hops, ack);
+        let crossed: SmallVec<[_; 4]> = hops.into_iter().map(|hop| hop.link()).collect();
+        self.edit_extras(|extras| {
+            for (link, lost) in losses {
+                let entry = extras.link(link);
+                (entry.settled, entry.is_only_booked) = (lost, false);
+                entry.may_be_left |= crossed.contains(&link);
+            }
+        });
+        self.count_anew();
+    }
+
+    /// Leaves all repeats so far out of the links' loss.
+    pub(super) fn count_anew(&mut self) {
+        self.list.iter_mut().for_each(|vantage| vantage.missed_repeats = 0);
+        let repeats: SmallVec<[_; 4]> = self.list.iter().map(Vantage::repeats).collect();
+        self.edit_extras(|extras| {
+            extras.left_out.clear();
+            repeats.iter().enumerate().for_each(|(at, &own)| extras.leave_out(at, own));
+        });
+    }
+
+    /// Call it once a sighting has been counted that has made its vantage a part of the series.
+    pub(super) fn begin_series(&mut self, segment: &Segment, sender: &HalfConnection, context: &Context) {
+        if !self.is_late(sender, segment, context) {
+            return;
+        }
+        if segment.flags.any(Flags::SYN) {
+            // The earlier tries were lost behind the first tap. But nothing shows that they took this route.
+            let repeats = self.on_route().map(|(_, vantage)| vantage.repeats());
+            let lost = repeats.clone().max().unwrap_or(0) - repeats.min().unwrap_or(0);
+            if self.on_route().count() == self.active().count() {
+                self.edit_extras(|extras| extras.lost_syns = extras.lost_syns.max(lost));
+            }
+        }
+        self.count_anew();
+    }
+
+    /// Takes in a segment of which vantage `at` has just counted `repeats`. It `is_first` to show the packet,
+    /// or shows a copy.
+    #[cold]
+    pub(super) fn note_repeats(
+        &mut self,
+        at: usize,
+        segment: &Segment,
+        repeats: u32,
+        is_first: bool,
+        context: &Context,
+    ) {
+        let tap = self.list[at].tap;
+        if self.join().is_some_and(|join| join.front.is_after(segment.seq())) {
+            return self.edit_extras(|extras| {
+                extras.leave_out(at, repeats);
+                let holds_it = |entry: &&mut LinkLoss| entry.holds_flight && entry.link.0 == tap;
+                if let Some(entry) = extras.links.iter_mut().find(holds_it) {
+                    entry.settled = entry.settled.saturating_add(repeats);
+                }
+            });
+        }
+        for (other, vantage) in self.list.iter_mut().enumerate() {
+            if is_first && other != at && vantage.active {
+                vantage.miss_repeats(segment, repeats, context.ack);
+            }
         }
     }
 
-    /// The two ends of each link in the series, from the sender on.
-    pub(super) fn neighbours(&self) -> impl Iterator<Item = (&Vantage, &Vantage)> {
-        let mut chain: SmallVec<[&Vantage; 4]> = self.active().filter(|_| self.in_series()).collect();
-        // A higher TTL is upstream. Across a switch the TTLs are equal, and the tap with more repeats is
-        // upstream.
-        let ttls_known = chain.iter().all(|vantage| vantage.ttl != 0);
-        chain.sort_by_key(|vantage| {
-            Reverse((vantage.ttl * u8::from(ttls_known), vantage.stream.counters().repeats))
-        });
-        (1..chain.len()).map(move |at| (chain[at - 1], chain[at])).filter(|(up, down)| up.tap != down.tap)
+    /// What a link has lost since the route last changed.
+    fn lost_on(&self, &Hop { up, down, at, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
+        let left_out = |at: usize| self.extras.as_ref().and_then(|extras| extras.left_out.get(at));
+        let counted = |vantage: &Vantage, at: usize| {
+            i64::from(vantage.repeats()) - i64::from(left_out(at).copied().unwrap_or(0))
+        };
+        let unrepeated = (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32;
+        // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
+        let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
+            && !down.is_overdue(up.since_us, LONGEST_LEAD_US);
+        if unrepeated == 0 || is_level || down.is_cut_off() {
+            return unrepeated;
+        }
+        // What a silent tap misses is not loss, since it may have left the route. If that is certain, only the holes
+        // that it saw filled are evidence.
+        let has_left =
+            up.stream.next != down.stream.next && ack.is_none_or(|ack| ack.is_after(down.stream.next));
+        let doubted = if has_left || down.missed_repeats == u8::MAX {
+            unrepeated
+        } else {
+            down.missed_repeats.saturating_sub(up.missed_repeats).into()
+        };
+        unrepeated.saturating_sub(doubted).max(unrepeated.min(filled_behind(up, down)))
+    }
+
+    /// How much of a link's loss may only be retransmissions that are still on their way.
+    pub(super) fn maybe_in_flight(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
+        const MOST: u32 = 3;
+        let is_behind = down.pending_copies > 0 && !down.is_cut_off();
+        if is_behind { self.lost_on(hop, ack).saturating_sub(filled_behind(up, down)).min(MOST) } else { 0 }
     }
 }
 
-/// If a segment is lost between two taps and retransmitted, the upstream tap sees its bytes twice and the
-/// downstream tap once. So the loss is the difference between their counts of repeats.
-fn lost_from(up: &Vantage, down: &Vantage, ack: Option<SeqNumber>) -> u32 {
-    let (above, below) = (up.stream.counters(), down.stream.counters());
-    let unrepeated = above.repeats.saturating_sub(below.repeats);
-    let is_on_route = ack.map_or(down.is_cut_off(), |ack| !ack.is_after(down.stream.next));
-    if up.stream.next == down.stream.next || is_on_route {
-        return unrepeated;
+impl Vantage {
+    #[inline]
+    pub(super) fn repeats(&self) -> u32 {
+        self.stream.counters().repeats
     }
-    // The downstream tap left the route before the end, so only the holes that it saw filled are evidence.
-    unrepeated.min(filled_behind(up, down))
+
+    /// The bytes that it has skipped and other vantages have shown.
+    pub(super) fn lacks(&self, union: &Stream) -> u64 {
+        let missing = |stream: &Stream| {
+            let open: u64 = stream.holes().map(|hole| u64::from(hole.end - hole.start)).sum();
+            stream.capture_loss().bytes.saturating_add(open)
+        };
+        missing(&self.stream).saturating_sub(missing(union))
+    }
 }
 
 /// The holes that opened between two taps, and that the second saw filled.
@@ -144,11 +268,4 @@ fn filled_behind(up: &Vantage, down: &Vantage) -> u32 {
         counters.retransmissions_into_holes().saturating_add(counters.unclassified)
     };
     fills(down.stream.counters()).saturating_sub(fills(up.stream.counters()))
-}
-
-/// How much of the loss between two taps may only be retransmissions that are still on their way.
-pub(super) fn maybe_in_flight(up: &Vantage, down: &Vantage, ack: Option<SeqNumber>) -> u32 {
-    const MOST: u32 = 3;
-    let is_behind = down.pending_copies > 0 && !down.is_cut_off();
-    if is_behind { lost_from(up, down, ack).saturating_sub(filled_behind(up, down)).min(MOST) } else { 0 }
 }

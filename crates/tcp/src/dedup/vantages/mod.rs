@@ -13,9 +13,11 @@ mod ack_evidence;
 mod delay;
 mod dormant;
 mod fast_path;
+mod layers;
 mod loss_between;
 mod observe;
 mod passages;
+mod route;
 mod series_score;
 mod stall;
 mod stored;
@@ -28,6 +30,7 @@ use self::ack_evidence::AckEvidence;
 use self::delay::{Probe, Timing};
 use self::loss_between::LinkLoss;
 pub use self::passages::BookedDirection;
+use self::route::Join;
 use self::series_score::SeriesScore;
 use self::stall::{Progress, Silence};
 use crate::connection::{HalfConnection, SeenFlags};
@@ -35,6 +38,7 @@ use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket}
 use crate::rtt::ParallelRtt;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Context, SequenceCounters, Stream};
+use crate::stretch::Merged;
 
 const MAX_VANTAGES: usize = 250;
 /// Further TTLs at a tap share its last vantage.
@@ -64,6 +68,11 @@ pub struct Vantages {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Extras {
     links: Vec<LinkLoss>,
+    /// By vantage: its repeats that say nothing of its links.
+    left_out: Vec<u32>,
+    join: Option<Join>,
+    /// Lost between taps before any packet had crossed a link.
+    lost_syns: u32,
     acks: AckEvidence,
     /// It times both directions, and is kept by the first of the two that has vantages.
     parallel_rtt: Option<ParallelRtt>,
@@ -89,12 +98,24 @@ struct Vantage {
     has_position: bool,
     has_ack: bool,
     silence: Silence,
-    /// It was retired from a series, and that has yet to be booked.
-    was_bypassed: bool,
+    /// Segments that other vantages have repeated since its latest packet.
+    missed_repeats: u8,
     timing: Timing,
 }
 
 const _: () = assert!(size_of::<Vantages>() <= 168);
+
+impl Extras {
+    fn is_empty(&self) -> bool {
+        let Extras { links, left_out, join, lost_syns, acks, parallel_rtt } = self;
+        links.is_empty()
+            && left_out.is_empty()
+            && join.is_none()
+            && *lost_syns == 0
+            && *acks == AckEvidence::default()
+            && parallel_rtt.is_none()
+    }
+}
 
 impl Vantage {
     fn highest_ack(&self) -> Option<SeqNumber> {
@@ -108,28 +129,27 @@ impl Vantage {
         (self.ack, self.pending_copies) = (sender.ack, 0);
     }
 
-    #[inline]
+    #[inline(always)]
     fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
-        (self.fingerprint, self.since_us, self.missed) = (fingerprint, segment.short_time(), 0);
-        self.silence = Silence::default();
+        (self.fingerprint, self.since_us, self.missed) = (fingerprint, ShortTime::of(segment.last_us()), 0);
+        (self.silence, self.missed_repeats) = (Silence::default(), 0);
         if Ack::of(segment, self.highest_ack()) == Ack::Advances {
             (self.ack, self.has_ack) = (segment.ack(), true);
         }
     }
 
-    /// Whether a sighting is the copy of a packet that was counted at another vantage in series. It is
-    /// `timely` if it comes soon enough after the direction's latest packet.
+    /// Whether a sighting is the copy of a packet that was counted at another vantage in series. A queue
+    /// between the two can hold it for any time.
     #[inline(always)]
-    fn expects_copy(&self, is_new: bool, timely: bool) -> bool {
-        !is_new && timely && self.pending_copies > 0
+    fn expects_copy(&self, is_new: bool) -> bool {
+        !is_new && self.pending_copies > 0
     }
 
-    /// Updates `pending_copies` after a sighting. A copy takes one off. If the vantage has `passed` the
+    /// Updates `pending_copies` after a sighting with so many `copies`. If the vantage has `passed` the
     /// pending packets without seeing them, they will never come.
     #[inline(always)]
-    fn settle(&mut self, is_copy: bool, passed: bool) {
-        self.pending_copies =
-            if is_copy { self.pending_copies - 1 } else { self.pending_copies * u32::from(!passed) };
+    fn settle(&mut self, copies: u32, passed: bool) {
+        self.pending_copies = (self.pending_copies - copies) * u32::from(!passed);
     }
 
     /// Whether it has been silent for so long that the route no longer crosses it.
@@ -145,30 +165,28 @@ impl Vantage {
     /// Whether it should by now have shown a packet that another vantage did.
     #[inline(always)]
     fn is_overdue(&self, now_us: ShortTime, lag_us: u32) -> bool {
-        self.missed > 0 && now_us - self.since_us > lag_us
+        self.missed > 0 && now_us.since(self.since_us) > lag_us
     }
 
-    /// Notes that another vantage has counted a packet.
+    /// Notes that another vantage has counted packets.
     #[inline]
-    fn miss(&mut self, now_us: ShortTime) {
+    fn miss(&mut self, now_us: ShortTime, packets: u32) {
         if self.missed == 0 {
             self.since_us = now_us;
         }
-        self.missed = self.missed.saturating_add(1);
-        self.pending_copies = self.pending_copies.saturating_add(1);
+        self.missed = self.missed.saturating_add(packets.min(u8::MAX.into()) as u8);
+        self.pending_copies = self.pending_copies.saturating_add(packets);
     }
 }
 
 impl Vantages {
     pub fn taps(&self) -> Taps {
-        let mut taps: Taps = self
-            .list
-            .iter()
-            .filter(|vantage| !vantage.silence.is_since_earlier_piece())
-            .map(|vantage| vantage.tap)
-            .collect();
-        taps.sort_unstable();
-        taps.dedup();
+        let mut taps = Taps::new();
+        for vantage in self.list.iter().filter(|vantage| !vantage.silence.is_since_earlier_piece()) {
+            if let Err(at) = taps.binary_search(&vantage.tap) {
+                taps.insert(at, vantage.tap);
+            }
+        }
         taps
     }
 
@@ -183,6 +201,7 @@ impl Vantages {
             + self.extras.as_ref().map_or(0, |extras| {
                 size_of::<Extras>()
                     + size_of_val(&extras.links[..])
+                    + size_of_val(&extras.left_out[..])
                     + self.parallel_rtt().map_or(0, ParallelRtt::heap_bytes)
             })
     }
@@ -206,7 +225,7 @@ impl Vantages {
 
     fn edit_extras<T>(&mut self, edit: impl FnOnce(&mut Extras) -> T) -> T {
         let result = edit(self.extras.get_or_insert_default());
-        self.extras.take_if(|extras| **extras == Extras::default());
+        self.extras.take_if(|extras| extras.is_empty());
         result
     }
 
@@ -268,23 +287,41 @@ impl Vantages {
             sender,
             context,
         };
-        let pattern =
-            vantage.active.then(|| latest.is_copied_by(segment, Fingerprint::of(segment))).flatten();
+        // A vantage that has yet to show another one's retransmission will repeat itself without a mirror.
+        let is_behind = vantage.pending_copies > 0;
+        let owes_repeat =
+            is_behind && self.in_series() && stream.counters().repeats < sender.stream.counters().repeats;
+        let pattern = (vantage.active && !owes_repeat)
+            .then(|| latest.is_copied_by(segment, Fingerprint::of(segment)))
+            .flatten();
+        // Its timestamp is held against the direction's newest, which the vantage must have shown. After loss,
+        // that is no longer known in a series.
+        let is_level = self.in_series()
+            && !is_behind
+            && vantage.fingerprint == sender.fingerprint
+            && sender.stream.counters().retransmissions == 0;
+        let is_old = vantage.active
+            && (is_level || self.active().count() == 1)
+            && latest.is_followed_by_old_packet(segment);
+        let otherwise = if is_old { Copied::Packet } else { Copied::Nothing };
         if let (Some(pattern), None) = (pattern, &self.duplicates) {
             self.duplicates = Some(Box::new(DuplicateFilter::found_by(segment, pattern, &latest)));
         }
-        let Some(duplicates) = &mut self.duplicates else { return Copied::Nothing };
+        let Some(duplicates) = &mut self.duplicates else { return otherwise };
         // Only a vantage in series knows its own holes, and a new vantage has shown nothing.
         if !(vantage.active && self.series_score.says_series()) {
             latest.stream = &sender.stream;
         }
-        let copied = duplicates.filter(segment, at as u8, &latest, pattern.is_some());
-        if vantage.active { copied } else { Copied::Nothing }
+        let copied = match segment.is_followers() {
+            true => duplicates.filter_followers(segment, at as u8, &latest),
+            false => duplicates.filter(segment, at as u8, &latest, pattern.is_some()),
+        };
+        if vantage.active && copied != Copied::Nothing { copied } else { otherwise }
     }
 
     #[inline(always)]
-    fn count_copy(&mut self, is_copy: bool, bytes: u32) {
-        self.copies = self.copies.wrapping_add(is_copy.into());
+    fn count_copies(&mut self, copies: u32, bytes: u32) {
+        self.copies = self.copies.wrapping_add(copies.into());
         self.copied_bytes = self.copied_bytes.wrapping_add(bytes.into());
     }
 
@@ -296,11 +333,12 @@ impl Vantages {
             .for_each(|vantage| vantage.stream.edit_counters(|own| *own = counters));
     }
 
-    /// Makes the other vantages expect a copy of the packet counted at vantage `at`, and retires those that
+    /// Makes the other vantages expect copies of the `packets` counted at vantage `at`, and retires those that
     /// have fallen silent.
     fn note_missed_by_others(
         &mut self,
         at: usize,
+        packets: u32,
         now_us: ShortTime,
         progress: &Progress,
         sender: &HalfConnection,
@@ -310,19 +348,17 @@ impl Vantages {
         for (_, vantage) in
             self.list.iter_mut().enumerate().filter(|(other, vantage)| *other != at && vantage.active)
         {
-            vantage.miss(now_us);
+            vantage.miss(now_us, packets);
         }
         if !self.list.iter().any(is_gone) {
             return;
         }
         self.settle_losses(progress.ack);
         self.edit_extras(|extras| extras.acks = AckEvidence::default());
-        let was_bypassed = series_score.says_series();
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {
             *vantage = Vantage {
                 tap: vantage.tap,
                 ttl: vantage.ttl,
-                was_bypassed,
                 silence: vantage.silence.without_retries(),
                 ..Vantage::default()
             };
@@ -336,16 +372,11 @@ impl Vantages {
         } else {
             self.list[at].stream = Stream::default();
         }
+        self.edit_extras(|extras| extras.left_out.clear());
     }
 }
 
 impl HalfConnection {
-    /// Whether a segment comes soon enough after the latest packet to be a copy at another tap.
-    #[inline(always)]
-    fn is_timely(&self, segment: &Segment, lag_us: u32) -> bool {
-        segment.short_time() - self.last_us <= lag_us
-    }
-
     /// The next sequence number and the highest acknowledgement at each vantage, which may lag the
     /// direction's.
     pub fn vantage_positions(&self) -> impl Iterator<Item = (SeqNumber, SeqNumber)> {
@@ -381,13 +412,28 @@ impl HalfConnection {
         self.vantages = Some(vantages);
     }
 
+    /// Adds a tap that has shown the direction's only packet, a SYN, at the same time as the others. That proves a series.
+    pub fn add_copy_of_first_syn(&mut self, tap: TapId) {
+        let mut vantages = self.take_vantages();
+        vantages.list[0].inherit(self);
+        vantages.list.push(Vantage { tap, ..vantages.list[0].clone() });
+        vantages.series_score = SeriesScore::PROOF;
+        vantages.count_copies(1, 0);
+        self.count_sightings(1, 0);
+        self.vantages = Some(vantages);
+    }
+
     /// Takes the vantages out, to be put back by the caller. The first call makes one from the direction's
     /// own tap.
     fn take_vantages(&mut self) -> Box<Vantages> {
         self.vantages.take().unwrap_or_else(|| {
             let (tap, ttl, fingerprint, since_us) = (self.tap, self.ttl, self.fingerprint, self.last_us);
             let first = Vantage { tap, ttl, fingerprint, since_us, active: true, ..Vantage::default() };
-            Box::new(Vantages { list: smallvec![first], ..Vantages::default() })
+            Box::new(Vantages {
+                list: smallvec![first],
+                probe: Probe::over_by(since_us),
+                ..Vantages::default()
+            })
         })
     }
 }

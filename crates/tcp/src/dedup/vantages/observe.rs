@@ -8,7 +8,8 @@ use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dedup::same_tap::{Copied, Fingerprint};
 use crate::seq::{MAX_WINDOW, SegmentExt};
-use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream};
+use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, fits_timer};
+use crate::stretch::Merged;
 
 /// The unit of a vantage's `lag`.
 const LAG_UNIT_US: u32 = 4_000;
@@ -32,6 +33,10 @@ pub(super) struct PlacedSighting<'a> {
     pub(super) timely: bool,
     /// Its acknowledgement or timestamp is beyond all that was seen.
     pub(super) has_newer_numbers: bool,
+    /// The receiver is seen not to have acknowledged it.
+    pub(super) is_unacknowledged: bool,
+    /// The silence before it was as long as a retransmission timer.
+    pub(super) ends_timeout: bool,
     /// Its place in the union of the vantages.
     pub(super) coverage: Coverage,
 }
@@ -44,6 +49,19 @@ impl PlacedSighting<'_> {
 
     pub(super) fn is_new(&self) -> bool {
         self.is_newest() || self.coverage.has_new_bytes()
+    }
+
+    /// How many of its packets another vantage can have shown.
+    fn most_copies(&self) -> u32 {
+        let (segment, coverage) = (self.segment, &self.coverage);
+        if !self.is_new() {
+            segment.count()
+        } else if !segment.is_followers() || !self.was_behind || (segment.len > 0 && coverage.repeated == 0) {
+            0
+        } else {
+            let new = segment.count_in(coverage.filled) + u32::from(self.is_newest());
+            segment.count().saturating_sub(new)
+        }
     }
 
     /// Whether it may be the first transmission of bytes whose retransmission a faster clock showed first.
@@ -80,8 +98,14 @@ impl HalfConnection {
         let outcome = match vantages.find(tap, segment.ttl) {
             Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
+                Copied::Followers { copies, bytes } => {
+                    vantages.count_copies(copies.into(), bytes);
+                    let (seq, len) = ((segment.seq() + bytes).0, segment.len - bytes);
+                    let rest = Segment { seq, len, folded: segment.folded - copies, ..*segment };
+                    self.observe_in_vantage(&mut vantages, at, &rest, fingerprint, context)
+                }
                 Copied::Head(head) if head < segment.span() => {
-                    vantages.count_copy(false, head.min(segment.len));
+                    vantages.count_copies(0, head.min(segment.len));
                     // A merged frame has the IP ID of its first segment.
                     self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
                     let (seq, len) = ((segment.seq() + head).0, segment.len.saturating_sub(head));
@@ -94,8 +118,11 @@ impl HalfConnection {
                     )
                 }
                 copied => {
-                    vantages.count_copy(copied == Copied::Packet, segment.len);
-                    (Observation::default(), false)
+                    vantages.count_copies(
+                        if copied == Copied::Packet { segment.count() } else { 0 },
+                        segment.len,
+                    );
+                    (Observation { is_mirrored: true, ..Observation::default() }, false)
                 }
             },
             None => {
@@ -124,7 +151,7 @@ impl HalfConnection {
             if vantages.list[at].active {
                 vantages.list[at].note_latest(segment, fingerprint);
                 if vantages.list.len() == 1 {
-                    self.check_ip_id(segment, context);
+                    self.check_ip_id(segment, context.silence_us, context.rtt);
                 }
                 return (self.observe_alone(segment, context), true);
             }
@@ -135,26 +162,40 @@ impl HalfConnection {
                 .for_each(|vantage| vantage.inherit(self));
         }
         let sighting = self.place(vantages, at, segment, fingerprint, context);
-        vantages.update_series_score(&sighting, self);
+        if sighting.joins {
+            vantages.note_join(&sighting, self, context);
+            vantages.join_layers(at);
+        }
+        let (was_in_series, repeats_before) =
+            (vantages.in_series() && !sighting.joins, vantages.list[at].repeats());
+        let is_match = vantages.update_series_score(&sighting, self, context);
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
-        let (mut observed, counted) = if vantages.in_series() && !joins_in_front {
+        let (mut observed, packets) = if vantages.in_series() && !joins_in_front {
             self.observe_in_series(vantages, &sighting, context)
         } else {
-            (self.observe_in_parallel(&mut vantages.list[at], &sighting, context), true)
+            (self.observe_in_parallel(&mut vantages.list[at], &sighting, context), segment.count())
         };
+        observed.is_match = is_match;
+        let counted = packets > 0;
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
-        if vantages.in_series() && is_ordinary(segment) {
+        if vantages.in_series() && !was_in_series {
+            vantages.begin_series(segment, self, context);
+        } else if let repeats @ 1.. = vantages.list[at].repeats().saturating_sub(repeats_before) {
+            vantages.note_repeats(at, segment, repeats, counted, context);
+        }
+        if vantages.in_series() && is_ordinary(segment) && !segment.is_followers() {
             vantages.probe.time(&mut vantages.list, at, segment, fingerprint, counted, context.lag_us);
         }
         if counted {
             let progress = Progress::of(&sighting, self, context);
-            vantages.note_missed_by_others(at, segment.short_time(), &progress, self);
+            vantages.note_missed_by_others(at, packets, segment.short_time(), &progress, self);
             if !vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (self.tap, self.ttl)) {
                 observed.moved = tap != self.tap;
                 (self.tap, self.ttl) = (tap, ttl);
             }
         }
+        vantages.review_join(self, context.ack);
         (observed, counted)
     }
 
@@ -183,8 +224,13 @@ impl HalfConnection {
             was_behind,
             in_order_on_vantage: joins || !is_past(own),
             in_order_here,
-            timely: self.is_timely(segment, context.lag_us),
-            has_newer_numbers: self.has_older_numbers_than(segment),
+            timely: context.silence_us <= context.lag_us,
+            // A device between taps in series may shift the timestamps.
+            has_newer_numbers: Ack::of(segment, self.highest_ack()) == Ack::Advances
+                || (!vantages.series_score.is_proof() && self.has_older_timestamp_than(segment)),
+            is_unacknowledged: context.clocks_agree
+                && context.ack.is_some_and(|ack| segment.end().is_after(ack)),
+            ends_timeout: fits_timer(context.silence_us, context.rtt),
             coverage: self.mark_seen(segment, lagging, context),
         }
     }
@@ -251,18 +297,18 @@ impl HalfConnection {
             timed: vantage.tap == self.tap && (vantage.ttl == self.ttl || !joins),
             data,
             ack,
-            moved: false,
+            ..Observation::default()
         }
     }
 
-    /// The sighting is classified against its own vantage's stream. Also returns whether it counts as a
-    /// packet.
+    /// The sighting is classified against its own vantage's stream. Also returns how many packets it counts
+    /// for.
     fn observe_in_series(
         &mut self,
         vantages: &mut Vantages,
         sighting: &PlacedSighting,
         context: &Context,
-    ) -> (Observation, bool) {
+    ) -> (Observation, u32) {
         let segment = sighting.segment;
         let vantage = &mut vantages.list[sighting.at];
         if sighting.joins {
@@ -277,8 +323,13 @@ impl HalfConnection {
                 u32::try_from(self.sightings.wrapping_sub(vantages.copies)).unwrap_or(u32::MAX);
         }
         if !vantage.has_position && !segment.flags.any(Flags::RST) {
-            (vantage.stream.start, vantage.stream.next, vantage.has_position) =
-                (segment.seq(), segment.seq(), true);
+            // What was sent before the route came here did not go missing on the way to it.
+            let is_midway = self.has(SeenFlags::ANY_SYN) && segment.seq().is_after(self.stream.start + 1);
+            let counters = vantage.stream.counters();
+            vantage.stream =
+                if is_midway { self.stream.before(segment.seq()) } else { Stream::at(segment.seq()) };
+            vantage.stream.edit_counters(|own| *own = counters);
+            vantage.has_position = true;
         }
         let timed = (vantage.tap, vantage.ttl) == (self.tap, self.ttl);
         // Keep-alives are recognised by the silence before them. The leading vantage's sighting has ended
@@ -298,21 +349,24 @@ impl HalfConnection {
             vantage.stream.count(segment, &own, false, &context);
             let repeated_before = self.stream.counters().repeated_bytes;
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
+            vantage.stream.hand_early_run_to(&mut self.stream);
             new_bytes =
                 new_bytes.saturating_add((self.stream.counters().repeated_bytes - repeated_before) as u32);
         }
-        let counted = !vantage.expects_copy(sighting.is_new(), sighting.timely);
-        vantage.settle(!counted, !sighting.timely || (sighting.is_newest() && !own.jumped));
-        if segment.flags.any(Flags::RST) && !counted {
+        let copies = vantage.pending_copies.min(sighting.most_copies());
+        vantage.settle(copies, sighting.is_newest() && !own.jumped);
+        if segment.flags.any(Flags::RST) && copies > 0 {
             new_bytes = 0;
         }
         let observed = Observation {
             timed,
             data: Data::of(&own),
             ack: Ack::of(segment, vantage.highest_ack()),
-            moved: false,
+            ..Observation::default()
         };
-        vantages.count_copy(!counted, segment.len.saturating_sub(new_bytes));
-        (if timed { observed } else { Observation::default() }, counted)
+        vantages.count_copies(copies, segment.len.saturating_sub(new_bytes));
+        // The timing tap's whole layer is timed in pairs.
+        let is_of_use = timed || (vantages.list[sighting.at].ttl == self.ttl && vantages.has_layer(self.ttl));
+        (if is_of_use { observed } else { Observation::default() }, segment.count() - copies)
     }
 }

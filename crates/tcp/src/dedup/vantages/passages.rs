@@ -3,8 +3,9 @@
 use crosstap_packet::Side;
 use crosstap_record::{Fate, Passage, Passages};
 
-use super::loss_between::{Link, LinkLoss, maybe_in_flight};
-use super::{Vantage, Vantages};
+use super::Vantages;
+use super::loss_between::Link;
+use super::route::Hop;
 use crate::connection::HalfConnection;
 use crate::seq::{SeqNumber, ShortTime};
 use crate::{Connection, Rules};
@@ -26,7 +27,7 @@ pub struct BookedDirection {
 
 impl Connection {
     /// What has happened on a direction's links since they were last booked, in the order that it crosses them.
-    /// Over all bookings, the losses add up to the record's `lost_between_taps`.
+    /// Over all bookings, the losses add up to the record's `lost_between_taps`, less its lost SYNs.
     #[inline]
     pub fn passages(&self, direction: BookedDirection, rules: &Rules) -> Passages {
         let Ok(full) = self.full() else { return Passages::new() };
@@ -34,8 +35,14 @@ impl Connection {
         sender.vantages.as_deref().map_or_else(Passages::new, |vantages| {
             let moment =
                 Moment { sender, ack: peer.highest_ack(), last_us: full.last_us, lag_us: rules.lag_us() };
-            vantages.passages(&moment, direction)
+            vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction)
         })
+    }
+
+    /// Whether a direction may have [`Connection::passages`].
+    #[inline]
+    pub fn has_links(&self) -> bool {
+        self.full().is_ok_and(|full| full.halves.iter().any(|sender| sender.vantages.is_some()))
     }
 
     /// Whether it is established, and a direction crosses taps in series.
@@ -49,19 +56,9 @@ impl Connection {
     /// Notes that a direction's [`Connection::passages`] have been booked.
     #[inline]
     pub fn mark_booked(&mut self, sender: Side, passages: &[Passage]) {
-        let Some(vantages) = self.full_mut().and_then(|full| full.halves[sender as usize].vantages.as_mut())
-        else {
-            return;
-        };
-        for passage in passages.iter().filter(|passage| passage.lost != 0) {
-            vantages.edit_extras(|extras| {
-                let entry = LinkLoss::among(&mut extras.links, (passage.up, passage.down));
-                entry.booked = entry.booked.wrapping_add_signed(passage.lost);
-            });
-        }
-        for vantage in &mut vantages.list {
-            vantage.was_bypassed = false;
-            vantage.timing.mark_booked();
+        let Some(full) = self.full_mut() else { return };
+        if let Some(vantages) = &mut full.halves[sender as usize].vantages {
+            vantages.mark_booked(passages, ShortTime::of(full.last_us));
         }
     }
 }
@@ -76,9 +73,13 @@ struct Moment<'a> {
 }
 
 impl Moment<'_> {
-    fn fate(&self, up: &Vantage, down: &Vantage, packets: u64) -> Fate {
-        let age_us = ShortTime::of(self.last_us).offset_from(down.since_us).max(0);
-        let since_us = self.last_us.saturating_sub(age_us.cast_unsigned().into());
+    fn full_time_us(&self, time_us: ShortTime) -> u64 {
+        let age_us = ShortTime::of(self.last_us).offset_from(time_us).max(0);
+        self.last_us.saturating_sub(age_us.cast_unsigned().into())
+    }
+
+    fn fate(&self, hop @ Hop { up, down, .. }: &Hop, packets: u64) -> Fate {
+        let since_us = self.full_time_us(down.since_us);
         let is_silent = down.missed > up.missed && down.is_overdue(self.sender.last_us, self.lag_us);
         let has_arrived = self.ack.is_some_and(|ack| {
             self.sender.stream.next.is_after(down.stream.next) && ack.is_after(down.stream.next)
@@ -86,9 +87,7 @@ impl Moment<'_> {
         match () {
             _ if packets == 0 => Fate::Unknown,
             _ if is_silent && has_arrived && down.missed >= MISSES_TO_BYPASS => Fate::Bypassed,
-            _ if is_silent && !has_arrived && down.is_cut_off() && !up.is_cut_off() => {
-                Fate::Stopped { since_us }
-            }
+            _ if is_silent && !has_arrived && hop.is_cut() => Fate::Stopped { since_us },
             _ if down.missed == u8::MAX || u64::from(down.missed) < packets => {
                 Fate::Crossed { until_us: since_us }
             }
@@ -98,17 +97,18 @@ impl Moment<'_> {
 }
 
 impl Vantages {
-    fn passages(&self, moment: &Moment, direction: BookedDirection) -> Passages {
-        let (mut passages, mut reaches_last_tap) = (Passages::new(), false);
-        for (up, down) in self.neighbours() {
-            let (fate, delay_us) = (moment.fate(up, down, direction.packets), down.timing.since(up.timing));
-            passages.push(Passage { fate, delay_us, ..Passage::between(up.tap, down.tap) });
-            reaches_last_tap = !down.is_cut_off();
-        }
-        let crossed = passages.len();
-        self.add_losses(moment, direction, &mut passages);
+    fn passages(&self, hops: &[Hop], moment: &Moment, direction: BookedDirection) -> Passages {
+        let passage = |hop: &Hop| Passage {
+            is_guessed: hop.is_guessed,
+            delay_us: hop.down.timing.freshly_after(hop.up.timing),
+            fate: moment.fate(hop, direction.packets),
+            ..Passage::between(hop.up.tap, hop.down.tap)
+        };
+        let mut passages: Passages = hops.iter().map(passage).collect();
+        self.add_losses(hops, moment, direction, &mut passages);
+        let reaches_last_tap = hops.last().is_some_and(|hop| !hop.down.is_cut_off());
         let mut packets = direction.packets;
-        for passage in &mut passages[..crossed] {
+        for passage in &mut passages[..hops.len()] {
             passage.packets = packets;
             match passage.fate {
                 Fate::Stopped { .. } if reaches_last_tap => passage.fate = Fate::Bypassed,
@@ -116,27 +116,34 @@ impl Vantages {
                 _ => packets = packets.saturating_sub(passage.lost.max(0).cast_unsigned().into()),
             }
         }
-        for retired in self.list.iter().filter(|vantage| vantage.was_bypassed && !vantage.active) {
-            for entry in self.link_losses().iter().filter(|entry| entry.link.1 == retired.tap) {
+        for entry in self.link_losses() {
+            if entry.may_be_left && self.on_route().all(|(_, vantage)| vantage.tap != entry.link.1) {
                 passage_on(&mut passages, entry.link).fate = Fate::Bypassed;
+            }
+            if let Some(stalled_us) = entry.stalled_us {
+                passage_on(&mut passages, entry.link).stalled_us = Some(moment.full_time_us(stalled_us));
             }
         }
         passages
     }
 
-    fn add_losses(&self, moment: &Moment, direction: BookedDirection, passages: &mut Passages) {
-        if self.link_losses().is_empty()
-            && self.active().all(|vantage| vantage.stream.counters().repeats == 0)
-        {
+    fn add_losses(&self, hops: &[Hop], moment: &Moment, direction: BookedDirection, passages: &mut Passages) {
+        if self.link_losses().is_empty() && self.active().all(|vantage| vantage.repeats() == 0) {
             return;
         }
         let is_flowing = direction.open_after_us.saturating_sub(moment.last_us) <= moment.lag_us.into();
-        for (link, lost) in self.losses(moment.ack) {
+        let mut losses = self.losses(hops, moment.ack);
+        for entry in self.link_losses() {
+            if losses.iter().all(|&(link, _)| link != entry.link) {
+                losses.push((entry.link, 0));
+            }
+        }
+        for (link, lost) in losses {
             let lost = if direction.counts_loss { lost } else { 0 };
             let booked =
                 self.link_losses().iter().find(|entry| entry.link == link).map_or(0, |entry| entry.booked);
-            let ends = self.neighbours().filter(|(up, down)| is_flowing && (up.tap, down.tap) == link);
-            let held_back = ends.map(|(up, down)| maybe_in_flight(up, down, moment.ack)).sum();
+            let flowing = hops.iter().filter(|hop| is_flowing && hop.link() == link);
+            let held_back = flowing.map(|hop| self.maybe_in_flight(hop, moment.ack)).sum();
             let lost = lost.saturating_sub(held_back).max(lost.min(booked));
             if lost != booked {
                 let passage = passage_on(passages, link);
@@ -146,8 +153,28 @@ impl Vantages {
         }
     }
 
-    fn link_losses(&self) -> &[LinkLoss] {
-        self.extras.as_ref().map_or(&[], |extras| &extras.links)
+    fn mark_booked(&mut self, passages: &[Passage], last_us: ShortTime) {
+        self.list.iter_mut().for_each(|vantage| vantage.timing.mark_booked());
+        for passage in passages.iter().filter(|passage| passage.lost != 0 || passage.is_of_stall()) {
+            let is_cut_off = self.on_route().any(|(_, own)| own.tap == passage.down && own.is_cut_off());
+            self.edit_extras(|extras| {
+                let entry = extras.link((passage.up, passage.down));
+                entry.booked = entry.booked.wrapping_add_signed(passage.lost);
+                entry.stalled_us =
+                    passage.is_stopped().then_some(last_us).or(entry.stalled_us.filter(|_| is_cut_off));
+            });
+        }
+        self.extras
+            .iter_mut()
+            .flat_map(|extras| &mut extras.links)
+            .for_each(|entry| entry.may_be_left = false);
+    }
+
+    /// For a direction that was dormant. Its earlier piece, which ended at `last_us`, has booked its stall.
+    pub(super) fn resume_stall(&mut self, last_us: ShortTime) {
+        if let Some(link) = self.cut_link() {
+            self.edit_extras(|extras| extras.link(link).stalled_us = Some(last_us));
+        }
     }
 }
 

@@ -13,8 +13,9 @@ use super::observe::PlacedSighting;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
-use crate::sequence::Ack;
+use crate::sequence::{Ack, Context};
 use crate::stored::{Reader, Stored};
+use crate::stretch::Merged;
 
 /// What the score gains when a packet looks like the copy of one that another vantage has seen.
 const MATCH: i8 = 4;
@@ -27,7 +28,7 @@ const LEAST: i8 = -16;
 
 /// Above zero, the vantages are treated as in series.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SeriesScore(i8);
+pub struct SeriesScore(pub(super) i8);
 
 impl SeriesScore {
     pub const PROOF: SeriesScore = SeriesScore(PROOF);
@@ -60,9 +61,15 @@ impl Stored for SeriesScore {
 
 impl Vantages {
     /// Scores a sighting. If that turns the vantages from parallel to series, it prepares their streams.
-    pub(super) fn update_series_score(&mut self, sighting: &PlacedSighting, sender: &HalfConnection) {
+    /// Returns whether it scored as a match.
+    pub(super) fn update_series_score(
+        &mut self,
+        sighting: &PlacedSighting,
+        sender: &HalfConnection,
+        context: &Context,
+    ) -> bool {
         if self.series_score.is_proof() {
-            return;
+            return false;
         }
         let PlacedSighting { segment, joins, .. } = *sighting;
         let (is_syn, before) = (segment.flags.any(Flags::SYN), self.series_score.0);
@@ -71,16 +78,35 @@ impl Vantages {
             score = score.saturating_sub(MISSED_SYN);
         }
         let mut acks = self.extras.as_ref().map_or_else(AckEvidence::default, |extras| extras.acks);
+        // Picked up midway, the trailing tap of a series has new bytes too, up to the leader's first. And any
+        // trailing tap has the few that the leader missed.
+        let is_new_stretch = segment.is_followers()
+            && sighting.coverage.has_new_bytes()
+            && sighting.coverage.repeated <= segment.len - segment.len / 4
+            && sender.has(SeenFlags::ANY_SYN);
         let match_score = match acks.check(sighting, &self.list[sighting.at], sender) {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
             Some(true) => MATCH,
             Some(false) if !joins && segment.span() == 0 => -MATCH,
+            // New bytes that run into known ones are late originals, or part of a run of retransmissions.
+            _ if is_new_stretch && !context.follows_match => 0,
             _ => self.match_score(sighting, sender),
         };
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn => PROOF,
             _ if self.repeats_joining_packet(sighting) => score.max(0) + 2 * MATCH,
+            MATCH if segment.is_followers() && segment.len > 0 => {
+                let matches = segment.count_in(sighting.coverage.repeated).min((PROOF / MATCH) as u32);
+                score.saturating_add(MATCH * matches as i8)
+            }
+            // Followers may begin with copies and end with packets that the other vantage has yet to show.
+            // Only those that fill a hole count against a series.
+            0 if is_new_stretch => {
+                let fills = segment.count_in(sighting.coverage.filled).min(i8::MAX as u32);
+                score.saturating_sub(fills as i8).max(LEAST)
+            }
+            0 if segment.is_followers() => score,
             0 if sighting.is_new() && sighting.was_behind && !joins => score.saturating_sub(1).max(LEAST),
             _ => score.saturating_add(match_score).max(LEAST),
         });
@@ -89,7 +115,7 @@ impl Vantages {
         }
         if self.in_series() {
             // The trailing ACKs were copies after all. This sighting is left out: the caller counts it.
-            let earlier = std::mem::take(&mut acks.trailing).saturating_sub(1);
+            let earlier = std::mem::take(&mut acks.trailing).saturating_sub(segment.count());
             self.copies = self.copies.wrapping_add(if before <= 0 { earlier.into() } else { 0 });
         }
         let acks = if self.series_score.is_proof() { AckEvidence::default() } else { acks };
@@ -114,6 +140,7 @@ impl Vantages {
                 }
             }
         }
+        match_score > 0
     }
 
     /// Whether a vantage has reached the packet with which another one joined ahead of it.
@@ -148,7 +175,25 @@ impl Vantages {
             let lacks_syn = own.missed > 0 || own.stream.start == segment.end();
             let follows =
                 in_order_on_vantage || repeats_fingerprint || (segment.flags.any(Flags::SYN) && lacks_syn);
-            return if coverage.repeated > 0 && follows && !retransmitted_later && !maybe_original {
+            // A timeout can move a sender to another route, where it goes over its unacknowledged bytes again
+            // while the old route stays silent.
+            let has_moved = segment.len > 0
+                && sender.has(SeenFlags::ANY_SYN)
+                && !self.in_series()
+                && sighting.is_unacknowledged
+                && match joins {
+                    true => sighting.ends_timeout,
+                    false => {
+                        sender.stream.counters().repeats > 0
+                            && others().all(|(_, vantage)| vantage.missed > 0)
+                    }
+                };
+            return if coverage.repeated > 0
+                && follows
+                && !retransmitted_later
+                && !maybe_original
+                && !has_moved
+            {
                 MATCH
             } else {
                 0

@@ -1,0 +1,75 @@
+//! Keeps batches back while the interface may still report that it lost frames in their time.
+
+use std::collections::VecDeque;
+
+use crosstap_slice::Batch;
+
+pub(super) struct Holdback {
+    /// How late the interface's counters may be.
+    delay_us: u64,
+    held: VecDeque<Batch>,
+}
+
+impl Holdback {
+    pub fn new(delay_us: u64) -> Holdback {
+        Holdback { delay_us, held: VecDeque::new() }
+    }
+
+    /// The interface has reported a loss, which may lie in any batch that is held.
+    pub fn handle_loss(&mut self) {
+        self.held.iter_mut().for_each(|batch| batch.lossy = true);
+    }
+
+    /// Whether all losses of the oldest batch are known once the capture has come to `reached_us`.
+    pub fn is_due(&self, reached_us: u64) -> bool {
+        let reached_us = self.held.back().map_or(0, |last| last.to_us).max(reached_us);
+        self.held.front().is_some_and(|batch| batch.to_us + self.delay_us <= reached_us)
+    }
+
+    /// Takes the next batches, and returns those whose losses are all known.
+    pub fn pass(&mut self, batches: Vec<Batch>, reached_us: u64) -> Vec<Batch> {
+        self.held.extend(batches);
+        std::iter::from_fn(|| self.is_due(reached_us).then(|| self.held.pop_front())?).collect()
+    }
+
+    /// Takes the last batches, and returns all. What the held ones lack will never be known.
+    pub fn close(&mut self, batches: Vec<Batch>) -> Vec<Batch> {
+        self.handle_loss();
+        self.held.drain(..).chain(batches).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of ten batches of 100 µs are lossy, if a loss is reported after the fifth.
+    fn lossy(delay_us: u64) -> Vec<u64> {
+        let batch =
+            |at: u64| Batch { from_us: 100 * at, to_us: 100 * at + 100, lossy: false, slices: Vec::new() };
+        let (mut holdback, mut passed) = (Holdback::new(delay_us), Vec::new());
+        for at in 0..10 {
+            if at == 5 {
+                holdback.handle_loss();
+            }
+            passed.extend(holdback.pass(vec![batch(at)], 0));
+        }
+        passed.extend(holdback.close(Vec::new()));
+        assert!(passed.iter().map(|batch| batch.from_us / 100).eq(0..10));
+        passed.iter().filter(|batch| batch.lossy).map(|batch| batch.from_us / 100).collect()
+    }
+
+    #[test]
+    fn a_late_report_marks_all_the_time_that_it_may_be_about() {
+        assert_eq!(lossy(150), [3, 4, 8, 9]);
+        assert!(lossy(0).is_empty());
+    }
+
+    #[test]
+    fn a_batch_does_not_wait_for_the_end_of_a_later_one() {
+        let mut holdback = Holdback::new(250);
+        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, slices: Vec::new() };
+        assert!(holdback.pass(vec![batch(0), batch(200)], 449).is_empty());
+        assert_eq!(holdback.pass(Vec::new(), 450).len(), 1);
+    }
+}

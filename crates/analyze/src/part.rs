@@ -1,0 +1,87 @@
+//! What a round has of one tap's block or step.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crosstap_conntrack::PlainRun;
+use crosstap_packet::{FlowKey, Segment, TapId};
+use crosstap_slice::{ClosedStep, SortedRuns};
+
+use crate::block::{Block, flow_key};
+
+#[derive(Clone)]
+pub enum Items {
+    Sorted(Arc<Block>),
+    /// A large step stays as the folder left it. Each worker sorts its own shard, which is then in its cache.
+    Unsorted(Arc<ClosedStep>),
+}
+
+/// The items whose heads lie in a span of time.
+#[derive(Clone)]
+pub struct Part {
+    items: Items,
+    /// Those of all its items, in that span or not.
+    pub bytes: usize,
+    pub span_us: Range<u64>,
+    is_whole: bool,
+}
+
+/// Room for one shard of an unsorted part.
+#[derive(Default)]
+pub struct Sorting {
+    pub runs: SortedRuns,
+    keys: Vec<FlowKey>,
+}
+
+impl Part {
+    pub fn whole(items: Items, bytes: usize, span_us: Range<u64>) -> Part {
+        Part { items, bytes, span_us, is_whole: true }
+    }
+
+    pub fn is_unsorted(&self) -> bool {
+        matches!(self.items, Items::Unsorted(_))
+    }
+
+    /// Splits off what comes before `end_us`, which lies within its span.
+    pub fn split_before(&mut self, end_us: u64) -> Part {
+        self.is_whole = false;
+        let span_us = std::mem::replace(&mut self.span_us.start, end_us)..end_us;
+        Part { span_us, ..self.clone() }
+    }
+
+    /// Adds a shard's runs, each with a key of its own. If it is unsorted, it takes one of the `rooms`.
+    pub fn add_runs<'a>(
+        &'a self,
+        tap: TapId,
+        shard: usize,
+        rooms: &mut impl Iterator<Item = &'a mut Sorting>,
+        all: &mut Vec<PlainRun<'a>>,
+    ) {
+        match &self.items {
+            Items::Sorted(block) => self.add_own(tap, block.runs(shard), all),
+            Items::Unsorted(step) => {
+                let Sorting { runs, keys } = rooms.next().expect("there is one for each");
+                runs.sort(step, shard as u16);
+                *keys = runs.iter().map(|(key, _)| flow_key(key)).collect();
+                self.add_own(tap, keys.iter().zip(runs.iter().map(|(_, items)| items)), all);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_own<'a>(
+        &self,
+        tap: TapId,
+        runs: impl Iterator<Item = (&'a FlowKey, &'a [Segment])>,
+        all: &mut Vec<PlainRun<'a>>,
+    ) {
+        if self.is_whole {
+            return all.extend(runs.map(|(key, items)| PlainRun { tap, key, items }));
+        }
+        all.extend(runs.filter_map(|(key, items)| {
+            let count_before = |end_us| items.partition_point(|item| item.time_us < end_us);
+            let items = &items[count_before(self.span_us.start)..count_before(self.span_us.end)];
+            (!items.is_empty()).then_some(PlainRun { tap, key, items })
+        }));
+    }
+}

@@ -1,0 +1,196 @@
+//! What has been read from a tap but not yet analysed: sealed blocks, and the one that is being filled.
+//!
+//! A block ends on a line between two windows of folding, so its items are those that an agent would send. Only a
+//! window that does not fit into the memory is cut short.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crosstap_packet::Packet;
+use crosstap_slice::{ClosedStep, Cutter, FOLD_WINDOW_US, Grid, OpenStep, StepSize};
+
+use crate::block::{Block, sharding};
+use crate::part::{Items, Part};
+use crate::steps::Steps;
+
+pub const WINDOWS: Grid = Grid::new(FOLD_WINDOW_US);
+/// The fewest packets between two looks at the memory.
+const MIN_CHECK_PACKETS: usize = 32;
+/// With a smaller quota, the room that every shard's list keeps would be a large part of it.
+const ROOMY_BYTES: usize = 512 << 10;
+
+/// A smaller step is sorted at once, which makes it smaller still.
+const UNSORTED_BYTES: usize = 2 << 20;
+
+/// How far a tap is to read.
+#[derive(Clone, Copy, Default)]
+pub struct Quota {
+    /// A line between two windows.
+    pub until_us: u64,
+    /// It stops at an earlier line if it holds this much...
+    pub enough_bytes: usize,
+    /// ...and anywhere if it holds this much.
+    pub most_bytes: usize,
+}
+
+impl Quota {
+    pub const ALL: Quota = Quota { until_us: u64::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
+}
+
+pub struct Queue {
+    blocks: VecDeque<Part>,
+    block_bytes: usize,
+    open: OpenStep,
+    /// Unsorted steps that rounds may still be using.
+    lent: Vec<Arc<ClosedStep>>,
+    /// Items that were made elsewhere, and so are not for `open`.
+    items: Vec<Packet>,
+    items_window_end_us: u64,
+    items_end_us: u64,
+    /// The time of the open block's first packet, if it has one.
+    first_us: Option<u64>,
+    /// Nothing before this time is still to be sealed.
+    pub watermark_us: u64,
+    step_us: Range<u64>,
+    /// Set before the first packet.
+    pub steps: Option<Steps>,
+    quota: Quota,
+    pub is_full: bool,
+    pub has_shown_gap: bool,
+    pub gaps: Vec<Range<u64>>,
+}
+
+impl Queue {
+    pub fn new() -> Queue {
+        Queue {
+            blocks: VecDeque::new(),
+            block_bytes: 0,
+            open: OpenStep::new(sharding()),
+            lent: Vec::new(),
+            items: Vec::new(),
+            items_window_end_us: 0,
+            items_end_us: 0,
+            first_us: None,
+            watermark_us: 0,
+            step_us: 0..0,
+            steps: None,
+            quota: Quota::default(),
+            is_full: true,
+            has_shown_gap: false,
+            gaps: Vec::new(),
+        }
+    }
+
+    pub fn set_quota(&mut self, quota: Quota) {
+        let free = self.lent.extract_if(.., |step| Arc::strong_count(step) == 1).filter_map(Arc::into_inner);
+        free.max_by_key(ClosedStep::items).into_iter().for_each(|step| self.open.reuse(step));
+        self.quota = quota;
+        self.is_full = self.watermark_us >= quota.until_us || self.block_bytes >= quota.enough_bytes;
+    }
+
+    /// Seals the open block if the quota leaves it no room. Returns how many packets may come before the next call.
+    /// Unless packets `may_fold`, nothing is gained by waiting for the window's end.
+    pub fn check_room(&mut self, may_fold: bool) -> usize {
+        let room_bytes = if may_fold { self.quota.most_bytes } else { self.quota.enough_bytes };
+        let packets = room_bytes.saturating_sub(self.held_bytes()) / StepSize::MOST_PACKET_BYTES;
+        if packets < MIN_CHECK_PACKETS {
+            self.seal();
+            self.is_full = true;
+        }
+        packets.max(MIN_CHECK_PACKETS)
+    }
+
+    pub fn held_bytes(&mut self) -> usize {
+        self.block_bytes + self.open.size().bytes() + 2 * size_of_val(&self.items[..])
+    }
+
+    /// One past the newest packet's time; zero if there was none.
+    pub fn end_us(&self) -> u64 {
+        self.open.end_us().max(self.items_end_us)
+    }
+
+    /// Where the newest packet's window ends, or zero once it is sealed.
+    pub fn window_end_us(&self) -> u64 {
+        self.open.window_end_us()
+    }
+
+    /// Items must come in time order.
+    pub fn push_item(&mut self, item: Packet) {
+        let time_us = item.segment.time_us;
+        if time_us >= self.items_window_end_us {
+            self.items_window_end_us = self.enter_window(time_us).end.min(WINDOWS.step_at(time_us).end);
+        }
+        self.items_end_us = self.items_end_us.max(item.segment.last_us().saturating_add(1));
+        self.items.push(item);
+    }
+
+    pub fn seal(&mut self) {
+        let Some(first_us) = self.first_us.take() else { return };
+        let sorted = |block: Block| (block.bytes(), Items::Sorted(Arc::new(block)));
+        let (bytes, items) = if let Some(last) = self.items.last() {
+            (self.watermark_us, self.items_window_end_us) = (last.segment.time_us, 0);
+            sorted(Block::of_items(std::mem::take(&mut self.items)))
+        } else {
+            self.watermark_us = self.open.end_us() - 1;
+            match self.open.size().bytes() {
+                bytes if bytes < UNSORTED_BYTES => sorted(Block::of_step(&mut self.open)),
+                bytes => (bytes, Items::Unsorted(self.lent.push_mut(Arc::new(self.open.detach())).clone())),
+            }
+        };
+        if self.quota.most_bytes < ROOMY_BYTES {
+            self.open.shrink();
+        }
+        self.blocks.push_back(Part::whole(items, bytes, first_us..self.watermark_us + 1));
+        self.block_bytes += bytes;
+    }
+
+    /// Seals the last block, and frees the room for more.
+    pub fn finish(&mut self) {
+        self.seal();
+        self.lent.clear();
+        (self.items_end_us, self.open) = (self.end_us(), OpenStep::new(sharding()));
+    }
+
+    /// Removes the items that are stamped before `end_us`.
+    pub fn take_before(&mut self, end_us: u64) -> Vec<Part> {
+        let whole = self.blocks.partition_point(|part| part.span_us.end <= end_us);
+        let mut taken = Vec::from_iter(self.blocks.drain(..whole));
+        self.block_bytes -= taken.iter().map(|part| part.bytes).sum::<usize>();
+        let straddling = self.blocks.front_mut().filter(|part| part.span_us.start < end_us);
+        taken.extend(straddling.map(|part| part.split_before(end_us)));
+        taken
+    }
+}
+
+impl Cutter for Queue {
+    #[inline(always)]
+    fn open_step(&mut self) -> &mut OpenStep {
+        &mut self.open
+    }
+
+    fn enter_window(&mut self, time_us: u64) -> Range<u64> {
+        self.is_full |= time_us >= self.quota.until_us
+            || (self.first_us.is_some() && self.held_bytes() >= self.quota.enough_bytes);
+        if self.is_full || time_us >= self.step_us.end {
+            self.seal();
+            self.step_us = self.steps.as_ref().expect("the run has begun").at(time_us);
+        }
+        if self.first_us.is_none() {
+            (self.first_us, self.watermark_us) =
+                (Some(time_us), self.watermark_us.max(WINDOWS.floor(time_us)));
+        }
+        self.step_us.clone()
+    }
+
+    /// Every truncated frame is a gap, so those within a second are joined. No record or report tells them apart.
+    fn add_gap(&mut self, gap_us: Range<u64>) {
+        self.has_shown_gap = true;
+        let is_near =
+            |last: &&mut Range<u64>| (last.start..last.end.saturating_add(1_000_000)).contains(&gap_us.start);
+        match self.gaps.last_mut().filter(is_near) {
+            Some(last) => last.end = last.end.max(gap_us.end),
+            None => self.gaps.push(gap_us),
+        }
+    }
+}

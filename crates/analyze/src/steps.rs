@@ -1,0 +1,26 @@
+//! The longest spans of time that a tracker is given at once.
+
+use std::ops::Range;
+
+use crosstap_conntrack::Schedule;
+use crosstap_slice::{FOLD_WINDOW_US, Grid, MAX_STEP_US};
+
+/// A step is about half the idle timeout, so that connections close while a slow capture is read. It is made of whole
+/// windows of folding, and ends where the timeouts change.
+#[derive(Clone)]
+pub struct Steps {
+    grid: Grid,
+    schedule: Schedule,
+}
+
+impl Steps {
+    pub fn new(schedule: Schedule) -> Steps {
+        let windows = (schedule.at(0).idle_timeout_us / 2).min(MAX_STEP_US / 2) / FOLD_WINDOW_US;
+        Steps { grid: Grid::new(windows.max(1) * FOLD_WINDOW_US), schedule }
+    }
+
+    pub fn at(&self, time_us: u64) -> Range<u64> {
+        let (step, period) = (self.grid.step_at(time_us), self.schedule.period_around(time_us));
+        step.start.max(period.start)..step.end.min(period.end)
+    }
+}

@@ -1,0 +1,58 @@
+//! Frames that are in the buffer already and need no repair. Nearly all are, and they cost little but their framing.
+
+use crosstap_packet::Frame;
+
+use crate::records::{Buffered, Record};
+use crate::timeline::Passage;
+
+/// It ends before the first frame that is not ordinary. What it has not given out stays in the capture.
+pub struct Burst<'a> {
+    records: Buffered<'a>,
+    passage: Passage<'a>,
+    /// Taken off the times that it gives out.
+    offset_us: i64,
+}
+
+impl<'a> Burst<'a> {
+    #[inline(always)]
+    pub(crate) fn new(records: Buffered<'a>, passage: Passage<'a>) -> Burst<'a> {
+        Burst { records, passage, offset_us: 0 }
+    }
+
+    /// Takes this much off every time, those of later calls included.
+    #[inline(always)]
+    pub fn corrected(self, offset_us: i64) -> Burst<'a> {
+        Burst { offset_us, ..self }
+    }
+
+    #[inline(always)]
+    pub fn at_most(mut self, frames: u64) -> Burst<'a> {
+        self.records.limit(frames);
+        self
+    }
+
+    #[inline(always)]
+    pub fn before(mut self, time_us: u64) -> Burst<'a> {
+        self.passage.end_us = self.passage.end_us.min(time_us.saturating_add_signed(self.offset_us));
+        self
+    }
+
+    /// Ends at any longer silence.
+    #[inline(always)]
+    pub fn with_silences_up_to(mut self, silence_us: u64) -> Burst<'a> {
+        self.passage.silence_us = self.passage.silence_us.min(silence_us);
+        self
+    }
+}
+
+impl<'a> Iterator for Burst<'a> {
+    type Item = Frame<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Frame<'a>> {
+        let record = self.records.front()?;
+        let time_us = self.passage.pass(record.time_us?)?.wrapping_add_signed(-self.offset_us);
+        let Record { link_type, wire_len, .. } = record;
+        Some(Frame { time_us, link_type, wire_len, data: self.records.take(&record) })
+    }
+}

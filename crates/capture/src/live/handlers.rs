@@ -1,0 +1,50 @@
+//! Keeps the kernel from counting captured frames as dropped.
+//!
+//! It counts a frame whose protocol has no handler, if the frame had a VLAN tag or the interface has a tc or
+//! nftables ingress hook. A socket that is bound to the protocol is a handler, even if it keeps nothing.
+
+use std::io;
+
+use libc::c_int;
+
+use super::filter;
+use super::socket::Socket;
+
+/// The kernel walks the handlers for every frame, so stray EtherTypes must not add any number of them.
+const MAX_HANDLERS: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Handlers {
+    /// Each protocol that has been seen, and from when its frames find a handler.
+    protocols: Vec<(u16, u64)>,
+    /// In the same order.
+    sockets: Vec<Socket>,
+}
+
+impl Handlers {
+    /// Whether a received frame was sure to find a handler. If not, later ones of its protocol will.
+    #[inline]
+    pub fn handle_frame(&mut self, protocol: u16, stamp_ns: u64) -> bool {
+        if c_int::from(protocol) == libc::ETH_P_IP {
+            return true;
+        }
+        let known = self.protocols.iter().find(|(known, _)| *known == protocol);
+        let from_ns = known.map(|&(_, from_ns)| from_ns);
+        if from_ns.is_none() && self.protocols.len() < MAX_HANDLERS {
+            self.protocols.push((protocol, u64::MAX));
+        }
+        from_ns.is_some_and(|from_ns| from_ns <= stamp_ns)
+    }
+
+    /// Gives the new protocols their handlers on an interface.
+    pub fn bind(&mut self, index: c_int) -> io::Result<()> {
+        for (protocol, from_ns) in &mut self.protocols[self.sockets.len()..] {
+            let socket = Socket::new(false)?;
+            socket.set_filter(filter::NOTHING)?;
+            socket.bind(index, *protocol)?;
+            self.sockets.push(socket);
+            *from_ns = super::wall_clock_ns();
+        }
+        Ok(())
+    }
+}

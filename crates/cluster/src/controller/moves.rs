@@ -1,0 +1,117 @@
+//! Moves shards between running nodes without copying their state.
+//!
+//! A shard's deltas are all replaced within an idle timeout, and each goes to the standby anyway. So the target
+//! first becomes the standby, and takes the shard over when it has the state on its own disk. A new leader plans
+//! afresh, and mostly comes to the same moves, since it prefers the shards that a target already holds.
+
+use std::collections::BTreeMap;
+
+use crate::state::{ClusterState, Placement};
+use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::status::Membership;
+use crosstap_timing::{SECOND, SteadyTime};
+
+/// At most one shard in this many is being handed over, and so stands still.
+const MOVING_ONE_IN: usize = 8;
+
+/// The pace at which a target loads state, and how much it is given at once.
+const LOAD_BYTES_PER_US: u64 = 200;
+const LOAD_BYTES: u64 = 64 << 20;
+
+/// The pace at which a target fetches what it lacks. Small shards need not wait for their deltas to be replaced,
+/// and those whose deltas stay, as when the taps have stopped, move in the end.
+const FETCH_BYTES_PER_US: u64 = 10;
+
+#[derive(Default)]
+pub struct Moves {
+    planned: BTreeMap<ShardId, Move>,
+    targets: BTreeMap<NodeId, Pace>,
+}
+
+#[derive(Clone, Copy)]
+struct Move {
+    from: NodeId,
+    to: NodeId,
+}
+
+struct Pace {
+    since: SteadyTime,
+    fetched_bytes: u64,
+    next_load: SteadyTime,
+}
+
+impl Moves {
+    pub fn target_of(&self, shard: ShardId) -> Option<NodeId> {
+        self.planned.get(&shard).map(|planned| planned.to)
+    }
+
+    /// Plans moves from draining nodes, and then from the fullest, to the `stable` nodes. `counts` holds each
+    /// node's shards. `is_settled` says whether a shard's owner runs, and has had it before this plan.
+    pub fn even_out(
+        &mut self,
+        cluster: &ClusterState,
+        plan: &[Placement],
+        mut counts: Vec<usize>,
+        stable: &[NodeId],
+        is_settled: impl Fn(&Placement) -> bool,
+    ) {
+        let weight = |counts: &[usize], node: NodeId| match cluster.member(node).membership {
+            Membership::Active => counts[node.index()],
+            _ => usize::MAX,
+        };
+        let is_free = |p: &Placement| is_settled(p) && p.moving_to.is_none();
+        // A move stays planned until it is made, unless it has stopped evening anything out.
+        self.planned.retain(|shard, &mut Move { from, to }| {
+            let p = &plan[shard.index()];
+            let stays = is_free(p) && p.owner == Some(from) && stable.contains(&to);
+            let helps = stays && weight(&counts, from) > counts[to.index()] + 1;
+            if helps {
+                (counts[from.index()], counts[to.index()]) =
+                    (counts[from.index()] - 1, counts[to.index()] + 1);
+            }
+            helps || (p.owner == Some(from) && p.moving_to == Some(to))
+        });
+        while let Some(to) = stable.iter().copied().min_by_key(|node| counts[node.index()]) {
+            let free = plan.iter().filter(|p| is_free(p) && !self.planned.contains_key(&p.shard));
+            let free = free.filter_map(|p| Some((p.shard, p.owner?)));
+            let most = free.clone().map(|(_, from)| weight(&counts, from)).max();
+            let Some(most) = most.filter(|&most| most > counts[to.index()] + 1) else { break };
+            let site = |node: NodeId| &cluster.member(node).spec.site;
+            // Within a site the target's copy takes the place of the owner's own, and so crosses the network.
+            let cost = |&(shard, from): &_| (site(from) == site(to), lacking_bytes(cluster, shard, to));
+            let best = free.filter(|&(_, from)| weight(&counts, from) == most).min_by_key(cost);
+            let (shard, from) = best.expect("one of them is the fullest's");
+            self.planned.insert(shard, Move { from, to });
+            (counts[from.index()], counts[to.index()]) = (counts[from.index()] - 1, counts[to.index()] + 1);
+        }
+    }
+
+    /// Asks owners to hand over the shards that their targets are ready for.
+    pub fn hand_over(&mut self, cluster: &ClusterState, plan: &mut [Placement], now: SteadyTime) {
+        self.targets.retain(|&node, _| self.planned.values().any(|planned| planned.to == node));
+        let moving = plan.iter().filter(|p| p.moving_to.is_some()).count();
+        let mut room = plan.len().div_ceil(MOVING_ONE_IN).saturating_sub(moving);
+        let waiting = self.planned.iter().filter(|(shard, _)| plan[shard.index()].moving_to.is_none());
+        let mut waiting: Vec<_> = waiting
+            .map(|(&shard, &Move { to, .. })| (lacking_bytes(cluster, shard, to), shard, to))
+            .collect();
+        waiting.sort_unstable();
+        for (lacking_bytes, shard, to) in waiting {
+            let pace =
+                self.targets.entry(to).or_insert(Pace { since: now, fetched_bytes: 0, next_load: now });
+            let may_fetch =
+                pace.fetched_bytes + lacking_bytes <= (now - pace.since + SECOND) * FETCH_BYTES_PER_US;
+            if room > 0 && may_fetch && pace.next_load < now + LOAD_BYTES / LOAD_BYTES_PER_US {
+                pace.fetched_bytes += lacking_bytes;
+                pace.next_load =
+                    pace.next_load.max(now) + cluster.shard(shard).state_bytes() / LOAD_BYTES_PER_US;
+                (plan[shard.index()].moving_to, room) = (Some(to), room - 1);
+            }
+        }
+    }
+}
+
+fn lacking_bytes(cluster: &ClusterState, shard: ShardId, node: NodeId) -> u64 {
+    let objects = cluster.shard(shard).chain.iter().map(|delta| &delta.object);
+    objects.filter(|object| !object.holders.contains(&node)).map(|object| object.len).sum()
+}

@@ -1,0 +1,169 @@
+//! Tells the workers which taps hold records up, and what is due meanwhile. `worker/wait.rs` acts on it.
+
+use std::collections::BTreeSet;
+
+use crosstap_conntrack::Due;
+use crosstap_packet::TapId;
+use crosstap_timing::{
+    BUSY_DUE_AFTER_US, CATCH_UP_US, DEFAULT_IDLE_TIMEOUT_US, DUE_AFTER_US, EARLY_EXPORT_INTERVAL_US,
+    LONG_WAIT_US, SteadyTime,
+};
+
+use super::{Node, Output};
+use crate::worker::{Job, Ration, Wait, WaitReport};
+
+#[derive(Default)]
+pub(super) struct Waits {
+    next_review: SteadyTime,
+    /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
+    due_us: Option<[u64; 3]>,
+    ration: Ration,
+    /// When the taps that were waited for came back, or were given up on.
+    ended_at: Option<SteadyTime>,
+    /// The taps of every wait from which some shard of this node has not caught up.
+    awaited: BTreeSet<TapId>,
+    /// The present at which those waits were last reviewed, here or by a shard's last owner.
+    reviewed_us: u64,
+    /// When this node first knew the present, in capture time.
+    first_present_us: Option<u64>,
+}
+
+impl Waits {
+    pub fn handle_committed(&mut self, ration: Ration) {
+        self.ration = ration;
+    }
+
+    pub fn ration(&self) -> Option<Ration> {
+        self.due_us.and(Some(self.ration))
+    }
+
+    /// A shard that moves has its slices sent again, to a node that has to catch up from its last commit. So it stays
+    /// for now, unless this node is simply too slow.
+    pub fn keeps_shards(&self, now: SteadyTime) -> bool {
+        self.due_us.and(self.ended_at).is_some_and(|ended_at| now < ended_at + CATCH_UP_US)
+    }
+}
+
+impl Node {
+    /// Goes on with the wait that a loaded shard was in.
+    pub(super) fn resume_wait(&mut self, wait: Wait) {
+        if !wait.taps.is_empty() {
+            // The move has used up time of what is due.
+            self.waits.next_review = SteadyTime::ZERO;
+        }
+        if !Wait::has_lapsed(wait.present_us, self.lags.woke_us(self.cx.now)) {
+            self.waits.awaited.extend(wait.taps);
+            self.waits.reviewed_us = self.waits.reviewed_us.max(wait.present_us);
+        }
+        for (tap, reach_us) in wait.behind {
+            // Another shard may have been committed later.
+            let from_us = reach_us.max(self.cx.cluster.highest_position_us());
+            self.lags.resume_wait(self.cx.now, tap, from_us..wait.present_us);
+        }
+    }
+
+    pub(super) fn review_waits(&mut self) {
+        let is_ready = self.epoch.is_some() && self.lags.knows_present(self.cx.now);
+        if !is_ready || (self.cx.now < self.waits.next_review && !self.has_more_due()) {
+            return;
+        }
+        (self.waits.next_review, self.waits.due_us) = (self.cx.now + EARLY_EXPORT_INTERVAL_US, None);
+        let Some(mut report) = self.wait_report() else { return };
+        let is_catching_up = self.progress.iter().any(|progress| progress.is_waiting);
+        if !is_catching_up || Wait::has_lapsed(self.waits.reviewed_us, report.woke_us) {
+            self.waits.awaited.clear();
+        }
+        self.waits.reviewed_us = report.present_us;
+        self.waits.awaited.extend(report.behind.iter().map(|&(tap, _)| tap));
+        report.awaited.extend(&self.waits.awaited);
+        self.waits.ended_at = report.behind.is_empty().then(|| self.waits.ended_at.unwrap_or(self.cx.now));
+        if is_catching_up || !report.behind.is_empty() {
+            self.waits.due_us = Some(self.due_us(report.present_us));
+            for worker in 0..self.tuning.workers {
+                self.cx.emit(Output::ToWorker { worker, job: Job::Wait(report.clone()) });
+            }
+        }
+    }
+
+    /// Records come due a batch at a time, and none of their time must go on waiting for the next review.
+    fn has_more_due(&self) -> bool {
+        self.waits.due_us.zip(self.lags.present_us(self.cx.now)).is_some_and(|(before_us, present_us)| {
+            let mut pairs = before_us.into_iter().zip(self.due_us(present_us));
+            pairs.any(|(before_us, due_us)| due_us >= before_us + EARLY_EXPORT_INTERVAL_US)
+        })
+    }
+
+    /// The capture times before which records, those of busy connections, and bookings are due.
+    fn due_us(&self, present_us: u64) -> [u64; 3] {
+        let schedule = &self.cx.cluster.settings.schedule;
+        // A new agent's first watermark can be ahead of the clock, and take the present with it.
+        let wall_us = self.clocks.time_us(self.cx.now).unwrap_or(u64::MAX);
+        let delay_us =
+            |seen_us| self.lags.delay_us(seen_us, self.cx.now).min(wall_us.saturating_sub(seen_us));
+        // For how long a record could have been closed if the taps had gone on as they ran.
+        let held_us = |seen_us| delay_us(seen_us).saturating_sub(schedule.deadline_us(seen_us) - seen_us);
+        [
+            first_not(present_us, |seen_us| held_us(seen_us) >= DUE_AFTER_US),
+            first_not(present_us, |seen_us| held_us(seen_us) >= BUSY_DUE_AFTER_US),
+            // Unlike a record's, this deadline does not move with the idle timeout.
+            first_not(present_us, |seen_us| delay_us(seen_us) >= DEFAULT_IDLE_TIMEOUT_US + DUE_AFTER_US),
+        ]
+    }
+
+    /// `None` for recorded traffic, which has no deadline.
+    fn wait_report(&mut self) -> Option<WaitReport> {
+        let (cluster, now) = (&self.cx.cluster, self.cx.now);
+        let (schedule, present_us) = (&cluster.settings.schedule, self.lags.present_us(now)?);
+        let first_present_us = *self.waits.first_present_us.get_or_insert(present_us);
+        let delay_us = |seen_us| self.lags.delay_us(seen_us, now);
+        let [records_before_us, busy_before_us, bookings_before_us] = self.due_us(present_us);
+        let due = Due { records_before_us, bookings_before_us };
+        let woke_us = self.lags.woke_us(now);
+        let mut report = WaitReport { due, busy_before_us, present_us, woke_us, ..WaitReport::default() };
+        // Until then a tap's silence may be this node's own fault.
+        if self.lags.is_settled(now) {
+            // In a new cluster, a tap that has yet to start has been waited for since the first one did.
+            let position_us =
+                Some(cluster.lowest_position_us()).filter(|&us| us > 0).unwrap_or(first_present_us);
+            let reaches_us = (0..).zip(cluster.taps.iter()).filter_map(|(id, tap)| {
+                Some((id, self.lags.of(usize::from(id)).reach_us(tap)?.max(position_us)))
+            });
+            let has_lost_time = |reach_us: u64| {
+                // Since it passed the oldest open record, or the oldest packet that is not booked.
+                let oldest_us =
+                    [schedule.silent_before_us(reach_us), reach_us.saturating_sub(DEFAULT_IDLE_TIMEOUT_US)];
+                // Its next batch should have come as long after the batch of that packet as their starts are apart.
+                let expected_us = |seen_us| reach_us - cluster.layout.floor(seen_us);
+                oldest_us.into_iter().any(|seen_us| delay_us(seen_us) > expected_us(seen_us) + LONG_WAIT_US)
+            };
+            let slowest_us = reaches_us.clone().map(|(_, reach_us)| reach_us).min().unwrap_or(present_us);
+            let is_behind = |&(id, reach_us): &(TapId, u64)| {
+                if self.lags.silence_us(id.into(), now) > LONG_WAIT_US {
+                    // A shard that has moved here lacks all that the tap sent after the shard's last commit. Beside a
+                    // late tap, that is many seconds. But a shard that has reached the slowest tap waits for that one.
+                    let given_up_us = cluster.taps[usize::from(id)].given_up_us;
+                    return has_lost_time(reach_us)
+                        || (position_us < slowest_us
+                            && has_lost_time(position_us.max(given_up_us).min(reach_us)));
+                }
+                reach_us == slowest_us && has_lost_time(reach_us)
+            };
+            (report.behind, report.reach_us) = (reaches_us.filter(is_behind).collect(), Some(slowest_us));
+        }
+        Some(report)
+    }
+}
+
+/// The time up to `until_us` from which `is_due` no longer holds.
+fn first_not(until_us: u64, is_due: impl Fn(u64) -> bool) -> u64 {
+    let (mut low_us, mut high_us) = (0, until_us);
+    while low_us < high_us {
+        let middle_us = low_us.midpoint(high_us);
+        if is_due(middle_us) {
+            low_us = middle_us + 1;
+        } else {
+            high_us = middle_us;
+        }
+    }
+    low_us
+}

@@ -1,0 +1,154 @@
+//! Keeps a shard's deadlines through a wait for a tap, and while it catches up afterwards.
+
+use crosstap_conntrack::Due;
+use crosstap_packet::TapId;
+use crosstap_timing::{EARLY_EXPORT_INTERVAL_US, EXPORT_LEAD_US, LONG_WAIT_US};
+use serde::{Deserialize, Serialize};
+
+/// What a node knows of the time, and its workers do not. Times are capture times.
+#[derive(Clone, Debug, Default)]
+pub struct WaitReport {
+    /// The taps that have held records up for long, and still do, each with how far it has come.
+    pub behind: Vec<(TapId, u64)>,
+    /// Those too, and the taps from whose waits any of the node's shards is catching up. That delays its others.
+    pub awaited: Vec<TapId>,
+    /// How far all live taps have come, if the node has had time to hear them.
+    pub reach_us: Option<u64>,
+    pub present_us: u64,
+    /// When the node started, or its last pause ended.
+    pub woke_us: u64,
+    pub due: Due,
+    /// As `due.records_before_us`, for connections that were busy at their shard's position.
+    pub busy_before_us: u64,
+}
+
+/// A wait from which a shard has not caught up yet. It is committed with the shard, so the next owner goes on with it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    /// In ascending order. Empty if there is no such wait.
+    pub taps: Vec<TapId>,
+    /// These two are as last reported.
+    pub behind: Vec<(TapId, u64)>,
+    pub present_us: u64,
+    /// The shard's position then.
+    position_us: u64,
+}
+
+impl Wait {
+    /// Whether an outage followed a wait's last review, and was long enough to make records due by itself. The backlog
+    /// is then the outage's. A tap that is still behind is named afresh.
+    pub fn has_lapsed(reviewed_us: u64, woke_us: u64) -> bool {
+        woke_us > reviewed_us + EXPORT_LEAD_US
+    }
+
+    /// Brings the wait up to date, and returns what a shard at `position_us` has to export now.
+    pub fn review(&mut self, report: &WaitReport, position_us: u64) -> Option<Due> {
+        if Wait::has_lapsed(self.present_us, report.woke_us) {
+            *self = Wait::default();
+        }
+        let has_caught_up = report.reach_us.is_some_and(|reach_us| reach_us <= position_us + LONG_WAIT_US);
+        if report.behind.is_empty() && (has_caught_up || (self.taps.is_empty() && report.awaited.is_empty()))
+        {
+            *self = Wait::default();
+            return None;
+        }
+        if report.reach_us.is_some_and(|reach_us| reach_us <= position_us) {
+            // Nothing is left of an earlier wait.
+            self.taps = report.behind.iter().map(|&(tap, _)| tap).collect();
+        } else {
+            self.taps.extend(&report.awaited);
+        }
+        self.taps.sort_unstable();
+        self.taps.dedup();
+        self.present_us = report.present_us;
+        // After an election or a restart, the wait goes on until the node has had time to hear the taps.
+        if report.reach_us.is_some() {
+            self.behind.clone_from(&report.behind);
+        }
+        let stands_still = std::mem::replace(&mut self.position_us, position_us) == position_us;
+        let due_us = report.due.records_before_us;
+        let quiet_us = due_us.min(position_us.saturating_sub(EARLY_EXPORT_INTERVAL_US));
+        if stands_still && !self.behind.is_empty() {
+            return Some(Due { records_before_us: quiet_us.max(report.busy_before_us), ..report.due });
+        }
+        // A shard that is merely slow must not cut its busy connections at every look, which would slow it further.
+        // Nor does it cut any if even their latest packets are late already.
+        (due_us <= position_us + EXPORT_LEAD_US).then_some(Due { records_before_us: quiet_us, ..report.due })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crosstap_timing::SECOND;
+
+    /// All taps that are not `behind` are at the 100th second.
+    fn report(behind: &[TapId], due_s: u64) -> WaitReport {
+        let due = Due { records_before_us: due_s * SECOND, bookings_before_us: due_s * SECOND };
+        WaitReport {
+            behind: behind.iter().map(|&tap| (tap, 70 * SECOND)).collect(),
+            awaited: behind.to_vec(),
+            reach_us: Some(100 * SECOND),
+            present_us: 100 * SECOND,
+            woke_us: 0,
+            due,
+            busy_before_us: (due_s - 1) * SECOND,
+        }
+    }
+
+    fn due_s(wait: &mut Wait, report: &WaitReport, position_s: u64) -> Option<u64> {
+        wait.review(report, position_s * SECOND).map(|due| due.records_before_us / SECOND)
+    }
+
+    #[test]
+    fn a_shard_that_is_behind_for_no_taps_sake_exports_nothing_early() {
+        assert_eq!(due_s(&mut Wait::default(), &report(&[], 74), 80), None);
+    }
+
+    #[test]
+    fn a_wait_lasts_until_the_shard_has_caught_up() {
+        let wait = &mut Wait::default();
+        assert_eq!(due_s(wait, &report(&[3], 69), 70), Some(69));
+        assert_eq!(due_s(wait, &report(&[3], 70), 70), Some(69), "busy connections wait a second longer");
+        assert_eq!(due_s(wait, &report(&[3], 71), 70), Some(70));
+        assert_eq!(due_s(wait, &report(&[1], 71), 75), Some(71));
+        assert_eq!(due_s(wait, &report(&[], 74), 80), Some(74));
+        assert_eq!(due_s(wait, &WaitReport { reach_us: None, ..report(&[], 74) }, 99), Some(74));
+        assert_eq!(wait.taps, [1, 3]);
+        assert_eq!(due_s(wait, &report(&[], 74), 99), None);
+        assert_eq!(*wait, Wait::default());
+    }
+
+    #[test]
+    fn a_wait_outlasts_a_short_outage_but_not_a_long_one() {
+        for (woke_s, expected) in [(103, Some(74)), (110, None)] {
+            let wait = &mut Wait::default();
+            due_s(wait, &report(&[3], 69), 70);
+            let woken = WaitReport { reach_us: None, woke_us: woke_s * SECOND, ..report(&[], 74) };
+            assert_eq!(due_s(wait, &woken, 80), expected);
+        }
+    }
+
+    #[test]
+    fn a_tap_is_no_longer_named_once_the_shard_stands_for_another() {
+        let (wait, report) = (&mut Wait::default(), WaitReport { awaited: vec![1, 3], ..report(&[1], 74) });
+        wait.review(&report, 98 * SECOND);
+        assert_eq!(wait.taps, [1, 3]);
+        wait.review(&report, 100 * SECOND);
+        assert_eq!(wait.taps, [1]);
+    }
+
+    #[test]
+    fn a_shard_that_falls_behind_while_another_catches_up_shares_its_wait() {
+        let (wait, report) = (&mut Wait::default(), WaitReport { awaited: vec![3], ..report(&[], 74) });
+        assert_eq!([due_s(wait, &report, 99), due_s(wait, &report, 80)], [None, Some(74)]);
+    }
+
+    #[test]
+    fn a_shard_that_catches_up_too_slowly_spares_its_busy_connections() {
+        let wait = &mut Wait { taps: vec![3], ..Wait::default() };
+        assert_eq!(due_s(wait, &report(&[], 74), 73), Some(72));
+        assert_eq!(due_s(wait, &report(&[], 74), 60), None);
+        assert_eq!(due_s(wait, &report(&[1], 74), 61), None, "also while it nears a tap that is behind");
+    }
+}

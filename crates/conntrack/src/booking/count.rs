@@ -1,0 +1,115 @@
+//! Counts each connection once, in the minute in which it began.
+//!
+//! The count is final, unless the handshake had not succeeded by then. A back-off takes longer than a report may
+//! wait, so an attempt is counted as it stands, and replaced when it gets further. Both are in the same minute, so
+//! no range of minutes holds the one without the other. So is a connection that has shown only one direction, if a wait
+//! for a tap has it counted before its time.
+
+use crosstap_record::{Booking, Handshake, Opening, Outcome, PartialScope, Path, Record};
+use crosstap_tcp::Connection;
+
+use super::MINUTE_US;
+use super::baseline::Baseline;
+use crate::state::Emit;
+use crate::table::entry::{Counted, Tracked};
+
+/// Only a connection from version 1's state is older than this when it is counted. It counts in the present, or
+/// every commit after the upgrade would write into days of minutes.
+const OLDEST_US: u64 = 2 * MINUTE_US;
+
+/// Whether a count may yet be replaced. It `is_early` until the connection has a packet past its line.
+#[inline]
+pub(super) fn is_followed(handshake: Handshake, path: Path, is_early: bool) -> bool {
+    handshake.is_attempt() || (is_early && (handshake, path) == (Handshake::Midstream, Path::OneWay))
+}
+
+/// The first count of a connection's first piece. It rides on `traffic` if that is all of the record, and of the
+/// same minute.
+#[inline(always)]
+pub(super) fn first(
+    record: &Record,
+    (scope, is_early): (Option<PartialScope>, bool),
+    traffic: Option<&mut Booking>,
+    out: Emit,
+) -> Counted {
+    let counted = Counted::of(is_followed(record.handshake, record.path, is_early), scope);
+    let mut opening = Opening::of(record);
+    if counted != Counted::Finally {
+        // What may be replaced has no times, so none need be kept.
+        opening = opening.map(|opening| Opening::untimed(opening.handshake, opening.path));
+    }
+    let time_us = first_time_us(record);
+    match traffic.filter(|traffic| traffic.time_us / MINUTE_US == time_us / MINUTE_US) {
+        Some(traffic) => traffic.counted = opening,
+        None => out.book(&Booking { time_us, scope, counted: opening, ..Booking::blank(record) }),
+    }
+    counted
+}
+
+/// Replaces the count of an attempt, if `record` shows more. `counted` is the entry's state, and `whole` the scope of
+/// its record.
+#[inline(never)]
+pub(super) fn follow(
+    conn: &impl Tracked,
+    record: &Record,
+    (counted, baseline): (Counted, Option<&Baseline>),
+    (whole, is_early): (Option<PartialScope>, bool),
+    out: Emit,
+) -> Counted {
+    let earlier = conn.connection().and_then(Connection::attempt);
+    let (old, old_scope) = match (counted, earlier) {
+        (Counted::AsAttempt(scope), _) => (baseline.and_then(|baseline| baseline.attempt.as_ref()), scope),
+        (_, earlier) => (earlier.map(|earlier| &earlier.outcome), None),
+    };
+    let (Some(old), Some(new)) = (old, outcome(conn, record)) else { return Counted::Finally };
+    if !is_followed(old.handshake, old.path, is_early) {
+        return Counted::Finally;
+    }
+    let goes_on = is_followed(new.handshake, new.path, !old.handshake.is_attempt());
+    // A gap in a later piece takes nothing from what the first one showed.
+    let (old_scope, scope) = earlier.map_or((old_scope, whole), |earlier| (earlier.scope, earlier.scope));
+    if (old, old_scope) != (&new, scope) {
+        let time_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
+        let is_turned = baseline.is_some_and(|baseline| baseline.is_turned(record));
+        take_back(record, old, (time_us, old_scope, is_turned), out);
+        let timed = Opening::of(record).filter(|_| !goes_on);
+        let counted = timed.or(Some(Opening::untimed(new.handshake, new.path)));
+        let taps = [&new.taps[0][..], &new.taps[1]];
+        out.book(&Booking { time_us, taps, scope, counted, ..Booking::blank(record) });
+    }
+    Counted::of(goes_on, scope)
+}
+
+/// Takes back the count of a record that has turned out to be the other direction of an older one.
+#[cold]
+pub(super) fn withdraw(record: &Record, baseline: &Baseline, scope: Option<PartialScope>, out: Emit) {
+    let counted = baseline.attempt.clone().unwrap_or_else(|| Outcome::of(record));
+    take_back(record, &counted, (first_time_us(record), scope, baseline.is_turned(record)), out);
+}
+
+/// Over all its pieces. `None` for a later piece of a connection whose count is final.
+pub(super) fn outcome(conn: &impl Tracked, record: &Record) -> Option<Outcome> {
+    match record.resumed_from_us {
+        None => Some(Outcome::of(record)),
+        Some(_) => Some(conn.connection()?.attempt()?.outcome.followed_by(record)),
+    }
+}
+
+#[inline(always)]
+pub(super) fn first_time_us(record: &Record) -> u64 {
+    let is_old = record.last_seen_us.saturating_sub(record.first_seen_us) > OLDEST_US;
+    if is_old { record.last_seen_us } else { record.first_seen_us }
+}
+
+fn take_back(
+    record: &Record,
+    old: &Outcome,
+    (time_us, scope, is_turned): (u64, Option<PartialScope>, bool),
+    out: Emit,
+) {
+    let (client, server) =
+        if is_turned { (record.server, record.client) } else { (record.client, record.server) };
+    let (taps, replaced) =
+        ([&old.taps[0][..], &old.taps[1]], Some(Opening::untimed(old.handshake, old.path)));
+    out.book(&Booking { time_us, client, server, taps, scope, replaced, ..Booking::blank(record) });
+}

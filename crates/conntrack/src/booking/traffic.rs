@@ -1,0 +1,107 @@
+//! A connection's traffic and round trips in one period. They go into the minute of its last packet, and into the
+//! rows of the taps that saw that period.
+
+use crosstap_packet::Side;
+use crosstap_record::{Booking, PartialScope, Record, RttTerms, Taps, Traffic};
+
+use super::baseline::Baseline;
+use crate::table::entry::Tracked;
+
+/// All of a connection that has booked no traffic yet. It does not count the connection.
+#[inline(always)]
+pub(super) fn all<'a>(conn: &impl Tracked, record: &'a Record, scope: Option<PartialScope>) -> Booking<'a> {
+    let mut booking = Booking { scope, counted: None, ..Booking::of(record) };
+    note_merged_frames(conn, &mut booking);
+    booking
+}
+
+/// What it has done since `baseline`. `taps` are from [`period_taps`].
+pub(super) fn since<'a>(
+    conn: &impl Tracked,
+    record: &'a Record,
+    baseline: &Baseline,
+    taps: &'a [Taps; 2],
+    scope: Option<PartialScope>,
+) -> Booking<'a> {
+    let all = Booking::of(record);
+    let earlier = baseline.traffic_of(record);
+    let mut booking = Booking {
+        taps: [&taps[0], &taps[1]],
+        scope,
+        counted: None,
+        traffic: [0, 1].map(|at| all.traffic[at].since(earlier[at])),
+        rtt: if baseline.has_rtt { rtt_since(conn, baseline) } else { all.rtt },
+        ..all
+    };
+    note_merged_frames(conn, &mut booking);
+    booking
+}
+
+#[inline]
+pub(super) fn has_attempts_packets(booking: &Booking) -> bool {
+    booking.traffic.iter().any(|traffic| traffic.counts[Traffic::HANDSHAKE_PACKETS] != 0)
+}
+
+/// Takes an attempt's retries out of `booking`, to go into the minute of its first packet. Once it has succeeded its
+/// record counts them as retransmissions, and that change must not fall into the minute in which the path healed.
+#[cold]
+pub(super) fn take_retries(booking: &mut Booking) -> [Traffic; 2] {
+    booking.traffic.each_mut().map(|traffic| {
+        let mut taken = Traffic { known: traffic.known, ..Traffic::default() };
+        let mut take = |column: usize, most: i64| {
+            taken.counts[column] = traffic.counts[column].min(most);
+            taken.counts[column]
+        };
+        take(Traffic::HANDSHAKE_PACKETS, i64::MAX);
+        let retries = take(Traffic::HANDSHAKE_RETRIES, i64::MAX).min(0).saturating_abs();
+        take(Traffic::RETRANSMISSIONS, retries);
+        Traffic::CAUSES.into_iter().fold(retries, |rest, cause| rest.saturating_sub(take(cause, rest)));
+        *traffic = traffic.since(&taken);
+        taken
+    })
+}
+
+/// Client to server, then server to client.
+pub(super) fn period_taps(conn: &impl Tracked, record: &Record) -> [Taps; 2] {
+    let client = client_side(record.client < record.server);
+    let mut taps = [&record.c2s, &record.s2c].map(|direction| Taps::from_slice(&direction.taps));
+    if let Some(connection) = conn.connection() {
+        connection.keep_period_taps(client, &mut taps[0]);
+        connection.keep_period_taps(client.other(), &mut taps[1]);
+    }
+    taps
+}
+
+fn rtt_since(conn: &impl Tracked, baseline: &Baseline) -> RttTerms {
+    let ((sum_us, samples), (old_sum_us, old_samples)) = (conn.rtt_samples(), baseline.rtt_samples);
+    let mean_us = sum_us.saturating_sub(old_sum_us).checked_div(samples.saturating_sub(old_samples).into());
+    let Some(mean_us) = mean_us.map(|mean_us| mean_us as u32) else { return RttTerms::default() };
+    let (min_us, max_us) = conn.connection().map_or((mean_us, mean_us), |own| own.period_rtt_us());
+    RttTerms {
+        count: 1,
+        sum_us: mean_us.into(),
+        extremes_us: Some((min_us.min(mean_us), max_us.max(mean_us))),
+    }
+}
+
+#[inline(always)]
+fn note_merged_frames(conn: &impl Tracked, booking: &mut Booking) {
+    let Some(connection) = conn.connection() else { return };
+    let client = client_side(booking.client < booking.server);
+    for (sender, traffic) in [client, client.other()].into_iter().zip(&mut booking.traffic) {
+        traffic.note_merged_frames(connection.largest_segment_bytes(sender));
+    }
+}
+
+#[inline(always)]
+fn client_side(client_is_lower: bool) -> Side {
+    if client_is_lower { Side::Low } else { Side::High }
+}
+
+/// Whether a booking changes any sum.
+#[inline(always)]
+pub(super) fn is_news(booking: &Booking) -> bool {
+    booking.counted.is_some()
+        || booking.traffic.iter().any(|traffic| traffic.counts != Traffic::default().counts)
+        || booking.rtt != RttTerms::default()
+}

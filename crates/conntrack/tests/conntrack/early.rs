@@ -1,0 +1,137 @@
+//! Records and bookings that are made before their time, while a tap is waited for.
+
+use crosstap_conntrack::Due;
+use crosstap_packet::{Flags, Side};
+use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
+use crosstap_verify::{early_pieces_add_up, is_behind};
+use rand::prelude::*;
+
+use crate::drive::{Shard, end_of, sightings_in, steps};
+use crate::traffic::{self, Endpoints, at_one_tap};
+use crate::{DEFAULTS, IDLE_US, MS, SECOND, START_US, seeds};
+
+fn all_before(time_us: u64) -> Due {
+    Due { records_before_us: time_us, bookings_before_us: time_us }
+}
+
+fn reasons(record: &Record) -> Vec<PartialReason> {
+    record.partial_reasons.iter().collect()
+}
+
+#[test]
+fn a_record_that_is_due_is_exported_and_booked_once() {
+    let mut shard = Shard::new();
+    let syns = [Endpoints::new(1, 7).syn(START_US), Endpoints::new(2, 7).syn(START_US + 500 * MS)];
+    shard.feed(&at_one_tap(syns));
+    assert!(shard.export_due(all_before(START_US + 500 * MS), &[3]));
+    assert!(!shard.export_due(all_before(START_US + 500 * MS), &[3]));
+    let [early] = &shard.records[..] else { panic!("{:?}", shard.records) };
+    assert_eq!((reasons(early), &early.missing_taps[..]), (vec![PartialReason::TapBehind], &[3][..]));
+    assert_eq!(early.partial_scope(), Some(PartialScope::OtherTaps));
+    assert_eq!(shard.sums.sum("connections", |row| row.scope.is_none()), 1);
+
+    shard.commit(START_US + SECOND);
+    shard.fail_over();
+    let records = shard.finish(START_US + 9 * SECOND);
+    assert_eq!(records.iter().map(is_behind).collect::<Vec<_>>(), [true, false]);
+    assert_eq!(shard.sums.sum("connections", |_| true), 2);
+}
+
+#[test]
+fn the_answer_to_an_exported_syn_makes_a_later_piece() {
+    let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
+    let [syn, rest @ ..] = ends.establish(START_US, 200 * MS);
+    shard.feed(&at_one_tap([syn]));
+    shard.export_due(all_before(u64::MAX), &[0]);
+    shard.feed(&at_one_tap(rest));
+    // The piece outlasts the delta that first held it.
+    for second in 1..3 * IDLE_US / SECOND {
+        shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)]));
+    }
+    shard.feed(&at_one_tap(ends.close(START_US + 3 * IDLE_US)));
+    shard.fail_over();
+    let [first, later] = &shard.finish(START_US + 9 * IDLE_US)[..] else { panic!("not two pieces") };
+    assert_eq!((first.handshake, first.c2s.sightings), (Handshake::Unanswered, 1));
+    assert_eq!((later.resumed_from_us, later.first_seen_us), (Some(START_US), START_US + 200 * MS));
+    assert_eq!(
+        (later.handshake, later.ending, later.client_isn),
+        (Handshake::Midstream, Ending::Fin, Some(7))
+    );
+    assert_eq!((later.c2s.sightings, later.s2c.sightings, later.c2s.first_seq), (8, 2, Some(8)));
+    assert_eq!((reasons(later), &later.missing_taps[..]), (vec![PartialReason::TapBehind], &[0][..]));
+    assert_eq!(later.partial_scope(), Some(PartialScope::OwnTaps));
+    assert_eq!(shard.sums.sum("connections", |_| true), 1);
+}
+
+#[test]
+fn an_early_count_is_not_left_one_way_for_want_of_the_packets_that_are_waited_for() {
+    for (answer_s, path) in [(5, "symmetric"), (12, "symmetric"), (16, "one_way")] {
+        let [plain, waiting] = [false, true].map(|waits| {
+            let (mut shard, mut ends) = (Shard::with_rules(DEFAULTS), Endpoints::new(1, 7));
+            let first_us = START_US + 5 * SECOND;
+            shard.feed(&at_one_tap([ends.data(first_us)]));
+            assert!(!waits || shard.export_due(all_before(u64::MAX), &[0]));
+            shard.feed(&at_one_tap([ends.data(first_us + SECOND)]));
+            shard.fail_over();
+            shard.feed(&at_one_tap([ends.send(first_us + answer_s * SECOND, Side::High, Flags::ACK, 0)]));
+            shard.finish(START_US + 60 * SECOND);
+            shard.sums.counts()
+        });
+        assert_eq!(plain.sum(path, |_| true), 1);
+        waiting.assert_same(&plain, answer_s);
+    }
+}
+
+#[test]
+fn the_eviction_of_an_exported_connection_is_counted_and_marks_its_next_record() {
+    let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
+    shard.feed(&at_one_tap(ends.establish(START_US, MS)));
+    shard.export_due(all_before(u64::MAX), &[0]);
+    shard.set_budget(shard.tracker.memory_bytes() - 1);
+    shard.commit(START_US + 200 * MS);
+    assert_eq!((shard.records.len(), shard.tracker.stats().evicted_dormant), (1, 1));
+    shard.set_budget(usize::MAX);
+    shard.feed(&at_one_tap([ends.send(START_US + SECOND, Side::High, Flags::ACK, 0)]));
+    assert_eq!(reasons(&shard.finish(START_US + 9 * SECOND)[1]), [PartialReason::AfterEviction]);
+}
+
+#[test]
+fn early_exports_change_no_other_record_and_no_total_and_survive_failovers() {
+    let (mut exported, mut later) = (0, 0);
+    for seed in seeds(150) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sightings = traffic::random(rng, 200);
+        let (mut plain, mut waiting, chance) = (Shard::new(), Shard::new(), rng.random_range(0.0..0.3));
+        for (step, sightings) in steps(&sightings, 100 * MS) {
+            for shard in [&mut plain, &mut waiting] {
+                shard.analyse(step.clone(), sightings);
+                shard.advance(step.end);
+            }
+            if rng.random_bool(chance) {
+                let before_us = step.end + 200 * MS - rng.random_range(0..IDLE_US);
+                waiting.export_due(all_before(before_us), &[rng.random_range(0..traffic::TAPS)]);
+            }
+            if rng.random_bool(0.5) {
+                waiting.commit(step.end);
+                rng.random_bool(0.2).then(|| waiting.fail_over());
+            }
+        }
+        let [reference, records] = [&mut plain, &mut waiting].map(|shard| shard.finish(end_of(&sightings)));
+        assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
+        assert_eq!(waiting.sums.totals(), plain.sums.totals(), "seed {seed}");
+        assert_eq!(waiting.sums.negative_counts(), [], "seed {seed}");
+        for record in &records {
+            assert!(is_behind(record) || reference.contains(record), "seed {seed}: {record:?}");
+            let is_of_key = |other: &&Record| {
+                [(other.client, other.server), (other.server, other.client)]
+                    .contains(&(record.client, record.server))
+            };
+            let [own, wanted] =
+                [&records, &reference].map(|all| all.iter().filter(is_of_key).collect::<Vec<_>>());
+            assert_eq!(early_pieces_add_up(&own, &wanted), Ok(()), "seed {seed}");
+        }
+        exported += records.iter().filter(|record| is_behind(record)).count();
+        later += records.len() - reference.len();
+    }
+    assert!(later > 100 && exported > later, "{exported} {later}");
+}

@@ -1,0 +1,167 @@
+//! Gathers bare connections by shape and minute, so that each batch has one record and one booking in common.
+
+use std::collections::hash_map::Entry;
+
+use crosstap_packet::{FlowKey, TapId};
+use crosstap_record::Bare;
+
+use crate::layout::minute_of;
+
+/// A batch pays for every column once, and has few enough rows to stay in the cache while they are read by column.
+const BATCH_ROWS: usize = 512;
+/// With more, all batches are to be [drained](Batches::drain).
+const MAX_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+pub struct Batches {
+    places: foldhash::HashMap<Kind, u32>,
+    batches: Vec<Batch>,
+    /// That of the latest row, which the next one often shares.
+    latest: Option<(Kind, usize)>,
+    memory_bytes: usize,
+    sorter: Sorter,
+}
+
+/// The shape's number with the IP version, and the minute.
+type Kind = (u128, u64);
+
+#[derive(Default)]
+struct Batch {
+    rows: Vec<Bare>,
+    /// Stands for the rows that have left.
+    like: Option<Bare>,
+    /// How many of those had each [`Route`], and the least of their RTTs.
+    routes: foldhash::HashMap<u128, (u32, i32)>,
+}
+
+/// The taps of both directions, and those of the RTT.
+type Route = [TapId; 8];
+
+/// Takes what leaves the batches.
+pub trait Taker {
+    /// Rows of one shape, IP version and minute.
+    fn rows(&mut self, rows: &[Bare]);
+    /// Later, for every route among them: a row that has the least RTT, and their number. Its endpoints are any row's.
+    fn route(&mut self, like: &Bare, connections: u32);
+}
+
+impl Batches {
+    pub fn push(&mut self, rows: &[Bare], taker: &mut impl Taker) {
+        for row in rows {
+            let is_v6 = matches!(row.key, FlowKey::V6(_));
+            let kind = (row.shape.number() | u128::from(is_v6) << 120, minute_of(row.last_seen_us()));
+            let place = match self.latest {
+                Some((latest, place)) if latest == kind => place,
+                _ => self.find(kind),
+            };
+            let batch = &mut self.batches[place];
+            if batch.rows.len() == batch.rows.capacity() {
+                self.memory_bytes -= batch.memory_bytes();
+                match batch.rows.len() {
+                    BATCH_ROWS.. => batch.flush(&mut self.sorter, taker),
+                    len => batch.rows.reserve_exact((7 * len).max(BATCH_ROWS / 64)),
+                }
+                self.memory_bytes += batch.memory_bytes();
+            }
+            batch.rows.push(*row);
+        }
+        if self.memory_bytes() > MAX_BYTES {
+            self.drain(taker);
+        }
+    }
+
+    #[inline]
+    fn find(&mut self, kind: Kind) -> usize {
+        let place = match self.places.entry(kind) {
+            Entry::Occupied(known) => *known.get() as usize,
+            Entry::Vacant(new) => {
+                new.insert(self.batches.len() as u32);
+                self.batches.push(Batch::default());
+                self.batches.len() - 1
+            }
+        };
+        self.latest = Some((kind, place));
+        place
+    }
+
+    /// Hands over all the rest. Like shapes follow each other, so that columns stay constant for longer.
+    pub fn drain(&mut self, taker: &mut impl Taker) {
+        let Batches { places, mut batches, .. } = std::mem::take(self);
+        for (_, place) in sorted(places) {
+            let mut batch = std::mem::take(&mut batches[place as usize]);
+            batch.flush(&mut self.sorter, taker);
+            let mut like = batch.like.expect("a batch begins with a row");
+            for (route, (connections, rtt_us)) in sorted(batch.routes) {
+                let [a, b, c, d, e, f, g, h]: Route = std::array::from_fn(|at| (route >> (16 * at)) as TapId);
+                (like.taps, like.rtt_taps, like.server_rtt_us) = ([[a, b, c], [d, e, f]], [g, h], rtt_us);
+                taker.route(&like, connections);
+            }
+        }
+        self.sorter = Sorter::default();
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+            + self.sorter.rows.capacity() * size_of::<Bare>()
+            + self.batches.capacity() * size_of::<(Batch, Kind, Kind)>()
+    }
+}
+
+impl Batch {
+    #[inline(never)]
+    fn flush(&mut self, sorter: &mut Sorter, taker: &mut impl Taker) {
+        let Some(&first) = self.rows.first() else { return };
+        taker.rows(sorter.by_isn(&self.rows));
+        self.like = Some(first);
+        // Such a row adds nothing to the summaries.
+        if !(first.shape.is_booked && first.shape.rtt_mixes_clocks != Some(true)) {
+            for row in &self.rows {
+                let ([[a, b, c], [d, e, f]], [g, h]) = (row.taps, row.rtt_taps);
+                let route: Route = [a, b, c, d, e, f, g, h];
+                let route = route.iter().rev().fold(0, |route, &tap| route << 16 | u128::from(tap));
+                let (connections, least_us) = self.routes.entry(route).or_insert((0, i32::MAX));
+                (*connections, *least_us) = (*connections + 1, row.server_rtt_us.min(*least_us));
+            }
+        }
+        self.rows.clear();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.rows.capacity() * size_of::<Bare>() + self.routes.capacity() * size_of::<(u128, u64)>()
+    }
+}
+
+/// A client's ISN is random and fills three columns, which are stored as differences from row to row. In order, each
+/// takes 26 bits and not 33.
+#[derive(Default)]
+struct Sorter {
+    rows: Vec<Bare>,
+    /// For unanswered and answered ones. Batches go up and down by turns, so that no jump lies between them.
+    is_descending: [bool; 2],
+}
+
+impl Sorter {
+    /// A counting sort by the highest bits.
+    fn by_isn(&mut self, rows: &[Bare]) -> &[Bare] {
+        let is_descending = &mut self.is_descending[usize::from(rows[0].shape.sides[1].sightings > 0)];
+        let turn = u32::from(std::mem::replace(is_descending, !*is_descending)).wrapping_neg();
+        let class = |row: &Bare| ((row.isns[0] ^ turn) >> (u32::BITS - BATCH_ROWS.ilog2())) as usize;
+        let mut places = [0u16; BATCH_ROWS];
+        rows.iter().for_each(|row| places[class(row)] += 1);
+        places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        self.rows.resize(rows.len().max(self.rows.len()), rows[0]);
+        for row in rows {
+            let place = &mut places[class(row)];
+            self.rows[usize::from(*place)] = *row;
+            *place += 1;
+        }
+        &self.rows[..rows.len()]
+    }
+}
+
+/// A map's order differs from run to run, and files must not.
+fn sorted<K: Ord + Copy, V>(map: foldhash::HashMap<K, V>) -> Vec<(K, V)> {
+    let mut entries = Vec::from_iter(map);
+    entries.sort_unstable_by_key(|(key, _)| *key);
+    entries
+}

@@ -1,0 +1,112 @@
+//! Lets the look through small files be their only reading.
+//!
+//! A small tap is looked at whole, and nearly always nothing is found. So its frames go into a feed on the way, as
+//! they are. The feed is thrown away, and the file is read again, if any time needs a repair or anything is missing.
+
+use crosstap_capture::{CaptureFile, Repair};
+use crosstap_packet::{Frame, Parsed};
+use crosstap_slice::{Batcher, Cutter, Feed};
+
+use crate::input::{Input, SMALL_BYTES};
+use crate::packets::Packets;
+use crate::tap::CapturedTap;
+
+/// What is made of so many bytes of captures may wait in memory. It is mostly far smaller.
+const MAX_EARLY_BYTES: u64 = 2 << 30;
+
+/// Makes something of a tap's frames before it is known whether their times are right.
+pub trait EarlyReader: Sync {
+    type Cutter: Cutter;
+    type Output: Send;
+
+    fn start(&self, tap: &CapturedTap) -> Option<Feed<Self::Cutter>>;
+
+    /// `feed` has had all of the tap's frames.
+    fn finish(&self, tap: &CapturedTap, feed: Feed<Self::Cutter>) -> Option<Self::Output>;
+}
+
+/// Reads nothing early.
+impl EarlyReader for () {
+    type Cutter = Batcher;
+    type Output = ();
+
+    fn start(&self, _: &CapturedTap) -> Option<Feed> {
+        None
+    }
+
+    fn finish(&self, _: &CapturedTap, _: Feed) -> Option<()> {
+        None
+    }
+}
+
+/// What a reader has made of a whole tap.
+pub type Early<T> = Option<(T, EarlyEnd)>;
+
+/// For [`CapturedTap::read_rest`].
+#[derive(Clone, Copy)]
+pub struct EarlyEnd {
+    pub(crate) last_us: u64,
+    pub(crate) longest_silence_us: u64,
+}
+
+/// Whether the taps are all small, and together fit an eighth of the memory.
+pub fn has_room(taps: &[CapturedTap], memory_bytes: u64) -> bool {
+    let sizes = || taps.iter().map(CapturedTap::plain_bytes);
+    sizes().all(|bytes| bytes <= SMALL_BYTES) && sizes().sum::<u64>() <= MAX_EARLY_BYTES.min(memory_bytes / 8)
+}
+
+/// Parses a sample's frames, through a feed as long as that may be kept.
+pub struct Attempt<C = Batcher> {
+    feed: Option<Feed<C>>,
+    end: Option<EarlyEnd>,
+    packets: Packets,
+}
+
+impl<C: Cutter> Attempt<C> {
+    pub fn without_feed() -> Attempt<C> {
+        Attempt { feed: None, end: None, packets: Packets::default() }
+    }
+
+    pub fn start(reader: &impl EarlyReader<Cutter = C>, tap: &CapturedTap) -> Attempt<C> {
+        let is_plain = matches!(&tap.files[..], [file]
+            if file.is_repeatable() && !file.head.lacks_clock && file.contents.dropped.is_empty());
+        Attempt { feed: is_plain.then(|| reader.start(tap)).flatten(), ..Attempt::without_feed() }
+    }
+
+    /// See [`Packets::parse`].
+    #[inline(always)]
+    pub fn parse<'f>(
+        &mut self,
+        frames: impl Iterator<Item = Frame<'f>>,
+        each: impl FnMut(&Parsed, u64),
+    ) -> u64 {
+        let Some(feed) = &mut self.feed else { return self.packets.parse(frames, each) };
+        let before = feed.counters().read();
+        feed.push_all_showing(frames, each);
+        feed.counters().read() - before
+    }
+
+    pub fn handle_repair(&mut self, repair: Repair) {
+        if repair != Repair::default() {
+            self.give_up();
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        self.feed = None;
+    }
+
+    /// The file has ended without a fault. The real reading would report anything that its start did not show.
+    pub fn handle_end(&mut self, file: &Input, capture: &CaptureFile) {
+        let has_surprises = capture.has_restarted()
+            || capture.dropped() > 0
+            || capture.described_interfaces() > file.contents.interfaces.len().max(1);
+        let end = EarlyEnd { last_us: capture.last_us(), longest_silence_us: capture.longest_silence_us() };
+        self.end = (!has_surprises).then_some(end);
+    }
+
+    pub fn finish<R: EarlyReader<Cutter = C>>(self, reader: &R, tap: &CapturedTap) -> Early<R::Output> {
+        let (feed, end) = self.feed.zip(self.end)?;
+        Some((reader.finish(tap, feed)?, end))
+    }
+}

@@ -1,0 +1,199 @@
+//! Keeps a bounded number of sightings, and the same ones at every tap.
+
+use std::hash::BuildHasher;
+
+use crosstap_packet::{Brief, Flags, Marks};
+use foldhash::fast::RandomState;
+use foldhash::quality::FixedState;
+use hashbrown::HashTable;
+
+use crate::flows::Name;
+
+/// Two sightings with one hash that are further apart than this are a retransmission, and not a mirror port's
+/// duplicates.
+const REPEAT_US: u64 = 50_000;
+/// So many packets are noted at a time.
+const CHOSEN_PACKETS: usize = 32;
+
+/// A hash stands for a sequence number, a TCP timestamp or a whole packet. This is how a packet relates to
+/// it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It sends a sequence number or a TCP timestamp.
+    Question,
+    /// It acknowledges or echoes one.
+    Answer,
+    /// It is that very packet.
+    Itself,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sighting {
+    pub hash: u64,
+    pub role: Role,
+    pub time_us: u64,
+    pub ttl: u8,
+    /// Nobody can tell which of its sendings another tap saw (Karn's rule, RFC 6298 section 3).
+    is_repeated: bool,
+    /// It follows at once on what it answers or copies. An echo, or a direction's first packet at this
+    /// tap, may come after any length of silence.
+    pub is_prompt: bool,
+}
+
+pub struct Sieve {
+    /// Only hashes up to `highest_hash` are kept, so that all taps sample the same packets.
+    sightings: HashTable<Sighting>,
+    hasher: RandomState,
+    highest_hash: u64,
+    is_guessed: bool,
+    max_sightings: usize,
+    /// Packets that may have a number to keep.
+    chosen: [Sighted; CHOSEN_PACKETS],
+    chosen_len: usize,
+}
+
+impl Sieve {
+    /// Most of the work is on sightings that are dropped later. So it starts about as coarse as `expected_frames`
+    /// would make it, of which each has one and a half or more.
+    pub fn new(max_sightings: usize, expected_frames: u64) -> Sieve {
+        let halvings = (expected_frames * 3 / 2 / max_sightings as u64).max(1).ilog2();
+        Sieve {
+            sightings: HashTable::with_capacity(2 * max_sightings),
+            hasher: RandomState::default(),
+            highest_hash: u64::MAX >> halvings,
+            is_guessed: halvings > 0,
+            max_sightings,
+            chosen: Default::default(),
+            chosen_len: 0,
+        }
+    }
+
+    /// No predictor can guess which packets have a number that is kept, so this has no branch on that.
+    #[inline(always)]
+    pub fn add(&mut self, packet: Sighted) {
+        self.chosen[self.chosen_len % CHOSEN_PACKETS] = packet;
+        let lowest = u64::from(Numbers::of(&packet.segment).lowest_rank(packet.name)) << 32;
+        self.chosen_len += usize::from(lowest <= self.highest_hash);
+        if self.chosen_len == CHOSEN_PACKETS {
+            self.note_chosen();
+        }
+    }
+
+    /// After the end: it has kept less than it would have without an expectation.
+    pub fn was_too_coarse(&self) -> bool {
+        self.is_guessed && self.sightings.len() < self.max_sightings / 2
+    }
+
+    /// Those that were not repeated.
+    pub fn finish(&mut self) -> Vec<Sighting> {
+        self.note_chosen();
+        let mut certain = Vec::with_capacity(self.sightings.len());
+        certain.extend(self.sightings.iter().filter(|sighting| !sighting.is_repeated));
+        certain
+    }
+
+    #[inline(never)]
+    fn note_chosen(&mut self) {
+        for at in 0..std::mem::take(&mut self.chosen_len) {
+            self.note_numbers(self.chosen[at]);
+        }
+    }
+
+    fn note_numbers(&mut self, Sighted { ref segment, time_us, name, is_known }: Sighted) {
+        let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, Numbers::of(segment));
+        let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
+        // The kind tells numbers apart that are equal by chance.
+        let mut note = |role, kind: u64, number, is_prompt| {
+            let rank = u64::from(rank(name, number)) << 32;
+            if rank <= self.highest_hash {
+                let hash = rank | FixedState::default().hash_one((name.key_hash, kind)) >> 32;
+                self.note(Sighting {
+                    hash,
+                    role,
+                    time_us,
+                    ttl: segment.ttl(),
+                    is_repeated: false,
+                    is_prompt,
+                });
+            }
+        };
+        // Without an IP ID or a timestamp, a direction's first packet may be the exact image of one that was
+        // sent before the sample, as a retried SYN or a keep-alive is.
+        if is_known || segment.ip_id() != 0 || has_timestamps {
+            let fields =
+                (own, segment.seq(), segment.ack, segment.end, flags.0, segment.ip_id(), segment.ts_val);
+            note(Role::Itself, FixedState::default().hash_one(fields), numbers.itself, true);
+        }
+        // A single byte may be a keep-alive, which was acknowledged long ago.
+        if flags.any(Flags::SYN | Flags::FIN) || segment.end.wrapping_sub(segment.seq()) > 1 {
+            note(Role::Question, own.into(), numbers.end, false);
+        }
+        if flags.any(Flags::ACK) {
+            let is_refusal = flags.any(Flags::RST) && segment.seq() == 0;
+            note(Role::Answer, other.into(), numbers.ack, is_known || is_refusal || flags.any(Flags::SYN));
+        }
+        // These outlast a firewall that shifts sequence numbers, and time a side that sends only ACKs.
+        if has_timestamps {
+            note(Role::Question, (!own).into(), numbers.ts_val, false);
+            note(Role::Answer, (!other).into(), numbers.ts_ecr, false);
+        }
+    }
+
+    #[inline(always)]
+    fn note(&mut self, new: Sighting) {
+        let is_alike = |old: &Sighting| (old.hash == new.hash) & (old.role == new.role);
+        let entry = self
+            .sightings
+            .entry(self.hasher.hash_one(new.hash), is_alike, |old| self.hasher.hash_one(old.hash));
+        let first = entry.or_insert(new).into_mut();
+        first.is_repeated |= (new.role != Role::Answer) & (new.time_us > first.time_us + REPEAT_US);
+        if self.sightings.len() > self.max_sightings {
+            self.halve();
+        }
+    }
+
+    #[cold]
+    fn halve(&mut self) {
+        (self.highest_hash, self.is_guessed) = (self.highest_hash / 2, false);
+        self.sightings.retain(|sighting| sighting.hash <= self.highest_hash);
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Sighted {
+    pub segment: Brief,
+    pub time_us: u64,
+    pub name: Name,
+    /// Its direction has had an earlier packet.
+    pub is_known: bool,
+}
+
+/// What a packet may be matched by.
+struct Numbers {
+    itself: u32,
+    end: u32,
+    ack: u32,
+    ts_val: u32,
+    ts_ecr: u32,
+}
+
+impl Numbers {
+    #[inline(always)]
+    fn of(segment: &Brief) -> Numbers {
+        let &Brief { end, ack, ts_val, ts_ecr, .. } = segment;
+        let end = end.wrapping_add(segment.flags().any(Flags::SYN | Flags::FIN).into());
+        Numbers { itself: end.wrapping_add(ack), end, ack, ts_val, ts_ecr }
+    }
+
+    #[inline(always)]
+    fn lowest_rank(&self, name: Name) -> u32 {
+        let numbers = [self.end, self.ack, self.ts_val, self.ts_ecr];
+        numbers.into_iter().fold(rank(name, self.itself), |lowest, number| lowest.min(rank(name, number)))
+    }
+}
+
+/// The upper half of a number's hash. It alone decides whether the number is kept, and costs one multiplication.
+#[inline(always)]
+fn rank(name: Name, number: u32) -> u32 {
+    (number ^ name.key_hash as u32).wrapping_mul(0x9e37_79b9)
+}

@@ -1,0 +1,62 @@
+//! Holds the wire's version to what goes over the wire, so that nobody can change one and forget the other.
+
+use crosstap_cluster::state::{StoredCommand, StoredState};
+use crosstap_consensus::RaftMessages;
+use crosstap_net::WIRE_VERSION;
+use crosstap_packet::{Flags, Followers, Marks, Packet, Segment, Side};
+use crosstap_protocol::admin::{AdminReply, AdminRequest};
+use crosstap_protocol::messages::{Report, ToNode, ToTap};
+use crosstap_slice::Encoder;
+use crosstap_testkit::layout;
+
+use crate::{copies, pack};
+
+const SAMPLE_ITEMS: u32 = 64;
+
+/// Slices have no layout in serde's terms, so samples stand for their format. The bits of `at` choose what an item has.
+fn sample_item(at: u32) -> Packet {
+    let (has, number) = (|bit: u32| at >> bit & 1, at.pow(3));
+    let (is_syn, folded) = (has(1) & (1 - has(2)), (has(2) * at) as u8);
+    let bytes = 100 * u16::from(folded);
+    let segment = Segment {
+        time_us: number.into(),
+        seq: number,
+        ack: has(3) * number,
+        ts_val: has(4) * at,
+        ts_ecr: has(4) * number,
+        len: has(2) * 100,
+        window: at as u16,
+        flags: [Flags::ACK, Flags::SYN][is_syn as usize],
+        ttl: 64 + has(5) as u8,
+        sack_start: has(5) * at,
+        sack_end: has(5) * number,
+        mss: is_syn as u16 * 1460,
+        ip_id: (has(3) * at) as u16,
+        marks: Marks(has(4) as u8),
+        sender: [Side::Low, Side::High][has(0) as usize],
+        folded,
+        followers: Followers { span_us: folded.into(), bytes, ..Followers::default() },
+    };
+    Packet { segment, ..Packet::default() }
+}
+
+#[test]
+fn the_version_ends_in_a_digest_of_every_message() {
+    let layouts = [
+        layout::<(ToNode, ToTap)>(),
+        layout::<Report>(),
+        layout::<(AdminRequest, AdminReply)>(),
+        layout::<(RaftMessages, StoredCommand, StoredState)>(),
+        layout::<(copies::Request, pack::Entry)>(),
+    ];
+    let mut digest = crc32fast::Hasher::new();
+    layouts.iter().flatten().for_each(|line| digest.update(line.as_bytes()));
+    for first in 0..SAMPLE_ITEMS {
+        digest.update(Encoder::default().encode(&Vec::from_iter((first..SAMPLE_ITEMS).map(sample_item)), 0));
+    }
+    let digest = format!("{:08x}", digest.finalize());
+    assert!(
+        WIRE_VERSION.ends_with(&digest),
+        "a message has changed, so WIRE_VERSION in crates/net/src/service.rs must end in {digest}"
+    );
+}

@@ -1,0 +1,305 @@
+//! A packet as the parser writes it and a tap folds it.
+//!
+//! Most packets are only compared with the one before them and then summed up. So their endpoints stay unsorted, and
+//! their fields are words that a vector instruction can take from many packets at once.
+
+use std::hint::select_unpredictable as select;
+
+use crate::{Flags, KeyWords, Marks, Packet, Segment, Side};
+
+/// All of a [`Packet`] but its time and followers.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, align(32))]
+pub struct Parsed {
+    pub brief: Brief,
+    pub flow: Flow,
+    pub options: RareOptions,
+}
+
+/// One direction of a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Flow {
+    /// The bytes of the source and the destination, as they end an IP header. Zeros precede those of IPv4.
+    pub addresses: [u32; 8],
+    /// The bytes of both ports, and above them one for IPv6.
+    pub ports: u64,
+}
+
+/// The fields that every segment has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Brief {
+    pub ack: u32,
+    /// The sequence number. A bare SACK's equals `end`, so it keeps the end of its block here.
+    seq_or_edge: u32,
+    /// The sequence number after its payload.
+    pub end: u32,
+    /// By the caller's own clock.
+    pub time: u32,
+    pub ts_ecr: u32,
+    pub ts_val: u32,
+    /// From the lowest bits up: the window, flags and marks.
+    control: u32,
+    /// From the lowest bits up: the IP ID, the TTL, and one for a bare SACK.
+    envelope: u32,
+}
+
+/// The fields that few segments have.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct RareOptions {
+    sack_start: u32,
+    sack_end: u32,
+    mss: u32,
+}
+
+const BARE_SACK: u32 = 1 << 24;
+
+impl Parsed {
+    #[inline(always)]
+    pub fn packet(&self, time_us: u64) -> Packet {
+        let (key, sender) = self.flow.key();
+        Packet { key: key.flow_key(), segment: self.brief.segment(&self.options, time_us, sender) }
+    }
+
+    /// Takes all but the segment's time, sender and followers.
+    #[inline(always)]
+    pub fn set_segment(&mut self, segment: &Segment) {
+        let &Segment { seq, ack, ts_val, ts_ecr, len, sack_start, sack_end, mss, .. } = segment;
+        let is_bare_sack = segment.marks.any(Marks::SACK) & (len == 0);
+        self.options = RareOptions { sack_start, sack_end, mss: mss.into() };
+        self.brief = Brief {
+            ack,
+            seq_or_edge: select(is_bare_sack, sack_end, seq),
+            end: seq.wrapping_add(len),
+            time: self.brief.time,
+            ts_ecr,
+            ts_val,
+            control: u32::from(segment.window)
+                | u32::from(segment.flags.0) << 16
+                | u32::from(segment.marks.0) << 24,
+            envelope: u32::from(segment.ip_id) | u32::from(segment.ttl) << 16 | u32::from(is_bare_sack) << 24,
+        };
+    }
+
+    /// Replaces a SYN's options. `stamps` count only if it `is_stamped`.
+    #[inline(always)]
+    pub(crate) fn set_offers(&mut self, mss: u16, stamps: u64, is_stamped: bool) {
+        let (stamps, marks) = select(is_stamped, (stamps, u32::from(Marks::TIMESTAMPS.0)), (0, 0));
+        (self.brief.ts_ecr, self.brief.ts_val) = (stamps as u32, (stamps >> 32) as u32);
+        self.brief.control = self.brief.control & 0xff_ffff | marks << 24;
+        self.options.mss = mss.into();
+    }
+
+    /// Takes a segment from the start of its TCP header, and its timestamps as they were sent if it has any.
+    #[inline(always)]
+    pub(crate) fn set_header(&mut self, fields: &[u8; 16], stamps: u64, marks: Marks, envelope: Envelope) {
+        let numbers = u64::from_be_bytes(*fields[4..].first_chunk().expect("they are that long"));
+        let control = u32::from_be_bytes(*fields.last_chunk().expect("they are that long"));
+        let brief = &mut self.brief;
+        (brief.ack, brief.seq_or_edge) = (numbers as u32, (numbers >> 32) as u32);
+        (brief.ts_ecr, brief.ts_val) = (stamps as u32, (stamps >> 32) as u32);
+        brief.end = brief.seq_or_edge.wrapping_add(envelope.len);
+        brief.control = control & 0xff_ffff | u32::from(marks.0) << 24;
+        brief.envelope = u32::from(envelope.ip_id) | u32::from(envelope.ttl) << 16;
+        self.options = RareOptions::default();
+    }
+}
+
+/// What a segment's summary holds besides the fields of its TCP header.
+#[derive(Clone, Copy)]
+pub(crate) struct Envelope {
+    /// Payload bytes.
+    pub len: u32,
+    pub ip_id: u16,
+    pub ttl: u8,
+}
+
+impl From<&Packet> for Parsed {
+    fn from(Packet { key, segment }: &Packet) -> Parsed {
+        let (low, high) = key.as_bytes().split_at(key.as_bytes().len() / 2);
+        let ends = if segment.sender == Side::Low { [low, high] } else { [high, low] };
+        let (mut addresses, mut ports, len) = ([0; 32], [0; 4], low.len() - 2);
+        for (at, end) in ends.into_iter().enumerate() {
+            addresses[32 - (2 - at) * len..][..len].copy_from_slice(&end[..len]);
+            ports[2 * at..][..2].copy_from_slice(&end[len..]);
+        }
+        let mut parsed = Parsed { flow: Flow::new(&addresses, ports, len == 16), ..Parsed::default() };
+        parsed.set_segment(segment);
+        parsed
+    }
+}
+
+/// In few and wide pieces, which suit a fast hasher.
+impl std::hash::Hash for Flow {
+    #[inline(always)]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        for &[low, high] in self.addresses.as_chunks().0 {
+            hasher.write_u64(u64::from(high) << 32 | u64::from(low));
+        }
+        hasher.write_u64(self.ports);
+    }
+}
+
+impl Flow {
+    /// IPv4 takes only the last eight bytes of `addresses`.
+    #[inline(always)]
+    pub(crate) fn new(addresses: &[u8; 32], ports: [u8; 4], is_v6: bool) -> Flow {
+        static KEPT: [[u32; 8]; 2] = [[0, 0, 0, 0, 0, 0, !0, !0], [!0; 8]];
+        let (words, kept) = (addresses.as_chunks().0, &KEPT[usize::from(is_v6)]);
+        Flow {
+            addresses: std::array::from_fn(|at| u32::from_le_bytes(words[at]) & kept[at]),
+            ports: u64::from(is_v6) << 32 | u64::from(u32::from_le_bytes(ports)),
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_v6(&self) -> bool {
+        self.ports >> 32 != 0
+    }
+
+    /// The other direction.
+    pub fn reversed(mut self) -> Flow {
+        let words = if self.ports >> 32 == 0 { 1 } else { 4 };
+        self.addresses[8 - 2 * words..].rotate_left(words);
+        Flow { ports: self.ports >> 32 << 32 | u64::from((self.ports as u32).rotate_left(16)), ..self }
+    }
+
+    /// As [`FlowKey::of`](crate::FlowKey::of). No predictor can guess the direction or the family, so it has no branch.
+    #[inline(always)]
+    pub fn key(&self) -> (KeyWords, Side) {
+        self.key_as(self.is_v6())
+    }
+
+    /// The same for a caller that knows its family.
+    #[inline(always)]
+    pub fn key_as(&self, is_v6: bool) -> (KeyWords, Side) {
+        let [.., v4_source, v4_destination] = self.addresses;
+        let word = |at: usize| u64::from(self.addresses[at]) | u64::from(self.addresses[at + 1]) << 32;
+        let endpoint = |at: usize, v4: u32, port: u64| {
+            (select(is_v6, word(at), v4.into()), select(is_v6, word(at + 2), 0), port & 0xffff)
+        };
+        let (source, destination) =
+            (endpoint(0, v4_source, self.ports), endpoint(4, v4_destination, self.ports >> 16));
+        let address =
+            |end: (u64, u64, u64)| u128::from(end.0.swap_bytes()) << 64 | u128::from(end.1.swap_bytes());
+        let high_sent = if address(source) == address(destination) {
+            std::hint::cold_path();
+            source.2.swap_bytes() > destination.2.swap_bytes()
+        } else {
+            address(source) > address(destination)
+        };
+        let sort = |a: u64, b: u64| (select(high_sent, b, a), select(high_sent, a, b));
+        let ((low, high), (low_rest, high_rest)) =
+            (sort(source.0, destination.0), sort(source.1, destination.1));
+        let (low_port, high_port) = sort(source.2, destination.2);
+        let words = [
+            select(is_v6, low, low | low_port << 32 | high << 48),
+            low_rest,
+            select(is_v6, low_port | high << 16, 0),
+            high >> 48 | high_rest << 16,
+            select(is_v6, high_rest >> 48 | 36 << 32, high >> 16 | 12 << 32) | high_port << 16,
+        ];
+        (KeyWords::from_numbers(words), select(high_sent, Side::High, Side::Low))
+    }
+}
+
+impl Brief {
+    #[inline(always)]
+    pub fn from_words(words: [u32; 8]) -> Brief {
+        let [ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope] = words;
+        Brief { ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope }
+    }
+
+    #[inline(always)]
+    pub fn words(&self) -> [u32; 8] {
+        let &Brief { ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope } = self;
+        [ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope]
+    }
+
+    #[inline(always)]
+    pub fn seq(&self) -> u32 {
+        select(self.is_bare_sack(), self.end, self.seq_or_edge)
+    }
+
+    #[inline(always)]
+    pub fn has_data(&self) -> bool {
+        self.seq() != self.end
+    }
+
+    /// It has a SACK block and no data.
+    #[inline(always)]
+    pub fn is_bare_sack(&self) -> bool {
+        self.envelope & BARE_SACK != 0
+    }
+
+    /// The end of a bare SACK's block, or else the acknowledgement number.
+    #[inline(always)]
+    pub fn edge(&self) -> u32 {
+        select(self.is_bare_sack(), self.seq_or_edge, self.ack)
+    }
+
+    /// This and the next test whole words, since a vector loop that mixes in bytes has to pack and unpack them.
+    #[inline(always)]
+    pub fn has_ttl_and_marks_of(&self, other: &Brief) -> bool {
+        (self.control ^ other.control) & 0xff00_0000 | (self.envelope ^ other.envelope) & 0xff_0000 == 0
+    }
+
+    #[inline(always)]
+    pub fn has_nothing_but(&self, flags: Flags, marks: Marks) -> bool {
+        self.control & !u32::from_le_bytes([0xff, 0xff, flags.0, marks.0]) == 0
+    }
+
+    #[inline(always)]
+    pub fn window(&self) -> u16 {
+        self.control as u16
+    }
+
+    #[inline(always)]
+    pub fn flags(&self) -> Flags {
+        Flags((self.control >> 16) as u8)
+    }
+
+    #[inline(always)]
+    pub fn marks(&self) -> Marks {
+        Marks((self.control >> 24) as u8)
+    }
+
+    #[inline(always)]
+    pub fn add_marks(&mut self, marks: Marks) {
+        self.control |= u32::from(marks.0) << 24;
+    }
+
+    #[inline(always)]
+    pub fn ip_id(&self) -> u16 {
+        self.envelope as u16
+    }
+
+    #[inline(always)]
+    pub fn ttl(&self) -> u8 {
+        (self.envelope >> 16) as u8
+    }
+
+    #[inline(always)]
+    pub fn segment(&self, options: &RareOptions, time_us: u64, sender: Side) -> Segment {
+        Segment {
+            time_us,
+            seq: self.seq(),
+            ack: self.ack,
+            ts_val: self.ts_val,
+            ts_ecr: self.ts_ecr,
+            len: self.end.wrapping_sub(self.seq()),
+            window: self.window(),
+            flags: self.flags(),
+            ttl: self.ttl(),
+            sack_start: options.sack_start,
+            sack_end: options.sack_end,
+            mss: options.mss as u16,
+            ip_id: self.ip_id(),
+            marks: self.marks(),
+            sender,
+            ..Segment::default()
+        }
+    }
+}

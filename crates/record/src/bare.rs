@@ -1,0 +1,137 @@
+//! The record of a *bare* connection: a SYN, its answer, their retries, and nothing else. Most connections are such.
+//!
+//! It is a narrow row, so that those of one [`BareShape`] can be exported column by column and booked as a sum.
+
+use std::net::IpAddr;
+
+use crosstap_packet::{FlowKey, Side, TapId};
+
+use crate::{Booking, Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps};
+
+/// Pairs are client, then server.
+#[derive(Clone, Copy, Debug)]
+pub struct Bare {
+    pub shape: BareShape,
+    pub key: FlowKey,
+    pub client: Side,
+    /// The server's counts only if the handshake is half open.
+    pub isns: [u32; 2],
+    pub first_seen_us: u64,
+    /// From the first packet to the last.
+    pub span_us: u32,
+    /// With `rtt_taps`, it counts only if the shape is timed.
+    pub server_rtt_us: i32,
+    pub rtt_taps: [TapId; 2],
+    /// As many as the shape says, in ascending order. The rest are zero.
+    pub taps: [[TapId; 3]; 2],
+}
+
+/// All of a bare connection but its endpoints, sequence numbers, times and taps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BareShape {
+    pub handshake: Handshake,
+    pub ending: Ending,
+    pub path: Path,
+    /// `None` unless the answer is timed.
+    pub rtt_mixes_clocks: Option<bool>,
+    /// The only reason for which it can be partial. Its booking is not.
+    pub is_after_gap: bool,
+    /// If not, all of it is to be booked in the minute of its last packet.
+    pub is_booked: bool,
+    pub sides: [BareSide; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BareSide {
+    pub sightings: u8,
+    pub packets: u8,
+    pub retransmissions: u8,
+    pub taps: u8,
+}
+
+impl BareShape {
+    /// Equal only for equal shapes. The two highest bytes are zero.
+    #[inline(always)]
+    pub fn number(&self) -> u128 {
+        let BareShape { handshake, ending, path, rtt_mixes_clocks, is_after_gap, is_booked, sides } = *self;
+        let rtt = rtt_mixes_clocks.map_or(2, u8::from);
+        let kind =
+            [handshake as u8, ending as u8, path as u8, rtt, is_after_gap.into(), is_booked.into(), 0, 0];
+        let [client, server] = sides.map(|BareSide { sightings, packets, retransmissions, taps }| {
+            u32::from_le_bytes([sightings, packets, retransmissions, taps])
+        });
+        u128::from(u64::from_le_bytes(kind)) << 64 | u128::from(server) << 32 | u128::from(client)
+    }
+}
+
+impl Bare {
+    #[inline(always)]
+    pub fn client(&self) -> (IpAddr, u16) {
+        self.key.address_and_port(self.client)
+    }
+
+    #[inline(always)]
+    pub fn server(&self) -> (IpAddr, u16) {
+        self.key.address_and_port(self.client.other())
+    }
+
+    #[inline(always)]
+    pub fn last_seen_us(&self) -> u64 {
+        self.first_seen_us + u64::from(self.span_us)
+    }
+
+    #[inline]
+    pub fn record(&self) -> Record {
+        let BareShape { handshake, ending, path, rtt_mixes_clocks, is_after_gap, .. } = self.shape;
+        Record {
+            client: self.client().into(),
+            server: self.server().into(),
+            roles_guessed: false,
+            client_isn: Some(self.isns[0]),
+            first_seen_us: self.first_seen_us,
+            last_seen_us: self.last_seen_us(),
+            handshake,
+            ending,
+            path,
+            partial_reasons: PartialReasons(u16::from(is_after_gap) << PartialReason::AfterGap as u8),
+            resumed_from_us: None,
+            missing_taps: Taps::new(),
+            handshake_rtt_us: None,
+            rtt_min_us: None,
+            rtt_mean_us: None,
+            rtt_max_us: None,
+            rtt_samples: 0,
+            client_rtt_us: None,
+            server_rtt_us: rtt_mixes_clocks.map(|_| self.server_rtt_us),
+            rtt_mixes_clocks,
+            rtt_taps: rtt_mixes_clocks.map(|_| self.rtt_taps.into()),
+            // Built last and in place: they are large.
+            c2s: self.direction(0, true),
+            s2c: self.direction(1, handshake == Handshake::HalfOpen),
+        }
+    }
+
+    /// What it has yet to book. `record` is its own.
+    pub fn booking<'a>(&self, record: &'a Record) -> Option<Booking<'a>> {
+        (!self.shape.is_booked).then(|| Booking { scope: None, ..Booking::of(record) })
+    }
+
+    #[inline(always)]
+    fn direction(&self, at: usize, has_isn: bool) -> Direction {
+        let (side, [a, b, c]) = (self.shape.sides[at], self.taps[at]);
+        let (zero, isn) = ((side.packets > 0).then_some(0), has_isn.then_some(self.isns[at]));
+        Direction {
+            sightings: side.sightings.into(),
+            packets: side.packets.into(),
+            taps: Taps::from_buf_and_len([a, b, c, 0, 0, 0, 0, 0], side.taps.into()),
+            retransmissions: zero.map(|_| side.retransmissions.into()),
+            retransmitted_bytes: zero.map(u64::from),
+            reordered: zero,
+            unclassified: zero,
+            zero_windows: zero,
+            first_seq: isn,
+            last_seq: isn.map(|isn| isn.wrapping_add(1)),
+            ..Direction::default()
+        }
+    }
+}

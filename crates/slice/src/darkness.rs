@@ -1,0 +1,276 @@
+//! Tells a mirror that has gone dark from a link that has fallen quiet, by the frames of that one tap.
+//!
+//! Many connections do not all fall silent at once, in mid-flight. A link that is drained goes on carrying
+//! control frames, and on one that is merely quiet the traffic has pauses, or its connections end.
+
+use std::ops::Range;
+
+use crosstap_packet::{Brief, Flags, Flow};
+use crosstap_timing::{MILLISECOND, SECOND};
+
+/// Traffic is steady once it has gone on for `STEADY_US` with no pause longer than `PAUSE_US`.
+const PAUSE_US: u64 = 300 * MILLISECOND;
+const STEADY_US: u64 = 3 * SECOND;
+/// After darkness this much will do, since a mirror may fail again at once.
+const STEADY_AGAIN_US: u64 = SECOND;
+/// Steady traffic is busy if so many connections had a packet in so much time before its last frame.
+const BUSY: [(usize, u64); 2] = [(5, PAUSE_US), (8, SECOND)];
+/// A busy tap is dark if it shows no frame for this long. Its watermark waits for the answer, so this is
+/// as long as a drained link's control frames can be waited for.
+const DARK_US: u64 = 3 * SECOND;
+/// A shorter silence is darkness if TCP goes on after it, and it is `UNUSUAL` times as long as any pause.
+const SHORTEST_DARK_US: u64 = SECOND;
+const UNUSUAL: u64 = 10;
+
+const _: () = {
+    assert!(UNUSUAL * PAUSE_US <= DARK_US, "darkness is unusual on every steady tap");
+    assert!(SHORTEST_DARK_US > 3 * PAUSE_US, "connections that all wait for one timeout are not dark");
+};
+
+/// Takes every frame of a tap in time order, and names the times in which it was dark.
+pub(crate) struct Darkness {
+    last_frame_us: u64,
+    /// From when the traffic counts as steady, unless it pauses first.
+    steady_from_us: u64,
+    longest_pause_us: u64,
+    /// A silence that was darkness if TCP follows it at once.
+    suspect_us: Option<Range<u64>>,
+}
+
+impl Darkness {
+    pub fn new() -> Darkness {
+        Darkness { last_frame_us: 0, steady_from_us: u64::MAX, longest_pause_us: 0, suspect_us: None }
+    }
+
+    /// The last frame's time, and the longest silence that is not worth judging, unless any is.
+    #[inline(always)]
+    pub fn routine(&self) -> Option<(u64, u64)> {
+        self.suspect_us.is_none().then_some((self.last_frame_us, self.longest_pause_us))
+    }
+
+    /// Takes frames up to this time, which all kept to the [`routine`](Self::routine).
+    #[inline(always)]
+    pub fn pass_frames(&mut self, last_us: u64) {
+        self.last_frame_us = last_us;
+    }
+
+    /// Takes a frame if it ends no silence worth judging, as nearly all do. Otherwise call `handle_frame`.
+    #[inline(always)]
+    pub fn pass_frame(&mut self, time_us: u64) -> bool {
+        let passes =
+            time_us <= self.last_frame_us.wrapping_add(self.longest_pause_us) && self.suspect_us.is_none();
+        if passes {
+            self.last_frame_us = self.last_frame_us.max(time_us);
+        }
+        passes
+    }
+
+    /// Returns the darkness that this frame proves. No packet lies between its start and this frame.
+    /// `activity` holds the packets before it.
+    #[inline(always)]
+    pub fn handle_frame(&mut self, time_us: u64, is_packet: bool, activity: &Activity) -> Option<Range<u64>> {
+        if self.pass_frame(time_us) {
+            return None;
+        }
+        let dark_us = self.judge_silence(time_us, is_packet, activity);
+        self.last_frame_us = self.last_frame_us.max(time_us);
+        dark_us
+    }
+
+    /// Says what is known once every frame before `now_us` is in: the time before which no darkness will
+    /// turn out to have begun, and the darkness that goes on at that time.
+    pub fn at(&self, now_us: u64, activity: &Activity) -> (u64, Option<Range<u64>>) {
+        if let Some(suspect_us) = self.suspect_us.as_ref().filter(|us| now_us <= us.end + PAUSE_US) {
+            return (suspect_us.start.min(now_us), None);
+        }
+        match now_us.saturating_sub(self.last_frame_us) {
+            _ if !self.is_busy(activity) => (now_us, None),
+            ..DARK_US => (self.last_frame_us.min(now_us), None),
+            _ => (now_us, Some(self.last_frame_us..now_us)),
+        }
+    }
+
+    #[cold]
+    fn judge_silence(&mut self, time_us: u64, is_packet: bool, activity: &Activity) -> Option<Range<u64>> {
+        let silence_us = time_us.saturating_sub(self.last_frame_us);
+        if silence_us <= PAUSE_US {
+            self.longest_pause_us = self.longest_pause_us.max(silence_us);
+        } else {
+            let is_unusual = silence_us >= SHORTEST_DARK_US.max(UNUSUAL * self.longest_pause_us);
+            self.suspect_us = (is_unusual && self.is_busy(activity)).then_some(self.last_frame_us..time_us);
+            (self.steady_from_us, self.longest_pause_us) = (time_us.saturating_add(STEADY_US), 0);
+        }
+        self.suspect_us.take_if(|us| time_us > us.end.saturating_add(PAUSE_US));
+        let dark_us = self.suspect_us.take_if(|us| is_packet || us.end - us.start >= DARK_US)?;
+        self.steady_from_us = time_us.saturating_add(STEADY_AGAIN_US);
+        Some(dark_us)
+    }
+
+    /// Whether steady traffic of many connections was in mid-flight at the last frame.
+    fn is_busy(&self, activity: &Activity) -> bool {
+        let within = |span_us: u64| {
+            activity
+                .connections()
+                .filter(move |(last_us, _)| last_us.saturating_add(span_us) >= self.last_frame_us)
+        };
+        self.steady_from_us <= self.last_frame_us
+            && BUSY.into_iter().any(|(connections, span_us)| within(span_us).count() >= connections)
+            && within(PAUSE_US).any(|(_, is_closed)| !is_closed)
+    }
+}
+
+/// When connections last had a packet, and whether they are closed. Those that share a place count as one.
+///
+/// A connection has two notes: of its last bare ACK, and of its last other packet, which says whether it is closed.
+/// So a packet costs one store. A note is a time, above a bit for a FIN or RST.
+pub(crate) struct Activity(Box<[u64; 2 * CONNECTIONS]>);
+
+const CONNECTIONS: usize = 256;
+
+impl Default for Activity {
+    fn default() -> Activity {
+        Activity(Box::new([0; _]))
+    }
+}
+
+impl Activity {
+    #[cfg(test)]
+    fn handle_packet(&mut self, packet: &crosstap_packet::Parsed, time_us: u64) {
+        let (place, note) = Activity::note(Activity::connection(&packet.flow), &packet.brief, 0);
+        self.keep(time_us, &[place], &[note]);
+    }
+
+    /// The same for both directions.
+    #[inline(always)]
+    pub fn connection(flow: &Flow) -> u32 {
+        let (addresses, ports) = (flow.addresses, flow.ports as u32);
+        let mix = |word: u32| word.wrapping_mul(0x9e37_79b9);
+        let addresses = mix(addresses.into_iter().fold(0, u32::wrapping_add));
+        mix((addresses ^ addresses >> 16).wrapping_add(ports >> 16).wrapping_add(ports & 0xffff)) >> 24
+    }
+
+    /// Where to keep a packet's note, and the note, counted from `offset_us` before the packet.
+    #[inline(always)]
+    pub fn note(connection: u32, packet: &Brief, offset_us: u32) -> (u32, u32) {
+        let only_acknowledges =
+            !packet.flags().any(Flags::SYN | Flags::FIN | Flags::RST) & !packet.has_data();
+        let closes = packet.flags().any(Flags::FIN | Flags::RST);
+        (connection << 1 | u32::from(only_acknowledges), offset_us << 1 | u32::from(closes))
+    }
+
+    #[inline(always)]
+    pub fn keep(&mut self, from_us: u64, places: &[u32], notes: &[u32]) {
+        let all = &mut *self.0;
+        for (&place, &note) in places.iter().zip(notes) {
+            all[place as usize % (2 * CONNECTIONS)] = (from_us << 1).wrapping_add(note.into());
+        }
+    }
+
+    /// Each one's last time, and whether it is closed.
+    fn connections(&self) -> impl Iterator<Item = (u64, bool)> {
+        self.0.as_chunks().0.iter().map(|&[other, ack]| (other.max(ack) >> 1, other & 1 != 0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_packet::{FlowKey, Packet, Parsed, Segment};
+
+    use super::*;
+
+    /// A tap, with times in milliseconds.
+    struct Tap {
+        darkness: Darkness,
+        activity: Activity,
+        dark_ms: Vec<(u64, u64)>,
+    }
+
+    const START_US: u64 = 1_800_000_000 * SECOND;
+
+    fn ms(time_us: u64) -> u64 {
+        (time_us - START_US) / MILLISECOND
+    }
+
+    impl Tap {
+        /// A packet every 10 ms up to 5,000, of each of the connections in turn.
+        fn after_traffic_of(connections: u16) -> Tap {
+            let mut tap =
+                Tap { darkness: Darkness::new(), activity: Activity::default(), dark_ms: Vec::new() };
+            tap.traffic(0..5001, connections);
+            tap
+        }
+
+        fn traffic(&mut self, span_ms: Range<u64>, connections: u16) {
+            let ports = (0..connections).cycle();
+            span_ms.step_by(10).zip(ports).for_each(|(ms, port)| self.frame(ms, Some((port, Flags::ACK))));
+        }
+
+        fn frame(&mut self, time_ms: u64, tcp: Option<(u16, Flags)>) {
+            let time_us = START_US + time_ms * MILLISECOND;
+            let dark_us = self.darkness.handle_frame(time_us, tcp.is_some(), &self.activity);
+            if let Some((port, flags)) = tcp {
+                let key = FlowKey::of(([10, 0, 0, 1], port).into(), ([10, 0, 0, 2], 80).into()).unwrap().0;
+                let packet = Packet { key, segment: Segment { flags, ..Segment::default() } };
+                self.activity.handle_packet(&Parsed::from(&packet), time_us);
+            }
+            self.dark_ms.extend(dark_us.map(|us| (ms(us.start), ms(us.end))));
+        }
+
+        /// The watermark, and since when the tap is dark.
+        fn at(&self, now_ms: u64) -> (u64, Option<u64>) {
+            let (watermark_us, dark_us) = self.darkness.at(START_US + now_ms * MILLISECOND, &self.activity);
+            (ms(watermark_us), dark_us.map(|us| ms(us.start)))
+        }
+    }
+
+    #[test]
+    fn a_busy_tap_holds_its_watermark_until_it_knows_that_it_is_dark() {
+        let mut tap = Tap::after_traffic_of(8);
+        assert_eq!([5100, 7999].map(|ms| tap.at(ms)), [(5000, None); 2]);
+        assert_eq!([8000, 60_000].map(|ms| tap.at(ms)), [(8000, Some(5000)), (60_000, Some(5000))]);
+        tap.frame(61_000, None);
+        assert_eq!((tap.at(99_000), &tap.dark_ms[..]), ((99_000, None), &[(5000, 61_000)][..]));
+    }
+
+    #[test]
+    fn a_short_silence_is_darkness_if_the_traffic_goes_on_after_it() {
+        let mut tap = Tap::after_traffic_of(8);
+        tap.frame(6500, None);
+        assert_eq!(tap.at(6505), (5000, None));
+        tap.traffic(6510..8001, 8);
+        tap.traffic(9500..14_001, 8);
+        tap.traffic(14_900..15_000, 8);
+        assert_eq!(tap.dark_ms, [(5000, 6500), (8000, 9500)]);
+    }
+
+    #[test]
+    fn a_drained_link_with_control_frames_is_not_dark() {
+        for every_ms in [50, 1000, 2500] {
+            let mut tap = Tap::after_traffic_of(8);
+            (5000 + every_ms..20_000).step_by(every_ms as usize).for_each(|ms| tap.frame(ms, None));
+            assert_eq!(tap.at(30_000), (30_000, None));
+            tap.traffic(30_000..31_000, 8);
+            assert_eq!(tap.dark_ms, []);
+        }
+    }
+
+    #[test]
+    fn a_tap_with_few_connections_or_with_pauses_is_quiet() {
+        let mut bursty = Tap::after_traffic_of(8);
+        bursty.traffic(5500..8000, 8);
+        for mut tap in [Tap::after_traffic_of(4), bursty] {
+            assert_eq!(tap.at(9000), (9000, None));
+            tap.traffic(30_000..31_000, 8);
+            assert_eq!(tap.dark_ms, []);
+        }
+    }
+
+    #[test]
+    fn a_tap_whose_connections_have_all_ended_is_quiet() {
+        let mut tap = Tap::after_traffic_of(8);
+        for flags in [Flags::FIN, Flags::ACK] {
+            (0..8).for_each(|port| tap.frame(5010, Some((port, flags))));
+        }
+        assert_eq!(tap.at(9000), (9000, None));
+    }
+}

@@ -1,0 +1,154 @@
+//! The step that a tap is filling, and the part of its owner that decides where steps end.
+
+use std::ops::Range;
+
+use crosstap_packet::{Marks, Parsed};
+
+use crate::{ClosedStep, FOLD_WINDOW_US, Grid, Sharding, SortedRuns, StepFolder, StepSize};
+
+/// Cuts a tap's packets into steps. A [`Batcher`](crate::Batcher) does so on a grid, and `analyze` by size.
+pub trait Cutter {
+    fn open_step(&mut self) -> &mut OpenStep;
+
+    /// Packets before this time are moved up to it.
+    fn earliest_us(&self) -> u64 {
+        0
+    }
+
+    /// Called before the first packet of each window, and the first after a seal. It may seal the open step, and
+    /// returns the packet's step. That keeps its start until it is sealed, and is at most
+    /// [`MAX_STEP_US`](crate::MAX_STEP_US) long.
+    fn enter_window(&mut self, time_us: u64) -> Range<u64>;
+
+    /// Packets may be missing in this time, which begins no earlier than the last packet.
+    fn add_gap(&mut self, gap_us: Range<u64>);
+}
+
+/// The runs of the packets since the last seal.
+pub struct OpenStep {
+    end_us: u64,
+    window_end_us: u64,
+    /// Its window ends early once it holds this much, so that its [`Cutter`] is asked.
+    pub(crate) most_bytes: usize,
+    pub(crate) folder: StepFolder,
+}
+
+impl OpenStep {
+    pub fn new(sharding: Sharding) -> OpenStep {
+        OpenStep { end_us: 0, window_end_us: 0, most_bytes: usize::MAX, folder: StepFolder::new(sharding) }
+    }
+
+    /// One past the newest packet's time; zero if there never was one.
+    #[inline(always)]
+    pub fn end_us(&self) -> u64 {
+        self.end_us
+    }
+
+    /// The newest packet's window of folding, or its step, ends here. Zero once that step is sealed.
+    #[inline(always)]
+    pub fn window_end_us(&self) -> u64 {
+        self.window_end_us
+    }
+
+    pub fn size(&mut self) -> StepSize {
+        self.folder.size()
+    }
+
+    /// See [`StepFolder::seal`].
+    pub fn seal(&mut self, each: impl FnMut(u16, &SortedRuns)) {
+        self.folder.seal(each);
+        self.window_end_us = 0;
+    }
+
+    /// Ends the step as a seal does, and leaves it to others to [sort](SortedRuns::sort).
+    pub fn detach(&mut self) -> ClosedStep {
+        self.window_end_us = 0;
+        self.folder.detach()
+    }
+
+    /// Takes back the memory of a step that was detached.
+    pub fn reuse(&mut self, step: ClosedStep) {
+        self.folder.reuse(step);
+    }
+
+    /// After a seal, frees the room that is kept for the next step.
+    pub fn shrink(&mut self) {
+        self.folder.shrink();
+    }
+
+    /// See [`StepFolder::close`].
+    pub(crate) fn close(&mut self) {
+        self.folder.close();
+        self.window_end_us = 0;
+    }
+
+    /// The times that packets may have to go in these places, and what the places count time from.
+    #[inline(always)]
+    pub(crate) fn free_places(&mut self) -> (Range<u64>, u64, &mut [Parsed]) {
+        let (origin_us, places) = self.folder.free_places();
+        (self.end_us.saturating_sub(1)..self.window_end_us, origin_us, places)
+    }
+
+    /// Takes so many packets from the [`free_places`](Self::free_places).
+    #[inline(always)]
+    pub(crate) fn accept_many(&mut self, packets: usize, last_us: u64) {
+        self.end_us = last_us + 1;
+        self.folder.accept_many(packets);
+        self.watch_size();
+    }
+
+    #[inline(always)]
+    fn watch_size(&mut self) {
+        if self.folder.size_so_far().bytes() >= self.most_bytes {
+            self.window_end_us = 0;
+        }
+    }
+}
+
+/// How packets get into any cutter's open step.
+pub(crate) trait Fill: Cutter {
+    fn push_parsed(&mut self, packet: &Parsed, time_us: u64) {
+        *self.next_place() = *packet;
+        self.accept(time_us);
+    }
+
+    /// Where to put a packet for [`accept`](Self::accept).
+    #[inline(always)]
+    fn next_place(&mut self) -> &mut Parsed {
+        self.open_step().folder.next_place()
+    }
+
+    /// Takes the packet in the next place, which is stamped `time_us`.
+    #[inline(always)]
+    fn accept(&mut self, time_us: u64) {
+        let open = self.open_step();
+        if time_us < open.window_end_us && time_us + 1 >= open.end_us {
+            open.end_us = time_us + 1;
+            open.folder.accept(time_us);
+            open.watch_size();
+        } else {
+            self.accept_late_or_in_later_window(time_us);
+        }
+    }
+
+    #[cold]
+    fn accept_late_or_in_later_window(&mut self, stamp_us: u64) {
+        let time_us = stamp_us.max(self.open_step().end_us.saturating_sub(1)).max(self.earliest_us());
+        if time_us > stamp_us {
+            self.next_place().brief.add_marks(Marks::RESTAMPED);
+        }
+        if time_us >= self.open_step().window_end_us {
+            let packet = *self.next_place();
+            let (step, window) = (self.enter_window(time_us), Grid::new(FOLD_WINDOW_US).step_at(time_us));
+            let open = self.open_step();
+            open.folder.begin_window(step.start, step.start.max(window.start));
+            open.window_end_us = step.end.min(window.end);
+            *self.next_place() = packet;
+        }
+        let open = self.open_step();
+        open.end_us = time_us.saturating_add(1);
+        open.folder.accept(time_us);
+    }
+}
+
+impl<C: Cutter> Fill for C {}

@@ -1,0 +1,219 @@
+//! Gathers a step's packets by direction, and folds them on the way.
+//!
+//! Packets wait in a group, and pass through one short loop after another. Some loops work on sixteen packets at a
+//! time, some fetch memory for the next, and none branches on whether a packet folds, which no predictor could guess.
+//! Heads go to their shard's log, which is small enough to be sorted in the cache when the step is sealed.
+//! A packet that is forgotten only passes through to its log, so a flood of SYNs takes no directions.
+
+mod closed;
+mod group;
+mod lanes;
+mod sort;
+mod table;
+mod tail;
+
+pub use closed::ClosedStep;
+use crosstap_packet::Parsed;
+use fearless_simd::{Level, dispatch};
+use group::{GROUP_PACKETS, Group, Scratch};
+pub use sort::SortedRuns;
+use table::{Direction, Head, Opening, STAND_INS, Table};
+
+use crate::Sharding;
+use crate::darkness::Activity;
+
+/// One that fills, one whose buckets are being fetched, and one whose directions are.
+const GROUPS: usize = 3;
+
+/// Holds the runs of one step after another. Its items are those of [`fold`](crate::fold).
+pub struct StepFolder {
+    /// A ring. The one at `filling` has `len` packets so far, and the two before it are on their way.
+    groups: Box<[Group; GROUPS]>,
+    filling: usize,
+    scratch: Box<Scratch>,
+    clock: Clock,
+    table: Table,
+    activity: Activity,
+    closed: ClosedStep,
+    sorted: SortedRuns,
+    /// The vector instructions that it uses: at first the processor's best.
+    pub level: Level,
+}
+
+/// Times in a step count from one, so that a direction without packets lies before every window.
+#[derive(Clone, Copy, Default)]
+struct Clock {
+    origin_us: u64,
+    /// Packets before this time take no followers.
+    window_start: u32,
+}
+
+/// How much a step holds.
+#[derive(Clone, Copy)]
+pub struct StepSize {
+    directions: usize,
+    /// Directions and forgotten packets. There are no more runs than this.
+    pub openings: usize,
+    pub items: usize,
+}
+
+impl StepSize {
+    /// The most that one packet adds to [`bytes`](Self::bytes).
+    pub const MOST_PACKET_BYTES: usize = StepSize { directions: 1, openings: 1, items: 1 }.bytes();
+
+    pub const fn bytes(self) -> usize {
+        self.directions * size_of::<Direction>()
+            + self.openings * size_of::<Opening>()
+            + self.items * size_of::<Head>()
+    }
+}
+
+impl StepFolder {
+    pub fn new(sharding: Sharding) -> StepFolder {
+        StepFolder {
+            groups: Box::default(),
+            filling: 0,
+            scratch: Box::default(),
+            clock: Clock::default(),
+            table: Table::new(sharding),
+            activity: Activity::default(),
+            sorted: SortedRuns::default(),
+            closed: ClosedStep::default(),
+            level: Level::new(),
+        }
+    }
+
+    /// Where to put a packet for [`accept`](Self::accept). Any other call may move it.
+    #[inline(always)]
+    pub fn next_place(&mut self) -> &mut Parsed {
+        &mut self.free_places().1[0]
+    }
+
+    /// What the places count time from, and at least one.
+    #[inline(always)]
+    pub(crate) fn free_places(&mut self) -> (u64, &mut [Parsed]) {
+        let group = &mut self.groups[self.filling];
+        (self.clock.origin_us, &mut group.packets[group.len % GROUP_PACKETS..])
+    }
+
+    /// Takes the packet in the next place. Packets must come in time order.
+    #[inline(always)]
+    pub fn accept(&mut self, time_us: u64) {
+        self.next_place().brief.time = time_us.wrapping_sub(self.clock.origin_us) as u32;
+        self.accept_many(1);
+    }
+
+    #[inline(always)]
+    pub(crate) fn accept_many(&mut self, packets: usize) {
+        let group = &mut self.groups[self.filling];
+        group.len += packets;
+        if group.len == GROUP_PACKETS {
+            self.move_groups();
+        }
+    }
+
+    /// Says where the next packet's step begins, and its [window](crate::FOLD_WINDOW_US) within that.
+    pub fn begin_window(&mut self, step_start_us: u64, start_us: u64) {
+        self.catch_up();
+        let origin_us = step_start_us.wrapping_sub(1);
+        self.clock = Clock { origin_us, window_start: start_us.wrapping_sub(origin_us) as u32 };
+    }
+
+    /// With every packet so far in it.
+    pub(crate) fn activity(&mut self) -> &Activity {
+        self.catch_up();
+        &self.activity
+    }
+
+    pub fn size(&mut self) -> StepSize {
+        self.catch_up();
+        self.size_so_far()
+    }
+
+    /// Without the last few packets.
+    #[inline(always)]
+    pub(crate) fn size_so_far(&self) -> StepSize {
+        let Table { directions, openings, heads, .. } = &self.table;
+        StepSize { directions: directions.len() - STAND_INS, openings: openings.len(), items: *heads }
+    }
+
+    /// Passes on the runs of each shard that has any, in shard order. Afterwards it is ready for the next step.
+    pub fn seal(&mut self, each: impl FnMut(u16, &SortedRuns)) {
+        self.close();
+        self.seal_closed(usize::MAX, each);
+    }
+
+    pub(crate) fn detach(&mut self) -> ClosedStep {
+        self.close();
+        std::mem::take(&mut self.closed)
+    }
+
+    pub(crate) fn reuse(&mut self, mut step: ClosedStep) {
+        self.catch_up();
+        while let Some(shard) = step.shards.next() {
+            step.release(shard, &mut self.table);
+        }
+        self.closed = step;
+    }
+
+    /// After a seal, frees the room that is kept for the next step.
+    pub(crate) fn shrink(&mut self) {
+        self.table.logs.iter_mut().for_each(Vec::shrink_to_fit);
+        self.table.openings.shrink_to_fit();
+        self.table.directions.shrink_to_fit();
+        self.sorted = SortedRuns::default();
+    }
+
+    /// Ends the step, so that the next can begin before it is sealed. The one before it must be sealed.
+    pub(crate) fn close(&mut self) {
+        self.catch_up();
+        self.closed.take(&mut self.table, self.clock.origin_us);
+    }
+
+    #[inline(always)]
+    pub(crate) fn has_closed_step(&self) -> bool {
+        !self.closed.shards.is_empty()
+    }
+
+    /// Seals shards of the closed step until they have had so many items. Returns how many of those are left over.
+    pub(crate) fn seal_closed(&mut self, mut items: usize, mut each: impl FnMut(u16, &SortedRuns)) -> usize {
+        let StepFolder { table, closed, sorted, level, .. } = self;
+        while items > 0
+            && let Some(shard) = closed.shards.next()
+        {
+            let log = &closed.logs[usize::from(shard)];
+            if !log.is_empty() {
+                sorted.sort_with(*level, closed, shard);
+                each(shard, sorted);
+            }
+            items = items.saturating_sub(log.len());
+            closed.release(shard, table);
+            if closed.shards.is_empty() {
+                sorted.end_step();
+            }
+        }
+        items
+    }
+
+    fn catch_up(&mut self) {
+        (0..GROUPS).for_each(|_| self.move_groups());
+    }
+
+    /// Takes each group one stage further. The memory that a stage asks for comes while the next group is parsed.
+    #[inline(never)]
+    fn move_groups(&mut self) {
+        let StepFolder { groups, filling, scratch, table, activity, clock, level, .. } = self;
+        let oldest = (*filling + 1) % GROUPS;
+        let [group, later] = groups.get_disjoint_mut([oldest, (oldest + 1) % GROUPS]).expect("they differ");
+        dispatch!(*level, simd => scratch.visit_directions(simd, group, *clock, table));
+        dispatch!(*level, simd => later.guess(simd, table));
+        dispatch!(*level, _ => scratch.assign_shards(group, table));
+        // Judging needs no memory, so it is the time to fetch some. All at once would be more than can be under way.
+        let verdicts =
+            dispatch!(*level, simd => scratch.judge(simd, group, *clock, activity, later, &table.directions));
+        dispatch!(*level, simd => scratch.log_heads(simd, group, verdicts, *clock, table));
+        group.len = 0;
+        dispatch!(*level, simd => groups[*filling].hash(simd, table));
+        *filling = oldest;
+    }
+}

@@ -1,0 +1,110 @@
+//! A tap's items against those of the plain reference, with every set of vector instructions.
+
+use crosstap_packet::{Flags, Marks, Packet, Parser, Segment, Side, vector_levels};
+use crosstap_slice::{FOLD_WINDOW_US, Grid, Sharding, StepFolder, fold};
+use crosstap_traffic::{Block, Traffic};
+use rand::prelude::*;
+
+use crate::packets::{by_key, random_key};
+
+/// Returns the items. All packets go in one step, and the folder is used twice.
+fn check(packets: &[Packet], shards: u16) -> Vec<Packet> {
+    let (expected, start_us) = (fold(packets.iter().copied()), packets[0].segment.time_us);
+    for level in vector_levels() {
+        let mut folder = StepFolder::new(Sharding::new([1; 16], shards));
+        folder.level = level;
+        for _ in 0..2 {
+            let mut window_us = None;
+            for packet in packets {
+                let line_us = Grid::new(FOLD_WINDOW_US).floor(packet.segment.time_us);
+                if window_us.replace(line_us) != Some(line_us) {
+                    folder.begin_window(start_us, line_us.max(start_us));
+                }
+                *folder.next_place() = packet.into();
+                folder.accept(packet.segment.time_us);
+            }
+            let (mut items, mut runs) = (Vec::new(), 0);
+            folder.seal(|_, sorted| {
+                for (key, segments) in sorted.iter() {
+                    let key = key.flow_key();
+                    items.extend(segments.iter().map(|&segment| Packet { key, segment }));
+                    runs += 1;
+                }
+            });
+            let items = by_key(items);
+            assert!(items == by_key(expected.iter().copied()) && items.len() == runs, "{level:?}");
+        }
+    }
+    expected
+}
+
+#[test]
+fn generated_traffic_gives_the_items_of_the_reference() {
+    for profile in ["carrier,taps=2,pps=50k,duration=1s,loss=3%", "nat,taps=2,pps=20k,duration=1s"] {
+        let traffic = Traffic::new(&profile.parse().unwrap());
+        let (mut tap, mut block, mut packets) = (traffic.tap(0), Block::default(), Vec::new());
+        while tap.fill(&mut block) {
+            packets.extend(block.frames().map(|frame| Parser::default().parse(&frame).unwrap()));
+        }
+        assert!(check(&packets, 7).len() < packets.len() * 9 / 10, "{profile}");
+    }
+}
+
+#[test]
+fn nearly_ordinary_packets_give_the_items_of_the_reference() {
+    let (mut full, mut sacks) = (0, 0);
+    for seed in 0..150 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let items = check(&nearly_ordinary(rng), rng.random_range(1..5));
+        full += items.iter().filter(|item| item.segment.folded == u8::MAX).count();
+        sacks += items.iter().filter(|item| item.segment.folded > 0 && item.segment.sack_end > 0).count();
+    }
+    assert!(full > 10 && sacks > 10, "{full} full stretches, {sacks} of SACKs");
+}
+
+/// A few connections that move on steadily, but for a field that changes now and then.
+fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
+    let (restless, stride) = (0.3f64.powi(rng.random_range(1..9)), 1 << rng.random_range(1..12));
+    let mut directions = Vec::new();
+    for _ in 0..1 << rng.random_range(0..4) {
+        let key = random_key(rng);
+        for sender in [Side::Low, Side::High] {
+            let (seq, ack, len) = (rng.random(), u32::MAX - 9000, stride * rng.random_range(0..2));
+            let marks = Marks(rng.random_range(0..4));
+            let segment = Segment { seq, ack, len, marks, sender, ..Segment::default() };
+            directions.push(Packet { key, segment });
+        }
+    }
+    let (mut time_us, pace_us) = (rng.random_range(0..1 << 51), 1 << rng.random_range(0..12));
+    let mut next = || {
+        time_us += rng.random_range(0..pace_us);
+        let packet = directions.choose_mut(rng).unwrap();
+        let last = &mut packet.segment;
+        let mut noise = || match rng.random_bool(restless / 4.0) {
+            true => (rng.random::<i32>() >> rng.random_range(0..32)) as u32,
+            false => 0,
+        };
+        let (advance, has_sack) = (stride * u32::from(last.len == 0), last.marks.any(Marks::SACK));
+        *last = Segment {
+            time_us,
+            seq: last.seq.wrapping_add(last.len).wrapping_add(noise()),
+            ack: last.ack.wrapping_add(if has_sack { 0 } else { advance }).wrapping_add(noise()),
+            sack_end: if has_sack { last.sack_end.wrapping_add(advance).wrapping_add(noise()) } else { 0 },
+            len: if noise() == 0 { last.len } else { advance << (noise() % 8) },
+            ts_val: last.ts_val.wrapping_add(1).wrapping_add(noise()),
+            ts_ecr: last.ts_ecr.wrapping_add(noise()),
+            ip_id: last.ip_id.wrapping_add(250),
+            window: u16::from(noise() == 0),
+            flags: Flags(
+                Flags::ACK.0
+                    ^ noise() as u8
+                    ^ (Flags::SYN.0 * u8::from(time_us % FOLD_WINDOW_US < 2 * pace_us)),
+            ),
+            ttl: noise() as u8,
+            marks: Marks(last.marks.0 & 3 ^ noise() as u8),
+            ..*last
+        };
+        *packet
+    };
+    (0..1500).map(|_| next()).collect()
+}

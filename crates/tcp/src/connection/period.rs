@@ -1,0 +1,49 @@
+//! What a connection has shown since it was last booked. None of it has any part in its record.
+
+use crosstap_packet::Side;
+use crosstap_record::Taps;
+
+use super::{Connection, SeenFlags};
+use crate::rtt::NO_SAMPLES_US;
+
+/// What fits into an Ethernet frame, and into a jumbo frame.
+const USUAL_SEGMENT_BYTES: u16 = 1_500;
+const JUMBO_SEGMENT_BYTES: u16 = 9_216;
+
+impl Connection {
+    #[inline]
+    pub fn begin_period(&mut self) {
+        if let Some(full) = self.full_mut() {
+            full.rtt.period_us = NO_SAMPLES_US;
+            full.halves.iter_mut().flat_map(|sender| &mut sender.vantages).for_each(|all| all.begin_period());
+        }
+    }
+
+    /// Narrows a direction's `taps` to those that have seen it in this period, or if it was silent, to those that are
+    /// on its route.
+    #[inline]
+    pub fn keep_period_taps(&self, sender: Side, taps: &mut Taps) {
+        if let Some(vantages) = self.full().ok().and_then(|full| full.pair(sender).0.vantages.as_ref()) {
+            vantages.keep_period_taps(taps);
+        }
+    }
+
+    /// The lowest and the highest RTT sample in this period. With none, the first is the higher.
+    #[inline]
+    pub fn period_rtt_us(&self) -> (u32, u32) {
+        self.full().map_or(NO_SAMPLES_US, |full| full.rtt.period_us)
+    }
+
+    /// A frame with more payload than this was merged from several segments, or may have been if no handshake says
+    /// that it is a jumbo frame.
+    #[inline]
+    pub fn largest_segment_bytes(&self, sender: Side) -> u16 {
+        let Ok(full) = self.full() else { return USUAL_SEGMENT_BYTES };
+        let (sender, peer) = full.pair(sender);
+        match (peer.mss.bytes(), sender.mss.bytes()) {
+            (offered @ 1.., _) | (_, offered @ 1..) => offered,
+            _ if (sender.seen | peer.seen).intersects(SeenFlags::ANY_SYN) => JUMBO_SEGMENT_BYTES,
+            _ => USUAL_SEGMENT_BYTES,
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Sprayed taps behind sprayed taps.
+//!
+//! The vantages with one TTL then form a *layer*. They share the packets out, and the layers are in series. A packet
+//! that has overtaken another in its layer passes for a copy. But each layer shows a packet only once, which bounds
+//! the number of copies.
+
+use super::loss_between::PARTIAL_SHARE;
+use super::{Vantage, Vantages};
+use crate::connection::HalfConnection;
+use crate::sequence::Stream;
+
+/// Two layers of two.
+const LEAST_VANTAGES: usize = 4;
+
+impl Vantages {
+    /// Whether a probe has reached a second vantage with the TTL of a first one, as it does across a bridge.
+    fn has_bridge(&self) -> bool {
+        self.timed(false).any(|copy| self.timed(true).any(|first| first.ttl == copy.ttl))
+    }
+
+    fn timed(&self, was_first: bool) -> impl Iterator<Item = &Vantage> {
+        self.active().filter(move |own| own.timing.was_first() == Some(was_first))
+    }
+
+    fn layer(&self, ttl: u8) -> impl Iterator<Item = &Vantage> {
+        self.active().filter(move |vantage| vantage.ttl == ttl)
+    }
+
+    #[inline]
+    fn may_be_layers(&self) -> bool {
+        self.list.len() >= LEAST_VANTAGES && self.in_series() && !self.has_bridge()
+    }
+
+    /// Lets a vantage that joins answer the probe that is under way. A short connection has no other.
+    pub(super) fn join_layers(&mut self, at: usize) {
+        if self.list.len() >= LEAST_VANTAGES {
+            self.list[at].timing.await_probe();
+        }
+    }
+
+    /// Whether the vantages with this TTL may be a layer.
+    #[inline]
+    pub fn has_layer(&self, ttl: u8) -> bool {
+        self.may_be_layers() && self.timed(false).next().is_some() && self.layer(ttl).count() > 1
+    }
+
+    /// Whether the vantages of each TTL lack much of `union` between them. Those that came first may have been taken
+    /// for parallel at the time, and then know no holes. But a bridge between them would have shown.
+    fn shares_out(&self, union: &Stream) -> bool {
+        let span = u64::from(union.next - union.start).max(self.copied_bytes);
+        let lacks = |ttl| self.layer(ttl).map(|vantage| vantage.lacks(union)).sum::<u64>();
+        let mut later = self.active().filter(|own| own.ttl != self.list[0].ttl).peekable();
+        self.may_be_layers()
+            && later.peek().is_some()
+            && later.all(|own| lacks(own.ttl) > span / PARTIAL_SHARE)
+    }
+}
+
+impl HalfConnection {
+    /// How many layers it crosses, if its own bytes or its `peer`'s show that there are several.
+    #[inline]
+    pub fn layers(&self, peer: &HalfConnection) -> Option<u64> {
+        let vantages = self.vantages.as_deref().filter(|own| own.may_be_layers() && !own.has_duplicates())?;
+        let is_shared_out =
+            |side: &HalfConnection| side.vantages.as_ref().is_some_and(|own| own.shares_out(&side.stream));
+        let mut ttls: Vec<_> = vantages.list.iter().map(|vantage| vantage.ttl).collect();
+        ttls.sort_unstable();
+        let mut layers = ttls.chunk_by(u8::eq);
+        let count = layers.clone().count() as u64;
+        (count > 1 && layers.all(|layer| layer.len() > 1) && (is_shared_out(self) || is_shared_out(peer)))
+            .then_some(count)
+    }
+}

@@ -1,0 +1,186 @@
+//! Which vantages are on a direction's route, and in what order.
+//!
+//! A vantage that the route has left stays in the series until that is certain. It must not become the neighbour of
+//! the one that replaced it, since no packet has crossed both.
+
+use std::cmp::Reverse;
+
+use crosstap_packet::{Flags, Segment};
+use smallvec::SmallVec;
+
+use super::loss_between::Link;
+use super::observe::PlacedSighting;
+use super::{Vantage, Vantages};
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::seq::{SegmentExt, SeqNumber};
+use crate::sequence::Context;
+use crate::stored::{Stored, stored_struct};
+
+/// A shorter round trip between two taps may be the jitter of their stamps.
+const LEAST_ROUND_TRIP_US: i64 = 200;
+/// With the acknowledgements unseen, bytes this far behind the newest are taken to have arrived.
+const UNSEEN_FLIGHT: u32 = 1 << 20;
+
+/// Two neighbours on the route.
+#[derive(Clone, Copy)]
+pub(super) struct Hop<'a> {
+    pub(super) up: &'a Vantage,
+    pub(super) down: &'a Vantage,
+    /// Their indexes.
+    pub(super) at: [usize; 2],
+    /// Only their clocks order them.
+    pub(super) is_guessed: bool,
+}
+
+impl Hop<'_> {
+    pub(super) fn link(&self) -> Link {
+        (self.up.tap, self.down.tap)
+    }
+
+    /// Whether the direction gets as far as this link and no further.
+    pub(super) fn is_cut(&self) -> bool {
+        self.down.is_cut_off() && !self.up.is_cut_off()
+    }
+}
+
+/// Where a direction stood when a vantage joined. It is kept while that may have been a route change, or bytes from
+/// before it may be retransmitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Join {
+    vantage: u8,
+    /// Those of the first packet that it showed.
+    end: SeqNumber,
+    ack: Option<SeqNumber>,
+    /// Bytes before this may have been sent on another route.
+    pub(super) front: SeqNumber,
+}
+
+stored_struct!(Join { vantage, end, ack, front - end });
+
+impl Join {
+    /// Whether a vantage has shown the joining packet or a later one.
+    fn includes(&self, at: usize, vantage: &Vantage) -> bool {
+        let next = vantage.stream.next;
+        let acked = self.ack.zip(vantage.highest_ack()).map_or(0, |(then, own)| own.offset_from(then));
+        let is_level = vantage.missed == 0 && !self.end.is_after(next) && acked >= 0;
+        at == usize::from(self.vantage) || is_level || next.is_after(self.front) || acked > 0
+    }
+}
+
+impl Vantages {
+    #[inline]
+    pub(super) fn join(&self) -> Option<Join> {
+        self.extras.as_ref()?.join
+    }
+
+    /// The active vantages, with their indexes, but for those that a route change may have left.
+    pub(super) fn on_route(&self) -> impl Iterator<Item = (usize, &Vantage)> + Clone {
+        let join = self.join();
+        let is_on_route = move |&(at, vantage): &(usize, &Vantage)| {
+            vantage.active && join.is_none_or(|join| join.includes(at, vantage))
+        };
+        self.list.iter().enumerate().filter(is_on_route)
+    }
+
+    /// The links of the series, from the sender on. `peer` is the other direction's.
+    pub(super) fn hops(&self, peer: Option<&Vantages>) -> SmallVec<[Hop<'_>; 2]> {
+        let mut hops = SmallVec::new();
+        // Nearly every series has two, and needs no sorting.
+        if let [first, second] = &self.list[..]
+            && self.join().is_none()
+        {
+            if first.active && second.active && self.in_series() && first.tap != second.tap {
+                let votes = upstream_votes(first, second, peer);
+                let (up, down, at) =
+                    if votes < 0 { (second, first, [1, 0]) } else { (first, second, [0, 1]) };
+                hops.push(Hop { up, down, at, is_guessed: votes == 0 });
+            }
+            return hops;
+        }
+        let mut chain: SmallVec<[_; 4]> = self.on_route().filter(|_| self.in_series()).collect();
+        let votes =
+            |own| self.on_route().map(|(_, other)| upstream_votes(own, other, peer).signum()).sum::<i32>();
+        chain.sort_by_key(|&(_, vantage)| Reverse(votes(vantage)));
+        let hop = |(&(first, up), &(second, down))| Hop {
+            up,
+            down,
+            at: [first, second],
+            is_guessed: upstream_votes(up, down, peer) <= 0,
+        };
+        hops.extend(chain.iter().zip(chain.iter().skip(1)).map(hop).filter(|hop| hop.up.tap != hop.down.tap));
+        hops
+    }
+
+    /// The link on which the direction is stopped.
+    pub(super) fn cut_link(&self) -> Option<Link> {
+        self.hops(None).into_iter().find(Hop::is_cut).map(|hop| hop.link())
+    }
+
+    /// Call it before the first sighting of a vantage is counted.
+    pub(super) fn note_join(
+        &mut self,
+        sighting: &PlacedSighting,
+        sender: &HalfConnection,
+        context: &Context,
+    ) {
+        let segment = sighting.segment;
+        // After a retransmission, the rest of its flight may follow.
+        let may_be_retry = !segment.flags.any(Flags::SYN)
+            && (sighting.is_newest() || sender.stream.counters().retransmissions > 0);
+        let join = Join {
+            vantage: sighting.at as u8,
+            end: segment.end(),
+            ack: segment.flags.any(Flags::ACK).then_some(segment.ack()),
+            front: if may_be_retry { sender.stream.next } else { segment.end() },
+        };
+        let is_included = |(at, vantage): (usize, &Vantage)| !vantage.active || join.includes(at, vantage);
+        let (is_late, is_syn) = (self.is_late(sender, segment, context), segment.flags.any(Flags::SYN));
+        if is_late && !is_syn {
+            let cut = self.cut_link();
+            self.settle_losses(context.ack);
+            self.edit_extras(|extras| cut.into_iter().for_each(|link| extras.link(link).holds_flight = true));
+        }
+        if is_late || (is_syn && !self.list.iter().enumerate().all(is_included)) {
+            self.edit_extras(|extras| extras.join = Some(join));
+        }
+    }
+
+    /// Whether a vantage that joins with this segment has missed the direction's start. Otherwise it only has a slow
+    /// clock, and will see every event itself.
+    pub(super) fn is_late(&self, sender: &HalfConnection, segment: &Segment, context: &Context) -> bool {
+        let is_old = segment.short_time() - context.origin.time_us > context.lag_us;
+        let is_resumed = self.list.iter().any(|vantage| vantage.silence.is_since_earlier_piece());
+        match segment.flags.any(Flags::SYN) {
+            true => is_old && sender.has(SeenFlags::SYN_UNTIMED),
+            false => is_old || is_resumed || sender.has(SeenFlags::ANY_SYN),
+        }
+    }
+
+    /// Forgets a join that no longer matters.
+    pub(super) fn review_join(&mut self, sender: &HalfConnection, ack: Option<SeqNumber>) {
+        let Some(join) = self.join() else { return };
+        let (active, has_arrived) =
+            (self.active().count(), !join.front.is_after(ack.unwrap_or(sender.stream.next - UNSEEN_FLIGHT)));
+        if active < 2 || (has_arrived && self.on_route().count() == active) {
+            self.edit_extras(|extras| {
+                extras.join = None;
+                extras.links.iter_mut().for_each(|entry| entry.holds_flight = false);
+            });
+        }
+    }
+}
+
+/// Positive if `own` is upstream of `other`. Any one sign can mislead, so two outweigh the third: a middlebox may
+/// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
+fn upstream_votes(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
+    // The offset between two clocks is in both directions' delays, and so not in their difference.
+    let round_trip_us = peer.and_then(|peer| {
+        let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
+        let back_us = timing(own.tap)?.after(timing(other.tap)?)?;
+        Some(i64::from(other.timing.after(own.timing)?) + i64::from(back_us))
+    });
+    let by_time = round_trip_us.filter(|us| us.abs() >= LEAST_ROUND_TRIP_US).map_or(0, i64::signum) as i32;
+    let by_ttl = if own.ttl == 0 || other.ttl == 0 { 0 } else { own.ttl.cmp(&other.ttl) as i32 };
+    let shown = |vantage: &Vantage| (vantage.repeats(), !vantage.is_cut_off());
+    4 * by_time + 3 * by_ttl + 2 * shown(own).cmp(&shown(other)) as i32
+}

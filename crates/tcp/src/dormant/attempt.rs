@@ -1,0 +1,73 @@
+//! How a connection stands in the summaries, if its earlier pieces left the handshake pending.
+
+use crosstap_packet::TapId;
+use crosstap_record::{Handshake, Outcome, PartialScope, Path, Record, Taps};
+
+use crate::stored::{Reader, Stored};
+
+/// The count that a later piece replaces if the handshake gets further.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attempt {
+    pub scope: Option<PartialScope>,
+    pub outcome: Outcome,
+}
+
+impl Attempt {
+    /// For the piece after `record`, whose `own` attempt is given. The count has `scope`, and is final if that
+    /// leaves it out.
+    pub(super) fn after(
+        record: &Record,
+        own: Option<&Attempt>,
+        scope: Option<PartialScope>,
+    ) -> Option<Attempt> {
+        let outcome = own.map_or_else(|| Outcome::of(record), |own| own.outcome.followed_by(record));
+        let is_followed = outcome.handshake.is_pending() && scope != Some(PartialScope::OwnTaps);
+        is_followed.then(|| Attempt { scope: own.map_or(scope, |own| own.scope), outcome })
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        let spilled = self.outcome.taps.iter().filter(|taps| taps.len() > taps.inline_size());
+        size_of::<Attempt>() + spilled.map(|taps| taps.len() * size_of::<TapId>()).sum::<usize>()
+    }
+}
+
+impl Stored for Attempt {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.scope.put(out);
+        self.outcome.put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Attempt> {
+        let (scope, earlier) = Stored::get(input)?;
+        // Version 2 kept what the open piece had changed apart.
+        let changed: Option<Outcome> = if input.version == 2 { Stored::get(input)? } else { None };
+        Some(Attempt { scope, outcome: changed.unwrap_or(earlier) })
+    }
+}
+
+impl Stored for Outcome {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.push(self.path as u8 | (self.handshake as u8) << 4);
+        self.taps.iter().for_each(|taps| taps.to_vec().put(out));
+    }
+
+    fn get(input: &mut Reader) -> Option<Outcome> {
+        let kinds = usize::from(u8::get(input)?);
+        let (c2s, s2c): (Vec<TapId>, Vec<TapId>) = Stored::get(input)?;
+        Some(Outcome {
+            handshake: *Handshake::ALL.get(kinds >> 4)?,
+            path: *Path::ALL.get(kinds & 15)?,
+            taps: [Taps::from_slice(&c2s), Taps::from_slice(&s2c)],
+        })
+    }
+}
+
+impl Stored for PartialScope {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.push(*self as u8);
+    }
+
+    fn get(input: &mut Reader) -> Option<PartialScope> {
+        PartialScope::ALL.get(usize::from(u8::get(input)?)).copied()
+    }
+}

@@ -1,0 +1,167 @@
+"""Checks a run from its machines' notes, and prints its figures. It fails unless every promise held."""
+
+import argparse
+import bisect
+import json
+import re
+import statistics
+import sys
+from collections import Counter
+from itertools import pairwise
+from pathlib import Path
+
+from plan import Plan
+from watch import Note, read_notes
+
+DEADLINE_S = 30
+# These come from the traffic itself, and not from any fault.
+INHERENT_REASONS = {"ambiguous", "overflow"}
+
+
+def print_timeline(statuses: list[Note], start: int, every_s: int) -> None:
+    print("second  taps behind  commits behind  worst delay  late  outbox  tables, GB  shards")
+    for note in {int(note["at"] - start) // every_s: note for note in statuses}.values():
+        behind = [note["at"] - max(note[key] / 1e6, start) for key in ("oldest_watermark_us", "committed_us")]
+        shards = [count for count in note["shards"] if count is not None]
+        print(
+            f"{note['at'] - start:6.0f} {behind[0]:12.1f} {behind[1]:15.1f} {note['worst_delay_us'] / 1e6:12.1f}"
+            f" {note['late_records']:5} {note['outbox_files']:7} {note['table_bytes'] / 1e9:11.1f}"
+            f"  {min(shards, default=0)} to {max(shards, default=0)} on {len(shards)}, led by {note['leader']}"
+        )
+
+
+def print_machines(role: str, folders: list[Path], span: tuple[int, int]) -> float:
+    """Returns the cores that the role's programs used together."""
+    rates: dict[str, list[float]] = {
+        "own": [],
+        "busy": [],
+        "stolen": [],
+        "received": [],
+        "resent": [],
+    }
+    resident = 0
+    for folder in folders:
+        notes = [note for note in read_notes(folder / "machine.jsonl") if span[0] <= note["at"] <= span[1]]
+        resident = max([resident] + [note["resident"] for note in notes])
+        for key, values in rates.items():
+            # A restart sets a program's own count back.
+            values.append(sum(max(b[key] - a[key], 0) for a, b in pairwise(notes)) / (span[1] - span[0]))
+    rates["received"] = [value / 1e6 for value in rates["received"]]
+    text = ", ".join(f"{key} {statistics.median(values):.1f} ({max(values):.1f})" for key, values in rates.items())
+    print(f"{role}: cores, MB/s and TCP segments/s, median (most): {text}; peak resident {resident / 1e9:.2f} GB")
+    return sum(rates["own"])
+
+
+def tap_counters(notes: Path) -> Counter[str]:
+    """From the last words of every agent, which end with their total."""
+    total: Counter[str] = Counter()
+    for log in notes.glob("*/*tap*.log"):
+        lines = re.findall(r": (read \d+, skipped .*)", log.read_text())
+        total.update({name: int(count) for name, count in re.findall(r"(\w+) (\d+)", lines[-1])} if lines else {})
+    return total
+
+
+def delays(notes: Path, watcher: Path, rows: list[Note]) -> list[tuple[float, float, int]]:
+    """For each row: its delay from the late tap's watermark to the listing that first showed its file, the time
+    of that listing, and its records."""
+    # A watcher that was started again lists files a second time.
+    arrivals = {Path(note["key"]).name: note["at"] for note in reversed(read_notes(watcher / "arrivals.jsonl"))}
+    batches = json.loads(next(notes.glob("*/watermarks.json")).read_text())
+    ends_us = [to_us for to_us, _ in batches]
+    found = []
+    for row in rows:
+        passed_us = batches[min(bisect.bisect_right(ends_us, row["seen_us"]), len(batches) - 1)][1]
+        arrived = arrivals.get(row["name"], float("inf"))
+        found.append((arrived - passed_us / 1e6, arrived, row["records"]))
+    return found
+
+
+def check(notes: Path, watcher: Path, ledger: Note, start: int, end: int, excused: set[str]) -> list[str]:
+    """Returns what failed."""
+    rows = [row for path in notes.glob("*/files.json") for row in json.loads(path.read_text())]
+    taps, records = tap_counters(notes), sum(row["records"] for row in rows)
+    packets = [
+        taps["read"],
+        taps["counted"],
+        ledger["packets"],
+        sum(row["sightings"] for row in rows),
+    ]
+    print(f"taps: {dict(taps)}\nread, counted, in the ledger, in the sink: {packets}")
+    reasons: Counter[str] = Counter()
+    for row in rows:
+        reasons.update(dict.fromkeys(re.findall(r"\w+", row["reasons"] or ""), row["records"]))
+    print(f"records: {records} in the sink, {ledger['records']} in the ledger; partial: {dict(reasons)}")
+    found = delays(notes, watcher, rows)
+    late = sum(count for delay, _, count in found if delay > DEADLINE_S)
+    worst: dict[float, float] = {}
+    for delay, arrived, _ in sorted(found):
+        worst[(min(arrived, 1e10) - start) // 10 * 10] = delay
+    print(
+        "worst delay by second:",
+        ", ".join(f"{at:.0f}: {worst[at]:.1f}" for at in sorted(worst)),
+    )
+    print(f"worst delay {max(found)[0]:.2f} s, {late} late; median of files {median_of_files(found):.1f} s")
+    # The end of the feeds closes every open connection at once, which a real cluster never sees.
+    flowing = [(delay, count) for delay, arrived, count in found if arrived < end]
+    flowing_late = sum(count for delay, count in flowing if delay > DEADLINE_S)
+    print(f"before the feeds ended: worst delay {max(flowing)[0]:.2f} s, {flowing_late} late")
+    verdicts = [path.read_text() for path in notes.glob("*/verify.log")]
+    print(*(line for text in verdicts for line in text.splitlines()[:4]), sep="\n")
+    failed = {
+        "the counters do not balance": len(set(packets)) > 1 or records != ledger["records"],
+        "records are partial for a fault": bool(reasons.keys() - excused),
+        "records are late": late > 0,
+        "the sample was not found true": not any(text.endswith("exit status 0\n") for text in verdicts),
+    }
+    return [what for what, holds in failed.items() if holds]
+
+
+def median_of_files(found: list[tuple[float, float, int]]) -> float:
+    return statistics.median({arrived: delay for delay, arrived, _ in sorted(found)}.values())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plan", type=Path)
+    parser.add_argument(
+        "notes",
+        type=Path,
+        help="holds each machine's --out folder, named after the machine",
+    )
+    parser.add_argument("--every", type=int, default=10, help="seconds between the timeline's lines")
+    parser.add_argument(
+        "--excuse", action="append", default=[], help="a partial reason that the run was meant to cause"
+    )
+    args = parser.parse_args()
+    plan = Plan.load(args.plan)
+    watcher = args.notes / plan.watcher
+    start, statuses = (
+        int((watcher / "start").read_text()),
+        read_notes(watcher / "status.jsonl"),
+    )
+    end, ledger = min(start + plan.seconds, int(statuses[-1]["at"])), statuses[-1]
+    print_timeline([note for note in statuses if start <= note["at"] < end + 40], start, args.every)
+    packets = max(ledger["packets"], 1)
+    for role, hosts in [
+        ("nodes", plan.node_hosts()),
+        ("taps", plan.tap_machines()),
+    ]:
+        cores = print_machines(role, [args.notes / host for host in hosts], (start, end))
+        print(f"  {cores:.1f} cores in all, {cores * (end - start) * 1e9 / packets:.1f} ns a packet")
+    print(
+        f"{packets / (end - start) / 1e6:.1f} M packets/s, each with {ledger['sent_bytes'] / packets:.2f} B sent"
+        f" and {ledger['committed_bytes'] / packets:.2f} B committed; at most",
+        {key: max(note[key] for note in statuses) for key in ("established", "half_open", "table_bytes")},
+    )
+    for log in sorted(args.notes.glob("*/node.log")):
+        print(*(line for line in log.open() if "fencing" in line), sep="", end="")
+    is_read = any(args.notes.glob("*/watermarks.json"))
+    excused = INHERENT_REASONS | set(args.excuse)
+    failures = (
+        check(args.notes, watcher, ledger, start, end, excused) if is_read else ["the sink has not been read back"]
+    )
+    sys.exit("; ".join(failures) or None)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,33 @@
+//! Whether the connections that were open when a tap was added or retired say so.
+
+use std::collections::HashMap;
+
+use crosstap_protocol::tap_buffer::AckStatus;
+
+use super::acks::{Sent, SliceId};
+use super::excuses::{Excuses, UNCOMMITTED_US};
+use super::records::brief;
+use super::{Check, Verdict};
+use crate::evidence::Evidence;
+
+/// The fault-free run lacks the tap when the cluster does, so no comparison with it shows what these miss.
+pub fn check(evidence: &Evidence, slices: &HashMap<SliceId, Sent>, excuses: &Excuses, verdict: &mut Verdict) {
+    let counted_us = |tap| {
+        let counted =
+            slices.iter().filter(move |(id, sent)| id.tap == tap && sent.ack == Some(AckStatus::Counted));
+        counted.map(|(id, _)| id.step_us)
+    };
+    let added = excuses.added.iter().filter_map(|&tap| Some((tap, counted_us(tap).min()?)));
+    let retired = excuses.retired.iter().filter_map(|&tap| Some((tap, counted_us(tap).max()?)));
+    let schedule = evidence.schedule();
+    for (tap, edge_us) in added.chain(retired) {
+        for (record, _) in &evidence.records {
+            // Shards differ by up to a commit in where they stop counting a tap.
+            let was_open = schedule.silent_before_us(record.first_seen_us) + UNCOMMITTED_US <= edge_us
+                && edge_us + UNCOMMITTED_US <= schedule.deadline_us(record.last_seen_us);
+            verdict.require(!was_open || record.missing_taps.contains(&tap), Check::GapIsMarked, || {
+                format!("{} does not name tap {tap}, which came or went meanwhile", brief(evidence, record))
+            });
+        }
+    }
+}

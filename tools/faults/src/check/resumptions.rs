@@ -1,0 +1,93 @@
+//! Whether silent connections are known again. The other checks take a partial record's `resumed_from` on trust, and
+//! pass a run in which nothing resumed.
+
+use std::collections::HashMap;
+
+use crosstap_packet::FlowKey;
+use crosstap_record::{Handshake, PartialReason, Record};
+use crosstap_timing::SECOND;
+
+use super::excuses::Excuses;
+use super::expected::Expected;
+use super::records::brief;
+use super::{Check, Verdict, into_run};
+use crate::evidence::{Evidence, Note};
+
+/// A second's worth of the connections that fall silent in the scenarios.
+const LEAST: usize = 100;
+/// The traffic must go on for this long to have that many.
+const LEAST_US: u64 = 10 * SECOND;
+
+pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdict: &mut Verdict) {
+    let key_of = |record: &Record| FlowKey::of(record.client, record.server).map(|(key, _)| key);
+    let mut keys: HashMap<_, [Vec<&Record>; 2]> = HashMap::new();
+    evidence.records.iter().for_each(|(record, _)| keys.entry(key_of(record)).or_default()[0].push(record));
+    expected.reference.iter().for_each(|record| keys.entry(key_of(record)).or_default()[1].push(record));
+    let mut silences_us = Vec::new();
+    for [exported, reference] in keys.values_mut() {
+        exported.sort_by_key(|record| record.first_seen_us);
+        let resumed = exported.windows(2).filter(|pair| pair[1].resumed_from_us.is_some());
+        silences_us.extend(resumed.map(|pair| pair[0].last_seen_us..pair[1].first_seen_us));
+        if sightings(exported) == sightings(reference) {
+            are_linked(evidence, exported, reference, verdict);
+        }
+    }
+    if !evidence.notes.contains(&Note::ConnectionsResume) {
+        return;
+    }
+    for note in &evidence.notes {
+        if let Note::Fault { what, wall_us, .. } = note {
+            let resumed = silences_us.iter().filter(|silence_us| silence_us.contains(wall_us)).count();
+            verdict.require(resumed >= LEAST, Check::Resumption, || {
+                format!("only {resumed} connections that were silent at `{what}` were known again")
+            });
+        }
+    }
+    midstream_is_whole_again(evidence, excuses, verdict);
+}
+
+/// Where a key has all its packets, only what was evicted or abandoned can be forgotten.
+fn are_linked(evidence: &Evidence, exported: &[&Record], reference: &[&Record], verdict: &mut Verdict) {
+    let losses = [PartialReason::AfterEviction, PartialReason::StateLost];
+    if exported.iter().any(|record| losses.iter().any(|&loss| record.partial_reasons.contains(loss))) {
+        return;
+    }
+    for piece in reference.iter().filter(|piece| piece.resumed_from_us.is_some()) {
+        // A gap can make the tracker remember an earlier piece that the fault-free run has dropped.
+        let is_linked = |record: &&Record| {
+            record.first_seen_us == piece.first_seen_us
+                && (Some(0)..=piece.resumed_from_us).contains(&record.resumed_from_us)
+        };
+        verdict.require(exported.iter().any(is_linked), Check::Resumption, || {
+            format!("{} was not known again", brief(evidence, piece))
+        });
+    }
+}
+
+/// A gap excuses a connection that is picked up midway until `resume-window` has passed. If it passes within the
+/// run, there must be such connections after it.
+fn midstream_is_whole_again(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
+    let Some(gap_end_us) = excuses.gaps_us().map(|(_, gap)| gap.end).max() else { return };
+    let timeouts = evidence.schedule().latest();
+    let from_us = gap_end_us + timeouts.resume_window_us + 2 * timeouts.idle_timeout_us;
+    let is_whole = |record: &Record| {
+        (record.handshake, record.resumed_from_us) == (Handshake::Midstream, None)
+            && record.first_seen_us >= from_us
+            && record.partial_reasons.is_empty()
+    };
+    let whole = evidence.records.iter().filter(|(record, _)| is_whole(record)).count();
+    verdict.require(
+        whole >= LEAST || from_us + LEAST_US > evidence.profile.end_us(),
+        Check::Resumption,
+        || {
+            format!(
+                "only {whole} connections were picked up midway and whole after {}",
+                into_run(evidence, from_us)
+            )
+        },
+    );
+}
+
+fn sightings(records: &[&Record]) -> u64 {
+    records.iter().map(|record| record.c2s.sightings + record.s2c.sightings).sum()
+}

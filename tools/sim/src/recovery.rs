@@ -1,0 +1,206 @@
+//! What recovery costs on narrow links, in bytes and in seconds.
+
+use crosstap_timing::{MILLISECOND, SECOND};
+
+use crate::scenario::{Fault, Kind, Scenario};
+use crate::workload::Workload;
+use crate::world::World;
+use crate::{Violation, check};
+
+/// The tables are full by then, and the links are narrowed 10 s later.
+const STEADY_US: u64 = 28 * SECOND;
+const FAULT_US: u64 = 40 * SECOND;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Trouble {
+    None,
+    /// A node is down for 25 s.
+    Kill,
+    /// A site is cut off.
+    SiteCut,
+    /// For 15 s every link carries a fifth of what it did.
+    Squeeze,
+    /// From then on one node's link carries half.
+    OneNarrow,
+}
+
+#[derive(Clone, Copy, Debug, clap::Parser)]
+pub struct Trial {
+    pub trouble: Trouble,
+    #[arg(long, default_value_t = 7)]
+    pub nodes: usize,
+    #[arg(long, default_value_t = 3)]
+    pub sites: usize,
+    #[arg(long, default_value_t = 42)]
+    pub taps: usize,
+    #[arg(long, default_value_t = 140)]
+    pub shards: u16,
+    #[arg(long, default_value_t = 150_000)]
+    pub pps: u64,
+    /// Of a connection with data
+    #[arg(long, default_value_t = 20)]
+    pub packets: u64,
+    /// What a link can carry, as a multiple of what it carries before the fault
+    #[arg(long, default_value_t = 2.0)]
+    pub headroom: f64,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 2000)]
+    pub batch_ms: u64,
+    /// How long a site is cut off
+    #[arg(long, default_value_t = 15_000)]
+    pub cut_ms: u64,
+    /// Let one tap be 3 s late
+    #[arg(long)]
+    pub late_tap: bool,
+    /// The part of its time that a node spends on cutting commits before the fault
+    #[arg(long, default_value_t = 0.0)]
+    pub cutting: f64,
+    /// How long the sink takes to answer
+    #[arg(long, default_value_t = 0)]
+    pub upload_ms: u64,
+}
+
+/// Bytes are given as the seconds in which one node receives as many before the fault.
+#[derive(Debug)]
+pub struct Cost {
+    pub sent_s: f64,
+    pub stored_s: f64,
+    pub fetched_s: f64,
+    /// Of nodes that the trouble did not hit.
+    pub fenced: usize,
+    pub worst_delay_s: f64,
+    pub late_records: u64,
+    pub partial_records: u64,
+    /// Links that are too narrow for long break promises.
+    pub keeps_promises: bool,
+    /// From the fault until the last time at which a shard trailed by 2 s more than any did before it.
+    pub behind_s: f64,
+    /// From the fault until the last time at which two nodes' shares differed by more than two shards.
+    pub uneven_s: f64,
+}
+
+impl Trial {
+    fn scenario(&self) -> Scenario {
+        let Trial { nodes, sites, taps, shards, pps, packets, seed, .. } = *self;
+        let fault = |kind, for_us| Fault { at_us: FAULT_US, for_us, kind, node: Some(nodes - 1), tap: 0 };
+        let mut scenario = Scenario {
+            sites,
+            profile: format!(
+                "carrier,packets={packets},skew=0,seed={seed},taps={taps},pps={pps},duration=130s"
+            ),
+            // On links this narrow records may be late, which the cost shows.
+            storm: true,
+            faults: match self.trouble {
+                Trouble::Kill => vec![fault(Kind::Kill, 25 * SECOND)],
+                Trouble::SiteCut => vec![fault(Kind::CutSite, self.cut_ms * MILLISECOND)],
+                _ => Vec::new(),
+            },
+            ..Scenario::calm(seed, nodes, taps, shards)
+        };
+        scenario
+            .faults
+            .extend(self.late_tap.then(|| Fault { at_us: 10 * SECOND, ..fault(Kind::TapLate, 0) }));
+        scenario.layout.step_us = self.batch_ms * MILLISECOND;
+        scenario.tuning.outbox_bytes = u64::MAX;
+        scenario
+    }
+
+    pub fn run(&self) -> Result<Cost, Violation> {
+        let scenario = self.scenario();
+        let workload = Workload::new(&scenario);
+        let world = &mut World::new(&scenario, &workload, false);
+        let seconds = |us: u64| us as f64 / SECOND as f64;
+        let bytes = |world: &World| {
+            [world.figures.tap_bytes, world.figures.stored_bytes, world.figures.fetched_bytes]
+                .map(|n| n as f64)
+        };
+        let trail_us = |world: &World| {
+            world.capture_time_us(world.now_us).saturating_sub(world.raft.cluster.lowest_position_us())
+        };
+        world.sink_link.delay_us = self.upload_ms * MILLISECOND;
+        world.run_until(STEADY_US)?;
+        let (before, mut usual_trail_us) = (bytes(world), 0);
+        while world.now_us < STEADY_US + 10 * SECOND {
+            world.run_until(world.now_us + SECOND / 10)?;
+            usual_trail_us = usual_trail_us.max(trail_us(world));
+        }
+        let rate = (bytes(world).iter().sum::<f64>() - before.iter().sum::<f64>()) / 10.0 / self.nodes as f64;
+        let stored_rate = (bytes(world)[1] - before[1]) / 10.0 / self.nodes as f64;
+        let us_per_byte = self.cutting * SECOND as f64 * scenario.tuning.workers as f64 / stored_rate;
+        world.hosts.iter_mut().for_each(|host| host.cut_us_per_byte = us_per_byte);
+        let (before, epochs) = (bytes(world), world.raft.cluster.members.clone());
+
+        let (mut behind_us, mut uneven_us) = (0, 0);
+        while world.capture_time_us(world.now_us) < workload.end_us {
+            for (node, host) in world.hosts.iter_mut().enumerate() {
+                let part = match self.trouble {
+                    Trouble::Squeeze if (FAULT_US..FAULT_US + 15 * SECOND).contains(&world.now_us) => 0.2,
+                    Trouble::OneNarrow if world.now_us >= FAULT_US && node == self.nodes - 1 => 0.5,
+                    _ => 1.0,
+                };
+                host.inbound.bytes_per_second = Some((rate * self.headroom * part) as u64);
+            }
+            world.run_until(world.now_us + SECOND / 10)?;
+            let (since_us, counts) =
+                (world.now_us.saturating_sub(FAULT_US), world.raft.cluster.shard_counts());
+            if trail_us(world) > usual_trail_us + 2 * SECOND {
+                behind_us = since_us;
+            }
+            if counts.iter().any(|a| counts.iter().any(|b| a.abs_diff(*b) > 2)) {
+                uneven_us = since_us;
+            }
+        }
+        let [sent_s, stored_s, fetched_s] = [0, 1, 2].map(|kind| (bytes(world)[kind] - before[kind]) / rate);
+        let is_hit = |node: usize| match self.trouble {
+            Trouble::Kill => node == self.nodes - 1,
+            Trouble::SiteCut => node % self.sites == (self.nodes - 1) % self.sites,
+            _ => false,
+        };
+        let cluster = world.raft.cluster.clone();
+        // A fence and the boot after it each raise the epoch.
+        let fences = |node: usize| (cluster.members[node].epoch - epochs[node].epoch).div_ceil(2) as usize;
+        world.hosts.iter_mut().for_each(|host| host.inbound.bytes_per_second = None);
+        world.run()?;
+        Ok(Cost {
+            sent_s,
+            stored_s,
+            fetched_s,
+            fenced: (0..self.nodes).filter(|&node| !is_hit(node)).map(fences).sum(),
+            worst_delay_s: seconds(cluster.totals.worst_delay_us),
+            late_records: cluster.totals.late_records,
+            partial_records: cluster.totals.partial_records,
+            keeps_promises: check::promises(world).is_ok(),
+            behind_s: seconds(behind_us),
+            uneven_s: seconds(uneven_us),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    fn cost(arguments: &str) -> Cost {
+        let small = "recover --taps 14 --shards 28 --pps 8000";
+        Trial::parse_from(small.split(' ').chain(arguments.split(' '))).run().unwrap()
+    }
+
+    #[test]
+    fn records_are_on_time_after_a_site_cut_though_a_commit_of_the_whole_backlog_would_take_seconds() {
+        let slow = "--sites 7 --headroom 100 --late-tap --cutting 0.7 --upload-ms 600";
+        let Cost { late_records, worst_delay_s, .. } = cost(&format!("site-cut --cut-ms 21000 {slow}"));
+        assert_eq!(late_records, 0, "{worst_delay_s} s");
+    }
+
+    #[test]
+    fn when_all_links_are_too_narrow_for_a_while_no_node_is_fenced_and_all_catch_up() {
+        let Cost { fenced, behind_s, .. } = cost("squeeze --headroom 3");
+        assert!(
+            fenced == 0 && behind_s < 45.0,
+            "{fenced} were fenced, and some were behind for {behind_s} s"
+        );
+    }
+}

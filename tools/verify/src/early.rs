@@ -1,0 +1,181 @@
+//! What the reason `tap_behind` excuses, and when a record may have it. The limits here are the tests' own.
+
+use std::ops::Range;
+
+use crosstap_conntrack::Schedule;
+use crosstap_packet::TapId;
+use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_timing::SECOND;
+
+use crate::entry::key_of;
+use crate::{DEADLINE_US, Deadline};
+
+/// A tap that holds the cluster up for no longer than this is no reason.
+pub const HARMLESS_US: u64 = 4 * SECOND;
+/// No record is exported early while it has more than this left of its time.
+const LEAD_US: u64 = 5 * SECOND;
+
+/// A time in which a tap held the cluster up, in capture time.
+pub struct Wait {
+    pub tap: TapId,
+    pub span_us: Range<u64>,
+    /// From where the shards may have stood when it began, until they must have caught up.
+    pub backlog_us: Range<u64>,
+}
+
+pub struct EarlyExports {
+    pub waits: Vec<Wait>,
+    pub schedule: Schedule,
+    pub deadline: Deadline,
+}
+
+pub fn is_behind(record: &Record) -> bool {
+    record.partial_reasons.contains(PartialReason::TapBehind)
+}
+
+impl Wait {
+    pub(crate) fn is_long(&self) -> bool {
+        self.span_us.end - self.span_us.start > HARMLESS_US
+    }
+
+    /// Whether what happened in `times_us` can have come due before it was booked.
+    pub(crate) fn may_book_early(&self, times_us: Range<u64>) -> bool {
+        self.is_long()
+            && self.backlog_us.start < times_us.end + DEADLINE_US
+            && times_us.start < self.backlog_us.end
+    }
+}
+
+impl EarlyExports {
+    /// Whether a record with that reason was exported when it was nearly late, while one of the taps that it names
+    /// held it up. Or else it must hold the packets that came after such a record, among those `of_key`.
+    pub fn has_cause<'a>(
+        &self,
+        record: &Record,
+        arrived_us: u64,
+        of_key: impl IntoIterator<Item = &'a Record>,
+    ) -> bool {
+        let seen_us = record.last_seen_us;
+        let was_due = arrived_us + LEAD_US >= seen_us + self.deadline.least_allowed_us(seen_us)
+            && record
+                .missing_taps
+                .iter()
+                .any(|&tap| self.held_up(tap, seen_us..self.schedule.deadline_us(seen_us)));
+        let goes_on = |earlier: &Record| {
+            is_behind(earlier)
+                && earlier.last_seen_us < seen_us
+                && record.first_seen_us < self.schedule.deadline_us(earlier.last_seen_us)
+        };
+        was_due || of_key.into_iter().any(goes_on)
+    }
+
+    /// Whether a record may name `tap` for that reason.
+    pub fn may_name(&self, tap: TapId, record: &Record) -> bool {
+        // Waits that follow each other closely are named together.
+        let since_us = self.schedule.silent_before_us(self.schedule.silent_before_us(record.first_seen_us));
+        let until_us = record.last_seen_us + self.deadline.allowed_us(record.last_seen_us);
+        is_behind(record) && self.held_up(tap, since_us..until_us)
+    }
+
+    /// Whether `tap` can have held up the analysis of any of `times_us`.
+    fn held_up(&self, tap: TapId, times_us: Range<u64>) -> bool {
+        self.waits.iter().any(|wait| {
+            wait.tap == tap
+                && wait.is_long()
+                && wait.backlog_us.start < times_us.end
+                && times_us.start < wait.backlog_us.end
+        })
+    }
+}
+
+/// Whether `later` may hold packets of `earlier`'s connection, although no silence lies between them.
+pub fn may_split(earlier: &Record, later: &Record) -> bool {
+    // A connection can be evicted after its export, with no record left to say so.
+    is_behind(earlier) && (is_behind(later) || later.partial_reasons.contains(PartialReason::AfterEviction))
+}
+
+/// The records with that reason that share their key with another.
+pub(crate) fn split<'a>(records: &[&'a Record]) -> Vec<&'a Record> {
+    let mut early: Vec<_> = records.iter().copied().filter(|record| is_behind(record)).collect();
+    early.sort_by_key(|record| key_of(record));
+    let of_keys = early.chunk_by(|a, b| key_of(a) == key_of(b));
+    of_keys.filter(|of_key| of_key.len() > 1).flatten().copied().collect()
+}
+
+/// Holds one key's records with that reason against those of a run without the wait. It says nothing of a key that
+/// has also lost packets or state.
+pub fn early_pieces_add_up(exported: &[&Record], reference: &[&Record]) -> Result<(), String> {
+    use PartialReason::{Ambiguous, Overflow, TapBehind};
+    let total = |records: &[&Record]| records.iter().map(|r| r.c2s.sightings + r.s2c.sightings).sum::<u64>();
+    let mut reasons = exported.iter().flat_map(|record| record.partial_reasons.iter());
+    if !exported.iter().any(|record| is_behind(record))
+        || !reasons.all(|reason| matches!(reason, TapBehind | Ambiguous | Overflow))
+        || total(exported) != total(reference)
+    {
+        return Ok(());
+    }
+    let origin_us = |record: &Record| record.resumed_from_us.unwrap_or(record.first_seen_us);
+    let lies_in = |piece: &Record, whole: &Record| {
+        whole.first_seen_us <= piece.first_seen_us && piece.last_seen_us <= whole.last_seen_us
+    };
+    let mut pieces: Vec<_> = exported.iter().copied().filter(|record| is_behind(record)).collect();
+    pieces.sort_by_key(|piece| piece.first_seen_us);
+    let cut: Vec<_> = reference.iter().copied().filter(|whole| !exported.contains(whole)).collect();
+    // Two records of one direction each can turn out to be one connection. Its pieces then have two origins.
+    let is_own =
+        |piece: &Record, whole: &Record| lies_in(piece, whole) && origin_us(piece) == origin_us(whole);
+    let owners = |piece: &Record| cut.iter().filter(|whole| is_own(piece, whole)).count();
+    if let Some(stray) = pieces.iter().find(|piece| {
+        let is_one_way = piece.c2s.sightings == 0 || piece.s2c.sightings == 0;
+        owners(piece) == 0 && !(is_one_way && cut.iter().any(|whole| lies_in(piece, whole)))
+    }) {
+        return Err(format!("{stray:?} is a piece of none of {cut:?}"));
+    }
+    if pieces.iter().any(|piece| owners(piece) != 1) {
+        return Ok(());
+    }
+    cut.iter().try_for_each(|whole| {
+        let own: Vec<_> = pieces.iter().copied().filter(|piece| is_own(piece, whole)).collect();
+        add_up(&own, whole).then_some(()).ok_or_else(|| format!("{own:?} do not add up to {whole:?}"))
+    })
+}
+
+/// `pieces` are in time order.
+fn add_up(pieces: &[&Record], whole: &Record) -> bool {
+    // A record that was exported as it stood cannot know how the feed ends, or what its neighbours do later.
+    let ending =
+        |record: &Record| if record.ending == Ending::EndOfFeed { Ending::Idle } else { record.ending };
+    let unmarked = |record: &Record| Record {
+        ending: ending(record),
+        partial_reasons: Default::default(),
+        missing_taps: Default::default(),
+        ..record.clone()
+    };
+    let (first, last) = match pieces {
+        [] => return false,
+        [only] => return unmarked(only) == unmarked(whole),
+        [first, .., last] => (first, last),
+    };
+    let sent = |record: &Record, sender| {
+        let way = if record.client == sender { &record.c2s } else { &record.s2c };
+        let events = [way.retransmissions, way.reordered, way.gaps, way.lost_between_taps, way.zero_windows];
+        let [a, b, c, d, e] = events.map(|count| u64::from(count.unwrap_or(0)));
+        ([way.sightings, way.sighted_bytes], [way.packets, way.bytes, a, b, c, d, e])
+    };
+    let sender_adds_up = |sender| {
+        let (exact, inferred) = sent(whole, sender);
+        let of_pieces = || pieces.iter().map(|piece| sent(piece, sender));
+        // Later packets can take back what an exported piece has inferred.
+        (0..exact.len()).all(|at| of_pieces().map(|sent| sent.0[at]).sum::<u64>() == exact[at])
+            && (0..inferred.len()).all(|at| of_pieces().map(|sent| sent.1[at]).sum::<u64>() >= inferred[at])
+    };
+    let follows = |pair: &[&Record]| {
+        pair[0].last_seen_us < pair[1].first_seen_us
+            && pair[1].resumed_from_us.is_some()
+            && (pair[1].client, pair[1].client_isn) == (first.client, first.client_isn)
+    };
+    (first.first_seen_us, first.resumed_from_us) == (whole.first_seen_us, whole.resumed_from_us)
+        && (last.last_seen_us, ending(last)) == (whole.last_seen_us, ending(whole))
+        && pieces.windows(2).all(follows)
+        && [whole.client, whole.server].into_iter().all(sender_adds_up)
+}

@@ -1,0 +1,52 @@
+//! When the things happened that summaries count, since a summary itself tells only their minute.
+
+use std::collections::{BTreeMap, HashSet};
+
+use crosstap_export::layout::{self, RecordPath};
+use crosstap_export::summary::summary_path;
+use crosstap_packet::{FlowKey, Segment};
+use crosstap_record::Record;
+use crosstap_timing::MILLISECOND;
+
+use crate::compare::hash;
+
+const BUCKET_US: u64 = 10 * MILLISECOND;
+
+/// The times of the counted packets. Those that look alike are taken once, be they copies or retransmissions, so
+/// the summaries have at least as many.
+#[derive(Default)]
+pub struct PacketTimes {
+    seen: HashSet<u64>,
+    /// By the last microsecond of each bucket.
+    counts: BTreeMap<u64, i64>,
+}
+
+impl PacketTimes {
+    pub fn add(&mut self, key: &FlowKey, segment: &Segment) {
+        let Segment { sender, seq, ack, len, flags, time_us, .. } = *segment;
+        if self.seen.insert(hash((key, sender as u8, seq, ack, len, flags.0))) {
+            *self.counts.entry((time_us + 1).next_multiple_of(BUCKET_US) - 1).or_default() += 1;
+        }
+    }
+
+    /// Times in order, each with the number of packets until then.
+    pub(crate) fn running_totals(&self) -> impl Iterator<Item = (u64, i64)> {
+        self.counts.iter().scan(0, |total, (&time_us, count)| {
+            *total += count;
+            Some((time_us, *total))
+        })
+    }
+}
+
+/// By the path of a commit's summary: the earliest last packet among the commit's records of that minute.
+#[derive(Clone, Default)]
+pub struct Closings(pub(crate) BTreeMap<String, u64>);
+
+impl Closings {
+    /// Takes a record with the path of its file.
+    pub fn add(&mut self, path: &RecordPath, record: &Record) {
+        let summary = summary_path(layout::minute_of(record.last_seen_us), &path.name);
+        let earliest_us = self.0.entry(summary).or_insert(u64::MAX);
+        *earliest_us = record.last_seen_us.min(*earliest_us);
+    }
+}
