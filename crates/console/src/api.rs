@@ -59,7 +59,7 @@ struct Period {
     #[command(flatten)]
     time: TimeRange,
     /// Its length, if it has no `from`.
-    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1h", value_parser = crosstap_duration::parse_duration)]
     range: Duration,
 }
 
@@ -72,7 +72,7 @@ async fn describe_sink(
     let Period { time, range } = options(parameters)?;
     let latest_us = latest_minute_us(&api.sink).await?;
     let to_us = time.to_us.or(latest_us.map(|latest_us| latest_us + MINUTE_US));
-    let range_us = range.as_micros().try_into().unwrap_or(u64::MAX);
+    let range_us = range.as_micros() as u64;
     let time =
         TimeRange { from_us: time.from_us.or(to_us.map(|to_us| to_us.saturating_sub(range_us))), to_us };
     if time.is_backwards() {

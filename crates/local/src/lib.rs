@@ -195,7 +195,7 @@ impl LocalCluster {
             };
             let status = runtime.block_on(async {
                 tokio::select! {
-                    status = admin.status() => status.ok(),
+                    status = admin.status_now() => status.ok(),
                     () = failure => None,
                 }
             });

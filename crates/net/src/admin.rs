@@ -17,6 +17,12 @@ const STATUS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::STATUS_T
 
 /// Long enough to outlast an election.
 const CHANGE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::CHANGE_TIMEOUT_US);
+const RETRY: Duration = Duration::from_millis(200);
+
+/// A failure that waiting may cure, unlike a refused connection or certificate.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct NotYet(String);
 
 #[derive(Clone)]
 pub struct AdminClient {
@@ -32,8 +38,19 @@ impl AdminClient {
         })
     }
 
-    /// The leader's view, or else that of whichever node answers.
+    /// Like [`Self::status_now`], but outlasts nodes that are slow or still joining.
     pub async fn status(&self) -> anyhow::Result<Status> {
+        let deadline = Instant::now() + CHANGE_TIMEOUT;
+        loop {
+            match self.status_now().await {
+                Err(error) if error.is::<NotYet>() && Instant::now() < deadline => sleep(RETRY).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The leader's view, or else that of whichever node answers. Each is asked once.
+    pub async fn status_now(&self) -> anyhow::Result<Status> {
         let attempts = self.nodes.iter().map(|node| async move {
             // Voters are asked first: they know more, and a large cluster then gets few connections.
             if !node.voter {
@@ -46,11 +63,13 @@ impl AdminClient {
         let mut status = loop {
             match attempts.next().await {
                 Some(Ok(status)) => break status,
-                Some(Err(error)) => failures.push(format!("{error:#}")),
-                None => bail!(
-                    "no node can give the cluster's status:\n  {}",
-                    failures[..failures.len().min(7)].join("\n  ")
-                ),
+                Some(Err(error)) => failures.push(error),
+                None => {
+                    let causes: Vec<_> = failures.iter().take(7).map(|error| format!("{error:#}")).collect();
+                    let text = format!("no node can give the cluster's status:\n  {}", causes.join("\n  "));
+                    ensure!(!failures.iter().any(|error| error.is::<NotYet>()), NotYet(text));
+                    bail!(text)
+                }
             }
         };
         // The quickest node may be one that is cut off. If none has a leader, each knows who else is running.
@@ -81,7 +100,7 @@ impl AdminClient {
     pub async fn status_of(&self, name: &str, address: &str) -> anyhow::Result<Status> {
         match self.ask(name, address, &AdminRequest::Status, STATUS_TIMEOUT).await? {
             AdminReply::Status(status) => Ok(*status),
-            AdminReply::Unavailable(reason) => bail!("node {name} has not joined: {reason}"),
+            AdminReply::Unavailable(reason) => bail!(NotYet(format!("node {name} has not joined: {reason}"))),
             other => bail!("node {name} answered {other:?}"),
         }
     }
@@ -124,7 +143,7 @@ impl AdminClient {
                     "the change was not confirmed, and may yet take effect unless another comes first: {reason}"
                 );
             }
-            sleep(Duration::from_millis(200)).await;
+            sleep(RETRY).await;
         }
     }
 
@@ -136,7 +155,7 @@ impl AdminClient {
         limit: Duration,
     ) -> anyhow::Result<AdminReply> {
         let (node, deadline) = (format!("node {name} at {address}"), Instant::now() + limit);
-        let silence = || format!("{node}: no answer");
+        let silence = || NotYet(format!("{node}: no answer"));
         let link = timeout_at(deadline, self.tls.connect(address, name, Service::Admin));
         let (mut reader, mut writer) = link.await.ok().with_context(silence)??.split();
         let exchange = async {

@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use chrono::{DateTime, NaiveDateTime};
+use crosstap_duration::{DurationError, parse_duration};
 use crosstap_export::layout::{MINUTE_US, minute_of};
 
 /// A range of time, in microseconds since the Unix epoch.
@@ -40,8 +41,10 @@ pub(crate) fn now_us() -> u64 {
 /// Reads a date, a date and time in UTC or with an offset, or an age, as microseconds since the Unix epoch.
 pub fn parse_time(text: &str) -> Result<u64, String> {
     let text = text.trim();
-    if let Ok(age) = humantime::parse_duration(text) {
-        return Ok(now_us().saturating_sub(age.as_micros().try_into().unwrap_or(u64::MAX)));
+    match parse_duration(text) {
+        Ok(age) => return Ok(now_us().saturating_sub(age.as_micros() as u64)),
+        Err(error @ DurationError::Ambiguous) => return Err(error.to_string()),
+        Err(_) => {}
     }
     let spaced = text.replace('T', " ");
     let in_utc =

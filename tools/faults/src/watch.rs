@@ -35,7 +35,7 @@ pub async fn watch(dir: &Path, until_us: u64) -> anyhow::Result<()> {
 async fn sample_status(config: &Config, dir: &Path, until_us: u64) -> anyhow::Result<()> {
     let admin = AdminClient::new(config)?;
     while wall_us() < until_us {
-        if let Ok(status) = admin.status().await {
+        if let Ok(status) = admin.status_now().await {
             let finished = status.finished;
             append_line(&dir.join(STATUSES), &Sample { wall_us: wall_us(), status })?;
             if finished {

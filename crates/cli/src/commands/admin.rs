@@ -118,9 +118,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn parse_micros(text: &str) -> anyhow::Result<u64> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = crosstap_duration::parse_duration(text)?;
     ensure!(duration.subsec_nanos() % 1000 == 0, "it must be a whole number of microseconds");
-    duration.as_micros().try_into().ok().context("it is too long")
+    Ok(duration.as_micros() as u64)
 }
 
 fn parse_max_lag(text: &str) -> anyhow::Result<MaxLag> {

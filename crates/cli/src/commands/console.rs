@@ -68,7 +68,7 @@ fn status_source(config: &Config) -> anyhow::Result<StatusSource> {
     Ok(Box::new(move || {
         let client = client.clone();
         Box::pin(async move {
-            let status = client.status().await.map_err(|error| format!("{error:#}"))?;
+            let status = client.status_now().await.map_err(|error| format!("{error:#}"))?;
             serde_json::to_value(status).map_err(|error| error.to_string())
         })
     }))

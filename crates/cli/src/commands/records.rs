@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long)]
     joined: bool,
     /// Seek pieces no further than this outside the time range, to read less [default: the whole sink]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, requires = "joined")]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, requires = "joined")]
     margin: Option<Duration>,
     /// Add a column with each connection's Community ID
     #[arg(long)]

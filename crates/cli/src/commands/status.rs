@@ -25,7 +25,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = AdminClient::new(&args.config.load()?)?.status().await?;
+    let status = AdminClient::new(&args.config.load()?)?.status_now().await?;
     let mut out = io::stdout().lock();
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;

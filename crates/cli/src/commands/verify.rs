@@ -27,10 +27,10 @@ pub struct Args {
     #[arg(long, value_name = "N", conflicts_with = "equals")]
     sample: Option<NonZeroU64>,
     /// The run's idle timeout: a silence this long may split a connection [default: 18s]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with_all = ["equals", "extract"])]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, conflicts_with_all = ["equals", "extract"])]
     idle_timeout: Option<Duration>,
     /// The run's resume window: after a shorter silence, a connection must be known again [default: 10m]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with_all = ["equals", "extract"])]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, conflicts_with_all = ["equals", "extract"])]
     resume_window: Option<Duration>,
     /// Some feeds had gaps: let partial records fall short, and connections be missing
     #[arg(long, conflicts_with_all = ["equals", "extract"])]

@@ -21,7 +21,7 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 fn wait_for_status(dir: &Path, wanted: impl Fn(&crosstap_protocol::status::Status) -> bool) {
-    let status = || block_on(AdminClient::new(&Config::load(dir).ok()?).ok()?.status()).ok();
+    let status = || block_on(AdminClient::new(&Config::load(dir).ok()?).ok()?.status_now()).ok();
     eventually("the wanted status", || status().is_some_and(|status| wanted(&status)));
 }
 

@@ -79,7 +79,7 @@ fn a_cluster_forms_and_outlives_its_leader_at_a_300_ms_round_trip() {
     let wait_for = |what: &str, up: usize, finished: bool| {
         let polling = async {
             loop {
-                match admin.status().await {
+                match admin.status_now().await {
                     Ok(status)
                         if status.ready
                             && status.nodes.iter().filter(|node| node.up).count() == up

@@ -1,5 +1,6 @@
 //! Links over loopback, with credentials made the way `crosstap init` makes them.
 
+mod admin;
 mod client;
 
 use std::io::{self, ErrorKind};

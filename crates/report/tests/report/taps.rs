@@ -107,7 +107,7 @@ fn times_are_read_in_their_usual_forms() {
     assert_eq!(parse_time("2027-01-15T12:00:00.25Z"), Ok(noon_us + 250_000));
     assert_eq!(parse_time("2027-01-15"), Ok(noon_us - 12 * 3_600_000_000));
     assert!(parse_time("2h").unwrap() < parse_time("15m").unwrap());
-    for text in ["15/01/2027", "1800014400", "1969-12-31", ""] {
+    for text in ["15/01/2027", "1800014400", "1969-12-31", "", "15M", "18446744073709551615s1000ms"] {
         assert!(parse_time(text).is_err(), "{text}");
     }
 }

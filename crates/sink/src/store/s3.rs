@@ -50,7 +50,7 @@ impl Bucket {
             .collect();
         let timeout = match settings.extract_if(.., |(key, _)| key == "AWS_TIMEOUT").last() {
             Some((_, text)) => {
-                humantime::parse_duration(&text).map_err(|error| format!("AWS_TIMEOUT: {error}"))?
+                crosstap_duration::parse_duration(&text).map_err(|error| format!("AWS_TIMEOUT: {error}"))?
             }
             None => DEFAULT_TIMEOUT,
         };

@@ -222,7 +222,7 @@ impl Rig {
     pub fn wait_for(&self, what: &str, wanted: impl Fn(&Status) -> bool) -> anyhow::Result<Status> {
         let began = Instant::now();
         loop {
-            if let Some(status) = self.runtime.block_on(self.admin.status()).ok().filter(&wanted) {
+            if let Some(status) = self.runtime.block_on(self.admin.status_now()).ok().filter(&wanted) {
                 return Ok(status);
             }
             ensure!(began.elapsed() < TIMEOUT, "the cluster did not {what} within {TIMEOUT:?}");
