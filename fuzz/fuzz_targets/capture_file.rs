@@ -66,9 +66,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             input.chunks(input.len() / 2 + 1).flat_map(|part| compress(part, input.len())).collect();
         assert_eq!(whole, read(CaptureFile::from_reader("pipe", Box::new(Cursor::new(frames)))));
     }
-    if let Ok(listed) = Contents::read(Box::new(Cursor::new(input.to_vec())), u64::MAX) {
+    if let Ok(listed) = Contents::read(Box::new(Cursor::new(input.to_vec()))) {
         assert_eq!(listed.interfaces.iter().map(|(_, frames)| frames).sum::<u64>(), whole.0.len() as u64);
     }
-    Contents::ends_with_drops(on_disk.as_file()).unwrap();
     assert_eq!((contents(file.0), file.1), (contents(whole.0), whole.1));
 });

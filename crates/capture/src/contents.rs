@@ -1,15 +1,14 @@
 //! What a capture says about itself: its interfaces, and the frames that they dropped.
 
-use std::fs::File;
-use std::io::{self, Cursor, Read};
+use std::io::Read;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use crate::Fault;
-use crate::records::{Records, When};
+use crate::records::{Record, Records, When};
+use crate::timeline::JUMP_US;
 
-/// How much of each end of a file is searched for its statistics.
-const END_BYTES: u64 = 64 << 10;
+/// Statistics that reach this far beyond the frames that they are about are on another clock, or in another unit.
+const ABSURD_US: u64 = 86_400 * JUMP_US;
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
@@ -18,8 +17,6 @@ pub struct Contents {
     pub dropped: Vec<Dropped>,
     /// Nothing readable was left unread.
     pub is_whole: bool,
-    /// No other format has statistics.
-    pub is_pcapng: bool,
 }
 
 /// Frames that interface statistics report dropped, at some time within a span of timestamps.
@@ -27,76 +24,76 @@ pub struct Contents {
 pub struct Dropped {
     pub interface: String,
     pub frames: u64,
+    /// From zero if it begins with the file, and to `u64::MAX` if it ends with the file.
     pub span_us: Range<u64>,
 }
 
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+/// One interface's frames so far.
+#[derive(Clone, Default)]
+struct Seen {
+    frames: u64,
+    last_us: u64,
+    /// The first timestamp since the interface's last statistics.
+    since_us: Option<u64>,
+    /// Later frames are shifted, so no timestamp tells where a frame will lie.
+    has_stepped_back: bool,
+}
+
+impl Seen {
+    #[inline(always)]
+    fn add(&mut self, record: &Record) {
+        self.frames += 1;
+        if let Some(time_us) = record.time_us {
+            self.has_stepped_back |= time_us + JUMP_US < self.last_us;
+            self.since_us.get_or_insert(time_us);
+            self.last_us = time_us;
+        }
+    }
+
+    /// The times that statistics give are believed only if they enclose the frames since the statistics before.
+    fn span_of_statistics(&mut self, from_us: Option<u64>, to_us: Option<u64>) -> Range<u64> {
+        let (Some(first_us), Some(to_us)) = (self.since_us.take(), to_us) else { return WHOLE_FILE };
+        let encloses = |inner_us: u64, outer_us: u64| (inner_us + JUMP_US).wrapping_sub(outer_us) < ABSURD_US;
+        let is_believed = !self.has_stepped_back
+            && from_us.is_none_or(|from_us| encloses(first_us, from_us))
+            && encloses(to_us, self.last_us);
+        if is_believed { from_us.unwrap_or(0).min(first_us)..to_us.max(self.last_us) + 1 } else { WHOLE_FILE }
+    }
+}
+
 impl Contents {
-    /// Looks at up to `max_frames`. A fault after the header only ends the search.
-    pub fn read(reader: Box<dyn Read + Send>, max_frames: u64) -> Result<Contents, Fault> {
+    /// Reads all of a capture. A fault after the header only ends the search.
+    pub fn read(reader: Box<dyn Read + Send>) -> Result<Contents, Fault> {
         let (mut records, mut contents) = (Records::new(reader)?, Contents::default());
-        let mut counts = Vec::new();
-        while records.frames() < max_frames {
+        let mut seen = Vec::<Seen>::new();
+        loop {
             let found = records.seek();
-            counts.resize(records.interfaces().count(), 0);
+            seen.resize(records.interfaces().count(), Seen::default());
             for drops in Vec::from_iter(records.drain_drops()) {
-                if let When::Between { from_us, to_us } = drops.when {
-                    contents.dropped.push(Dropped {
-                        interface: records.interfaces().label(drops.interface),
-                        frames: drops.frames,
-                        span_us: from_us.unwrap_or(0)..to_us.map_or(u64::MAX, |to_us| to_us + 1),
-                    });
+                let When::Between { from_us, to_us } = drops.when else { continue };
+                let span_us = seen[drops.interface as usize].span_of_statistics(from_us, to_us);
+                if drops.frames > 0 {
+                    let interface = records.interfaces().label(drops.interface);
+                    contents.dropped.push(Dropped { interface, frames: drops.frames, span_us });
                 }
             }
             let Ok(Some(record)) = found else {
                 contents.is_whole = true;
                 break;
             };
-            counts[record.interface as usize] += 1;
+            seen[record.interface as usize].add(&record);
             records.take(&record);
-            let frames_left = max_frames - records.frames();
             let mut buffered = records.all_buffered();
-            buffered.limit(frames_left);
             while let Some(record) = buffered.front() {
-                counts[record.interface as usize] += 1;
+                seen[record.interface as usize].add(&record);
                 buffered.take(&record);
             }
         }
-        contents.is_pcapng = records.is_pcapng();
         let labels = (0..).map(|number| records.interfaces().label(number));
-        contents.interfaces = counts.into_iter().zip(labels).map(|(count, label)| (label, count)).collect();
+        contents.interfaces =
+            seen.into_iter().zip(labels).map(|(seen, label)| (label, seen.frames)).collect();
         Ok(contents)
     }
-
-    /// Whether `file` is plain pcapng and ends with statistics that report drops. Only its ends are read.
-    pub fn ends_with_drops(file: &File) -> io::Result<bool> {
-        let len = file.metadata()?.len();
-        let [mut start, mut end] = [(); 2].map(|()| vec![0; len.min(END_BYTES) as usize]);
-        file.read_exact_at(&mut start, 0)?;
-        file.read_exact_at(&mut end, len.saturating_sub(END_BYTES))?;
-        Ok(without_packets(&start, &end)
-            .and_then(|blocks| Contents::read(Box::new(Cursor::new(blocks)), 1).ok())
-            .is_some_and(|contents| !contents.dropped.is_empty()))
-    }
-}
-
-/// The pcapng blocks before the first packet and after the last. A block has its length at both ends.
-fn without_packets(start: &[u8], end: &[u8]) -> Option<Vec<u8>> {
-    const PACKET_BLOCKS: [usize; 3] = [2, 3, 6];
-    let read = match start.get(..12)? {
-        [0x0a, 0x0d, 0x0d, 0x0a, .., 0x4d, 0x3c, 0x2b, 0x1a] => u32::from_le_bytes,
-        [0x0a, 0x0d, 0x0d, 0x0a, .., 0x1a, 0x2b, 0x3c, 0x4d] => u32::from_be_bytes,
-        _ => return None,
-    };
-    let word = |bytes: &[u8], at: usize| Some(read(*bytes.get(at..)?.first_chunk()?) as usize);
-    let other_len = |bytes: &[u8], at: usize| {
-        let (kind, len) = (word(bytes, at)?, word(bytes, at + 4)?);
-        (!PACKET_BLOCKS.contains(&kind) && len >= 12 && at + len <= bytes.len()).then_some(len)
-    };
-    let first_packet = std::iter::successors(Some(0), |&at| Some(at + other_len(start, at)?)).last()?;
-    let previous = |&at: &usize| {
-        let len = word(end, at.checked_sub(4)?)?;
-        at.checked_sub(len).filter(|&previous| other_len(end, previous) == Some(len))
-    };
-    let after_packets = std::iter::successors(Some(end.len()), previous).last()?;
-    Some([&start[..first_packet], &end[after_packets..]].concat())
 }

@@ -10,7 +10,7 @@ use crate::overlap::Overlap;
 use crate::records::{Record, Records, When};
 use crate::sorter::Seam;
 use crate::timeline::{Patience, Repair, Timeline};
-use crate::{Burst, CaptureError, Contents, Fault};
+use crate::{Burst, CaptureError, DropListener, Fault};
 
 /// The file name that means standard input.
 pub const STDIN: &str = "-";
@@ -35,6 +35,8 @@ pub struct CaptureFile {
     wanted: Vec<bool>,
     /// The frames that this file's statistics have reported dropped.
     dropped: u64,
+    /// How many of those the caller knew of beforehand, and has made gaps for.
+    foreseen_drops: u64,
     burst_position: usize,
 }
 
@@ -108,6 +110,7 @@ impl CaptureFile {
                 interfaces: Interfaces::All,
                 wanted: Vec::new(),
                 dropped: 0,
+                foreseen_drops: 0,
                 burst_position: 0,
             }),
             Err(fault) => Err(CaptureError { name, fault }),
@@ -134,6 +137,22 @@ impl CaptureFile {
         self.overlap.expect_file(first_us);
     }
 
+    /// Says how many frames the statistics of this unread file are known to report dropped. The frame after a
+    /// report of any more comes after a gap.
+    pub fn expect_drops(&mut self, frames: u64) {
+        self.foreseen_drops = frames;
+    }
+
+    /// Calls `listener` as soon as drops are read of, though no frame may follow for long.
+    pub fn on_drops(&mut self, listener: DropListener) {
+        self.records.on_drops(listener);
+    }
+
+    /// Whether its format can report drops after their time has passed. Ask before the first frame.
+    pub fn may_have_statistics(&self) -> bool {
+        self.records.starts_with_pcapng()
+    }
+
     pub fn expects_file(&self) -> bool {
         self.continues
     }
@@ -143,6 +162,7 @@ impl CaptureFile {
     pub fn go_on_with(&mut self, next: CaptureFile, after_gap: bool) {
         (self.name, self.records, self.seam) = (next.name, next.records, Seam::NextFile);
         (self.input_ended, self.wanted, self.dropped) = (false, Vec::new(), 0);
+        self.foreseen_drops = next.foreseen_drops;
         self.after_gap |= after_gap;
         self.overlap.change_file();
     }
@@ -226,15 +246,6 @@ impl CaptureFile {
         self.records.interfaces().count()
     }
 
-    /// What has been read of the current file, if that is one classic pcap, which says no more about itself.
-    pub fn plain_contents(&self) -> Option<Contents> {
-        self.records.is_one_pcap().then(|| Contents {
-            interfaces: vec![(self.records.interfaces().label(0), self.records.frames())],
-            is_whole: self.input_ended,
-            ..Contents::default()
-        })
-    }
-
     fn is_wanted(&mut self, interface: u32) -> bool {
         for number in self.wanted.len() as u32..=interface {
             self.wanted.push(self.interfaces.contains(&self.records.interfaces().label(number)));
@@ -270,6 +281,12 @@ impl CaptureFile {
         if self.records.headers() > headers {
             self.seam = self.seam.max(Seam::Header);
         }
+        for drops in Vec::from_iter(self.records.drain_drops()) {
+            if drops.when != When::BeforeRecord && self.is_wanted(drops.interface) {
+                self.dropped = self.dropped.saturating_add(drops.frames);
+                self.after_gap |= drops.frames > 0 && self.dropped > self.foreseen_drops;
+            }
+        }
         match found {
             Ok(Some(record)) if self.is_wanted(record.interface) => {
                 let bytes = self.records.take(&record);
@@ -281,11 +298,6 @@ impl CaptureFile {
             Ok(Some(record)) => _ = self.records.take(&record),
             Ok(None) => self.input_ended = true,
             Err(fault) => (self.input_ended, self.after_gap, self.fault) = (true, true, Some(fault)),
-        }
-        for drops in Vec::from_iter(self.records.drain_drops()) {
-            if drops.when != When::BeforeRecord && self.is_wanted(drops.interface) {
-                self.dropped = self.dropped.saturating_add(drops.frames);
-            }
         }
     }
 }

@@ -21,4 +21,5 @@ pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};
 pub use overlap::MAX_OVERLAP_US;
+pub use records::{DropListener, DropReport};
 pub use timeline::Repair;

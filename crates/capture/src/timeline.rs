@@ -13,7 +13,7 @@ use crate::records::Record;
 use crate::sorter::{Held, Seam, Sorter};
 
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
-const JUMP_US: u64 = 1_000_000;
+pub(crate) const JUMP_US: u64 = 1_000_000;
 /// A shorter step back is taken for disorder between receive queues, and is too short to leave a gap.
 const SMALL_STEP_US: u64 = 10_000;
 /// How many frames from before a small step back are compared with those after it.

@@ -123,17 +123,11 @@ impl Input {
         let mut start = Vec::new();
         self.preview()?.take(8).read_to_end(&mut start)?;
         self.compression = Compression::of(&start);
-        let mut capture = self.look_at_head(true);
-        if !capture.as_ref().is_some_and(CaptureFile::starts_calmly) {
-            capture = self.look_at_head(false);
+        if !self.look_at_head(true).is_some_and(|capture| capture.starts_calmly()) {
+            self.look_at_head(false);
         }
-        self.contents = match capture.and_then(|capture| capture.plain_contents()) {
-            Some(contents) => contents,
-            None => Contents::read(self.preview()?, HEAD_FRAMES)?,
-        };
-        if !self.contents.is_whole && self.needs_search()? {
-            self.contents = Contents::read(self.preview()?, u64::MAX)?;
-        }
+        // Statistics may stand anywhere.
+        self.contents = Contents::read(self.preview()?)?;
         self.contents.is_whole &= self.is_repeatable();
         Ok(())
     }
@@ -159,19 +153,6 @@ impl Input {
         head.frame_bytes = bytes / frames.max(1);
         self.head = head;
         capture
-    }
-
-    /// Whether the whole file must be read to learn when it dropped frames, or which interfaces have any.
-    /// A compressed file has no cheaper way to its end.
-    fn needs_search(&self) -> Result<bool, Fault> {
-        let Contents { interfaces, dropped, is_pcapng, .. } = &self.contents;
-        let has_silent_interface = interfaces.iter().any(|(_, frames)| *frames == 0);
-        Ok(has_silent_interface
-            || !dropped.is_empty()
-            || (*is_pcapng
-                && (self.pipe.is_some()
-                    || self.compression.is_some()
-                    || Contents::ends_with_drops(&File::open(&self.path)?)?)))
     }
 
     pub fn name(&self) -> String {

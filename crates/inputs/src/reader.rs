@@ -57,10 +57,9 @@ impl Reader {
     pub(crate) fn new(mut tap: CapturedTap) -> Reader {
         let (mut gaps, step_finder) = (std::mem::take(&mut tap.gaps), tap.step_finder.take());
         let first_us = tap.first_us().unwrap_or(0);
-        for file in &tap.files {
+        for (at, file) in tap.files.iter().enumerate() {
             let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
-            let corrected = |span_us: &Range<u64>| tap.corrected(span_us.start)..tap.corrected(span_us.end);
-            gaps.extend(dropped.map(|dropped| corrected(&dropped.span_us)));
+            gaps.extend(dropped.map(|dropped| within_neighbours(&dropped.span_us, &tap, at)));
             if let frames @ 1.. = known_drops(file, &tap) {
                 let name = file.name();
                 tracing::warn!(
@@ -196,10 +195,11 @@ impl Reader {
             return self.fail(fault, each);
         }
         let is_file_missing = !self.has_fault && self.is_missing_between(&previous, &file, reached_us);
-        let next = match file.open(&self.tap.interfaces, &self.tail) {
+        let mut next = match file.open(&self.tap.interfaces, &self.tail) {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
+        next.expect_drops(known_drops(&file, &self.tap));
         self.report_surprises(each);
         if is_file_missing {
             let silence = seconds(file.head.first_us.unwrap_or(0).saturating_sub(reached_us));
@@ -292,6 +292,21 @@ impl Reader {
 
 const RESTARTS: &str = "it goes back over time that it has covered, as captures do that are joined out of \
     order or from different taps. Give them as separate files";
+
+/// A span of the timestamps of a tap's file, on the corrected clock. An open end reaches to the neighbouring file.
+fn within_neighbours(span_us: &Range<u64>, tap: &CapturedTap, at: usize) -> Range<u64> {
+    let start_us = match span_us.start {
+        0 => {
+            tap.files[..at].last().filter(|file| file.is_repeatable()).and_then(|file| file.end_by(u64::MAX))
+        }
+        start_us => Some(start_us),
+    };
+    let end_us = match span_us.end {
+        u64::MAX => tap.files.get(at + 1).and_then(|file| Some(file.head.first_us? + MAX_OVERLAP_US)),
+        end_us => Some(end_us),
+    };
+    start_us.map_or(0, |us| tap.corrected(us))..end_us.map_or(u64::MAX, |us| tap.corrected(us))
+}
 
 fn known_drops(file: &Input, tap: &CapturedTap) -> u64 {
     let own = file.contents.dropped.iter().filter(|dropped| tap.interfaces.contains(&dropped.interface));

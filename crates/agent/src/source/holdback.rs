@@ -1,4 +1,4 @@
-//! Keeps batches back while the interface may still report that it lost frames in their time.
+//! Keeps batches back while the capture may still report that it lost frames in their time.
 
 use std::collections::VecDeque;
 
@@ -8,11 +8,17 @@ pub(super) struct Holdback {
     /// How late the interface's counters may be.
     delay_us: u64,
     held: VecDeque<Batch>,
+    /// Every report from before this time has been heard, though the capture's frames may trail it.
+    heard_us: u64,
 }
 
 impl Holdback {
     pub fn new(delay_us: u64) -> Holdback {
-        Holdback { delay_us, held: VecDeque::new() }
+        Holdback { delay_us, held: VecDeque::new(), heard_us: 0 }
+    }
+
+    pub fn handle_time(&mut self, now_us: u64) {
+        self.heard_us = now_us;
     }
 
     /// The interface has reported a loss, which may lie in any batch that is held.
@@ -22,7 +28,7 @@ impl Holdback {
 
     /// Whether all losses of the oldest batch are known once the capture has come to `reached_us`.
     pub fn is_due(&self, reached_us: u64) -> bool {
-        let reached_us = self.held.back().map_or(0, |last| last.to_us).max(reached_us);
+        let reached_us = self.held.back().map_or(0, |last| last.to_us).max(reached_us).max(self.heard_us);
         self.held.front().is_some_and(|batch| batch.to_us + self.delay_us <= reached_us)
     }
 
@@ -63,6 +69,14 @@ mod tests {
     fn a_late_report_marks_all_the_time_that_it_may_be_about() {
         assert_eq!(lossy(150), [3, 4, 8, 9]);
         assert!(lossy(0).is_empty());
+    }
+
+    #[test]
+    fn a_batch_that_comes_late_has_waited_already() {
+        let mut holdback = Holdback::new(250);
+        holdback.handle_time(450);
+        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, slices: Vec::new() };
+        assert_eq!(holdback.pass(vec![batch(0), batch(200)], 400).len(), 1);
     }
 
     #[test]

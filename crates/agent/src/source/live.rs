@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crosstap_capture::{Interface, InterfaceOptions, Round};
+use crosstap_capture::{DropReport, Interface, InterfaceOptions, Round};
 use crosstap_clock::wall_us;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
@@ -85,6 +85,24 @@ impl LiveFeed {
         self.holdback.handle_loss();
         self.guard.handle_late_loss();
         self.guard.declare_gap(until_us);
+    }
+
+    fn handle_pipe_drops(&mut self, DropReport { frames, is_placed }: DropReport) {
+        let before = self.capture_drops.unwrap_or(0);
+        let total = *self.capture_drops.insert(before.saturating_add(frames));
+        if frames > 0 && !is_placed {
+            self.handle_loss(wall_us());
+            tracing::warn!(
+                tap = self.shared.name,
+                "its capture says that it has dropped {frames} frames; the last 2 s are a gap, and records \
+                 that closed before then may lack packets"
+            );
+        } else if total.checked_ilog2() > before.checked_ilog2() {
+            tracing::warn!(
+                tap = self.shared.name,
+                "its capture has dropped {total} frames so far, which are gaps"
+            );
+        }
     }
 
     fn check_clocks(&mut self) {
@@ -202,21 +220,27 @@ pub fn capture(
 }
 
 /// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
-pub fn read_pipe(pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
+pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
     let (opened, began_us) = (Instant::now(), pipe.first_us().unwrap_or_else(wall_us));
     let Ok(mut feed) = LiveFeed::start(shared, slicing, began_us) else { return Ok(()) };
     tracing::warn!(
         tap = shared.name,
-        "a pipe does not tell what its capture drops, so records may lack packets without being partial; \
+        "a pipe may not tell in time what its capture drops, so records may lack packets without being partial; \
          use --interface if you can"
     );
     if opened.elapsed() > Duration::from_secs(1) {
         // The tool was kept waiting, and cannot say what it dropped.
         feed.guard.declare_gap(wall_us());
     }
+    if pipe.may_have_statistics() {
+        feed.holdback = Holdback::new(PIPE_DELAY_US);
+    }
     // The feed, until it is closed, and the time of the last frame since the last round, be it TCP or not.
     let slot = Arc::new(Mutex::new((Some(feed), None)));
-    let reader_slot = Arc::clone(&slot);
+    let (reader_slot, drops_slot) = (Arc::clone(&slot), Arc::clone(&slot));
+    pipe.on_drops(Box::new(move |report| {
+        drops_slot.lock().0.iter_mut().for_each(|feed| feed.handle_pipe_drops(report));
+    }));
     let reader = std::thread::spawn(move || {
         pipe.read(|frame, repair| {
             let (Some(feed), newest_us) = &mut *reader_slot.lock() else { return false };
@@ -238,6 +262,7 @@ pub fn read_pipe(pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyh
     while !reader.is_finished() && shared.sleep(PIPE_ROUND).is_ok() {
         let (Some(feed), newest_us) = &mut *slot.lock() else { break };
         feed.check_clocks();
+        feed.holdback.handle_time(wall_us());
         feed.advance(newest_us.take().unwrap_or_else(|| wall_us() - PIPE_DELAY_US));
     }
     let ended = reader.is_finished();

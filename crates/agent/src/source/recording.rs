@@ -5,7 +5,7 @@ use std::io::Read;
 use std::ops::Range;
 use std::time::Duration;
 
-use crosstap_capture::{CaptureError, CaptureFile, Repair};
+use crosstap_capture::{CaptureError, CaptureFile, DropListener, Repair};
 use crosstap_config::{Config, Identity};
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped};
 use crosstap_packet::Frame;
@@ -114,6 +114,16 @@ impl Capture {
     /// The first frame's timestamp, if it had come when the pipe was opened.
     pub fn first_us(&self) -> Option<u64> {
         self.first_us
+    }
+
+    /// See [`CaptureFile::may_have_statistics`].
+    pub fn may_have_statistics(&self) -> bool {
+        self.file.may_have_statistics()
+    }
+
+    /// See [`CaptureFile::on_drops`].
+    pub fn on_drops(&mut self, listener: DropListener) {
+        self.file.on_drops(listener);
     }
 
     /// Passes on every frame, until `each` returns false.

@@ -194,3 +194,55 @@ fn small_compressed_files_read_like_plain_ones_and_a_cut_one_is_a_fault() {
     let faults = folder.run("a c").faults;
     assert!(faults.len() == 1 && faults[0].contains("truncated"), "{faults:?}");
 }
+
+#[test]
+fn drops_whose_time_is_absurd_make_their_whole_file_a_gap() {
+    let right_us = START_US + 62 * SECOND;
+    // In another unit, in another time zone, and not given.
+    for time_us in [right_us / 1000, right_us * 1000, right_us - 3600 * SECOND, 0] {
+        let file = |(minute, frames): (usize, Vec<Frame>)| {
+            let mut file = PcapNg::new(1);
+            frames.iter().for_each(|frame| file.frame(0, frame, 0));
+            file.statistics(0, time_us, if minute == 1 { 7 } else { 0 });
+            file.0
+        };
+        let files = Vec::from_iter(minutes().into_iter().enumerate().map(file));
+        assert_eq!(Folder::of(&[("a", files.concat())]).run("a").partial(), [true; 3], "{time_us}");
+
+        let far = |port, minute: i64| download(port, minute * 60 * SECOND, 9, 1000);
+        let (early, late) =
+            (pcap(&[far(1, -2), far(2, -1)].concat()), pcap(&[far(3, 3), far(4, 4)].concat()));
+        let rotation = Folder::of(&[("t.pcap0", early), ("t.pcap1", files[1].clone()), ("t.pcap2", late)]);
+        assert_eq!(rotation.run("*").partial(), [false, true, true, true, false], "{time_us}");
+    }
+}
+
+#[test]
+fn drops_that_a_section_in_mid_file_reports_are_a_gap() {
+    let section = |(minute, frames): (usize, Vec<Frame>)| {
+        let mut file = PcapNg::new(1);
+        file.statistics(0, frames[0].time_us, 0);
+        frames.iter().for_each(|frame| file.frame(0, frame, 0));
+        file.statistics(0, frames[0].time_us + 2 * SECOND, if minute == 2 { 7 } else { 0 });
+        file.0
+    };
+    // The first silence is the longest, so no seam is a gap by itself.
+    let downloads = [0, 300, 360, 420].map(|second| download(second, i64::from(second) * SECOND, 1500, 1000));
+    let [first, second, third, fourth] = downloads;
+    let sections = [vec![first[0].clone()], [&first[1..], &second].concat(), third, fourth];
+    let joined = sections.into_iter().enumerate().flat_map(section).collect();
+    assert_eq!(Folder::of(&[("a", joined)]).run("a").partial(), [false, false, true, false]);
+}
+
+#[test]
+fn drops_that_a_long_pipe_tells_on_its_way_mark_the_connections_that_are_open() {
+    let mut file = PcapNg::new(1);
+    for (at, frame) in download(40_000, 0, 10_000, 100).iter().enumerate() {
+        file.frame(0, frame, 0);
+        (at == 19_000).then(|| file.statistics(0, frame.time_us, 7));
+    }
+    download(40_001, 60 * SECOND, 9, 1000).iter().for_each(|frame| file.frame(0, frame, 0));
+    let folder = Folder::of(&[]);
+    folder.add_pipe("pipe", file.0);
+    assert!(folder.run("pipe").partial()[0]);
+}

@@ -6,7 +6,18 @@ use super::Other;
 
 const MAX_INTERFACES: usize = 1 << 16;
 
-/// Frames that a capture says it lacks.
+/// What a capture has just said about frames that it dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DropReport {
+    /// Zero if statistics say that none were.
+    pub frames: u64,
+    /// They lie just before the next frame, which comes after a gap. Otherwise they may lie at any earlier time.
+    pub is_placed: bool,
+}
+
+pub type DropListener = Box<dyn FnMut(DropReport) + Send>;
+
+/// Frames that a capture says it lacks. Statistics may say that there are none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Drops {
     pub interface: u32,
@@ -29,6 +40,7 @@ pub(crate) struct InterfaceTable {
     all: Vec<KnownInterface>,
     numbers: HashMap<(Option<String>, u32), u32>,
     drops: Vec<Drops>,
+    pub(super) listener: Option<DropListener>,
 }
 
 struct KnownInterface {
@@ -75,7 +87,7 @@ impl InterfaceTable {
     #[cold]
     pub(super) fn dropped_before_record(&mut self, interface: u32, frames: u32) {
         self.all[interface as usize].dropped_before_records += u64::from(frames);
-        self.drops.push(Drops { interface, frames: frames.into(), when: When::BeforeRecord });
+        self.report(Drops { interface, frames: frames.into(), when: When::BeforeRecord });
     }
 
     /// Statistics count again what records have already reported at its exact place.
@@ -83,9 +95,14 @@ impl InterfaceTable {
         let reported = &mut self.all[interface as usize].dropped_before_records;
         let repeated = frames.min(*reported);
         *reported -= repeated;
-        if frames > repeated {
-            self.drops.push(Drops { interface, frames: frames - repeated, when });
+        self.report(Drops { interface, frames: frames - repeated, when });
+    }
+
+    fn report(&mut self, drops: Drops) {
+        if let Some(listener) = &mut self.listener {
+            listener(DropReport { frames: drops.frames, is_placed: drops.when == When::BeforeRecord });
         }
+        self.drops.push(drops);
     }
 
     pub(super) fn drain_drops(&mut self) -> impl Iterator<Item = Drops> {

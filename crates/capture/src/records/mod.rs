@@ -12,6 +12,7 @@ mod tests;
 use std::io::{self, Read};
 
 pub(crate) use self::buffered::Buffered;
+pub use self::interfaces::{DropListener, DropReport};
 pub(crate) use self::interfaces::{Drops, InterfaceTable, When};
 use self::pcap::{Dialect, Pcap};
 use self::pcapng::Section;
@@ -141,16 +142,13 @@ impl Records {
         &self.interfaces
     }
 
-    pub fn is_pcapng(&self) -> bool {
-        matches!(self.format, Format::PcapNg(_))
+    pub fn on_drops(&mut self, listener: DropListener) {
+        self.interfaces.listener = Some(listener);
     }
 
-    pub fn is_one_pcap(&self) -> bool {
-        matches!(self.format, Format::Pcap(_)) && self.headers == 1
-    }
-
-    pub fn frames(&self) -> u64 {
-        self.frames
+    /// Before the first record.
+    pub fn starts_with_pcapng(&self) -> bool {
+        pcapng::is_header(self.input.unread())
     }
 
     /// How many file and section headers have been read.

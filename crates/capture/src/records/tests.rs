@@ -54,7 +54,12 @@ fn read(parts: &[Vec<u8>]) -> Read {
             records.take(&record);
             read.interfaces.push(record.interface);
         }
-        read.drops.extend(records.drain_drops().map(|drops| (read.interfaces.len(), drops)));
+        read.drops.extend(
+            records
+                .drain_drops()
+                .filter(|drops| drops.frames > 0)
+                .map(|drops| (read.interfaces.len(), drops)),
+        );
         if record.is_none() {
             let all = records.interfaces();
             read.names = (0..all.count() as u32).map(|n| all.name(n).unwrap_or("none").to_owned()).collect();

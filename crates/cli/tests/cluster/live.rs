@@ -189,3 +189,28 @@ fn two_interfaces_on_asymmetric_routes_give_one_whole_record_per_connection() {
         }
     }
 }
+
+fn pcapng_block(kind: u32, words: &[u32], rest: &[u8]) -> Vec<u8> {
+    let len = (12 + 4 * words.len() + rest.len()) as u32;
+    let head = [kind, len].into_iter().chain(words.iter().copied()).flat_map(u32::to_le_bytes);
+    head.chain(rest.iter().copied()).chain(len.to_le_bytes()).collect()
+}
+
+#[test]
+fn drops_in_a_live_pipes_statistics_are_counted_and_are_a_gap_though_no_frame_follows() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    let section = pcapng_block(0x0a0d_0d0a, &[0x1a2b_3c4d, 1, u32::MAX, u32::MAX], &[]);
+    pipe.write_all(&[section, pcapng_block(1, &[101, 0], &[])].concat()).unwrap();
+    wait_past_lead_in(&mut rig);
+    let now_us = wall_us();
+    let syn = pcapng_block(6, &[0, (now_us >> 32) as u32, now_us as u32, 40, 40], &pcap_syn(0, 1)[16..]);
+    // Their time is in January 1970.
+    let statistics = pcapng_block(5, &[0, 0, 1, 0x0008_0005, 7, 0, 0], &[]);
+    pipe.write_all(&[syn, statistics].concat()).unwrap();
+    assert_eq!(rig.wait_for_export(1)[0].missing_taps.len(), 1);
+    let has_counted =
+        |status: &Status| status.taps[0].books.as_ref().is_some_and(|books| books.capture_drops == Some(7));
+    rig.cluster.wait_for("hear of the drops", LIMIT, has_counted).unwrap();
+}
