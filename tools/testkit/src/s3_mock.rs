@@ -12,6 +12,8 @@ pub enum S3Fault {
     Hang,
     /// The answer comes in ten parts over this time.
     Slow(Duration),
+    /// The connection closes before the answer's last byte.
+    CutShort,
 }
 
 type Faults = Box<dyn FnMut(&str, &str) -> Option<S3Fault> + Send>;
@@ -56,6 +58,11 @@ impl S3Mock {
         self.state.lock().unwrap().faults = Box::new(faults);
     }
 
+    /// Stores an object as another program would, under any key.
+    pub fn insert(&self, key: &str, bytes: &[u8]) {
+        self.state.lock().unwrap().objects.insert(key.to_owned(), bytes.to_vec());
+    }
+
     pub fn keys(&self) -> Vec<String> {
         self.state.lock().unwrap().objects.keys().cloned().collect()
     }
@@ -75,10 +82,14 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     reader.read_exact(&mut body)?;
 
     let fault = (state.lock().unwrap().faults)(method, key);
+    let only_creates = head.iter().any(|line| line == "if-none-match: *");
     let (status, body) = match fault {
         Some(S3Fault::Hang) => return reader.read_to_end(&mut body).map(drop),
         Some(S3Fault::Status(status)) => (status, Vec::new()),
-        _ => answer(&mut state.lock().unwrap().objects, method, key, query, body),
+        _ => match &mut state.lock().unwrap().objects {
+            objects if only_creates && objects.contains_key(key) => (412, Vec::new()),
+            objects => answer(objects, method, key, query, body),
+        },
     };
     let head = format!(
         "HTTP/1.1 {status} -\r\nConnection: close\r\nETag: \"x\"\r\n\
@@ -86,7 +97,8 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         body.len()
     );
     let reply = [head.as_bytes(), if method == "HEAD" { &[] } else { &body }].concat();
-    let Some(S3Fault::Slow(time)) = fault else { return stream.write_all(&reply) };
+    let whole = reply.len() - usize::from(matches!(fault, Some(S3Fault::CutShort)));
+    let Some(S3Fault::Slow(time)) = fault else { return stream.write_all(&reply[..whole]) };
     reply.chunks(reply.len().div_ceil(10)).try_for_each(|part| {
         std::thread::sleep(time / 10);
         stream.write_all(part)

@@ -197,7 +197,9 @@ fn open_folder(parent: impl rustix::fd::AsFd, path: impl rustix::path::Arg) -> i
 }
 
 fn open_file(parent: impl rustix::fd::AsFd, path: &str) -> io::Result<File> {
-    Ok(rustix::fs::openat(parent, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?.into())
+    // A stray FIFO would otherwise wait for a writer.
+    Ok(rustix::fs::openat(parent, path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?
+        .into())
 }
 
 fn naming(path: &str, error: io::Error) -> io::Error {

@@ -194,7 +194,7 @@ impl Sink {
             Store::Directory(dir) => on_disk(dir, folder, Directory::files).await,
             Store::S3(bucket) => bucket.files(folder).await,
         };
-        self.describe("list", folder, outcome).map(visible_in_order)
+        self.describe("list", folder, outcome).map(|paths| visible_in_order(folder, paths))
     }
 
     /// What lies directly in the folder, sorted.
@@ -204,7 +204,7 @@ impl Sink {
             Store::S3(bucket) => bucket.entries(folder).await,
         };
         let Entries { files, folders } = self.describe("list", folder, outcome)?;
-        Ok(Entries { files: visible_in_order(files), folders: visible_in_order(folders) })
+        Ok(Entries { files: visible_in_order(folder, files), folders: visible_in_order(folder, folders) })
     }
 
     /// The paths of the folders directly under the folder, sorted.
@@ -245,8 +245,13 @@ fn is_hidden(name: &str) -> bool {
     name.starts_with('.')
 }
 
-fn visible_in_order(mut paths: Vec<String>) -> Vec<String> {
-    paths.retain(|path| !path.split('/').any(is_hidden));
+/// Leaves only paths that go on after `folder`. S3 also lists the empty object by which other programs keep the folder
+/// itself.
+fn visible_in_order(folder: &str, mut paths: Vec<String>) -> Vec<String> {
+    let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+    paths.retain(|path| {
+        path.len() > prefix.len() && path.starts_with(&prefix) && !path.split('/').any(is_hidden)
+    });
     paths.sort_unstable();
     paths
 }

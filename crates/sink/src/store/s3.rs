@@ -1,11 +1,13 @@
 //! A sink under an S3 prefix.
 
+use std::error::Error;
 use std::io;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::HttpError;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
@@ -103,12 +105,16 @@ impl Bucket {
 
     /// The files at any depth under the folder.
     pub async fn files(&self, folder: &str) -> io::Result<Vec<String>> {
-        let files = self.reader.list(Some(&parse(folder)?));
-        Ok(files.map_ok(|file| String::from(file.location)).try_collect().await?)
+        let folder = parse(folder)?;
+        list_whole(|| {
+            self.reader.list(Some(&folder)).map_ok(|file| String::from(file.location)).try_collect()
+        })
+        .await
     }
 
     pub async fn entries(&self, folder: &str) -> io::Result<Entries> {
-        let listing = self.reader.list_with_delimiter(Some(&parse(folder)?)).await?;
+        let folder = parse(folder)?;
+        let listing = list_whole(|| self.reader.list_with_delimiter(Some(&folder))).await?;
         Ok(Entries {
             files: listing.objects.into_iter().map(|file| file.location.into()).collect(),
             folders: listing.common_prefixes.into_iter().map(String::from).collect(),
@@ -149,6 +155,24 @@ async fn within<T>(limit: Duration, request: impl Future<Output = object_store::
         }
         Ok(outcome) => Ok(outcome?),
         Err(_) => Err(io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {limit:.1?}"))),
+    }
+}
+
+/// Repeats a listing whose answer broke off. The client repeats only requests that got no answer, and downloads.
+async fn list_whole<T, R>(request: impl Fn() -> R) -> io::Result<T>
+where
+    R: Future<Output = object_store::Result<T>>,
+{
+    let is_broken_off = |error: &object_store::Error| {
+        std::iter::successors(error.source(), |&cause| cause.source()).any(|cause| cause.is::<HttpError>())
+    };
+    let began = Instant::now();
+    loop {
+        match request().await {
+            Err(error) if is_broken_off(&error) && began.elapsed() < RETRY_TIME => {}
+            outcome => return Ok(outcome?),
+        }
+        tokio::time::sleep(MAX_BACKOFF / 2).await;
     }
 }
 

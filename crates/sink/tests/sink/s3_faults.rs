@@ -1,7 +1,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crosstap_sink::Sink;
+use crosstap_export::summary::Wanted;
+use crosstap_sink::{Sink, read_minute, roll_up};
 use crosstap_testkit::{S3Fault, S3Mock};
 
 const TIMEOUT: Duration = Duration::from_millis(500);
@@ -75,4 +76,37 @@ async fn a_refused_write_is_not_repeated() {
     let mut first = true;
     mock.set_faults(move |_, _| std::mem::take(&mut first).then_some(S3Fault::Status(403)));
     assert!(sink.put("a", file()).await.unwrap_err().to_string().contains("403"));
+}
+
+#[tokio::test]
+async fn a_listing_that_breaks_off_is_made_again_but_not_one_that_is_refused() {
+    let (mock, sink) = start();
+    mock.insert("a/b", b"");
+    let mut is_cut = false;
+    mock.set_faults(move |_, _| {
+        is_cut = !is_cut;
+        is_cut.then_some(S3Fault::CutShort)
+    });
+    assert_eq!(sink.list("a").await.unwrap(), ["a/b"]);
+    assert_eq!(sink.folders("").await.unwrap(), ["a"]);
+
+    let mock = S3Mock::start();
+    let sink = Sink::open_s3(S3Mock::SINK, mock.settings()).unwrap();
+    let mut first = true;
+    mock.set_faults(move |_, _| std::mem::take(&mut first).then_some(S3Fault::Status(403)));
+    assert!(sink.list("a").await.unwrap_err().to_string().contains("403"));
+}
+
+#[tokio::test]
+async fn objects_that_only_mark_folders_are_no_files() {
+    let mock = S3Mock::start();
+    let sink = Sink::open_s3("s3://bucket/sink", mock.settings()).unwrap();
+    let mut key = String::new();
+    for folder in ["sink/", "summaries/", "1970-01-01/", "00/", "01/"] {
+        key += folder;
+        mock.insert(&key, b"");
+    }
+    assert!(read_minute(&sink, 1, Wanted::ALL).await.unwrap().problems.is_empty());
+    assert_eq!(roll_up(&sink).await.unwrap(), 0);
+    assert!(sink.entries("").await.unwrap().files.is_empty());
 }
