@@ -4,7 +4,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::state::ObjectRef;
-use crosstap_protocol::ids::{NodeId, ObjectId};
+use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
 
 #[derive(Clone, Debug)]
 pub struct Object {
@@ -21,6 +21,10 @@ impl Object {
     /// The reference that the cluster state keeps once `holders` have these bytes.
     pub fn to_ref(&self, holders: SmallVec<[NodeId; 2]>) -> ObjectRef {
         ObjectRef { id: self.id, len: self.bytes.len() as u64, checksum: self.checksum, holders }
+    }
+
+    pub fn key(&self) -> ObjectKey {
+        ObjectKey { id: self.id, checksum: self.checksum }
     }
 
     pub fn matches(&self, expected: &ObjectRef) -> bool {

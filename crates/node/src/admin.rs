@@ -1,5 +1,6 @@
 //! The `Admin` service: status, and the operator's changes. Its client is [`crosstap_net::AdminClient`].
 
+use crosstap_cluster::node::Node;
 use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Readiness};
@@ -29,23 +30,45 @@ pub async fn serve(
         };
         let reply = match messages::decode(&frame)? {
             AdminRequest::Status => AdminReply::Status(Box::new(status)),
+            AdminRequest::FreshStatus => node
+                .ask_afresh(Node::status_since)
+                .await
+                .map_or_else(stopping, |status| AdminReply::Status(Box::new(status))),
             AdminRequest::NextSequence => {
                 AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
             }
-            AdminRequest::Change(change) => make_change(change, config, consensus).await,
+            AdminRequest::Change(change) => make_change(change, config, node, consensus).await,
         };
         writer.send(&[messages::encode(&reply)]).await?;
     }
     Ok(())
 }
 
-async fn make_change(command: AdminCommand, config: &Config, consensus: &Consensus<Replica>) -> AdminReply {
+fn stopping() -> AdminReply {
+    AdminReply::Unavailable("it is stopping".into())
+}
+
+async fn make_change(
+    command: AdminCommand,
+    config: &Config,
+    node: &Handle,
+    consensus: &Consensus<Replica>,
+) -> AdminReply {
     if let Admin::Set(change) = command.change
         && let Err(error) = settings::check_change(config, change)
     {
         return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
     }
     let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
+    if let change @ (Admin::RetireNode(_) | Admin::Abandon { .. }) = command.change.clone() {
+        match node.ask_afresh(move |node, since| node.data_at_risk(&change, since)).await {
+            None => return stopping(),
+            Some(Some(reason)) => {
+                return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
+            }
+            Some(None) => {}
+        }
+    }
     if outcome().is_none()
         && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(command.clone()))).await
     {

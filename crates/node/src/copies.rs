@@ -14,7 +14,7 @@ use bytes::Bytes;
 use crosstap_cluster::object::Object;
 use crosstap_net::{Client, Link, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
-use crosstap_protocol::ids::ObjectId;
+use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
 use crosstap_sink::Sink;
 use futures::future::try_join_all;
@@ -39,7 +39,7 @@ const STORED_AT_ONCE: usize = 2;
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Store(Stripe),
-    Fetch(ObjectId),
+    Fetch(ObjectKey),
     /// Whether the sink can be read, and holds or lacks this mark of the asking node.
     CheckMark {
         mark: u64,
@@ -70,9 +70,7 @@ pub async fn serve(
                         keep(whole?, &disk, &peer).await.then(Vec::new)
                     })
                 }
-                Request::Fetch(object_id) => {
-                    tokio::spawn(async move { Some(vec![disk.read(object_id).await?]) })
-                }
+                Request::Fetch(key) => tokio::spawn(async move { Some(vec![disk.read(key).await?]) }),
                 Request::CheckMark { mark, present } => tokio::spawn(async move {
                     (sink::has_mark(&sink, &peer, mark).await == Some(present)).then(Vec::new)
                 }),
@@ -132,10 +130,10 @@ impl Peers {
     pub fn fetch(
         &mut self,
         node: &NodeSpec,
-        object_id: ObjectId,
+        key: ObjectKey,
         len: u64,
     ) -> impl Future<Output = Option<Object>> + use<> {
-        let reply = self.call(node, Request::Fetch(object_id), None, time_limit(2, len));
+        let reply = self.call(node, Request::Fetch(key), None, time_limit(2, len));
         async { pack::decode(reply.await.ok()?).ok()?.pop() }
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use crosstap_cluster::node::PackId;
 use crosstap_cluster::object::Object;
-use crosstap_protocol::ids::ObjectId;
+use crosstap_protocol::ids::{ObjectId, ObjectKey};
 use tokio::sync::oneshot;
 
 use crate::pack::Pack;
@@ -39,8 +39,8 @@ impl Disk {
         })
     }
 
-    pub fn read(&self, object_id: ObjectId) -> impl Future<Output = Option<Object>> + use<> {
-        self.run(&self.reads, move |store| store.read(object_id))
+    pub fn read(&self, key: ObjectKey) -> impl Future<Output = Option<Object>> + use<> {
+        self.run(&self.reads, move |store| store.read(key))
     }
 
     pub fn write(&self, pack: Pack) -> impl Future<Output = io::Result<()>> + use<> {

@@ -12,7 +12,7 @@ use crosstap_cluster::state::{ClusterState, StoredCommand};
 use crosstap_cluster::worker::Job;
 use crosstap_consensus::Consensus;
 use crosstap_protocol::clock::HostClock;
-use crosstap_protocol::ids::{NodeId, ObjectId};
+use crosstap_protocol::ids::{NodeId, ObjectKey};
 use crosstap_protocol::messages::ToTap;
 use crosstap_protocol::status::Membership;
 use futures::FutureExt;
@@ -54,8 +54,8 @@ pub async fn await_log(
     loop {
         let event = tokio::select! {
             biased;
-            Ok(_) = readiness.wait_for(is_ready) => return held,
             Some(event) = events.recv() => event,
+            Ok(_) = readiness.wait_for(is_ready) => return held,
         };
         if let Event::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {
             held.push(input);
@@ -115,7 +115,7 @@ impl Driver {
                     self.handle(Input::Report { from, report });
                 }
             }
-            Event::Status(reply) => drop(reply.send(self.node.status())),
+            Event::Ask(question) => question(&self.node),
         }
     }
 
@@ -139,7 +139,7 @@ impl Driver {
                     tokio::spawn(async move { consensus.propose(StoredCommand::V2(command)).await.is_ok() });
                 }
                 Output::Store { request, node, objects } => self.store(request, node, objects),
-                Output::Fetch { request, node, object_id, len } => self.fetch(request, node, object_id, len),
+                Output::Fetch { request, node, key, len } => self.fetch(request, node, key, len),
                 Output::Publish { request, path, bytes, allowance_us } => {
                     let (sink, allowance) = (self.sink.clone(), Duration::from_micros(allowance_us));
                     self.answer(async move {
@@ -176,11 +176,11 @@ impl Driver {
         }));
     }
 
-    fn fetch(&mut self, request: RequestId, node: NodeId, object_id: ObjectId, len: u64) {
+    fn fetch(&mut self, request: RequestId, node: NodeId, key: ObjectKey, len: u64) {
         let object = if node == self.me {
-            self.services.disk.read(object_id).boxed()
+            self.services.disk.read(key).boxed()
         } else {
-            self.peers.fetch(&self.node.cluster().member(node).spec, object_id, len).boxed()
+            self.peers.fetch(&self.node.cluster().member(node).spec, key, len).boxed()
         };
         self.answer(object.map(move |object| Input::Fetched { request, object }));
     }

@@ -1,9 +1,14 @@
 //! How tasks and threads reach the node's logic.
 
-use crosstap_cluster::node::{Input, LinkId};
+use std::time::Duration;
+
+use crosstap_cluster::node::{Input, LinkId, Node};
 use crosstap_protocol::messages::{Report, ToTap};
 use crosstap_protocol::status::Status;
+use crosstap_timing::{HEARTBEAT_US, SteadyTime, TICK_US};
 use tokio::sync::{mpsc, oneshot};
+
+const REPORT_WAIT_US: u64 = 4 * HEARTBEAT_US;
 
 pub enum Event {
     Input(Input),
@@ -17,7 +22,7 @@ pub enum Event {
         from: String,
         report: Report,
     },
-    Status(oneshot::Sender<Status>),
+    Ask(Box<dyn FnOnce(&Node) + Send>),
 }
 
 #[derive(Clone)]
@@ -41,8 +46,28 @@ impl Handle {
 
     /// `None` if the node has not joined the cluster yet, or is stopping.
     pub async fn status(&self) -> Option<Status> {
-        let (reply, status) = oneshot::channel();
-        self.send(Event::Status(reply));
-        status.await.ok()
+        self.ask(Node::status).await
+    }
+
+    /// Asks once the other nodes have reported afresh, or have had their time, and passes on since when. What a
+    /// process said before may have died with it.
+    pub async fn ask_afresh<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Node, SteadyTime) -> T + Send + 'static,
+    ) -> Option<T> {
+        let since = self.ask(Node::now).await? + 1;
+        for _ in 0..REPORT_WAIT_US / TICK_US {
+            tokio::time::sleep(Duration::from_micros(TICK_US)).await;
+            if self.ask(move |node| node.has_heard_all_since(since)).await? {
+                break;
+            }
+        }
+        self.ask(move |node| question(node, since)).await
+    }
+
+    async fn ask<T: Send + 'static>(&self, question: impl FnOnce(&Node) -> T + Send + 'static) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.send(Event::Ask(Box::new(move |node| drop(reply.send(question(node))))));
+        answer.await.ok()
     }
 }

@@ -81,7 +81,6 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let store =
         Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
-    tokio::spawn(disk.scrub(|_| true));
     let replica = Replica(StoredState::V2(Arc::new(setup::genesis(config))));
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),

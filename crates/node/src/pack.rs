@@ -7,7 +7,7 @@
 use anyhow::{Context, ensure};
 use bytes::{Buf, BufMut, Bytes};
 use crosstap_cluster::object::Object;
-use crosstap_protocol::ids::ObjectId;
+use crosstap_protocol::ids::{ObjectId, ObjectKey};
 use crosstap_protocol::messages;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,10 @@ pub struct Entry {
 impl Entry {
     pub fn of(object: &Object) -> Entry {
         Entry { id: object.id, len: object.bytes.len() as u64, checksum: object.checksum }
+    }
+
+    pub fn key(&self) -> ObjectKey {
+        ObjectKey { id: self.id, checksum: self.checksum }
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard};
 use anyhow::Context;
 use crosstap_cluster::node::{Input, PackId};
 use crosstap_cluster::object::Object;
-use crosstap_protocol::ids::{CommitId, Content, ObjectId};
+use crosstap_protocol::ids::{CommitId, Content, ObjectId, ObjectKey};
 use rustix::io::Errno;
 
 use crate::direct_io;
@@ -85,10 +85,13 @@ impl Store {
         Ok(())
     }
 
-    pub fn read(&self, object_id: ObjectId) -> Option<Object> {
+    pub fn read(&self, ObjectKey { id: object_id, checksum }: ObjectKey) -> Option<Object> {
         let places: Vec<_> = (self.places().range((object_id.commit, 0)..=(object_id.commit, PackId::MAX)))
             .filter_map(|(&key, places)| {
-                Some((key, *places.iter().find(|p| p.content == object_id.content)?))
+                Some((
+                    key,
+                    *places.iter().find(|p| (p.content, p.checksum) == (object_id.content, checksum))?,
+                ))
             })
             .collect();
         places.into_iter().find_map(|(key, place)| self.read_place(key, place))
@@ -145,7 +148,7 @@ impl Store {
         added.values_mut().for_each(Vec::shrink_to_fit);
         let mut places = self.places();
         places.extend(added);
-        (self.notify)(Input::Holding { pack, object_ids: entries.iter().map(|entry| entry.id).collect() });
+        (self.notify)(Input::Holding { pack, keys: entries.iter().map(Entry::key).collect() });
     }
 
     /// Returns whether the object was still known to be in the pack file.
@@ -207,13 +210,24 @@ mod tests {
         let store = Store::open(dir.path(), move |input| sender.send(input).unwrap()).unwrap();
         store.scrub(|_| true);
         let inputs: Vec<_> = inputs.try_iter().collect();
-        assert_eq!(store.read(object(1).id).unwrap().bytes, object(1).bytes);
-        assert!(store.read(object(2).id).is_none());
+        assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
+        assert!(store.read(object(2).key()).is_none());
         assert!(
             matches!(inputs[..], [Input::Holding { pack: 0, .. }, Input::Damaged { pack: 0, object_id }] if object_id == object(2).id)
         );
         assert!(!dir.path().join("1.part").exists());
         assert!(Pack::check(vec![bytes.into()]).is_err());
+    }
+
+    #[test]
+    fn a_stale_object_does_not_hide_a_newer_one_with_its_id() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, newer) =
+            (Store::open(dir.path(), drop).unwrap(), Object::new(object(1).id, "newer".into()));
+        store.write(Pack::of(&[object(1)])).unwrap();
+        assert!(store.read(newer.key()).is_none());
+        store.write(Pack::of(std::slice::from_ref(&newer))).unwrap();
+        assert_eq!(store.read(newer.key()).unwrap().bytes, newer.bytes);
     }
 
     #[test]
@@ -224,8 +238,8 @@ mod tests {
         let store = Store::open(dir.path(), drop).unwrap();
         store.write(pack).unwrap();
         for store in [store, Store::open(dir.path(), drop).unwrap()] {
-            assert_eq!(store.read(object(1).id).unwrap().bytes, object(1).bytes);
-            assert_eq!(store.read(object(2).id).unwrap().bytes, object(2).bytes);
+            assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
+            assert_eq!(store.read(object(2).key()).unwrap().bytes, object(2).bytes);
         }
     }
 
@@ -237,10 +251,10 @@ mod tests {
         let (path, aside) = (store.path(0), dir.path().join("aside"));
         fs::rename(&path, &aside).unwrap();
         std::os::unix::fs::symlink(&path, &path).unwrap();
-        assert!(store.read(object(1).id).is_none());
+        assert!(store.read(object(1).key()).is_none());
         assert!(Store::open(dir.path(), drop).is_err());
 
         fs::rename(&aside, &path).unwrap();
-        assert_eq!(store.read(object(1).id).unwrap().bytes, object(1).bytes);
+        assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
     }
 }

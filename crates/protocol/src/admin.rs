@@ -11,6 +11,8 @@ pub enum AdminRequest {
     /// Which sequence number the next change must have.
     NextSequence,
     Change(AdminCommand),
+    /// As `Status`, but copies and votes count only if their nodes are heard after the request. It waits for that.
+    FreshStatus,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

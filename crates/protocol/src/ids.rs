@@ -61,8 +61,16 @@ pub struct ObjectId {
     pub content: Content,
 }
 
+/// What a disk knows an object by. An id alone can come twice, if the cluster has lost part of its history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ObjectKey {
+    pub id: ObjectId,
+    pub checksum: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Content {
     Delta(ShardId),
-    File(u16),
+    /// Earlier releases had 16 bits here. Postcard stores both alike.
+    File(u32),
 }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::ClockSample;
-use crate::ids::{ObjectId, ShardId};
+use crate::ids::{CommitId, ObjectId, ShardId};
 use crate::spans::Spans;
 
 /// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
@@ -180,11 +180,27 @@ pub struct Report {
     /// How far its slowest live tap holds it behind its typical one.
     pub held_us: u64,
     pub lags: Vec<LagReport>,
-    /// Shards and outbox files that could not be read from any holder.
+    /// Its shards that it cannot load, in order. That may be its own fault.
     pub unreadable_shards: Vec<ShardId>,
-    pub unreadable_files: Vec<ObjectId>,
+    /// Those of them whose deltas it has, intact, but cannot decode.
+    pub undecodable_shards: Vec<ShardId>,
+    /// `None` until it has booted and looked.
+    pub inventory: Option<Inventory>,
+    pub committing: Option<CommitId>,
     pub load: Load,
     pub clock: Option<ClockSample>,
+}
+
+/// A node's word on the copies that the cluster state expects on its disk. It has all that are not named here: those
+/// of later commits it took itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Whether it has read everything back since it started or last found damage, and its disk still answers.
+    pub is_checked: bool,
+    /// In order.
+    pub lacking: Vec<ObjectId>,
+    /// Commits that it has not seen yet, but whose copies an earlier process on this node may have taken.
+    pub doubtful: Vec<CommitId>,
 }
 
 /// A tap that one node finds silent or too far behind.

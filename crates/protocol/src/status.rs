@@ -29,15 +29,22 @@ pub struct Status {
     pub overdue_records: u64,
     pub outbox_files: usize,
     pub outbox_bytes: u64,
-    /// Objects with fewer copies on running nodes than they should have.
+    /// Objects with fewer copies than they should have. A copy counts once its running holder has confirmed it.
     pub pieces_short_of_copies: usize,
-    /// Shards of whose state no copy can be read, each with the version at which it was assigned.
+    /// Shards of whose state no copy can be read, each with the version at which it was assigned. Their holders
+    /// are down, or say so themselves.
     pub unreadable_shards: Vec<(ShardId, u64)>,
     pub unreadable_files: Vec<ObjectId>,
     /// They leave `ready` as it is, so that a release with the fix can be rolled out node by node.
     pub stopped_shards: Vec<StoppedShard>,
     pub nodes: Vec<NodeStatus>,
     pub taps: Vec<TapStatus>,
+    /// How many shards their owners cannot load, although a running node may have their state.
+    pub unfetched_shards: usize,
+    /// Whether any one node may be restarted now, also on an empty disk, without losing data or the quorum.
+    pub may_restart: bool,
+    /// Why not.
+    pub restart_obstacle: Option<String>,
 }
 
 /// The latest values of the settings that `admin set` changes.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use crosstap_cluster::node::{Input, PackId, RequestId};
 use crosstap_cluster::object::Object;
-use crosstap_protocol::ids::ObjectId;
+use crosstap_protocol::ids::ObjectKey;
 use crosstap_timing::SECOND;
 
 use crate::host::ProcessId;
@@ -43,8 +43,8 @@ impl World<'_> {
         let pack = match &mut host.process {
             Some(process) => {
                 process.next_pack += 1;
-                let object_ids = objects.iter().map(|object| object.id).collect();
-                process.post(self.now_us, Input::Holding { pack: process.next_pack - 1, object_ids });
+                let keys = objects.iter().map(Object::key).collect();
+                process.post(self.now_us, Input::Holding { pack: process.next_pack - 1, keys });
                 process.next_pack - 1
             }
             None => host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
@@ -53,7 +53,7 @@ impl World<'_> {
         self.reply(call, Input::Stored { request, synced: true }, failure, timeout_us);
     }
 
-    pub fn read(&mut self, call: Call, object_id: ObjectId) {
+    pub fn read(&mut self, call: Call, key: ObjectKey) {
         let (request, timeout_us) = (call.request, 2 * SECOND);
         let failure = Input::Fetched { request, object: None };
         if let Some(wait_us) = self.obstacle_us(call, timeout_us) {
@@ -61,13 +61,15 @@ impl World<'_> {
         }
         let (mut object, mut damaged) = (None, Vec::new());
         for (&pack, objects) in &self.hosts[call.to.node].disk.packs {
-            match objects.iter().find(|object| object.id == object_id) {
+            match objects.iter().find(|object| object.key() == key) {
                 Some(found) if is_intact(found) => object = Some(found.clone()),
                 Some(_) => damaged.push(pack),
                 None => {}
             }
         }
-        damaged.into_iter().for_each(|pack| self.post(call.to, 0, Input::Damaged { pack, object_id }));
+        damaged
+            .into_iter()
+            .for_each(|pack| self.post(call.to, 0, Input::Damaged { pack, object_id: key.id }));
         self.reply(call, Input::Fetched { request, object }, failure, timeout_us);
     }
 

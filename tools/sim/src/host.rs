@@ -190,10 +190,7 @@ impl World<'_> {
             leader_heard_us: 0,
         };
         for (&pack, objects) in &host.disk.packs {
-            process.post(
-                now_us,
-                Input::Holding { pack, object_ids: objects.iter().map(|object| object.id).collect() },
-            );
+            process.post(now_us, Input::Holding { pack, keys: objects.iter().map(Object::key).collect() });
         }
         host.process = Some(process);
     }
@@ -244,12 +241,9 @@ impl World<'_> {
                     Event::Sync(call, objects),
                 );
             }
-            Output::Fetch { request, node: to, object_id, .. } => {
+            Output::Fetch { request, node: to, key, .. } => {
                 let call = call(request, to);
-                self.schedule(
-                    self.network.delay_us(me, Party::Node(call.to.node)),
-                    Event::Read(call, object_id),
-                );
+                self.schedule(self.network.delay_us(me, Party::Node(call.to.node)), Event::Read(call, key));
             }
             Output::Publish { request, path, bytes, allowance_us } => {
                 self.start_upload(Upload { from, request, path, bytes }, allowance_us)

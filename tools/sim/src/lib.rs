@@ -25,6 +25,8 @@ mod raft;
 mod recovery;
 mod reference;
 mod repeats;
+#[cfg(test)]
+mod replacing;
 mod scenario;
 mod settings;
 mod silence;

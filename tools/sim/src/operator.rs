@@ -27,7 +27,9 @@ impl World<'_> {
             Admin::AddTaps(_) | Admin::RetireTap(_) => cluster.refusal_reason(order).is_none(),
             Admin::Set(_) => true,
             _ if index > 0 => false,
-            Admin::RetireNode(name) => cluster.node_named(name).is_some_and(|node| cluster.is_drained(node)),
+            Admin::RetireNode(name) => self.hosts[leader].process.as_ref().is_some_and(|process| {
+                process.node.status().nodes.iter().any(|node| node.name == *name && node.drained)
+            }),
             _ => true,
         });
         let Some(order) = next.map(|index| self.orders.remove(index)) else { return };

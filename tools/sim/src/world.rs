@@ -9,7 +9,7 @@ use crosstap_cluster::node::{Input, LinkId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_protocol::admin::{Admin, NodeSpec};
-use crosstap_protocol::ids::{NodeId, ObjectId};
+use crosstap_protocol::ids::{NodeId, ObjectKey};
 use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -109,7 +109,7 @@ pub enum Event {
     Order(Admin),
     Append(Command),
     Sync(Call, Vec<Object>),
-    Read(Call, ObjectId),
+    Read(Call, ObjectKey),
     Upload(Upload),
     Post(ProcessId, Box<Input>),
 }
@@ -278,7 +278,7 @@ impl<'a> World<'a> {
             Event::Order(order) => self.orders.push(order),
             Event::Append(command) => self.append(&command),
             Event::Sync(call, objects) => self.sync(call, objects),
-            Event::Read(call, object_id) => self.read(call, object_id),
+            Event::Read(call, key) => self.read(call, key),
             Event::Post(to, input) => self.post(to, 0, *input),
             Event::Upload(upload) => self.finish_upload(upload)?,
         }

@@ -1,4 +1,4 @@
-//! Deletes the objects on this node's disk that are no longer needed, and replaces lost copies.
+//! Deletes the objects on this node's disk that are no longer needed, replaces lost copies, and says which it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,7 +8,8 @@ use super::scrub::Scrubber;
 use crate::copy_rule::{CopyRule, holders_where};
 use crate::object::Object;
 use crate::state::{ClusterState, Command, ObjectRef};
-use crosstap_protocol::ids::{Content, NodeId, ObjectId, ShardId};
+use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey};
+use crosstap_protocol::messages::Inventory;
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{SECOND, SteadyTime};
 
@@ -27,22 +28,51 @@ const REPAIRS_AT_ONCE: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Copies {
-    packs: BTreeMap<PackId, Vec<ObjectId>>,
+    packs: BTreeMap<PackId, Vec<ObjectKey>>,
     down_since: BTreeMap<NodeId, SteadyTime>,
     next_survey: SteadyTime,
     fetching: BTreeSet<ObjectId>,
     fetched: Vec<Object>,
     storing: Option<RequestId>,
     pub scrubber: Scrubber,
+    /// See [`Inventory::doubtful`].
+    doubtful: Vec<CommitId>,
+    /// What the disk lacked at the last look, and when the next is due.
+    lacking: Vec<ObjectId>,
+    next_look: SteadyTime,
 }
 
 impl Copies {
-    pub fn handle_holding(&mut self, pack: PackId, object_ids: Vec<ObjectId>) {
-        self.packs.insert(pack, object_ids);
+    pub fn handle_holding(&mut self, pack: PackId, keys: Vec<ObjectKey>) {
+        self.packs.insert(pack, keys);
+    }
+
+    /// Takes the first state that is known to be newer than this process. A node has one commit at a time, so all
+    /// but its next one begin later, and cannot have been stored by an earlier process.
+    pub fn handle_first_boot(&mut self, cx: &Context) {
+        let others = cx.cluster.nodes().filter(|&(node, member)| member.up && node != cx.me);
+        self.doubtful = others
+            .map(|(node, member)| CommitId { node, epoch: member.epoch, sequence: member.last_commit + 1 })
+            .collect();
+    }
+
+    pub fn inventory(&mut self, cx: &Context) -> Inventory {
+        if cx.now >= self.next_look {
+            self.next_look = cx.now + SURVEY_US;
+            self.doubtful.retain(|&commit| !cx.cluster.is_decided(commit));
+            let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
+            let listed = cx.cluster.objects().filter(|object| object.holders.contains(&cx.me));
+            self.lacking =
+                listed.filter(|object| !on_disk.contains(&object.key())).map(|object| object.id).collect();
+            self.lacking.sort_unstable();
+        }
+        let (lacking, doubtful) = (self.lacking.clone(), self.doubtful.clone());
+        Inventory { is_checked: self.scrubber.is_checked(cx.now), lacking, doubtful }
     }
 
     pub fn handle_damaged(&mut self, pack: PackId, damaged: ObjectId) {
-        self.packs.entry(pack).and_modify(|object_ids| object_ids.retain(|&other| other != damaged));
+        self.packs.entry(pack).and_modify(|keys| keys.retain(|key| key.id != damaged));
+        self.next_look = SteadyTime::ZERO;
         self.scrubber.handle_damaged();
     }
 
@@ -72,8 +102,8 @@ impl Copies {
     }
 
     pub fn collect_garbage(&mut self, cx: &mut Context) {
-        self.packs.retain(|&pack, object_ids| {
-            let needed = !object_ids.iter().all(|&id| cx.cluster.is_garbage(id));
+        self.packs.retain(|&pack, keys| {
+            let needed = !keys.iter().all(|&key| cx.cluster.is_garbage(key));
             if !needed {
                 cx.emit(Output::Delete { pack });
             }
@@ -98,7 +128,7 @@ impl Copies {
             if !listed && self.repairer(cx, object, rule) != Some(cx.me) {
                 continue;
             }
-            if on_disk.contains(&object.id) {
+            if on_disk.contains(&object.key()) {
                 copied.extend((!listed).then_some(object.id));
             } else if budget_bytes > 0 && started < REPAIRS_AT_ONCE && self.fetching.insert(object.id) {
                 (budget_bytes, started) = (budget_bytes.saturating_sub(object.len), started + 1);
@@ -122,7 +152,10 @@ impl Copies {
         if rule.is_met(&holders) {
             return None;
         }
-        let (Content::Delta(ShardId(index)) | Content::File(index)) = object.id.content;
+        let index = match object.id.content {
+            Content::Delta(shard) => u32::from(shard.0),
+            Content::File(index) => index,
+        };
         let turn = object.id.commit.sequence + u64::from(index);
         let candidates = cx.cluster.nodes().filter(|&(node, member)| {
             member.up
@@ -148,7 +181,7 @@ fn is_expiring(cluster: &ClusterState, id: ObjectId) -> bool {
 mod tests {
     use super::*;
     use crate::copy_rule::tests::cluster;
-    use crosstap_protocol::ids::CommitId;
+    use crosstap_protocol::ids::ShardId;
 
     fn repairer(sites: &str, holders: &[u16], down: &[u16], down_for_us: u64) -> Option<u16> {
         let mut cluster = cluster(sites);
@@ -218,15 +251,13 @@ mod tests {
     fn a_damaged_copy_is_fetched_and_stored_again_and_an_intact_one_is_left_alone() {
         let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
         let fetcher = &mut Fetcher::default();
-        copies.handle_holding(7, vec![object.id]);
+        copies.handle_holding(7, vec![object.key()]);
         copies.repair(&mut cx, fetcher, 100);
         assert!(cx.outputs.is_empty());
 
         copies.handle_damaged(7, object.id);
         copies.repair(&mut cx, fetcher, 100);
-        assert!(
-            matches!(cx.outputs.pop_back(), Some(Output::Fetch { object_id, .. }) if object_id == object.id)
-        );
+        assert!(matches!(cx.outputs.pop_back(), Some(Output::Fetch { key, .. }) if key == object.key()));
         copies.handle_fetched(&object);
         copies.tick(&mut cx, fetcher, 100);
         let Some(Output::Store { node, objects, .. }) = cx.outputs.pop_back() else {
@@ -236,12 +267,37 @@ mod tests {
     }
 
     #[test]
+    fn a_stale_object_with_the_same_id_is_no_copy() {
+        let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
+        copies.handle_holding(7, vec![Object::new(object.id, vec![2; 10].into()).key()]);
+        assert_eq!(copies.inventory(&cx).lacking, [object.id]);
+        copies.repair(&mut cx, &mut Fetcher::default(), 100);
+        copies.collect_garbage(&mut cx);
+        assert!(matches!(cx.outputs.make_contiguous(), [Output::Fetch { .. }, Output::Delete { pack: 7 }]));
+    }
+
+    #[test]
+    fn a_commit_that_was_under_way_at_the_start_is_doubted_until_its_objects_have_been_looked_for() {
+        let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
+        let committed = std::mem::replace(&mut cx.cluster, cluster("ab").into());
+        copies.handle_first_boot(&cx);
+        let doubted = copies.inventory(&cx);
+        assert_eq!((&doubted.doubtful[..], &doubted.lacking[..]), (&[object.id.commit][..], &[][..]));
+        cx.cluster = committed;
+        assert_eq!(copies.inventory(&cx), doubted);
+        cx.now += SURVEY_US;
+        let Inventory { doubtful, lacking, .. } = copies.inventory(&cx);
+        assert_eq!((doubtful, lacking), (vec![], vec![object.id]));
+    }
+
+    #[test]
     fn a_pack_is_kept_while_any_object_in_it_is_in_use_or_may_yet_be_committed() {
-        let ((mut cx, Object { id: used, .. }), mut copies) = (holder_of_a_delta(), Copies::default());
+        let ((mut cx, Object { id: used, checksum, .. }), mut copies) =
+            (holder_of_a_delta(), Copies::default());
         let unused = ObjectId { content: Content::File(0), ..used };
         let undecided = ObjectId { commit: CommitId { sequence: 2, ..used.commit }, ..unused };
-        for (pack, object_ids) in [(1, vec![used, unused]), (2, vec![unused]), (3, vec![undecided])] {
-            copies.handle_holding(pack, object_ids);
+        for (pack, ids) in [(1, vec![used, unused]), (2, vec![unused]), (3, vec![undecided])] {
+            copies.handle_holding(pack, ids.into_iter().map(|id| ObjectKey { id, checksum }).collect());
         }
         copies.collect_garbage(&mut cx);
         assert!(matches!(cx.outputs.make_contiguous(), [Output::Delete { pack: 2 }]));

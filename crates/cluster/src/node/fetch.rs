@@ -71,9 +71,8 @@ impl Fetcher {
             Some(node) => {
                 want.asked.push(node);
                 want.due = None;
-                let len = object.len;
-                self.requests
-                    .insert(cx.request(|request| Output::Fetch { request, node, object_id: id, len }), id);
+                let (key, len) = (object.key(), object.len);
+                self.requests.insert(cx.request(|request| Output::Fetch { request, node, key, len }), id);
             }
             None => {
                 want.asked.clear();

@@ -78,6 +78,7 @@ impl Node {
             self.epoch = Some(me.epoch);
             if !std::mem::replace(&mut self.has_booted, true) {
                 self.lags.wake(self.cx.now);
+                self.copies.handle_first_boot(&self.cx);
             }
         } else if is_fenced {
             tracing::warn!("this node was fenced; it drops what it has not committed and joins again");

@@ -9,7 +9,7 @@ use crate::object::Object;
 use crate::state::{ClusterState, Command};
 use crate::worker::{Done, Job};
 use crosstap_protocol::clock::ClockSample;
-use crosstap_protocol::ids::{NodeId, ObjectId};
+use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
 use crosstap_timing::SteadyTime;
 
@@ -58,7 +58,7 @@ pub enum Input {
     /// delivered before the node that sent the objects is told that they are stored.
     Holding {
         pack: PackId,
-        object_ids: Vec<ObjectId>,
+        keys: Vec<ObjectKey>,
     },
     /// An object on this node's disk could not be read back intact.
     Damaged {
@@ -107,7 +107,7 @@ pub enum Output {
     Fetch {
         request: RequestId,
         node: NodeId,
-        object_id: ObjectId,
+        key: ObjectKey,
         len: u64,
     },
     Publish {

@@ -1,5 +1,6 @@
 //! A node, apart from its workers: it follows the cluster state, talks to taps, and commits.
 
+mod census;
 mod clocks;
 mod commit;
 mod commit_cycle;
@@ -25,6 +26,7 @@ mod waits;
 
 use std::sync::Arc;
 
+use census::Arrivals;
 use commit::InFlight;
 use commit_timer::CommitTimer;
 use copies::Copies;
@@ -85,6 +87,7 @@ pub struct Node {
     clocks: NodeClocks,
     fetcher: Fetcher,
     copies: Copies,
+    arrivals: Arrivals,
     outbox: Outbox,
     controller: Controller,
 }
@@ -126,6 +129,7 @@ impl Node {
             clocks: NodeClocks::default(),
             fetcher: Fetcher::default(),
             copies: Copies::default(),
+            arrivals: Arrivals::default(),
             outbox: Outbox::new(tuning.commit_bytes()),
             controller: Controller::new(&tuning),
         };
@@ -138,6 +142,11 @@ impl Node {
 
     pub fn cluster(&self) -> &Arc<ClusterState> {
         &self.cx.cluster
+    }
+
+    /// The time of the latest input.
+    pub fn now(&self) -> SteadyTime {
+        self.cx.now
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -179,11 +188,12 @@ impl Node {
                 self.sessions.close(link)
             }
             Input::Report { from, report } => {
+                self.arrivals.note(from, now);
                 self.clocks.handle_node(from, report.clock, now);
                 self.controller.handle_report(from, report, now)
             }
             Input::FromWorker { worker, done } => self.handle_worker(worker, done),
-            Input::Holding { pack, object_ids } => self.copies.handle_holding(pack, object_ids),
+            Input::Holding { pack, keys } => self.copies.handle_holding(pack, keys),
             Input::Damaged { pack, object_id } => self.copies.handle_damaged(pack, object_id),
             Input::Scrubbed => self.copies.scrubber.handle_scrubbed(now),
             Input::Stored { request, synced } => {

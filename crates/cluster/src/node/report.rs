@@ -1,7 +1,6 @@
 //! What this node tells the voters about itself and the taps.
 
 use super::{Node, Output};
-use crosstap_protocol::ids::Content;
 use crosstap_protocol::messages::{Load, Report, ToTap};
 
 impl Node {
@@ -32,15 +31,14 @@ impl Node {
             held_us: reaches_us.map_or(0, |(typical_us, passed_us)| typical_us.saturating_sub(passed_us)),
             lags,
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
-            unreadable_files: self
-                .fetcher
-                .unreadable()
-                .filter(|id| matches!(id.content, Content::File(_)))
-                .collect(),
+            undecodable_shards: self.shards.undecodable().collect(),
+            inventory: self.epoch.map(|_| self.copies.inventory(cx)),
+            committing: self.commit.as_ref().map(|commit| commit.id),
             load,
             clock,
         };
         let own_give_ups = self.lags.own_give_ups(&cx.cluster, analysed_us, now);
+        self.arrivals.note(cx.me, now);
         self.controller.handle_report(cx.me, report.clone(), now);
         cx.emit(Output::Report(report));
         if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now) {

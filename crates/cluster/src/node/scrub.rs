@@ -1,17 +1,20 @@
 //! Reads stored objects back, so that damage is found while the other copy is still there.
 //!
 //! Under load there is time to read only a sample, which is spread over all pack files. A disk that has damaged
-//! one object has probably damaged more, so then everything is read at once.
+//! one object has probably damaged more, so then everything is read at once. So it is when the node starts.
 
 use std::collections::BTreeMap;
 
 use super::io::{Context, Output, PackId};
-use crosstap_protocol::ids::ObjectId;
+use crosstap_protocol::ids::ObjectKey;
 use crosstap_timing::{SECOND, SteadyTime};
 
 /// Each second, one object in this many is read, but no more than `BYTES_PER_US` allows.
 const ONE_IN: usize = 4;
 const BYTES_PER_US: u64 = 8;
+
+/// A disk that has not returned a sample after this long cannot be counted on.
+const HUNG_US: u64 = 10 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -25,20 +28,23 @@ pub(super) struct Scrubber {
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Mode {
-    #[default]
     Sampling,
+    #[default]
     Alarmed,
     ReadingAll,
 }
 
 impl Scrubber {
-    pub fn tick(&mut self, cx: &mut Context, held: &BTreeMap<PackId, Vec<ObjectId>>) {
+    pub fn tick(&mut self, cx: &mut Context, held: &BTreeMap<PackId, Vec<ObjectKey>>) {
+        if held.is_empty() && self.started_at.is_none() {
+            self.mode = Mode::Sampling;
+        }
         if self.started_at.is_some() || (cx.now < self.due && self.mode == Mode::Sampling) || held.is_empty()
         {
             return;
         }
         let mut all: Vec<_> = (held.iter())
-            .flat_map(|(&pack, ids)| ids.iter().enumerate().map(move |(place, &id)| ((place, pack), id)))
+            .flat_map(|(&pack, ids)| ids.iter().enumerate().map(move |(place, key)| ((place, pack), key.id)))
             .collect();
         all.sort_unstable_by_key(|&(turn, _)| (turn < self.next, turn));
         let mut bytes = 0;
@@ -55,6 +61,11 @@ impl Scrubber {
         }
         (self.started_at, self.due) = (Some(cx.now), cx.now + SECOND.max(bytes / BYTES_PER_US));
         cx.emit(Output::Scrub { objects: all.into_iter().map(|((_, pack), id)| (pack, id)).collect() });
+    }
+
+    /// Whether, for all that is known, every object that is held can be read.
+    pub fn is_checked(&self, now: SteadyTime) -> bool {
+        self.mode == Mode::Sampling && self.started_at.is_none_or(|started_at| now < started_at + HUNG_US)
     }
 
     pub fn handle_damaged(&mut self) {
@@ -78,10 +89,10 @@ mod tests {
     use super::*;
     use crate::copy_rule::tests::cluster;
     use crate::state::{Delta, ObjectRef};
-    use crosstap_protocol::ids::{CommitId, Content, NodeId, ShardId};
+    use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
 
     /// Ten pack files, each of ten deltas of 4 MB.
-    fn loaded_disk() -> (Context, BTreeMap<PackId, Vec<ObjectId>>) {
+    fn loaded_disk() -> (Context, BTreeMap<PackId, Vec<ObjectKey>>) {
         let id = |sequence| ObjectId {
             commit: CommitId { node: NodeId(0), epoch: 0, sequence },
             content: Content::Delta(ShardId(0)),
@@ -90,13 +101,14 @@ mod tests {
         let delta = |id| Delta { object: object(id), position_us: 0, open_connections: 0 };
         let mut cluster = cluster("a");
         std::sync::Arc::make_mut(&mut cluster.shards[0]).chain = (0..100).map(id).map(delta).collect();
-        let held = (0..10).map(|pack| (pack, (10 * pack..10 * pack + 10).map(id).collect()));
+        let held =
+            (0..10).map(|pack| (pack, (10 * pack..10 * pack + 10).map(|at| object(id(at)).key()).collect()));
         (Context::for_test(NodeId(0), cluster), held.collect())
     }
 
     fn read_at(
         scrubber: &mut Scrubber,
-        (cx, held): &mut (Context, BTreeMap<PackId, Vec<ObjectId>>),
+        (cx, held): &mut (Context, BTreeMap<PackId, Vec<ObjectKey>>),
         now_us: u64,
     ) -> Vec<(PackId, ObjectId)> {
         cx.now = SteadyTime::from_micros(now_us);
@@ -107,9 +119,23 @@ mod tests {
         }
     }
 
+    fn sampling() -> Scrubber {
+        Scrubber { mode: Mode::Sampling, ..Scrubber::default() }
+    }
+
+    #[test]
+    fn a_disk_is_vouched_for_once_all_is_read_back_and_until_it_hangs() {
+        let (scrubber, disk) = (&mut Scrubber::default(), &mut loaded_disk());
+        assert_eq!(read_at(scrubber, disk, 0).len(), 100);
+        assert!(!scrubber.is_checked(disk.0.now));
+        scrubber.handle_scrubbed(disk.0.now);
+        assert_eq!(read_at(scrubber, disk, SECOND).len(), 2);
+        assert!(scrubber.is_checked(disk.0.now) && !scrubber.is_checked(disk.0.now + HUNG_US));
+    }
+
     #[test]
     fn under_load_every_pack_file_is_sampled_soon_and_every_object_read_in_the_end() {
-        let (scrubber, disk, mut read) = (&mut Scrubber::default(), &mut loaded_disk(), Vec::new());
+        let (scrubber, disk, mut read) = (&mut sampling(), &mut loaded_disk(), Vec::new());
         for second in 0..50 {
             read.extend(read_at(scrubber, disk, second * SECOND));
             scrubber.handle_scrubbed(disk.0.now);
@@ -121,7 +147,7 @@ mod tests {
 
     #[test]
     fn after_any_damage_everything_is_read_at_once_and_only_once() {
-        let (scrubber, disk) = (&mut Scrubber::default(), &mut loaded_disk());
+        let (scrubber, disk) = (&mut sampling(), &mut loaded_disk());
         for (now_us, objects) in [(0, 2), (1, 100)] {
             assert_eq!(read_at(scrubber, disk, now_us).len(), objects);
             scrubber.handle_damaged();

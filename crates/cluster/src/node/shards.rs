@@ -218,6 +218,10 @@ impl Shards {
         })
     }
 
+    pub fn undecodable(&self) -> impl Iterator<Item = ShardId> {
+        self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Unreadable)).map(|(&id, _)| id)
+    }
+
     /// The ack for one feed, or `None` if the shard is not being served or the feed has been replaced.
     pub fn shard_ack(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
         let Owned { assigned_version, state: State::Serving { committed_us, ack_states, .. } } =

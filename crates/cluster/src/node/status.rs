@@ -1,18 +1,48 @@
 //! Describes the cluster as this node sees it.
 
 use super::Node;
+use super::census::Census;
 use super::deadlines::Lateness;
-use crate::copy_rule::{CopyRule, holders_where};
-use crate::state::{ObjectRef, ShardMode, Tap};
+use crate::state::{ShardMode, Tap};
 use crosstap_conntrack::Period;
-use crosstap_protocol::admin::MaxLag;
+use crosstap_protocol::admin::{Admin, MaxLag};
+use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::status::{
     NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus, Totals,
 };
-use crosstap_timing::SECOND;
+use crosstap_timing::{SECOND, SteadyTime};
 
 impl Node {
     pub fn status(&self) -> Status {
+        self.status_since(SteadyTime::ZERO)
+    }
+
+    /// Whether every node that is heard at all has been heard since then. A process that has died is still heard
+    /// for the failure timeout.
+    pub fn has_heard_all_since(&self, since: SteadyTime) -> bool {
+        self.cx.cluster.nodes().all(|(node, _)| {
+            self.controller.fresh_report(node, self.cx.now).is_none()
+                || self.arrivals.is_heard_since(node, since)
+        })
+    }
+
+    /// Why `admin` must not be proposed, by what the nodes have said of their copies since then.
+    pub fn data_at_risk(&self, admin: &Admin, since: SteadyTime) -> Option<String> {
+        let reason = self.census(since).refusal_reason(admin)?;
+        self.cx.cluster.refusal_reason(admin).or(Some(reason))
+    }
+
+    fn census(&self, since: SteadyTime) -> Census<'_> {
+        Census::new(&self.cx.cluster, |node| {
+            self.controller
+                .fresh_report(node, self.cx.now)
+                .filter(|_| self.arrivals.is_heard_since(node, since))
+        })
+    }
+
+    /// Copies and votes count only if their nodes have been heard since then.
+    pub fn status_since(&self, since: SteadyTime) -> Status {
+        let census = self.census(since);
         let (cluster, now) = (&*self.cx.cluster, self.cx.now);
         let (committed_us, counts) = (cluster.lowest_position_us(), cluster.shard_counts());
         let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
@@ -28,7 +58,7 @@ impl Node {
             voter: member.spec.voter,
             up: is_up(node),
             standing: member.membership,
-            drained: cluster.is_drained(node),
+            drained: census.is_drained(node),
             shards: counts[node.index()],
             load: self.controller.fresh_report(node, now).map(|report| report.load),
             clock_error_us: self.clocks.error_us(cluster, node, now),
@@ -60,12 +90,10 @@ impl Node {
                 all_refused: self.refusals.are_total(id as u16, now),
             }
         });
-        let rule = CopyRule::of(cluster);
-        let is_short = |object: &&ObjectRef| !rule.is_met(&holders_where(object, is_up));
-        let mut unreadable_files: Vec<_> =
-            reports().flat_map(|report| report.unreadable_files.clone()).collect();
-        unreadable_files.sort();
-        unreadable_files.dedup();
+        let (lost_shards, unfetched_shards): (Vec<ShardId>, Vec<ShardId>) = reports()
+            .flat_map(|report| &report.unreadable_shards)
+            .partition(|&&shard| census.is_shard_lost(shard));
+        let lost_files = cluster.outbox().map(|file| &file.object).filter(|file| census.is_lost(file));
         let served =
             cluster.shards().all(|(_, shard)| shard.owner.is_some_and(|node| cluster.member(node).up));
         let stopped_shards = cluster.stopped.iter().map(|(&shard, stop)| StoppedShard {
@@ -82,14 +110,22 @@ impl Node {
                 && self.lags.of(id).watermark_us().is_some_and(|watermark_us| watermark_us < committed_us)
         };
         let totals = self.totals_with_overdue();
+        let ready = self.epoch.is_some()
+            && self.leader.is_some()
+            && served
+            && !(time_ahead_us.is_some() && cluster.taps.iter().enumerate().any(is_refused))
+            && reports().all(|report| report.unreadable_shards.is_empty());
+        let restart_obstacle = match self.leader {
+            None => Some("there is no leader".into()),
+            Some(leader) if leader != self.cx.me => Some("the leader has not answered".into()),
+            Some(_) => {
+                census.restart_obstacle().or_else(|| (!ready).then(|| "the cluster is not ready".into()))
+            }
+        };
         Status {
             node: cluster.member(self.cx.me).spec.name.clone(),
             leader: self.leader.map(|node| cluster.member(node).spec.name.clone()),
-            ready: self.epoch.is_some()
-                && self.leader.is_some()
-                && served
-                && !(time_ahead_us.is_some() && cluster.taps.iter().enumerate().any(is_refused))
-                && reports().all(|report| report.unreadable_shards.is_empty()),
+            ready,
             finished: self.epoch.is_some() && cluster.is_finished(),
             shards: cluster.layout.shards,
             settings: self.settings_status(),
@@ -99,15 +135,18 @@ impl Node {
             overdue_records: totals.late_records - cluster.totals.late_records,
             outbox_files: cluster.outbox().count(),
             outbox_bytes: cluster.outbox().map(|file| file.object.len).sum(),
-            pieces_short_of_copies: cluster.objects().filter(is_short).count(),
-            unreadable_shards: reports()
-                .flat_map(|report| &report.unreadable_shards)
-                .map(|&shard| (shard, cluster.shard(shard).assigned_version))
+            pieces_short_of_copies: census.short_of_copies(),
+            unreadable_shards: lost_shards
+                .into_iter()
+                .map(|shard| (shard, cluster.shard(shard).assigned_version))
                 .collect(),
-            unreadable_files,
+            unreadable_files: lost_files.map(|file| file.id).collect(),
             stopped_shards: stopped_shards.collect(),
             nodes: nodes.collect(),
             taps: taps.collect(),
+            unfetched_shards: unfetched_shards.len(),
+            may_restart: restart_obstacle.is_none(),
+            restart_obstacle,
         }
     }
 

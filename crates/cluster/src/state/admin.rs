@@ -44,7 +44,7 @@ impl ClusterState {
                 if !others().any(|member| member.spec.voter) {
                     return Some(format!("node {name} is the only voter; make another node a voter first"));
                 }
-                (self.member(node).up && !self.is_drained(node))
+                (self.member(node).up && !self.is_drained_if(node, |_, _| true))
                     .then(|| format!("node {name} still holds shards or copies; drain it first"))
             }
             Admin::AddTaps(specs) => {
@@ -73,13 +73,16 @@ impl ClusterState {
         }
     }
 
-    /// Whether a node can be switched off with no object left short of copies.
-    pub fn is_drained(&self, node: NodeId) -> bool {
+    /// Whether a node can be switched off with no object left short of the copies that `counts`.
+    pub(crate) fn is_drained_if(&self, node: NodeId, counts: impl Fn(&ObjectRef, NodeId) -> bool) -> bool {
         let rule = CopyRule::without(self, node);
         let stays = |holder: NodeId| holder != node && self.member(holder).membership == Membership::Active;
         self.member(node).membership == Membership::Draining
             && self.shards.iter().all(|shard| shard.owner != Some(node))
-            && self.objects().all(|p| !p.holders.contains(&node) || rule.is_met(&holders_where(p, stays)))
+            && self.objects().all(|p| {
+                !p.holders.contains(&node)
+                    || rule.is_met(&holders_where(p, |holder| stays(holder) && counts(p, holder)))
+            })
     }
 
     pub(super) fn administer(&mut self, command: &AdminCommand) {

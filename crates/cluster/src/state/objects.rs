@@ -1,6 +1,6 @@
 //! The stored objects that the cluster state refers to: the deltas of shards, and the files in the outbox.
 
-use crosstap_protocol::ids::{Content, NodeId, ObjectId};
+use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -13,6 +13,12 @@ pub struct ObjectRef {
     pub len: u64,
     pub checksum: u32,
     pub holders: SmallVec<[NodeId; 2]>,
+}
+
+impl ObjectRef {
+    pub fn key(&self) -> ObjectKey {
+        ObjectKey { id: self.id, checksum: self.checksum }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,10 +69,13 @@ impl ClusterState {
 
     /// Whether an object is not needed and never will be. An outdated state can only keep an object for too
     /// long.
-    pub fn is_garbage(&self, id: ObjectId) -> bool {
-        let decided = self.members.get(id.commit.node.index()).is_some_and(|member| {
-            (member.epoch, member.last_commit) >= (id.commit.epoch, id.commit.sequence)
-        });
-        decided && self.object(id).is_none()
+    pub fn is_garbage(&self, key: ObjectKey) -> bool {
+        self.is_decided(key.id.commit) && self.object(key.id).is_none_or(|object| object.key() != key)
+    }
+
+    /// Whether a commit has been accepted, or never will be.
+    pub fn is_decided(&self, commit: CommitId) -> bool {
+        let member = self.members.get(commit.node.index());
+        member.is_some_and(|member| (member.epoch, member.last_commit) >= (commit.epoch, commit.sequence))
     }
 }

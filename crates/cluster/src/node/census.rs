@@ -1,0 +1,282 @@
+//! Which copies exist, by their holders' own word. The cluster state only says where they were once written.
+//!
+//! `status`, draining, retiring and abandoning all go by this.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use crate::copy_rule::{CopyRule, holders_where};
+use crate::state::{ClusterState, ObjectRef, ShardMode};
+use crosstap_protocol::admin::Admin;
+use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::messages::{Inventory, Report};
+use crosstap_timing::SteadyTime;
+
+/// The cluster state, with the latest report of each node that is heard.
+pub(super) struct Census<'a> {
+    cluster: &'a ClusterState,
+    reports: BTreeMap<NodeId, &'a Report>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holding {
+    Confirmed,
+    /// Its holder may be running, and has not said.
+    Unknown,
+    /// Its holder says so.
+    Missing,
+    Down,
+}
+
+/// When each node's latest report came.
+#[derive(Default)]
+pub(super) struct Arrivals(BTreeMap<NodeId, SteadyTime>);
+
+impl Arrivals {
+    pub fn note(&mut self, node: NodeId, now: SteadyTime) {
+        self.0.insert(node, now);
+    }
+
+    pub fn is_heard_since(&self, node: NodeId, since: SteadyTime) -> bool {
+        self.0.get(&node).is_some_and(|&at| at >= since)
+    }
+}
+
+impl<'a> Census<'a> {
+    pub fn new(cluster: &'a ClusterState, report_of: impl Fn(NodeId) -> Option<&'a Report>) -> Census<'a> {
+        let reports = cluster.nodes().filter_map(|(node, _)| Some((node, report_of(node)?)));
+        Census { cluster, reports: reports.collect() }
+    }
+
+    /// The objects with fewer confirmed copies than they should have.
+    pub fn short_of_copies(&self) -> usize {
+        let rule = CopyRule::of(self.cluster);
+        self.cluster.objects().filter(|object| !rule.is_met(&self.confirmed(object))).count()
+    }
+
+    /// Whether each of its holders is down, or says that it lacks it.
+    pub fn is_lost(&self, object: &ObjectRef) -> bool {
+        object.holders.iter().all(|&node| matches!(self.copy(object, node), Holding::Missing | Holding::Down))
+    }
+
+    /// Whether its owner cannot load it, and no other node could.
+    pub fn is_shard_lost(&self, id: ShardId) -> bool {
+        let shard = self.cluster.shard(id);
+        let Some(report) = shard.owner.and_then(|owner| self.reports.get(&owner)) else { return false };
+        report.undecodable_shards.binary_search(&id).is_ok()
+            || (report.unreadable_shards.binary_search(&id).is_ok()
+                && shard.chain.iter().any(|delta| self.is_lost(&delta.object)))
+    }
+
+    /// Whether a node can be switched off with no object left short of copies.
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        self.cluster.is_drained_if(node, |object, holder| self.copy(object, holder) == Holding::Confirmed)
+    }
+
+    /// Why some node could not be restarted now, also on an empty disk, without losing data or the quorum.
+    pub fn restart_obstacle(&self) -> Option<String> {
+        let voters = || self.cluster.nodes().filter(|(_, member)| member.spec.voter);
+        // A node that is down matters only for its vote and its copies.
+        let mut needed = self.cluster.nodes().filter(|(_, member)| member.spec.voter || member.up);
+        if let Some((_, member)) = needed.find(|&(node, _)| !self.has_joined(node)) {
+            return Some(format!("node {} is down, or has not joined yet", member.spec.name));
+        }
+        let short = self.short_of_copies();
+        if short > 0 {
+            return Some(format!("{short} pieces are short of confirmed copies"));
+        }
+        let commits = || self.reports.values().filter_map(|report| report.committing);
+        let mut inventories = self.reports.keys().filter_map(|&node| self.inventory(node));
+        if inventories.any(|inventory| commits().any(|commit| inventory.doubtful.contains(&commit))) {
+            return Some("a commit may still count on a disk from before its node's restart".into());
+        }
+        (voters().count() < 3).then(|| {
+            "with fewer than three voters, the cluster stops until a voter is back with its disk".into()
+        })
+    }
+
+    /// Why `admin` would lose data that it need not, in words for the operator.
+    pub fn refusal_reason(&self, admin: &Admin) -> Option<String> {
+        let cluster = self.cluster;
+        match admin {
+            Admin::RetireNode(name) => {
+                let node = cluster.node_named(name)?;
+                let is_last = |object: &&ObjectRef| {
+                    object.holders.contains(&node)
+                        && self.copy(object, node) != Holding::Missing
+                        && self.confirmed(object).iter().all(|&holder| holder == node)
+                };
+                match cluster.objects().filter(is_last).count() {
+                    0 => (cluster.member(node).up && !self.is_drained(node)).then(|| {
+                        format!("other nodes have yet to confirm the copies of node {name}; drain it first")
+                    }),
+                    last => Some(format!(
+                        "node {name} may hold the last copy of {last} pieces; start it and drain it, or see \
+                         `crosstap admin abandon` if its disk is gone"
+                    )),
+                }
+            }
+            Admin::Abandon { shards, files } => {
+                let may_go = |id: ShardId| cluster.mode(id) == ShardMode::Frozen || self.is_shard_lost(id);
+                let mut files = files.iter().filter_map(|&file| cluster.object(file));
+                let are_gone = shards.iter().all(|&(id, _)| id.index() < cluster.shards.len() && may_go(id))
+                    && files.all(|file| self.is_lost(file));
+                (!are_gone)
+                    .then(|| "a running node may still have that data, so nothing was abandoned".into())
+            }
+            _ => None,
+        }
+    }
+
+    fn confirmed(&self, object: &ObjectRef) -> SmallVec<[NodeId; 2]> {
+        holders_where(object, |node| self.copy(object, node) == Holding::Confirmed)
+    }
+
+    fn copy(&self, object: &ObjectRef, holder: NodeId) -> Holding {
+        match self.inventory(holder) {
+            None if self.cluster.member(holder).up || self.reports.contains_key(&holder) => Holding::Unknown,
+            None => Holding::Down,
+            Some(inventory) if inventory.lacking.binary_search(&object.id).is_ok() => Holding::Missing,
+            Some(inventory) if inventory.is_checked && !inventory.doubtful.contains(&object.id.commit) => {
+                Holding::Confirmed
+            }
+            Some(_) => Holding::Unknown,
+        }
+    }
+
+    fn inventory(&self, node: NodeId) -> Option<&'a Inventory> {
+        self.reports.get(&node).filter(|_| self.has_joined(node))?.inventory.as_ref()
+    }
+
+    /// Whether the process that is heard is the one that the cluster state knows.
+    fn has_joined(&self, node: NodeId) -> bool {
+        let member = self.cluster.member(node);
+        member.up && self.reports.get(&node).is_some_and(|report| report.epoch == Some(member.epoch))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::copy_rule::tests::cluster;
+    use crate::state::Delta;
+    use crosstap_protocol::ids::{CommitId, Content, ObjectId};
+    use crosstap_protocol::status::Membership;
+
+    const COMMIT: CommitId = CommitId { node: NodeId(2), epoch: 0, sequence: 1 };
+    const DELTA: ObjectId = ObjectId { commit: COMMIT, content: Content::Delta(ShardId(0)) };
+
+    /// Node 2 owns the only shard, whose delta was written to nodes 0 and 1. All is well.
+    struct Case {
+        cluster: ClusterState,
+        reports: Vec<Option<Report>>,
+    }
+
+    impl Case {
+        fn new(sites: &str) -> Case {
+            let mut cluster = cluster(sites);
+            let object = ObjectRef { id: DELTA, len: 1, checksum: 0, holders: [0, 1].map(NodeId).into() };
+            let shard = Arc::make_mut(&mut cluster.shards[0]);
+            shard.chain = vec![Delta { object, position_us: 0, open_connections: 0 }];
+            shard.owner = Some(NodeId(2));
+            let inventory = Some(Inventory { is_checked: true, ..Inventory::default() });
+            let report = Report { epoch: Some(0), inventory, ..Report::default() };
+            Case { cluster, reports: vec![Some(report); sites.len()] }
+        }
+
+        fn census(&self) -> Census<'_> {
+            Census::new(&self.cluster, |node| self.reports[node.index()].as_ref())
+        }
+
+        fn report(&mut self, node: usize) -> &mut Report {
+            self.reports[node].as_mut().unwrap()
+        }
+
+        fn inventory(&mut self, node: usize) -> &mut Inventory {
+            self.report(node).inventory.as_mut().unwrap()
+        }
+
+        fn stop(&mut self, node: usize) {
+            (self.reports[node], Arc::make_mut(&mut self.cluster.members[node]).up) = (None, false);
+        }
+    }
+
+    #[test]
+    fn a_copy_counts_only_on_the_word_of_its_holders_present_process() {
+        assert_eq!(Case::new("abc").census().restart_obstacle(), None);
+        let doubts: [fn(&mut Case); 6] = [
+            |case| case.inventory(0).lacking.push(DELTA),
+            |case| case.inventory(0).is_checked = false,
+            |case| case.inventory(0).doubtful.push(COMMIT),
+            |case| case.report(0).inventory = None,
+            |case| Arc::make_mut(&mut case.cluster.members[0]).epoch += 1,
+            |case| case.reports[0] = None,
+        ];
+        for doubt in doubts {
+            let mut case = Case::new("abc");
+            doubt(&mut case);
+            assert_eq!(case.census().short_of_copies(), 1);
+            assert!(case.census().restart_obstacle().is_some());
+        }
+    }
+
+    #[test]
+    fn no_restart_is_allowed_that_would_lose_the_quorum_or_a_commit_under_way() {
+        let mut case = Case::new("abcd");
+        case.stop(3);
+        assert!(case.census().restart_obstacle().unwrap().contains("n3 is down"));
+        Arc::make_mut(&mut case.cluster.members[3]).spec.voter = false;
+        assert_eq!(case.census().restart_obstacle(), None);
+
+        let next = CommitId { sequence: 2, ..COMMIT };
+        case.inventory(0).doubtful.push(next);
+        assert_eq!(case.census().restart_obstacle(), None);
+        case.report(2).committing = Some(next);
+        assert!(case.census().restart_obstacle().unwrap().contains("a commit"));
+
+        let mut case = Case::new("abc");
+        Arc::make_mut(&mut case.cluster.members[2]).spec.voter = false;
+        assert!(case.census().restart_obstacle().unwrap().contains("fewer than three voters"));
+    }
+
+    #[test]
+    fn a_shard_that_its_owner_cannot_fetch_is_abandoned_only_once_no_running_node_may_have_it() {
+        let abandon = Admin::Abandon { shards: vec![(ShardId(0), 0)], files: Vec::new() };
+        let mut case = Case::new("abc");
+        case.report(2).unreadable_shards.push(ShardId(0));
+        assert!(case.census().refusal_reason(&abandon).is_some());
+        case.stop(0);
+        case.inventory(1).is_checked = false;
+        assert!(case.census().refusal_reason(&abandon).is_some());
+        case.inventory(1).lacking.push(DELTA);
+        assert_eq!(case.census().refusal_reason(&abandon), None);
+
+        // It is fenced, but running.
+        case.reports[0] = Some(Report::default());
+        assert!(case.census().refusal_reason(&abandon).is_some());
+    }
+
+    #[test]
+    fn a_node_is_not_retired_while_it_may_hold_a_last_copy() {
+        let retire = Admin::RetireNode("n0".into());
+        let mut case = Case::new("abc");
+        case.stop(0);
+        assert_eq!(case.census().refusal_reason(&retire), None);
+        case.inventory(1).lacking.push(DELTA);
+        assert!(case.census().refusal_reason(&retire).unwrap().contains("last copy of 1 pieces"));
+    }
+
+    #[test]
+    fn a_node_is_drained_only_once_the_other_copies_are_confirmed() {
+        let mut case = Case::new("abc");
+        Arc::make_mut(&mut case.cluster.members[0]).membership = Membership::Draining;
+        Arc::make_mut(&mut case.cluster.shards[0]).chain[0].object.holders.push(NodeId(2));
+        assert!(case.census().is_drained(NodeId(0)));
+        case.inventory(1).lacking.push(DELTA);
+        assert!(!case.census().is_drained(NodeId(0)));
+        assert!(case.census().refusal_reason(&Admin::RetireNode("n0".into())).is_some());
+    }
+}

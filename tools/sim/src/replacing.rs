@@ -1,0 +1,66 @@
+//! An operator who replaces disks, going only by what `status` says.
+
+use crosstap_protocol::status::Status;
+use crosstap_timing::SECOND;
+
+use crate::check;
+use crate::scenario::{Fault, Kind, Scenario};
+use crate::workload::Workload;
+use crate::world::{QUANTUM_US, World};
+
+/// Asks as `crosstap status` does, again and again, until the answer is the one that is wanted.
+fn await_status(world: &mut World, is_wanted: fn(&Status) -> bool) {
+    let (mut since, until_us) = (world.steady() + 1, world.now_us + 60 * SECOND);
+    loop {
+        world.run_until(world.now_us + QUANTUM_US).unwrap();
+        assert!(world.now_us < until_us && !world.raft.cluster.is_finished(), "there is no go-ahead");
+        let leader = world.raft.leader.and_then(|leader| world.hosts[leader].process.as_ref());
+        if let Some(node) = leader.map(|process| &process.node).filter(|node| node.has_heard_all_since(since))
+        {
+            let asked = std::mem::replace(&mut since, world.steady() + 1);
+            if is_wanted(&node.status_since(asked)) {
+                return;
+            }
+        }
+    }
+}
+
+fn replace_disks_in_turn(is_go_ahead: fn(&Status) -> bool) {
+    for (seed, nodes, kind) in [
+        (0, 3, Kind::EmptyDisk),
+        (1, 5, Kind::EmptyDisk),
+        (2, 3, Kind::RolledBackDisk),
+        (3, 4, Kind::EmptyDisk),
+    ] {
+        let scenario = Scenario {
+            profile: format!("carrier,packets=20,data=30%,seed={seed},taps=3,pps=300,duration=90s"),
+            // Restarts in quick succession may make records late.
+            storm: true,
+            ..Scenario::calm(seed, nodes, 3, 12)
+        };
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run_until(30 * SECOND).unwrap();
+        for node in 0..nodes {
+            world.begin(Fault { at_us: world.now_us, for_us: SECOND / 10, kind, node: Some(node), tap: 0 });
+            await_status(&mut world, is_go_ahead);
+            for object in world.raft.cluster.objects() {
+                let has =
+                    |node: usize| world.hosts[node].disk.packs.values().flatten().any(|o| o.matches(object));
+                assert!((0..nodes).filter(|&node| has(node)).count() >= 2, "seed {seed}: {object:?}");
+            }
+        }
+        world.run().unwrap();
+        check::promises(&mut world).unwrap();
+    }
+}
+
+#[test]
+fn disks_that_are_replaced_on_the_go_ahead_lose_nothing() {
+    replace_disks_in_turn(|status| status.may_restart);
+}
+
+#[test]
+fn disks_that_are_replaced_once_no_piece_is_short_of_copies_lose_nothing() {
+    replace_disks_in_turn(|status| status.ready && status.pieces_short_of_copies == 0);
+}
