@@ -96,9 +96,30 @@ impl AdminClient {
         Ok(leaders_view.and_then(Result::ok).unwrap_or(status))
     }
 
+    /// Like [`Self::status_now`], but copies and votes count only if their nodes are heard after this call. It is
+    /// the one to act on, since a process that has just died is otherwise still believed.
+    pub async fn fresh_status(&self) -> anyhow::Result<Status> {
+        let status = self.status_now().await?;
+        let node = status.nodes.iter().find(|node| node.name == status.node);
+        let address = &node.with_context(|| format!("node {} is retired", status.node))?.address;
+        // The configuration may reach it under another address than its peers do.
+        let listed = self.nodes.iter().find(|node| node.name == status.node);
+        let address = listed.map_or(address, |node| &node.address);
+        let fresh = self.ask_status(&status.node, address, &AdminRequest::FreshStatus).await;
+        Ok(fresh.unwrap_or_else(|error| Status {
+            may_restart: false,
+            restart_obstacle: Some(format!("{error:#}")),
+            ..status
+        }))
+    }
+
     /// One node's own view.
     pub async fn status_of(&self, name: &str, address: &str) -> anyhow::Result<Status> {
-        match self.ask(name, address, &AdminRequest::Status, STATUS_TIMEOUT).await? {
+        self.ask_status(name, address, &AdminRequest::Status).await
+    }
+
+    async fn ask_status(&self, name: &str, address: &str, request: &AdminRequest) -> anyhow::Result<Status> {
+        match self.ask(name, address, request, STATUS_TIMEOUT).await? {
             AdminReply::Status(status) => Ok(*status),
             AdminReply::Unavailable(reason) => bail!(NotYet(format!("node {name} has not joined: {reason}"))),
             other => bail!("node {name} answered {other:?}"),

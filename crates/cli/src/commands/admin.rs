@@ -179,6 +179,11 @@ async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {
     let loss =
         format!("the open connections of {} shards, and {} unpublished files", shards.len(), files.len());
     if shards.is_empty() && files.is_empty() {
+        ensure!(
+            status.unfetched_shards == 0,
+            "a running node may have the state of the {} shards that are not loaded, so nothing was abandoned",
+            status.unfetched_shards
+        );
         println!("Everything has a readable copy, so nothing was abandoned.");
         return Ok(());
     }

@@ -25,7 +25,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = AdminClient::new(&args.config.load()?)?.status_now().await?;
+    let status = AdminClient::new(&args.config.load()?)?.fresh_status().await?;
     let mut out = io::stdout().lock();
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;
@@ -104,9 +104,17 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if status.pieces_short_of_copies > 0 {
         writeln!(
             out,
-            "copies     {} pieces are on fewer than two running nodes",
+            "copies     {} pieces are on fewer than two running nodes that have confirmed them",
             status.pieces_short_of_copies
         )?;
+    }
+    match &status.restart_obstacle {
+        None => writeln!(out, "restart    safe for any one node")?,
+        Some(obstacle) => writeln!(out, "restart    wait: {obstacle}")?,
+    }
+    if status.unfetched_shards > 0 {
+        let count = status.unfetched_shards;
+        writeln!(out, "loading    {count} shards wait for state that a running node may have")?;
     }
     if !(status.unreadable_shards.is_empty() && status.unreadable_files.is_empty()) {
         writeln!(

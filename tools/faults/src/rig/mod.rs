@@ -230,6 +230,16 @@ impl Rig {
         }
     }
 
+    /// Waits until `crosstap status` says that the next node may be restarted.
+    pub fn await_go_ahead(&self) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while !self.runtime.block_on(self.admin.fresh_status()).is_ok_and(|status| status.may_restart) {
+            ensure!(began.elapsed() < TIMEOUT, "the cluster gave no go-ahead within {TIMEOUT:?}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
     pub fn process(&mut self, name: &str) -> &mut Process {
         self.processes.get_mut(name).expect("scenarios name only what they have launched")
     }

@@ -50,6 +50,21 @@ pub fn empty(rig: &mut Rig) -> anyhow::Result<()> {
     rely_on(rig, &node)
 }
 
+/// Twice over, and each as soon as `status` allows.
+pub fn replaced_in_turn(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    for node in [rig.nodes(), rig.nodes()].concat() {
+        rig.await_go_ahead()?;
+        rig.fault(&format!("kill {node}, and start it on an empty disk"))?;
+        rig.process(&node).crash()?;
+        fs::remove_dir_all(rig.data_dir(&node))?;
+        rig.process(&node).start()?;
+    }
+    rig.await_go_ahead()?;
+    ensure!(wall_us() < rig.profile.end_us(), "the traffic ended before all disks were replaced");
+    Ok(())
+}
+
 pub fn rolled_back(rig: &mut Rig) -> anyhow::Result<()> {
     let node = back_up_leader(rig)?;
     rig.at(FAULT_AT);

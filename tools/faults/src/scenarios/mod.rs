@@ -123,6 +123,8 @@ pub const ALL: &[Scenario] = &[
     scenario("slow-disk-leader", ISOLATED, |rig| disks::slow(rig, Leader, "1500ms")),
     scenario("stuck-disk-leader", ISOLATED, |rig| disks::slow(rig, Leader, "20s")),
     scenario("empty-disk", USUAL, disks::empty),
+    scenario("disks-in-turn", LONG, disks::replaced_in_turn),
+    scenario("disks-in-turn-of-three", Setup { nodes: 3, ..LONG }, disks::replaced_in_turn),
     scenario("rolled-back-disk", USUAL, disks::rolled_back),
     scenario("kill-all-and-roll-back", USUAL, disks::rolled_back_in_power_cut),
     scenario("damaged-pieces", USUAL, |rig| disks::damaged(rig, "pieces")),
