@@ -4,6 +4,7 @@ mod access;
 mod api;
 mod assets;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -74,7 +75,7 @@ impl Console {
     }
 
     /// Serves until the future is dropped.
-    pub async fn serve(self) -> io::Result<()> {
-        axum::serve(self.listener, self.router).await
+    pub async fn serve(self) -> Infallible {
+        crosstap_http::serve(self.listener, self.router).await
     }
 }

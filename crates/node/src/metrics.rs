@@ -43,7 +43,7 @@ pub async fn start(
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/health/data", get(data_health));
-    tokio::spawn(axum::serve(listener, router.with_state(Source { node, readiness, sink })).into_future());
+    tokio::spawn(crosstap_http::serve(listener, router.with_state(Source { node, readiness, sink })));
     Ok(())
 }
 

@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let stop = crate::process::stop_signal()?;
     println!("The console is at {}", console.url());
     tokio::select! {
-        result = console.serve() => Ok(result?),
+        never = console.serve() => match never {},
         () = stop => Ok(()),
     }
 }
