@@ -10,6 +10,7 @@ mod load;
 mod lookup;
 mod measures;
 mod missing;
+mod names;
 mod notes;
 mod query;
 mod report;

@@ -50,7 +50,7 @@ pub struct RecordFilter {
     #[arg(long, value_parser = one_of(Path::ALL, Path::as_str))]
     pub path: Option<Path>,
     /// Only connections that lost segments between two taps, as the loss report names them
-    #[arg(long, value_name = "UPSTREAM>DOWNSTREAM")]
+    #[arg(long, value_name = "UPSTREAM>DOWNSTREAM", value_parser = query::parse_link)]
     pub link: Option<String>,
     /// Only connections with a retransmission
     #[arg(long)]
@@ -90,7 +90,7 @@ impl RecordFilter {
     }
 
     pub(crate) fn passes(&self, record: &Record, labels: &Labels) -> bool {
-        let (client, server) = (record.client.ip(), record.server.ip());
+        let (client, server) = (record.client.ip().to_canonical(), record.server.ip().to_canonical());
         let holds =
             |index: usize, address| self.addresses.get(index).is_none_or(|prefix| prefix.contains(address));
         let saw = |filter: &Option<String>, taps: &Taps| {
@@ -123,7 +123,7 @@ impl RecordFilter {
     fn search(&self, file: &RecordFile, row_group: usize) -> Result<Found, FormatError> {
         let mut found = Found { is_version_1: file.footer().is_version_1(), ..Found::default() };
         if let Some(narrowest) = self.addresses.iter().max_by_key(|prefix| prefix.prefix_len())
-            && !file.has_address(row_group, |address: &IpAddr| narrowest.contains(address))?
+            && !file.has_address(row_group, |address: &IpAddr| narrowest.contains(&address.to_canonical()))?
         {
             return Ok(found);
         }

@@ -107,8 +107,11 @@ impl Query {
     }
 }
 
-fn parse_link(text: &str) -> Result<String, &'static str> {
-    text.contains('>').then(|| text.to_owned()).ok_or("write two taps as 'A>B', in quotes for the shell")
+/// Also reads `A > B`, and `A → B` as the console shows it.
+pub(crate) fn parse_link(text: &str) -> Result<String, &'static str> {
+    let ends = text.split_once(['>', '\u{2192}']);
+    let (up, down) = ends.ok_or("write two taps as 'A>B', in quotes for the shell")?;
+    Ok(format!("{}>{}", up.trim(), down.trim()))
 }
 
 pub(crate) const BACKWARDS: &str = "--from must be earlier than --to";

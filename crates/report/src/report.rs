@@ -20,6 +20,8 @@ pub enum ReportError {
     /// The question cannot be answered as it was put.
     #[error("{0}")]
     Question(&'static str),
+    #[error("{0}")]
+    UnknownName(String),
     #[error(transparent)]
     Sink(#[from] SinkError),
 }
@@ -27,6 +29,7 @@ pub enum ReportError {
 /// Answers from the sink's summaries alone. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
     let (by, scope) = query.plan(kind)?;
+    query.check_names(sink).await?;
     let blank =
         View { summary: &Summary::default(), kind, by, scope, query, has_retired: false, dead_links: &[] };
     let unpaired = audit(sink, query.time.minutes(), Source::Summaries);

@@ -60,14 +60,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     } else if args.joined {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
         let each = |found: Joined| print(&found.record, Some(found.pieces), found.labels);
-        find_connections(&sink, args.filter, limits, each).await?
+        find_connections(&sink, args.filter.clone(), limits, each).await?
     } else {
-        each_record(&sink, args.filter, |record, labels| print(record, None, labels)).await?
+        each_record(&sink, args.filter.clone(), |record, labels| print(record, None, labels)).await?
     };
     outcome?;
     printer.finish()?;
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {
+        args.filter.check_names(&sink).await?;
         output::explain_empty(&sink, &args.sink).await?;
     }
     Ok(())

@@ -25,18 +25,23 @@ impl fmt::Display for AddressRange {
 }
 
 /// Reads `10.0.0.0/8` or `10.0.0.0/255.0.0.0`, or a bare address as the prefix that holds it alone.
+/// `::ffff:10.0.0.1`, as dual-stack servers log it, is `10.0.0.1`.
 pub fn parse_prefix(text: &str) -> Result<IpNet, String> {
     let invalid = || format!("{text:?} is not an address or a prefix such as 10.0.0.0/8");
     // The standard parser refuses leading zeros, which some tools read as octal.
     let (address, length) = text.split_once('/').map_or((text, None), |(a, length)| (a, Some(length)));
     let address: IpAddr = address.parse().map_err(|_| invalid())?;
-    let Some(length) = length else { return Ok(address.into()) };
+    let Some(length) = length else { return Ok(address.to_canonical().into()) };
     let length = length.parse().ok().or_else(|| mask_length(address, length.parse().ok()?));
     let prefix = length.and_then(|length| IpNet::new(address, length).ok()).ok_or_else(invalid)?;
     if prefix != prefix.trunc() {
         return Err(format!("{text} has bits set beyond its length; did you mean {}?", prefix.trunc()));
     }
-    Ok(prefix)
+    Ok(match (address, address.to_canonical()) {
+        // With no bits beyond its length, it has all 96 of the mapping.
+        (IpAddr::V6(_), mapped @ IpAddr::V4(_)) => IpNet::new_assert(mapped, prefix.prefix_len() - 96),
+        _ => prefix,
+    })
 }
 
 /// Of a netmask, or else of its inverse, which access lists call a wildcard mask.
@@ -139,6 +144,7 @@ pub(super) fn addresses(content: &str) -> Result<(AddressRange, &str), String> {
     if let Some((last, rest)) = after.strip_prefix(is_dash).map(next_field)
         && let Ok(last) = last.parse::<IpAddr>()
     {
+        let (first, last) = (first.to_canonical(), last.to_canonical());
         if first > last || first.is_ipv4() != last.is_ipv4() {
             return Err(format!(
                 "{first} - {last} does not run from an address to a higher one of its family"

@@ -43,18 +43,27 @@ impl PrefixGroups {
         let mut groups = BTreeMap::<String, u16>::new();
         // Ascending, and outermost first.
         let mut blocks = BTreeMap::<(IpAddr, Reverse<IpAddr>), Entry>::new();
-        let (mut names, mut columns) = (Vec::new(), None);
+        let (mut names, mut columns) = (Vec::new(), None::<Columns>);
         // macOS writes an accent as a character of its own, and the name would be another group's.
         let text = ComposingNormalizerBorrowed::new_nfc().normalize(text);
-        let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
-        for (row, line) in lines.zip(1..) {
+        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+        let (mut rest, mut next_line) = (&text[..], 1);
+        while let Some(first_line) = rest.lines().next() {
+            let content = line::content(first_line);
+            let may_be_titles = blocks.is_empty() && columns.is_none();
+            if may_be_titles && content.is_some() {
+                columns = Columns::of(rest);
+            }
+            let row = columns
+                .as_ref()
+                .filter(|_| content.is_some())
+                .map_or(first_line, |columns| columns.row(rest));
+            let line = next_line;
+            (rest, next_line) = (rest.get(row.len() + 1..).unwrap_or(""), line + row.split('\n').count());
             let fail = |problem| PrefixError { line, problem };
-            let Some(content) = line::content(row) else { continue };
-            if blocks.is_empty() && columns.is_none() {
-                columns = Columns::of(row);
-                if columns.is_some() || table::is_preamble(content) {
-                    continue;
-                }
+            let Some(content) = content else { continue };
+            if may_be_titles && (columns.is_some() || table::is_preamble(content)) {
+                continue;
             }
             let (block, name) = columns
                 .as_ref()
@@ -86,6 +95,7 @@ impl PrefixGroups {
 
     /// The index of the group that `address` belongs to.
     pub fn group_of(&self, address: IpAddr) -> Option<u16> {
+        let address = address.to_canonical();
         let ranges = if address.is_ipv4() { &self.v4 } else { &self.v6 };
         let address = number(address);
         let after = ranges.starts.partition_point(|&start| start <= address);

@@ -19,13 +19,28 @@ pub(super) struct Columns {
     name: usize,
 }
 
-fn cells(row: &str, delimiter: u8) -> csv::StringRecord {
-    let mut reader = csv::ReaderBuilder::new()
-        .has_headers(false)
-        .delimiter(delimiter)
-        .trim(csv::Trim::All)
-        .from_reader(row.as_bytes());
+/// The cells of the row that `text` begins with, as they stand.
+fn raw_cells(text: &str, delimiter: u8) -> csv::StringRecord {
+    let mut reader =
+        csv::ReaderBuilder::new().has_headers(false).delimiter(delimiter).from_reader(text.as_bytes());
     reader.records().next().and_then(Result::ok).unwrap_or_default()
+}
+
+fn cells(row: &str, delimiter: u8) -> csv::StringRecord {
+    let mut cells = raw_cells(row, delimiter);
+    cells.trim();
+    cells
+}
+
+/// The row that `text` begins with. It goes on past a line's end only within a properly quoted cell, since a stray
+/// quote must not swallow the rows after it.
+fn first_row(text: &str, delimiter: u8) -> &str {
+    let cells = raw_cells(text, delimiter);
+    let lines =
+        |count: usize| &text[..text.match_indices('\n').nth(count - 1).map_or(text.len(), |(at, _)| at)];
+    let row = lines(1 + cells.as_slice().matches('\n').count());
+    let is_quoted = |cell: &str| row.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
+    if cells.iter().filter(|cell| cell.contains('\n')).all(is_quoted) { row } else { lines(1) }
 }
 
 /// Whether this is Excel's `sep=;`, or titles that leave the lines to be read as if there were none.
@@ -36,10 +51,10 @@ pub(super) fn is_preamble(content: &str) -> bool {
 }
 
 impl Columns {
-    /// `None` unless the row has titles, and they are other than the addresses and then the name.
-    pub fn of(row: &str) -> Option<Columns> {
+    /// `None` unless `text` begins with titles, and they are other than the addresses and then the name.
+    pub fn of(text: &str) -> Option<Columns> {
         b",;\t".iter().find_map(|&delimiter| {
-            let titles = cells(row, delimiter);
+            let titles = cells(first_row(text, delimiter), delimiter);
             let find = |known: &[&str]| {
                 known
                     .iter()
@@ -50,6 +65,11 @@ impl Columns {
             let is_plain = (address, name, titles.len()) == (0, 1, 2);
             (!is_plain).then_some(Columns { delimiter, count: titles.len(), address, extent, name })
         })
+    }
+
+    /// The row that `text` begins with.
+    pub fn row<'a>(&self, text: &'a str) -> &'a str {
+        first_row(text, self.delimiter)
     }
 
     pub fn parse(&self, row: &str) -> Result<(AddressRange, String), String> {

@@ -51,6 +51,10 @@ fn titles_say_which_columns_to_read() {
         "prefix,group,Remarks\n10.0.0.0/8,Z\u{fc}rich,\"checked, twice\"",
         "id\tName\tNetwork\tNetmask\n7\tZ\u{fc}rich\t10.0.0.0\t255.0.0.0",
         ",network,length,name\n,10.0.0.0,8,Z\u{fc}rich",
+        "prefix,group,\"Remarks\n(free text)\"\r\n10.0.0.0/8,Z\u{fc}rich,\"two\n\n11.0.0.0/8,\"\"x\"\"\"\r\n",
+        "prefix,group,Remarks\n12.0.0.0/8,a,\"stray\n10.0.0.0/8,Z\u{fc}rich,\"stray",
+        "::ffff:10.0.0.0/104 Z\u{fc}rich",
+        "::ffff:10.0.0.0 - ::ffff:10.255.255.255 Z\u{fc}rich",
         "start;end;name\n10.0.0.0;10.255.255.255;Z\u{fc}rich",
     ] {
         let groups = PrefixGroups::parse(text).unwrap();
@@ -67,6 +71,12 @@ fn titles_say_which_columns_to_read() {
         let error = PrefixGroups::parse(text).unwrap_err().to_string();
         assert!(error.starts_with("line 2: ") && error.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn lines_within_a_cell_count_in_an_errors_number() {
+    let error = PrefixGroups::parse("prefix,group,note\n10.0.0.0/8,a,\"x\ny\"\nbad,b,").unwrap_err();
+    assert_eq!(error.line, 4);
 }
 
 #[test]
