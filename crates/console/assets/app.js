@@ -1,28 +1,34 @@
 // Shows the view that the address names.
 
-import { connections } from "./connections.js";
-import { card, hideTip, html } from "./dom.js";
+import { FILTERS, connections } from "./connections.js";
+import { card, errorCard, exact, hideTip, html } from "./dom.js";
 import { health } from "./health.js";
 import { overview } from "./overview.js";
 import { ask, cancelRequests, changed, go, linkTo, notes, problems, state } from "./query.js";
 
-const VIEWS = new Map([["overview", overview], ["health", health], ["connections", connections]]);
+// `content` takes a promise of the sink's description, and a function that shows a part of the view early.
+const VIEWS = new Map([
+  ["overview", { content: overview, filters: ["tap"] }],
+  ["health", { content: health, filters: ["tap"] }],
+  ["connections", { content: connections, filters: FILTERS }],
+]);
 const RANGES = ["15m", "1h", "6h", "24h"];
 const PROBLEMS_SHOWN = 10;
 const REFRESH_MS = 10_000;
 
 let refresh;
 
-function showHeader(view, time) {
-  const { range = "1h", from, to } = state();
+function showHeader(view, sink) {
+  const { range = "1h", from, to, tap } = state();
+  const time = sink?.period;
   const pinned = Boolean(from || to);
   const tab = (text, href, current, title) => html("a", { href, title, "aria-current": current && "page" }, text);
   const title = (name) => name[0].toUpperCase() + name.slice(1);
   document.title = `${title(view)} · crosstap`;
-  document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), linkTo(name), name === view)));
+  document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), linkTo(name, { tap }), name === view)));
   document.getElementById("ranges").replaceChildren(
     ...RANGES.map((name) => tab(name, changed({ range: name, from: null, to: null }), !pinned && name === range)),
-    tab("Pin", changed({ range: null, ...time }), pinned, "Fix these times in the address, to share this view"),
+    ...(sink?.pin ? [tab("Pin", changed({ range: null, ...sink.pin }), pinned, "Fix the finished minutes in the address, to share this view")] : []),
   );
   const plain = (text) => text.slice(0, 16).replace("T", " ");
   document.getElementById("period").textContent =
@@ -44,27 +50,44 @@ function noteCards() {
   return [...(links.length ? [dead] : []), ...(notes.size > links.length ? [open] : [])];
 }
 
+// What the address asks for, and the view does not do.
+function unappliedCards(name) {
+  const known = ["range", "from", "to", ...VIEWS.get(name).filters];
+  const isApplied = ([key, value]) => (key === "view" ? value === name : known.includes(key) && value === state()[key]);
+  const others = [...new URLSearchParams(location.search)].filter((entry) => !isApplied(entry));
+  const text = others.map((entry) => entry.join("=")).join(", ");
+  return others.length ? [card("Not applied", "This view does not know this part of its address.", html("p", { class: "warn" }, text))] : [];
+}
+
+function silenceCards(sink) {
+  if (!sink?.silent_minutes || state().to) return [];
+  return [card("Not the present", "", html("p", { class: "warn" },
+    `The range ends with the sink's latest minute, which was ${exact(sink.silent_minutes)} minutes ago.`))];
+}
+
 async function show() {
   const main = document.getElementById("main");
-  const view = VIEWS.has(state().view) ? state().view : "overview";
-  cancelRequests();
+  const waiting = document.getElementById("waiting");
+  const name = VIEWS.has(state().view) ? state().view : "overview";
+  const signal = cancelRequests();
   clearTimeout(refresh);
-  let content, time;
-  try {
-    // Only the server reads what users type as times, so they mean the same as on the command line.
-    const { range, from, to } = state();
-    const sink = await ask("sink", { range: range || null, from: from || null, to: to || null });
-    time = sink.period ?? undefined;
-    content = await VIEWS.get(view)(time, sink);
-  } catch (error) {
-    if (error.name === "AbortError") return;
-    content = [card("This view cannot be shown", "", html("p", { class: "bad" }, error.message))];
-  }
-  showHeader(view, time);
-  hideTip();
-  main.replaceChildren(...(problems.size ? [problemCard()] : []), ...noteCards(), ...content);
-  main.removeAttribute("aria-busy");
-  if (view !== "connections" && !state().to) refresh = setTimeout(showWhenVisible, REFRESH_MS);
+  waiting.hidden = false;
+  let sink;
+  const draw = (content) => {
+    if (signal.aborted) return;
+    showHeader(name, sink);
+    hideTip();
+    main.replaceChildren(...(problems.size ? [problemCard()] : []), ...unappliedCards(name), ...silenceCards(sink), ...noteCards(), ...content);
+    main.removeAttribute("aria-busy");
+    waiting.textContent = `The console has not answered. What is below is from ${new Date().toISOString().slice(11, 19)} UTC.`;
+  };
+  // Only the server reads what users type as times, so they mean the same as on the command line.
+  const { range, from, to } = state();
+  const asked = ask("sink", { range: range || null, from: from || null, to: to || null }).then((answer) => (sink = answer));
+  draw(await VIEWS.get(name).content(asked, draw).catch((error) => [errorCard("This view cannot be shown", error)]));
+  if (signal.aborted) return;
+  waiting.hidden = true;
+  if (name !== "connections") refresh = setTimeout(showWhenVisible, REFRESH_MS);
 }
 
 function showWhenVisible() {

@@ -1,7 +1,7 @@
 // Searches the records, and shows any one of them in full.
 
-import { bytes, card, exact, html, millis, table } from "./dom.js";
-import { ask, go, linkTo, objects, state } from "./query.js";
+import { bytes, card, errorCard, exact, html, millis, table } from "./dom.js";
+import { ask, go, linkTo, objects, problems, state } from "./query.js";
 
 // [parameter, label, kind], where the kind is a text box's width, a list of choices, or "flag".
 const FIELDS = [
@@ -20,19 +20,33 @@ const FIELDS = [
   ["partial", "Partial", "flag"],
 ];
 
-export async function connections(time) {
-  const chosen = FIELDS.filter(([name]) => state()[name]);
-  const { address, peer, ...filters } = Object.fromEntries(chosen.map(([name, , kind]) => [name, kind === "flag" ? "" : state()[name]]));
+export const FILTERS = FIELDS.map(([name]) => name);
+
+const isOn = (value) => ["", "on", "true", "yes", "1"].includes(value);
+
+// The filters in the address, as the server takes them.
+function chosenFilters() {
+  const chosen = FIELDS.map(([name, , kind]) => [name, state()[name], kind === "flag"]);
+  const doubtful = chosen.find(([, value, isFlag]) => isFlag && value != null && !isOn(value));
+  if (doubtful) throw new Error(`${doubtful[0]}=${doubtful[1]}: this filter can only be on. Leave it out to search without it.`);
+  return Object.fromEntries(chosen.filter(([, value, isFlag]) => (isFlag ? isOn(value) : value)).map(([name, value, isFlag]) => [name, isFlag ? "" : value]));
+}
+
+export async function connections(sink) {
+  const time = (await sink).period;
   const form = html("section", {}, searchForm());
   try {
+    const { address, peer, ...filters } = chosenFilters();
     // Reports count what happened in a range, so their links must find all that was open in it.
     const wanted = { from: time?.from, to: state().to ? time.to : null, active: "", ...filters, address: [address, peer].filter(Boolean) };
     const joined = await ask("records", { ...wanted, joined: "" });
     const answer = joined.stopped_by === "time" ? await ask("records", wanted) : joined;
     const note = [
       answer === joined ? "Those that were open in the range, with the totals of their whole lives."
-        : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts.",
+        : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts. They need not be the latest.",
       "retransmitted" in filters ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
+      "path" in filters ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
+      "link" in filters ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",
       "A connection shows only once it has ended or fallen silent.",
       {
         count: "More match than are shown. Narrow the search, or use crosstap records --joined --active.",
@@ -41,17 +55,18 @@ export async function connections(time) {
     ].join(" ");
     const records = objects(answer);
     const title = `${records.length} ${answer === joined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
-    return [form, card(title, note, recordTable(records))];
+    const isWhole = answer.stopped_by !== "time" && !problems.size;
+    const empty = isWhole ? "None matches." : "Unknown: not everything was searched.";
+    return [form, card(isWhole && !answer.stopped_by ? title : `At least ${title}`, note, recordTable(records, empty))];
   } catch (error) {
-    if (error.name === "AbortError") throw error;
-    return [form, card("The search failed", "", html("p", { class: "bad" }, error.message))];
+    return [form, errorCard("The search failed", error)];
   }
 }
 
 function searchForm() {
   const field = ([name, label, kind]) => {
     const value = state()[name] ?? "";
-    if (kind === "flag") return html("label", {}, html("input", { name, type: "checkbox", checked: value !== "" }), label);
+    if (kind === "flag") return html("label", {}, html("input", { name, type: "checkbox", checked: isOn(state()[name]) }), label);
     const option = (choice) => html("option", { value: choice, selected: choice === value }, choice || "any");
     return html("label", {}, label,
       Array.isArray(kind) ? html("select", { name }, ["", ...kind].map(option)) : html("input", { name, value, size: kind }));
@@ -71,7 +86,7 @@ const lines = (items, tone) => items.map((item) => html("div", { class: tone }, 
 const concluded = (record, column) =>
   record.partial_reasons.some((reason) => reason !== "after_gap") && ["unanswered", "half_open", "one_way", "no_reply"].includes(record[column]) ? `maybe ${record[column]}` : record[column];
 
-function recordTable(records) {
+function recordTable(records, empty) {
   const resent = ({ c2s_retransmissions: out, s2c_retransmissions: back }) => `${exact(out)} / ${exact(back)}`;
   return table([
     ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
@@ -86,7 +101,7 @@ function recordTable(records) {
     ["#Resent", resent],
     ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
     ["Partial", (r) => (r.partial_scope === "other_taps" ? "other taps only" : lines(r.partial_reasons, r.partial_scope === "origin" ? "" : "warn"))],
-  ], records, "None matches.");
+  ], records, empty);
 }
 
 function showRecord(record) {

@@ -17,6 +17,8 @@ export const svg = (tag, attributes = {}, ...children) =>
 export const card = (title, note, ...children) =>
   html("section", {}, html("h2", {}, title), html("p", { class: "note" }, note), ...children);
 
+export const errorCard = (title, error) => card(title, "", html("p", { class: "bad" }, error.message));
+
 export const tile = (title, value, note, tone) =>
   html("div", { class: "tile" }, html("span", {}, title), html("b", { class: tone }, value), html("small", {}, note));
 
@@ -50,7 +52,12 @@ const formatter = (options, scale = 1, unit = "") => {
 };
 export const exact = formatter({});
 export const compact = formatter({ notation: "compact", maximumSignificantDigits: 3 });
-export const percent = formatter({ maximumSignificantDigits: 3, maximumFractionDigits: 4, roundingPriority: "lessPrecision" }, 1, "%");
+const roundPercent = formatter({ maximumSignificantDigits: 3, maximumFractionDigits: 4, roundingPriority: "lessPrecision" }, 1, "%");
+// Rounding never makes "none" of some, or "all" of most.
+export function percent(value) {
+  const text = roundPercent(value);
+  return text === "100%" && value < 100 ? ">99.9%" : text === "0%" && value > 0 ? "<0.0001%" : text;
+}
 export const millis = formatter({ maximumSignificantDigits: 3, maximumFractionDigits: 0, roundingPriority: "morePrecision" }, 1000, " ms");
 
 export function bytes(count) {

@@ -1,21 +1,47 @@
 // The cluster as it is now, and each tap over the time range.
 
-import { bytes, card, compact, exact, html, millis, percent, share, table, tile } from "./dom.js";
-import { ask, linkTo, report } from "./query.js";
+import { bytes, card, compact, errorCard, exact, html, millis, percent, share, table, tile } from "./dom.js";
+import { onlyTap } from "./overview.js";
+import { ask, linkTo, problems, report, state } from "./query.js";
 
 const TAP_TONES = { live: "good", file: "good", silent: "warn", awaited: "warn", missing: "bad" };
 
 const GAPS_LISTED = 10;
+const PATIENCE_MS = 3000;
+const UNANSWERED = { error: new Error("There is no answer yet.") };
 
 const stateOf = (text, tone = "") => html("span", { class: `state ${tone}` }, text);
 const flagged = (value, text) => html("span", { class: value > 0 && "warn" }, text);
 
-export async function health(time) {
-  const [taps, gaps, status] = await Promise.all([report("taps", time), report("gaps", time), ask("status").catch((error) => ({ error }))]);
-  const tapCards = [...(gaps.length ? [gapList(gaps)] : []), tapHealth(taps, status?.taps)];
-  if (!status) return [card("Cluster", "", "Start the console with --config to see the nodes and the taps' present state."), ...tapCards];
-  if (status.error) return [card("Cluster", "", html("p", { class: "bad" }, status.error.message)), ...tapCards];
-  return [clusterTiles(status), nodeHealth(status), ...tapCards];
+// Neither half waits for the other: the cluster matters most when the sink is away.
+export async function health(sink, draw) {
+  const { tap } = state();
+  const reports = sink.then(({ period }) => Promise.all(["taps", "gaps"].map((kind) => report(kind, { ...period, tap }))));
+  const answers = [ask("status"), reports].map((asked) => asked.then((value) => ({ value }), (error) => ({ error })));
+  const known = [];
+  const both = Promise.all(answers.map(async (answer, index) => (known[index] = await answer)));
+  await Promise.race([both, new Promise((resolve) => setTimeout(resolve, PATIENCE_MS))]);
+  if (known.filter(Boolean).length === 1) draw(cards(known, tap));
+  return cards(await both, tap);
+}
+
+function cards([status = UNANSWERED, reports = UNANSWERED], tap) {
+  const [taps, gaps] = reports.value ?? [[], []];
+  const present = status.value?.taps.filter(({ name }) => !tap || name === tap);
+  return [
+    ...clusterCards(status),
+    ...onlyTap(tap),
+    ...(reports.error ? [errorCard("The taps over the time range", reports.error)] : []),
+    ...(gaps.length ? [gapList(gaps)] : []),
+    ...(reports.value || present?.length ? [tapHealth(taps, present)] : []),
+  ];
+}
+
+function clusterCards({ value: status, error }) {
+  if (error) return [errorCard("Cluster", error)];
+  if (!status) return [card("Cluster", "", "Start the console with --config to see the nodes and the taps' present state.")];
+  const alarms = (status.warnings ?? []).map((warning) => html("div", { class: "bad" }, warning));
+  return [clusterTiles(status), ...(alarms.length ? [card("Alarms", "crosstap status has the details.", alarms)] : []), nodeHealth(status)];
 }
 
 function clusterTiles({ ready, leader, nodes, taps, totals, outbox_files, outbox_bytes }) {
@@ -32,7 +58,7 @@ function clusterTiles({ ready, leader, nodes, taps, totals, outbox_files, outbox
 }
 
 function nodeHealth({ nodes, leader }) {
-  const state = ({ standing, up }) => {
+  const nodeState = ({ standing, up }) => {
     const name = standing.toLowerCase();
     if (name === "retired") return stateOf(name);
     return up ? stateOf(name === "active" ? "up" : name, name === "active" ? "good" : "warn") : stateOf("down", "bad");
@@ -41,7 +67,7 @@ function nodeHealth({ nodes, leader }) {
     ["Node", (node) => node.name],
     ["Site", (node) => node.site],
     ["Address", (node) => node.address],
-    ["State", state],
+    ["State", nodeState],
     ["Role", (node) => (node.name === leader ? "leader" : node.voter ? "voter" : "member")],
     ["#Shards", (node) => exact(node.shards)],
     ["#Half-open", (node) => exact(node.load?.half_open)],
@@ -65,12 +91,13 @@ function gapList(gaps) {
 function tapHealth(reported, present) {
   const taps = new Map(reported.map((row) => [row.tap, row]));
   for (const now of present ?? []) taps.set(now.name, { tap: now.name, site: now.site, ...taps.get(now.name), now });
-  const wrongClock = (tap) => Math.abs(tap.clock_offset_us) > tap.clock_error_us;
+  const wrongClock = (tap) => tap.clock_error_us != null && Math.abs(tap.clock_offset_us) > tap.clock_error_us;
   const trouble = (tap) =>
     2 * (tap.now?.state === "missing") + Boolean(tap.made_partial || tap.feed_gap_ms || tap.dropped || wrongClock(tap) || TAP_TONES[tap.now?.state] === "warn");
   const fromMillis = (value) => millis(value == null ? null : value * 1000);
+  const tenths = (us) => (us == null ? "?" : (us / 1000).toFixed(1));
   const clock = (tap) => tap.clock_offset_us == null ? null :
-    flagged(wrongClock(tap), `${(tap.clock_offset_us / 1000).toFixed(1)} ± ${(tap.clock_error_us / 1000).toFixed(1)} ms`);
+    flagged(wrongClock(tap), `${tenths(tap.clock_offset_us)} ± ${tenths(tap.clock_error_us)} ms`);
   const now = [["State", (tap) => tap.now && stateOf(tap.now.state, TAP_TONES[tap.now.state])], ["#Lag now", (tap) => millis(tap.now?.lag_us)]];
   return card("Taps", "Over the time range, troubled ones first. A tap's name opens the overview of what it saw.", table([
     ["Tap", (tap) => html("a", { href: linkTo("overview", { tap: tap.tap }) }, tap.tap)],
@@ -85,5 +112,5 @@ function tapHealth(reported, present) {
     ["#Dropped", (tap) => flagged(tap.dropped, exact(tap.dropped))],
     ["#Made partial", (tap) => flagged(tap.made_partial, exact(tap.made_partial))],
     ["#Clock offset", clock],
-  ], [...taps.values()].sort((a, b) => trouble(b) - trouble(a)), "No tap was heard in this range."));
+  ], [...taps.values()].sort((a, b) => trouble(b) - trouble(a)), problems.size ? "Unknown." : "No tap was heard in this range."));
 }

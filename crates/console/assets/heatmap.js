@@ -14,14 +14,14 @@ function colour(level) {
   return `rgb(${RAMP[low].map((from, channel) => from + (RAMP[low + 1][channel] - from) * (place - low))})`;
 }
 
-function legend(most, isShaded) {
+function legend(most, isShaded, only) {
   const canvas = html("canvas", { width: 64, height: 1 });
   const pen = canvas.getContext("2d");
   for (let at = 0; at < 64; at++) {
     pen.fillStyle = colour(at / 63);
     pen.fillRect(at, 0, 1, 1);
   }
-  return html("div", { class: "legend" }, isShaded > 0 && "shaded: a tap was away; ", "grey: none asymmetric; connections, log scale:", html("span", {}, "1"), canvas, compact(most));
+  return html("div", { class: "legend" }, only && `only the row and column of ${only} are filled in; `, isShaded > 0 && "shaded: a tap was away; ", "grey: none asymmetric; connections, log scale:", html("span", {}, "1"), canvas, compact(most));
 }
 
 // Runs of taps under one label: [label, first, count].
@@ -40,8 +40,8 @@ function bands(taps) {
 export const pairLink = ({ c2s_tap, s2c_tap }) =>
   linkTo("connections", { "c2s-tap": c2s_tap, "s2c-tap": s2c_tap, path: "asymmetric" });
 
-// `absent` holds the names of the taps that were missing or retired.
-export function heatmap(allTaps, pairs, absent) {
+// `absent` holds the names of the taps that were missing or retired. With `only`, just the pairs of that tap are known.
+export function heatmap(allTaps, pairs, absent, only) {
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   const taps = allTaps.toSorted((a, b) => byName(a.site ?? "", b.site ?? "") || byName(a.tap, b.tap));
   const places = new Map(taps.map(({ tap }, index) => [tap, index]));
@@ -93,7 +93,9 @@ export function heatmap(allTaps, pairs, absent) {
     const part = pair.connections ? ` of ${exact(pair.connections)} (${percent(share(pair.asymmetric, pair.connections))})` : "";
     const away = [...new Set([pair.c2s_tap, pair.s2c_tap])].filter((tap) => absent.has(tap));
     const doubt = away.length ? [`unknown while ${away.join(" or ")} was away`] : [];
-    showTip(event, [`out at ${pair.c2s_tap}, back at ${pair.s2c_tap}`, `${exact(pair.asymmetric)} seen asymmetric${part}`, ...doubt]);
+    const isKnown = !only || [pair.c2s_tap, pair.s2c_tap].includes(only);
+    const count = isKnown ? `${exact(pair.asymmetric)} seen asymmetric${part}` : `not looked at: this view is of ${only}`;
+    showTip(event, [`out at ${pair.c2s_tap}, back at ${pair.s2c_tap}`, count, ...doubt]);
   };
   canvas.onmouseleave = () => {
     cursor.setAttribute("visibility", "hidden");
@@ -106,5 +108,5 @@ export function heatmap(allTaps, pairs, absent) {
     svg("svg", { viewBox, role: "img", "aria-label": `Heat map of ${taps.length} taps` },
       svg("foreignObject", { width: SIZE, height: SIZE }, canvas),
       shades, frame, svg("rect", { class: "grid", width: SIZE, height: SIZE }), cursor),
-    legend(most, shades.length));
+    legend(most, shades.length, only));
 }

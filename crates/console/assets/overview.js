@@ -3,17 +3,21 @@
 import { chart } from "./chart.js";
 import { bytes, card, compact, exact, html, millis, percent, share, table, tile } from "./dom.js";
 import { heatmap, pairLink } from "./heatmap.js";
-import { changed, linkTo, report, state } from "./query.js";
+import { changed, linkTo, problems, report, state } from "./query.js";
 
 const ROWS_LISTED = 5;
 // The loss report keeps the retries of failed handshakes apart.
 const LOSSY = { established: "on", retransmitted: "on" };
 
-export async function overview(time, sink) {
+export const onlyTap = (tap) =>
+  (tap ? [html("div", {}, "Only what ", html("b", {}, tap), " saw. ", html("a", { href: changed({ tap: null }) }, "Show all taps"))] : []);
+
+export async function overview(asked) {
+  const sink = await asked;
   if (!sink.latest_minute) {
     return [card("No records yet", "", `Nothing has been exported to ${sink.address}. This page looks again every 10 s.`)];
   }
-  const { tap } = state();
+  const [time, { tap }] = [sink.period, state()];
   const ask = (kind, by, limit) => report(kind, { ...time, tap, by, limit });
   const servers = Promise.all((tap ? [] : ["loss", "rtt", "handshakes"]).map((kind) => ask(kind, "server", ROWS_LISTED)));
   const [pairs, taps, gaps, worstServers, links, lossByMinute, rttByMinute, [paths], [loss], [rtt], [handshakes]] = await Promise.all([
@@ -26,12 +30,12 @@ export async function overview(time, sink) {
     ask("rtt", "minute"),
     ...["asymmetry", "loss", "rtt", "handshakes"].map((kind) => ask(kind, "total")),
   ]);
-  const only = tap ? [html("div", {}, "Only what ", html("b", {}, tap), " saw. ", html("a", { href: changed({ tap: null }) }, "Show all taps"))] : [];
+  const only = onlyTap(tap);
   const absent = new Set(gaps.map((gap) => gap.tap));
   // An empty list speaks only for the taps that were there, and for the traffic that was used.
-  const isWhole = !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
+  const isWhole = !problems.size && !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
   const empty = isWhole ? "None seen." : "Unknown for what is missing or left out. None seen in the rest.";
-  if (!paths) return [...only, card("No traffic", "", empty)];
+  if (!paths) return [...only, card(isWhole ? "No traffic" : "Traffic", "", empty)];
 
   const captureGaps = (row) => (row.retransmitted_pct == null ? null : share(row.capture_gaps, row.packets));
   const lossSeries = [["retransmitted", (row) => row.retransmitted_pct], ["capture gaps", captureGaps]];
@@ -41,7 +45,7 @@ export async function overview(time, sink) {
     tiles(paths, loss, rtt, handshakes),
     html("div", { class: "columns" },
       card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
-        heatmap(taps, pairs, absent)),
+        heatmap(taps, pairs, absent, tap)),
       html("div", { class: "stack" },
         card("Loss", "Per 100 packets, without handshake retries. Capture gaps are what the taps missed, not what the network lost.",
           chart(lossByMinute, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, ...LOSSY }))),

@@ -33,12 +33,13 @@ export const problems = new Set();
 // Which taps were missing, and what that leaves open.
 export const notes = new Set();
 
-// Drops the requests of a view that is no longer wanted.
+// Drops the requests of a view that is no longer wanted, and gives the signal of the next one.
 export function cancelRequests() {
   requests.abort();
   requests = new AbortController();
   problems.clear();
   notes.clear();
+  return requests.signal;
 }
 
 export async function ask(path, parameters = {}) {

@@ -1,7 +1,7 @@
 //! The JSON that the page asks for. Parameters are the options of `crosstap report` and `crosstap records`.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, record_values};
 use crosstap_report::{
-    JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, TimeRange, community_id, find_connections,
-    find_records, latest_minute_us,
+    JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, community_id, find_connections, find_records,
+    latest_minute_us,
 };
 use crosstap_sink::{Order, Sink, SinkError};
 use futures::TryStreamExt;
@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::StatusSource;
+use crate::period::{Period, Shown};
 
 const RECORDS_SHOWN: usize = 200;
 /// A search stops after this long, and says that it has.
@@ -53,38 +54,22 @@ pub fn routes(sink: Sink, status: Option<StatusSource>) -> Router {
         .with_state(Arc::new(Api { sink, status, turns: Semaphore::new(QUERIES_AT_ONCE) }))
 }
 
-/// The times in the page's address.
-#[derive(clap::Args)]
-struct Period {
-    #[command(flatten)]
-    time: TimeRange,
-    /// Its length, if it has no `from`.
-    #[arg(long, default_value = "1h", value_parser = crosstap_duration::parse_duration)]
-    range: Duration,
-}
-
-/// With the period in whole minutes. One without a `to` ends with the sink's latest minute, so that recorded traffic
-/// shows as well as live. An empty sink then has none.
 async fn describe_sink(
     State(api): State<Arc<Api>>,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, Refusal> {
-    let Period { time, range } = options(parameters)?;
+    let asked: Period = options(parameters)?;
     let latest_us = latest_minute_us(&api.sink).await?;
-    let to_us = time.to_us.or(latest_us.map(|latest_us| latest_us + MINUTE_US));
-    let range_us = range.as_micros() as u64;
-    let time =
-        TimeRange { from_us: time.from_us.or(to_us.map(|to_us| to_us.saturating_sub(range_us))), to_us };
-    if time.is_backwards() {
-        return Err(
-            ReportError::Question("The range must begin before it ends, or before the sink does.").into()
-        );
-    }
+    let Shown { minutes, finished, silent_minutes } = asked.resolve(latest_us, crosstap_clock::wall_us())?;
     let text = |time_us: u64| Value::Time(time_us as i64);
-    let minutes = time.minutes();
-    let period = to_us
-        .map(|_| json!({ "from": text(minutes.start * MINUTE_US), "to": text(minutes.end * MINUTE_US) }));
-    Ok(Json(json!({ "address": api.sink.address(), "latest_minute": latest_us.map(text), "period": period })))
+    let span = |minutes: Range<u64>| json!({ "from": text(minutes.start * MINUTE_US), "to": text(minutes.end * MINUTE_US) });
+    Ok(Json(json!({
+        "address": api.sink.address(),
+        "latest_minute": latest_us.map(text),
+        "period": minutes.map(span),
+        "pin": finished.map(span),
+        "silent_minutes": silent_minutes,
+    })))
 }
 
 /// Null if the console was given no cluster.
@@ -120,13 +105,16 @@ async fn records(
     let _turn = api.turns.acquire().await;
     let mut found = Latest::default();
     let in_time = match joined {
-        true => timeout(JOIN_TIME, found.add_connections(&api.sink, filter)).await,
-        false => timeout(SEARCH_TIME, found.add_records(&api.sink, filter)).await,
+        true => timeout(JOIN_TIME, found.add_connections(&api.sink, filter.clone())).await,
+        false => timeout(SEARCH_TIME, found.add_records(&api.sink, filter.clone())).await,
     };
     let stopped_by = match in_time {
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
         Err(_) => Some("time"),
     };
+    if found.count == 0 && stopped_by.is_none() {
+        filter.check_names(&api.sink).await?;
+    }
     let columns: Vec<&str> =
         record_columns().chain(["community_id"]).chain(joined.then_some("pieces")).collect();
     let rows: Vec<_> = found.rows.into_values().rev().collect();

@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod assets;
+mod period;
 
 use std::convert::Infallible;
 use std::io;

@@ -1,3 +1,5 @@
 mod access;
+mod browser;
+mod doubts;
 mod pages;
 mod server;

@@ -1,8 +1,6 @@
 //! Each view, as headless Chromium renders it.
 
-use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups};
 use crosstap_record::{Direction, Handshake, PartialReason, Path as Route, Record};
@@ -10,25 +8,8 @@ use crosstap_report::parse_time;
 use crosstap_testkit::{PushWhole, find_program};
 use serde_json::json;
 
-use crate::server::{MARKUP_TAP, Server};
-
-/// The page's document once its scripts have settled.
-async fn render(chromium: &Path, server: &Server, link: &str) -> String {
-    let profile = tempfile::tempdir().unwrap();
-    let mut command = tokio::process::Command::new(chromium);
-    command.args(["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking"]);
-    command.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=10000"]);
-    command.arg(format!("--user-data-dir={}", profile.path().display())).arg("--dump-dom");
-    command.arg(format!("{}{link}", server.url)).env("TZ", "Asia/Tokyo").kill_on_drop(true);
-    let output = tokio::time::timeout(Duration::from_secs(120), command.output()).await.unwrap().unwrap();
-    let document = String::from_utf8(output.stdout).unwrap();
-    assert!(document.contains("<section>") && !document.contains("cannot be shown"), "{link}: {document}");
-    assert!(
-        !document.contains(&format!(">{MARKUP_TAP}")) && !document.contains("<b id=\"tap\""),
-        "a name became markup"
-    );
-    document
-}
+use crate::browser::{link_with, render};
+use crate::server::Server;
 
 #[tokio::test]
 async fn the_overview_leads_to_the_connections_that_it_counts() {
@@ -83,12 +64,6 @@ async fn damaged_files_are_named_above_the_rest_of_the_view() {
         assert!(page.contains(&format!("{path}: it is damaged")), "{page}");
         assert!(page.matches("<section>").count() > 1, "{page}");
     }
-}
-
-/// The address in the first link that contains `text`.
-fn link_with(document: &str, text: &str) -> String {
-    let links = document.split("href=\"").map(|rest| rest.split('"').next().unwrap().replace("&amp;", "&"));
-    links.into_iter().find(|link| link.contains(text)).expect(text)
 }
 
 #[tokio::test]

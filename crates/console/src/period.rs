@@ -1,0 +1,81 @@
+//! Works out which minutes a page shows.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crosstap_export::layout::{MINUTE_US, minute_of};
+use crosstap_report::{ReportError, TimeRange};
+
+/// A running cluster's latest minute ended less than this many minutes ago.
+const SILENT_MINUTES: u64 = 2;
+
+/// The times in the page's address.
+#[derive(clap::Args)]
+pub struct Period {
+    #[command(flatten)]
+    time: TimeRange,
+    /// Its length, if it has no `from`.
+    #[arg(long, default_value = "1h", value_parser = crosstap_duration::parse_duration)]
+    range: Duration,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Shown {
+    /// Without a `to` they end with the sink's latest, so that recorded traffic shows as well as live. An empty sink
+    /// then has none.
+    pub minutes: Option<Range<u64>>,
+    /// The same without those that live taps are still filling.
+    pub finished: Option<Range<u64>>,
+    /// How long ago the sink's latest minute ended, if a running cluster would have written another.
+    pub silent_minutes: Option<u64>,
+}
+
+impl Period {
+    pub fn resolve(&self, latest_us: Option<u64>, now_us: u64) -> Result<Shown, ReportError> {
+        let end_us = latest_us.map(|latest_us| latest_us + MINUTE_US);
+        let to_us = self.time.to_us.or(end_us);
+        let from_us =
+            self.time.from_us.or(to_us.map(|to_us| to_us.saturating_sub(self.range.as_micros() as u64)));
+        let time = TimeRange { from_us, to_us };
+        if time.is_backwards() {
+            return Err(ReportError::Question(
+                "The range must begin before it ends, or before the sink does.",
+            ));
+        }
+        let (minutes, now) = (to_us.map(|_| time.minutes()), minute_of(now_us));
+        let filling = now.saturating_sub(1)..now + SILENT_MINUTES;
+        let is_live =
+            self.time.to_us.is_none() && latest_us.is_some_and(|us| filling.contains(&minute_of(us)));
+        let finished = minutes.clone().map(|all| if is_live { all.start..filling.start } else { all });
+        Ok(Shown {
+            minutes,
+            finished: finished.filter(|minutes| !minutes.is_empty()),
+            silent_minutes: end_us
+                .map(|us| now.saturating_sub(minute_of(us)))
+                .filter(|&age| age >= SILENT_MINUTES),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn last_hour(latest: u64, now: u64) -> Shown {
+        let period = Period { time: TimeRange::default(), range: Duration::from_secs(3600) };
+        period.resolve(Some(latest * MINUTE_US), now * MINUTE_US + 20_000_000).unwrap()
+    }
+
+    #[test]
+    fn a_pin_leaves_out_the_minutes_that_are_still_being_filled() {
+        let live = Shown { minutes: Some(941..1001), finished: Some(941..999), silent_minutes: None };
+        assert_eq!(last_hour(1000, 1000), live);
+    }
+
+    #[test]
+    fn a_sink_that_has_stopped_growing_is_finished_and_says_how_old_it_is() {
+        let old = Shown { minutes: Some(941..1001), finished: Some(941..1001), silent_minutes: Some(4) };
+        assert_eq!(last_hour(1000, 1005), old);
+        assert_eq!(last_hour(1000, 1002).silent_minutes, None);
+    }
+}
