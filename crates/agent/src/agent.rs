@@ -24,8 +24,6 @@ use crate::spool::{self, Spool};
 const ROUND: Duration = Duration::from_millis(100);
 /// How long a live tap that has stopped waits for its acks. A failover fits in it.
 const FINAL_ACK_WAIT: Duration = Duration::from_micros(crosstap_timing::FINAL_ACK_WAIT_US);
-/// Long enough for one more heartbeat to every node, which leaves the final counters in the cluster's status.
-const LAST_HEARTBEAT: Duration = Duration::from_micros(crosstap_timing::LAST_HEARTBEAT_US);
 /// How long a recorded tap tries to reach its first node. A live one never gives up.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -119,8 +117,9 @@ impl Agent {
         if result.is_err() && !shared.hello.live {
             stop.store(true, Ordering::Relaxed);
         }
+        // A tap that has succeeded has its last counters, and stays until the nodes have them too.
         if result.is_ok() {
-            std::thread::sleep(LAST_HEARTBEAT);
+            shared.leave();
         }
         runtime.block_on(links.shutdown());
         supervisor.finish(result)
@@ -248,7 +247,12 @@ impl EndDetector {
             return Some(Ok(()));
         }
         if !self.live {
-            return state.closing.then(|| Err(anyhow!("stopped before the cluster had all of its input")));
+            return state.closing.then(|| {
+                Err(anyhow!(
+                    "stopped before the cluster had all of its input; the cluster waits for this tap until it is \
+                     fed again, or retired with `crosstap admin retire-tap`"
+                ))
+            });
         }
         if state.closing || (source_ended && !state.finished) {
             let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > FINAL_ACK_WAIT;

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::shared::Shared;
 
 /// A node sends four messages a second, so a link that is silent for this long is dead.
-const LINK_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
+pub const LINK_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
 /// Idle links wake at multiples of this, so that all of a process's do so together.
 const WAKE_GRID_US: u64 = crosstap_timing::TRANSMIT_POLL_US;
 const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -56,7 +56,7 @@ impl Session for NodeSession {
     }
 
     async fn wait_for_demand(&mut self) -> bool {
-        true
+        !self.shared.state.lock().buffer.is_leaving()
     }
 
     async fn use_link(&mut self, link: Link, handshake: Duration) {
@@ -79,8 +79,14 @@ impl Session for NodeSession {
             Err(error) = receive(shared, node, reader, transit_us, &heard) => error,
             Err(error) = transmit(shared, node, writer, &heard) => error,
         };
-        shared.state.lock().buffer.handle_disconnected(node);
-        self.log(&format!("lost node {name}: {error}"));
+        let mut state = shared.state.lock();
+        state.buffer.handle_disconnected(node);
+        let is_expected = state.buffer.is_leaving() || state.buffer.rejection().is_some();
+        drop(state);
+        shared.changed.notify_all();
+        if !is_expected {
+            self.log(&format!("lost node {name}: {error}"));
+        }
     }
 
     fn handle_connect_error(&mut self, error: io::Error) {
@@ -118,6 +124,11 @@ async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Noti
     loop {
         match shared.poll_transmit(node) {
             Some(message) => writer.send(&message.encode()).await?,
+            // The node closes the link once it has read everything, and that ends the other half.
+            None if shared.state.lock().buffer.has_left(node) => {
+                writer.finish().await?;
+                std::future::pending().await
+            }
             None => tokio::select! {
                 _ = pushed.changed() => {}
                 () = heard.notified() => {}

@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
 use crate::history::{Event, History};
+use crate::link::LINK_TIMEOUT;
 use crate::spool_queue::SpoolQueue;
 
 pub struct Shared {
@@ -145,6 +146,14 @@ impl Shared {
         let mut state = self.state.lock();
         self.changed.wait_while_for(&mut state, |state| !state.closing, span);
         if state.closing { Err(Closed) } else { Ok(()) }
+    }
+
+    /// Sends the last counters, and waits until every node in reach has read them.
+    pub fn leave(&self) {
+        let mut state = self.state.lock();
+        state.buffer.leave();
+        self.pushed.send_replace(());
+        self.changed.wait_while_for(&mut state, |state| state.buffer.is_welcome_anywhere(), LINK_TIMEOUT);
     }
 
     pub fn deliver(&self, delivery: Delivery) {

@@ -79,6 +79,11 @@ impl Writer {
         self.send_all(&[parts]).await
     }
 
+    /// Tells the peer that no frame follows. The link can still be read.
+    pub async fn finish(&mut self) -> io::Result<()> {
+        self.stream.shutdown().await
+    }
+
     /// Sends several frames at once, which costs both ends little more than one.
     pub async fn send_all(&mut self, frames: &[impl AsRef<[Bytes]>]) -> io::Result<()> {
         let header = |frame: &[Bytes]| {

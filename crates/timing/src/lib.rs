@@ -166,9 +166,8 @@ pub const DEFAULT_MAX_LAG_US: u64 = DEFAULT_IDLE_TIMEOUT_US + BUSY_DUE_AFTER_US 
 pub const BUFFER_MARGIN_US: u64 = 20 * SECOND;
 /// How long after a heartbeat is due an agent's idle link sends it at the latest.
 pub const TRANSMIT_POLL_US: u64 = 100 * MILLISECOND;
-/// How long an agent that has stopped waits for its acks, and then stays to send its final counts.
+/// How long an agent that has stopped waits for its acks.
 pub const FINAL_ACK_WAIT_US: u64 = 15 * SECOND;
-pub const LAST_HEARTBEAT_US: u64 = 400 * MILLISECOND;
 
 const _: () = {
     assert!(DEFAULT_BATCH_US <= DEFAULT_COMMIT_INTERVAL_US, "or answers are rarer than the relations assume");
@@ -179,7 +178,6 @@ const _: () = {
     );
     assert!(SILENT_US > 2 * (HEARTBEAT_US + TRANSMIT_POLL_US), "one late heartbeat is not silence");
     assert!(FINAL_ACK_WAIT_US > FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US, "a failover must fit in it");
-    assert!(LAST_HEARTBEAT_US > HEARTBEAT_US + TRANSMIT_POLL_US, "one more heartbeat must leave");
     assert!(RECONNECT_US > NEW_LINK_US + SILENT_US, "or a tap is blamed while it connects");
     assert!(PROMPT_CLOSE_US + 2 * SILENT_US < LINK_TIMEOUT_US, "or a cut link passes for a dead agent");
     assert!(

@@ -88,6 +88,7 @@ pub struct TapBuffer {
     /// Whether the cluster state knows where the feed ends.
     end_is_committed: bool,
     rejection: Option<String>,
+    is_leaving: bool,
     counters: TapCounters,
     /// The driver updates it, and heartbeats report it.
     pub spool: SpoolState,
@@ -100,6 +101,8 @@ pub struct TapBuffer {
 struct NodeSession {
     greeted: bool,
     welcomed: bool,
+    /// Whether it has been sent its last heartbeat.
+    has_left: bool,
     shards: Vec<ShardId>,
     credit: Option<Credit>,
     waiting: Outstanding,
@@ -154,6 +157,7 @@ impl TapBuffer {
             end: None,
             end_is_committed: false,
             rejection: None,
+            is_leaving: false,
             counters: TapCounters::default(),
             spool: SpoolState::default(),
             is_dark: false,
@@ -247,6 +251,25 @@ impl TapBuffer {
         self.committed_us() >= self.captured_us && (self.end_is_committed || self.end.is_none())
     }
 
+    /// From now on each node is sent one more heartbeat, with the counters as they are then, and nothing else.
+    pub fn leave(&mut self) {
+        self.is_leaving = true;
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+
+    /// Whether the node has been sent its last message.
+    pub fn has_left(&self, node: usize) -> bool {
+        self.sessions[node].as_ref().is_some_and(|session| session.has_left)
+    }
+
+    /// Whether a node that takes this tap's heartbeats is connected.
+    pub fn is_welcome_anywhere(&self) -> bool {
+        self.sessions.iter().flatten().any(|session| session.welcomed)
+    }
+
     /// Why the cluster has turned this agent away, if it has.
     pub fn rejection(&self) -> Option<&str> {
         self.rejection.as_deref()
@@ -319,6 +342,10 @@ impl TapBuffer {
         let session = self.sessions[node].as_mut()?;
         if !std::mem::replace(&mut session.greeted, true) {
             return Some(ToNode::Hello(self.hello));
+        }
+        if self.is_leaving {
+            let is_owed = session.welcomed && !std::mem::replace(&mut session.has_left, true);
+            return is_owed.then(|| self.heartbeat(node, now)).flatten().map(ToNode::Heartbeat);
         }
         let (has_new_batch, welcomed) = (session.has_new_batch, session.welcomed);
         let is_due = now >= session.next_heartbeat + if has_new_batch { TRANSMIT_POLL_US } else { 0 };

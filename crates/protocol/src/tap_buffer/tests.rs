@@ -119,3 +119,53 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
     };
     assert_eq!([1, 8, 64, 1024].map(parts_of_messages), [vec![32], vec![16; 2], vec![4; 8], vec![2; 16]]);
 }
+
+/// A tap with one shard and steps of a second, which knows two nodes.
+fn tap(live: bool) -> TapBuffer {
+    let hello = Hello { feed: 1, live, shards: 1, step_us: SECOND };
+    let nodes = ["a", "b"].map(|name| NodeAddress { name: name.into(), address: name.into() });
+    TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30))
+}
+
+fn connect(buffer: &mut TapBuffer, node: usize) {
+    buffer.handle_connected(node);
+    let welcome = ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 };
+    buffer.handle_message(node, welcome);
+    buffer.handle_message(node, ToTap::Credit(Credit { analysed_us: u64::MAX / 2, share_bytes: 1 << 30 }));
+}
+
+/// One packet in the step that begins at `second`.
+fn push(buffer: &mut TapBuffer, second: u64) {
+    let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
+    let (from_us, to_us) = (buffer.captured_us(), (second + 1) * SECOND);
+    buffer.push(Batch { from_us, to_us, lossy: false, slices }, SteadyTime::from_micros(to_us));
+}
+
+fn ack(assigned_version: u64, committed_s: u64, refused: Spans) -> ToTap {
+    let committed_us = committed_s * SECOND;
+    ToTap::ShardAcks(vec![ShardAck { shard: ShardId(0), assigned_version, committed_us, refused }])
+}
+
+fn sent(buffer: &mut TapBuffer, node: usize) -> Vec<ToNode> {
+    std::iter::from_fn(|| buffer.poll_transmit(node, SteadyTime::ZERO)).collect()
+}
+
+#[test]
+fn a_tap_that_leaves_sends_every_node_its_last_counters_without_waiting_for_a_heartbeat_to_be_due() {
+    let buffer = &mut tap(false);
+    push(buffer, 0);
+    for node in 0..2 {
+        connect(buffer, node);
+        sent(buffer, node);
+    }
+    buffer.handle_message(0, ack(1, 1, Spans::default()));
+    buffer.leave();
+    for node in 0..2 {
+        assert!(buffer.is_welcome_anywhere() && !buffer.has_left(node));
+        let last = sent(buffer, node);
+        assert!(matches!(&last[..], [ToNode::Heartbeat(beat)] if beat.counters.counted == 1), "{last:?}");
+        assert!(buffer.has_left(node));
+        buffer.handle_disconnected(node);
+    }
+    assert!(!buffer.is_welcome_anywhere());
+}
