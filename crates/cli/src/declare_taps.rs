@@ -14,9 +14,24 @@ pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow:
     }
     let (runtime, admin) = (tokio::runtime::Runtime::new()?, AdminClient::new(config)?);
     let known = runtime.block_on(admin.status())?.taps;
+    // A tap that is declared here and then turned away would be missing from every later record.
+    let is_live = |tap: &&TapStatus| {
+        tap.state == TapState::Live
+            || (tap.state == TapState::Missing && tap.lag_us.or(tap.waived_us).is_some())
+    };
+    if let Some(live) = known.iter().find(is_live) {
+        anyhow::ensure!(
+            taps.iter().all(|(_, source)| source.is_live()),
+            "a cluster with live taps, such as {}, takes no recording; use `crosstap analyze` for it",
+            live.name
+        );
+    }
     let mut specs = Vec::new();
     for (tap, source) in taps {
         match known.iter().find(|known| known.name == tap.name) {
+            Some(TapStatus { state: TapState::Live, name, .. }) => {
+                anyhow::bail!("tap {name} has a live agent, which a replay would end; use `crosstap analyze`")
+            }
             None => specs.push(introduce(config, tap)?),
             Some(TapStatus { state: TapState::Finished, feed, name, site, .. })
                 if *feed != Some(source.feed()) =>

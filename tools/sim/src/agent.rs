@@ -1,5 +1,8 @@
 //! A tap agent and its connections, which behave like TCP: in order, held up by a cut, and dead after 5 s of one.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 
 use crosstap_cluster::node::{Input, LinkId};
@@ -37,6 +40,8 @@ pub struct Agent {
     pub acks: Vec<Ack>,
     /// The step and shard of each slice that it still held when it stopped.
     pub unacked: Vec<(u64, u16)>,
+    /// Why it was turned away.
+    pub rejection: Option<String>,
 }
 
 impl Agent {
@@ -100,6 +105,7 @@ impl World<'_> {
             pushed: Vec::new(),
             acks: Vec::new(),
             unacked: Vec::new(),
+            rejection: None,
         });
     }
 
@@ -172,7 +178,8 @@ impl World<'_> {
         }
         let agent = &mut self.agents[index];
         agent.acks.extend(std::iter::from_fn(|| buffer.poll_ack()));
-        let exits = buffer.rejection().is_some() || (agent.finished && buffer.is_settled());
+        agent.rejection = buffer.rejection().map(String::from);
+        let exits = agent.rejection.is_some() || (agent.finished && buffer.is_settled());
         (agent.buffer, agent.lines) = (Some(buffer), lines);
         if exits {
             self.trace(format_args!("an agent of tap {} exits", self.agents[index].tap));

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use crosstap_cluster::state::{ClusterState, Tap};
 use crosstap_export::decode_records;
 use crosstap_export::layout::RecordPath;
 use crosstap_packet::FlowKey;
@@ -43,6 +44,8 @@ pub enum Violation {
     RanAway(String),
     /// A tap lost packets although its clock was right.
     NeedlesslyLost(String),
+    /// A recording was taken, or is waited for, beside a live tap.
+    Mixed(String),
 }
 
 /// The records of each key, with the time at which each reached the sink.
@@ -79,6 +82,21 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
     crate::lateness::none_is_uncounted(world, times_us)?;
     world.figures.worst_delay_us = records_are_on_time(world, &exported)?;
     crate::summaries::check(world, &records().collect::<Vec<_>>(), &closings, &reference)
+}
+
+/// Call it after each change of the taps, with what they were `before`.
+pub fn recordings_stay_apart(before: &[Tap], cluster: &ClusterState) -> Result<(), Violation> {
+    let (was_live, is_live) = (before.iter().any(Tap::is_live), cluster.taps.iter().any(Tap::is_live));
+    let intrudes = |(old, new): &(&Tap, &Tap)| {
+        let is_awaited =
+            new.until_us.is_none_or(|until_us| until_us > cluster.highest_position_us().max(new.from_us));
+        new.feed.is_some_and(|feed| !feed.live)
+            && ((is_live && is_awaited) || (was_live && is_live && old.feed != new.feed) || old.is_live())
+    };
+    match before.iter().zip(cluster.taps.iter()).find(intrudes) {
+        Some(change) => Err(Violation::Mixed(format!("{change:?}"))),
+        None => Ok(()),
+    }
 }
 
 fn key_of(record: &Record) -> FlowKey {

@@ -109,6 +109,11 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
             taps.filter_map(|tap| Some(Gap { tap, span_us: gap_of_fate(world, fault)?, give_up_from_us })),
         );
     }
+    gaps.extend(scenario.recorded_tap.map(|tap| Gap {
+        tap,
+        span_us: 0..u64::MAX / 2,
+        give_up_from_us: Some(0),
+    }));
     let too_long = silences.iter().filter(|silence| silence.too_long_us.is_some());
     gaps.extend(too_long.map(|silence| around(silence.tap, silence.span_us.clone(), silence.too_long_us)));
     gaps.extend(silences.iter().filter_map(|silence| gap_of_lost_state(world, silence)));

@@ -125,7 +125,11 @@ impl World<'_> {
         let (taps, sequence) = (self.raft.cluster.taps.clone(), self.raft.cluster.admin_log.next_sequence());
         Arc::make_mut(&mut self.raft.cluster).apply(command);
         match command {
-            Command::Taps { .. } => self.note_give_ups(&taps),
+            Command::Taps { .. } => {
+                self.note_give_ups(&taps);
+                let is_apart = crate::check::recordings_stay_apart(&taps, &self.raft.cluster);
+                self.violation = self.violation.take().or(is_apart.err());
+            }
             Command::Admin(AdminCommand { sequence: own, change: Admin::Set(change), .. })
                 if *own == sequence =>
             {

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
 use crosstap_agent::history::{self, Event};
 use crosstap_export::Labels;
+use crosstap_protocol::status::TapState;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Handshake, PartialReason, Record};
 
 use crate::harness::*;
+use crate::live::PCAP_HEADER;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PCAP_HEADER_BYTES: usize = 24;
@@ -139,4 +142,25 @@ fn a_tap_that_does_not_belong_is_told_why() {
     let address = &rig.cluster.config.nodes[0].address;
     succeed(crosstap(&format!("init other --node n1={address} --tap a")).current_dir(&rig.dir));
     fail_with(crosstap("tap --config other --name a --read a.pcap").current_dir(&rig.dir), "another cluster");
+}
+
+#[test]
+fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    two_files(&rig, "seed=6");
+    let mut live = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+    let mut pipe = live.process.take_stdin().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let mut feeds = || {
+        let status =
+            rig.cluster.wait_for("hear its tap", LIMIT, |status| status.taps[0].state == TapState::Live);
+        status.unwrap().taps.iter().map(|tap| tap.feed).collect::<Vec<_>>()
+    };
+    let before = feeds();
+    for command in ["tap --name a --read a.pcap", "replay a.pcap", "replay b.pcap", "replay --live a.pcap"] {
+        fail_with(&mut rig.command(command), "use `crosstap analyze`");
+    }
+    let status = rig.cluster.wait_for("answer", LIMIT, |_| true).unwrap();
+    assert_eq!(status.taps.iter().map(|tap| tap.feed).collect::<Vec<_>>(), before);
+    assert!(live.is_running());
 }

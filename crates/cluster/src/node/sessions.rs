@@ -7,7 +7,7 @@ use crosstap_packet::TapId;
 
 use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
-use crate::state::{Command, Tap, TapChange};
+use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::messages::{Credit, Data, FeedEnd, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap};
@@ -172,7 +172,7 @@ impl TapSession {
         let tap_id =
             self.registered.map(|registered| registered.tap).or_else(|| cluster.tap_named(&self.name));
         let tap = tap_id.map(|tap| &cluster.taps[usize::from(tap)]);
-        if let Some(reason) = rejection(tap, hello.feed, review.leads && has_waited) {
+        if let Some(reason) = rejection(&cluster, tap, hello, review.leads && has_waited) {
             cx.emit(Output::ToTap {
                 link: id,
                 message: ToTap::Rejected(format!("tap {} {reason}", self.name)),
@@ -183,14 +183,16 @@ impl TapSession {
             self.waiting = Some(waiting);
             return true;
         };
-        let change = if tap.feed.is_some_and(|feed| feed.id == hello.feed) {
+        let is_current = tap.feed.is_some_and(|feed| feed.id == hello.feed);
+        let change = if is_current {
             self.welcome(cx, id, tap_id, tap, review);
             self.end.filter(|_| tap.until_us.is_none()).map(|end| TapChange::Finish { feed: hello.feed, end })
         } else {
-            Some(TapChange::Register { feed: hello.feed, live: hello.live })
+            Some(TapChange::Admit { feed: hello.feed, live: hello.live })
         };
         self.waiting = change.and(Some(waiting));
         if let Some(change) = change
+            && (is_current || hello.live || !cluster.has_live_tap())
             && cx.now >= waiting.next_proposal
             && (review.leads || has_waited)
         {
@@ -230,15 +232,27 @@ impl TapSession {
     }
 }
 
-/// Why `feed` is rejected for `tap`. Unless the cluster state is `surely_current`, only what cannot change
-/// counts.
-fn rejection(tap: Option<&Tap>, feed: u64, surely_current: bool) -> Option<&'static str> {
+/// Why the feed of `hello` is rejected for `tap`. Unless the cluster state is `surely_current`, only what
+/// cannot change counts.
+fn rejection(
+    cluster: &ClusterState,
+    tap: Option<&Tap>,
+    hello: Hello,
+    surely_current: bool,
+) -> Option<&'static str> {
+    let is_fenced = tap.is_some_and(|tap| tap.fenced.contains(&hello.feed));
+    let is_current = tap.and_then(|tap| tap.feed).is_some_and(|feed| feed.id == hello.feed);
+    if !hello.live && (is_fenced || (surely_current && !is_current)) && cluster.has_live_tap() {
+        return Some(
+            "is a recording, which a cluster with live taps does not take; use `crosstap analyze` for it",
+        );
+    }
     match tap {
         None if surely_current => Some("is not declared; add it with `crosstap admin add-tap`"),
         Some(tap) if tap.retired && surely_current => {
             Some("is retired; bring it back with `crosstap admin add-tap`")
         }
-        Some(tap) if tap.fenced.contains(&feed) => Some("has been taken over by a later agent"),
+        Some(_) if is_fenced => Some("has been taken over by a later agent"),
         _ => None,
     }
 }

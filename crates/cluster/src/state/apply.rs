@@ -185,6 +185,12 @@ impl ClusterState {
         }
         match change {
             TapChange::Register { feed, live } => self.register(id, feed, live),
+            TapChange::Admit { feed, live: true } => self.admit_live(id, feed),
+            TapChange::Admit { feed, live: false } => {
+                if !self.has_live_tap() {
+                    self.register(id, feed, false);
+                }
+            }
             TapChange::Finish { feed, end } => {
                 if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
                     let tap = self.changed_tap_mut(id);
@@ -198,6 +204,40 @@ impl ClusterState {
                 }
             }
         }
+    }
+
+    /// Whether any tap has a live feed that has not ended. A recording would be waited for without limit, so there
+    /// can be none beside it.
+    pub fn has_live_tap(&self) -> bool {
+        self.taps.iter().any(Tap::is_live)
+    }
+
+    fn admit_live(&mut self, id: TapId, feed: u64) {
+        let incarnation = self.taps[usize::from(id)].incarnation;
+        self.register(id, feed, true);
+        let tap = &self.taps[usize::from(id)];
+        if tap.incarnation > incarnation {
+            (0..self.taps.len() as TapId).for_each(|other| self.turn_recording_away(other));
+        } else if !tap.retired && !tap.fenced.contains(&feed) {
+            // The feed has to wait until the shards have passed its predecessor's end.
+            self.turn_recording_away(id);
+        }
+    }
+
+    /// Ends a recording where the shards stand, as if its input had broken off there.
+    fn turn_recording_away(&mut self, id: TapId) {
+        let tap = &self.taps[usize::from(id)];
+        let Some(feed) = tap.feed.filter(|feed| !feed.live && !tap.fenced.contains(&feed.id)) else { return };
+        if tap.retired || tap.is_over(self.lowest_position_us()) {
+            return;
+        }
+        let until_us = tap.until_us.unwrap_or(u64::MAX).min(self.highest_position_us());
+        let tap = self.changed_tap_mut(id);
+        (tap.until_us, tap.given_up_us, tap.broken, tap.missing_from_us) =
+            (Some(until_us), until_us, true, None);
+        tap.fence_feed();
+        // A later feed takes over from it, and so declares the time between as a gap.
+        tap.feed = Some(feed);
     }
 
     fn register(&mut self, id: TapId, feed: u64, live: bool) {
@@ -228,8 +268,7 @@ impl ClusterState {
     /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.
     pub(super) fn uncommitted_time_us(&self) -> u64 {
         let highest_us = self.highest_position_us();
-        let feeding = self.taps.iter().any(Tap::is_live);
-        if feeding && highest_us > 0 {
+        if self.has_live_tap() && highest_us > 0 {
             self.layout.ceil(highest_us + UNCOMMITTED_MARGIN_US)
         } else {
             highest_us

@@ -80,10 +80,13 @@ pub struct Placement {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TapChange {
-    /// A new feed takes the tap over.
+    /// A new feed takes the tap over. Only logs of version 2 hold it: see `Admit`.
     Register { feed: u64, live: bool },
     /// A feed has reached the end of its input.
     Finish { feed: u64, end: FeedEnd },
     /// The leader gives up waiting for a tap's slices before this time.
     GiveUp { before_us: u64 },
+    /// A new feed takes the tap over, and recordings stay apart from live taps: a recorded feed is void while any
+    /// live one is unfinished, and a live feed turns away every recording that the shards still wait for.
+    Admit { feed: u64, live: bool },
 }

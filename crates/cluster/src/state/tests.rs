@@ -158,3 +158,27 @@ fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
         (0, false, &[1][..])
     );
 }
+
+#[test]
+fn a_recording_changes_nothing_while_a_live_tap_is_unfinished() {
+    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
+    for id in 0..2 {
+        let changes = vec![(id, TapChange::Admit { feed: 2, live: false })];
+        cluster.assert_ignores(Command::Taps { seen_version: cluster.version, changes });
+    }
+    cluster.administer_now(Admin::RetireTap("t".into()));
+    cluster.change_tap_now(1, TapChange::Admit { feed: 2, live: false });
+    assert_eq!(cluster.taps[1].feed.map(|feed| feed.id), Some(2));
+}
+
+#[test]
+fn a_live_feed_ends_the_wait_for_a_recording_that_announced_its_end_and_never_sent_the_rest() {
+    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
+    let end =
+        crosstap_protocol::messages::FeedEnd { until_us: 9 * SECOND, broken: false, missing_from_us: None };
+    cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
+    (0..2).for_each(|_| drop(cluster.change_tap_now(0, TapChange::Admit { feed: 3, live: true })));
+    assert_eq!(cluster.taps[0].feed, Some(Feed { id: 3, live: true, took_over: true }));
+}

@@ -39,7 +39,7 @@ pub struct Scenario {
     pub live: bool,
     /// How old the traffic is, if live taps replay it at its own pace.
     pub replay_age_us: u64,
-    /// One that reads recorded traffic although the others are live.
+    /// One that reads recorded traffic although the others are live, and so is turned away.
     pub recorded_tap: Option<usize>,
     pub live_buffer_bytes: u64,
     /// Whether memory is too short for the traffic.
@@ -233,6 +233,7 @@ impl Scenario {
     /// Whether a tap may be left without an agent before its input has been delivered.
     pub fn kills_for_good(&self, tap: usize) -> bool {
         self.faults.iter().any(|fault| fault.kind == Kind::AllTapsDie)
+            || self.recorded_tap == Some(tap)
             || [Kind::TapAbsent, Kind::TapDies, Kind::TapEndsAndDies]
                 .iter()
                 .any(|&kind| self.has_fault(tap, kind))
