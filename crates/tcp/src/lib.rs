@@ -40,12 +40,15 @@ mod seq;
 mod sequence;
 mod stored;
 mod stretch;
+#[cfg(test)]
+mod work;
 
 pub use connection::{Connection, is_refusal};
 use crosstap_packet::{Segment, TapId};
 pub use dedup::vantages::BookedDirection;
 pub use dormant::{
-    Attempt, MAX_BACK_OFF_US, MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, Pieces, is_retry_due, may_retry_late,
+    Attempt, DormantState, MAX_BACK_OFF_US, MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, Pieces, is_retry_due,
+    may_retry_late,
 };
 pub use fit::{Fit, Siblings};
 pub use half_open::{HalfOpen, SingleSyn};

@@ -36,7 +36,11 @@ impl Removals {
 
     /// Notes that all connections of lower rank are gone, and those of `rank` last seen before `time_us`.
     pub fn gone_before(&mut self, rank: EvictionRank, time_us: u64) {
-        let forms = if rank == EvictionRank::Open { 2 } else { 1 };
+        let forms = match rank {
+            EvictionRank::Stray => 0,
+            EvictionRank::HalfOpen | EvictionRank::Closed => 1,
+            EvictionRank::Open => 2,
+        };
         self.before_us[..forms].iter_mut().for_each(|before_us| *before_us = time_us.max(*before_us));
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! A *tombstone* has no state. It stands for the connections up to its time that a full key has dropped.
 
-use crosstap_tcp::STATE_VERSION;
+use crosstap_tcp::{DormantState, STATE_VERSION};
 
 use crate::delta::coding::{put, put_with_length, take_with_length};
 use crate::hash::KeyHasher;
@@ -72,6 +72,10 @@ impl<'a> DormantEntry<'a> {
             out.push(self.version);
         });
         bytes
+    }
+
+    pub fn connection(&self) -> DormantState<'a> {
+        DormantState { bytes: self.state, version: self.version, last_seen_us: self.last_seen_us() }
     }
 
     pub fn is_tombstone(&self) -> bool {

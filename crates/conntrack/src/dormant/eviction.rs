@@ -13,40 +13,50 @@ use crate::state::TrackerState;
 use crate::table::entry::Full;
 
 impl TrackerState {
-    /// Evicts the longest silent ones, attempts first, until they have freed `wanted_bytes` or are down to
+    /// Evicts the longest silent ones, strays first and then attempts, until they have freed `wanted_bytes` or are down to
     /// `kept_bytes`. False if there was none to evict.
     pub fn evict_dormant(&mut self, wanted_bytes: usize, kept_bytes: usize) -> bool {
-        let Dormant { established, attempts, evicted_attempts, .. } = &mut self.dormant;
-        let held_bytes = established.memory_bytes() + attempts.memory_bytes();
-        let bytes = wanted_bytes.min(held_bytes.saturating_sub(kept_bytes));
-        let count = established.len() + attempts.len();
+        let bytes = wanted_bytes.min(self.dormant.table_bytes().saturating_sub(kept_bytes));
+        let count = self.dormant.len();
         if bytes == 0 || count == 0 {
             return false;
         }
-        let (is_established, mut seen_us) = (attempts.len() == 0, None);
-        let table = if is_established { established } else { attempts };
+        let Dormant { established, attempts, strays, evicted_attempts, .. } = &mut self.dormant;
+        let are_attempts = strays.len() == 0 && attempts.len() > 0;
+        let (table, others) = match (strays.len(), attempts.len()) {
+            (0, 0) => (established, None),
+            (0, _) => (attempts, None),
+            _ => (strays, Some([&*established, &*attempts])),
+        };
+        let (mut seen_us, mut has_rival) = (None, false);
         table.evict(bytes, &self.hasher, |entry| {
             let last_seen_us = entry.last_seen_us();
             let (first_us, last_us) = seen_us.unwrap_or((last_seen_us, last_seen_us));
             seen_us = Some((first_us.min(last_seen_us), last_us.max(last_seen_us)));
             let until_us = retries_until_us(last_seen_us);
-            let woken = || Connection::wake(entry.state, entry.version, last_seen_us, last_seen_us);
-            if until_us > self.horizon_us && woken().is_none_or(|woken| woken.may_retry_handshake()) {
-                evicted_attempts.insert(entry.hash(&self.hasher), until_us);
+            let hash = entry.hash(&self.hasher);
+            has_rival |=
+                others.is_none_or(|others| others.iter().any(|other| other.holds(entry.key(), hash)));
+            if until_us > self.horizon_us && entry.connection().may_retry_handshake() {
+                evicted_attempts.insert(hash, until_us);
             }
         });
-        if let Some((first_us, last_us)) = seen_us.filter(|_| is_established) {
-            self.note_evicted(first_us);
-            self.note_evicted(last_us);
+        if let Some((first_us, last_us)) = seen_us.filter(|_| !are_attempts) {
+            self.note_evicted(first_us, has_rival);
+            self.note_evicted(last_us, has_rival);
         }
         self.dormant.evicted = self.dormant.evicted.saturating_add((count - self.dormant.len()) as u64);
         true
     }
 
-    /// Notes the eviction of an established connection, which will not be known again.
-    pub fn note_evicted(&mut self, last_seen_us: u64) {
+    /// Notes the eviction of an established connection or a stray, which will not be known again. `is_rival` is false
+    /// if it cannot have come before a dormant connection that stays.
+    pub fn note_evicted(&mut self, last_seen_us: u64, is_rival: bool) {
         // What follows within the idle timeout would have kept it remembered for longer.
         let until_us = self.deadline_us(last_seen_us);
+        if is_rival {
+            self.dormant.evicted_rivals_until_us = self.dormant.evicted_rivals_until_us.max(until_us);
+        }
         let seen_us = &mut self.dormant.evicted_seen_us;
         if seen_us.end <= self.timeouts.forgotten_before_us(self.horizon_us) {
             seen_us.start = last_seen_us;
@@ -91,7 +101,7 @@ impl TrackerState {
         let closed_us = piece.silent_since_us().map(|since_us| self.deadline_us(since_us));
         piece.inherited_reasons().contains(PartialReason::AfterEviction)
             || self.dormant.evicted_attempts.contains(hash, piece.first_seen_us())
-            || closed_us.is_some_and(|closed_us| self.dormant.evicted_seen_us.end > closed_us)
+            || closed_us.is_some_and(|closed_us| self.dormant.evicted_rivals_until_us > closed_us)
     }
 }
 

@@ -17,13 +17,15 @@ use self::entry::DormantEntry;
 use self::table::DormantTable;
 use crate::eviction::filter::EvictionFilter;
 use crate::state::{CloseCause, TrackerState};
-use crate::table::entry::{Entry, EvictionRank, Full, Tracked, flow_key};
+use crate::table::entry::{Entry, Full, Tracked, flow_key};
 
 /// Forgotten entries are swept out at multiples of this time.
 const SWEEP_US: u64 = 1 << 22;
 
-/// The place of attempts in what is listed by table. Established connections come first.
+/// The places in what is listed by table.
+const ESTABLISHED: usize = 0;
 const ATTEMPTS: usize = 1;
+const STRAYS: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Dormant {
@@ -31,10 +33,14 @@ pub(crate) struct Dormant {
     /// Handshakes that are still being retried. They are few and apart, so that a new SYN's look-up stays in the
     /// cache.
     pub attempts: DormantTable,
+    /// They resume like established connections. They are apart so that a flood of them is evicted first.
+    pub strays: DormantTable,
     /// How many were evicted over the shard's whole life.
     pub evicted: u64,
     /// Covers the last packets of all evicted connections that could resume, dormant or not, except attempts.
     pub evicted_seen_us: Range<u64>,
+    /// The end of that range, leaving out the strays that were alone on their keys.
+    pub evicted_rivals_until_us: u64,
     pub evicted_attempts: EvictionFilter,
     scratch: Vec<u8>,
 }
@@ -51,20 +57,26 @@ pub(crate) struct Recall {
 }
 
 impl Dormant {
+    fn tables(&self) -> [&DormantTable; 3] {
+        [&self.established, &self.attempts, &self.strays]
+    }
+
     pub fn len(&self) -> usize {
-        self.established.len() + self.attempts.len()
+        self.tables().map(DormantTable::len).iter().sum()
+    }
+
+    #[inline]
+    fn table_bytes(&self) -> usize {
+        self.tables().map(DormantTable::memory_bytes).iter().sum()
     }
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.established.memory_bytes()
-            + self.attempts.memory_bytes()
-            + self.evicted_attempts.memory_bytes()
-            + self.scratch.capacity()
+        self.table_bytes() + self.evicted_attempts.memory_bytes() + self.scratch.capacity()
     }
 
     pub fn earliest_exposure_us(&self) -> u64 {
-        let entries = self.established.entries().chain(self.attempts.entries());
+        let entries = self.tables().into_iter().flat_map(DormantTable::entries);
         entries.map(|entry| entry.exposed_since_us()).min().unwrap_or(u64::MAX)
     }
 }
@@ -75,9 +87,20 @@ impl TrackerState {
     #[inline]
     pub fn exposure_us(&self, conn: &impl Tracked, record: &Record) -> u64 {
         let is_picked_up = record.handshake == Handshake::Midstream && record.resumed_from_us.is_none();
+        self.exposure_if_us(is_picked_up, conn)
+    }
+
+    /// The same without a record.
+    #[inline]
+    pub fn open_exposure_us(&self, conn: &impl Tracked) -> u64 {
+        self.exposure_if_us(conn.connection().is_some_and(Connection::is_picked_up), conn)
+    }
+
+    #[inline]
+    fn exposure_if_us(&self, is_picked_up: bool, conn: &impl Tracked) -> u64 {
         let since_us = conn.exposed_since_us();
         if is_picked_up {
-            since_us.min(self.timeouts.resumable_since_us(record.first_seen_us))
+            since_us.min(self.timeouts.resumable_since_us(conn.first_seen_us()))
         } else {
             since_us
         }
@@ -103,7 +126,7 @@ impl TrackerState {
     #[inline]
     pub fn can_resume(&self, conn: &impl Tracked, record: &Record) -> bool {
         let known_since_us = self.timeouts.forgotten_before_us(record.last_seen_us);
-        (conn.rank() != EvictionRank::HalfOpen || is_retry_due(record, known_since_us, &self.rules))
+        (!conn.is_half_open() || is_retry_due(record, known_since_us, &self.rules))
             && conn.read(&self.rules, Connection::may_go_on)
     }
 
@@ -123,8 +146,10 @@ impl TrackerState {
                 if entry.conn.read(&self.rules, Connection::may_retry_handshake) {
                     self.note_evicted_attempt(hash, record.last_seen_us);
                 }
-                if entry.conn.rank() != EvictionRank::HalfOpen {
-                    self.note_evicted(record.last_seen_us);
+                if !entry.conn.is_half_open() {
+                    let is_rival = !entry.conn.is_stray()
+                        || self.dormant.tables().iter().any(|table| table.holds(&entry.key, hash));
+                    self.note_evicted(record.last_seen_us, is_rival);
                 }
             }
             CloseCause::EndOfFeed | CloseCause::Displaced(_) => {}
@@ -139,12 +164,16 @@ impl TrackerState {
         scope: Option<PartialScope>,
     ) {
         let (exposure_us, last_seen_us) = (self.exposure_us(&entry.conn, record), record.last_seen_us);
-        let kind = usize::from(entry.conn.rank() == EvictionRank::HalfOpen);
+        let kind = match &entry.conn {
+            conn if conn.is_half_open() => ATTEMPTS,
+            conn if conn.is_stray() => STRAYS,
+            _ => ESTABLISHED,
+        };
         let is_wanted = self.timeouts.forgotten_before_us(self.deadline_us(last_seen_us)) <= last_seen_us;
         if !is_wanted || last_seen_us < self.swept_before_us()[kind] {
             return;
         }
-        let Dormant { established, attempts, scratch, .. } = &mut self.dormant;
+        let Dormant { established, attempts, strays, scratch, .. } = &mut self.dormant;
         scratch.clear();
         DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, |out| {
             let key = flow_key(&entry.key);
@@ -153,7 +182,7 @@ impl TrackerState {
             })
         });
         let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
-        let table = if kind == ATTEMPTS { attempts } else { established };
+        let table = &mut [established, attempts, strays][kind];
         table.insert(dormant, None, &self.hasher);
         table.limit_key(&entry.key, hash, &self.hasher);
     }
@@ -171,24 +200,23 @@ impl TrackerState {
     /// Whether a dormant connection on `key` may have something to say of `segment`.
     #[inline]
     pub fn is_dormant(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
-        let mut is_held = false;
-        if self.may_resume(hash, segment) {
-            self.dormant.attempts.find(key, hash, |_, _| is_held = true);
-            self.dormant.established.find(key, hash, |_, _| is_held |= !is_syn(segment));
-        }
-        is_held
+        let Dormant { established, attempts, strays, .. } = &self.dormant;
+        self.may_resume(hash, segment)
+            && (attempts.holds(key, hash)
+                || (!is_syn(segment) && (established.holds(key, hash) || strays.holds(key, hash))))
     }
 
     /// The same by the hash alone.
     #[inline]
     fn may_resume(&self, hash: u64, segment: &Segment) -> bool {
-        self.dormant.attempts.may_hold(hash) || (!is_syn(segment) && self.dormant.established.may_hold(hash))
+        let Dormant { established, attempts, strays, .. } = &self.dormant;
+        attempts.may_hold(hash) || (!is_syn(segment) && (established.may_hold(hash) || strays.may_hold(hash)))
     }
 
     #[inline(never)]
     fn resume_newest(&mut self, key: &[u8], hash: u64, tap: TapId, segment: &Segment) -> Recall {
         let forgotten_before_us = self.timeouts.forgotten_before_us(segment.time_us);
-        let tables = [&mut self.dormant.established, &mut self.dormant.attempts];
+        let tables = [&mut self.dormant.established, &mut self.dormant.attempts, &mut self.dormant.strays];
         let mut known = Vec::new();
         for (kind, table) in tables.iter().enumerate() {
             table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
@@ -202,9 +230,7 @@ impl TrackerState {
         let (mut may_be_dropped, mut is_in_doubt) = (false, false);
         let found = known.into_iter().rev().find_map(|(entry, kind, slot)| {
             may_be_dropped |= entry.is_tombstone();
-            let woken = Connection::wake(entry.state, entry.version, entry.last_seen_us(), segment.time_us)?;
-            is_in_doubt |= woken.may_have_reached(tap, segment, &self.rules);
-            let piece = woken.resume(tap, segment, &self.rules)?;
+            let piece = entry.connection().resume(tap, segment, &self.rules, &mut is_in_doubt)?;
             Some((Full { exposed_since_us: entry.exposed_since_us(), ..Full::new(piece) }, kind, slot))
         });
         let resumed = found.map(|(piece, kind, slot)| {
@@ -228,22 +254,24 @@ impl TrackerState {
 
     #[inline]
     pub fn sweep_dormant(&mut self) {
-        let [established_us, attempts_us] = self.swept_before_us();
+        let [established_us, attempts_us, strays_us] = self.swept_before_us();
         self.dormant.established.forget_before(established_us, &self.hasher);
         self.dormant.attempts.forget_before(attempts_us, &self.hasher);
+        self.dormant.strays.forget_before(strays_us, &self.hasher);
         self.dormant.evicted_attempts.forget(self.horizon_us);
         if self.dormant.len() == 0 {
             self.dormant.scratch = Vec::new();
         }
     }
 
-    /// No established connection and no attempt is held that was last seen before these times. They follow from
+    /// By table, nothing is held that was last seen before these times. They follow from
     /// the horizon alone, so a restored tracker holds the same.
     #[inline]
-    pub fn swept_before_us(&self) -> [u64; 2] {
+    pub fn swept_before_us(&self) -> [u64; 3] {
         let swept_us = self.horizon_us / SWEEP_US * SWEEP_US;
         let forgotten_before_us = self.timeouts.forgotten_before_us(swept_us);
-        [forgotten_before_us, forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US))]
+        let attempts_us = forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US));
+        [forgotten_before_us, attempts_us, forgotten_before_us]
     }
 }
 

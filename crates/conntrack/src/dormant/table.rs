@@ -13,7 +13,7 @@ const OFFSET_BITS: u32 = 12;
 const PAGE_BYTES: usize = 1 << OFFSET_BITS;
 /// A page is packed anew when one part in this many belongs to entries that have resumed.
 const GONE_SHARE: usize = 4;
-/// The most entries on one key, with its tombstone. Every segment that begins a record there decodes them all.
+/// The most entries on one key, with its tombstone. Every segment that begins a record there reads the numbers of all.
 const MAX_PER_KEY: usize = 32;
 
 #[derive(Default)]
@@ -99,6 +99,12 @@ impl DormantTable {
     pub fn may_hold(&self, hash: u64) -> bool {
         let mut found = false;
         self.index.candidates(hash, |_| found = true);
+        found
+    }
+
+    pub fn holds(&self, key: &[u8], hash: u64) -> bool {
+        let mut found = false;
+        self.find(key, hash, |_, _| found = true);
         found
     }
 

@@ -40,7 +40,7 @@ impl Tracker {
 
     #[cold]
     fn evict(&mut self, out: Emit) {
-        for rank in EvictionRank::ALL {
+        for rank in [EvictionRank::HalfOpen, EvictionRank::Closed, EvictionRank::Open] {
             loop {
                 if self.v4.tables.full.len() + self.v6.tables.full.len() == 0 {
                     self.state.baselines.free(u64::MAX);
@@ -57,22 +57,38 @@ impl Tracker {
                 if self.state.evict_dormant(wanted_bytes, kept_bytes) {
                     continue;
                 }
-                let entry_bytes = match rank {
-                    EvictionRank::HalfOpen => Table::<36, Compact>::ENTRY_BYTES,
-                    _ => Table::<36, Full>::ENTRY_BYTES,
+                let has_evicted = match rank {
+                    EvictionRank::HalfOpen => self.evict_unproved(wanted_bytes, out),
+                    _ => self.evict_oldest(rank, wanted_bytes, out),
                 };
-                let wanted = wanted_bytes.div_ceil(entry_bytes);
-                if !self.evict_oldest(rank, wanted.min(ROUND_LIMIT), out) {
+                if !has_evicted {
                     break;
                 }
             }
         }
     }
 
-    /// The filter may take half of the memory that the full connections leave. It must not cause their
-    /// eviction, and half-open connections need the other half.
+    /// Anyone can make a half-open connection or a stray with one packet, and a real connection begins as either.
+    /// So the kind that takes more memory gives way, and a flood of one leaves the other its half.
+    fn evict_unproved(&mut self, wanted_bytes: usize, out: Emit) -> bool {
+        let half_open_bytes = self.v4.half_open_bytes() + self.v6.half_open_bytes();
+        let ranks: &[_] = match self.stray_bytes() {
+            0 => &[EvictionRank::HalfOpen],
+            bytes if bytes <= half_open_bytes => &[EvictionRank::HalfOpen, EvictionRank::Stray],
+            _ => &[EvictionRank::Stray],
+        };
+        ranks.iter().any(|&rank| self.evict_oldest(rank, wanted_bytes, out))
+    }
+
+    fn stray_bytes(&self) -> usize {
+        self.v4.tables.full.stray_bytes() + self.v6.tables.full.stray_bytes()
+    }
+
+    /// The filter may take half of the memory that the full connections leave, strays aside. It must not cause
+    /// their eviction, and half-open connections and strays need the other half.
     fn fit_filter(&mut self) {
-        let full_bytes = self.v4.tables.full.memory_bytes() + self.v6.tables.full.memory_bytes();
+        let full_bytes =
+            self.v4.tables.full.memory_bytes() + self.v6.tables.full.memory_bytes() - self.stray_bytes();
         let bytes = (self.budget_bytes.saturating_sub(full_bytes) / 2).max(self.budget_bytes / 16);
         self.state.filter.allow(bytes, self.state.clock_us, self.state.rules.idle_timeout_us);
         self.fit_attempt_filter();
@@ -83,8 +99,13 @@ impl Tracker {
         self.state.dormant.evicted_attempts.allow(attempt_bytes, self.state.clock_us, MAX_HANDSHAKE_US);
     }
 
-    /// Evicts the `wanted` longest silent connections of `rank`, or all. False if there was none.
-    fn evict_oldest(&mut self, rank: EvictionRank, wanted: usize, out: Emit) -> bool {
+    /// Evicts the longest silent connections of `rank`, for about `wanted_bytes`. False if there was none.
+    fn evict_oldest(&mut self, rank: EvictionRank, wanted_bytes: usize, out: Emit) -> bool {
+        let entry_bytes = match rank {
+            EvictionRank::HalfOpen => Table::<36, Compact>::ENTRY_BYTES,
+            _ => Table::<36, Full>::ENTRY_BYTES,
+        };
+        let wanted = wanted_bytes.div_ceil(entry_bytes).min(ROUND_LIMIT);
         let mut victims = self.oldest(rank, wanted);
         let newest_us = victims.iter().map(|victim| victim.due.last_seen_us).max();
         if rank == EvictionRank::HalfOpen && self.move_rivals(newest_us.filter(|_| victims.len() == wanted)) {
@@ -156,6 +177,10 @@ impl Tracker {
 }
 
 impl<const N: usize> Store<N> {
+    fn half_open_bytes(&self) -> usize {
+        self.tables.compact.memory_bytes() + self.brief.memory_bytes()
+    }
+
     fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = u64> {
         self.tables.compact.bounds_us(rank).chain(self.tables.full.bounds_us(rank))
     }

@@ -80,16 +80,17 @@ impl EarlyReasons {
     }
 }
 
-/// The order of eviction: half-open connections go first, open ones last.
+/// The order of eviction, first to last. But the first two take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum EvictionRank {
+    Stray,
     HalfOpen,
     Closed,
     Open,
 }
 
 impl EvictionRank {
-    pub const ALL: [EvictionRank; 3] = [EvictionRank::HalfOpen, EvictionRank::Closed, EvictionRank::Open];
+    pub const COUNT: usize = EvictionRank::Open as usize + 1;
 }
 
 /// What the compact and the full form of a connection have in common.
@@ -107,6 +108,16 @@ pub(crate) trait Tracked: Sized {
     fn prefetch_heap(&self) {}
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record;
     fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Connection) -> T) -> T;
+
+    #[inline]
+    fn is_half_open(&self) -> bool {
+        self.connection().is_none_or(Connection::is_half_open)
+    }
+
+    #[inline]
+    fn is_stray(&self) -> bool {
+        self.connection().is_some_and(Connection::is_stray)
+    }
 
     /// The sum of its RTT samples, and their number.
     fn rtt_samples(&self) -> (u64, u32) {
@@ -224,6 +235,8 @@ impl Tracked for Full {
     fn rank(&self) -> EvictionRank {
         if self.connection.is_half_open() {
             EvictionRank::HalfOpen
+        } else if self.connection.is_stray() {
+            EvictionRank::Stray
         } else if self.connection.is_closed() {
             EvictionRank::Closed
         } else {

@@ -14,6 +14,8 @@ pub(crate) struct Table<const N: usize, S> {
     len: usize,
     changed: usize,
     heap_bytes: usize,
+    /// The share of `heap_bytes` and of the pages that strays take.
+    stray_bytes: usize,
     /// No entry was last seen before this.
     earliest_us: u64,
 }
@@ -21,7 +23,7 @@ pub(crate) struct Table<const N: usize, S> {
 struct Page<const N: usize, S> {
     entries: Vec<Entry<N, S>>,
     /// No entry of each rank was last seen before this.
-    earliest_us: [u64; 3],
+    earliest_us: [u64; EvictionRank::COUNT],
     /// One bit per entry that changed since the last delta.
     changed: u64,
     /// One bit per entry that has had patches since a delta last held it whole. It is not `changed` by those.
@@ -37,7 +39,7 @@ pub(crate) struct Due {
 
 impl<const N: usize, S> Default for Table<N, S> {
     fn default() -> Self {
-        Table { pages: Vec::new(), len: 0, changed: 0, heap_bytes: 0, earliest_us: u64::MAX }
+        Table { pages: Vec::new(), len: 0, changed: 0, heap_bytes: 0, stray_bytes: 0, earliest_us: u64::MAX }
     }
 }
 
@@ -89,6 +91,15 @@ impl<const N: usize, S: Tracked> Table<N, S> {
             + self.heap_bytes
     }
 
+    pub fn stray_bytes(&self) -> usize {
+        self.stray_bytes
+    }
+
+    #[inline]
+    fn stray_bytes_of(entry: &Entry<N, S>) -> usize {
+        if entry.conn.is_stray() { Self::ENTRY_BYTES + entry.conn.heap_bytes() } else { 0 }
+    }
+
     /// The slot that the next entry will get.
     #[inline]
     pub fn next_slot(&self) -> u32 {
@@ -122,7 +133,9 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         let page = &mut self.pages[page];
         let entry = &mut page.entries[at];
         self.heap_bytes -= entry.conn.heap_bytes();
+        self.stray_bytes -= Self::stray_bytes_of(entry);
         let result = change(entry);
+        self.stray_bytes += Self::stray_bytes_of(entry);
         self.heap_bytes += entry.conn.heap_bytes();
         self.changed += usize::from(page.changed >> at & 1 == 0);
         page.changed |= 1 << at;
@@ -152,6 +165,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
             self.add_page();
         }
         self.heap_bytes += entry.conn.heap_bytes();
+        self.stray_bytes += Self::stray_bytes_of(&entry);
         self.earliest_us = self.earliest_us.min(entry.conn.last_seen_us());
         let page = &mut self.pages[self.len / Self::PAGE];
         page.entries.push(entry);
@@ -182,6 +196,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         }
         self.changed -= usize::from(changed);
         self.heap_bytes -= entry.conn.heap_bytes();
+        self.stray_bytes -= Self::stray_bytes_of(&entry);
         entry
     }
 
@@ -280,7 +295,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         }
         self.pages.push(Page {
             entries: Vec::with_capacity(Self::PAGE),
-            earliest_us: [u64::MAX; 3],
+            earliest_us: [u64::MAX; EvictionRank::COUNT],
             changed: 0,
             patched: 0,
         });
@@ -308,13 +323,13 @@ impl<const N: usize, S: Tracked> Table<N, S> {
 impl<const N: usize, S: Tracked> Page<N, S> {
     #[inline]
     fn earliest_us(&self) -> u64 {
-        self.earliest_us[0].min(self.earliest_us[1]).min(self.earliest_us[2])
+        self.earliest_us.into_iter().fold(u64::MAX, u64::min)
     }
 
     /// Lists the entries that `leave`, last first, and makes the bounds exact for the rest.
     #[inline]
     fn list_leaving(&mut self, leave: impl Fn(u64, EvictionRank) -> bool, mut list: impl FnMut(u64, usize)) {
-        let mut earliest_us = [u64::MAX; 3];
+        let mut earliest_us = [u64::MAX; EvictionRank::COUNT];
         for (at, Entry { conn, .. }) in self.entries.iter().enumerate().rev() {
             let (last_seen_us, rank) = (conn.last_seen_us(), conn.rank());
             if leave(last_seen_us, rank) {

@@ -7,6 +7,7 @@ mod handshake;
 mod period;
 pub mod record;
 mod seen_flags;
+mod start;
 
 use crosstap_packet::{Flags, FlowKey, Segment, TapId};
 use crosstap_record::{Ending, Record};
@@ -117,12 +118,14 @@ impl Connection {
     }
 
     /// As [`Connection::observe_fitting`], but it may stop early, and takes only segments that simply
-    /// continue their streams. Its heap, and whether it is half-open or closed, stay as they are.
+    /// continue their streams. Its heap, and whether it is half-open, a stray or closed, stay as they are.
     #[inline]
     pub fn observe_ordinary(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
         match &mut self.0 {
             // After a FIN, a mere acknowledgement can close it.
-            State::Full(full) if !full.halves.iter().any(|sender| sender.has(SeenFlags::FIN)) => {
+            State::Full(full)
+                if !full.halves.iter().any(|sender| sender.has(SeenFlags::FIN)) && !full.is_stray() =>
+            {
                 full.observe_ordinary(sightings, rules)
             }
             _ => 0,
@@ -158,7 +161,7 @@ impl Connection {
         match self.full() {
             // A half-open connection has only its ISNs, and a SYN with one of those would have fitted.
             Err(_) if segment.flags.any(Flags::SYN) => None,
-            _ => self.read(rules, |full| full.resemblance(tap, segment, rules)),
+            _ => self.skim(|full| full.resemblance(tap, segment, rules)),
         }
     }
 
@@ -197,6 +200,14 @@ impl Connection {
         match self.full() {
             Ok(full) => read(full),
             Err(half_open) => read(&half_open.expand(rules)),
+        }
+    }
+
+    /// As [`read`](Self::read), but a compact state gives only its [outline](HalfOpen::outline).
+    pub(crate) fn skim<T>(&self, read: impl FnOnce(&FullState) -> T) -> T {
+        match self.full() {
+            Ok(full) => read(full),
+            Err(half_open) => read(&half_open.outline()),
         }
     }
 
@@ -256,6 +267,12 @@ impl Connection {
     #[inline]
     pub fn is_half_open(&self) -> bool {
         self.full().map_or(true, FullState::is_half_open)
+    }
+
+    /// Whether it shows no handshake and no conversation, like each packet of a flood of ACKs or resets.
+    #[inline]
+    pub fn is_stray(&self) -> bool {
+        self.full().is_ok_and(FullState::is_stray)
     }
 
     /// The memory that it holds beyond its own size.

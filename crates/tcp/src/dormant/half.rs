@@ -32,6 +32,17 @@ const LONGEST_SILENCE_US: u64 = 600_000_000;
 /// A direction's own silence is kept in units of about a second.
 const SILENCE_BITS: u32 = 20;
 
+/// From this version on, a direction's holes and vantages follow their length in bytes.
+const FIRST_SKIPPABLE_VERSION: u8 = 3;
+
+/// How much of a dormant connection is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Detail {
+    /// Enough to tell whether a segment resumes it: no holes and no vantages, of which there can be thousands.
+    Numbers,
+    All,
+}
+
 /// Where a stream stands when its connection falls dormant.
 #[derive(Clone, Copy)]
 pub struct Standing {
@@ -73,7 +84,12 @@ impl FullState {
     }
 
     /// Fills in the halves of a new state, whose first segment ends a silence of `silence_us`.
-    pub(super) fn get_dormant_halves(&mut self, silence_us: u64, input: &mut Reader) -> Option<()> {
+    pub(super) fn get_dormant_halves(
+        &mut self,
+        silence_us: u64,
+        detail: Detail,
+        input: &mut Reader,
+    ) -> Option<()> {
         for sender in &mut self.halves {
             sender.seen = SeenFlags::from_bits(u32::get(input)?)? & LASTING;
             if sender.has(SeenFlags::POSITION) {
@@ -85,7 +101,7 @@ impl FullState {
         for side in [Side::Low, Side::High] {
             let pair = self.pair_mut(side);
             if pair.sender.has(SeenFlags::POSITION) {
-                pair.sender.get_dormant(now_us, silence_us, &pair.peer.stream, input)?;
+                pair.sender.get_dormant(now_us, silence_us, &pair.peer.stream, detail, input)?;
             }
         }
         Some(())
@@ -120,8 +136,12 @@ impl HalfConnection {
         if self.has(SeenFlags::TIMESTAMPS) {
             out.extend_from_slice(&self.ts_val.0.to_le_bytes());
         }
+        let start = out.len();
         self.stream.put_open_holes(own.next, own.ack, out);
         Vantages::put_dormant(self, own, out);
+        let end = out.len();
+        ((end - start) as u32).put(out);
+        out[start..].rotate_left(end - start);
     }
 
     fn get_dormant(
@@ -129,6 +149,7 @@ impl HalfConnection {
         now_us: ShortTime,
         silence_us: u64,
         peer: &Stream,
+        detail: Detail,
         input: &mut Reader,
     ) -> Option<()> {
         let (own_silence, (tap, mss)): (u32, (TapId, _)) = Stored::get(input)?;
@@ -143,6 +164,12 @@ impl HalfConnection {
             self.ts_val = Timestamp(u32::from_le_bytes(get_array(input)?));
         }
         self.seen.set(SeenFlags::SYN_UNTIMED, self.has(SeenFlags::ANY_SYN));
+        if input.version >= FIRST_SKIPPABLE_VERSION {
+            let len = u32::get(input)? as usize;
+            if detail == Detail::Numbers {
+                return input.bytes.split_off(..len).map(drop);
+            }
+        }
         let revival = Revival { start: self.stream.start, last_us: self.last_us };
         self.stream = Stream::get_open_holes(self.stream.next, revival, input)?;
         Vantages::get_dormant(self, revival, input)

@@ -15,6 +15,7 @@ use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, PartialScope, Record};
 
 pub use self::attempt::Attempt;
+use self::half::Detail;
 pub use self::half::{Revival, Standing};
 use self::origin::Origin;
 pub use self::origin::Resumed;
@@ -26,6 +27,58 @@ use crate::connection::FullState;
 use crate::rtt::Estimate;
 use crate::stored::{Reader, Stored};
 use crate::{Connection, Rules};
+
+/// What [`Connection::encode_dormant`] wrote in `version`, of a connection whose last packet was at `last_seen_us`.
+#[derive(Clone, Copy)]
+pub struct DormantState<'a> {
+    pub bytes: &'a [u8],
+    pub version: u8,
+    pub last_seen_us: u64,
+}
+
+impl DormantState<'_> {
+    /// The piece that begins with `segment`, if that proves to be this connection's. Only then is all of it read.
+    ///
+    /// It sets `is_in_doubt` if the connection may have got as far as the segment unseen. A record that the segment
+    /// begins without resuming any is then [in doubt](Connection::open_in_doubt).
+    pub fn resume(
+        self,
+        tap: TapId,
+        segment: &Segment,
+        rules: &Rules,
+        is_in_doubt: &mut bool,
+    ) -> Option<Connection> {
+        let numbers = self.wake(segment.time_us, Detail::Numbers)?;
+        let (full, translated) = (numbers.full().ok()?, numbers.translate(tap, segment));
+        *is_in_doubt |= full.may_have_reached(&translated);
+        full.is_resumed_by(tap, &translated, rules).then_some(())?;
+        let mut piece = self.wake(segment.time_us, Detail::All)?;
+        piece.observe_by_general_path(tap, segment, rules);
+        Some(piece)
+    }
+
+    /// As [`Connection::may_retry_handshake`]. True if it cannot be read.
+    pub fn may_retry_handshake(self) -> bool {
+        self.wake(self.last_seen_us, Detail::Numbers).is_none_or(|woken| woken.may_retry_handshake())
+    }
+
+    /// The state of its next piece, before that one's first segment at `now_us`.
+    fn wake(self, now_us: u64, detail: Detail) -> Option<Connection> {
+        let input = &mut Reader { bytes: self.bytes, version: self.version };
+        let origin = Origin::get_before(self.last_seen_us, input)?;
+        let mut full = FullState::starting_at(now_us);
+        if let Some(rtt_us) = u32::get(input)?.checked_sub(1) {
+            // The route may have changed, so it is not a sample.
+            full.rtt.note_handshake(rtt_us, false);
+        }
+        let silence_us = now_us.saturating_sub(self.last_seen_us);
+        full.get_dormant_halves(silence_us, detail, input)?;
+        let positions = [Side::Low, Side::High].map(|side| full.position(side));
+        let (earlier_taps, attempt) = Stored::get(input)?;
+        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps, attempt }));
+        Connection::with_shifts(full, input)
+    }
+}
 
 impl Connection {
     /// Appends its dormant form, in the format of [`crate::STATE_VERSION`]. `record` is its own, and was
@@ -55,44 +108,11 @@ impl Connection {
         self.put_shifts(out);
     }
 
-    /// The piece that begins with `segment`, if that proves to belong to a connection that has been [woken](Self::wake).
-    pub fn resume(mut self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Connection> {
-        let translated = self.translate(tap, segment);
-        self.read(rules, |full| full.is_resumed_by(tap, &translated, rules)).then(|| {
-            self.observe_by_general_path(tap, segment, rules);
-            self
-        })
-    }
-
-    /// Whether a woken connection may have got as far as `segment` unseen. If the segment resumes none, its record
-    /// is then [in doubt](Self::open_in_doubt).
-    pub fn may_have_reached(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        self.read(rules, |full| full.may_have_reached(&self.translate(tap, segment)))
-    }
-
     /// Opens a connection whose record is ambiguous, because it may be a later piece of a dormant one.
     pub fn open_in_doubt(tap: TapId, segment: &Segment, rules: &Rules) -> Connection {
         let mut connection = Connection::open(tap, segment, rules);
         connection.edit(rules, FullState::mark_ambiguous);
         connection
-    }
-
-    /// The state of a `dormant` connection's next piece, before its first segment at `now_us`. Its last packet was
-    /// at `last_seen_us`, and `version` is the one in which it was encoded.
-    pub fn wake(dormant: &[u8], version: u8, last_seen_us: u64, now_us: u64) -> Option<Connection> {
-        let input = &mut Reader { bytes: dormant, version };
-        let origin = Origin::get_before(last_seen_us, input)?;
-        let mut full = FullState::starting_at(now_us);
-        if let Some(rtt_us) = u32::get(input)?.checked_sub(1) {
-            // The route may have changed, so it is not a sample.
-            full.rtt.note_handshake(rtt_us, false);
-        }
-        let silence_us = now_us.saturating_sub(last_seen_us);
-        full.get_dormant_halves(silence_us, input)?;
-        let positions = [Side::Low, Side::High].map(|side| full.position(side));
-        let (earlier_taps, attempt) = Stored::get(input)?;
-        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps, attempt }));
-        Connection::with_shifts(full, input)
     }
 
     /// Why the pieces before this one were partial, apart from outages.

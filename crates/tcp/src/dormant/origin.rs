@@ -40,6 +40,10 @@ impl Origin {
         }
     }
 
+    pub fn has_client_isn(&self) -> bool {
+        self.client_isn.is_some()
+    }
+
     pub(super) fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
         (now_us.wrapping_sub(self.first_us), self.client).put(out);
         (self.client_isn, u32::from(self.reasons.0)).put(out);

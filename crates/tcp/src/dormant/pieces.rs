@@ -3,7 +3,7 @@
 use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::Record;
 
-use super::is_retry_due;
+use super::{DormantState, is_retry_due};
 use crate::{Connection, Rules, STATE_VERSION, Siblings};
 
 /// Every piece that there has been on one key, oldest first.
@@ -67,9 +67,8 @@ impl Siblings for Pieces {
         dormant.sort();
         let mut is_in_doubt = false;
         let resumed = dormant.into_iter().rev().find_map(|(last_seen_us, bytes, member)| {
-            let woken = Connection::wake(&bytes, STATE_VERSION, last_seen_us, segment.time_us)?;
-            is_in_doubt |= woken.may_have_reached(tap, segment, rules);
-            let piece = woken.resume(tap, segment, rules)?;
+            let state = DormantState { bytes: &bytes, version: STATE_VERSION, last_seen_us };
+            let piece = state.resume(tap, segment, rules, &mut is_in_doubt)?;
             self.all[member].1 = true;
             Some(piece)
         });

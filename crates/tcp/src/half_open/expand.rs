@@ -71,6 +71,8 @@ impl HalfOpen {
         time_us: u64,
         rules: &Rules,
     ) {
+        #[cfg(test)]
+        crate::work::count_step();
         let (head, halves, [client_isn, server_isn]) = (self.head, self.halves, self.isns);
         let (half, after_syn) = (halves[at], client_isn + 1);
         let is_latest = round + 1 == half.packets();

@@ -7,6 +7,7 @@
 //! SYN to a closed port.
 
 mod expand;
+mod outline;
 mod packing;
 mod record;
 mod single;
@@ -147,7 +148,7 @@ impl HalfOpen {
             _ if completes => Some(Fit::EXACT),
             Some(step) if self.matches_isn(step, segment) => Some(Fit::EXACT),
             Some(Step::Syn) if from_client && client.packets() > 0 => None,
-            _ => self.expand(rules).fit(tap, segment, rules),
+            _ => self.outline().fit(tap, segment, rules),
         }
     }
 

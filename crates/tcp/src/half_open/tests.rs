@@ -33,6 +33,9 @@ fn the_compact_record_and_fit_equal_those_of_the_full_state() {
             let Some(state) = half_open.filter(|_| half_open != before) else { continue };
             assert_eq!(state.record(&key, &RULES), state.expand(&RULES).record(&key), "{state:?}");
             assert_eq!(state.expand(&RULES), state.play_back::<false>(&RULES), "{state:?}");
+            for _ in 0..10 {
+                assert_outline_answers_alike(&state, &mut rng);
+            }
             if let Some(before) = before {
                 assert_eq!(before.fit(tap, &segment, &RULES), Some(Fit::EXACT));
                 assert!(before.expand(&RULES).fit(tap, &segment, &RULES).is_some_and(Fit::is_certain));
@@ -41,6 +44,37 @@ fn the_compact_record_and_fit_equal_those_of_the_full_state() {
         longest = longest.max(taken);
     }
     assert!(longest >= 12);
+}
+
+fn assert_outline_answers_alike(state: &HalfOpen, rng: &mut StdRng) {
+    // A vantage that has shown no acknowledgement passes for one of zero, so the numbers are moved away from that.
+    const BASE: u32 = 1 << 28;
+    let [client_isn, server_isn] = state.isns;
+    let server_isn = if state.head.refused() == 1 { server_isn } else { server_isn + BASE };
+    let state = HalfOpen { isns: [client_isn + BASE, server_isn], ..*state };
+    let mut number = || {
+        let offset = [0, 0, 1, 2, 900, 1 << 18, 1 << 22, 1 << 30, u32::MAX, !900][rng.random_range(0..10)];
+        [BASE - 1, BASE, BASE + 500, BASE + 501][rng.random_range(0..4)].wrapping_add(offset)
+    };
+    let (seq, ack) = (number(), number());
+    let seq = if rng.random_ratio(1, 8) { 0 } else { seq };
+    let segment = Segment {
+        time_us: state.last_seen_us() + [0, 20_000, 2_000_000][rng.random_range(0..3)],
+        flags: Flags(rng.random::<u8>() & (Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK).0),
+        sender: if rng.random() { Side::Low } else { Side::High },
+        len: rng.random_range(0..2) * 100,
+        seq,
+        ack,
+        ttl: 63,
+        window: 9,
+        ..Segment::default()
+    };
+    let tap = rng.random_range(0..3);
+    let [outlined, expanded] = [state.outline(), state.expand(&RULES)].map(|full| {
+        let fit = full.fit(tap, &segment, &RULES);
+        (fit.map(Fit::is_certain), full.resemblance(tap, &segment, &RULES))
+    });
+    assert_eq!(outlined, expanded, "{segment:?} at {tap} beside {:?}", state.expand(&RULES));
 }
 
 #[test]

@@ -25,6 +25,8 @@ impl Stream {
         let mut stream = Stream { start: revival.start, ..Stream::at(next) };
         let opener = HoleOpener { time_us: revival.last_us, ..HoleOpener::default() };
         for _ in 0..u32::get(input)? {
+            #[cfg(test)]
+            crate::work::count_step();
             let (behind, len): (u32, u32) = Stored::get(input)?;
             let hole = Hole::new(next - behind, next - behind + len, opener);
             stream.loss.edit_holes(|holes, capture_loss| holes.insert(hole, capture_loss));

@@ -1,0 +1,27 @@
+# S1: a flood on one pair of ports stalled a shard
+
+## How it showed
+200,000 ACKs a second with random numbers, all on one key, made other customers' records late. So did a few hundred resets a second
+beside 64 handshakes. One key needs no knowledge of the hash to reach one shard.
+
+| case | before | after |
+|---|---|---|
+| a reset beside 64 handshakes of 15 rounds, at 1, 2 and 3 taps | 229, 2,488 and 4,998 µs | 9, 14 and 20 µs |
+| a stray ACK beside a dormant connection with 4,000 holes | 106 µs | 7 µs, as without holes |
+
+These are single runs of `analyze --threads 1` on a busy machine.
+
+## Causes and fixes
+| cause | fix |
+|---|---|
+| To ask a compact handshake about a segment, all its packets were played back. | `HalfOpen::outline` gives the flags and numbers directly. A random test holds it against the played-back state. Only the best two fits, and three candidates for a rejected SYN-ACK, are played back. |
+| A dormant connection was decoded whole before its numbers were checked. | Its holes and vantages follow their length, so they are skipped until a segment proves to resume it. |
+| Spreading taint built a whole record of each sibling, to read one field. | `knows_client_isn` and `is_picked_up` read the state. |
+| Each random ACK was matched against 64 siblings, twice, and tainted each again. | On a *swamped* key only the newest four are asked. Every record there has `overflow` already, so no whole record changes. |
+
+## Cost
+A dormant connection takes a byte or two more. Entries that version 2 stored are still decoded whole, until they expire.
+A real connection on a swamped key falls into more pieces, all of them partial as before.
+
+## Tests
+`work::…` in `crates/tcp` count the steps of playback and decoding, without a clock. `floods::on_a_swamped_key_…` is in `crates/conntrack`.
