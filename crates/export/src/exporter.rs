@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batches::{Batches, Taker};
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
+use crate::layout::DAY_MINUTES;
 use crate::summary::{Gaps, Summariser, commit_file};
 use crate::{Labels, layout};
 
@@ -29,8 +30,8 @@ pub struct Exporter {
 
 struct Writer {
     labels: Arc<Labels>,
-    /// By [`Shape`].
-    open: [Option<Box<RowGroupBuilder>>; 3],
+    /// By the day of the records' `last_seen`, and by [`Shape`].
+    open: BTreeMap<u64, [Option<Box<RowGroupBuilder>>; 3]>,
     scratch: Scratch,
     summariser: Summariser,
     gaps: Gaps,
@@ -88,13 +89,8 @@ impl Exporter {
 
     /// Writes a record whose counts come as bookings. Every tap that it names must be in the labels.
     pub fn push_booked(&mut self, record: &Record) {
-        let Writer { labels, open, scratch, summariser, chunk, .. } = &mut self.writer;
-        chunk.record_minutes.insert(layout::minute_of(record.last_seen_us));
-        summariser.note_record(record, labels);
-        open[Shape::of(record) as usize]
-            .get_or_insert_with(RowGroupBuilder::new)
-            .push(record, labels, scratch);
-        self.writer.finish_if_full(Shape::of(record));
+        self.writer.summariser.note_record(record, &self.writer.labels);
+        self.writer.write_like(record, |builder, labels, scratch| builder.push(record, labels, scratch));
     }
 
     /// Writes them, and books those that are not booked. Every tap that they name must be in the labels.
@@ -115,7 +111,7 @@ impl Exporter {
     /// Includes the encoded records. A cut releases all of it.
     pub fn memory_bytes(&self) -> usize {
         let Writer { open, scratch, summariser, chunk, .. } = &self.writer;
-        let open: usize = open.iter().flatten().map(|builder| builder.memory_bytes()).sum();
+        let open: usize = open.values().flatten().flatten().map(|builder| builder.memory_bytes()).sum();
         self.batches.memory_bytes()
             + open
             + summariser.memory_bytes()
@@ -128,8 +124,9 @@ impl Exporter {
         self.batches.drain(&mut self.writer);
         let Writer { labels, open, scratch, summariser, gaps, chunk } = &mut self.writer;
         let mut scratch = std::mem::take(scratch);
-        for builder in open.iter_mut().filter_map(Option::take) {
-            chunk.row_groups.push(builder.finish(labels, &mut scratch));
+        for (day, builders) in std::mem::take(open) {
+            let finished = builders.into_iter().flatten().map(|builder| builder.finish(labels, &mut scratch));
+            chunk.row_groups.extend(finished.map(|row_group| (day, row_group)));
         }
         chunk.summaries = std::mem::take(summariser).finish(labels);
         chunk.gaps = std::mem::take(gaps).encode(labels);
@@ -138,23 +135,34 @@ impl Exporter {
 }
 
 impl Writer {
+    /// Lets `write` add to the row group of records that have the shape and the minute of `like`.
     #[inline]
-    fn finish_if_full(&mut self, shape: Shape) {
-        if let Some(full) = self.open[shape as usize].take_if(|builder| builder.is_full()) {
-            self.chunk.row_groups.push(full.finish(&self.labels, &mut self.scratch));
+    fn write_like<T>(
+        &mut self,
+        like: &Record,
+        write: impl FnOnce(&mut RowGroupBuilder, &Labels, &mut Scratch) -> T,
+    ) -> T {
+        let minute = layout::minute_of(like.last_seen_us);
+        let day = minute / DAY_MINUTES;
+        self.chunk.record_minutes.insert(minute);
+        let open = &mut self.open.entry(day).or_default()[Shape::of(like) as usize];
+        let written = write(open.get_or_insert_with(RowGroupBuilder::new), &self.labels, &mut self.scratch);
+        if let Some(full) = open.take_if(|builder| builder.is_full()) {
+            self.chunk.row_groups.push((day, full.finish(&self.labels, &mut self.scratch)));
         }
+        written
     }
 }
 
 impl Taker for Writer {
     fn rows(&mut self, mut rows: &[Bare]) {
         let like = rows[0].record();
-        self.chunk.record_minutes.insert(layout::minute_of(like.last_seen_us));
         self.summariser.book_bare_endpoints(&like, rows, &self.labels);
         while !rows.is_empty() {
-            let open = self.open[Shape::of(&like) as usize].get_or_insert_with(RowGroupBuilder::new);
-            rows = &rows[open.push_bare(&like, rows, &self.labels, &mut self.scratch)..];
-            self.finish_if_full(Shape::of(&like));
+            let written = self.write_like(&like, |builder, labels, scratch| {
+                builder.push_bare(&like, rows, labels, scratch)
+            });
+            rows = &rows[written..];
         }
     }
 
@@ -166,7 +174,8 @@ impl Taker for Writer {
 /// One worker's encoded records between two cuts.
 #[derive(Default)]
 pub struct Chunk {
-    row_groups: Vec<RowGroup>,
+    /// With their days.
+    row_groups: Vec<(u64, RowGroup)>,
     /// The minutes in which the records ended.
     record_minutes: BTreeSet<u64>,
     /// Summary files with their minutes.
@@ -177,12 +186,12 @@ pub struct Chunk {
 
 impl Chunk {
     pub fn records(&self) -> u64 {
-        self.row_groups.iter().map(|row_group| row_group.rows as u64).sum()
+        self.row_groups.iter().map(|(_, row_group)| row_group.rows as u64).sum()
     }
 
     pub fn memory_bytes(&self) -> usize {
         let summaries = self.summaries.iter().map(|(_, file)| file.len());
-        self.row_groups.iter().map(RowGroup::memory_bytes).chain(summaries).sum()
+        self.row_groups.iter().map(|(_, row_group)| row_group.memory_bytes()).chain(summaries).sum()
     }
 }
 
@@ -203,23 +212,28 @@ pub fn seal(name: &str, mut chunks: Vec<Chunk>) -> Vec<ExportFile> {
     seal_counted(name, chunks).into_iter().chain(health.into_iter().map(health_file)).collect()
 }
 
-/// A record file if there are records, and a summary file for each minute that they ended in or that has
-/// bookings. Only the former share the record file's name.
+/// A record file for each day that records ended in, so that a day can be removed alone, and a summary file for each
+/// minute that they ended in or that has bookings. Only the former share the record files' name.
 fn seal_counted(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
-    let (mut row_groups, mut record_minutes) = (Vec::new(), BTreeSet::new());
+    let (mut days, mut record_minutes) = (BTreeMap::<u64, Vec<RowGroup>>::new(), BTreeSet::new());
     let mut minutes = BTreeMap::<u64, Vec<Vec<u8>>>::new();
     for chunk in chunks {
-        row_groups.extend(chunk.row_groups);
+        chunk
+            .row_groups
+            .into_iter()
+            .for_each(|(day, row_group)| days.entry(day).or_default().push(row_group));
         record_minutes.extend(chunk.record_minutes);
         chunk.summaries.into_iter().for_each(|(minute, file)| minutes.entry(minute).or_default().push(file));
     }
     record_minutes.iter().for_each(|&minute| _ = minutes.entry(minute).or_default());
-    let records = record_minutes.first().zip(record_minutes.last()).map(|(&first, &last)| {
+    let records = days.into_iter().map(|(day, row_groups)| {
+        let own: Vec<u64> =
+            record_minutes.range(day * DAY_MINUTES..(day + 1) * DAY_MINUTES).copied().collect();
         let has_summary_only = |minute| minutes.contains_key(&minute) && !record_minutes.contains(&minute);
-        let path = layout::RecordPath::new(name, first..last + 1, has_summary_only).path;
-        let bytes = write_file(&path, &record_minutes.iter().copied().collect::<Vec<_>>(), row_groups);
-        ExportFile { path, bytes }
+        let path = layout::RecordPath::new(name, own[0]..own[own.len() - 1] + 1, has_summary_only).path;
+        ExportFile { bytes: write_file(&path, &own, row_groups), path }
     });
+    let records: Vec<_> = records.collect();
     let summary = |(minute, files)| {
         let suffix = if record_minutes.contains(&minute) { "" } else { layout::WITHOUT_RECORDS };
         commit_file(minute, &format!("{name}{suffix}"), files)

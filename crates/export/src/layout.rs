@@ -19,6 +19,8 @@ pub const WITHOUT_RECORDS: &str = ".open";
 pub const NODES: &str = "nodes";
 /// A file that is there while `analyze` writes to the sink, and stays if the run is cut short.
 pub const UNFINISHED: &str = "analyze-unfinished";
+/// All that `analyze` leaves if it has nothing to export, so that its sink is no empty folder.
+pub const NOTHING_FOUND: &str = "analyze-found-nothing";
 
 /// The name of the empty file that shows a directory to be the sink of the cluster with this secret.
 pub fn marker_name(secret: &[u8; 16]) -> String {
@@ -26,6 +28,7 @@ pub fn marker_name(secret: &[u8; 16]) -> String {
 }
 
 pub const MINUTE_US: u64 = 60_000_000;
+pub const DAY_MINUTES: u64 = 24 * 60;
 /// The last minute of the year 9999. Later times are filed under it.
 const LAST_MINUTE: u64 = 253_402_300_799 / 60;
 
@@ -52,7 +55,7 @@ pub fn minutes_text(minutes: Range<u64>) -> String {
 
 /// The minutes that a folder holds, given as `2027-01-05`, `2027-01-05/09` or `2027-01-05/09/41`.
 pub fn folder_minutes(time: &str) -> Option<Range<u64>> {
-    let (rest, minutes) = [("/00/00", 24 * 60), ("/00", 60), ("", 1)].get(time.matches('/').count())?;
+    let (rest, minutes) = [("/00/00", DAY_MINUTES), ("/00", 60), ("", 1)].get(time.matches('/').count())?;
     let start = NaiveDateTime::parse_from_str(&format!("{time}{rest}"), "%Y-%m-%d/%H/%M").ok()?;
     let start = u64::try_from(start.and_utc().timestamp() / 60).ok()?;
     // The parser also takes `9` for `09`, which would make a stray folder count the minute twice.
