@@ -1,14 +1,13 @@
 //! Writes the workers' records to a sink.
 
-use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use crosstap_export::{Chunk, Exporter, Labels, layout, seal};
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, Record};
-use crosstap_sink::{MinuteWalk, Order, Sink, roll_up};
+use crosstap_sink::{Claim, MinuteWalk, Order, Sink, roll_up};
 use tokio::runtime::Runtime;
 
 use crate::block::SHARDS;
@@ -28,6 +27,7 @@ const HELD_RECORDS: u64 = 512;
 /// Records and bookings between two looks at a writer's memory.
 const CHECK_CALLS: u64 = 256;
 const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
+const NOTHING_FOUND_TEXT: &str = "crosstap analyze found no connections.\n";
 
 pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
     let destination = Destination::claim(address)?;
@@ -58,51 +58,48 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
     if !outcome.gaps.is_empty() {
         destination.write_gaps(&outcome.gaps, Exporter::new(labels))?;
     }
-    destination.runtime.block_on(roll_up(&destination.sink))?;
-    destination.runtime.block_on(destination.sink.delete(layout::UNFINISHED))?;
+    destination.runtime.block_on(destination.finish())?;
     Ok(outcome)
 }
 
 struct Destination {
     sink: Sink,
     runtime: Runtime,
-    /// Keeps a second run out of a directory that this one has not written to yet.
-    _lock: Option<File>,
+    _claim: Claim,
 }
 
 impl Destination {
     fn claim(address: &str) -> anyhow::Result<Destination> {
         let sink = Sink::open(address)?;
-        let mut lock = None;
-        if !address.contains("://") {
-            let directory = File::open(address).with_context(|| format!("cannot open {address}"))?;
-            if let Err(std::fs::TryLockError::WouldBlock) = directory.try_lock() {
-                bail!("another run is writing to {address}");
-            }
-            lock = Some(directory);
-        }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let found = runtime.block_on(sink.entries(""))?;
-        let run = if found.files.iter().any(|path| path == layout::UNFINISHED) {
-            "an unfinished"
-        } else {
-            "another"
-        };
-        ensure!(
-            !found
-                .folders
-                .iter()
-                .any(|folder| [layout::RECORDS, layout::SUMMARIES].contains(&folder.as_str())),
-            "{address} already holds {run} run's records; choose another place, or remove its {} and {}",
-            layout::RECORDS,
-            layout::SUMMARIES,
-        );
-        // This also shows that the sink can be written, although the first real file may be hours away.
-        runtime.block_on(sink.put(layout::UNFINISHED, UNFINISHED_TEXT.into()))?;
-        Ok(Destination { sink, runtime, _lock: lock })
+        let claim = runtime.block_on(async {
+            check_unused(&sink).await?;
+            // This also shows that the sink can be written, although the first real file may be hours away.
+            let text = format!("{UNFINISHED_TEXT}run {:016x}\n", rand::random::<u64>());
+            let claim = sink.claim(layout::UNFINISHED, text.into()).await?.with_context(|| {
+                let cure = format!(", or was cut short; if so, remove its {}", layout::UNFINISHED);
+                format!("another run is writing to {address}{}", if sink.is_directory() { "" } else { &cure })
+            })?;
+            // A whole run may have come and gone since the first look.
+            if let Err(error) = check_unused(&sink).await {
+                sink.delete(layout::UNFINISHED).await?;
+                return Err(error);
+            }
+            sink.delete(layout::NOTHING_FOUND).await?;
+            Ok(claim)
+        })?;
+        Ok(Destination { sink, runtime, _claim: claim })
     }
 
-    /// Notes the gaps in pieces that end with a summarised minute, since only the end of a long piece is kept.
+    async fn finish(&self) -> anyhow::Result<()> {
+        roll_up(&self.sink).await?;
+        if !self.sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
+            self.sink.put(layout::NOTHING_FOUND, NOTHING_FOUND_TEXT.into()).await?;
+        }
+        Ok(self.sink.delete(layout::UNFINISHED).await?)
+    }
+
+    /// Notes the gaps in pieces that end with a summarised minute, since only the ends of a long piece get files.
     fn write_gaps(&self, gaps: &[(TapId, Range<u64>)], mut exporter: Exporter) -> anyhow::Result<()> {
         let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst);
         let mut ends_us = Vec::new();
@@ -122,6 +119,24 @@ impl Destination {
     fn write(&self, name: &str, chunks: Vec<Chunk>) -> anyhow::Result<()> {
         Ok(self.runtime.block_on(self.sink.put_all(seal(name, chunks)))?)
     }
+}
+
+fn is_exported(folder: &str) -> bool {
+    [layout::RECORDS, layout::SUMMARIES].contains(&folder)
+}
+
+async fn check_unused(sink: &Sink) -> anyhow::Result<()> {
+    let found = sink.entries("").await?;
+    let is_unfinished = found.files.iter().any(|path| path == layout::UNFINISHED);
+    ensure!(
+        !found.folders.iter().any(|folder| is_exported(folder)),
+        "{} already holds {} run's records; choose another place, or remove its {} and {}",
+        sink.address(),
+        if is_unfinished { "an unfinished" } else { "another" },
+        layout::RECORDS,
+        layout::SUMMARIES,
+    );
+    Ok(())
 }
 
 struct SinkWriter<'a> {

@@ -63,6 +63,8 @@ pub struct DeadLinkFinder {
     unsettled_us: Range<u64>,
     links: BTreeMap<(String, String), Watch>,
     sites: BTreeMap<String, String>,
+    /// The minutes that lack a file.
+    doubtful: Vec<Range<u64>>,
 }
 
 impl DeadLinkFinder {
@@ -74,7 +76,18 @@ impl DeadLinkFinder {
         }
     }
 
+    /// What crossed a link in these minutes may be in a missing file, so no link is found to have died in them.
+    pub fn doubt(&mut self, minutes: impl IntoIterator<Item = Range<u64>>) {
+        self.doubtful.extend(minutes);
+    }
+
+    /// Whether any link died before the minute.
+    pub fn has_spell_before(&self, minute: u64) -> bool {
+        self.links.values().flat_map(|watch| &watch.spells).any(|spell| spell.evidence.start < minute)
+    }
+
     pub fn add(&mut self, minute: u64, summary: &Summary) {
+        self.doubt((!summary.problems.is_empty()).then_some(minute..minute + 1));
         let name = |id| summary.names.get(id).unwrap_or_default().to_owned();
         self.sites.extend(summary.sites.iter().map(|(&tap, &site)| (name(tap), name(site))));
         let has_fates = |link: &LinkStats| {
@@ -92,14 +105,15 @@ impl DeadLinkFinder {
 
     /// Those that a question is about, in the order in which they died.
     pub fn finish(self, query: &Query) -> Vec<DeadLink> {
-        let dead = |((up, down), watch): ((String, String), Watch)| {
-            watch.spells.into_iter().map(move |(since_us, until_us)| DeadLink {
-                since_us,
-                until_us,
-                up: up.clone(),
-                down: down.clone(),
-            })
+        let is_sure = |Spell { evidence, .. }: &Spell| {
+            self.doubtful.iter().all(|minutes| minutes.end <= evidence.start || evidence.end <= minutes.start)
         };
+        let dead =
+            |((up, down), watch): ((String, String), Watch)| {
+                watch.spells.into_iter().filter(is_sure).map(move |Spell { since_us, until_us, .. }| {
+                    DeadLink { since_us, until_us, up: up.clone(), down: down.clone() }
+                })
+            };
         let mut found: Vec<_> = self.links.into_iter().flat_map(dead).collect();
         let passes =
             |filter: &Option<String>, name: Option<&String>| filter.is_none() || filter.as_ref() == name;
@@ -117,11 +131,17 @@ impl DeadLinkFinder {
 
 #[derive(Default)]
 struct Watch {
-    /// Since when, and until when.
-    spells: Vec<(u64, Option<u64>)>,
+    spells: Vec<Spell>,
     /// The latest stops, with the seconds in which they began.
     recent: VecDeque<(u64, Stops)>,
     silence: Silence,
+}
+
+struct Spell {
+    since_us: u64,
+    until_us: Option<u64>,
+    /// The minutes that showed it to have begun.
+    evidence: Range<u64>,
 }
 
 /// What has happened since a packet last crossed.
@@ -174,13 +194,16 @@ impl Watch {
             && !has_crossed
         {
             silence.stopped_seconds += 1;
-            self.spells.extend((silence.stopped_seconds == DEAD_SECONDS).then_some((since_us, None)));
+            if silence.stopped_seconds == DEAD_SECONDS {
+                let evidence = since_us / MINUTE_US..now_us / MINUTE_US + 1;
+                self.spells.push(Spell { since_us, until_us: None, evidence });
+            }
         }
     }
 
     fn end_spell(&mut self, now_us: u64) {
-        if let Some((_, until_us)) = self.spells.last_mut() {
-            until_us.get_or_insert(now_us);
+        if let Some(spell) = self.spells.last_mut() {
+            spell.until_us.get_or_insert(now_us);
         }
     }
 }

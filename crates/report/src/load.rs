@@ -41,5 +41,5 @@ pub async fn latest_minute_us(sink: &Sink) -> Result<Option<u64>, SinkError> {
             return Ok(Some(minute * MINUTE_US));
         }
     }
-    Ok(None)
+    sink.top().await.map(|_| None)
 }

@@ -35,8 +35,7 @@ type Spell = (Cause, Range<u64>);
 pub struct MissingTaps {
     /// By name.
     taps: BTreeMap<String, Tap>,
-    /// Where the range ends, if it does.
-    end_us: Option<u64>,
+    range_us: Range<u64>,
     latest_minute_us: u64,
     /// How far the cluster had come at the leader's latest sample.
     sampled_us: Option<u64>,
@@ -50,12 +49,13 @@ struct Tap {
 }
 
 impl MissingTaps {
-    pub fn before_minute(end: u64) -> MissingTaps {
-        MissingTaps { end_us: end.checked_mul(MINUTE_US), ..MissingTaps::default() }
+    pub fn within(minutes: Range<u64>) -> MissingTaps {
+        let range_us = minutes.start.saturating_mul(MINUTE_US)..minutes.end.saturating_mul(MINUTE_US);
+        MissingTaps { range_us, ..MissingTaps::default() }
     }
 
     pub fn in_minute(minute: u64, summary: &Summary) -> MissingTaps {
-        let mut missing = MissingTaps::default();
+        let mut missing = MissingTaps::within(minute..minute + 1);
         missing.add(minute, summary);
         missing
     }
@@ -63,6 +63,7 @@ impl MissingTaps {
     /// Minutes come in order.
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         let start_us = minute * MINUTE_US;
+        self.add_earlier_minutes(minute, summary);
         for &((tap, _), absence) in summary.tables.absences.rows() {
             for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {
                 self.extend(summary, tap, Cause::Gap, start_us + second * SECOND, SECOND);
@@ -75,8 +76,23 @@ impl MissingTaps {
             }
         }
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
-        self.sampled_us = samples.map(|sample| sample.time_us).max().or(self.sampled_us);
+        self.sampled_us = samples
+            .filter(|sample| !sample.is_opening())
+            .map(|sample| sample.time_us)
+            .max()
+            .or(self.sampled_us);
         self.latest_minute_us = start_us;
+    }
+
+    /// Takes what a minute, which may lie after the range, says of the long gaps that lead up to it.
+    pub fn add_earlier_minutes(&mut self, minute: u64, summary: &Summary) {
+        for &((tap, _), absence) in summary.tables.absences.rows() {
+            let from_us =
+                (minute.saturating_sub(absence.earlier_minutes) * MINUTE_US).max(self.range_us.start);
+            if let length_us @ 1.. = (minute * MINUTE_US).min(self.range_us.end).saturating_sub(from_us) {
+                self.extend(summary, tap, Cause::Gap, from_us, length_us);
+            }
+        }
     }
 
     /// Whether a spell lasts as far as the range shows: to its end, or to where the cluster has come. A sample can
@@ -88,7 +104,7 @@ impl MissingTaps {
                 && self.latest_minute_us <= spell_us.end
         };
         *cause != Cause::Untimed
-            && (self.end_us == Some(spell_us.end) || self.sampled_us.is_some_and(is_present))
+            && (self.range_us.end == spell_us.end || self.sampled_us.is_some_and(is_present))
     }
 
     fn extend(&mut self, summary: &Summary, tap: NameId, cause: Cause, from_us: u64, length_us: u64) {
@@ -98,10 +114,11 @@ impl MissingTaps {
             own.site = site.filter(|site| !site.is_empty()).map(String::from);
         }
         let spells_us = own.spells_us.entry(cause).or_default();
-        match spells_us.last_mut() {
-            Some(last) if last.end == from_us => last.end += length_us,
-            _ => spells_us.push(from_us..from_us + length_us),
+        let mut spell_us = from_us..from_us + length_us;
+        while let Some(last) = spells_us.pop_if(|last| last.end >= spell_us.start) {
+            spell_us = spell_us.start.min(last.start)..spell_us.end.max(last.end);
         }
+        spells_us.push(spell_us);
     }
 
     pub fn has_missing(&self) -> bool {

@@ -1,12 +1,15 @@
 //! Reads the summaries that a question needs, and builds its table.
 
+use std::ops::Range;
+
 use crosstap_export::Problem;
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{Aggregate, NO_NAME, Scope, Summary, Wanted};
-use crosstap_sink::{Sink, SinkError, Source, audit};
-use futures::TryStreamExt;
+use crosstap_export::summary::{Absence, Aggregate, NO_NAME, Scope, Summary, Wanted};
+use crosstap_sink::{Sink, SinkError, Source, inspect};
+use futures::{StreamExt, TryStreamExt};
 
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
+use crate::health::Feeds;
 use crate::measures::Cells;
 use crate::missing::MissingTaps;
 use crate::notes::Doubts;
@@ -14,6 +17,8 @@ use crate::text::Value;
 use crate::time::now_us;
 use crate::view::{NO_KEY, View};
 use crate::{By, Kind, Query, Table, load};
+
+const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReportError {
@@ -32,9 +37,7 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
     query.check_names(sink).await?;
     let blank =
         View { summary: &Summary::default(), kind, by, scope, query, has_retired: false, dead_links: &[] };
-    let unpaired = audit(sink, query.time.minutes(), Source::Summaries);
-    let (mut table, unpaired) = futures::try_join!(tabulate(sink, blank), unpaired)?;
-    table.problems.extend(unpaired);
+    let mut table = tabulate(sink, blank).await?;
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
 }
@@ -46,18 +49,28 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     let names_dead_links = is_of_links || matches!(kind, Kind::Loss | Kind::Handshakes);
     let links = names_dead_links || kind == Kind::Taps;
     let wanted = Wanted { scope: Some(scope), links, servers: by == By::Server };
+    let range = query.time.minutes();
+    let looked_back = range.start.saturating_sub(LOOK_BACK_MINUTES)..range.start;
     let mut finder = DeadLinkFinder::at(now_us());
     if names_dead_links {
-        look_back(sink, query.time.minutes().start, &mut finder).await?;
+        look_back(sink, looked_back.clone(), &mut finder).await?;
     }
+    let before = match kind {
+        Kind::Taps => load::latest_before(sink, range.start, SMALLEST).await?,
+        _ => None,
+    };
+    let mut feeds = Feeds::after(before.as_ref());
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
-    let mut missing = MissingTaps::before_minute(query.time.minutes().end);
-    let mut rows = Vec::new();
-    let mut minutes = std::pin::pin!(load::each_minute(sink, query.time.minutes(), wanted));
-    while let Some((minute, summary)) = minutes.try_next().await? {
+    let mut missing = MissingTaps::within(range.clone());
+    let (mut rows, mut ends_with_traffic) = (Vec::new(), false);
+    let read = load::each_minute(sink, range.clone(), wanted).try_for_each(|(minute, mut summary)| {
+        ends_with_traffic = minute + 1 == range.end && has_traffic(&summary);
         missing.add(minute, &summary);
         doubts.add(&summary);
+        if kind == Kind::Taps {
+            feeds.add(&summary);
+        }
         if names_dead_links {
             finder.add(minute, &summary);
         }
@@ -65,22 +78,30 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
             rows.push(MinuteRow::of(minute, View { summary: &summary, ..blank }));
             all.problems.extend(summary.problems);
         } else {
+            // The samples would grow with the range.
+            summary.tables.health = Default::default();
             all.merge(&summary);
         }
+        std::future::ready(Ok(()))
+    });
+    let ((), found) = futures::try_join!(read, inspect(sink, range.clone(), Source::Summaries))?;
+    if !ends_with_traffic {
+        look_ahead(sink, range.end, &mut missing).await?;
+    }
+    finder.doubt(found.doubtful);
+    if finder.has_spell_before(range.start) {
+        finder.doubt(inspect(sink, looked_back, Source::Summaries).await?.doubtful);
     }
 
-    let mut problems = std::mem::take(&mut all.problems);
+    let problems = before.into_iter().flat_map(|before| before.problems);
+    let problems =
+        std::mem::take(&mut all.problems).into_iter().chain(problems).chain(found.problems).collect();
     let dead_links = &finder.finish(query);
     let view = View { summary: &all, has_retired: missing.has_retired(), dead_links, ..blank };
     let nothing = Aggregate::default();
     let (mut header, mut rows) = match (kind, by) {
         (Kind::Gaps, _) => (MissingTaps::blank_row(), missing.rows(query)),
-        (Kind::Taps, _) => {
-            let wanted = Wanted { links: false, ..wanted };
-            let before = load::latest_before(sink, query.time.minutes().start, wanted).await?;
-            problems.extend(before.iter().flat_map(|before| before.problems.clone()));
-            (blank.tap_row(NO_NAME, None, None), view.tap_rows(before.as_ref()))
-        }
+        (Kind::Taps, _) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
         (_, By::Minute) => {
             let rows = rows.into_iter().map(|row| row.finish(view));
             (
@@ -109,14 +130,30 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
 }
 
 /// Gives the finder the minutes before a range. What is wrong with their files is no problem of the range's.
-async fn look_back(sink: &Sink, first_minute: u64, finder: &mut DeadLinkFinder) -> Result<(), SinkError> {
-    let minutes = first_minute.saturating_sub(LOOK_BACK_MINUTES)..first_minute;
-    let wanted = Wanted { scope: Some(Scope::Total), links: true, servers: false };
+async fn look_back(sink: &Sink, minutes: Range<u64>, finder: &mut DeadLinkFinder) -> Result<(), SinkError> {
+    let wanted = Wanted { links: true, ..SMALLEST };
     let add = |(minute, summary): (u64, Summary)| {
         finder.add(minute, &summary);
         std::future::ready(Ok(()))
     };
     load::each_minute(sink, minutes, wanted).try_for_each(add).await
+}
+
+/// Finds the gaps that cover a silence in which the range ends. Only their last minutes tell of them.
+async fn look_ahead(sink: &Sink, end: u64, missing: &mut MissingTaps) -> Result<(), SinkError> {
+    let minutes = load::each_minute(sink, end..u64::MAX, SMALLEST).take(Absence::LAST_MINUTES as usize + 1);
+    let mut minutes = std::pin::pin!(minutes);
+    while let Some((minute, summary)) = minutes.try_next().await? {
+        missing.add_earlier_minutes(minute, &summary);
+        if has_traffic(&summary) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn has_traffic(summary: &Summary) -> bool {
+    !summary.tables.aggregates(Scope::Tap).rows().is_empty()
 }
 
 /// A minute's cells, but for the dead links, which only later minutes may show.

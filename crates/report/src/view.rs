@@ -3,14 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use crosstap_export::summary::{
-    Aggregate, HealthSample, Key, Measure, NO_NAME, NameId, Scope, Server, Summary,
-};
+use crosstap_export::summary::{Aggregate, Key, Measure, NO_NAME, NameId, Scope, Server, Summary};
 
 use crate::dead_links::DeadLink;
+use crate::health::Feeds;
 use crate::measures::{Cells, failed_handshakes, later_measures, measures, weight};
 use crate::text::Value;
-use crate::{By, Kind, Query, clocks, health};
+use crate::{By, Kind, Query, clocks};
 
 /// How many of a row's lossiest links the loss report names.
 const LINKS_NAMED: usize = 3;
@@ -133,27 +132,27 @@ impl<'a> View<'a> {
     }
 
     /// Includes the taps that saw nothing, if their health or their gaps were noted.
-    pub fn tap_rows(self, before: Option<&Summary>) -> Vec<Cells> {
+    pub fn tap_rows(self, feeds: &Feeds) -> Vec<Cells> {
         let tables = &self.summary.tables;
         let missing = tables.absences.rows().iter().filter(|(_, absence)| absence.missing_seconds != 0);
-        let noted = tables.health.rows().iter().map(|(key, _)| key.0).chain(missing.map(|(key, _)| key.0));
+        let noted = feeds
+            .sampled()
+            .filter_map(|tap| self.summary.names.find(tap))
+            .chain(missing.map(|(key, _)| key.0));
         let taps =
             self.aggregates().map(|(key, _)| key.0).chain(noted.filter(|&tap| self.is_wanted_tap(tap)));
         let taps: BTreeSet<_> = taps.map(|tap| (self.name(tap), tap)).collect();
         let offsets = clocks::offsets(self.summary);
-        taps.into_iter().map(|(_, tap)| self.tap_row(tap, before, offsets.get(&tap))).collect()
+        taps.into_iter().map(|(_, tap)| self.tap_row(tap, feeds, offsets.get(&tap))).collect()
     }
 
-    pub fn tap_row(self, tap: NameId, before: Option<&Summary>, offset: Option<&clocks::Offset>) -> Cells {
+    pub fn tap_row(self, tap: NameId, feeds: &Feeds, offset: Option<&clocks::Offset>) -> Cells {
         let aggregate =
             self.summary.tables.aggregates(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
         let name = self.name(tap).unwrap_or_default();
         let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
         cells.extend(measures(Kind::Taps, &aggregate, false));
-        // A tap that was not sampled when others were is new, so its totals began in the range.
-        let before = before.map(|before| (samples(before, name), before.tables.health.rows()));
-        let before = before.filter(|(own, all)| !own.is_empty() || all.is_empty()).map(|(own, _)| own);
-        cells.extend(health::feed_health(samples(self.summary, name), before));
+        cells.extend(feeds.cells(name));
         cells.push(("clock_offset_us", offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us))));
         cells.push((
             "clock_error_us",
@@ -162,12 +161,4 @@ impl<'a> View<'a> {
         cells.extend(later_measures(Kind::Taps, &aggregate, false));
         cells
     }
-}
-
-fn samples<'a>(summary: &'a Summary, tap: &str) -> &'a [HealthSample] {
-    summary
-        .names
-        .find(tap)
-        .and_then(|tap| summary.tables.health.get((tap, NO_NAME)))
-        .map_or(&[], Vec::as_slice)
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::summaries::Listing;
 use crate::{MinuteWalk, Order, Sink, SinkError};
@@ -32,13 +32,25 @@ pub enum Source {
     Summaries,
 }
 
-/// The problems of the sink's files for these minutes. What is older than the oldest record file has expired,
-/// and the same goes for summaries unless they are the source.
+#[derive(Default)]
+pub struct Findings {
+    pub problems: Vec<Problem>,
+    /// The minutes that may lack a summary because of them.
+    pub doubtful: Vec<Range<u64>>,
+}
+
+/// The problems that [`inspect`] finds.
 pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Vec<Problem>, SinkError> {
+    Ok(inspect(sink, minutes, source).await?.problems)
+}
+
+/// Checks the sink's files for these minutes. What is older than the oldest record file has expired, and the same
+/// goes for summaries unless they are the source.
+pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Findings, SinkError> {
     let first =
         |root| async move { MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst).next().await };
     let (top, usual, long, summaries) =
-        futures::try_join!(sink.entries(""), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
+        futures::try_join!(sink.top(), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
     let mut audit = Audit {
         sink,
         source,
@@ -49,16 +61,17 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
         open: Vec::new(),
         summaries_only: BTreeSet::new(),
         listed: BTreeMap::new(),
-        problems: Vec::new(),
+        found: Findings::default(),
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
         let text = "the run of `crosstap analyze` that writes here has not finished, so records are missing";
-        audit.problems.push(sink.problem(UNFINISHED, text));
+        audit.found.problems.push(sink.problem(UNFINISHED, text));
+        audit.found.doubtful.push(0..u64::MAX);
     }
     if !audit.minutes.is_empty() {
         audit.run().await?;
     }
-    Ok(audit.problems)
+    Ok(audit.found)
 }
 
 struct Audit<'a> {
@@ -75,7 +88,7 @@ struct Audit<'a> {
     summaries_only: BTreeSet<(u64, String)>,
     /// The same, as record files list them, each with that file's path. They are yet to be checked.
     listed: BTreeMap<(u64, String), String>,
-    problems: Vec<Problem>,
+    found: Findings,
 }
 
 struct OpenFile {
@@ -89,6 +102,8 @@ enum Unpaired {
     Summary {
         name: String,
         minute: u64,
+        /// Its own path, or that of the roll-up if only that is left.
+        holder: String,
     },
     Records(OpenFile),
     /// A record file lists a summary of this minute.
@@ -120,7 +135,8 @@ impl Audit<'_> {
             let mut unpaired = self.close_before(minute);
             unpaired.extend(self.pair(minute, records, summaries));
             self.judge_all(unpaired).await?;
-            if self.problems.len() >= MAX_PROBLEMS {
+            if self.found.problems.len() >= MAX_PROBLEMS {
+                self.found.doubtful.push(minute..u64::MAX);
                 return Ok(());
             }
         }
@@ -129,7 +145,12 @@ impl Audit<'_> {
     }
 
     /// Takes in a minute's files, and returns the summaries that no record file accounts for.
-    fn pair(&mut self, minute: u64, records: Vec<String>, mut summaries: BTreeSet<String>) -> Vec<Unpaired> {
+    fn pair(
+        &mut self,
+        minute: u64,
+        records: Vec<String>,
+        mut summaries: BTreeMap<String, String>,
+    ) -> Vec<Unpaired> {
         for path in records.into_iter().filter(|path| path.ends_with(".parquet")) {
             match RecordPath::parse(&path) {
                 Some(file) => {
@@ -141,18 +162,18 @@ impl Audit<'_> {
                 }
                 None => {
                     let text = format!("{}. It was not read", FormatError::Misnamed);
-                    self.problems.push(self.sink.problem(&path, text));
+                    self.found.problems.push(self.sink.problem(&path, text));
                 }
             }
         }
-        for open in self.open.iter_mut().filter(|open| summaries.remove(&open.file.name)) {
+        for open in self.open.iter_mut().filter(|open| summaries.remove(&open.file.name).is_some()) {
             open.summarised.insert(minute);
         }
         let mut unpaired = Vec::new();
-        for name in summaries {
+        for (name, holder) in summaries {
             match name.strip_suffix(WITHOUT_RECORDS) {
                 Some(commit) => _ = self.summaries_only.insert((minute, commit.to_owned())),
-                None => unpaired.push(Unpaired::Summary { name, minute }),
+                None => unpaired.push(Unpaired::Summary { name, minute, holder }),
             }
         }
         unpaired
@@ -180,26 +201,35 @@ impl Audit<'_> {
 
     async fn judge_all(&mut self, unpaired: Vec<Unpaired>) -> Result<(), SinkError> {
         let judged: Vec<_> = unpaired.iter().map(|file| self.judge(file)).collect();
-        let problems = stream::iter(judged).buffered(REQUESTS_AT_ONCE).filter_map(|outcome| {
+        let outcomes: Vec<_> = stream::iter(judged).buffered(REQUESTS_AT_ONCE).collect().await;
+        for (file, outcome) in unpaired.iter().zip(outcomes) {
             // A file that has gone since it was listed needs no counterpart.
-            future::ready(
-                outcome.transpose().filter(|found| !found.as_ref().is_err_and(SinkError::is_not_found)),
-            )
-        });
-        let problems: Vec<_> = problems.try_collect().await?;
-        self.problems.extend(problems);
+            let outcome = outcome.or_else(|error| if error.is_not_found() { Ok(None) } else { Err(error) });
+            let Some(problem) = outcome? else { continue };
+            self.found.problems.push(problem);
+            self.found.doubtful.extend(match file {
+                Unpaired::Summary { .. } => None,
+                Unpaired::Records(open) => Some(open.file.minutes.clone()),
+                &Unpaired::Listing { minute, .. } => Some(minute..minute + 1),
+            });
+        }
         Ok(())
     }
 
     async fn judge(&self, unpaired: &Unpaired) -> Result<Option<Problem>, SinkError> {
         match unpaired {
-            Unpaired::Summary { name, minute } => self.judge_summary(name, *minute).await,
+            Unpaired::Summary { name, minute, holder } => self.judge_summary(name, *minute, holder).await,
             Unpaired::Records(open) => self.judge_records(open).await,
             Unpaired::Listing { path, name, minute } => self.judge_listing(path, name, *minute).await,
         }
     }
 
-    async fn judge_summary(&self, name: &str, minute: u64) -> Result<Option<Problem>, SinkError> {
+    async fn judge_summary(
+        &self,
+        name: &str,
+        minute: u64,
+        holder: &str,
+    ) -> Result<Option<Problem>, SinkError> {
         // A report does not read record files, so a missing one matters only as a sign that an older summary
         // may be a copy.
         if self.source == Source::Summaries
@@ -207,13 +237,12 @@ impl Audit<'_> {
         {
             return Ok(None);
         }
-        let path = summary_path(minute, name);
         if layout::is_nodes_commit(name) {
             if minute < self.first_usual_minute {
                 return Ok(None);
             }
             let is_oldest_day = minute - self.first_usual_minute < EXPIRY_TIME.as_secs() / 60;
-            let age = self.age(&path).await?;
+            let age = self.age(holder).await?;
             if age < PUBLISHING_TIME || (is_oldest_day && age > EXPIRY_TIME) {
                 return Ok(None);
             }
@@ -222,7 +251,7 @@ impl Audit<'_> {
             "its record file is missing, or it is a copy. Reports count records of {} that look-ups do not find",
             layout::minutes_text(minute..minute + 1)
         );
-        Ok(Some(self.sink.problem(&path, text)))
+        Ok(Some(self.sink.problem(&summary_path(minute, name), text)))
     }
 
     async fn judge_records(&self, open: &OpenFile) -> Result<Option<Problem>, SinkError> {
@@ -269,13 +298,13 @@ impl Audit<'_> {
     }
 }
 
-/// The paths in the minute's record folders, and the names of the commits that have a summary for it.
+/// The paths in the minute's record folders, and its [`Listing::commits`].
 async fn list_minute(
     sink: &Sink,
     minute: u64,
     roots: Vec<&str>,
-) -> Result<(u64, Vec<String>, BTreeSet<String>), SinkError> {
-    let (mut records, mut summaries) = (Vec::new(), BTreeSet::new());
+) -> Result<(u64, Vec<String>, BTreeMap<String, String>), SinkError> {
+    let (mut records, mut summaries) = (Vec::new(), BTreeMap::new());
     for root in roots {
         match root {
             SUMMARIES => summaries = Listing::of(sink, minute).await?.commits(sink).await?,

@@ -8,9 +8,9 @@ mod store;
 mod summaries;
 mod walk;
 
-pub use audit::{Source, audit};
+pub use audit::{Findings, Source, audit, inspect};
 pub use off_thread::off_thread;
 pub use records::read_records;
-pub use store::{Sink, SinkError};
-pub use summaries::{read_minute, roll_up};
+pub use store::{Claim, Sink, SinkError};
+pub use summaries::{read_minute, roll_up, roll_up_before};
 pub use walk::{MinuteWalk, Order, RecordWalk};

@@ -4,12 +4,12 @@
 //! runs at the same time, stops halfway or arrives late, every commit is counted exactly once.
 
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Sink, SinkError, off_thread};
-use crosstap_export::summary::{Summary, Wanted};
+use crosstap_export::summary::{Summary, Wanted, covers};
 use crosstap_export::{FormatError, layout};
 
 const FILES_AT_ONCE: usize = 8;
@@ -48,7 +48,13 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
 ///
 /// Reports are right without it, only slower. A minute that fails does not hold up the others.
 pub async fn roll_up(sink: &Sink) -> Result<usize, SinkError> {
-    let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..u64::MAX, crate::Order::NewestFirst);
+    roll_up_before(sink, u64::MAX).await
+}
+
+/// [`roll_up`] for a writer that has reached the minute before `end`. What a wrong clock once left in later minutes
+/// is settled, and would end the search.
+pub async fn roll_up_before(sink: &Sink, end: u64) -> Result<usize, SinkError> {
+    let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..end, crate::Order::NewestFirst);
     let (mut due, mut settled) = (Vec::new(), 0);
     while settled < SETTLED_MINUTES
         && let Some(minute) = minutes.next().await?
@@ -79,9 +85,10 @@ async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
     if let Some((path, cause)) = unreadable.into_iter().next() {
         return Err(sink.unreadable(&path, cause));
     }
-    let (name, file) = off_thread(move || {
-        let covers: Vec<&str> = covers.iter().map(String::as_str).collect();
-        (RollUp::name_for(&covers), summary.encode(&covers))
+    let name = RollUp::name_for(&Vec::from_iter(covers.iter().map(String::as_str)));
+    let path = listing.path(&name);
+    let file = off_thread(move || {
+        summary.encode(&Vec::from_iter([&path].into_iter().chain(&covers).map(String::as_str)))
     })
     .await;
     sink.put(&listing.path(&name), file.into()).await?;
@@ -93,6 +100,7 @@ async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
 
 /// The names of a minute's files.
 pub struct Listing {
+    minute: u64,
     folder: String,
     summaries: Vec<String>,
     roll_ups: Vec<RollUp>,
@@ -119,7 +127,7 @@ impl Listing {
                 roll_ups.push(RollUp { files_covered, name });
             }
         }
-        Ok(Listing { folder, summaries, roll_ups })
+        Ok(Listing { minute, folder, summaries, roll_ups })
     }
 
     fn path(&self, name: &str) -> String {
@@ -135,30 +143,34 @@ impl Listing {
         self.summaries.len() <= self.best_roll_up().map_or(1, |best| best.files_covered)
     }
 
-    /// The names of the commits' summaries here, be they only inside the roll-up.
-    pub async fn commits(&self, sink: &Sink) -> Result<BTreeSet<String>, SinkError> {
-        let mut files = self.summaries.clone();
+    /// The names of the commits that have a summary here, each with the path of that or of the roll-up that holds it.
+    pub async fn commits(&self, sink: &Sink) -> Result<BTreeMap<String, String>, SinkError> {
+        let mut commits = BTreeMap::new();
+        let mut add = |file: &str, holder: &str| {
+            let name = file.strip_suffix(".summary").filter(|name| !name.ends_with(".health"));
+            commits.extend(name.map(|name| (name.to_owned(), self.path(holder))));
+        };
         if let Some(roll_up) = self.best_roll_up().filter(|roll_up| !roll_up.stands_for(&self.summaries)) {
             match sink.get(&self.path(&roll_up.name)).await {
                 // A damaged one is named by whoever reads the minute.
-                Ok(file) => files.extend(
-                    crosstap_export::summary::covers(&file).unwrap_or_default().into_iter().map(String::from),
-                ),
+                Ok(file) => {
+                    covers(&file, self.minute).iter().flatten().for_each(|own| add(own, &roll_up.name))
+                }
                 // A larger one has replaced it, so the minute is too young to have lost its summaries.
                 Err(error) if error.is_not_found() => {}
                 Err(error) => return Err(error),
             }
         }
-        let names = files.iter().filter_map(|file| file.strip_suffix(".summary"));
-        Ok(names.filter(|name| !name.ends_with(".health")).map(String::from).collect())
+        self.summaries.iter().for_each(|file| add(file, file));
+        Ok(commits)
     }
 
     async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<Reading, SinkError> {
         let mut reading = Reading::default();
         if let Some(RollUp { name, .. }) = self.best_roll_up() {
-            let path = self.path(name);
+            let (path, minute) = (self.path(name), self.minute);
             let file = sink.get(&path).await?;
-            reading = off_thread(move || reading.with_roll_up(path, &file, wanted)).await;
+            reading = off_thread(move || Reading::of_roll_up(path, minute, &file, wanted)).await;
         }
         let rest = self.summaries.iter().filter(|&name| reading.covers.insert(name.clone()));
         let paths: Vec<String> = rest.map(|name| self.path(name)).collect();
@@ -192,12 +204,16 @@ struct Reading {
 }
 
 impl Reading {
-    fn with_roll_up(mut self, path: String, file: &[u8], wanted: Wanted) -> Reading {
-        match self.summary.add_file(file, None, wanted) {
-            Ok(covers) => self.covers.extend(covers.into_iter().map(String::from)),
-            Err(cause) => self.unreadable.push((path, cause)),
+    fn of_roll_up(path: String, minute: u64, file: &[u8], wanted: Wanted) -> Reading {
+        let mut summary = Summary::default();
+        match covers(file, minute).and_then(|covers| summary.add_file(file, None, wanted).map(|()| covers)) {
+            Ok(covers) => Reading {
+                summary,
+                covers: covers.into_iter().map(String::from).collect(),
+                ..Reading::default()
+            },
+            Err(cause) => Reading { unreadable: vec![(path, cause)], ..Reading::default() },
         }
-        self
     }
 
     fn with_summary(mut self, path: String, file: &[u8], wanted: Wanted) -> Reading {

@@ -42,7 +42,7 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let sink = Sink::open_existing(&args.sink)?;
+    let sink = Sink::open_for_reading(&args.sink).await?;
     let sample = args.sample.map_or(Sample::ALL, Sample);
     let mut out = std::io::stdout();
     if let Some(profile) = args.profile {
@@ -55,7 +55,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ensure!(report.passed(), "the records in {} are not those of `{profile}`", args.sink);
         printed?;
     } else if let Some(other) = args.equals {
-        let difference = compare_sinks(&sink, &Sink::open_existing(&other)?).await?;
+        let difference = compare_sinks(&sink, &Sink::open_for_reading(&other).await?).await?;
         let printed = writeln!(out, "{difference}");
         ensure!(difference.is_empty(), "{} and {other} hold different records", args.sink);
         printed?;

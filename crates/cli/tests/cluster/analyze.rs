@@ -107,7 +107,7 @@ fn another_runs_records_are_left_alone() {
     assert_eq!(sightings(&read(&dir.path().join("out"), &mut Labels::default())), 10);
 
     std::fs::create_dir(dir.path().join("busy")).unwrap();
-    let lock = File::open(dir.path().join("busy")).unwrap();
+    let lock = File::create(dir.path().join("busy/analyze-unfinished")).unwrap();
     lock.lock().unwrap();
     fail_with(&mut analyze(&dir, "b.pcap --out busy"), "another run is writing to busy");
 }

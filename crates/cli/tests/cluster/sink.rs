@@ -1,10 +1,11 @@
 //! Sinks that go away, and runs that do not finish writing one.
 
 use std::fs;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crosstap_export::Labels;
+use crosstap_testkit::S3Mock;
 
 use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, read, sightings, succeed};
 use crate::monitoring::await_reply;
@@ -61,4 +62,41 @@ fn the_output_of_a_killed_analysis_does_not_pass_for_whole() {
     for words in ["records sink", "report loss sink"] {
         fail_with(crosstap(words).current_dir(&dir), "has not finished");
     }
+}
+
+fn on_s3<'a>(command: &'a mut Command, mock: &S3Mock) -> &'a mut Command {
+    command.env_clear().envs(mock.settings())
+}
+
+#[test]
+fn an_analysis_is_refused_while_another_has_claimed_its_s3_prefix() {
+    let (dir, mock) = (tempfile::tempdir().unwrap(), S3Mock::start());
+    succeed(crosstap("gen demo,taps=1,pps=1k,duration=1s --out captures").current_dir(&dir));
+    let analyze = |prefix| {
+        let mut command = crosstap(&format!("analyze captures --out {}/{prefix}", S3Mock::SINK));
+        Job::start(on_s3(command.current_dir(&dir), &mock))
+    };
+    mock.insert("taken/analyze-unfinished", b"another run's");
+    assert!(analyze("taken").fails().contains("another run is writing to"));
+    assert_eq!(mock.keys(), ["taken/analyze-unfinished"]);
+    analyze("free").succeeds();
+}
+
+#[test]
+fn an_empty_folder_is_no_sink_but_an_analysis_of_nothing_is() {
+    let dir = tempfile::tempdir().unwrap();
+    for folder in ["empty", "parent/records/connections"] {
+        fs::create_dir_all(dir.path().join(folder)).unwrap();
+    }
+    for words in
+        ["records empty", "report loss empty", "verify empty --equals empty", "verify parent --equals parent"]
+    {
+        fail_with(crosstap(words).current_dir(&dir), "it has no connections or summaries folder");
+    }
+    succeed(crosstap("gen demo,taps=1,pps=1k,duration=1s --out captures").current_dir(&dir));
+    let mut capture = fs::read(&crate::harness::captures(&dir.path().join("captures"))[0]).unwrap();
+    capture.truncate(24);
+    fs::write(dir.path().join("header.pcap"), capture).unwrap();
+    succeed(crosstap("analyze header.pcap --out empty").current_dir(&dir));
+    assert!(succeed(crosstap("records empty").current_dir(&dir)).contains("holds no records yet"));
 }

@@ -11,8 +11,6 @@ use crate::Labels;
 use crate::layout::{MINUTE_US, minute_of};
 
 const SECOND_US: u64 = 1_000_000;
-/// Of a longer gap, only the end is noted. It is that long only if no tap saw a packet in it.
-const MAX_GAP_US: u64 = 60 * MINUTE_US;
 
 /// One tap's absence in one minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,12 +21,19 @@ pub struct Absence {
     pub retired: bool,
     /// It made records of version 1 partial. That release did not note when a gap was.
     pub has_untimed_gap: bool,
+    /// It was also missing for all of so many minutes just before this one, whose files do not say so.
+    pub earlier_minutes: u64,
+}
+
+impl Absence {
+    /// Of a gap in which no tap saw a packet, only the first minute and so many last ones get a file.
+    pub const LAST_MINUTES: u64 = 61;
 }
 
 /// As version 2 stored it.
 impl From<(u64, bool)> for Absence {
     fn from((missing_seconds, retired): (u64, bool)) -> Absence {
-        Absence { missing_seconds, retired, has_untimed_gap: false }
+        Absence { missing_seconds, retired, ..Absence::default() }
     }
 }
 
@@ -37,31 +42,37 @@ impl Merge for Absence {
         self.missing_seconds |= other.missing_seconds;
         self.retired |= other.retired;
         self.has_untimed_gap |= other.has_untimed_gap;
+        self.earlier_minutes = self.earlier_minutes.max(other.earlier_minutes);
     }
 }
 
-/// The gaps that one worker has passed: the seconds, by minute and tap.
+/// The gaps that one worker has passed, by minute and tap.
 #[derive(Default)]
-pub struct Gaps(BTreeMap<u64, BTreeMap<TapId, u64>>);
+pub struct Gaps(BTreeMap<u64, BTreeMap<TapId, Absence>>);
 
 impl Gaps {
     pub fn note(&mut self, tap: TapId, gap_us: Range<u64>) {
-        let mut from_us = gap_us.start.max(gap_us.end.saturating_sub(MAX_GAP_US));
+        let last_minutes_us =
+            (gap_us.end.div_ceil(MINUTE_US)).saturating_sub(Absence::LAST_MINUTES) * MINUTE_US;
+        let (mut from_us, mut earlier_minutes) = (gap_us.start, 0);
         while from_us < gap_us.end {
             let (minute, start_us) = (minute_of(from_us), from_us - from_us % MINUTE_US);
             let to_us = gap_us.end.min(start_us.saturating_add(MINUTE_US));
             let (first, end) = ((from_us - start_us) / SECOND_US, (to_us - start_us).div_ceil(SECOND_US));
-            *self.0.entry(minute).or_default().entry(tap).or_default() |= (1 << end) - (1 << first);
-            from_us = to_us;
+            let absence =
+                Absence { missing_seconds: (1 << end) - (1 << first), earlier_minutes, ..Absence::default() };
+            self.0.entry(minute).or_default().entry(tap).or_default().merge(&absence);
+            from_us = to_us.max(last_minutes_us);
+            earlier_minutes = (from_us - to_us) / MINUTE_US;
         }
     }
 
     /// A summary file for each minute.
     pub fn encode(self, labels: &Labels) -> Vec<(u64, Vec<u8>)> {
-        let encode = |(minute, taps): (u64, BTreeMap<TapId, u64>)| {
+        let encode = |(minute, taps): (u64, BTreeMap<TapId, Absence>)| {
             let mut tables = Tables::default();
-            for (tap, seconds) in taps {
-                tables.absences.row((labels.name_ids(tap).tap, NO_NAME)).missing_seconds = seconds;
+            for (tap, absence) in taps {
+                *tables.absences.row((labels.name_ids(tap).tap, NO_NAME)) = absence;
             }
             (minute, file::encode_labelled(&tables, labels))
         };
@@ -78,7 +89,8 @@ mod tests {
         let mut gaps = Gaps::default();
         gaps.note(3, 58 * SECOND_US + 1..122 * SECOND_US);
         gaps.note(3, 125 * SECOND_US..125 * SECOND_US + 1);
-        let seconds: Vec<_> = gaps.0.iter().map(|(&minute, taps)| (minute, taps[&3])).collect();
+        let seconds: Vec<_> =
+            gaps.0.iter().map(|(&minute, taps)| (minute, taps[&3].missing_seconds)).collect();
         assert_eq!(seconds, [(0, 0b11 << 58), (1, (1 << 60) - 1), (2, 0b10_0011)]);
     }
 
@@ -86,6 +98,7 @@ mod tests {
     fn a_gap_of_years_takes_an_hour_of_rows() {
         let mut gaps = Gaps::default();
         gaps.note(0, 0..1_800_000_030 * SECOND_US);
-        assert_eq!(gaps.0.len(), 61);
+        let unwritten: u64 = gaps.0.values().map(|taps| taps[&0].earlier_minutes).sum();
+        assert_eq!((gaps.0.len(), unwritten), (62, 30_000_001 - 62));
     }
 }

@@ -20,8 +20,8 @@ const VERSION: u8 = 3;
 /// Keys are positions in `names` plus one, or zero for no name.
 #[derive(Serialize, Deserialize)]
 struct FileBody<'a> {
-    /// For a roll-up: the names of the files that it stands for. For any other file: its own path in the sink,
-    /// which older files lack.
+    /// Its own path in the sink, which older files lack. In a roll-up, the names of the files that it stands for
+    /// follow.
     covers: Vec<&'a str>,
     names: Vec<&'a str>,
     sites: Vec<Key>,
@@ -63,6 +63,13 @@ impl TapHealth {
     pub const INTERVAL_US: u64 = 10_000_000;
 }
 
+impl HealthSample {
+    /// Whether it was not taken at its time, and only says which totals its minute began with.
+    pub fn is_opening(&self) -> bool {
+        self.time_us.is_multiple_of(layout::MINUTE_US) && self.lag_us.is_none()
+    }
+}
+
 /// A summary file with one sample for each tap. `name` is unique to the call; `time_us` is capture time.
 pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
     let mut summary = Summary::default();
@@ -99,15 +106,30 @@ pub fn commit_file(minute: u64, name: &str, files: Vec<Vec<u8>>) -> ExportFile {
         FileBody { covers: vec![&path], ..decode(file).expect(JUST_ENCODED) }.encode()
     } else {
         let mut summary = Summary::default();
-        files.iter().for_each(|file| _ = summary.add_file(file, None, Wanted::ALL).expect(JUST_ENCODED));
+        files.iter().for_each(|file| summary.add_file(file, None, Wanted::ALL).expect(JUST_ENCODED));
         summary.encode(&[&path])
     };
     ExportFile { path, bytes: bytes.into() }
 }
 
-/// The names of the files that a roll-up stands for.
-pub fn covers(file: &[u8]) -> Result<Vec<&str>, FormatError> {
-    Ok(decode(file)?.covers)
+/// The names of the files that a roll-up stands for. Refuses one that was made for another minute.
+pub fn covers(file: &[u8], minute: u64) -> Result<Vec<&str>, FormatError> {
+    let FileBody { mut covers, mut health, .. } = decode(file)?;
+    let folder = |minute| layout::minute_folder(layout::SUMMARIES, minute);
+    let mut own = covers.first().and_then(|path| path.rsplit_once('/')).map(|(folder, _)| folder.to_owned());
+    if own.is_some() {
+        covers.remove(0);
+    }
+    // Before version 3, only its samples tell.
+    while own.is_none() && !health.is_empty() {
+        let ((_, samples), rest): ((Key, Vec<HealthSample>), _) =
+            postcard::take_from_bytes(health).map_err(FormatError::damaged)?;
+        (own, health) = (samples.first().map(|sample| folder(layout::minute_of(sample.time_us))), rest);
+    }
+    match own.filter(|own| *own != folder(minute)) {
+        Some(own) => Err(FormatError::Moved(format!("a roll-up in {own}"))),
+        None => Ok(covers),
+    }
 }
 
 impl Summary {
@@ -121,14 +143,8 @@ impl Summary {
         )
     }
 
-    /// Adds the file's rows, and returns the names of the files that it covers. `path` is where a commit's file
-    /// was found.
-    pub fn add_file<'a>(
-        &mut self,
-        file: &'a [u8],
-        path: Option<&str>,
-        wanted: Wanted,
-    ) -> Result<Vec<&'a str>, FormatError> {
+    /// Adds the file's rows. `path` is where a commit's file was found.
+    pub fn add_file(&mut self, file: &[u8], path: Option<&str>, wanted: Wanted) -> Result<(), FormatError> {
         let contents = decode(file)?;
         path.map_or(Ok(()), |path| FormatError::check_path(contents.covers.first().copied(), path))?;
         let ids: Vec<NameId> =
@@ -171,7 +187,7 @@ impl Summary {
         if wanted.servers {
             self.tables.servers.add_encoded(contents.servers).map_err(FormatError::damaged)?;
         }
-        Ok(contents.covers)
+        Ok(())
     }
 }
 

@@ -29,6 +29,7 @@ impl Fixture {
         (maker.spacing_us, maker.unanswered, maker.with_data, maker.partial) = (40_000, 0.4, 0.6, 0.05);
         let labels = Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::parse(GROUPS).unwrap()));
         let dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(dir.path().join("nodes")).unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
         Fixture { dir, sink, records: maker.take(8400).collect(), labels }
     }

@@ -285,3 +285,32 @@ async fn the_first_releases_columns_keep_their_places() {
         assert!(header.starts_with(released), "{header}");
     }
 }
+
+#[tokio::test]
+async fn a_gap_of_hours_without_any_traffic_is_whole_in_every_range() {
+    let fixture = Fixture::empty();
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    for time in ["02:59:10", "06:00:20"] {
+        exporter.push_whole(&connection(&fixture, time, &[0], &[0]));
+    }
+    exporter.note_gap(MISSING, at("02:59:30")..at("06:00:05"));
+    exporter.note_gap(2, at("02:59:40")..at("05:10"));
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    for (from, to, expected) in [
+        ("00:00", "09:00", &["02:59:30 06:00:05", "02:59:40 05:10:00"][..]),
+        ("03:30", "04:00", &["03:30:00 04:00:00"; 2]),
+        ("03:30", "04:30", &["03:30:00 04:30:00"; 2]),
+        ("02:00", "03:00", &["02:59:30 03:00:00", "02:59:40 03:00:00"]),
+        ("04:00", "07:00", &["04:00:00 06:00:05", "04:00:00 05:10:00"]),
+        ("01:00", "02:00", &[]),
+    ] {
+        let line = format!("--from 2027-01-15T{from} --to 2027-01-15T{to}");
+        let rows = fixture.report(Kind::Gaps, &options(&line)).await;
+        let spell =
+            |row: &Value| ["from", "to"].map(|end| row[end].as_str().unwrap()[11..19].to_owned()).join(" ");
+        let (mut spells, mut expected) = (Vec::from_iter(rows.iter().map(spell)), expected.to_vec());
+        spells.sort();
+        expected.sort_unstable();
+        assert_eq!(spells, expected, "{line}");
+    }
+}

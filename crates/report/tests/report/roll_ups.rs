@@ -1,5 +1,7 @@
+use crosstap_export::health_file;
+use crosstap_export::layout::{MINUTE_US, minute_of};
 use crosstap_report::{Kind, Query, RecordFilter, find_records, report};
-use crosstap_sink::{Order, Sink, roll_up};
+use crosstap_sink::{Order, Sink, roll_up, roll_up_before};
 use crosstap_testkit::S3Server;
 use futures::TryStreamExt;
 
@@ -55,6 +57,7 @@ async fn late_repeated_and_racing_files_are_counted_once_in_a_directory() {
 async fn late_repeated_and_racing_files_are_counted_once_in_s3() {
     let Some(server) = S3Server::start() else { return };
     let sink = Sink::open_s3(&format!("s3://{}/sink", S3Server::BUCKET), server.settings()).unwrap();
+    sink.put("nodes/n1.mark", "".into()).await.unwrap();
     counts_each_commit_once(Fixture { sink, ..Fixture::empty() }).await;
 }
 
@@ -73,4 +76,14 @@ async fn a_damaged_or_newer_summary_is_named_and_never_rolled_up() {
     }
     assert!(roll_up(&fixture.sink).await.is_err());
     assert_eq!(paths_ending(&fixture.sink, ".rollup").await.len(), 5, "the other minutes are rolled up");
+}
+
+#[tokio::test]
+async fn minutes_from_the_future_do_not_stop_the_roll_ups_of_the_present() {
+    let fixture = Fixture::full().await;
+    let present = minute_of(fixture.records.last().unwrap().last_seen_us);
+    let future: Vec<_> =
+        (100..104).map(|ahead| health_file("n1", (present + ahead) * MINUTE_US, &[])).collect();
+    fixture.publish(&future).await;
+    assert_eq!(roll_up_before(&fixture.sink, present + 1).await.unwrap(), 6);
 }

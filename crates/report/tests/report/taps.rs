@@ -21,6 +21,9 @@ async fn a_wrong_clock_stands_out_from_its_peers() {
 #[tokio::test]
 async fn feed_health_is_what_the_totals_gained_within_the_range() {
     let fixture = Fixture::empty();
+    let zero = TapHealth { tap: "quiet".into(), refused: Some(0), dropped: Some(0), ..TapHealth::default() };
+    let opening = TapHealth { site: "dc1".into(), ..zero };
+    fixture.publish(&[health_file("n1", parse_time("2027-01-15 08:00").unwrap(), &[opening])]).await;
     // The agent restarts before the fourth sample.
     let samples = [
         ("08:00:10", 5, 100),
@@ -90,6 +93,22 @@ async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
     let rows = fixture.report(Kind::Taps, &options("--from 2027-01-15T08:20")).await;
     let dropped: Vec<_> = rows.iter().map(|row| json!([row["tap"], row["dropped"]])).collect();
     assert_eq!(dropped, [json!(["new", 5]), json!(["old", 3])]);
+}
+
+#[tokio::test]
+async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
+    let fixture = Fixture::empty();
+    let gained_after = async |time: &str, total, lag_us| {
+        let (gap_us, dropped) = (total * 1000, Some(total));
+        let health = TapHealth { tap: "a".into(), gap_us, dropped, lag_us, ..TapHealth::default() };
+        let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
+        fixture.publish(&[health_file(&format!("n1-{time_us}"), time_us, &[health])]).await;
+        let row = &fixture.report(Kind::Taps, &options("")).await[0];
+        json!([row["feed_gap_ms"], row["dropped"]])
+    };
+    assert_eq!(gained_after("00:00:08", 500, Some(0)).await, json!([null, null]));
+    assert_eq!(gained_after("00:00:18", 503, Some(0)).await, json!([null, null]));
+    assert_eq!(gained_after("00:00:00", 499, None).await, json!([4, 4]), "the minute's opening sample");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use crosstap_export::Problem;
+use crosstap_record::{Fate, LinkBooking, Passage, Record};
 use crosstap_report::text::Value;
 use crosstap_report::{Kind, find_records, report};
 use crosstap_sink::{Order, roll_up};
@@ -205,4 +206,113 @@ async fn a_summary_of_a_minute_without_records_is_no_problem_but_its_loss_is() {
     roll_up(&fixture.sink).await.unwrap();
     fixture.sink.delete(&files[3].path).await.unwrap();
     assert_eq!(fixture.reported("").await, (ALL + 4, vec![]), "the roll-up holds it");
+}
+
+#[tokio::test]
+async fn a_missing_record_file_is_noticed_when_only_a_roll_up_names_its_commit() {
+    let fixture = Fixture::full().await;
+    let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
+    exporter.push_whole(&fixture.records[2000]);
+    let [_, summary] = crosstap_export::seal("n1-f6ae-3-17", vec![exporter.cut()]).try_into().unwrap();
+    fixture.publish(std::slice::from_ref(&summary)).await;
+    roll_up(&fixture.sink).await.unwrap();
+    fixture.sink.delete(&summary.path).await.unwrap();
+    for path in fixture.sink.list("summaries").await.unwrap() {
+        fixture.set_age(&path, Duration::from_secs(60));
+    }
+    assert_answer(fixture.found("").await, ALL, &summary.path, &["record file is missing"]);
+}
+
+#[tokio::test]
+async fn a_roll_up_in_another_minute_is_named_and_not_counted() {
+    let (new, released) = (Fixture::full().await, Fixture::upgraded());
+    roll_up(&new.sink).await.unwrap();
+    for (fixture, folder) in [(new, "summaries/2027-01-15/08/02"), (released, "summaries/2026-01-01/00/14")] {
+        let (whole, paths) = (fixture.reported("").await.0, fixture.sink.list(folder).await.unwrap());
+        let path = paths.iter().find(|path| path.ends_with(".rollup")).unwrap();
+        let copy = path.replace(folder, &format!("{}59", &folder[..folder.len() - 2]));
+        fixture.sink.put(&copy, fixture.sink.get(path).await.unwrap()).await.unwrap();
+        assert_answer(fixture.reported("").await, whole, &copy, &["copy"]);
+    }
+}
+
+#[tokio::test]
+async fn removing_a_days_folders_leaves_the_next_day_whole() {
+    let mut fixture = Fixture::empty();
+    let midnight_us = crosstap_report::parse_time("2027-01-16").unwrap();
+    let shift_us = midnight_us - crosstap_report::parse_time("2027-01-15 08:02").unwrap();
+    for record in &mut fixture.records {
+        record.first_seen_us += shift_us;
+        record.last_seen_us += shift_us;
+    }
+    fixture.publish(&fixture.commits().concat()).await;
+    assert_eq!([fixture.reported("").await, fixture.found("").await], [(ALL, vec![]), (ALL, vec![])]);
+    let kept = fixture.records.iter().filter(|record| record.last_seen_us >= midnight_us).count();
+    for root in ["connections", "connections/long", "summaries"] {
+        _ = fs::remove_dir_all(fixture.path(&format!("{root}/2027-01-15")));
+        assert!(root != "summaries" || fixture.reported("").await == (kept, vec![]));
+    }
+    assert_eq!(fixture.found("").await, (kept, vec![]));
+}
+
+#[test]
+fn the_manuals_command_names_the_earliest_day_that_reaches_into_one_that_is_kept() {
+    let manual = include_str!("../../../../docs/sink.md");
+    let command = manual.split("\n\n").find(|block| block.contains("mktime")).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    for (path, expected) in [
+        ("2027-01-06/00/00/n1-a-1-9.1m.parquet", "2027-01-06"),
+        ("2027-01-05/23/59/n1-a-1-8.open8.1m.parquet", "2027-01-06"),
+        ("2027-01-05/23/59/n1-a-1-7.open8.2m.parquet", "2027-01-05"),
+        ("long/2027-01-03/09/08/analyze.3772m.parquet", "2027-01-05"),
+        ("long/2027-01-03/09/08/analyze.3773m.parquet", "2027-01-03"),
+    ] {
+        let path = dir.path().join("records/connections").join(path);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, "")).unwrap();
+        let output = std::process::Command::new("sh").args(["-c", command]).current_dir(&dir).output();
+        assert_eq!(String::from_utf8(output.unwrap().stdout).unwrap().trim(), expected, "{path:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_sink_that_is_replaced_by_an_empty_folder_is_an_error() {
+    let fixture = Fixture::full().await;
+    fs::remove_dir_all(fixture.path("")).and_then(|()| fs::create_dir(fixture.path(""))).unwrap();
+    assert!(report(&fixture.sink, Kind::Loss, &options("")).await.is_err());
+    assert!(crosstap_report::latest_minute_us(&fixture.sink).await.is_err());
+    let search = find_records(&fixture.sink, options(""), Order::OldestFirst).unwrap();
+    assert!(search.try_collect::<Vec<_>>().await.is_err());
+}
+
+#[tokio::test]
+async fn a_link_is_not_called_dead_for_a_minute_that_lacks_a_file() {
+    let fixture = Fixture::empty();
+    let at = |time: &str| crosstap_report::parse_time(&format!("2027-01-15 08:02:{time}")).unwrap();
+    let commit = |name, fate| {
+        let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
+        for record in &fixture.records[..20] {
+            let record = &Record { first_seen_us: at("10"), last_seen_us: at("19"), ..record.clone() };
+            let passages =
+                [[Passage { fate, ..Passage::between(0, 1) }].into_iter().collect(), Default::default()];
+            exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
+            exporter.push_whole(record);
+        }
+        crosstap_export::seal(name, vec![exporter.cut()])
+    };
+    let names_dead_link = async |range| {
+        let notes = report(&fixture.sink, Kind::Loss, &options(range)).await.unwrap().notes;
+        notes.iter().any(|note| note.contains("dead"))
+    };
+    let ranges = ["", "--from 2027-01-15T08:03"];
+    fixture.publish(&commit("n1-0-1", Fate::Stopped { since_us: at("11") })).await;
+    assert!(names_dead_link(ranges[0]).await && names_dead_link(ranges[1]).await);
+
+    let crossed = commit("n2-0-1", Fate::Crossed { until_us: at("19") });
+    fixture.publish(&crossed).await;
+    let summary = fixture.path(&crossed[1].path);
+    let (truncate, remove) = (|| fs::write(&summary, &crossed[1].bytes[..50]), || fs::remove_file(&summary));
+    for damage in [&(|| Ok(())) as &dyn Fn() -> _, &truncate, &remove] {
+        damage().unwrap();
+        assert!(!names_dead_link(ranges[0]).await && !names_dead_link(ranges[1]).await);
+    }
 }

@@ -4,7 +4,7 @@
 //! divert the rest of a write to whatever has the directory's path afterwards. `object_store`'s local store
 //! resolves the whole path for each step, makes missing parents, and leaves out files that it cannot stat.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::OwnedFd;
@@ -45,6 +45,22 @@ impl Directory {
         let root = self.open()?;
         write_file(&root, path, bytes)?;
         self.check_unchanged(&root)
+    }
+
+    /// Writes the file unless another process holds it locked. It stays locked until the handle is dropped.
+    pub fn put_locked(&self, path: &str, bytes: &[u8]) -> io::Result<File> {
+        // NFS passes on the locks of files that are open for writing, and keeps those of directories to one host.
+        let (root, flags) =
+            (self.open()?, OFlags::WRONLY | OFlags::CREATE | OFlags::NONBLOCK | OFlags::CLOEXEC);
+        let mut file = File::from(rustix::fs::openat(&root, path, flags, Mode::from_raw_mode(0o666))?);
+        match file.try_lock() {
+            Err(TryLockError::Error(error)) => return Err(error),
+            // Its holder may have deleted it, and let go, since it was opened.
+            Ok(()) if file.metadata()?.nlink() > 0 => {}
+            _ => return Err(io::ErrorKind::AlreadyExists.into()),
+        }
+        file.write_all(bytes)?;
+        file.sync_all().and_then(|()| root.sync_all()).map(|()| file)
     }
 
     /// Syncs the whole file system twice, in place of three syncs for each file.

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use s3::Bucket;
 
 use crate::off_thread;
-use crosstap_export::layout::{NODES, RECORDS, SUMMARIES};
+use crosstap_export::layout::{NODES, NOTHING_FOUND, RECORDS, SUMMARIES, UNFINISHED};
 use crosstap_export::{ExportFile, FormatError, Problem};
 
 const PUTS_AT_ONCE: usize = 8;
@@ -39,6 +39,11 @@ enum Store {
 pub struct Entries {
     pub files: Vec<String>,
     pub folders: Vec<String>,
+}
+
+/// See [`Sink::claim`].
+pub struct Claim {
+    _lock: Option<std::fs::File>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -89,19 +94,27 @@ impl Sink {
         Ok(Sink { address: address.into(), store: Store::Directory(Arc::new(Directory { root, marker })) })
     }
 
-    /// Like [`Sink::open_existing`], but refuses a folder that holds other things and no exported files.
-    /// That is most often the sink's parent or child, and would pass for a sink without connections.
+    /// Like [`Sink::open_existing`], but refuses what [`Sink::top`] does.
     pub async fn open_for_reading(address: &str) -> Result<Sink, SinkError> {
         let sink = Sink::open_existing(address)?;
-        let folders = sink.folders("").await?;
-        if folders.is_empty()
-            || folders.iter().any(|folder| [RECORDS, SUMMARIES, NODES].contains(&folder.as_str()))
-        {
-            return Ok(sink);
+        sink.top().await?;
+        Ok(sink)
+    }
+
+    /// What lies directly in the sink. Fails if crosstap wrote none of it. That is most often an empty mount point
+    /// or the sink's parent or child, and would pass for a sink without connections.
+    pub async fn top(&self) -> Result<Entries, SinkError> {
+        let top = self.entries("").await?;
+        let has = |name: &str| top.folders.iter().chain(&top.files).any(|own| own == name);
+        if [RECORDS, SUMMARIES, NODES, UNFINISHED, NOTHING_FOUND].into_iter().any(has) {
+            return Ok(top);
         }
-        let hint =
-            if folders.iter().any(|folder| folder == "records") { "; try its records folder" } else { "" };
-        Err(open_error(address, format!("it has no {RECORDS} or {SUMMARIES} folder{hint}")))
+        let hint = if has("records") {
+            "; try its records folder"
+        } else {
+            ". It is unmounted or was moved, or nothing has written to it yet"
+        };
+        Err(open_error(&self.address, format!("it has no {RECORDS} or {SUMMARIES} folder{hint}")))
     }
 
     /// Opens `s3://bucket/prefix` with `settings` in place of the environment's variables.
@@ -129,6 +142,26 @@ impl Sink {
             Store::S3(bucket) => bucket.put(path, bytes).await,
         };
         self.describe("write", path, outcome)
+    }
+
+    /// Writes a file that only one of several callers can, each with `bytes` of its own. `None` for the others.
+    ///
+    /// A directory's is free again once its [`Claim`] is dropped or its process dies. S3's must be deleted.
+    pub async fn claim(&self, path: &str, bytes: Bytes) -> Result<Option<Claim>, SinkError> {
+        let own = bytes.clone();
+        let outcome = match &self.store {
+            Store::Directory(dir) => {
+                on_disk(dir, path, move |dir, path| dir.put_locked(path, &bytes)).await.map(Some)
+            }
+            Store::S3(bucket) => bucket.create(path, bytes).await.map(|()| None),
+        };
+        match outcome {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                let is_own = !self.is_directory() && self.get(path).await? == own;
+                Ok(is_own.then_some(Claim { _lock: None }))
+            }
+            outcome => self.describe("write", path, outcome).map(|_lock| Some(Claim { _lock })),
+        }
     }
 
     /// [`Sink::put`] for each file, in any order.

@@ -11,7 +11,7 @@ use object_store::client::HttpError;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientOptions, GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig,
+    BackoffConfig, ClientOptions, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
 use tokio::time::Instant;
 
@@ -85,6 +85,13 @@ impl Bucket {
         retry(limit, || self.writer.put(&path, bytes.clone().into())).await.map(drop)
     }
 
+    /// Fails with `AlreadyExists` if the path is taken, also by an attempt of its own whose answer was lost.
+    pub async fn create(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        let path = parse(path)?;
+        let request = || self.writer.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+        retry(self.timeout, request).await.map(drop)
+    }
+
     pub async fn delete(&self, path: &str) -> io::Result<()> {
         let path = parse(path)?;
         retry(self.timeout, || self.writer.delete(&path)).await
@@ -148,11 +155,12 @@ fn parse(path: &str) -> io::Result<Path> {
 }
 
 async fn within<T>(limit: Duration, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-    use object_store::Error::{PermissionDenied, Unauthenticated};
+    use object_store::Error::{AlreadyExists, PermissionDenied, Unauthenticated};
     match tokio::time::timeout(limit, request).await {
         Ok(Err(error @ (PermissionDenied { .. } | Unauthenticated { .. }))) => {
             Err(io::Error::new(io::ErrorKind::PermissionDenied, error))
         }
+        Ok(Err(error @ AlreadyExists { .. })) => Err(io::Error::new(io::ErrorKind::AlreadyExists, error)),
         Ok(outcome) => Ok(outcome?),
         Err(_) => Err(io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {limit:.1?}"))),
     }

@@ -1,11 +1,14 @@
 //! What the leader does for the sink's readers.
 
+mod samples;
+
 use std::time::Duration;
 
-use crosstap_export::{TapHealth, health_file};
+use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_sink::{Sink, SinkError, off_thread, roll_up};
+use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, off_thread, roll_up_before};
+use samples::Sample;
 
 use crate::handle::Handle;
 
@@ -29,27 +32,52 @@ pub fn spawn(sink: Sink, node: Handle) -> std::io::Result<impl Drop> {
 
 /// While this node leads, records the taps' health for `report taps` and rolls up the summaries.
 async fn keep_up(sink: Sink, node: Handle) {
-    // While a tap is waited for, the position stands still, and a restarted node must not replace its earlier file.
-    let (run, mut recorded) = (rand::random::<u32>(), None);
+    // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
+    let (mut is_beginning, mut recorded) =
+        (node.status().await.is_some_and(|status| status.committed_us == 0), None);
     let (mut recording, mut rolling_up) =
         (RepeatedTask::new("record the taps' health"), RepeatedTask::new("roll up summaries"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
-        let Some(status) = node.status().await.filter(Status::is_leaders_view) else {
+        let Some(status) = node.status().await.filter(|status| status.committed_us > 0) else {
             continue;
         };
-        if status.committed_us > 0 && recorded != Some(status.committed_us) {
-            let file = health_file(
-                &format!("{}-{run:x}-{}", status.node, status.committed_us),
-                status.committed_us - 1,
-                &health(&status),
-            );
-            recorded = recording.note(sink.put(&file.path, file.bytes).await).map(|()| status.committed_us);
+        if !status.is_leaders_view() {
+            (is_beginning, recorded) = (false, None);
+            continue;
         }
-        rolling_up.note(roll_up(&sink).await);
+        let sample = Sample::before(status.committed_us, health(&status));
+        if recording
+            .note(record(&sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
+            .is_some()
+        {
+            (is_beginning, recorded) = (false, Some(sample));
+        }
+        rolling_up.note(roll_up_before(&sink, layout::minute_of(status.committed_us) + 1).await);
         off_thread(return_spare_memory).await;
         return_spare_memory();
     }
+}
+
+async fn record(
+    sink: &Sink,
+    node: &str,
+    sample: &Sample,
+    last: Option<&Sample>,
+    is_beginning: bool,
+) -> Result<(), SinkError> {
+    let mut samples = sample.news(last);
+    if is_beginning {
+        let first_minute =
+            MinuteWalk::new(sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst).next().await?;
+        samples.insert(0, sample.beginning(first_minute));
+    }
+    for Sample { time_us, taps } in samples {
+        // The time can stand still, and no file may replace one that is in a roll-up.
+        let file = health_file(&format!("{node}-{:x}-{time_us}", rand::random::<u32>()), time_us, &taps);
+        sink.put(&file.path, file.bytes).await?;
+    }
+    Ok(())
 }
 
 /// Work that is repeated. The log says when it starts to fail and when it works again.
