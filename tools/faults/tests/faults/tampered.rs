@@ -240,9 +240,26 @@ pub fn each_is_caught(tamperings: &[Tampering], honest: &Evidence) {
     for (lie, checker, tell) in tamperings {
         let mut evidence = honest.clone();
         tell(&mut evidence);
-        let honest_failures = before.get(checker).map_or(0, |(count, _)| *count);
+        let mut honest_failures = before.get(checker).map_or(0, |(count, _)| *count);
+        // On a busy machine the honest run is late too, and making it later would add no failure.
+        if matches!(checker, Check::Deadline | Check::SummaryDeadline) {
+            honest_failures = failures(&late_only_by_tampering(honest.clone(), honest), *checker);
+            assert_eq!(honest_failures, 0);
+            evidence = late_only_by_tampering(evidence, honest);
+        }
         assert!(failures(&evidence, *checker) > honest_failures, "{checker:?} missed that {lie}");
     }
+}
+
+/// Whatever arrived when it did in the honest run has now been there from the start.
+fn late_only_by_tampering(mut evidence: Evidence, honest: &Evidence) -> Evidence {
+    let records =
+        evidence.records.iter_mut().zip(&honest.records).map(|(now, before)| (&mut now.1, before.1));
+    let summaries =
+        evidence.summaries.iter_mut().zip(&honest.summaries).map(|(now, before)| (&mut now.2, before.2));
+    let untouched = records.chain(summaries).filter(|(arrival_us, honest_us)| **arrival_us == *honest_us);
+    untouched.for_each(|(arrival_us, _)| *arrival_us = honest.profile.start_us());
+    evidence
 }
 
 fn records(evidence: &mut Evidence, partial: bool) -> impl Iterator<Item = &mut Record> {

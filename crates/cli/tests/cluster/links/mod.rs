@@ -4,8 +4,9 @@
 mod network;
 mod scripted;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
@@ -20,12 +21,13 @@ use crosstap_report::text::Value;
 use crosstap_testkit::{add_tun, enter_namespace};
 use rustix::process::Signal;
 
-use self::network::{EXTRA_DELAY, Fault, Load, Network, Route, Switches, Truths};
+use self::network::{Delays, EXTRA_DELAY, Fault, Load, Network, Route, Switches, Truths};
 use crate::harness::*;
 
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Long enough to raise a false alarm, and for stalled transfers to find the backup.
 const FAULTS_LAST: Duration = Duration::from_secs(32);
+const OVERFLOW_EVERY: Duration = Duration::from_secs(5);
 const SECOND_US: u64 = 1_000_000;
 
 const ROUTES: &[Route] = &[
@@ -81,9 +83,11 @@ fn loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail() {
         scope.spawn(|| keep_overflowing(&mut taps[1], &flooded, &switches));
         spoil_links(&rig, &switches);
         switches.stop.store(true, Relaxed);
-        check_counts(&rig, &running.join().unwrap());
-        check_places(&rig);
-        check_other_taps(&rig);
+        let (stop_us, (truths, delays)) = (wall_us(), running.join().unwrap());
+        check_counts(&rig, &truths);
+        check_places(&rig, &delays);
+        eprintln!("checked {} ms after the end", (wall_us() - stop_us) / 1000);
+        check_other_taps(&rig, stop_us);
     });
 }
 
@@ -104,7 +108,7 @@ fn keep_overflowing(tap: &mut Job, interface: &File, switches: &Switches) {
         tap.process.signal(Signal::STOP).unwrap();
         (0..30_000).for_each(|_| network::send(interface, &packet));
         tap.process.signal(Signal::CONT).unwrap();
-        thread::sleep(Duration::from_secs(5));
+        thread::sleep(OVERFLOW_EVERY);
     }
 }
 
@@ -161,7 +165,7 @@ fn has_shown(rig: &Rig, route: &Route, fault_us: u64) -> bool {
 }
 
 /// Each fault is on its own link and on no other.
-fn check_places(rig: &Rig) {
+fn check_places(rig: &Rig, delays: &Delays) {
     let routes_with = |faults: &[Fault]| {
         let mut taps: Vec<_> =
             ROUTES.iter().filter(|route| faults.contains(&route.fault)).map(link).collect();
@@ -193,29 +197,50 @@ fn check_places(rig: &Rig) {
         links_where("loss --by link", &|row| row["dead_since"].is_empty()),
         routes_with(&[Fault::Loss])
     );
-    for row in report(&rig.sink(), "rtt --by link") {
-        eprintln!(
-            "{}: {:?}",
-            row["downstream_tap"],
-            ["delay_min_us", "delay_mean_us", "delay_max_us", "rtt_mean_us"].map(|column| &row[column])
-        );
-    }
-    let is_slow = |row: &Row| number(row, "delay_mean_us") > EXTRA_DELAY.as_micros() as f64 / 4.0;
-    assert_eq!(links_where("rtt --by link", &is_slow), routes_with(&[Fault::Delay]));
+    let rows = report(&rig.sink(), "rtt --by link");
+    assert_eq!(rows.len(), delays.len(), "{rows:#?}");
+    rows.iter().for_each(|row| check_delay(row, &delays[&*row["downstream_tap"]]));
     let total = &report(&rig.sink(), "loss --by total")[0];
     for name in routes_with(&[Fault::Dead]) {
         assert!(total["dead_links"].contains(&name), "{total:#?}");
     }
 }
 
-/// They really were failing until the faults ended.
-fn check_other_taps(rig: &Rig) {
+fn is_slow(row: &Row) -> bool {
+    number(row, "delay_mean_us") > EXTRA_DELAY.as_micros() as f64 / 4.0
+}
+
+/// The report's extremes are times that packets really took, and a link is slow only if it really was.
+fn check_delay(row: &Row, delays_us: &[RangeInclusive<u64>]) {
+    let [min_us, mean_us, max_us] =
+        ["delay_min_us", "delay_mean_us", "delay_max_us"].map(|column| number(row, column) as u64);
+    let true_mean_us = delays_us.iter().map(RangeInclusive::end).sum::<u64>() / delays_us.len() as u64;
+    eprintln!(
+        "{}: delay {min_us} to {max_us} us, mean {mean_us}, truly {true_mean_us}",
+        row["downstream_tap"]
+    );
+    let is_true = |us| delays_us.iter().any(|bounds| bounds.contains(&us));
+    assert!(is_true(min_us) && is_true(max_us), "no packet took so long: {row:#?}");
+    assert!((min_us..=max_us).contains(&mean_us), "{row:#?}");
+    let route = ROUTES.iter().find(|route| route.tap == row["downstream_tap"]);
+    // A transfer is timed once in 10 s, so one late packet, which is its maximum, can make its mean.
+    let may_be_slow = route.is_some_and(|route| route.load == Load::OneTransfer)
+        || true_mean_us > EXTRA_DELAY.as_micros() as u64 / 8;
+    match route.is_some_and(|route| route.fault == Fault::Delay) {
+        true => assert!(is_slow(row), "it shows no delay: {row:#?}"),
+        false => assert!(!is_slow(row) || may_be_slow, "it shows a delay: {row:#?}"),
+    }
+}
+
+/// They really were failing until the faults ended, and no other was.
+fn check_other_taps(rig: &Rig, stop_us: u64) {
     let gaps = report(&rig.sink(), "gaps");
-    let recently = time(wall_us() - DEADLINE.as_micros() as u64);
-    let mut failing: Vec<_> = gaps.iter().filter(|gap| gap["to"] > recently).map(|gap| &gap["tap"]).collect();
-    failing.sort();
-    failing.dedup();
-    assert_eq!(failing, ["dead", "down", "dropping"], "{gaps:#?}");
+    for before_end in [2 * OVERFLOW_EVERY, DEADLINE] {
+        let since = time(stop_us - before_end.as_micros() as u64);
+        let failing: BTreeSet<_> =
+            gaps.iter().filter(|gap| gap["to"] > since).map(|gap| &*gap["tap"]).collect();
+        assert_eq!(failing, ["dead", "down", "dropping"].into(), "since {since}: {gaps:#?}");
+    }
 }
 
 /// Waits until the last seconds are booked, and the counts are the network's own, minute by minute.

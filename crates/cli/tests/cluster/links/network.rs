@@ -83,6 +83,10 @@ pub struct Truth {
 /// By the route's tap and the minute.
 pub type Truths = BTreeMap<(&'static str, u64), Truth>;
 
+/// By the far tap: for each packet, the bounds of its time from `core` to there, in microseconds.
+/// On a busy machine the thread that carries the links runs late, and a sound link really is slow for a moment.
+pub type Delays = BTreeMap<&'static str, Vec<RangeInclusive<u64>>>;
+
 #[derive(Default)]
 pub struct Switches {
     pub faults: AtomicBool,
@@ -122,7 +126,7 @@ impl Network {
     }
 
     /// Runs the hosts and the links until they are switched off.
-    pub fn run(&self, switches: &Switches) -> Truths {
+    pub fn run(&self, switches: &Switches) -> (Truths, Delays) {
         thread::scope(|scope| {
             let servers = self.host(scope, 8, 7, move |scope, index| {
                 for (last, is_long) in CLIENTS.map(|last| (last, true)).chain([(1, false)]) {
@@ -161,36 +165,37 @@ impl Network {
         receiver.recv().unwrap()
     }
 
-    fn carry(&self, clients: &File, servers: &File, switches: &Switches) -> Truths {
-        let mut truths = Truths::new();
+    fn carry(&self, clients: &File, servers: &File, switches: &Switches) -> (Truths, Delays) {
+        let (mut truths, mut delays) = (Truths::new(), Delays::new());
         let mut links = vec![(0, VecDeque::new()); self.routes.len()];
         let mut began = None;
-        while !switches.stop.load(Relaxed) {
+        // What is on a link at the end still arrives, or a sound link would have lost it.
+        let take = |wire| if switches.stop.load(Relaxed) { None } else { receive(wire) };
+        while !switches.stop.load(Relaxed) || links.iter().any(|(_, queue)| !queue.is_empty()) {
             began = began.or(switches.faults.load(Relaxed).then(Instant::now));
             let fault_of = |route: &Route| if began.is_some() { route.fault } else { Fault::None };
             let has_lasted = |time| began.is_some_and(|began| began.elapsed() >= time);
             let has_vanished = |client: &[u8]| {
                 matches!(fault_of(&self.routes[usize::from(client[2])]), Fault::Drain { .. }) && client[3] > 1
             };
-            while let Some(packet) = receive(clients) {
+            while let Some(packet) = take(clients) {
                 if !has_vanished(&packet[SOURCE_AT..]) {
                     send(&self.up, &packet);
                     send(servers, &packet);
                 }
             }
-            while let Some(mut packet) = receive(servers) {
+            while let Some(mut packet) = take(servers) {
                 let index = usize::from(packet[SOURCE_AT + 2]);
                 let (route, (segments, queue)) = (&self.routes[index], &mut links[index]);
                 let (fault, has_data) = (fault_of(route), packet.len() > HEADER_BYTES);
-                send(&self.core, &packet);
+                let entered_us = send_timed(&self.core, &packet);
                 *segments += u64::from(has_data);
+                let backup = ("backup", &self.backup);
                 let far_tap = match fault {
                     Fault::DarkMirror => None,
-                    Fault::Failover if has_lasted(FAILOVER_AFTER) => Some(&self.backup),
-                    Fault::Drain { to_backup } if has_lasted(DRAIN_AFTER) => {
-                        to_backup.then_some(&self.backup)
-                    }
-                    _ => Some(&self.mirrors[index]),
+                    Fault::Failover if has_lasted(FAILOVER_AFTER) => Some(backup),
+                    Fault::Drain { to_backup } if has_lasted(DRAIN_AFTER) => to_backup.then_some(backup),
+                    _ => Some((route.tap, &self.mirrors[index])),
                 };
                 let is_lost = fault == Fault::Dead
                     || (fault == Fault::Failover && !has_lasted(FAILOVER_AFTER))
@@ -200,13 +205,17 @@ impl Network {
                 if !is_lost {
                     pass_router(&mut packet);
                     let extra = if fault == Fault::Delay { EXTRA_DELAY } else { Duration::ZERO };
-                    queue.push_back((Instant::now() + LINK_DELAY + extra, far_tap, packet));
+                    queue.push_back((Instant::now() + LINK_DELAY + extra, far_tap, entered_us, packet));
                 }
             }
             for (_, queue) in &mut links {
                 while queue.front().is_some_and(|(due, ..)| *due <= Instant::now()) {
-                    let (_, far_tap, packet) = queue.pop_front().unwrap();
-                    far_tap.into_iter().for_each(|mirror| send(mirror, &packet));
+                    let (_, far_tap, entered_us, packet) = queue.pop_front().unwrap();
+                    if let Some((name, mirror)) = far_tap {
+                        let left_us = send_timed(mirror, &packet);
+                        let least_us = left_us.start().saturating_sub(*entered_us.end());
+                        delays.entry(name).or_default().push(least_us..=left_us.end() - entered_us.start());
+                    }
                     if !has_vanished(&packet[DESTINATION_AT..]) {
                         send(clients, &packet);
                     }
@@ -214,7 +223,7 @@ impl Network {
             }
             thread::sleep(Duration::from_millis(1));
         }
-        truths
+        (truths, delays)
     }
 }
 
@@ -299,6 +308,13 @@ fn receive(mut wire: &File) -> Option<Vec<u8>> {
 
 pub fn send(mut wire: &File, packet: &[u8]) {
     assert_eq!(wire.write(packet).unwrap(), packet.len());
+}
+
+/// Gives the time within which the kernel stamped the packet.
+fn send_timed(wire: &File, packet: &[u8]) -> RangeInclusive<u64> {
+    let before_us = wall_us();
+    send(wire, packet);
+    before_us..=wall_us()
 }
 
 /// Takes one off the TTL, and updates the header's checksum (RFC 1624).

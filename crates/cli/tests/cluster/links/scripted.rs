@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use tempfile::TempDir;
 
-use super::{Row, report};
+use super::network::{EXTRA_DELAY, Fault, Load};
+use super::{ROUTES, Row, is_slow, report};
 use crate::harness::{Job, crosstap, succeed};
 use crate::live::PCAP_HEADER;
 
@@ -45,6 +46,8 @@ struct Captures {
     cut: Option<(&'static str, u64)>,
     /// The taps are on one switch, and b's clock is ahead by this.
     switched_offset_us: Option<i64>,
+    /// From this time on, packets take longer to reach b.
+    slow_from_us: Option<u64>,
     has_one_client: bool,
     clients: u16,
     ip_id: u16,
@@ -87,7 +90,9 @@ impl Flow<'_> {
             let ip = [sizes.as_flattened(), &[ttl, 6, 0, 0], &from.0, &to.0].concat();
             let tcp =
                 [ports.as_flattened(), numbers.as_flattened(), &[0x50, flags, 1, 0, 0, 0, 0, 0]].concat();
-            self.now_us += 2_000;
+            let is_slow =
+                *tap == "b" && self.captures.slow_from_us.is_some_and(|from_us| self.now_us >= from_us);
+            self.now_us += 2_000 + if is_slow { EXTRA_DELAY.as_micros() as u64 } else { 0 };
             let offset_us = self.captures.switched_offset_us.filter(|_| *tap == "b").unwrap_or(0);
             let time_us = self.now_us.wrapping_add_signed(offset_us);
             self.captures.packets.entry(tap).or_default().push((time_us, [ip, tcp].concat()));
@@ -450,4 +455,46 @@ fn each_link_of_a_series_has_its_packets_and_its_loss_in_their_minute() {
     };
     assert_eq!(by_minute("a>b"), ["0/30", "0/65", "1/51"]);
     assert_eq!(by_minute("b>c"), ["0/30", "5/65", "0/50"]);
+}
+
+/// The routes of the test with real TCP, here with exact times. Their faults begin at 01:35, and last half a minute.
+#[test]
+fn of_all_routes_only_those_with_a_delay_are_slow() {
+    let slow = ROUTES.iter().filter(|route| {
+        let slow_from_us = (route.fault == Fault::Delay).then_some(95_000_000);
+        let mut captures = Captures { slow_from_us, ..Captures::new() };
+        let later = match route.fault {
+            Fault::DarkMirror | Fault::Drain { to_backup: false } => DETOURS[1],
+            Fault::Failover | Fault::Drain { to_backup: true } => DETOURS[0],
+            _ => BACK,
+        };
+        let transfers = match route.load {
+            Load::ShortConnections => 0,
+            Load::OneTransfer => 1,
+            Load::Mixed => 5,
+        };
+        for _ in 0..transfers {
+            let mut flow = captures.transfer(80..94, BACK);
+            match route.fault {
+                Fault::Dead => flow.stall(95..127, &["a"], 14),
+                Fault::Failover => flow.stall(95..109, &["a"], 14).recover(110, later, 14),
+                Fault::Loss => flow.stall(95..96, &["a"], 14).recover(96, later, 14),
+                _ => flow.segments(95..127, later, 14),
+            };
+        }
+        if route.load != Load::OneTransfer {
+            captures.requests(80..95, BACK);
+            match route.fault {
+                Fault::Dead | Fault::Failover => captures.attempts(95..109, SERVER, DETOURS[1]),
+                _ => captures.requests(95..127, later),
+            };
+        }
+        let rows = report(&captures.analyze().path().join("sink"), "rtt --by link");
+        assert!(
+            rows.iter().any(|row| row["downstream_tap"] == "b" && !row["delay_mean_us"].is_empty()),
+            "{route:?}"
+        );
+        rows.iter().any(is_slow)
+    });
+    assert_eq!(Vec::from_iter(slow.map(|route| route.tap)), ["delay-long", "delay-short"]);
 }
