@@ -27,6 +27,8 @@ use crate::harness::*;
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Long enough to raise a false alarm, and for stalled transfers to find the backup.
 const FAULTS_LAST: Duration = Duration::from_secs(32);
+/// Only a tap that has been busy for 3 s can go dark, and the links can be in the reports sooner than that.
+const BUSY_AFTER: Duration = Duration::from_secs(5);
 const OVERFLOW_EVERY: Duration = Duration::from_secs(5);
 const SECOND_US: u64 = 1_000_000;
 
@@ -86,7 +88,6 @@ fn loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail() {
         let (stop_us, (truths, delays)) = (wall_us(), running.join().unwrap());
         check_counts(&rig, &truths);
         check_places(&rig, &delays);
-        eprintln!("checked {} ms after the end", (wall_us() - stop_us) / 1000);
         check_other_taps(&rig, stop_us);
     });
 }
@@ -126,6 +127,7 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
         thread::sleep(Duration::from_secs(1));
     }
     assert_eq!(report(&rig.sink(), "loss --by link"), []);
+    thread::sleep(BUSY_AFTER.saturating_sub(began.elapsed()));
     // The faults' first minute must hold enough of them to be judged.
     while !(2..50).contains(&(wall_us() % MINUTE_US / SECOND_US)) {
         thread::sleep(Duration::from_millis(300));
