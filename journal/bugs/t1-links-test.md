@@ -1,0 +1,21 @@
+# T1: the test of links with real TCP failed by chance
+
+**How it showed.** `links::loss_a_dead_link_and_delay_show_…` failed in 16 of 74 runs on busy cores, at `is_slow`, and once on a quiet
+machine because the tap behind the dead link had no gap.
+
+**Causes.** Both were the test's.
+- Its relay is a thread, which runs 10 to 80 ms late on a busy machine. A long transfer is timed once in 10 s, so one late packet made
+  a sound link slow, and the report said so truthfully.
+- The faults began as soon as all links were in a report. If a booking line fell just after the start of the traffic, that took under
+  3 s. A tap can go dark only after 3 s of steady traffic, so it rightly had no gap. That was so in all of the 3 failures in 7 runs that
+  we looked at.
+
+**Wrong guesses.** That the host's own frames lit the dead tap ([dark mirrors](../dark-mirrors.md)): a real fault, but the test went on
+failing after its fix. That the last check ran so late that its 30 s missed the last gap: it runs 8 s after the end.
+
+**Fix.**
+- The relay notes each packet's real delay. A link's least and greatest delay must be those of some packet, and a link of many
+  connections may be slow only if it truly was. The demand that exactly the delayed routes are slow has moved, unchanged, to
+  `scripted::of_all_routes_only_those_with_a_delay_are_slow`, whose times are written.
+- The faults wait until the traffic has run for 5 s.
+- The other taps' gaps are judged from the end of the faults, over 10 s and over 30 s, and no longer from whenever the check runs.
