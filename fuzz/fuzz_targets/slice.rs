@@ -1,5 +1,5 @@
 //! A slice that passes `check` decodes to as many packets as that counted, in order and inside its step, and each of them
-//! ends up in a record. The input is tried as a slice, as one in a spool, and as packets whose folded slice must decode
+//! ends up in a record. The input is tried as a slice, as one in a spool, and as packets whose slice must decode
 //! exactly and is then damaged.
 
 #![no_main]
@@ -10,7 +10,7 @@ use crosstap_conntrack::{Rules, Scratch, Tracker};
 use crosstap_fuzz::{START_US, Script};
 use crosstap_packet::Packet;
 use crosstap_record::Record;
-use crosstap_slice::{Batch, Encoder, Slice, SpoolReader, SpoolWriter, check, fold, runs};
+use crosstap_slice::{Batch, Encoder, Slice, SpoolReader, SpoolWriter, check, runs};
 
 const STEP_US: u64 = 2_000_000;
 const END_US: u64 = START_US + STEP_US;
@@ -20,14 +20,13 @@ fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
     let mut items = Vec::new();
     for run in runs(bytes, START_US..END_US) {
         let own: Vec<_> = run.segments().collect();
-        assert_eq!(own.iter().map(|item| item.packets()).sum::<u32>(), run.packets);
-        assert!(own.len() == run.items as usize && own.is_sorted_by_key(|item| item.time_us));
+        assert!(own.len() == run.packets as usize && own.is_sorted_by_key(|item| item.time_us));
         assert!(
-            own.iter().all(|item| item.is_possible() && item.time_us >= START_US && item.last_us() < END_US)
+            own.iter().all(|item| (START_US..END_US).contains(&item.time_us))
         );
         items.extend(own.into_iter().map(|segment| Packet { key: run.key, segment }));
     }
-    assert_eq!(items.iter().map(|item| item.segment.packets()).sum::<u32>(), counted);
+    assert_eq!(items.len() as u32, counted);
 
     let rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
     let (mut tracker, mut sightings) = (Tracker::new(rules, [0; 16]), 0);
@@ -55,7 +54,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
     let script = Script::new(input);
     let packets = script.packets.iter().map(|&(_, packet)| packet);
-    let mut items = fold(packets.filter(|packet| packet.segment.time_us < END_US));
+    let mut items = Vec::from_iter(packets.filter(|packet| packet.segment.time_us < END_US));
     let mut bytes = Encoder::default().encode(&items, START_US).to_vec();
     let mut decoded = decode(&bytes).unwrap();
     decoded.sort_by_key(|item| item.key);

@@ -67,8 +67,6 @@ fn packet(bytes: &[u8; 12], time_us: &mut u64) -> (TapId, Packet) {
         flags,
         marks,
         sender,
-        folded: 0,
-        followers: Default::default(),
-    };
+        };
     (TapId::from(who >> 5), Packet { key, segment })
 }

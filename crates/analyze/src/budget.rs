@@ -13,8 +13,8 @@ const PROGRAM_BYTES: usize = 22 * MIB;
 /// sealed, and one round is analysed while the next is read.
 const HELD_COPIES: usize = 3;
 const MAX_HELD_BYTES: usize = 1024 * MIB;
-/// What a tap needs for folding, however little it holds.
-const FOLDER_BYTES: usize = 40 << 10;
+/// What a tap needs for sorting, however little it holds.
+const SORTER_BYTES: usize = 40 << 10;
 const MAX_OUTPUT_BYTES: usize = 1024 * MIB;
 
 /// The allocator keeps a heap for each thread, so a small budget has room for only a few.
@@ -39,7 +39,7 @@ impl Budget {
     pub fn divide(settings: Settings, taps: &[Tap]) -> anyhow::Result<Budget> {
         let memory_bytes = settings.memory_bytes;
         let reader_bytes: usize =
-            taps.iter().map(|tap| tap.buffer_bytes + FOLDER_BYTES + MIN_TAP_BYTES * HELD_COPIES).sum();
+            taps.iter().map(|tap| tap.buffer_bytes + SORTER_BYTES + MIN_TAP_BYTES * HELD_COPIES).sum();
         let needed = reader_bytes + (reader_bytes / 4).max(MIB / 4);
         ensure!(
             memory_bytes >= needed,

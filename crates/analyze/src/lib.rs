@@ -1,6 +1,6 @@
 //! The tracker in one process, on capture files, spools or any other source of frames.
 //!
-//! Taps are read side by side, and folded by the same code as in an agent, into rounds of bounded size. Each round is
+//! Taps are read side by side, and sorted by the same code as in an agent, into rounds of bounded size. Each round is
 //! analysed shard by shard on a pool of threads, by the same tracker as in a cluster. So the records are the same.
 
 mod block;

@@ -1,20 +1,19 @@
 //! What has been read from a tap but not yet analysed: sealed blocks, and the one that is being filled.
 //!
-//! A block ends on a line between two windows of folding, so its items are those that an agent would send. Only a
-//! window that does not fit into the memory is cut short.
+//! A block ends on a line between two windows, unless the window does not fit into the memory.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::Packet;
-use crosstap_slice::{ClosedStep, Cutter, FOLD_WINDOW_US, Grid, OpenStep, StepSize};
+use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, StepSize, WINDOW_US};
 
 use crate::block::{Block, sharding};
 use crate::part::{Items, Part};
 use crate::steps::Steps;
 
-pub const WINDOWS: Grid = Grid::new(FOLD_WINDOW_US);
+pub const WINDOWS: Grid = Grid::new(WINDOW_US);
 /// The fewest packets between two looks at the memory.
 const MIN_CHECK_PACKETS: usize = 32;
 /// With a smaller quota, the room that every shard's list keeps would be a large part of it.
@@ -90,9 +89,9 @@ impl Queue {
     }
 
     /// Seals the open block if the quota leaves it no room. Returns how many packets may come before the next call.
-    /// Unless packets `may_fold`, nothing is gained by waiting for the window's end.
-    pub fn check_room(&mut self, may_fold: bool) -> usize {
-        let room_bytes = if may_fold { self.quota.most_bytes } else { self.quota.enough_bytes };
+    /// Unless time `moves_on`, nothing is gained by waiting for the window's end.
+    pub fn check_room(&mut self, moves_on: bool) -> usize {
+        let room_bytes = if moves_on { self.quota.most_bytes } else { self.quota.enough_bytes };
         let packets = room_bytes.saturating_sub(self.held_bytes()) / StepSize::MOST_PACKET_BYTES;
         if packets < MIN_CHECK_PACKETS {
             self.seal();
@@ -121,7 +120,7 @@ impl Queue {
         if time_us >= self.items_window_end_us {
             self.items_window_end_us = self.enter_window(time_us).end.min(WINDOWS.step_at(time_us).end);
         }
-        self.items_end_us = self.items_end_us.max(item.segment.last_us().saturating_add(1));
+        self.items_end_us = self.items_end_us.max(time_us.saturating_add(1));
         self.items.push(item);
     }
 

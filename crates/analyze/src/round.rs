@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use crosstap_packet::TapId;
-use crosstap_slice::FOLD_WINDOW_US;
+use crosstap_slice::WINDOW_US;
 
 use crate::Tap;
 use crate::part::Part;
@@ -105,9 +105,9 @@ impl Pace {
     }
 
     fn next_end_us(&mut self, from_us: u64, used_bytes: usize, wanted_bytes: usize) -> u64 {
-        let done = (from_us.saturating_sub(self.from_us) / FOLD_WINDOW_US).min(self.windows);
+        let done = (from_us.saturating_sub(self.from_us) / WINDOW_US).min(self.windows);
         let fitting = done.saturating_mul(wanted_bytes as u64) / used_bytes as u64;
         (self.from_us, self.windows) = (from_us, fitting.min(GROWTH * done).max(1));
-        from_us.saturating_add(self.windows.saturating_mul(FOLD_WINDOW_US))
+        from_us.saturating_add(self.windows.saturating_mul(WINDOW_US))
     }
 }

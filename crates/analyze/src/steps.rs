@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
-use crosstap_slice::{FOLD_WINDOW_US, Grid, MAX_STEP_US};
+use crosstap_slice::{Grid, MAX_STEP_US, WINDOW_US};
 
 /// A step is about half the idle timeout, so that connections close while a slow capture is read. It is made of whole
-/// windows of folding, and ends where the timeouts change.
+/// windows, and ends where the timeouts change.
 #[derive(Clone)]
 pub struct Steps {
     grid: Grid,
@@ -15,8 +15,8 @@ pub struct Steps {
 
 impl Steps {
     pub fn new(schedule: Schedule) -> Steps {
-        let windows = (schedule.at(0).idle_timeout_us / 2).min(MAX_STEP_US / 2) / FOLD_WINDOW_US;
-        Steps { grid: Grid::new(windows.max(1) * FOLD_WINDOW_US), schedule }
+        let windows = (schedule.at(0).idle_timeout_us / 2).min(MAX_STEP_US / 2) / WINDOW_US;
+        Steps { grid: Grid::new(windows.max(1) * WINDOW_US), schedule }
     }
 
     pub fn at(&self, time_us: u64) -> Range<u64> {

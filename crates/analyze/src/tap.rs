@@ -146,7 +146,7 @@ impl Inlet {
         (self.check_at_packets.saturating_sub(self.counters().packets), self.feed.batcher.window_end_us())
     }
 
-    /// Adds a packet that was parsed elsewhere, or a stretch. It is not folded any further.
+    /// Adds a packet that was parsed elsewhere.
     pub fn packet(&mut self, mut packet: Packet) {
         let segment = &mut packet.segment;
         if !(self.last_item_us..u64::MAX).contains(&segment.time_us) {
@@ -154,7 +154,7 @@ impl Inlet {
         }
         self.last_item_us = segment.time_us;
         let counters = self.feed.counters_mut();
-        counters.packets += u64::from(segment.packets());
+        counters.packets += 1;
         counters.restamped += u64::from(segment.marks.any(Marks::RESTAMPED));
         self.queue().push_item(packet);
         self.check();

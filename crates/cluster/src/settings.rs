@@ -1,8 +1,6 @@
 //! The numbers that the logic runs by.
 
-use std::time::Duration;
-
-use crosstap_slice::{FOLD_WINDOW_US, Grid};
+use crosstap_slice::Grid;
 pub use crosstap_tcp::Rules;
 use serde::{Deserialize, Serialize};
 
@@ -15,18 +13,6 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// A batch that ends inside a window of folding also ends stretches there, which `analyze` does not. Clusters
-    /// that were founded with such a batch keep it.
-    pub fn check_new(&self) -> Result<(), String> {
-        if self.step_us.is_multiple_of(FOLD_WINDOW_US) {
-            return Ok(());
-        }
-        let [batch, window] = [self.step_us, FOLD_WINDOW_US].map(Duration::from_micros);
-        Err(format!(
-            "batch is {batch:?}, but records equal those of `analyze` only with a multiple of {window:?}"
-        ))
-    }
-
     /// The grid line at or below `time_us`.
     pub fn floor(&self, time_us: u64) -> u64 {
         Grid::new(self.step_us).floor(time_us)

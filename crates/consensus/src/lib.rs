@@ -40,11 +40,6 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
 
     /// Who should be in the group. Every peer replicates the state, and non-voters do so as learners.
     fn peers(&self) -> Vec<Peer>;
-
-    /// Says why no cluster may be founded with this state, if none may.
-    fn check_genesis(&self) -> Result<(), String> {
-        Ok(())
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,8 +19,4 @@ impl Machine for Replica {
         let peer = |NodeSpec { name, address, voter, .. }| Peer { name, address, voter };
         self.0.current().nodes().map(|(_, member)| peer(member.spec.clone())).collect()
     }
-
-    fn check_genesis(&self) -> Result<(), String> {
-        self.0.current().layout.check_new()
-    }
 }

@@ -21,9 +21,6 @@ pub fn check_file(config: &Config, cluster: &ClusterState) -> anyhow::Result<()>
         let there = Duration::from_micros(there_us);
         ensure!(here == there, differs(name, &here, &there));
     }
-    if let Err(flaw) = cluster.layout.check_new() {
-        tracing::warn!("{flaw}; a cluster keeps the batch that it began with");
-    }
     let (latest, set) = (settings.schedule.latest(), settings.set);
     let max_lag_us = settings.max_lag_us(config.max_lag.as_micros() as u64);
     for (name, here, there_us, is_set) in [

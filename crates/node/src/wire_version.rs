@@ -3,7 +3,7 @@
 use crosstap_cluster::state::{StoredCommand, StoredState};
 use crosstap_consensus::RaftMessages;
 use crosstap_net::WIRE_VERSION;
-use crosstap_packet::{Flags, Followers, Marks, Packet, Segment, Side};
+use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_protocol::admin::{AdminReply, AdminRequest};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
 use crosstap_slice::Encoder;
@@ -16,8 +16,7 @@ const SAMPLE_ITEMS: u32 = 64;
 /// Slices have no layout in serde's terms, so samples stand for their format. The bits of `at` choose what an item has.
 fn sample_item(at: u32) -> Packet {
     let (has, number) = (|bit: u32| at >> bit & 1, at.pow(3));
-    let (is_syn, folded) = (has(1) & (1 - has(2)), (has(2) * at) as u8);
-    let bytes = 100 * u16::from(folded);
+    let is_syn = has(1) & (1 - has(2));
     let segment = Segment {
         time_us: number.into(),
         seq: number,
@@ -34,8 +33,6 @@ fn sample_item(at: u32) -> Packet {
         ip_id: (has(3) * at) as u16,
         marks: Marks(has(4) as u8),
         sender: [Side::Low, Side::High][has(0) as usize],
-        folded,
-        followers: Followers { span_us: folded.into(), bytes, ..Followers::default() },
     };
     Packet { segment, ..Packet::default() }
 }

@@ -27,7 +27,7 @@ pub use parsed::{Brief, Flow, Parsed, RareOptions};
 pub use parser::Parser;
 pub use plain::{parse_plain, vector_levels};
 pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far};
-pub use segment::{Flags, Followers, Marks, Packet, Segment, TapId};
+pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
 pub use unread::{Obstacle, TcpSearch};
 

@@ -1,13 +1,12 @@
-//! A packet as the parser writes it and a tap folds it.
+//! A packet as the parser writes it and a tap logs it.
 //!
-//! Most packets are only compared with the one before them and then summed up. So their endpoints stay unsorted, and
-//! their fields are words that a vector instruction can take from many packets at once.
+//! Its endpoints stay unsorted, since a tap sorts them only once for each direction in a step.
 
 use std::hint::select_unpredictable as select;
 
 use crate::{Flags, KeyWords, Marks, Packet, Segment, Side};
 
-/// All of a [`Packet`] but its time and followers.
+/// All of a [`Packet`] but its time.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, align(32))]
 pub struct Parsed {
@@ -31,8 +30,7 @@ pub struct Flow {
 #[repr(C)]
 pub struct Brief {
     pub ack: u32,
-    /// The sequence number. A bare SACK's equals `end`, so it keeps the end of its block here.
-    seq_or_edge: u32,
+    seq: u32,
     /// The sequence number after its payload.
     pub end: u32,
     /// By the caller's own clock.
@@ -41,7 +39,7 @@ pub struct Brief {
     pub ts_val: u32,
     /// From the lowest bits up: the window, flags and marks.
     control: u32,
-    /// From the lowest bits up: the IP ID, the TTL, and one for a bare SACK.
+    /// From the lowest bits up: the IP ID and the TTL.
     envelope: u32,
 }
 
@@ -54,8 +52,6 @@ pub struct RareOptions {
     mss: u32,
 }
 
-const BARE_SACK: u32 = 1 << 24;
-
 impl Parsed {
     #[inline(always)]
     pub fn packet(&self, time_us: u64) -> Packet {
@@ -63,15 +59,14 @@ impl Parsed {
         Packet { key: key.flow_key(), segment: self.brief.segment(&self.options, time_us, sender) }
     }
 
-    /// Takes all but the segment's time, sender and followers.
+    /// Takes all but the segment's time and sender.
     #[inline(always)]
     pub fn set_segment(&mut self, segment: &Segment) {
         let &Segment { seq, ack, ts_val, ts_ecr, len, sack_start, sack_end, mss, .. } = segment;
-        let is_bare_sack = segment.marks.any(Marks::SACK) & (len == 0);
         self.options = RareOptions { sack_start, sack_end, mss: mss.into() };
         self.brief = Brief {
             ack,
-            seq_or_edge: select(is_bare_sack, sack_end, seq),
+            seq,
             end: seq.wrapping_add(len),
             time: self.brief.time,
             ts_ecr,
@@ -79,7 +74,7 @@ impl Parsed {
             control: u32::from(segment.window)
                 | u32::from(segment.flags.0) << 16
                 | u32::from(segment.marks.0) << 24,
-            envelope: u32::from(segment.ip_id) | u32::from(segment.ttl) << 16 | u32::from(is_bare_sack) << 24,
+            envelope: u32::from(segment.ip_id) | u32::from(segment.ttl) << 16,
         };
     }
 
@@ -98,9 +93,9 @@ impl Parsed {
         let numbers = u64::from_be_bytes(*fields[4..].first_chunk().expect("they are that long"));
         let control = u32::from_be_bytes(*fields.last_chunk().expect("they are that long"));
         let brief = &mut self.brief;
-        (brief.ack, brief.seq_or_edge) = (numbers as u32, (numbers >> 32) as u32);
+        (brief.ack, brief.seq) = (numbers as u32, (numbers >> 32) as u32);
         (brief.ts_ecr, brief.ts_val) = (stamps as u32, (stamps >> 32) as u32);
-        brief.end = brief.seq_or_edge.wrapping_add(envelope.len);
+        brief.end = brief.seq.wrapping_add(envelope.len);
         brief.control = control & 0xff_ffff | u32::from(marks.0) << 24;
         brief.envelope = u32::from(envelope.ip_id) | u32::from(envelope.ttl) << 16;
         self.options = RareOptions::default();
@@ -208,47 +203,18 @@ impl Flow {
 impl Brief {
     #[inline(always)]
     pub fn from_words(words: [u32; 8]) -> Brief {
-        let [ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope] = words;
-        Brief { ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope }
-    }
-
-    #[inline(always)]
-    pub fn words(&self) -> [u32; 8] {
-        let &Brief { ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope } = self;
-        [ack, seq_or_edge, end, time, ts_ecr, ts_val, control, envelope]
+        let [ack, seq, end, time, ts_ecr, ts_val, control, envelope] = words;
+        Brief { ack, seq, end, time, ts_ecr, ts_val, control, envelope }
     }
 
     #[inline(always)]
     pub fn seq(&self) -> u32 {
-        select(self.is_bare_sack(), self.end, self.seq_or_edge)
+        self.seq
     }
 
     #[inline(always)]
     pub fn has_data(&self) -> bool {
         self.seq() != self.end
-    }
-
-    /// It has a SACK block and no data.
-    #[inline(always)]
-    pub fn is_bare_sack(&self) -> bool {
-        self.envelope & BARE_SACK != 0
-    }
-
-    /// The end of a bare SACK's block, or else the acknowledgement number.
-    #[inline(always)]
-    pub fn edge(&self) -> u32 {
-        select(self.is_bare_sack(), self.seq_or_edge, self.ack)
-    }
-
-    /// This and the next test whole words, since a vector loop that mixes in bytes has to pack and unpack them.
-    #[inline(always)]
-    pub fn has_ttl_and_marks_of(&self, other: &Brief) -> bool {
-        (self.control ^ other.control) & 0xff00_0000 | (self.envelope ^ other.envelope) & 0xff_0000 == 0
-    }
-
-    #[inline(always)]
-    pub fn has_nothing_but(&self, flags: Flags, marks: Marks) -> bool {
-        self.control & !u32::from_le_bytes([0xff, 0xff, flags.0, marks.0]) == 0
     }
 
     #[inline(always)]
@@ -299,7 +265,6 @@ impl Brief {
             ip_id: self.ip_id(),
             marks: self.marks(),
             sender,
-            ..Segment::default()
         }
     }
 }

@@ -13,9 +13,6 @@ pub struct Packet {
 
 /// One sighting of a TCP segment. Fields that its `marks` do not announce are zero.
 ///
-/// It may be the head of a *stretch*: a tap has folded the ordinary segments after it into `followers`. The other
-/// fields are still its own.
-///
 /// The order of the fields is fixed so that the slice encoder can load several at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
@@ -42,62 +39,6 @@ pub struct Segment {
     pub ip_id: u16,
     pub marks: Marks,
     pub sender: Side,
-    /// How many followers it has.
-    pub folded: u8,
-    /// All zero without followers.
-    pub followers: Followers,
-}
-
-/// How far the last follower is past the head of its stretch. The followers carry on the head's sequence numbers,
-/// and have its TTL and marks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(C)]
-pub struct Followers {
-    pub span_us: u32,
-    /// Their payload.
-    pub bytes: u16,
-    /// How far they move the acknowledgement, or `sack_end` if they have a SACK block.
-    pub acked: u16,
-    pub ts_val: u16,
-    pub ts_ecr: u16,
-    pub ip_id: u16,
-}
-
-impl Followers {
-    /// No stretch lasts this long.
-    pub const MAX_SPAN_US: u32 = 250_000;
-    /// No follower comes longer than this after the segment before it.
-    pub const MAX_GAP_US: u32 = 25_000;
-}
-
-impl Segment {
-    /// How many sightings it stands for.
-    #[inline(always)]
-    pub fn packets(&self) -> u32 {
-        1 + u32::from(self.folded)
-    }
-
-    /// Whether its followers, or the lack of any, could have come from folding. A node takes no other.
-    pub fn is_possible(&self) -> bool {
-        let Followers { bytes, acked, .. } = self.followers;
-        if self.folded == 0 {
-            return self.followers == Followers::default();
-        }
-        self.flags.0 & !Flags::PSH.0 == Flags::ACK.0
-            && self.mss == 0
-            && self.followers.span_us < Followers::MAX_SPAN_US
-            && if self.len == 0 {
-                bytes == 0 && acked >= self.folded.into()
-            } else {
-                bytes >= self.folded.into()
-            }
-    }
-
-    /// The time of its last follower, or else its own.
-    #[inline(always)]
-    pub fn last_us(&self) -> u64 {
-        self.time_us.saturating_add(self.followers.span_us.into())
-    }
 }
 
 macro_rules! bit_set {

@@ -1,6 +1,6 @@
 //! Measures the slice format alone, on generated traffic or on capture files: bytes, and the time to write, check and read.
 //!
-//!     cargo run --release -p crosstap-slice --example codec_speed -- BATCH_MS SHARDS fold|whole PROFILE|FILE...
+//!     cargo run --release -p crosstap-slice --example codec_speed -- BATCH_MS SHARDS PROFILE|FILE...
 
 use std::collections::{BTreeMap, HashMap};
 use std::hint::black_box;
@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use crosstap_capture::CaptureFile;
 use crosstap_packet::{Frame, KeyWords, Packet, Parsed, Parser, Segment};
-use crosstap_slice::{Segments, Sharding, SliceWriter, check, fold, runs};
+use crosstap_slice::{Segments, Sharding, SliceWriter, check, runs};
 use crosstap_testkit::thread_cpu_time;
 use crosstap_traffic::{Block, Traffic};
 
@@ -18,14 +18,13 @@ type Input = (u64, Vec<(KeyWords, usize)>, Vec<Segment>);
 
 fn main() -> anyhow::Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let ([batch_ms, shards, folding], sources) =
-        arguments.split_first_chunk().context("too few arguments")?;
+    let ([batch_ms, shards], sources) = arguments.split_first_chunk().context("too few arguments")?;
     let (step_us, sharding) = (batch_ms.parse::<u64>()? * 1000, Sharding::new([0; 16], shards.parse()?));
     let (mut inputs, mut packets) = (Vec::new(), 0);
     for source in sources {
         let whole = read(source)?;
         packets += whole.len();
-        inputs.extend(cut(if folding == "fold" { fold(whole) } else { whole }, step_us, &sharding));
+        inputs.extend(cut(whole, step_us, &sharding));
     }
 
     let (mut writer, mut row) = (SliceWriter::default(), [Segment::default(); 64]);
@@ -73,9 +72,8 @@ fn main() -> anyhow::Result<()> {
     let each = |total: usize| total as f64 / packets as f64;
     let [write, check, read] = best_ns.map(|ns| ns / packets as f64);
     println!(
-        "{packets} packets, each {:.3} runs, {:.3} items and {:.2} B; ns: write {write:.2}, check {check:.2}, read {read:.2}",
+        "{packets} packets, each {:.3} runs and {:.2} B; ns: write {write:.2}, check {check:.2}, read {read:.2}",
         each(inputs.iter().map(|(_, keys, _)| keys.len()).sum()),
-        each(inputs.iter().map(|(_, _, items)| items.len()).sum()),
         each(bytes),
     );
     Ok(())

@@ -54,9 +54,9 @@ impl Batch {
 /// How much memory a step may take before it is coded.
 #[derive(Clone, Copy, Debug)]
 pub struct StepRoom {
-    /// Beyond this it is coded when its [window](crate::FOLD_WINDOW_US) ends, which changes no item.
+    /// Beyond this it is coded when its [window](crate::WINDOW_US) ends.
     pub enough_bytes: usize,
-    /// Beyond this it is coded at once, which also ends its stretches.
+    /// Beyond this it is coded at once.
     pub most_bytes: usize,
 }
 
@@ -164,7 +164,7 @@ impl Batcher {
     /// batch takes longer to write than a capture can wait.
     #[inline]
     pub fn poll_batch_within(&mut self, items: usize) -> Option<Batch> {
-        if self.sealing.is_some() || self.open.folder.has_closed_step() {
+        if self.sealing.is_some() || self.open.sorter.has_closed_step() {
             self.write_slices(items);
         }
         self.sealed.pop_front()
@@ -212,7 +212,7 @@ impl Batcher {
             Some((batch, parts)) => (batch.from_us, parts),
             None => (self.from_us, &mut self.parts),
         };
-        let mut items = self.open.folder.seal_closed(items, |shard, runs| {
+        let mut items = self.open.sorter.seal_closed(items, |shard, runs| {
             let (bytes, packets) = self.writer.write(runs.iter(), start_us);
             parts.0.last_mut().expect("a closed step has a part").push_back(Slice { shard, packets, bytes });
         });

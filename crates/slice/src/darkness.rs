@@ -136,8 +136,7 @@ impl Default for Activity {
 impl Activity {
     #[cfg(test)]
     fn handle_packet(&mut self, packet: &crosstap_packet::Parsed, time_us: u64) {
-        let (place, note) = Activity::note(Activity::connection(&packet.flow), &packet.brief, 0);
-        self.keep(time_us, &[place], &[note]);
+        self.note(Activity::connection(&packet.flow), &packet.brief, time_us);
     }
 
     /// The same for both directions.
@@ -149,21 +148,13 @@ impl Activity {
         mix((addresses ^ addresses >> 16).wrapping_add(ports >> 16).wrapping_add(ports & 0xffff)) >> 24
     }
 
-    /// Where to keep a packet's note, and the note, counted from `offset_us` before the packet.
     #[inline(always)]
-    pub fn note(connection: u32, packet: &Brief, offset_us: u32) -> (u32, u32) {
+    pub fn note(&mut self, connection: u32, packet: &Brief, time_us: u64) {
         let only_acknowledges =
             !packet.flags().any(Flags::SYN | Flags::FIN | Flags::RST) & !packet.has_data();
         let closes = packet.flags().any(Flags::FIN | Flags::RST);
-        (connection << 1 | u32::from(only_acknowledges), offset_us << 1 | u32::from(closes))
-    }
-
-    #[inline(always)]
-    pub fn keep(&mut self, from_us: u64, places: &[u32], notes: &[u32]) {
-        let all = &mut *self.0;
-        for (&place, &note) in places.iter().zip(notes) {
-            all[place as usize % (2 * CONNECTIONS)] = (from_us << 1).wrapping_add(note.into());
-        }
+        let place = connection << 1 | u32::from(only_acknowledges);
+        self.0[place as usize % (2 * CONNECTIONS)] = time_us << 1 | u64::from(closes);
     }
 
     /// Each one's last time, and whether it is closed.

@@ -92,7 +92,7 @@ impl Feed {
     /// Says that every frame before `now_us` has been pushed. The batches stop short of a silence that may
     /// yet turn out to be darkness. Returns whether the tap is dark.
     pub fn advance(&mut self, now_us: u64) -> bool {
-        let (watermark_us, dark_us) = self.darkness.at(now_us, self.batcher.open_step().folder.activity());
+        let (watermark_us, dark_us) = self.darkness.at(now_us, self.batcher.open_step().sorter.activity());
         dark_us.iter().for_each(|dark_us| self.batcher.add_gap(dark_us.clone()));
         self.batcher.advance(watermark_us);
         dark_us.is_some()
@@ -127,7 +127,7 @@ impl<C: Cutter> Feed<C> {
         frames: impl Iterator<Item = Frame<'f>>,
         each: impl FnMut(&Parsed, u64),
     ) {
-        dispatch!(self.batcher.open_step().folder.level, simd => self.push_with(simd, frames, each));
+        dispatch!(self.batcher.open_step().sorter.level, simd => self.push_with(simd, frames, each));
     }
 
     /// Plain frames that come in order, in the open window and after no silence, go through a loop that keeps all it
@@ -248,7 +248,7 @@ impl<C: Cutter> Feed<C> {
             self.intake.parse(&Frame { time_us, link_type, wire_len, data }, restamped, &mut parsed);
         if !self.darkness.pass_frame(time_us) {
             let dark_us =
-                self.darkness.handle_frame(time_us, is_packet, self.batcher.open_step().folder.activity());
+                self.darkness.handle_frame(time_us, is_packet, self.batcher.open_step().sorter.activity());
             self.intake.add_darkness(dark_us);
         }
         self.declare_shown_gap();

@@ -8,7 +8,6 @@ mod batcher;
 mod codec;
 mod darkness;
 mod feed;
-mod fold;
 mod grid;
 mod index;
 mod open_step;
@@ -22,10 +21,9 @@ pub use codec::{
     Encoder, MAX_STEP_US, Run, RunPlace, Runs, Segments, SliceError, SliceWriter, Source, check, runs,
 };
 pub use feed::{Feed, ParseCounters};
-pub use fold::{FOLD_WINDOW_US, fold};
 pub use grid::Grid;
 pub use index::RunIndex;
-pub use open_step::{Cutter, OpenStep};
+pub use open_step::{Cutter, OpenStep, WINDOW_US};
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};
-pub use step::{ClosedStep, SortedRuns, StepFolder, StepSize};
+pub use step::{ClosedStep, SortedRuns, StepSize, StepSorter};

@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use crosstap_packet::{Marks, Parsed};
 
-use crate::{ClosedStep, FOLD_WINDOW_US, Grid, Sharding, SortedRuns, StepFolder, StepSize};
+use crate::{ClosedStep, Grid, Sharding, SortedRuns, StepSize, StepSorter};
+
+/// A [`Cutter`] is asked at least once in each *window*: the capture time between two multiples of this.
+pub const WINDOW_US: u64 = 250_000;
 
 /// Cuts a tap's packets into steps. A [`Batcher`](crate::Batcher) does so on a grid, and `analyze` by size.
 pub trait Cutter {
@@ -30,12 +33,12 @@ pub struct OpenStep {
     window_end_us: u64,
     /// Its window ends early once it holds this much, so that its [`Cutter`] is asked.
     pub(crate) most_bytes: usize,
-    pub(crate) folder: StepFolder,
+    pub(crate) sorter: StepSorter,
 }
 
 impl OpenStep {
     pub fn new(sharding: Sharding) -> OpenStep {
-        OpenStep { end_us: 0, window_end_us: 0, most_bytes: usize::MAX, folder: StepFolder::new(sharding) }
+        OpenStep { end_us: 0, window_end_us: 0, most_bytes: usize::MAX, sorter: StepSorter::new(sharding) }
     }
 
     /// One past the newest packet's time; zero if there never was one.
@@ -44,48 +47,48 @@ impl OpenStep {
         self.end_us
     }
 
-    /// The newest packet's window of folding, or its step, ends here. Zero once that step is sealed.
+    /// The newest packet's window, or its step, ends here. Zero once that step is sealed.
     #[inline(always)]
     pub fn window_end_us(&self) -> u64 {
         self.window_end_us
     }
 
     pub fn size(&mut self) -> StepSize {
-        self.folder.size()
+        self.sorter.size()
     }
 
-    /// See [`StepFolder::seal`].
+    /// See [`StepSorter::seal`].
     pub fn seal(&mut self, each: impl FnMut(u16, &SortedRuns)) {
-        self.folder.seal(each);
+        self.sorter.seal(each);
         self.window_end_us = 0;
     }
 
     /// Ends the step as a seal does, and leaves it to others to [sort](SortedRuns::sort).
     pub fn detach(&mut self) -> ClosedStep {
         self.window_end_us = 0;
-        self.folder.detach()
+        self.sorter.detach()
     }
 
     /// Takes back the memory of a step that was detached.
     pub fn reuse(&mut self, step: ClosedStep) {
-        self.folder.reuse(step);
+        self.sorter.reuse(step);
     }
 
     /// After a seal, frees the room that is kept for the next step.
     pub fn shrink(&mut self) {
-        self.folder.shrink();
+        self.sorter.shrink();
     }
 
-    /// See [`StepFolder::close`].
+    /// See [`StepSorter::close`].
     pub(crate) fn close(&mut self) {
-        self.folder.close();
+        self.sorter.close();
         self.window_end_us = 0;
     }
 
     /// The times that packets may have to go in these places, and what the places count time from.
     #[inline(always)]
     pub(crate) fn free_places(&mut self) -> (Range<u64>, u64, &mut [Parsed]) {
-        let (origin_us, places) = self.folder.free_places();
+        let (origin_us, places) = self.sorter.free_places();
         (self.end_us.saturating_sub(1)..self.window_end_us, origin_us, places)
     }
 
@@ -93,13 +96,13 @@ impl OpenStep {
     #[inline(always)]
     pub(crate) fn accept_many(&mut self, packets: usize, last_us: u64) {
         self.end_us = last_us + 1;
-        self.folder.accept_many(packets);
+        self.sorter.accept_many(packets);
         self.watch_size();
     }
 
     #[inline(always)]
     fn watch_size(&mut self) {
-        if self.folder.size_so_far().bytes() >= self.most_bytes {
+        if self.sorter.size_so_far().bytes() >= self.most_bytes {
             self.window_end_us = 0;
         }
     }
@@ -115,7 +118,7 @@ pub(crate) trait Fill: Cutter {
     /// Where to put a packet for [`accept`](Self::accept).
     #[inline(always)]
     fn next_place(&mut self) -> &mut Parsed {
-        self.open_step().folder.next_place()
+        self.open_step().sorter.next_place()
     }
 
     /// Takes the packet in the next place, which is stamped `time_us`.
@@ -124,7 +127,7 @@ pub(crate) trait Fill: Cutter {
         let open = self.open_step();
         if time_us < open.window_end_us && time_us + 1 >= open.end_us {
             open.end_us = time_us + 1;
-            open.folder.accept(time_us);
+            open.sorter.accept(time_us);
             open.watch_size();
         } else {
             self.accept_late_or_in_later_window(time_us);
@@ -139,15 +142,15 @@ pub(crate) trait Fill: Cutter {
         }
         if time_us >= self.open_step().window_end_us {
             let packet = *self.next_place();
-            let (step, window) = (self.enter_window(time_us), Grid::new(FOLD_WINDOW_US).step_at(time_us));
+            let (step, window) = (self.enter_window(time_us), Grid::new(WINDOW_US).step_at(time_us));
             let open = self.open_step();
-            open.folder.begin_window(step.start, step.start.max(window.start));
+            open.sorter.begin(step.start);
             open.window_end_us = step.end.min(window.end);
             *self.next_place() = packet;
         }
         let open = self.open_step();
         open.end_us = time_us.saturating_add(1);
-        open.folder.accept(time_us);
+        open.sorter.accept(time_us);
     }
 }
 

@@ -42,7 +42,7 @@ impl Parts {
                 joined.push((key, 0..0));
             }
             places.push((run, joined[run].1.end));
-            joined[run].1.end += piece.items as usize;
+            joined[run].1.end += piece.packets as usize;
         }
         let len = joined.iter_mut().fold(0, |start, (_, items)| {
             *items = start..start + items.end;

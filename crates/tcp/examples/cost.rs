@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             taps.contains(&(record.c2s.taps.len().max(1) + record.s2c.taps.len().max(1)))
         });
         let chosen: Vec<_> = chosen.map(|((_, sightings), _)| sightings).collect();
-        let packets = chosen.iter().flat_map(|all| &all[1..]).map(|(_, item)| item.packets() as usize).sum();
+        let packets = chosen.iter().map(|all| all.len() - 1).sum();
         let items = in_step_order(&chosen);
         let sightings: Vec<_> = items.iter().map(|(_, _, tap, item)| (*tap, item)).collect();
         let runs: Vec<_> =
@@ -90,7 +90,7 @@ fn generate(profile: &Profile) -> Vec<(FlowKey, Sightings)> {
             more = tap.fill(&mut block);
             packets.extend(block.frames().filter_map(|frame| parser.parse(&frame).ok()));
         }
-        for item in crosstap_slice::fold(packets) {
+        for item in packets {
             flows.entry(item.key).or_default().push((index as TapId, item.segment));
         }
     }

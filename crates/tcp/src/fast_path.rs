@@ -12,7 +12,6 @@ use crate::dedup::same_tap::Fingerprint;
 use crate::fit::timestamps::first_echo;
 use crate::seq::{MAX_JUMP, SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Data, Observation, Stream};
-use crate::stretch::Stretch;
 use crate::{Rules, Sighting};
 
 impl FullState {
@@ -42,7 +41,7 @@ impl FullState {
             if !self.pair_mut(segment.sender).take(tap, segment, rules) {
                 return taken;
             }
-            self.last_us = self.last_us.max(segment.last_us());
+            self.last_us = self.last_us.max(segment.time_us);
         }
         sightings.len()
     }
@@ -53,7 +52,7 @@ impl FullState {
         let first_us = ShortTime::of(self.first_us);
         let is_taken = self.pair_mut(segment.sender).take_milestone(tap, segment, first_us, rules);
         if is_taken {
-            self.last_us = self.last_us.max(segment.last_us());
+            self.last_us = self.last_us.max(segment.time_us);
         }
         is_taken
     }
@@ -80,11 +79,11 @@ impl FullState {
 impl PairMut<'_> {
     #[inline(always)]
     fn take(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        if !self.sender.allows_fast_path(segment) || self.sender.may_overtake(self.peer) {
+        if !self.sender.allows_fast_path(segment) {
             return false;
         }
         let sender = &mut *self.sender;
-        let silence_us = segment.short_time().since(sender.last_us);
+        let silence_us = segment.short_time() - sender.last_us;
         let acked = if sender.vantages.is_some() {
             let Some(acked) = sender.try_observe_in_series::<false>(tap, segment, rules) else {
                 return false;
@@ -98,10 +97,10 @@ impl PairMut<'_> {
             else {
                 return false;
             };
-            sender.carry_on_alone(segment);
+            sender.carry_on(segment, Fingerprint::of(segment));
             acked
         };
-        sender.count_sightings(segment.packets(), segment.all_bytes());
+        sender.count_sightings(1, segment.len);
         if sender.is_timed_by(tap, segment) {
             self.time_ordinary(segment, acked, silence_us, rules);
         }
@@ -110,13 +109,13 @@ impl PairMut<'_> {
 
     #[inline(always)]
     fn take_milestone(&mut self, tap: TapId, segment: &Segment, first_us: ShortTime, rules: &Rules) -> bool {
-        if !self.sender.allows_milestone(segment, self.peer) || self.sender.may_overtake(self.peer) {
+        if !self.sender.allows_milestone(segment, self.peer) {
             return false;
         }
         let handshake_us = self.handshake_rtt_us(segment, first_us);
         let echo = first_echo(segment, self.sender, self.peer);
         let sender = &mut *self.sender;
-        let silence_us = segment.short_time().since(sender.last_us);
+        let silence_us = segment.short_time() - sender.last_us;
         let acked = if sender.vantages.is_some() {
             let Some(acked) = sender.try_observe_in_series::<true>(tap, segment, rules) else { return false };
             acked
@@ -128,9 +127,9 @@ impl PairMut<'_> {
                 if sender.may_repeat_lost_tail(segment, silence_us, self.rtt.estimate()) {
                     return false;
                 }
-                sender.check_ip_id(&segment.split().0, silence_us, self.rtt.estimate());
+                sender.check_ip_id(segment, silence_us, self.rtt.estimate());
             }
-            sender.carry_on_alone(segment);
+            sender.carry_on(segment, Fingerprint::of(segment));
             acked
         };
         if (sender.tap, sender.ttl) == (tap, 0) {
@@ -139,7 +138,7 @@ impl PairMut<'_> {
         if !sender.has(SeenFlags::ACK) {
             (sender.first_ack, sender.seen) = (segment.ack(), sender.seen | SeenFlags::ACK);
         }
-        sender.count_sightings(segment.packets(), segment.all_bytes());
+        sender.count_sightings(1, segment.len);
         sender.note_plain_flags(segment);
         self.peer.ts_val = echo.unwrap_or(self.peer.ts_val);
         if sender.is_timed_by(tap, segment) {
@@ -154,22 +153,13 @@ impl PairMut<'_> {
     #[inline(always)]
     fn time_ordinary(&mut self, segment: &Segment, acked: u32, silence_us: u32, rules: &Rules) {
         let data = if segment.span() > 0 { Data::InOrder } else { Data::None };
-        let ack = |acked| match (acked, segment.span()) {
+        let ack = match (acked, segment.span()) {
             (1.., _) => Ack::Advances,
             (0, 0) => Ack::Duplicate,
             _ => Ack::None,
         };
-        let observed = Observation { timed: true, data, ack: ack(acked), ..Observation::default() };
-        let stats = self.rtt.stats;
+        let observed = Observation { timed: true, data, ack, ..Observation::default() };
         self.time(segment, observed, silence_us, rules);
-        if segment.folded > 0 {
-            self.rtt.weigh(stats, segment);
-            self.time_followers(
-                &segment.split().1,
-                Observation { ack: ack(segment.followers_acked()), ..observed },
-                rules,
-            );
-        }
     }
 }
 
@@ -177,18 +167,11 @@ impl PairMut<'_> {
 const UNSETTLED: SeenFlags = SeenFlags::RIVAL_ISNS.union(SeenFlags::RESET).union(SeenFlags::TIMING_PARALLEL);
 
 impl HalfConnection {
-    #[inline(always)]
-    fn carry_on_alone(&mut self, segment: &Segment) {
-        self.check_ip_ids_of_followers(segment);
-        self.carry_on(segment, Fingerprint::of_last(segment));
-    }
-
-    /// Moves on past a stretch that is no copy.
+    /// Moves on past a segment that is no copy.
     #[inline(always)]
     pub fn carry_on(&mut self, segment: &Segment, fingerprint: Fingerprint) {
-        let last = segment.last();
-        (self.stream.next, self.ack) = (segment.all_end(), last.ack());
-        self.note_latest(&last, fingerprint);
+        (self.stream.next, self.ack) = (segment.end(), segment.ack());
+        self.note_latest(segment, fingerprint);
     }
 
     /// Whether the handshake is over, and the segment says nothing but its numbers.
@@ -217,7 +200,7 @@ impl HalfConnection {
 
     #[inline(always)]
     fn passes_fin(&self, segment: &Segment) -> bool {
-        self.has(SeenFlags::FIN) && segment.all_end().is_after(self.stream.next)
+        self.has(SeenFlags::FIN) && segment.end().is_after(self.stream.next)
     }
 
     #[inline(always)]
@@ -241,8 +224,8 @@ pub fn newly_acked(
     latest: Fingerprint,
 ) -> Option<u32> {
     let acked = ack.map_or(1, |ack| segment.ack() - ack);
-    let is_next = stream.simply_continues(segment.seq(), segment.all_end() - segment.seq())
+    let is_next = stream.simply_continues(segment.seq(), segment.span())
         && acked <= MAX_JUMP
-        && (acked | segment.span() != 0 || Fingerprint::of_head(segment) != latest);
+        && (acked | segment.span() != 0 || Fingerprint::of(segment) != latest);
     is_next.then_some(acked)
 }

@@ -13,8 +13,7 @@
 //! | `rtt` | Does it time a round trip? |
 //!
 //! `connection` holds the state that they share, calls them, and makes the record. `stored` encodes that
-//! state, `dormant` keeps a little of it through a silence, `stretch` unpacks what taps have folded, and `seq` has the
-//! numbers that wrap.
+//! state, `dormant` keeps a little of it through a silence, and `seq` has the numbers that wrap.
 //!
 //! # Words
 //!
@@ -39,7 +38,6 @@ mod rtt;
 mod seq;
 mod sequence;
 mod stored;
-mod stretch;
 #[cfg(test)]
 mod work;
 

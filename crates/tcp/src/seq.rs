@@ -5,7 +5,7 @@
 
 use std::ops::{Add, Sub};
 
-use crosstap_packet::{Flags, Followers, Segment};
+use crosstap_packet::{Flags, Segment};
 
 /// The farthest that one segment is believed to move a sequence or acknowledgement number on its own.
 pub const MAX_JUMP: u32 = 1 << 24;
@@ -124,12 +124,6 @@ impl ShortTime {
     #[inline(always)]
     pub fn long_before(self) -> ShortTime {
         self - (1 << 31)
-    }
-
-    /// The time since a packet. It is zero for a follower, which can be known before its time.
-    #[inline(always)]
-    pub fn since(self, earlier: ShortTime) -> u32 {
-        if earlier - self <= Followers::MAX_SPAN_US { 0 } else { self - earlier }
     }
 }
 

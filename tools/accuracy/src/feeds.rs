@@ -23,11 +23,6 @@ impl Feed {
         Ok(Feed { name: name.into(), packets })
     }
 
-    /// As its tap would send it.
-    pub fn folded(self) -> Feed {
-        Feed { packets: crosstap_slice::fold(self.packets), ..self }
-    }
-
     pub fn into_tap(self) -> Tap {
         let mut packets = self.packets.into_iter();
         Tap::new(self.name, move |inlet| packets.next().map(|packet| inlet.packet(packet)).is_some())

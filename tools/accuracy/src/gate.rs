@@ -1,16 +1,15 @@
-//! What folding may cost in accuracy: the same feeds are scored against their truth whole and folded.
+//! What a change may cost in accuracy: several builds of `crosstap` analyse the same files, and are scored against their truth.
 
-use std::collections::BTreeMap;
 use std::fmt;
-use std::path::Path;
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rayon::prelude::*;
 
 use crate::generated::generate;
-use crate::lab::{Scenario, Score};
-use crate::variants::{Change, Variant, score_feeds};
-use crate::{Feed, peaks};
+use crate::lab::{Scenario, Score, Verdict};
+use crate::variants::{Change, Variant};
+use crate::{Feed, Records, pcap, peaks};
 
 /// Errors, but for the last two, which are connections in 10,000.
 pub const COLUMNS: [&str; 16] = [
@@ -48,21 +47,23 @@ const GENERATED: [(&str, Change); 9] = [
     ("", Change::LeakySeries),
 ];
 
-/// One case, whole and folded.
+/// One case, with the baseline and with one other program.
 pub struct Row {
-    name: String,
-    whole: Cells,
-    folded: Cells,
+    pub name: String,
+    before: Cells,
+    after: Cells,
     true_packets: u64,
-    items_per_packet: f64,
+    /// The counts in whole records that were right and are wrong.
+    pub spoiled: Vec<String>,
+    /// How many were wrong and are right.
+    mended: usize,
 }
 
 /// Feeds with a truth, and how to alter them.
 type Trial<'a> = (&'a Scenario, &'a [Feed], Variant);
 
-/// Scores the cases whose names contain `only`. A `baseline` file's scores stand for those of the whole feeds.
-pub fn run(mut scenarios: Vec<Scenario>, only: &str, seed: u64, baseline: Option<&Path>) -> Result<Vec<Row>> {
-    let known = baseline.filter(|path| path.exists()).map_or(Ok(BTreeMap::new()), read_baseline)?;
+/// Scores the cases whose names contain `only`. Each has a row for every program after the first, which is the baseline.
+pub fn run(mut scenarios: Vec<Scenario>, only: &str, seed: u64, programs: &[PathBuf]) -> Result<Vec<Row>> {
     let feeds = scenarios.par_iter().map(Scenario::feeds).collect::<Result<Vec<_>>>()?;
     scenarios.par_iter_mut().zip(&feeds).for_each(|(scenario, feeds)| peaks::add_to(scenario, feeds));
     // Sprayed taps behind sprayed taps are a known limit, and their error would hide that of all others.
@@ -77,57 +78,64 @@ pub fn run(mut scenarios: Vec<Scenario>, only: &str, seed: u64, baseline: Option
         let trials = suited.flat_map(|(scenario, feeds)| {
             OFFSETS_MS.map(|offset_ms| (scenario, &feeds[..], Variant { change, offset_ms }))
         });
-        Some(Row::of(name, trials.collect(), &known))
+        Some(Row::of(name, trials.collect(), programs))
     });
     let generated = GENERATED.into_par_iter().filter_map(|(settings, change)| {
         let name = Some(format!("seed={seed},{settings} {change:?}")).filter(|name| name.contains(only))?;
         let profile = format!("{TRAFFIC},seed={seed},{settings}").parse().expect("these profiles are valid");
         let (mut scenario, feeds) = generate(&profile);
         peaks::add_to(&mut scenario, &feeds);
-        Some(Row::of(name, vec![(&scenario, &feeds, Variant { change, offset_ms: 0 })], &known))
+        Some(Row::of(name, vec![(&scenario, &feeds, Variant { change, offset_ms: 0 })], programs))
     });
-    let rows = captured.chain(generated).collect::<Result<Vec<_>>>()?;
-    if let Some(path) = baseline {
-        let all = known.into_iter().chain(rows.iter().map(|row| (row.name.clone(), row.whole)));
-        let mut file = csv::Writer::from_path(path).with_context(|| path.display().to_string())?;
-        all.collect::<BTreeMap<_, _>>().iter().try_for_each(|line| file.serialize(line))?;
-    }
-    Ok(rows)
-}
-
-fn read_baseline(path: &Path) -> Result<BTreeMap<String, Cells>> {
-    let mut file = csv::ReaderBuilder::new().has_headers(false).from_path(path)?;
-    file.deserialize().collect::<Result<_, _>>().with_context(|| path.display().to_string())
+    Ok(captured.chain(generated).collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
 impl Row {
-    fn of(name: String, trials: Vec<Trial>, known: &BTreeMap<String, Cells>) -> Result<Row> {
-        let count = |feeds: &[Feed]| feeds.iter().map(|feed| feed.packets.len()).sum::<usize>();
-        let (mut whole, mut folded, mut packets, mut items) = (Score::default(), Score::default(), 0, 0);
+    fn of(name: String, trials: Vec<Trial>, programs: &[PathBuf]) -> Result<Vec<Row>> {
+        let mut sums = vec![(Score::default(), Vec::new(), 0); programs.len()];
         for (scenario, feeds, variant) in trials {
-            let feeds = variant.apply(feeds);
-            // The truth counts the segments in merged frames, and that error would hide any other in `packets`.
-            let has_merged_frames = scenario.name.contains("gro");
-            let score = |feeds: Vec<Feed>| {
-                let mut score = score_feeds(scenario, feeds.into_iter())?;
-                score.counts.packets.error *= u64::from(!has_merged_frames);
-                anyhow::Ok(score)
-            };
-            if !known.contains_key(&name) {
-                whole.add(&score(feeds.clone())?);
+            let (folder, mut files) = (tempfile::tempdir()?, Vec::new());
+            for feed in variant.apply(feeds) {
+                files.push(folder.path().join(format!("{}.pcap", feed.name)));
+                pcap::write(&feed.packets, &files[files.len() - 1])?;
             }
-            packets += count(&feeds);
-            let feeds: Vec<_> = feeds.into_iter().map(Feed::folded).collect();
-            items += count(&feeds);
-            folded.add(&score(feeds)?);
+            let mut baseline = None;
+            for (program, (sum, spoiled, mended)) in programs.iter().zip(&mut sums) {
+                let records = Records::from_program(program, &files)?;
+                let mut score = scenario.score(&records);
+                // The truth counts the segments in merged frames, and that error would hide any other in `packets`.
+                score.counts.packets.error *= u64::from(!scenario.name.contains("gro"));
+                sum.add(&score);
+                let verdicts = scenario.verdicts(&records);
+                for (before, after) in baseline.get_or_insert_with(|| verdicts.clone()).iter().zip(&verdicts)
+                {
+                    let (
+                        &Verdict { id: (client, server, _), column: [way, column], truth, .. },
+                        Some(before),
+                        Some(after),
+                    ) = (before, before.reported, after.reported)
+                    else {
+                        continue;
+                    };
+                    if before == truth && after != truth {
+                        spoiled.push(format!(
+                            "{} {variant}: {client} to {server}, {way}_{column} is {after}, not {truth}",
+                            scenario.name
+                        ));
+                    }
+                    *mended += usize::from(before != truth && after == truth);
+                }
+            }
         }
-        Ok(Row {
-            whole: known.get(&name).copied().unwrap_or_else(|| cells(&whole)),
-            folded: cells(&folded),
-            true_packets: folded.counts.packets.truth,
-            items_per_packet: items as f64 / packets as f64,
-            name,
-        })
+        let rows = programs.iter().zip(&sums).skip(1).map(|(program, (score, spoiled, mended))| Row {
+            name: format!("{name}, {}", program.file_name().unwrap_or_default().display()),
+            before: cells(&sums[0].0),
+            after: cells(score),
+            true_packets: score.counts.packets.truth,
+            spoiled: spoiled.clone(),
+            mended: *mended,
+        });
+        Ok(rows.collect())
     }
 
     pub fn passes(&self) -> bool {
@@ -136,11 +144,11 @@ impl Row {
 
     /// An error may grow by a tenth, and a share may fall by half a point.
     fn passes_in(&self, column: usize) -> bool {
-        let (whole, folded) = (self.whole[column], self.folded[column]);
+        let (before, after) = (self.before[column], self.after[column]);
         match COLUMNS[column] {
-            "packets" => folded <= whole + (whole / 10).max(self.true_packets / 10_000),
-            "min RTT close" | "mean RTT close" => folded + 50 >= whole,
-            _ => folded <= whole + whole / 10,
+            "packets" => after <= before + (before / 10).max(self.true_packets / 10_000),
+            "min RTT close" | "mean RTT close" => after + 50 >= before,
+            _ => after <= before + before / 10,
         }
     }
 }
@@ -170,11 +178,12 @@ fn cells(score: &Score) -> Cells {
 
 impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "| {} | {:.3} |", self.name, self.items_per_packet)?;
-        (0..COLUMNS.len()).try_for_each(|column| match (self.whole[column], self.folded[column]) {
-            (whole, folded) if whole == folded => write!(f, " {whole} |"),
-            (whole, folded) if self.passes_in(column) => write!(f, " {whole} → {folded} |"),
-            (whole, folded) => write!(f, " **{whole} → {folded}** |"),
+        let (spoiled, mended) = (self.spoiled.len(), self.mended);
+        write!(f, "| {} | {spoiled}; {mended} |", self.name)?;
+        (0..COLUMNS.len()).try_for_each(|column| match (self.before[column], self.after[column]) {
+            (before, after) if before == after => write!(f, " {before} |"),
+            (before, after) if self.passes_in(column) => write!(f, " {before} → {after} |"),
+            (before, after) => write!(f, " **{before} → {after}** |"),
         })
     }
 }

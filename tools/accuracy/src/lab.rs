@@ -61,6 +61,31 @@ pub struct Counts<T> {
     pub zero_windows: T,
 }
 
+/// The names of [`Counts`], in their order.
+const COUNTS: [&str; 11] = [
+    "packets",
+    "bytes",
+    "retransmissions",
+    "spurious_retransmissions",
+    "reordered",
+    "unclassified",
+    "gap_bytes",
+    "lost_before_tap",
+    "lost_between_taps",
+    "lost_after_tap",
+    "zero_windows",
+];
+
+/// One count of one connection.
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub id: Identity,
+    /// The direction, and the count.
+    pub column: [&'static str; 2],
+    pub truth: u64,
+    pub reported: Option<u64>,
+}
+
 /// One column, summed over connections and directions. A null counts as zero, but a null `reordered`,
 /// `spurious_retransmissions` or `lost_after_tap` is left out.
 #[derive(Clone, Copy, Debug, Default)]
@@ -116,19 +141,43 @@ impl Scenario {
         taps.iter().flat_map(|tap| tap.paths().map(|path| Feed::read(&tap.name, path))).collect()
     }
 
-    pub fn score(&self, records: &Records) -> Score {
+    /// Each connection's record, if it has exactly one and that is whole.
+    fn matches<'r>(&self, records: &'r Records) -> impl Iterator<Item = (&Truth, Option<&'r Record>)> {
         let mut by_identity = HashMap::<Identity, Vec<&Record>>::new();
         for record in &records.all {
             by_identity.entry((record.client, record.server, record.client_isn)).or_default().push(record);
         }
+        self.connections.iter().map(move |truth| match by_identity.get(&truth.id).map(Vec::as_slice) {
+            Some(&[record]) if record.partial_reasons.is_empty() => (truth, Some(record)),
+            _ => (truth, None),
+        })
+    }
+
+    /// Every count of each direction. None is reported where it is null, or has no whole record.
+    pub fn verdicts(&self, records: &Records) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        for (truth, record) in self.matches(records) {
+            let directions = [("c2s", record.map(|r| &r.c2s)), ("s2c", record.map(|r| &r.s2c))];
+            for (way, (name, direction)) in truth.ways.iter().zip(directions) {
+                let pairs =
+                    way.counts.each().into_iter().zip(direction.map(Counts::of).unwrap_or_default().each());
+                verdicts.extend(pairs.zip(COUNTS).map(|((count, reported), column)| Verdict {
+                    id: truth.id,
+                    column: [name, column],
+                    truth: count,
+                    reported,
+                }));
+            }
+        }
+        verdicts
+    }
+
+    pub fn score(&self, records: &Records) -> Score {
         let mut score =
             Score { connections: self.connections.len(), records: records.all.len(), ..Score::default() };
-        for truth in &self.connections {
+        for (truth, record) in self.matches(records) {
             score.established += usize::from(truth.established);
-            let record = match by_identity.get(&truth.id).map(Vec::as_slice) {
-                Some([record]) if record.partial_reasons.is_empty() => record,
-                _ => continue,
-            };
+            let Some(record) = record else { continue };
             score.matched += 1;
             let established = matches!(record.handshake, Handshake::Complete | Handshake::Inferred);
             score.wrong_handshakes += usize::from(established != truth.established);
@@ -160,7 +209,7 @@ impl Scenario {
                     .into_iter()
                     .zip(Counts::of(direction).each());
                 for (measure, (truth, reported)) in score.counts.each_mut().into_iter().zip(pairs) {
-                    measure.add(truth, reported);
+                    measure.add(truth, reported.unwrap_or(0));
                 }
             }
         }
@@ -260,17 +309,19 @@ impl Counts<u64> {
         let lost = self.lost_before + self.lost_between + self.lost_after;
         Counts { spurious: retransmissions.saturating_sub(lost), ..self }
     }
+}
 
-    fn of(direction: &Direction) -> Counts<u64> {
-        let wide = |count: Option<u32>| u64::from(count.unwrap_or(0));
+impl Counts<Option<u64>> {
+    fn of(direction: &Direction) -> Self {
+        let wide = |count: Option<u32>| count.map(u64::from);
         Counts {
-            packets: direction.packets,
-            bytes: direction.bytes,
+            packets: Some(direction.packets),
+            bytes: Some(direction.bytes),
             retransmissions: wide(direction.retransmissions),
             spurious: wide(direction.spurious_retransmissions),
             reordered: wide(direction.reordered),
             unclassified: wide(direction.unclassified),
-            gap_bytes: direction.gap_bytes.unwrap_or(0),
+            gap_bytes: direction.gap_bytes,
             lost_before: wide(direction.lost_before_tap),
             lost_between: wide(direction.lost_between_taps),
             lost_after: wide(direction.lost_after_tap),

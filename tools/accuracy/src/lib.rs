@@ -7,6 +7,7 @@ mod feeds;
 pub mod gate;
 mod generated;
 pub mod lab;
+mod pcap;
 mod peaks;
 pub mod peers;
 pub mod public;

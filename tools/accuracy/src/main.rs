@@ -32,7 +32,7 @@ enum Command {
         #[arg(long)]
         each: bool,
     },
-    /// What folding costs: each column's error without and with it, on altered captures and generated traffic
+    /// Each column's error with several builds of crosstap, on altered captures and generated traffic
     Gate {
         /// More folders like --captures
         more: Vec<PathBuf>,
@@ -42,9 +42,12 @@ enum Command {
         /// The seed of the generated traffic
         #[arg(long, default_value_t = 1)]
         seed: u64,
-        /// Compare with the scores in this file, such as an earlier commit's. Those that it lacks are added
-        #[arg(long, value_name = "FILE")]
-        baseline: Option<PathBuf>,
+        /// The build to compare with, such as the last release
+        #[arg(long, value_name = "PROGRAM")]
+        baseline: PathBuf,
+        /// A build to judge; can be repeated
+        #[arg(long, required = true)]
+        program: Vec<PathBuf>,
     },
     /// The public captures beside tshark's classification
     Public,
@@ -68,14 +71,18 @@ fn main() -> Result<()> {
             Ok(())
         }
         Command::Variants { each } => variants(&Scenario::all(&folder("lab")?)?, *each),
-        Command::Gate { more, only, seed, baseline } => {
+        Command::Gate { more, only, seed, baseline, program } => {
             let mut scenarios = Scenario::all(&folder("lab")?)?;
             for captures in more {
                 scenarios.extend(Scenario::all(&captures.join("lab"))?);
             }
-            let rows = gate::run(scenarios, only, *seed, baseline.as_deref())?;
-            print_header("case", &[&["items a packet"], &gate::COLUMNS[..]].concat());
+            let programs = [std::slice::from_ref(baseline), program].concat();
+            let rows = gate::run(scenarios, only, *seed, &programs)?;
+            print_header("case", &[&["counts spoiled; mended"], &gate::COLUMNS[..]].concat());
             rows.iter().for_each(|row| println!("{row}"));
+            for row in &rows {
+                row.spoiled.iter().for_each(|count| eprintln!("{}: {count}", row.name));
+            }
             ensure!(rows.iter().all(gate::Row::passes), "the cells in bold fail the gate");
             Ok(())
         }

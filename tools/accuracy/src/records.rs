@@ -1,9 +1,11 @@
 //! Records as a sink holds them.
 
 use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
 use crosstap_export::{Labels, PrefixGroups};
 use crosstap_inputs::{Grouped, Inputs, Options};
@@ -46,6 +48,23 @@ impl Records {
     /// What `crosstap analyze FILES --out DIR` exports.
     pub fn from_files(files: &[impl AsRef<OsStr>], idle_timeout: Duration) -> Result<Records> {
         Records::from_taps(open_taps(group(files)?, rules(idle_timeout))?, idle_timeout)
+    }
+
+    /// The same with another build of `crosstap`, and the lab's idle timeout.
+    pub fn from_program(program: &Path, files: &[PathBuf]) -> Result<Records> {
+        let (folder, idle_timeout) =
+            (tempfile::tempdir()?, format!("{}s", crate::lab::IDLE_TIMEOUT.as_secs()));
+        let address = folder.path().to_str().context("the temporary folder's name is not UTF-8")?;
+        let options = ["analyze", "--threads", "1", "--idle-timeout", &idle_timeout, "--out", address];
+        let output = Command::new(program).args(options).args(files).output();
+        let output = output.with_context(|| program.display().to_string())?;
+        ensure!(
+            output.status.success(),
+            "{}: {}",
+            program.display(),
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Records::from_sink(address)
     }
 
     pub fn from_taps(taps: Vec<Tap>, idle_timeout: Duration) -> Result<Records> {

@@ -72,8 +72,10 @@ impl fmt::Display for Variant {
 }
 
 impl Variant {
+    /// Twins are not in the truth, so the score leaves out which taps saw what.
     pub fn score(self, scenario: &Scenario, feeds: &[Feed]) -> Result<Score> {
-        score_feeds(scenario, self.apply(feeds).into_iter().map(Feed::folded))
+        let taps = self.apply(feeds).into_iter().map(Feed::into_tap).collect();
+        Ok(Score { wrong_taps: 0, ..scenario.score(&Records::from_taps(taps, IDLE_TIMEOUT)?) })
     }
 
     pub fn apply(self, feeds: &[Feed]) -> Vec<Feed> {
@@ -124,12 +126,6 @@ impl Variant {
             }
         }
     }
-}
-
-/// Twins are not in the truth, so the score leaves out which taps saw what.
-pub(crate) fn score_feeds(scenario: &Scenario, feeds: impl Iterator<Item = Feed>) -> Result<Score> {
-    let records = Records::from_taps(feeds.map(Feed::into_tap).collect(), IDLE_TIMEOUT)?;
-    Ok(Score { wrong_taps: 0, ..scenario.score(&records) })
 }
 
 fn routed(packet: &Packet) -> Packet {

@@ -1,5 +1,4 @@
-use crosstap_record::{Direction, Record};
-use crosstap_slice::FOLD_WINDOW_US;
+use crosstap_slice::WINDOW_US;
 use rand::prelude::*;
 
 use crate::drive::{AMPLE_BYTES, analyse, assert_same_records, taps, through_slices, traffic};
@@ -13,25 +12,12 @@ fn records_do_not_depend_on_batch_length_shards_threads_or_rounds() {
         let (expected, _) = analyse(taps(&traffic), 1, AMPLE_BYTES);
         assert!(expected.len() > 100);
         for step_us in
-            [1, rng.random_range(2..8), rng.random_range(8..16)].map(|windows| windows * FOLD_WINDOW_US)
+            [WINDOW_US, 2_000_000, rng.random_range(1000..20_000), rng.random_range(500_000..4_000_000)]
         {
             assert_same_records(
                 through_slices(&traffic, rng.random_range(1..200), step_us),
                 expected.clone(),
             );
-        }
-        // A batch that ends within a window cuts stretches short, which may change only what is inferred.
-        let exact = |records: &[Record]| {
-            let counts = |way: &Direction| (way.sightings, way.sighted_bytes, way.taps.clone());
-            let exact = |r: &Record| {
-                (r.client, r.server, r.first_seen_us, r.last_seen_us, counts(&r.c2s), counts(&r.s2c))
-            };
-            let mut all: Vec<_> = records.iter().map(exact).collect();
-            all.sort();
-            all
-        };
-        for step_us in [rng.random_range(1000..20_000), rng.random_range(500_000..4_000_000)] {
-            assert!(exact(&through_slices(&traffic, rng.random_range(1..200), step_us)) == exact(&expected));
         }
         // Little memory makes the rounds small.
         let (records, outcome) = analyse(taps(&traffic), rng.random_range(2..9), 24 << 20);
@@ -45,7 +31,7 @@ fn steps_so_large_that_the_workers_sort_them_give_the_same_records() {
     for (tap_count, threads) in [(1, 1), (2, 3)] {
         let traffic =
             traffic(&format!("carrier,taps={tap_count},pps={tap_count}50k,packets=20,duration=1500ms"));
-        let expected = through_slices(&traffic, 4, FOLD_WINDOW_US);
+        let expected = through_slices(&traffic, 4, WINDOW_US);
         assert_same_records(analyse(taps(&traffic), threads, AMPLE_BYTES).0, expected);
     }
 }

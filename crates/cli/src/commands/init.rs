@@ -6,7 +6,6 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::Context;
 use bytesize::ByteSize;
-use crosstap_cluster::settings::Layout;
 use crosstap_config::{Config, FILE_NAME, Identity, NodeEntry};
 use humantime::parse_duration;
 
@@ -63,7 +62,7 @@ struct Settings {
     /// How many shards connections are spread over [default: 1024]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
-    /// The span of capture time in one batch, a multiple of 250ms [default: 2s]
+    /// The span of capture time in one batch [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     batch: Option<Duration>,
     /// How often a node commits, acknowledges and exports [default: 2s]
@@ -116,8 +115,6 @@ impl Settings {
             taps: self.tap.iter().map(|text| tap_entry(text)).collect(),
             ..default
         };
-        let layout = Layout { shards: config.shards, step_us: config.batch.as_micros() as u64 };
-        layout.check_new().map_err(anyhow::Error::msg)?;
         super::check::check_memory(&config)?;
         config.choose_voters();
         for node in &mut config.nodes {

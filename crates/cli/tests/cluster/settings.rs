@@ -90,14 +90,3 @@ fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     assert_eq!(rig.wait_for_export(3).len(), 3);
     assert_eq!(rig.cluster.status().unwrap().totals.late_records, 0);
 }
-
-#[test]
-fn no_cluster_begins_with_a_batch_that_ends_inside_a_window_of_folding() {
-    const REASON: &str = "only with a multiple of 250ms";
-    let mut rig = Rig::start(1, &["a"], Duration::from_secs(2));
-    fail_with(crosstap("init odd --node n=127.0.0.1:1 --batch 300ms").current_dir(&rig.dir), REASON);
-    let text = fs::read_to_string(rig.cluster.config_path()).unwrap();
-    rig.cluster.nodes[0].kill().unwrap();
-    fs::write(rig.cluster.config_path(), text.replace("batch = \"250ms\"", "batch = '300ms'")).unwrap();
-    fail_with(&mut rig.command("node --name n1 --data empty"), REASON);
-}

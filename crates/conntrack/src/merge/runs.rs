@@ -1,4 +1,4 @@
-//! Takes runs as they were folded. Within one process that is much cheaper than coding slices.
+//! Takes runs as they were sorted. Within one process that is much cheaper than coding slices.
 
 use std::hint::select_unpredictable as select;
 use std::ops::Range;

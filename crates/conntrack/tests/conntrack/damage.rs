@@ -1,9 +1,9 @@
 //! The books rest on the count that a node makes of a slice, whatever a tap has sent.
 
 use crosstap_conntrack::{Scratch, Tracker};
-use crosstap_packet::{Packet, Parsed, Parser};
+use crosstap_packet::{Parsed, Parser};
 use crosstap_record::Record;
-use crosstap_slice::{Encoder, Grid, check, fold};
+use crosstap_slice::{Encoder, Grid, check};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
@@ -20,10 +20,8 @@ fn every_packet_of_a_damaged_slice_that_passes_the_check_is_in_a_record() {
             packets.push(parsed.packet(frame.time_us));
         }
     }
-    let items: Vec<Packet> = fold(packets);
-    assert!(items.iter().filter(|item| item.segment.folded > 0).count() > 20);
-    let step = Grid::new(2 * SECOND).step_at(items[0].segment.time_us);
-    let whole = Encoder::default().encode(&items, step.start).to_vec();
+    let step = Grid::new(2 * SECOND).step_at(packets[0].segment.time_us);
+    let whole = Encoder::default().encode(&packets, step.start).to_vec();
 
     let mut passed = 0;
     for seed in seeds(300) {

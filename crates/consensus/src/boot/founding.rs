@@ -30,7 +30,6 @@ pub fn first_snapshot<M: Machine>(
     seeds: &[Peer],
     genesis: &M,
 ) -> io::Result<(SnapshotMeta, SnapshotData)> {
-    genesis.check_genesis().map_err(io::Error::other)?;
     let voters = seeds.iter().filter(|seed| seed.voter).map(|seed| seed.name.as_str().into()).collect();
     let nodes: BTreeMap<Name, _> =
         seeds.iter().map(|seed| (seed.name.as_str().into(), seed.address.clone())).collect();

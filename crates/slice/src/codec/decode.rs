@@ -8,7 +8,7 @@ use fearless_simd::{Level, dispatch};
 use super::VERSION;
 use super::bytes::{read_varint, window};
 use super::directory::{RunSize, V6Keys};
-use super::item::{MIN_ITEM_BYTES, Reader, Step};
+use super::item::{MIN_ITEM_BYTES, Reader, Step, end_of_run};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SliceError {
@@ -18,15 +18,20 @@ pub enum SliceError {
     Malformed,
 }
 
-/// Checks a slice's directory, and counts its packets. After that, [`runs`] yields exactly
-/// so many whatever the other bytes hold, each run in time order and inside the step.
+/// Checks that each run's items take exactly the bytes that the directory gives them, and counts them. After that,
+/// [`runs`] yields so many, each run in time order and inside the step.
 pub fn check(bytes: &[u8]) -> Result<u32, SliceError> {
-    let mut runs = open(bytes, 0..1)?;
-    let packets: u64 = runs.by_ref().map(|run| u64::from(run.items) + u64::from(run.place.followers)).sum();
-    if runs.left != [0; 2] || runs.directory_at != bytes.len() || runs.bytes_left | runs.followers_left != 0 {
+    let (mut runs, mut packets) = (open(bytes, 0..1)?, 0);
+    while let Some(run) = runs.next() {
+        if end_of_run(bytes, run.place.at as usize, run.packets) != runs.at as usize {
+            return Err(SliceError::Malformed);
+        }
+        packets += run.packets;
+    }
+    if runs.left != [0; 2] || runs.directory_at != bytes.len() || runs.bytes_left != 0 {
         return Err(SliceError::Malformed);
     }
-    packets.try_into().map_err(|_| SliceError::Malformed)
+    Ok(packets)
 }
 
 /// The runs of a slice, IPv4 first. `step` is the grid step that the slice was cut from. Bytes that fail [`check`]
@@ -43,7 +48,7 @@ fn open(bytes: &[u8], step: Range<u64>) -> Result<Runs<'_>, SliceError> {
         other => return Err(SliceError::Version(other)),
     }
     let mut at = 1;
-    let [v4_runs, v6_runs, bytes_left, followers_left] = [(); 4].map(|()| read_varint(bytes, &mut at));
+    let [v4_runs, v6_runs, bytes_left] = [(); 3].map(|()| read_varint(bytes, &mut at));
     let directory_at = at as u64 + u64::from(bytes_left);
     if directory_at > bytes.len() as u64 || u32::try_from(bytes.len()).is_err() {
         return Err(SliceError::Malformed);
@@ -55,7 +60,6 @@ fn open(bytes: &[u8], step: Range<u64>) -> Result<Runs<'_>, SliceError> {
         v6_keys: V6Keys::default(),
         at: at as u32,
         bytes_left,
-        followers_left,
     })
 }
 
@@ -69,7 +73,6 @@ pub struct Runs<'a> {
     /// Where the next run begins, and what no run has claimed yet.
     at: u32,
     bytes_left: u32,
-    followers_left: u32,
 }
 
 impl<'a> Runs<'a> {
@@ -112,18 +115,14 @@ impl<'a> Runs<'a> {
     ) -> Option<(K, RunPlace)> {
         let left = self.left[family].checked_sub(1)?;
         let mut at = self.directory_at;
-        let RunSize { items, followers, bytes } = RunSize::read(self.source.bytes, &mut at);
+        let RunSize { items, bytes } = RunSize::read(self.source.bytes, &mut at);
         let key = read_key(&mut self.v6_keys, self.source.bytes, &mut at);
-        if at > self.source.bytes.len()
-            || bytes > self.bytes_left
-            || items > bytes / MIN_ITEM_BYTES
-            || followers > self.followers_left.min(items.saturating_mul(u8::MAX.into()))
-        {
+        if at > self.source.bytes.len() || bytes > self.bytes_left || items > bytes / MIN_ITEM_BYTES {
             return None;
         }
-        let place = RunPlace { at: self.at, items, followers };
+        let place = RunPlace { at: self.at, items };
         (self.left[family], self.directory_at) = (left, at);
-        (self.bytes_left, self.followers_left) = (self.bytes_left - bytes, self.followers_left - followers);
+        self.bytes_left -= bytes;
         self.at += bytes;
         Some((key, place))
     }
@@ -138,8 +137,7 @@ impl<'a> Iterator for Runs<'a> {
             Some((key, place)) => (FlowKey::V4(key), place),
             None => self.next_v6().map(|(key, place)| (FlowKey::V6(key), place))?,
         };
-        let packets = place.items.saturating_add(place.followers);
-        Some(Run { key, items: place.items, packets, place, source: self.source })
+        Some(Run { key, packets: place.items, place, source: self.source })
     }
 }
 
@@ -155,7 +153,6 @@ pub struct Source<'a> {
 pub struct RunPlace {
     at: u32,
     items: u32,
-    followers: u32,
 }
 
 impl RunPlace {
@@ -186,8 +183,6 @@ impl<'a> Source<'a> {
 pub struct Run<'a> {
     pub key: FlowKey,
     /// At least one.
-    pub items: u32,
-    /// How many packets its items stand for.
     pub packets: u32,
     place: RunPlace,
     source: Source<'a>,
@@ -207,7 +202,7 @@ impl<'a> Segments<'a> {
     /// Turns to another run. That is faster than making a new one.
     #[inline(always)]
     pub fn restart(&mut self, source: &Source<'a>, place: &RunPlace) {
-        self.0.restart(source.bytes, source.step, place.at, [place.items, place.followers]);
+        self.0.restart(source.bytes, source.step, place.at, place.items);
     }
 
     /// Decodes into `out` until either ends, and returns how many. It is much faster than `next`.

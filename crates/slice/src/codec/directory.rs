@@ -6,31 +6,28 @@ use super::bytes::{Buffer, FieldReader, Fields, window};
 #[derive(Clone, Copy, Default)]
 pub struct RunSize {
     pub items: u32,
-    /// Those of all its items.
-    pub followers: u32,
     /// The length of the coded items.
     pub bytes: u32,
 }
 
-/// A size's first two bits choose how many bits the items less one take, the followers, and the bytes.
-const SIZE_BITS: [[u32; 3]; 3] = [[0, 0, 6], [3, 4, 7], [8, 11, 11]];
-/// The fourth choice is a byte of its own, and three whole numbers.
+/// A size's first two bits choose how many bits the items less one take, and the bytes.
+const SIZE_BITS: [[u32; 2]; 3] = [[0, 6], [5, 9], [13, 17]];
+/// The fourth choice is a byte of its own, and two whole numbers.
 const HUGE: u32 = 3;
 
 impl RunSize {
     #[inline(always)]
     pub fn write(self, out: &mut Buffer) {
-        let numbers = [self.items - 1, self.followers, self.bytes];
-        let exceeds =
-            |[a, b, c]: [u32; 3]| u32::from(numbers[0] >> a | numbers[1] >> b | numbers[2] >> c != 0);
+        let numbers = [self.items - 1, self.bytes];
+        let exceeds = |[a, b]: [u32; 2]| u32::from(numbers[0] >> a | numbers[1] >> b != 0);
         let choice = exceeds(SIZE_BITS[0]) + exceeds(SIZE_BITS[1]) + exceeds(SIZE_BITS[2]);
-        out.write::<13>(|room| {
-            let Some(&[items_bits, followers_bits, _]) = SIZE_BITS.get(choice as usize) else {
+        out.write::<9>(|room| {
+            let Some(&[items_bits, _]) = SIZE_BITS.get(choice as usize) else {
                 room[0] = HUGE as u8;
                 room[1..].copy_from_slice(numbers.map(u32::to_le_bytes).as_flattened());
                 return room.len();
             };
-            let packed = (numbers[2] << followers_bits | numbers[1]) << items_bits | numbers[0];
+            let packed = numbers[1] << items_bits | numbers[0];
             room[..4].copy_from_slice(&(packed << 2 | choice).to_le_bytes());
             1 << choice
         });
@@ -42,7 +39,7 @@ impl RunSize {
         let number = |at: usize| u32::from_le_bytes(*window(bytes, at, &mut None));
         let mut packed = number(*at);
         let choice = packed % 4;
-        let [items, followers, bytes] = match SIZE_BITS.get(choice as usize) {
+        let [items, bytes] = match SIZE_BITS.get(choice as usize) {
             Some(widths) => {
                 (*at, packed) = (*at + (1 << choice), packed >> 2);
                 let mut take = |bits: u32| {
@@ -50,14 +47,14 @@ impl RunSize {
                     packed >>= bits;
                     number
                 };
-                [take(widths[0]), take(widths[1]), take(widths[2])]
+                [take(widths[0]), take(widths[1])]
             }
             None => {
-                *at += 13;
-                [number(*at - 12), number(*at - 8), number(*at - 4)]
+                *at += 9;
+                [number(*at - 8), number(*at - 4)]
             }
         };
-        RunSize { items: items.saturating_add(1), followers, bytes }
+        RunSize { items: items.saturating_add(1), bytes }
     }
 }
 

@@ -3,9 +3,6 @@
 //! A *layout* gives each lane one of four widths. Lanes are stored in the shortest layout of their [`Set`] that
 //! holds them, or else *loose*.
 
-use std::mem::offset_of;
-
-use crosstap_packet::Segment;
 use fearless_simd::prelude::*;
 use fearless_simd::{u32x8, u64x4};
 
@@ -21,35 +18,6 @@ pub const ROOM: usize = 2 * HALF_ROOM;
 pub fn lanes<S: Simd>(simd: S, numbers: [u32; 8]) -> u32x8<S> {
     u32x8::load_array(simd, numbers)
 }
-
-/// A segment's first 32 bytes: the halves of its time, then one field a lane, and window, flags and TTL in the last.
-/// Field by field, the compiler makes a dozen instructions of this load.
-#[inline(always)]
-#[allow(unsafe_code, reason = "a cast between plain numbers")]
-pub fn front(segment: &Segment) -> &[u32; 8] {
-    // SAFETY: as asserted below, these bytes are numbers without padding, and aligned for `u64`.
-    unsafe { &*std::ptr::from_ref(segment).cast() }
-}
-
-#[inline(always)]
-#[allow(unsafe_code, reason = "a cast between plain numbers")]
-pub fn front_mut(segment: &mut Segment) -> &mut [u32; 8] {
-    // SAFETY: as for `front`, and any bits are valid there.
-    unsafe { &mut *std::ptr::from_mut(segment).cast() }
-}
-
-const _: () = assert!(
-    cfg!(target_endian = "little")
-        && offset_of!(Segment, time_us) == 0
-        && offset_of!(Segment, seq) == 8
-        && offset_of!(Segment, ack) == 12
-        && offset_of!(Segment, ts_val) == 16
-        && offset_of!(Segment, ts_ecr) == 20
-        && offset_of!(Segment, len) == 24
-        && offset_of!(Segment, window) == 28
-        && offset_of!(Segment, flags) == 30
-        && offset_of!(Segment, ttl) == 31
-);
 
 /// Bit `n` is the low bit of lane `n`'s choice of a width, and bit `n + 8` the high bit.
 pub type Choices = u16;
@@ -158,6 +126,12 @@ impl<const N: usize> Set<N> {
             (word & ((1 << (self.sizes[usize::from(layout) % N][1] % 64)) - 1)) as u32,
             self.bytes(layout),
         )
+    }
+
+    /// How many bytes [`unpack`](Self::unpack) would take.
+    #[inline(always)]
+    pub fn packed_len(&self, layout: u8, bytes: &[u8; ROOM]) -> usize {
+        if layout == Self::LOOSE { unpack_loose(bytes, &mut [0; 8]).1 } else { self.bytes(layout) }
     }
 
     #[inline(always)]

@@ -1,30 +1,29 @@
 //! The bytes of a slice, version 2.
 //!
-//! A slice holds one *run* for each key, and a run holds [items](crate::fold) of both directions in the tap's order. A slice
+//! A slice holds one *run* for each key, and a run holds the packets, or *items*, of both directions in the tap's order. A slice
 //! stands alone: to read it, only the start of its step is needed. Coding is lossless for every field of an item, and the
 //! same items always give the same bytes. Integers are little-endian, and varints are LEB128 of at most five bytes.
 //!
 //! | bytes | content |
 //! |---|---|
 //! | 1 | version |
-//! | 4 varints | how many IPv4 runs, IPv6 runs, bytes of items, and followers |
+//! | 3 varints | how many IPv4 runs, IPv6 runs and bytes of items |
 //! | | each run's items |
 //! | | the directory: each run's size and key, IPv4 first |
 //!
-//! [`check`] makes sure that the directory claims exactly what the slice holds, and adds up the items and their followers. After
-//! that, any bytes of items decode to just those packets, in time order, inside the step and in possible stretches. So no count
-//! is believed: the reader makes it true. A slice has no checksum, because TLS and the spool each have their own.
+//! [`check`] makes sure that the directory claims exactly what the slice holds, and that each run's items take exactly its bytes.
+//! A time beyond the step is read as its last microsecond. A slice has no checksum, because TLS and the spool each have their own.
 //!
 //! # Directory entry
 //!
-//! The size's two lowest bits choose its form. The three numbers follow from the low bits up.
+//! The size's two lowest bits choose its form. The two numbers follow from the low bits up.
 //!
-//! | form | bytes | bits for the items less one | for their followers | for the items' bytes |
-//! |---|---|---|---|---|
-//! | 0 | 1 | 0 | 0 | 6 |
-//! | 1 | 2 | 3 | 4 | 7 |
-//! | 2 | 4 | 8 | 11 | 11 |
-//! | 3 | 13 | 32, from the second byte on | 32 | 32 |
+//! | form | bytes | bits for the items less one | for the items' bytes |
+//! |---|---|---|---|
+//! | 0 | 1 | 0 | 6 |
+//! | 1 | 2 | 5 | 9 |
+//! | 2 | 4 | 13 | 17 |
+//! | 3 | 9 | 32, from the second byte on | 32 |
 //!
 //! An IPv4 key takes its 12 bytes. An IPv6 key is a mask, then for each endpoint the non-zero ones of its four 4-byte words,
 //! and its port. Bits 0 to 3 of the mask are the lower endpoint's words, and bits 4 to 7 the higher's. Each address's first
@@ -36,7 +35,7 @@
 //!
 //! | bit | bytes | content |
 //! |---|---|---|
-//! | | 3 | whether a tail follows, and above that the time within the step in µs |
+//! | | 3 | whether more follows, and above that the time within the step in µs |
 //! | | 1, 4, 2 | TTL, sequence number, window |
 //! | 1, 2, 3 | 4 each | ACK, TSval, TSecr |
 //! | 4, 5 | 2 each | IP ID, length |
@@ -44,35 +43,24 @@
 //! | 7 | 2 | MSS |
 //! | | 4, 4 | time and length, if one does not fit above. The time there is then all ones |
 //!
-//! Only a run of one item without followers or more has no tail. Otherwise a tail's control byte follows, the tail, and any more.
-//!
 //! # A later item
 //!
-//! It is a control byte, the number of its head's layout, the head, the tail, and any more. From its low bits up, the control byte
-//! has whether the higher endpoint sent it, whether more follows, and the number of the tail's layout. Head and tail are eight *lanes*
-//! each. A lane is the difference from what is expected of the sender. Signed ones are zigzag-coded.
+//! It is a control byte, the number of a layout, eight *lanes*, and any more. From its low bits up, the control byte has whether the
+//! higher endpoint sent it, whether more follows, and the six lowest flags. A lane is the difference from what is expected of the
+//! sender. Signed ones are zigzag-coded.
 //!
-//! | lane | head | expected |
+//! | lane | content | expected |
 //! |---|---|---|
 //! | 0 | time in µs | the run's previous item's, in either direction |
-//! | 1 | IP ID | the last follower's, plus 1 unless the head's was zero |
+//! | 1 | IP ID | the last one, plus 1 unless that was zero |
 //! | 2 | sequence number, signed | the end of the last item's payload |
-//! | 3 | ACK | the last follower's |
-//! | 4 | TSval, signed | the last head's, plus the milliseconds since if it had timestamps |
+//! | 3 | ACK | the last one |
+//! | 4 | TSval, signed | the last one, plus the milliseconds since if it had timestamps |
 //! | 5 | TSecr, signed | the same, or the previous item's TSval if the other endpoint sent that |
 //! | 6 | length | zero |
 //! | 7 | window, signed | the last one |
 //!
 //! In lanes 3 and 6, the sender's last difference that was not zero changes places with 1.
-//!
-//! | lane | tail | expected |
-//! |---|---|---|
-//! | 0 | the number of followers | zero |
-//! | 1 | their `bytes`, or `acked` if the head has no data; signed | for each, the head's length, or the ACK's last advance |
-//! | 2, 4, 5 | their `span_us`, `ts_val` and `ts_ecr` | zero |
-//! | 3 | their `ip_id` | 1 for each, unless the head's is zero |
-//! | 6 | flags, and TTL << 8, by XOR | the flag ACK, and the last TTL |
-//! | 7 | MSS | zero |
 //!
 //! A layout gives each lane a width, as `layouts.rs` lists them. The lanes follow from the low bits up, to the end of a byte. The highest
 //! number stands for loose lanes: twice a byte with two bits a lane, which choose 0, 1, 2 or 4 bytes, and four lanes.
@@ -89,17 +77,19 @@
 //! |---|---|---|
 //! | 0 and 1 | twice 0, 2, 3 or 4 | the SACK block's start less the ACK, signed; its length. It implies the SACK mark |
 //! | 2 | 1 | marks, XOR the expected ones |
-//! | 3 | 2 | `followers.acked` of a stretch with data |
+//! | 3 | 1 | flags, XOR those given so far |
+//! | 4 | 1 | TTL, XOR the sender's last one |
+//! | 5 | 2 | MSS, XOR any given so far |
 //!
 //! # Example
 //!
-//! 10.0.0.1:50000 sends 1,400-byte segments to 10.0.0.2:443: one 5 µs into the step, and at 37 µs one with two followers.
+//! 10.0.0.1:50000 sends 1,400-byte segments to 10.0.0.2:443: one 5 µs into the step, and one at 37 µs.
 //!
 //! ```text
-//! 02 01 00 18 02                               version 2, one IPv4 run, 24 bytes of items, two followers
-//! 22 0b0000 40 e8030000 0002 d0070000 7805 00  at 5 µs, TTL 64, sequence 1000, window 512, ACK 2000, length 1400, an empty tail
-//! 14 00 2080 8202                              in tail layout 5 and head layout 0: +32 µs, the length repeats; two followers in 20 µs
-//! 4530 0a000001 c350 0a000002 01bb             2 items and 2 followers in 24 bytes, and the key
+//! 02 01 00 15                               version 2, one IPv4 run, 21 bytes of items
+//! 22 0a0000 40 e8030000 0002 d0070000 7805  at 5 µs, TTL 64, sequence 1000, window 512, ACK 2000, length 1400
+//! 40 00 2080                                the flag ACK, and in layout 0: +32 µs, the length repeats
+//! 850a 0a000001 c350 0a000002 01bb          2 items in 21 bytes, and the key
 //! ```
 
 mod bytes;

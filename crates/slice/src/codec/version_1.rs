@@ -1,4 +1,4 @@
-//! Reads the slices in the spools of earlier releases. They have no stretches, and nothing writes them any more.
+//! Reads the slices in the spools of earlier releases. Nothing writes them any more.
 //!
 //! A slice is the version, the directory's offset (4 bytes), each run's opening and segments, and the directory. An entry
 //! there is two varints and the key: the run's packets × 2, plus 1 for IPv6, and its length in bytes. Each segment is its
@@ -107,7 +107,6 @@ impl<'a> Run<'a> {
             ip_id: last.ip_id.wrapping_add(ip_id).wrapping_add(*ip_id_step),
             marks: Marks(last.marks.0 ^ marks),
             sender,
-            ..Segment::default()
         };
         let span = segment.len.wrapping_add(segment.flags.any(Flags::SYN | Flags::FIN).into());
         *ip_id_step = (segment.ip_id != last.ip_id).into();

@@ -49,7 +49,6 @@ pub struct SliceWriter {
 
 impl SliceWriter {
     /// The slice of these runs, and how many packets it holds. Each run has at least one item, in time order.
-    /// Each must be [possible](Segment::is_possible).
     pub fn write<'a>(
         &mut self,
         runs: impl Iterator<Item = (&'a KeyWords, &'a [Segment])>,
@@ -76,12 +75,13 @@ impl SliceWriter {
         for ((key, items), at) in runs.iter().zip(0..) {
             groups[usize::from(key.v6().is_some())][items.len().min(LENGTHS) - 1].push(at);
         }
-        let (mut v6_keys, mut heads, mut all_followers) = (V6Keys::default(), 0, 0);
+        let (mut v6_keys, mut packets) = (V6Keys::default(), 0);
         for group in groups.as_flattened() {
             for &(key, items) in group.iter().map(|&at| &runs[at as usize]) {
-                let (before, followers) = (writer.coded.len, writer.write(simd, items, step_start_us));
-                (heads, all_followers) = (heads + items.len(), all_followers + followers as usize);
-                RunSize { items: items.len() as u32, followers, bytes: (writer.coded.len - before) as u32 }
+                let before = writer.coded.len;
+                writer.write(simd, items, step_start_us);
+                packets += items.len() as u32;
+                RunSize { items: items.len() as u32, bytes: (writer.coded.len - before) as u32 }
                     .write(directory);
                 match key.v6() {
                     Some(key) => v6_keys.write(key, directory),
@@ -93,11 +93,11 @@ impl SliceWriter {
             }
         }
         let [v4_runs, v6_runs] = groups.each_ref().map(|groups| groups.iter().map(Vec::len).sum());
-        for number in [VERSION.into(), v4_runs, v6_runs, writer.coded.len, all_followers] {
+        for number in [VERSION.into(), v4_runs, v6_runs, writer.coded.len] {
             header.varint(number as u32);
         }
         let bytes = [header.bytes(), writer.coded.bytes(), directory.bytes()].concat();
         assert!(u32::try_from(bytes.len()).is_ok(), "one shard's packets in one step must fit in 4 GiB");
-        (bytes.into(), (heads + all_followers) as u32)
+        (bytes.into(), packets)
     }
 }

@@ -2,14 +2,13 @@
 
 use std::ops::Range;
 
-use super::table::{Direction, Head, Opening, Table, recycle};
+use super::table::{Entry, Opening, Table, recycle};
 
 #[derive(Default)]
 pub struct ClosedStep {
     pub(super) origin_us: u64,
-    pub(super) directions: Vec<Direction>,
     pub(super) openings: Vec<Opening>,
-    pub(super) logs: Vec<Vec<Head>>,
+    pub(super) logs: Vec<Vec<Entry>>,
     /// The openings in shard order, and where each shard's end.
     pub(super) order: Vec<u32>,
     ends: Vec<u32>,
@@ -32,10 +31,9 @@ impl ClosedStep {
         }
         self.logs.resize(table.logs.len(), Vec::new());
         std::mem::swap(&mut self.logs, &mut table.logs);
-        std::mem::swap(&mut self.directions, &mut table.directions);
         std::mem::swap(&mut self.openings, &mut table.openings);
         (self.origin_us, self.shards) = (origin_us, 0..self.logs.len() as u16);
-        table.restart(self.directions.len());
+        table.restart();
     }
 
     pub fn items(&self) -> usize {
@@ -53,7 +51,6 @@ impl ClosedStep {
     pub(super) fn release(&mut self, shard: u16, table: &mut Table) {
         hand_over(&mut self.logs[usize::from(shard)], &mut table.logs[usize::from(shard)]);
         if self.shards.is_empty() {
-            hand_over(&mut self.directions, &mut table.directions);
             hand_over(&mut self.openings, &mut table.openings);
         }
     }

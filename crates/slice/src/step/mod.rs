@@ -1,23 +1,20 @@
-//! Gathers a step's packets by direction, and folds them on the way.
+//! Gathers a step's packets by shard and key.
 //!
-//! Packets wait in a group, and pass through one short loop after another. Some loops work on sixteen packets at a
-//! time, some fetch memory for the next, and none branches on whether a packet folds, which no predictor could guess.
-//! Heads go to their shard's log, which is small enough to be sorted in the cache when the step is sealed.
-//! A packet that is forgotten only passes through to its log, so a flood of SYNs takes no directions.
+//! Packets wait in a group, and pass through one short loop after another, some of which fetch memory for the next.
+//! They go to their shard's log, which is small enough to be sorted in the cache when the step is sealed.
+//! A SYN or RST opens no direction, so a flood of SYNs takes none.
 
 mod closed;
 mod group;
-mod lanes;
 mod sort;
 mod table;
-mod tail;
 
 pub use closed::ClosedStep;
 use crosstap_packet::Parsed;
 use fearless_simd::{Level, dispatch};
-use group::{GROUP_PACKETS, Group, Scratch};
+use group::{GROUP_PACKETS, Group};
 pub use sort::SortedRuns;
-use table::{Direction, Head, Opening, STAND_INS, Table};
+use table::{Direction, Entry, Opening, STAND_INS, Table};
 
 use crate::Sharding;
 use crate::darkness::Activity;
@@ -25,13 +22,13 @@ use crate::darkness::Activity;
 /// One that fills, one whose buckets are being fetched, and one whose directions are.
 const GROUPS: usize = 3;
 
-/// Holds the runs of one step after another. Its items are those of [`fold`](crate::fold).
-pub struct StepFolder {
+/// Holds the runs of one step after another. Every packet is an item of its own.
+pub struct StepSorter {
     /// A ring. The one at `filling` has `len` packets so far, and the two before it are on their way.
     groups: Box<[Group; GROUPS]>,
     filling: usize,
-    scratch: Box<Scratch>,
-    clock: Clock,
+    /// What the packets' times count from.
+    origin_us: u64,
     table: Table,
     activity: Activity,
     closed: ClosedStep,
@@ -40,19 +37,11 @@ pub struct StepFolder {
     pub level: Level,
 }
 
-/// Times in a step count from one, so that a direction without packets lies before every window.
-#[derive(Clone, Copy, Default)]
-struct Clock {
-    origin_us: u64,
-    /// Packets before this time take no followers.
-    window_start: u32,
-}
-
 /// How much a step holds.
 #[derive(Clone, Copy)]
 pub struct StepSize {
     directions: usize,
-    /// Directions and forgotten packets. There are no more runs than this.
+    /// Directions, and packets without one. There are no more runs than this.
     pub openings: usize,
     pub items: usize,
 }
@@ -64,17 +53,16 @@ impl StepSize {
     pub const fn bytes(self) -> usize {
         self.directions * size_of::<Direction>()
             + self.openings * size_of::<Opening>()
-            + self.items * size_of::<Head>()
+            + self.items * size_of::<Entry>()
     }
 }
 
-impl StepFolder {
-    pub fn new(sharding: Sharding) -> StepFolder {
-        StepFolder {
+impl StepSorter {
+    pub fn new(sharding: Sharding) -> StepSorter {
+        StepSorter {
             groups: Box::default(),
             filling: 0,
-            scratch: Box::default(),
-            clock: Clock::default(),
+            origin_us: 0,
             table: Table::new(sharding),
             activity: Activity::default(),
             sorted: SortedRuns::default(),
@@ -93,13 +81,13 @@ impl StepFolder {
     #[inline(always)]
     pub(crate) fn free_places(&mut self) -> (u64, &mut [Parsed]) {
         let group = &mut self.groups[self.filling];
-        (self.clock.origin_us, &mut group.packets[group.len % GROUP_PACKETS..])
+        (self.origin_us, &mut group.packets[group.len % GROUP_PACKETS..])
     }
 
     /// Takes the packet in the next place. Packets must come in time order.
     #[inline(always)]
     pub fn accept(&mut self, time_us: u64) {
-        self.next_place().brief.time = time_us.wrapping_sub(self.clock.origin_us) as u32;
+        self.next_place().brief.time = time_us.wrapping_sub(self.origin_us) as u32;
         self.accept_many(1);
     }
 
@@ -112,11 +100,10 @@ impl StepFolder {
         }
     }
 
-    /// Says where the next packet's step begins, and its [window](crate::FOLD_WINDOW_US) within that.
-    pub fn begin_window(&mut self, step_start_us: u64, start_us: u64) {
+    /// Says where the next packet's step begins.
+    pub fn begin(&mut self, step_start_us: u64) {
         self.catch_up();
-        let origin_us = step_start_us.wrapping_sub(1);
-        self.clock = Clock { origin_us, window_start: start_us.wrapping_sub(origin_us) as u32 };
+        self.origin_us = step_start_us;
     }
 
     /// With every packet so far in it.
@@ -133,8 +120,8 @@ impl StepFolder {
     /// Without the last few packets.
     #[inline(always)]
     pub(crate) fn size_so_far(&self) -> StepSize {
-        let Table { directions, openings, heads, .. } = &self.table;
-        StepSize { directions: directions.len() - STAND_INS, openings: openings.len(), items: *heads }
+        let Table { directions, openings, packets, .. } = &self.table;
+        StepSize { directions: directions.len() - STAND_INS, openings: openings.len(), items: *packets }
     }
 
     /// Passes on the runs of each shard that has any, in shard order. Afterwards it is ready for the next step.
@@ -167,7 +154,7 @@ impl StepFolder {
     /// Ends the step, so that the next can begin before it is sealed. The one before it must be sealed.
     pub(crate) fn close(&mut self) {
         self.catch_up();
-        self.closed.take(&mut self.table, self.clock.origin_us);
+        self.closed.take(&mut self.table, self.origin_us);
     }
 
     #[inline(always)]
@@ -177,7 +164,7 @@ impl StepFolder {
 
     /// Seals shards of the closed step until they have had so many items. Returns how many of those are left over.
     pub(crate) fn seal_closed(&mut self, mut items: usize, mut each: impl FnMut(u16, &SortedRuns)) -> usize {
-        let StepFolder { table, closed, sorted, level, .. } = self;
+        let StepSorter { table, closed, sorted, level, .. } = self;
         while items > 0
             && let Some(shard) = closed.shards.next()
         {
@@ -202,16 +189,13 @@ impl StepFolder {
     /// Takes each group one stage further. The memory that a stage asks for comes while the next group is parsed.
     #[inline(never)]
     fn move_groups(&mut self) {
-        let StepFolder { groups, filling, scratch, table, activity, clock, level, .. } = self;
+        let StepSorter { groups, filling, table, activity, origin_us, level, .. } = self;
         let oldest = (*filling + 1) % GROUPS;
         let [group, later] = groups.get_disjoint_mut([oldest, (oldest + 1) % GROUPS]).expect("they differ");
-        dispatch!(*level, simd => scratch.visit_directions(simd, group, *clock, table));
+        let new = dispatch!(*level, simd => group.find_directions(simd, table));
         dispatch!(*level, simd => later.guess(simd, table));
-        dispatch!(*level, _ => scratch.assign_shards(group, table));
-        // Judging needs no memory, so it is the time to fetch some. All at once would be more than can be under way.
-        let verdicts =
-            dispatch!(*level, simd => scratch.judge(simd, group, *clock, activity, later, &table.directions));
-        dispatch!(*level, simd => scratch.log_heads(simd, group, verdicts, *clock, table));
+        dispatch!(*level, _ => group.assign_shards(new, table));
+        group.log(*origin_us, table, activity);
         group.len = 0;
         dispatch!(*level, simd => groups[*filling].hash(simd, table));
         *filling = oldest;

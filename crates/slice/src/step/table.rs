@@ -1,4 +1,4 @@
-//! What a step keeps: each direction's latest packets, and each shard's heads.
+//! What a step keeps: its directions, and each shard's packets.
 
 use std::hash::BuildHasher;
 
@@ -8,77 +8,61 @@ use fearless_simd::{u32x8, u64x4};
 use foldhash::fast::RandomState;
 
 use super::group::GROUP_PACKETS;
-use super::tail::Tail;
 use crate::darkness::Activity;
-use crate::fold::Front;
 use crate::{RunIndex, Sharding};
 
-/// How many directions or heads ahead memory is fetched.
+/// How many directions or packets ahead memory is fetched.
 pub const LOOK_AHEAD: usize = 8;
 
-/// The table begins with a stand-in for each place of a group, which takes a forgotten packet to its log. This
-/// one comes next, and stands for all of them in their openings.
-pub const NO_DIRECTION: u32 = GROUP_PACKETS as u32;
-pub const STAND_INS: usize = GROUP_PACKETS + 1;
+/// The table begins with a stand-in for each place of a group. It takes a SYN or RST without a direction to its log.
+pub const STAND_INS: usize = GROUP_PACKETS;
 
 pub struct Table {
     sharding: Sharding,
-    /// To copy from. The compiler would put a new one together on the stack, and copying that stalls the processor.
-    blank: Box<Direction>,
     pub hasher: FlowHasher,
     pub index: RunIndex,
     pub directions: Vec<Direction>,
     pub openings: Vec<Opening>,
     /// Each opening's shard, so that sealing can sort them without fetching them.
     pub shards: Vec<u16>,
-    /// By shard: how many openings it has, and their heads.
+    /// By shard: how many openings it has, and their packets.
     pub sizes: Vec<u32>,
-    pub logs: Vec<Vec<Head>>,
+    pub logs: Vec<Vec<Entry>>,
     /// In all logs.
-    pub heads: usize,
-}
-
-/// Two cache lines. The first is seldom written, and sealing needs only the second.
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(128))]
-pub struct Direction {
-    pub flow: Flow,
-    /// It counts only while `counts` says that it is not level.
-    pub front: Front,
-    _unused: u64,
-    pub latest: Brief,
-    /// The time of the packet before the latest.
-    pub before: u32,
-    pub counts: Counts,
-    pub heads: u32,
-    /// Its opening's position among those of its shard.
-    pub number: u32,
-    pub shard: u16,
-}
-
-/// The key of a direction, or of a forgotten packet. One cache line.
-#[derive(Clone, Copy)]
-#[repr(C, align(64))]
-pub struct Opening {
-    pub key: KeyWords,
-    pub key_hash: u32,
-    pub direction: u32,
-    pub sender: Side,
+    pub packets: usize,
 }
 
 /// One cache line.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
-pub struct Head {
-    pub brief: Brief,
-    /// How the direction's previous stretch ended. So no head in the log is touched again.
-    pub ended: Tail,
-    pub options: RareOptions,
-    /// The direction's `number`.
-    pub direction: u32,
+pub struct Direction {
+    pub flow: Flow,
+    /// Its place in the [`Activity`].
+    pub connection: u32,
+    /// Its opening's position among those of its shard.
+    pub number: u32,
+    pub shard: u16,
 }
 
-const _: () = assert!(size_of::<Direction>() == 128 && size_of::<Head>() == 64);
+/// The key of a direction, or of a packet that had a stand-in. One cache line.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+pub struct Opening {
+    pub key: KeyWords,
+    pub key_hash: u32,
+    pub sender: Side,
+}
+
+/// A packet in a shard's log.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub brief: Brief,
+    pub options: RareOptions,
+    /// Its direction's `number`.
+    pub opening: u32,
+}
+
+const _: () = assert!(size_of::<Direction>() == 64 && size_of::<Entry>() == 48);
 
 impl Table {
     pub fn new(sharding: Sharding) -> Table {
@@ -88,9 +72,8 @@ impl Table {
             shards: Vec::new(),
             sizes: vec![0; sharding.shards().into()],
             logs: vec![Vec::new(); sharding.shards().into()],
-            heads: 0,
+            packets: 0,
             sharding,
-            blank: Box::default(),
             hasher: FlowHasher {
                 words: std::array::from_fn(|at| random.hash_one(at) as u32),
                 factors: [8, 9].map(|at| random.hash_one(at) | 1),
@@ -98,15 +81,8 @@ impl Table {
             index: RunIndex::default(),
             directions: Vec::new(),
         };
-        table.restart(0);
+        table.restart();
         table
-    }
-
-    /// Whether a direction has had a packet from this time on.
-    #[inline(always)]
-    pub fn has_seen<S: Simd>(&self, simd: S, flow: &Flow, hash: u32, from: u32) -> bool {
-        let found = self.index.find(simd, hash, |at| self.directions[at as usize].flow == *flow);
-        found.is_ok_and(|at| self.directions[at as usize].latest.time >= from)
     }
 
     /// Also says whether the direction is new.
@@ -117,9 +93,7 @@ impl Table {
             self.index.find_or_add_with(simd, hash, new, |at| self.directions[at as usize].flow == *flow);
         if found == new {
             fetch(&self.directions, new as usize + 2 * LOOK_AHEAD, prefetch_far);
-            push(&mut self.directions, || *self.blank);
-            let direction = &mut self.directions[new as usize];
-            (direction.flow, direction.counts) = (*flow, Counts::of(flow));
+            push(&mut self.directions, || Direction { flow: *flow, ..Direction::default() });
             if self.index.is_full(self.directions.len()) {
                 self.grow_index(simd);
             }
@@ -132,16 +106,12 @@ impl Table {
         let (key, sender) = flow.key_as(is_v6);
         let (shard, key_hash) = self.sharding.shard_and_hash(&key, is_v6);
         prefetch_far(self.openings.as_ptr_range().end.wrapping_add(2 * LOOK_AHEAD));
-        push(&mut self.openings, || Opening {
-            key,
-            key_hash,
-            direction: direction.max(NO_DIRECTION),
-            sender,
-        });
+        push(&mut self.openings, || Opening { key, key_hash, sender });
         self.shards.push(shard);
         let (direction, size) =
             (&mut self.directions[direction as usize], &mut self.sizes[usize::from(shard)]);
         (direction.shard, direction.number) = (shard, std::mem::replace(size, *size + 1));
+        direction.connection = Activity::connection(flow);
     }
 
     #[cold]
@@ -158,15 +128,16 @@ impl Table {
         );
     }
 
-    /// Forgets a step whose logs have been taken, and so many directions.
-    pub fn restart(&mut self, directions: usize) {
-        self.index.reset(directions.max(STAND_INS));
+    /// Forgets a step whose logs have been taken.
+    pub fn restart(&mut self) {
+        self.index.reset(self.directions.len().max(STAND_INS));
+        recycle(&mut self.directions);
         // No packet has these ports, so a wrong guess never finds a stand-in.
         let flow = Flow { ports: u64::MAX, ..Flow::default() };
-        self.directions.resize(STAND_INS, Direction { flow, heads: 1, ..Direction::default() });
+        self.directions.resize(STAND_INS, Direction { flow, ..Direction::default() });
         recycle(&mut self.shards);
         self.sizes.fill(0);
-        self.heads = 0;
+        self.packets = 0;
     }
 }
 
@@ -187,9 +158,7 @@ pub fn push<T>(list: &mut Vec<T>, value: impl FnOnce() -> T) {
 
 #[inline(always)]
 pub fn fetch(directions: &[Direction], at: usize, prefetch: impl Fn(*const Direction)) {
-    let direction = directions.as_ptr().wrapping_add(at);
-    prefetch(direction);
-    prefetch(direction.wrapping_byte_add(64));
+    prefetch(directions.as_ptr().wrapping_add(at));
 }
 
 /// Empties a list. It gives memory back if an earlier step needed far more, as in a burst.
@@ -218,64 +187,5 @@ impl FlowHasher {
         let sum = sum.wrapping_add(flow.ports.wrapping_mul(self.factors[0]));
         let mixed = u128::from(sum) * u128::from(self.factors[1]);
         RunIndex::usable(mixed as u32 ^ (mixed >> 64) as u32)
-    }
-}
-
-/// One word, from the top: how many packets a direction has had, and how many with its latest head, each in eleven bits
-/// that wrap; whether its front has jumped, and is not level; and its connection in the [`Activity`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Counts(u32);
-
-impl Counts {
-    const HEAD: u32 = 0x7ff << 10;
-    const JUMPED: u32 = 1 << 9;
-    const UNEVEN: u32 = 1 << 8;
-
-    #[inline(always)]
-    pub fn of(flow: &Flow) -> Counts {
-        Counts(Activity::connection(flow))
-    }
-
-    #[inline(always)]
-    pub fn connection(self) -> u32 {
-        self.0 & 0xff
-    }
-
-    #[inline(always)]
-    pub fn with_next_packet(self) -> Counts {
-        Counts(self.0.wrapping_add(1 << 21))
-    }
-
-    #[inline(always)]
-    pub fn with_head_at(self, head: Counts) -> Counts {
-        Counts(self.0 & !Counts::HEAD | head.0 >> 11 & Counts::HEAD)
-    }
-
-    #[inline(always)]
-    pub fn with_front(self, is_level: bool, has_jumped: bool) -> Counts {
-        let bits = Counts::UNEVEN * u32::from(!is_level) + Counts::JUMPED * u32::from(has_jumped);
-        Counts(self.0 & !(Counts::UNEVEN | Counts::JUMPED) | bits)
-    }
-
-    #[inline(always)]
-    pub fn is_level(self) -> bool {
-        self.0 & Counts::UNEVEN == 0
-    }
-
-    #[inline(always)]
-    pub fn has_jumped(self) -> bool {
-        self.0 & Counts::JUMPED != 0
-    }
-
-    /// How many packets it has had since the head that `latest` knows of.
-    #[inline(always)]
-    pub fn since_head(self, latest: Counts) -> u32 {
-        (self.0 >> 21).wrapping_sub(latest.0 >> 10) & 0x7ff
-    }
-
-    /// Whether that head can take the packet that made these counts.
-    #[inline(always)]
-    pub fn has_room(self, latest: Counts) -> bool {
-        self.since_head(latest) <= u8::MAX.into()
     }
 }

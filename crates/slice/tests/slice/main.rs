@@ -2,7 +2,6 @@
 
 mod batching;
 mod codec;
-mod fold;
 mod packets;
 mod sharding;
 mod spool;

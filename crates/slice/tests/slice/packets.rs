@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_packet::{Flags, FlowKey, Followers, Marks, Packet, Segment, Side};
+use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Side};
 use rand::prelude::*;
 
 pub fn random_key(rng: &mut StdRng) -> FlowKey {
@@ -46,38 +46,11 @@ pub fn random_packets(rng: &mut StdRng, count: usize, start_us: u64, max_pause_u
             flags: Flags(vary(last.flags.0.into()) as u8),
             marks: Marks(vary(last.marks.0.into()) as u8),
             sender,
-            folded: 0,
-            followers: Default::default(),
         };
         sides[sender as usize] = segment;
         Packet { key: *key, segment }
     };
     (0..count).map(|_| next()).collect()
-}
-
-/// Gives some of the packets followers of any size, which end before `end_us`.
-pub fn add_followers(rng: &mut StdRng, packets: &mut [Packet], end_us: u64) {
-    let (share, restless) = (rng.random_range(0.0..1.0), rng.random_range(0.0..1.0));
-    for Packet { segment: head, .. } in packets {
-        if !rng.random_bool(share) {
-            continue;
-        }
-        let mut number =
-            || (rng.random::<u32>() >> rng.random_range(0..32)) * u32::from(rng.random_bool(restless));
-        head.folded = number().clamp(1, 255) as u8;
-        head.flags = Flags(head.flags.0 & Flags::PSH.0) | Flags::ACK;
-        head.mss = 0;
-        let advance = (number() as u16).max(head.folded.into());
-        let (bytes, acked) = if head.len == 0 { (0, advance) } else { (advance, number() as u16) };
-        head.followers = Followers {
-            span_us: u64::from(number() % Followers::MAX_SPAN_US).min(end_us - 1 - head.time_us) as u32,
-            bytes,
-            acked,
-            ts_val: number() as u16,
-            ts_ecr: number() as u16,
-            ip_id: (number() as u16).wrapping_add(head.folded.into()),
-        };
-    }
 }
 
 pub fn by_key(packets: impl IntoIterator<Item = Packet>) -> BTreeMap<FlowKey, Vec<Segment>> {

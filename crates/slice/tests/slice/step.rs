@@ -1,30 +1,25 @@
-//! A tap's items against those of the plain reference, with every set of vector instructions.
+//! A tap's items against its packets, with every set of vector instructions.
 
 use crosstap_packet::{Flags, Marks, Packet, Parser, Segment, Side, vector_levels};
-use crosstap_slice::{FOLD_WINDOW_US, Grid, Sharding, StepFolder, fold};
+use crosstap_slice::{Sharding, StepSorter, WINDOW_US};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
 use crate::packets::{by_key, random_key};
 
-/// Returns the items. All packets go in one step, and the folder is used twice.
-fn check(packets: &[Packet], shards: u16) -> Vec<Packet> {
-    let (expected, start_us) = (fold(packets.iter().copied()), packets[0].segment.time_us);
+/// All packets go in one step, and the sorter is used twice.
+fn check(packets: &[Packet], shards: u16) {
     for level in vector_levels() {
-        let mut folder = StepFolder::new(Sharding::new([1; 16], shards));
-        folder.level = level;
+        let mut sorter = StepSorter::new(Sharding::new([1; 16], shards));
+        sorter.level = level;
         for _ in 0..2 {
-            let mut window_us = None;
+            sorter.begin(packets[0].segment.time_us);
             for packet in packets {
-                let line_us = Grid::new(FOLD_WINDOW_US).floor(packet.segment.time_us);
-                if window_us.replace(line_us) != Some(line_us) {
-                    folder.begin_window(start_us, line_us.max(start_us));
-                }
-                *folder.next_place() = packet.into();
-                folder.accept(packet.segment.time_us);
+                *sorter.next_place() = packet.into();
+                sorter.accept(packet.segment.time_us);
             }
             let (mut items, mut runs) = (Vec::new(), 0);
-            folder.seal(|_, sorted| {
+            sorter.seal(|_, sorted| {
                 for (key, segments) in sorted.iter() {
                     let key = key.flow_key();
                     items.extend(segments.iter().map(|&segment| Packet { key, segment }));
@@ -32,34 +27,29 @@ fn check(packets: &[Packet], shards: u16) -> Vec<Packet> {
                 }
             });
             let items = by_key(items);
-            assert!(items == by_key(expected.iter().copied()) && items.len() == runs, "{level:?}");
+            assert!(items == by_key(packets.iter().copied()) && items.len() == runs, "{level:?}");
         }
     }
-    expected
 }
 
 #[test]
-fn generated_traffic_gives_the_items_of_the_reference() {
+fn every_generated_packet_stays_whole() {
     for profile in ["carrier,taps=2,pps=50k,duration=1s,loss=3%", "nat,taps=2,pps=20k,duration=1s"] {
         let traffic = Traffic::new(&profile.parse().unwrap());
         let (mut tap, mut block, mut packets) = (traffic.tap(0), Block::default(), Vec::new());
         while tap.fill(&mut block) {
             packets.extend(block.frames().map(|frame| Parser::default().parse(&frame).unwrap()));
         }
-        assert!(check(&packets, 7).len() < packets.len() * 9 / 10, "{profile}");
+        check(&packets, 7);
     }
 }
 
 #[test]
-fn nearly_ordinary_packets_give_the_items_of_the_reference() {
-    let (mut full, mut sacks) = (0, 0);
+fn every_nearly_ordinary_packet_stays_whole() {
     for seed in 0..150 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let items = check(&nearly_ordinary(rng), rng.random_range(1..5));
-        full += items.iter().filter(|item| item.segment.folded == u8::MAX).count();
-        sacks += items.iter().filter(|item| item.segment.folded > 0 && item.segment.sack_end > 0).count();
+        check(&nearly_ordinary(rng), rng.random_range(1..5));
     }
-    assert!(full > 10 && sacks > 10, "{full} full stretches, {sacks} of SACKs");
 }
 
 /// A few connections that move on steadily, but for a field that changes now and then.
@@ -96,9 +86,7 @@ fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
             ip_id: last.ip_id.wrapping_add(250),
             window: u16::from(noise() == 0),
             flags: Flags(
-                Flags::ACK.0
-                    ^ noise() as u8
-                    ^ (Flags::SYN.0 * u8::from(time_us % FOLD_WINDOW_US < 2 * pace_us)),
+                Flags::ACK.0 ^ noise() as u8 ^ (Flags::SYN.0 * u8::from(time_us % WINDOW_US < 2 * pace_us)),
             ),
             ttl: noise() as u8,
             marks: Marks(last.marks.0 & 3 ^ noise() as u8),

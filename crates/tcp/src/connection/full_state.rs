@@ -7,8 +7,7 @@ use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
 use crate::seq::{MAX_JUMP, SegmentExt, ShortTime};
-use crate::sequence::{Context, Data, HoleOpener, Mss, Observation, StreamFront};
-use crate::stretch::{Merged, Stretch};
+use crate::sequence::{Context, Data, HoleOpener, Mss, StreamFront};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
@@ -58,45 +57,23 @@ impl FullState {
         }
     }
 
-    /// The general path, which takes any segment or stretch.
-    #[inline]
-    pub(super) fn observe_general(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        if segment.folded == 0 {
-            self.observe_merged(tap, segment, Observation::default(), rules);
-        } else {
-            let ((head, followers), stats) = (segment.split(), self.rtt.stats);
-            let head = self.observe_merged(tap, &head, Observation::default(), rules);
-            self.rtt.weigh(stats, segment);
-            self.observe_merged(tap, &followers, head, rules);
-        }
-    }
-
-    /// Corrects a whole segment or merged followers, has the sender's half analyse it, and times it. Followers come
-    /// with what this returned for their `head`.
+    /// The general path, which takes any segment: corrects it, has the sender's half analyse it, and times it.
     #[inline(never)]
-    fn observe_merged(
-        &mut self,
-        tap: TapId,
-        segment: &Segment,
-        head: Observation,
-        rules: &Rules,
-    ) -> Observation {
+    pub(super) fn observe_general(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         let opens = self.halves.iter().all(|sender| sender.sightings == 0);
         let misfits = segment.flags.any(Flags::SYN | Flags::RST)
             && !opens
             && self.mismatch(tap, segment, rules).is_none();
-        self.last_us = self.last_us.max(segment.last_us());
+        self.last_us = self.last_us.max(segment.time_us);
         let first_us = ShortTime::of(self.first_us);
         let rtt = self.rtt_estimate_for(segment);
         let mut pair = self.pair_mut(segment.sender);
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
             pair.sender.last_us = segment.short_time().long_before();
         }
-        let (follows_copy, follows_match) = (head.is_mirrored, head.is_match);
-        let context = Context { follows_copy, follows_match, rtt, ..pair.context(segment, first_us, rules) };
+        let context = Context { rtt, ..pair.context(segment, first_us, rules) };
         if misfits {
-            pair.count_only(tap, segment, &context);
-            return Observation::default();
+            return pair.count_only(tap, segment, &context);
         }
         if opens {
             pair.sender.seen.insert(SeenFlags::SENT_FIRST);
@@ -111,17 +88,11 @@ impl FullState {
         let handshake_us = pair.handshake_rtt_us(segment, first_us);
         let peer_next = pair.peer.has(SeenFlags::POSITION).then_some(pair.peer.stream.next);
         let retransmissions_before = pair.sender.stream.counters().retransmissions;
-        let (before, had_refused) = (
-            PriorState::of(pair.sender, pair.peer, segment.short_time()),
-            pair.sender.has(SeenFlags::REFUSAL),
-        );
+        let (before, had_refused) =
+            (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         pair.sender.follow_jumps(segment, ack_jumps, pair.peer);
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
-        if observed.timed && segment.flags.any(Flags::ACK) && pair.sender.may_overtake(pair.peer) {
-            // Followers of its own are taken at the last one's time.
-            pair.peer.note_overtaking(&Segment { time_us: segment.last_us(), ..*segment });
-        }
         // Times on the old tap's clock cannot be combined with times on the new one's.
         if observed.moved {
             pair.rtt.forget(Side::Low);
@@ -144,18 +115,13 @@ impl FullState {
             pair.rtt.forget(pair.side);
             observed.data = Data::OutOfOrder;
         }
-        if let Some(handshake_us) = handshake_us.filter(|_| observed.timed && !segment.is_followers()) {
+        if let Some(handshake_us) = handshake_us.filter(|_| observed.timed) {
             pair.rtt.note_handshake(handshake_us, pair.sender.has(SeenFlags::SYN));
         }
-        if segment.is_followers() {
-            pair.time_followers(segment, observed, rules);
-        } else {
-            pair.time(segment, observed, context.silence_us, rules);
-        }
+        pair.time(segment, observed, context.silence_us, rules);
         if pair.sender.has(SeenFlags::TIMING_PARALLEL) || pair.sender.needs_parallel_timing() {
             self.time_parallel(tap, segment, observed, before, rules);
         }
-        observed
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -169,7 +135,7 @@ impl PairMut<'_> {
     fn context(&self, segment: &Segment, first_us: ShortTime, rules: &Rules) -> Context {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
-        let silence_us = segment.short_time().since(sender.last_us);
+        let silence_us = segment.short_time() - sender.last_us;
         // On any clock, the answer to a SYN is nearer to it than to the SYN before or after.
         let is_timely = |side_us: i32| match segment.flags.any(Flags::SYN) {
             true => 2 * i64::from(side_us) <= silence_us.into(),
@@ -196,8 +162,6 @@ impl PairMut<'_> {
             peer_is_established: peer.seen.contains(SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK),
             start_is_comparable: sender.start_is_comparable(),
             silence_us,
-            follows_copy: false,
-            follows_match: false,
             origin: HoleOpener { time_us: first_us, ts_val, ..HoleOpener::default() },
             newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),
         }

@@ -8,7 +8,7 @@ mod parallel;
 mod sample;
 mod sampling;
 
-use crosstap_packet::{Segment, Side};
+use crosstap_packet::Side;
 
 pub use self::parallel::{BACK_TO_BACK_US, ParallelRtt, PriorState};
 pub use self::sample::RttSample;
@@ -111,25 +111,6 @@ impl Rtt {
             u32::MAX => Estimate::Unknown,
             rtt_us @ ..ONLY_A_BOUND => Estimate::About(rtt_us),
             bound => Estimate::AtMost(bound - ONLY_A_BOUND),
-        }
-    }
-
-    /// Call it after the head of a stretch, with the `stats` from before. If the head has given a sample, that counts
-    /// again for each one that its followers hide. Otherwise the mean would lean to the times when little is folded.
-    #[inline(always)]
-    pub fn weigh(&mut self, before: RttStats, stretch: &Segment) {
-        if self.stats.count != before.count {
-            let timed = if stretch.len > 0 { stretch.sender } else { stretch.sender.other() };
-            let interval_us = self.side_us[timed as usize].unsigned_abs().max(1);
-            let hidden = (stretch.followers.span_us / interval_us).min(stretch.folded.into());
-            let hidden = hidden.min(u32::MAX - self.stats.count);
-            // The answer to a burst's first segment has often waited for the second.
-            let gap_us = stretch.followers.span_us / u32::from(stretch.folded.max(1));
-            let head_us = self.stats.sum_us.saturating_sub(before.sum_us);
-            let waited_us = if gap_us <= BACK_TO_BACK_US { gap_us } else { 0 };
-            let sample_us = head_us.saturating_sub(waited_us.into()).max(self.stats.min_us.into());
-            self.stats.count += hidden;
-            self.stats.sum_us = self.stats.sum_us.saturating_add(sample_us.saturating_mul(hidden.into()));
         }
     }
 

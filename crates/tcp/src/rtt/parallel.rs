@@ -10,13 +10,12 @@ use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
 use super::Estimate;
 use super::sample::{Awaits, RttSample};
-use super::sampling::{BRIEF_STRETCH_US, TIMEOUT_US};
+use super::sampling::TIMEOUT_US;
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Data, Observation};
 use crate::stored::{Stored, stored_struct};
-use crate::stretch::Merged;
 
 /// Two packets that were sent together cross parallel taps at most this far apart.
 pub const BACK_TO_BACK_US: u32 = 3_000;
@@ -68,7 +67,6 @@ stored_struct!(Pair { from_high, data_tap, ack_tap, least_us });
 pub struct PriorState {
     next: SeqNumber,
     ack: Option<SeqNumber>,
-    /// `None` while followers may have moved it on ahead of its time.
     peer_ack: Option<SeqNumber>,
     last_us: ShortTime,
     /// The timing tap and its sample: the sender's, then its peer's.
@@ -77,12 +75,12 @@ pub struct PriorState {
 
 impl PriorState {
     #[inline]
-    pub fn of(sender: &HalfConnection, peer: &HalfConnection, now_us: ShortTime) -> PriorState {
+    pub fn of(sender: &HalfConnection, peer: &HalfConnection) -> PriorState {
         let timing = [(sender.tap, sender.sample), (peer.tap, peer.sample)];
         PriorState {
             next: sender.stream.next,
             ack: sender.highest_ack(),
-            peer_ack: peer.highest_ack().filter(|_| !peer.last_us.is_after(now_us)),
+            peer_ack: peer.highest_ack(),
             last_us: sender.last_us,
             timing,
         }
@@ -185,10 +183,7 @@ impl ParallelRtt {
     ) {
         let from_high = segment.sender == Side::High;
         let usable = !segment.flags.any(Flags::RST) && !segment.marks.any(Marks::RESTAMPED);
-        let is_next = usable
-            && !segment.is_followers()
-            && segment.seq() == before.next
-            && before.ack == Some(segment.ack());
+        let is_next = usable && segment.seq() == before.next && before.ack == Some(segment.ack());
         let changes_tap = std::mem::replace(pick(&mut self.latest_taps, from_high), tap) != tap;
         *pick(&mut self.clocks_agree, from_high) |= is_next
             && changes_tap
@@ -199,9 +194,7 @@ impl ParallelRtt {
             observed.data == Data::InOrder && before.peer_ack.is_some_and(|ack| !segment.end().is_after(ack));
 
         let max_age_us = TIMEOUT_US + rules.lag_us();
-        self.samples.retain(|own| own.sample.age_us(segment).cast_signed().unsigned_abs() <= max_age_us);
-        // The last of the followers has its own time and numbers.
-        let segment = &Segment { time_us: segment.last_us(), ..*segment };
+        self.samples.retain(|own| own.sample.age_us(segment) <= max_age_us);
         // A reply that carries data may have waited for its application.
         let is_answer = usable
             && observed.ack == Ack::Advances
@@ -236,12 +229,8 @@ impl ParallelRtt {
         segment: &Segment,
         rules: &Rules,
     ) {
-        let is_brief = segment.followers.span_us <= BRIEF_STRETCH_US;
-        let covered =
-            if is_brief && sample.awaits == Awaits::Data { segment.followers.acked.max(1) } else { 1 };
         let is_counterpart = |own: &TapSample| {
-            own.from_high == from_high
-                && sample.awaited_ack() - own.sample.awaited_ack() < covered.into()
+            (own.from_high, own.sample.awaited_ack()) == (from_high, sample.awaited_ack())
                 && own.sample.awaits != sample.awaits
         };
         if let Some(other) =

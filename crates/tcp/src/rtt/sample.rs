@@ -1,6 +1,6 @@
 //! The one packet of a direction that is being timed.
 
-use crosstap_packet::{Followers, Marks, Segment};
+use crosstap_packet::{Marks, Segment};
 
 use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::stored::{Reader, Stored, get_array, unzigzag, zigzag};
@@ -111,8 +111,7 @@ impl RttSample {
     /// `None` if the acknowledgement echoes a later transmission, or the time is too long to hold.
     #[inline(always)]
     pub(super) fn side_us(&self, segment: &Segment) -> Option<i32> {
-        let age_us = Some(self.age_us(segment).cast_signed())
-            .filter(|&us| us > -Followers::MAX_SPAN_US.cast_signed())?;
+        let age_us = i32::try_from(self.age_us(segment)).ok()?;
         let (echoes_later, side_us) = match self.awaits {
             Awaits::Data => {
                 (self.ticks_to(segment.ts_val(), segment).is_some_and(|ticks| ticks < 0), -age_us)

@@ -9,9 +9,8 @@ use super::Rtt;
 use super::sample::{Awaits, RttSample};
 use crate::Rules;
 use crate::connection::{HalfConnection, PairMut, SeenFlags, is_ordinary, is_refusal};
-use crate::seq::{SegmentExt, ShortTime};
+use crate::seq::SegmentExt;
 use crate::sequence::{Ack, Data, Observation};
-use crate::stretch::Merged;
 
 /// A reply that carries data may have waited for its application. Past the longest usual delay of an
 /// acknowledgement, a pure ACK must have been missed.
@@ -31,8 +30,6 @@ const AT_ONCE_US: i32 = 2_000;
 const ECHO_SLACK_US: u32 = 5_000;
 /// A TCP timestamp that ticks more slowly than this is too coarse to time a side.
 const SLOWEST_TICK_US: u32 = 2_000;
-/// The time of the last of such brief followers will do for any of them.
-pub(super) const BRIEF_STRETCH_US: u32 = 1_000;
 /// A sender has built no queue before it has sent more than its initial window (RFC 6928).
 const BULK_BYTES: u64 = 16_000;
 
@@ -53,37 +50,6 @@ impl PairMut<'_> {
         match observed.ack {
             Ack::Advances => self.time_ack(segment, observed.timed, silence_us, rules),
             Ack::Duplicate => self.note_duplicate_ack(segment),
-            Ack::None => {}
-        }
-    }
-
-    /// Followers start no samples. They end those that they pass, with a time only if it is the last follower that
-    /// does so. `last` has its numbers.
-    #[inline(always)]
-    pub fn time_followers(&mut self, last: &Segment, observed: Observation, rules: &Rules) {
-        let is_passed = |sample: &RttSample, awaits, number| {
-            sample.awaits == awaits && !sample.awaited_ack().is_after(number)
-        };
-        let at_its_time = || Segment { time_us: last.last_us(), ..*last };
-        if self.peer.sample.awaits == Awaits::Echo && observed.timed {
-            self.time_echo_among(last);
-        }
-        if observed.data == Data::OutOfOrder {
-            self.sender.sample = RttSample::default();
-        } else if observed.data == Data::InOrder && is_passed(&self.sender.sample, Awaits::Data, last.end()) {
-            let timed = observed.timed && self.sender.sample.awaited_ack() == last.end();
-            self.complete_early_ack(&at_its_time(), timed, rules);
-        }
-        match observed.ack {
-            Ack::Advances => {
-                if is_passed(&self.peer.sample, Awaits::Ack, last.ack()) {
-                    let is_exact = self.peer.sample.awaited_ack() == last.ack();
-                    let usable = observed.timed && (is_exact || last.followers.span_us <= BRIEF_STRETCH_US);
-                    self.complete(&at_its_time(), usable, last.followers.span_us / last.count(), rules);
-                }
-                self.sender.seen.set(SeenFlags::DUPLICATE_ACK, last.marks.any(Marks::SACK));
-            }
-            Ack::Duplicate => self.note_duplicate_ack(last),
             Ack::None => {}
         }
     }
@@ -165,26 +131,6 @@ impl PairMut<'_> {
             }
         };
         self.peer.sample = RttSample::after_echo(queue_us);
-    }
-
-    /// As [`time_echo`](Self::time_echo), where the first echo is hidden among followers. The last one's echo stands in
-    /// for it: the peer's timestamps say when that acknowledgement passed. That holds only if the echoes keep pace with
-    /// the stretch. Otherwise the last one may have waited, and only bounds the queue.
-    #[inline(always)]
-    fn time_echo_among(&mut self, last: &Segment) {
-        let (sample, followers) = (&self.peer.sample, &last.followers);
-        let Some(ticks @ 0..) = sample.ticks_to(last.ts_ecr(), last) else { return };
-        let span_us = i64::from(followers.span_us);
-        let age_us = i64::from(sample.age_us(last).cast_signed()) + span_us;
-        let acks_us = age_us + i64::from(self.peer.last_us.offset_from(ShortTime::of(last.last_us())));
-        let all_ticks = i64::from(ticks) + i64::from(self.peer.ts_val.offset_from(last.ts_ecr()));
-        let in_us = |ticks: i64| acks_us * ticks / all_ticks.max(1);
-        let least_us = self.rtt.side_us(self.side.other()).unwrap_or(i32::MAX);
-        let bound_us = age_us - in_us(ticks.into()) - span_us / i64::from(last.count());
-        let queue_us = u32::try_from(bound_us - i64::from(least_us)).unwrap_or(0);
-        let keeps_pace = ticks > 0 && (span_us - in_us(followers.ts_ecr.into())).abs() <= span_us / 2;
-        self.peer.sample =
-            RttSample::after_echo(if keeps_pace { queue_us } else { queue_us.min(sample.queue_us()) });
     }
 
     /// Cancels the peer's sample: the receiver is missing something, so the ACK that follows will be late.

@@ -9,7 +9,6 @@ use crosstap_packet::{Marks, Segment};
 use super::holes::HoleOpener;
 use crate::rtt::Estimate;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
-use crate::stretch::Merged;
 
 /// With no round-trip time to go by, a hole filled sooner than this was reordering...
 const SURELY_REORDERED_US: u32 = 3_000;
@@ -121,7 +120,7 @@ impl Overtaken {
         // A delayed first transmission is behind by at least one IP ID for each segment that followed it. So
         // is a retransmission that reuses its ID, which is the likelier of the two unless the round trip is
         // short.
-        let segments_behind = (newest.next - segment.end()).checked_div(segment.len / segment.count())?;
+        let segments_behind = (newest.next - segment.end()).checked_div(segment.len)?;
         match ids_behind.checked_sub(segments_behind) {
             None => (ids_behind <= NEAR_IDS).then_some(Overtaken::Briefly),
             Some(more) => (more <= NEAR_IDS && rtt_us < LONG_HOLD_US).then_some(Overtaken::ByARoundTrip),

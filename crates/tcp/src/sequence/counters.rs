@@ -3,12 +3,10 @@
 use crosstap_packet::{Flags, Marks, Segment};
 
 use super::cause::{Cause, Overtaken};
-use super::early_run::EarlyRun;
 use super::stream::{Context, Coverage};
 use crate::dedup::same_tap::LATE_COPY_US;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
-use crate::stretch::Merged;
 
 /// Counts of everything but ordinary segments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,7 +22,6 @@ pub struct SequenceCounters {
     /// Where the current run of retransmissions would continue, as a `run_mark`. Kept only where
     /// `unrequested` depends on it.
     pub(super) run: Option<u32>,
-    pub(super) early_run: Option<EarlyRun>,
     pub reordered: u32,
     pub unclassified: u32,
     /// D-SACKs sent (RFC 2883, section 4). Each reports a segment of the other direction that arrived twice.
@@ -45,8 +42,7 @@ stored_struct!(SequenceCounters {
     dsacks,
     zero_windows,
     retransmitted_bytes,
-    repeated_bytes,
-    early_run @ 3
+    repeated_bytes
 });
 
 /// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
@@ -64,10 +60,8 @@ impl Mss {
         u16::from(self.0) * Mss::UNIT
     }
 
-    /// How many segments it took to send `bytes` of a frame's payload.
-    fn segments_in(self, bytes: u32, frame: &Segment) -> u32 {
-        let least = if frame.is_followers() { frame.count_in(bytes) } else { 1 };
-        if self.0 == 0 { least } else { bytes.div_ceil(self.bytes().into()).max(least) }
+    fn segments_in(self, bytes: u32) -> u32 {
+        if self.0 == 0 { 1 } else { bytes.div_ceil(self.bytes().into()).max(1) }
     }
 }
 
@@ -93,18 +87,13 @@ impl SequenceCounters {
         let reports_segment = segment.sack_end() - segment.sack_start() > 1 || context.peer_finished;
         add(&mut self.dsacks, (segment.marks.any(Marks::DSACK) && reports_segment).into());
 
-        // Followers that fill a hole in their own tap's order are originals, even if the last of them are repeats.
-        let is_resent = |opener| Cause::by_headers(segment, &opener) == Some(Cause::Retransmitted);
-        let fills_in_order =
-            segment.is_followers() && in_order_here && !coverage.opener.is_some_and(is_resent);
-        let filled = if fills_in_order { 0 } else { coverage.filled };
-        let old_bytes = coverage.repeated.saturating_add(filled).min(segment.len);
+        let old_bytes = coverage.repeated.saturating_add(coverage.filled).min(segment.len);
         self.repeated_bytes = self.repeated_bytes.saturating_add(coverage.repeated_bytes(segment).into());
         let overtaken = context.newest.and_then(|newest| Overtaken::of(segment, &newest, context.rtt));
         let cause = match coverage.opener {
             _ if coverage.is_probe => return,
             _ if coverage.repeated > 0 => {
-                let segments = context.mss.segments_in(coverage.repeated_bytes(segment), segment);
+                let segments = context.mss.segments_in(coverage.repeated_bytes(segment));
                 // A delayed original repeats the bytes of its own retransmission, which has been counted
                 // already.
                 let is_original = overtaken == Some(Overtaken::ByARoundTrip)
@@ -114,21 +103,15 @@ impl SequenceCounters {
                 // TTL of zero marks a round that the compact state plays back.
                 let is_queued =
                     segment.flags.any(Flags::SYN) && segment.ttl != 0 && context.silence_us <= LATE_COPY_US;
-                let spurious = match context.ack.filter(|_| context.ack_is_timely) {
-                    _ if is_queued => segments,
-                    Some(ack) if !segment.end().is_after(ack) => segments,
-                    Some(ack) if segment.is_followers() && ack.is_after(segment.seq()) => {
-                        segment.count_in(ack - segment.seq()).min(segments)
-                    }
-                    _ => 0,
-                };
-                add(&mut self.spurious, spurious);
-                if context.peer_lacks_sack {
-                    let unrequested = self.unrequested_of(segments, segment, next - coverage.ahead, context);
-                    add(&mut self.unrequested, unrequested.max(spurious));
-                    if segment.is_followers() && context.ack_is_timely && unrequested > 0 {
-                        self.early_run = EarlyRun::of(segment, segments, spurious);
-                    }
+                let is_spurious = is_queued
+                    || (context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack)));
+                if is_spurious {
+                    add(&mut self.spurious, segments);
+                }
+                if context.peer_lacks_sack
+                    && (is_spurious || self.is_unrequested(segment, next - coverage.ahead, context))
+                {
+                    add(&mut self.unrequested, segments);
                 }
                 if is_original { Cause::Reordered } else { Cause::Retransmitted }
             }
@@ -149,7 +132,7 @@ impl SequenceCounters {
             },
             None => return,
         };
-        let segments = context.mss.segments_in(old_bytes, segment);
+        let segments = context.mss.segments_in(old_bytes);
         match cause {
             Cause::Retransmitted => {
                 self.count_retransmissions(segments, old_bytes.into());
@@ -166,15 +149,10 @@ impl SequenceCounters {
     /// Without SACK a receiver can only ask for the segment at its acknowledgement. After a timeout the
     /// sender goes on from there through all that it had sent, whether that arrived or not. If the clocks
     /// disagree, the acknowledgement is from another moment, and only the start of such a run is believed.
-    fn unrequested_of(&self, segments: u32, segment: &Segment, next: SeqNumber, context: &Context) -> u32 {
+    fn is_unrequested(&self, segment: &Segment, next: SeqNumber, context: &Context) -> bool {
         let is_awaited = context.ack.is_some_and(|ack| ack - segment.seq() < segment.span());
         let goes_on = self.run == Some(run_mark(segment.seq(), next));
-        match () {
-            _ if !(context.clocks_agree || goes_on) => 0,
-            _ if is_awaited && segment.is_followers() => segments - 1,
-            _ if is_awaited => 0,
-            _ => segments,
-        }
+        !is_awaited && (context.clocks_agree || goes_on)
     }
 
     pub fn count_retransmissions(&mut self, segments: u32, bytes: u64) {
@@ -195,7 +173,6 @@ impl SequenceCounters {
             spurious: self.spurious.max(other.spurious),
             unrequested: self.unrequested.max(other.unrequested),
             run: self.run,
-            early_run: self.early_run,
             reordered: self.reordered.max(other.reordered),
             unclassified: self.unclassified.max(other.unclassified),
             dsacks: self.dsacks.max(other.dsacks),

@@ -19,7 +19,7 @@ pub enum LossState {
 pub struct Boxed {
     pub(super) holes: Holes,
     pub(super) capture_loss: CaptureLoss,
-    pub(super) counters: SequenceCounters,
+    counters: SequenceCounters,
 }
 
 const _: () = assert!(size_of::<LossState>() == 16);
@@ -100,7 +100,7 @@ fn boxed(counters: SequenceCounters) -> LossState {
 
 #[inline]
 fn inline(counters: &SequenceCounters) -> Option<LossState> {
-    if counters.unrequested > 0 || counters.run.is_some() || counters.early_run.is_some() {
+    if counters.unrequested > 0 || counters.run.is_some() {
         return None;
     }
     let SequenceCounters {

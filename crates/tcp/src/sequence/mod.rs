@@ -8,7 +8,6 @@
 mod cause;
 mod counters;
 mod dormant;
-mod early_run;
 mod holes;
 mod jump;
 mod loss_state;

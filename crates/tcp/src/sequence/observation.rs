@@ -14,10 +14,6 @@ pub struct Observation {
     pub ack: Ack,
     /// Another tap times the direction from now on.
     pub moved: bool,
-    /// It was a copy at its own tap.
-    pub is_mirrored: bool,
-    /// It looked like the copy of a packet at another tap, while that still needed proof.
-    pub is_match: bool,
 }
 
 /// Where a segment's data lies. `OutOfOrder` covers retransmissions too.

@@ -52,10 +52,6 @@ pub struct Context {
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub start_is_comparable: bool,
     pub silence_us: u32,
-    /// These are the followers of a head that was a copy at its own tap.
-    pub follows_copy: bool,
-    /// These are the followers of a head that looked like the copy of a packet at another tap.
-    pub follows_match: bool,
     /// Stands in for the [`HoleOpener`] of everything before the stream's start, which no segment opened.
     pub origin: HoleOpener,
     /// `None` if another tap may have shown the newest packets, so that their order proves nothing.

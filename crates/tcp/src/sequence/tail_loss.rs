@@ -9,7 +9,6 @@ use super::cause::fits_timer;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::rtt::Estimate;
 use crate::seq::SegmentExt;
-use crate::stretch::Merged;
 
 /// IP IDs that have counted up by one for this many packets are taken to be the connection's own.
 const PACKETS_TO_TRUST_IP_IDS: u64 = 3;
@@ -43,15 +42,6 @@ impl HalfConnection {
         skips & !self.has(SeenFlags::UNRELIABLE_IP_IDS)
     }
 
-    /// Notes it if the IP IDs of a stretch's followers do not count them.
-    #[inline(always)]
-    pub fn check_ip_ids_of_followers(&mut self, segment: &Segment) {
-        let (followers, count) = (&segment.followers, u32::from(segment.folded));
-        let skips =
-            (u32::from(followers.ip_id) > count) | (u32::from(followers.bytes) > count * MAX_UNMERGED_BYTES);
-        self.seen |= SeenFlags::UNRELIABLE_IP_IDS.only_if(skips);
-    }
-
     /// Whether a segment whose IP ID skips is otherwise like the retransmission of a lost tail.
     #[inline]
     pub fn may_repeat_lost_tail(&self, segment: &Segment, silence_us: u32, rtt: Estimate) -> bool {
@@ -71,9 +61,6 @@ impl HalfConnection {
     /// acknowledgement has not moved, and were not another connection's if the sender counts IDs per
     /// connection. Where that is not known, the segment is unclassified.
     pub fn check_ip_id(&mut self, segment: &Segment, silence_us: u32, rtt: Estimate) {
-        if segment.is_followers() {
-            return self.check_ip_ids_of_followers(segment);
-        }
         if segment.len > MAX_UNMERGED_BYTES {
             self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
         }

@@ -130,25 +130,11 @@ fn both_paths_agree_on_lossy_traffic_at_many_taps() {
 }
 
 #[test]
-fn both_paths_agree_on_stretches() {
-    let mut stretches = 0;
-    for (seed, mut rng) in seeds() {
-        let sent = conversation(&mut rng);
-        let items = folded(&[Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat());
-        stretches += items.iter().filter(|item| item.segment.folded > 0).count();
-        compare_paths(items, seed);
-        compare_paths(random::with_followers(random::sightings(&mut rng), &mut rng), seed);
-    }
-    assert!(stretches > 5_000, "only {stretches} stretches");
-}
-
-#[test]
 fn both_paths_agree_on_short_connections() {
     for (seed, mut rng) in seeds() {
         for _ in 0..8 {
             let sent = exchange(&mut rng);
             let sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
-            compare_paths(folded(&sightings), seed);
             compare_paths(sightings, seed);
         }
     }

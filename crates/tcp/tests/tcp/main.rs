@@ -1,3 +1,4 @@
+mod bursts;
 mod copies;
 mod fast_path;
 mod handshakes;
@@ -12,7 +13,6 @@ mod resets;
 mod resuming;
 mod reuse;
 mod script;
-mod stretches;
 mod taps;
 mod timing;
 mod variations;

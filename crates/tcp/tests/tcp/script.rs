@@ -1,6 +1,6 @@
 //! Writes down what taps saw, and turns it into records.
 
-use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Side, TapId};
+use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
 use crosstap_tcp::{Pieces, Rules, Siblings};
 
@@ -149,19 +149,4 @@ pub fn record(sightings: &[Sighting]) -> Record {
     let mut records = records(sightings);
     assert_eq!(records.len(), 1, "{records:#?}");
     records.remove(0)
-}
-
-/// What the taps make of their sightings, in time order.
-pub fn folded(sightings: &[Sighting]) -> Vec<Sighting> {
-    let mut sightings = sightings.to_vec();
-    sightings.sort_by_key(|sighting| (sighting.tap, sighting.segment.time_us));
-    let at_taps = sightings.chunk_by(|a, b| a.tap == b.tap).flat_map(|own| {
-        let packets = own.iter().map(|sighting| Packet { key: KEY, segment: sighting.segment });
-        crosstap_slice::fold(packets)
-            .into_iter()
-            .map(|item| Sighting { tap: own[0].tap, segment: item.segment })
-    });
-    let mut items: Vec<_> = at_taps.collect();
-    items.sort_by_key(|item| item.segment.time_us);
-    items
 }

@@ -161,8 +161,7 @@ fn analyse(
     Ok((records, summaries.map_err(anyhow::Error::msg)?))
 }
 
-/// Whether each head in the slice is one of `packets`, by its key, time, sequence number and length, and its followers
-/// are the next of that direction.
+/// Whether each packet in the slice is one of `packets`, by its key, time, sequence number and length.
 fn is_among(slice: &Slice, step_us: Range<u64>, packets: &[Packet]) -> bool {
     let mark = |segment: &Segment| (segment.time_us, segment.seq, segment.len);
     let mut left = HashMap::<_, Vec<_>>::new();
@@ -173,13 +172,7 @@ fn is_among(slice: &Slice, step_us: Range<u64>, packets: &[Packet]) -> bool {
         let key = run.key;
         run.segments().all(|item| {
             let own = left.entry((key, item.sender)).or_default();
-            let is_item = |stretch: &[&Segment]| {
-                let bytes: u32 = stretch[1..].iter().map(|follower| follower.len).sum();
-                (mark(stretch[0]), bytes) == (mark(&item), item.followers.bytes.into())
-                    && stretch[stretch.len() - 1].time_us == item.last_us()
-            };
-            let packets = item.packets() as usize;
-            own.windows(packets).position(is_item).map(|at| own.drain(at..at + packets)).is_some()
+            own.iter().position(|packet| mark(packet) == mark(&item)).map(|at| own.remove(at)).is_some()
         })
     })
 }

@@ -11,15 +11,15 @@ use std::hint::select_unpredictable as select;
 use crosstap_packet::{Flags, Marks, Segment};
 use fearless_simd::prelude::*;
 use fearless_simd::{u32x8, u64x4};
-pub use read::{Reader, Step};
+pub use read::{Reader, Step, end_of_run};
 pub use write::RunWriter;
 
 use super::lanes::{ROOM, lanes};
 
-/// A later item has a control byte, its head's layout, its head and its tail.
-const ITEM_ROOM: usize = 2 + 2 * ROOM;
+/// A later item has a control byte, a layout and its lanes.
+const ITEM_ROOM: usize = 2 + ROOM;
 
-/// No head takes fewer than two bytes.
+/// No lanes take fewer than two bytes.
 pub const MIN_ITEM_BYTES: u32 = 4;
 
 /// The bits of the control byte of a run's first item.
@@ -38,12 +38,12 @@ mod first {
     pub const ROOM: usize = 40;
 }
 
-/// The bits of the control byte before a tail. A run's first item has its sender elsewhere.
+/// The bits of a later item's control byte.
 mod control {
     pub const HIGH_SIDE: u8 = 0x01;
     pub const MORE: u8 = 0x02;
-    /// The rest is the tail's layout.
-    pub const LAYOUT_SHIFT: u32 = 2;
+    /// The rest are its six lowest flags.
+    pub const FLAGS_SHIFT: u32 = 2;
 }
 
 /// The bits of the byte that lists what more an item has.
@@ -51,7 +51,9 @@ mod more {
     /// The bytes of each of the SACK block's two numbers, by the two lowest bits.
     pub const SACK_BYTES: [usize; 4] = [0, 2, 3, 4];
     pub const MARKS: u32 = 0x04;
-    pub const ACKED: u32 = 0x08;
+    pub const FLAGS: u32 = 0x08;
+    pub const TTL: u32 = 0x10;
+    pub const MSS: u32 = 0x20;
     pub const ROOM: usize = 16;
 }
 
@@ -64,7 +66,7 @@ pub type Both = [Expected; 2];
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(32))]
 pub struct Expected {
-    /// Those of a head, at the time of the last item.
+    /// Its lanes, at the time of the last item.
     lanes: [u32; 8],
     /// The last advance of the ACK, and the last length, that were not zero. The other lanes hold 1.
     repeats: [u32; 8],
@@ -86,7 +88,7 @@ impl Expected {
         let own = lanes(simd, [0, 0, next, ack, ts_val, ts_ecr, len, window]);
         let repeats = *(own & lanes(simd, [0, 0, 0, 0, 0, 0, !0, 0])).max(lanes(simd, [1; 8]));
         let sender = &mut both[side(first.sender as u8)];
-        sender.learn_more(own, first, elapsed_us);
+        sender.learn(own, first, elapsed_us);
         sender.repeats = repeats;
 
         let lanes = *lanes(simd, [0, 0, ack, next.wrapping_add(len), ts_ecr, ts_val, 0, window]);
@@ -96,28 +98,15 @@ impl Expected {
         own
     }
 
-    /// `own` are the item's lanes, though what is no part of its head may hold anything.
+    /// `own` are the item's lanes.
     #[inline(always)]
     fn learn<S: Simd>(&mut self, own: u32x8<S>, item: &Segment, elapsed_us: u32) {
-        self.learn_acked(own, item, item.followers.acked, elapsed_us);
-    }
-
-    /// The same for an item that may have other marks than expected.
-    #[inline(always)]
-    fn learn_more<S: Simd>(&mut self, own: u32x8<S>, item: &Segment, elapsed_us: u32) {
-        // Followers with a SACK block move that, and not the ACK.
-        self.learn_acked(own, item, select(item.marks.any(Marks::SACK), 0, item.followers.acked), elapsed_us);
+        let (simd, kept) = (own.simd, own & lanes(own.simd, [0, 0, !0, !0, !0, !0, 0, 0xffff]));
+        self.lanes = *(kept + lanes(simd, [0, 0, item.len, 0, 0, 0, 0, 0]));
+        (self.elapsed_us, self.ttl) = (elapsed_us, item.ttl);
+        self.ip_id = item.ip_id.wrapping_add((item.ip_id != 0).into());
         self.marks = Marks(item.marks.0 & !(Marks::SACK.0 | Marks::DSACK.0));
         self.ts_rate = select(item.marks.any(Marks::TIMESTAMPS), u32::MAX / 1000, 0);
-    }
-
-    #[inline(always)]
-    fn learn_acked<S: Simd>(&mut self, own: u32x8<S>, item: &Segment, acked: u16, elapsed_us: u32) {
-        let (simd, sent) = (own.simd, item.len.wrapping_add(item.followers.bytes.into()));
-        let kept = own & lanes(simd, [0, 0, !0, !0, !0, !0, 0, 0xffff]);
-        self.lanes = *(kept + pair(simd, [sent, acked.into()], [0, 0, !0, !0, 0, 0, 0, 0]));
-        (self.elapsed_us, self.ttl) = (elapsed_us, item.ttl);
-        self.ip_id = item.ip_id.wrapping_add(item.followers.ip_id).wrapping_add((item.ip_id != 0).into());
     }
 
     /// The lanes of an item at this time. If the run `turns` to its sender, it echoes the TSval of the `last` item's lanes.
@@ -171,13 +160,6 @@ fn pair<S: Simd>(simd: S, [even, odd]: [u32; 2], mask: [u32; 8]) -> u32x8<S> {
     u64x4::splat(simd, u64::from(odd) << 32 | u64::from(even)).bitcast::<u32x8<S>>() & lanes(simd, mask)
 }
 
-/// How far `count` followers are expected to move the sequence number or else the ACK, and the IP ID. `ack_step` is how far
-/// the sender's ACK moved last.
-#[inline(always)]
-fn expected_advances(item: &Segment, count: u16, ack_step: u32) -> [u16; 2] {
-    [count.wrapping_mul(select(item.len != 0, item.len, ack_step) as u16), select(item.ip_id != 0, count, 0)]
-}
-
 /// Makes a number small if it is near zero, whatever its sign.
 #[inline(always)]
 fn zigzag(number: i32) -> u32 {
@@ -206,15 +188,16 @@ mod tests {
             let noise =
                 Vec::from_iter((0..2000).map(|_| rng.random::<u8>() * u8::from(rng.random_bool(density))));
             let mut reader = Reader::default();
-            reader.restart(&noise, (0..1 << 32).into(), 0, [100, rng.random_range(0..=1000)]);
+            reader.restart(&noise, (0..1 << 32).into(), 0, 100);
             let results = vector_levels().into_iter().map(|level| {
                 let (mut items, mut writer) = ([Segment::default(); 100], RunWriter::default());
                 dispatch!(level, simd => reader.clone().read(simd, &mut items, |_, _| {}));
-                let followers = dispatch!(level, simd => writer.write(simd, &items, 0));
+                dispatch!(level, simd => writer.write(simd, &items, 0));
                 let (mut again, mut reader) = ([Segment::default(); 100], Reader::default());
-                reader.restart(writer.coded.bytes(), (0..1 << 32).into(), 0, [100, followers]);
+                reader.restart(writer.coded.bytes(), (0..1 << 32).into(), 0, 100);
                 dispatch!(level, simd => reader.read(simd, &mut again, |_, _| {}));
                 assert_eq!(again, items, "seed {seed}");
+                assert_eq!(end_of_run(writer.coded.bytes(), 0, 100), writer.coded.len, "seed {seed}");
                 (items, writer.coded.bytes().to_vec())
             });
             assert!(results.collect::<Vec<_>>().windows(2).all(|pair| pair[0] == pair[1]), "seed {seed}");

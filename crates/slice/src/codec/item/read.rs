@@ -1,19 +1,16 @@
-//! Reads a run's items. Any bytes give some items: in order, inside the step, and with the run's followers among them.
+//! Reads a run's items. Any bytes give some items, in order and inside the step.
 
 use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
-use crosstap_packet::{Flags, Followers, Marks, Segment, Side};
-use fearless_simd::prelude::*;
-use fearless_simd::u32x8;
-
 use super::{
-    Both, Expected, ITEM_ROOM, SIGNED, control, expected_advances, first, first_flags, first_marks, more,
-    side, unzigzag,
+    Both, Expected, ITEM_ROOM, SIGNED, control, first, first_flags, first_marks, more, side, unzigzag,
 };
 use crate::codec::bytes::{FieldReader, window};
-use crate::codec::lanes::{ROOM, front_mut, lanes};
-use crate::codec::layouts::{HEADS, TAILS};
+use crate::codec::lanes::lanes;
+use crate::codec::layouts::HEADS;
+use crosstap_packet::{Flags, Marks, Segment, Side};
+use fearless_simd::prelude::*;
 
 /// The times that a run's items may have.
 #[derive(Clone, Copy, Default)]
@@ -47,17 +44,16 @@ struct Cursor<'a> {
     at: usize,
     step: Step,
     items_left: u32,
-    followers_left: u32,
     /// The last item's time within the step, and its sender.
     elapsed_us: u32,
     sender: Side,
 }
 
 impl<'a> Reader<'a> {
-    /// Turns to the run that begins at `at`. It has at most 255 followers for each item.
+    /// Turns to the run that begins at `at`.
     #[inline(always)]
-    pub fn restart(&mut self, slice: &'a [u8], step: Step, at: u32, [items_left, followers_left]: [u32; 2]) {
-        self.cursor = Cursor { slice, at: at as usize, step, items_left, followers_left, ..self.cursor };
+    pub fn restart(&mut self, slice: &'a [u8], step: Step, at: u32, items_left: u32) {
+        self.cursor = Cursor { slice, at: at as usize, step, items_left, ..self.cursor };
         self.is_open = false;
     }
 
@@ -73,7 +69,7 @@ impl<'a> Reader<'a> {
         if !self.is_open
             && let Some((place, first)) = items.next()
         {
-            cursor.read_first(simd, first);
+            cursor.read_first(first);
             stamp(place, cursor.elapsed_us);
             self.is_open = true;
             if cursor.items_left > 0 {
@@ -89,11 +85,11 @@ impl<'a> Reader<'a> {
 
 impl Cursor<'_> {
     #[inline(always)]
-    fn read_first<S: Simd>(&mut self, simd: S, item: &mut Segment) {
+    fn read_first(&mut self, item: &mut Segment) {
         let spare = &mut None;
         let mut fields = FieldReader::<{ first::ROOM }>::new(window(self.slice, self.at, spare));
         let time_and_ttl = u32::from_le_bytes(fields.always());
-        let (mut elapsed_us, has_tail) = (time_and_ttl >> 1 & first::LARGE, time_and_ttl & 1);
+        let (mut elapsed_us, has_more) = (time_and_ttl >> 1 & first::LARGE, time_and_ttl & 1);
         self.sender = sender_of((fields.control & first::HIGH_SIDE) as u8);
         *item = Segment {
             ttl: (time_and_ttl >> 24) as u8,
@@ -118,18 +114,8 @@ impl Cursor<'_> {
         self.elapsed_us = elapsed_us.min(self.step.last_elapsed_us);
         (item.time_us, item.marks) = (self.step.start_us + u64::from(self.elapsed_us), first_marks(item));
         self.items_left -= 1;
-        if has_tail | self.followers_left == 0 {
-            return;
-        }
         self.at += fields.len;
-        let spare = &mut None;
-        let [control, packed @ ..] = window::<{ 1 + ROOM }>(self.slice, self.at, spare);
-        let (tail, count, len) = TAILS.unpack(simd, control >> control::LAYOUT_SHIFT, packed);
-        self.at += 1 + len;
-        self.add_tail(tail, count, 0, item);
-        item.flags.0 = select(item.folded == 0, item.flags.0, item.flags.0 & Flags::PSH.0 | Flags::ACK.0);
-        item.mss = select(item.folded == 0, item.mss, 0);
-        if control & control::MORE != 0 {
+        if has_more != 0 {
             self.at += read_more(self.slice, self.at, item);
         }
     }
@@ -138,11 +124,8 @@ impl Cursor<'_> {
     fn read_later<S: Simd>(&mut self, simd: S, both: &mut Both, last: &mut [u32; 8], item: &mut Segment) {
         let spare = &mut None;
         let &[control, layout, ref packed @ ..] = window::<ITEM_ROOM>(self.slice, self.at, spare);
-        let (head, pause_us, head_len) =
-            HEADS.unpack(simd, layout, packed.first_chunk().expect("it is longer"));
-        let packed = packed[head_len..].first_chunk().expect("it is longer");
-        let (tail, count, tail_len) = TAILS.unpack(simd, control >> control::LAYOUT_SHIFT, packed);
-        (self.at, self.items_left) = (self.at + 2 + head_len + tail_len, self.items_left - 1);
+        let (head, pause_us, head_len) = HEADS.unpack(simd, layout, packed);
+        (self.at, self.items_left) = (self.at + 2 + head_len, self.items_left - 1);
         self.elapsed_us += pause_us.min(self.room_us());
 
         let (expected, sender) = (&mut both[side(control)], sender_of(control));
@@ -150,51 +133,27 @@ impl Cursor<'_> {
         expected.remember(zigzags);
         let differences = (zigzags >> signed) ^ (lanes(simd, [0; 8]) - (zigzags & signed));
         let own = expected.lanes(self.elapsed_us, sender != self.sender, lanes(simd, *last)) + differences;
-        (*front_mut(item), *last) = (*own, *own);
-        // The length again, from where it does not wait for the item before.
-        (item.time_us, item.len, self.sender) =
-            (self.step.start_us + u64::from(self.elapsed_us), zigzags[6], sender);
-        (item.flags, item.ttl, item.marks, item.sender) = (Flags::ACK, expected.ttl, expected.marks, sender);
-        (item.sack_start, item.sack_end, item.mss) = (0, 0, 0);
-        item.ip_id = expected.ip_id.wrapping_add(head[1] as u16);
-        self.add_tail(tail, count, expected.repeats[3], item);
-        expected.learn(own, item, self.elapsed_us);
+        let [_, _, seq, ack, ts_val, ts_ecr, len, window] = *own;
+        *item = Segment {
+            time_us: self.step.start_us + u64::from(self.elapsed_us),
+            seq,
+            ack,
+            ts_val,
+            ts_ecr,
+            len,
+            window: window as u16,
+            flags: Flags(control >> control::FLAGS_SHIFT),
+            ttl: expected.ttl,
+            ip_id: expected.ip_id.wrapping_add(head[1] as u16),
+            marks: expected.marks,
+            sender,
+            ..Segment::default()
+        };
+        (*last, self.sender) = (*own, sender);
         if control & control::MORE != 0 {
             self.at += read_more(self.slice, self.at, item);
-            expected.learn_more(own, item, self.elapsed_us);
         }
-    }
-
-    #[inline(always)]
-    fn add_tail<S: Simd>(&mut self, tail: u32x8<S>, count: u32, ack_step: u32, item: &mut Segment) {
-        // Whatever the bytes say, only a stretch has followers' numbers, and it has no MSS and only the flag PSH.
-        static ALLOWED: [[u32; 8]; 2] =
-            [[0, 0, 0, 0, 0, 0, !0, !0], [0xff, !0, !0, !0, !0, !0, 0xff00 | Flags::PSH.0 as u32, 0]];
-        let count = count & 0xff;
-        let [_, advance, span_us, ip_id, ts_val, ts_ecr, shape, mss] =
-            *(tail & u32x8::load_array_ref(tail.simd, &ALLOWED[usize::from(count != 0)]));
-        let expected = expected_advances(item, count as u16, ack_step);
-        let advance = expected[0].wrapping_add(unzigzag(advance) as u16);
-        let (bytes, ip_id) = (select(item.len != 0, advance, 0), expected[1].wrapping_add(ip_id as u16));
-        item.followers = Followers {
-            span_us,
-            bytes,
-            acked: advance ^ bytes,
-            ts_val: ts_val as u16,
-            ts_ecr: ts_ecr as u16,
-            ip_id,
-        };
-        (item.flags.0, item.ttl) = (item.flags.0 ^ shape as u8, item.ttl ^ (shape >> 8) as u8);
-        (item.folded, item.mss) = (count as u8, item.mss ^ mss as u16);
-        if u64::from(self.followers_left).wrapping_sub(count.into())
-            > u64::from(u8::MAX) * u64::from(self.items_left)
-            || count > advance.into()
-            || span_us > self.room_us()
-            || span_us >= Followers::MAX_SPAN_US
-        {
-            make_possible(item, self.followers_left, self.items_left, self.room_us());
-        }
-        self.followers_left -= u32::from(item.folded);
+        expected.learn(own, item, self.elapsed_us);
     }
 
     /// The time from the last item to the step's last microsecond.
@@ -204,22 +163,17 @@ impl Cursor<'_> {
     }
 }
 
-/// Whatever their bytes say, a run's items take all its followers and no others, so that they hold exactly the packets that
-/// [`check`](crate::check) has counted. This changes an item as little as that takes, and so that its stretch is possible.
-#[cold]
-#[inline(never)]
-fn make_possible(item: &mut Segment, followers_left: u32, later_items: u32, room_us: u32) {
-    let least = followers_left.saturating_sub(later_items.saturating_mul(u8::MAX.into()));
-    item.folded = u32::from(item.folded).clamp(least, followers_left) as u8;
-    let followers = &mut item.followers;
-    if item.folded == 0 {
-        *followers = Followers::default();
-        return;
-    }
-    let advance = if item.len != 0 { &mut followers.bytes } else { &mut followers.acked };
-    *advance = (*advance).max(item.folded.into());
-    followers.span_us = followers.span_us.min(room_us).min(Followers::MAX_SPAN_US - 1);
-    (item.flags.0, item.mss) = (item.flags.0 & Flags::PSH.0 | Flags::ACK.0, 0);
+/// Where the run that begins at `at` ends, if it has so many `items`: at least one.
+pub fn end_of_run(slice: &[u8], at: usize, items: u32) -> usize {
+    let (mut cursor, item) =
+        (Cursor { slice, at, items_left: items, ..Cursor::default() }, &mut Segment::default());
+    cursor.read_first(item);
+    (1..items).fold(cursor.at, |at, _| {
+        let spare = &mut None;
+        let &[control, layout, ref packed @ ..] = window::<ITEM_ROOM>(slice, at, spare);
+        let at = at + 2 + HEADS.packed_len(layout, packed);
+        if control & control::MORE == 0 { at } else { at + read_more(slice, at, item) }
+    })
 }
 
 /// Adds what few items have, and returns how many bytes that took.
@@ -232,7 +186,9 @@ fn read_more(slice: &[u8], at: usize, item: &mut Segment) -> usize {
     item.sack_start = select(sack_bytes != 0, item.ack, 0).wrapping_add(unzigzag(start));
     item.sack_end = item.sack_start.wrapping_add(fields.number(sack_bytes));
     item.marks.0 ^= fields.optional::<1>(more::MARKS) as u8 ^ (Marks::SACK.0 * u8::from(sack_bytes != 0));
-    item.followers.acked |= select(item.folded != 0, fields.optional::<2>(more::ACKED) as u16, 0);
+    item.flags.0 ^= fields.optional::<1>(more::FLAGS) as u8;
+    item.ttl ^= fields.optional::<1>(more::TTL) as u8;
+    item.mss ^= fields.optional::<2>(more::MSS) as u16;
     fields.len
 }
 

@@ -10,7 +10,6 @@ use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{
     Ack, Context, LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, Stream, TICK_US,
 };
-use crate::stretch::Merged;
 
 /// One vantage's latest packet, and what else tells a copy from a retransmission.
 pub struct LatestPacket<'a> {
@@ -37,7 +36,7 @@ impl LatestPacket<'_> {
     /// Whether a segment shows that its tap delivers copies.
     #[inline]
     pub fn is_copied_by(&self, segment: &Segment, fingerprint: Fingerprint) -> Option<CopyPattern> {
-        if segment.is_followers() || (segment.span() > 0 && self.seen_span(segment) == 0) {
+        if segment.span() > 0 && self.seen_span(segment) == 0 {
             return None;
         }
         let silence_us = self.silence_us(segment);
@@ -79,7 +78,7 @@ impl LatestPacket<'_> {
             return (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us);
         }
         // Some stacks retransmit with the old ID, but not so soon.
-        let segments_behind = (self.stream.next - segment.end()) / (segment.len / segment.count()).max(1);
+        let segments_behind = (self.stream.next - segment.end()) / segment.len;
         silence_us <= LATE_COPY_US
             && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
     }
@@ -91,7 +90,7 @@ impl LatestPacket<'_> {
     }
 
     pub(super) fn silence_us(&self, segment: &Segment) -> u32 {
-        segment.short_time().since(self.time_us)
+        segment.short_time() - self.time_us
     }
 
     /// How much of a segment the vantage has shown: all, none, or its head up to a hole or the stream's `next`.

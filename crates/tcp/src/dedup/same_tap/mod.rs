@@ -10,15 +10,12 @@
 mod discovery;
 mod filter;
 
-use std::hint::select_unpredictable;
-
-use crosstap_packet::{Flags, Marks, Segment};
+use crosstap_packet::{Marks, Segment};
 
 pub use self::discovery::{CopyPattern, LatestPacket};
 pub use self::filter::{Copied, DuplicateFilter};
 use crate::seq::SegmentExt;
 use crate::stored::{Stored, stored_struct};
-use crate::stretch::{Merged, Stretch};
 
 /// Identical headers this close together are one packet.
 pub const COPY_US: u32 = 1_000;
@@ -42,31 +39,12 @@ pub struct Fingerprint {
 stored_struct!(Fingerprint { ip_id, hash });
 
 impl Fingerprint {
-    /// That of a whole segment, or of the last of merged followers.
-    #[inline(always)]
-    pub fn of(segment: &Segment) -> Fingerprint {
-        if segment.is_followers() { Fingerprint::of_follower(segment) } else { Fingerprint::of_head(segment) }
-    }
-
-    /// That of a stretch's last segment.
-    #[inline(always)]
-    pub fn of_last(stretch: &Segment) -> Fingerprint {
-        let (whole, follower) = (Fingerprint::of_head(stretch), Fingerprint::of_follower(&stretch.last()));
-        select_unpredictable(stretch.folded > 0, follower, whole)
-    }
-
     /// Every packet pays for this, so it takes one multiplication.
     #[inline(always)]
-    pub fn of_head(segment: &Segment) -> Fingerprint {
+    pub fn of(segment: &Segment) -> Fingerprint {
         let [numbers, options, shape] = fields(segment);
         let sum = numbers.wrapping_add(options.rotate_left(13)).wrapping_add(shape.rotate_left(22));
         Fingerprint { ip_id: segment.ip_id, hash: (sum.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16 }
-    }
-
-    /// A follower's length, window and flags are not known. So it matches only where it is a follower too.
-    #[inline(always)]
-    fn of_follower(last: &Segment) -> Fingerprint {
-        Fingerprint::of_head(&Segment { seq: last.end().0, len: 0, window: 0, flags: Flags::ACK, ..*last })
     }
 
     #[inline(always)]

@@ -11,7 +11,6 @@ use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Ack;
 use crate::stored::{Stored, stored_struct};
-use crate::stretch::Merged;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AckEvidence {
@@ -44,17 +43,11 @@ impl AckEvidence {
         });
         let was_seen = reached.map(|(fingerprint, _)| fingerprint == sighting.fingerprint);
         let trails = is_pure_ack && !sighting.is_new() && (advances || sender.ack.is_after(segment.ack()));
-        if (was_seen == Some(false) && !segment.is_followers())
-            || (trails && usize::from(self.trailing_vantage) != sighting.at)
-        {
+        if was_seen == Some(false) || (trails && usize::from(self.trailing_vantage) != sighting.at) {
             (self.trailing, self.trailing_vantage) = (0, sighting.at as u8);
         }
-        self.trailing = self.trailing.saturating_add(if trails { segment.count() } else { 0 });
-        if self.awaited.is_none()
-            && is_pure_ack
-            && !segment.is_followers()
-            && Ack::of(segment, sender.highest_ack()) == Ack::Advances
-        {
+        self.trailing = self.trailing.saturating_add(trails.into());
+        if self.awaited.is_none() && is_pure_ack && Ack::of(segment, sender.highest_ack()) == Ack::Advances {
             self.awaited = Some((sighting.fingerprint, segment.ack()));
         }
         // Until a higher acknowledgement has been seen, a match may just be a duplicate ACK.

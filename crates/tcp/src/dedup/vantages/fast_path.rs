@@ -8,7 +8,6 @@ use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dedup::same_tap::Fingerprint;
 use crate::fast_path::newly_acked;
 use crate::seq::{MAX_JUMP, SegmentExt};
-use crate::stretch::Stretch;
 
 impl HalfConnection {
     /// Takes in an ordinary segment or a `MILESTONE`, apart from counting and timing it, and returns how far it moves
@@ -52,16 +51,16 @@ impl HalfConnection {
             return None;
         }
         let acked = newly_acked(segment, &vantage.stream, vantage.highest_ack(), vantage.fingerprint)?;
-        let (last, end, packets) = (segment.last(), segment.all_end(), segment.packets());
+        let (end, fingerprint) = (segment.end(), Fingerprint::of(segment));
         let is_next = segment.seq() == self.stream.next && segment.span() > 0;
         let is_copy = vantage.expects_copy(is_next || !has_ack || segment.ack().is_after(self.ack));
         let is_plain = if is_copy {
             !end.is_after(self.stream.next)
-                && !last.ack().is_after(self.ack)
-                && vantage.pending_copies >= packets
+                && !segment.ack().is_after(self.ack)
+                && vantage.pending_copies > 0
                 && (segment.span() == 0 || self.holds(segment))
         } else {
-            self.stream.simply_continues(segment.seq(), end - segment.seq())
+            self.stream.simply_continues(segment.seq(), segment.span())
                 && (!has_ack || segment.ack() - self.ack <= MAX_JUMP)
                 && !list.iter().any(|vantage| vantage.is_overdue(now_us, lag_us))
                 && (!MILESTONE
@@ -73,29 +72,29 @@ impl HalfConnection {
 
         let vantages = self.vantages.as_deref_mut()?;
         if is_copy {
-            vantages.count_copies(packets, segment.all_bytes());
+            vantages.count_copies(1, segment.len);
         }
         let list: &mut [Vantage; VANTAGES] = vantages.list.as_mut_slice().try_into().ok()?;
         if !is_copy {
-            list.iter_mut().for_each(|vantage| vantage.miss(now_us, packets));
+            list.iter_mut().for_each(|vantage| vantage.miss(now_us, 1));
         }
         if is_ordinary(segment) {
-            vantages.probe.time(list, at, segment, Fingerprint::of_head(segment), !is_copy, lag_us);
+            vantages.probe.time(list, at, segment, fingerprint, !is_copy, lag_us);
         }
-        let (vantage, fingerprint) = (&mut list[at], Fingerprint::of_last(segment));
-        vantage.settle(if is_copy { packets } else { 0 }, !is_copy);
+        let vantage = &mut list[at];
+        vantage.settle(is_copy.into(), !is_copy);
         (vantage.stream.next, vantage.ttl) = (end, segment.ttl);
-        vantage.note_latest(&last, fingerprint);
+        vantage.note_latest(segment, fingerprint);
         if !is_copy {
             self.carry_on(segment, fingerprint);
         }
         Some(acked)
     }
 
-    /// Whether all of a stretch that ends by `next` has been seen. Bytes before the stream's start have not.
+    /// Whether all of a segment that ends by `next` has been seen. Bytes before the stream's start have not.
     #[inline(always)]
     fn holds(&self, segment: &Segment) -> bool {
-        self.stream.first_hole_in(segment.seq(), segment.all_end()).is_none()
+        self.stream.first_hole_in(segment.seq(), segment.end()).is_none()
             && !(self.stream.start.is_after(segment.seq()) && self.start_is_comparable())
     }
 }

@@ -38,7 +38,6 @@ use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket}
 use crate::rtt::ParallelRtt;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Context, SequenceCounters, Stream};
-use crate::stretch::Merged;
 
 const MAX_VANTAGES: usize = 250;
 /// Further TTLs at a tap share its last vantage.
@@ -131,7 +130,7 @@ impl Vantage {
 
     #[inline(always)]
     fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
-        (self.fingerprint, self.since_us, self.missed) = (fingerprint, ShortTime::of(segment.last_us()), 0);
+        (self.fingerprint, self.since_us, self.missed) = (fingerprint, segment.short_time(), 0);
         (self.silence, self.missed_repeats) = (Silence::default(), 0);
         if Ack::of(segment, self.highest_ack()) == Ack::Advances {
             (self.ack, self.has_ack) = (segment.ack(), true);
@@ -165,7 +164,7 @@ impl Vantage {
     /// Whether it should by now have shown a packet that another vantage did.
     #[inline(always)]
     fn is_overdue(&self, now_us: ShortTime, lag_us: u32) -> bool {
-        self.missed > 0 && now_us.since(self.since_us) > lag_us
+        self.missed > 0 && now_us - self.since_us > lag_us
     }
 
     /// Notes that another vantage has counted packets.
@@ -312,10 +311,7 @@ impl Vantages {
         if !(vantage.active && self.series_score.says_series()) {
             latest.stream = &sender.stream;
         }
-        let copied = match segment.is_followers() {
-            true => duplicates.filter_followers(segment, at as u8, &latest),
-            false => duplicates.filter(segment, at as u8, &latest, pattern.is_some()),
-        };
+        let copied = duplicates.filter(segment, at as u8, &latest, pattern.is_some());
         if vantage.active && copied != Copied::Nothing { copied } else { otherwise }
     }
 

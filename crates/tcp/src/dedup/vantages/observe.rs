@@ -9,7 +9,6 @@ use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dedup::same_tap::{Copied, Fingerprint};
 use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, fits_timer};
-use crate::stretch::Merged;
 
 /// The unit of a vantage's `lag`.
 const LAG_UNIT_US: u32 = 4_000;
@@ -51,19 +50,6 @@ impl PlacedSighting<'_> {
         self.is_newest() || self.coverage.has_new_bytes()
     }
 
-    /// How many of its packets another vantage can have shown.
-    fn most_copies(&self) -> u32 {
-        let (segment, coverage) = (self.segment, &self.coverage);
-        if !self.is_new() {
-            segment.count()
-        } else if !segment.is_followers() || !self.was_behind || (segment.len > 0 && coverage.repeated == 0) {
-            0
-        } else {
-            let new = segment.count_in(coverage.filled) + u32::from(self.is_newest());
-            segment.count().saturating_sub(new)
-        }
-    }
-
     /// Whether it may be the first transmission of bytes whose retransmission a faster clock showed first.
     pub(super) fn may_be_late_original(&self, sender: &HalfConnection) -> bool {
         self.coverage.repeated > 0
@@ -98,12 +84,6 @@ impl HalfConnection {
         let outcome = match vantages.find(tap, segment.ttl) {
             Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
-                Copied::Followers { copies, bytes } => {
-                    vantages.count_copies(copies.into(), bytes);
-                    let (seq, len) = ((segment.seq() + bytes).0, segment.len - bytes);
-                    let rest = Segment { seq, len, folded: segment.folded - copies, ..*segment };
-                    self.observe_in_vantage(&mut vantages, at, &rest, fingerprint, context)
-                }
                 Copied::Head(head) if head < segment.span() => {
                     vantages.count_copies(0, head.min(segment.len));
                     // A merged frame has the IP ID of its first segment.
@@ -118,11 +98,8 @@ impl HalfConnection {
                     )
                 }
                 copied => {
-                    vantages.count_copies(
-                        if copied == Copied::Packet { segment.count() } else { 0 },
-                        segment.len,
-                    );
-                    (Observation { is_mirrored: true, ..Observation::default() }, false)
+                    vantages.count_copies((copied == Copied::Packet).into(), segment.len);
+                    (Observation::default(), false)
                 }
             },
             None => {
@@ -168,15 +145,13 @@ impl HalfConnection {
         }
         let (was_in_series, repeats_before) =
             (vantages.in_series() && !sighting.joins, vantages.list[at].repeats());
-        let is_match = vantages.update_series_score(&sighting, self, context);
+        vantages.update_series_score(&sighting, self);
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
-        let (mut observed, packets) = if vantages.in_series() && !joins_in_front {
+        let (mut observed, counted) = if vantages.in_series() && !joins_in_front {
             self.observe_in_series(vantages, &sighting, context)
         } else {
-            (self.observe_in_parallel(&mut vantages.list[at], &sighting, context), segment.count())
+            (self.observe_in_parallel(&mut vantages.list[at], &sighting, context), true)
         };
-        observed.is_match = is_match;
-        let counted = packets > 0;
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
         if vantages.in_series() && !was_in_series {
@@ -184,12 +159,12 @@ impl HalfConnection {
         } else if let repeats @ 1.. = vantages.list[at].repeats().saturating_sub(repeats_before) {
             vantages.note_repeats(at, segment, repeats, counted, context);
         }
-        if vantages.in_series() && is_ordinary(segment) && !segment.is_followers() {
+        if vantages.in_series() && is_ordinary(segment) {
             vantages.probe.time(&mut vantages.list, at, segment, fingerprint, counted, context.lag_us);
         }
         if counted {
             let progress = Progress::of(&sighting, self, context);
-            vantages.note_missed_by_others(at, packets, segment.short_time(), &progress, self);
+            vantages.note_missed_by_others(at, 1, segment.short_time(), &progress, self);
             if !vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (self.tap, self.ttl)) {
                 observed.moved = tap != self.tap;
                 (self.tap, self.ttl) = (tap, ttl);
@@ -301,14 +276,13 @@ impl HalfConnection {
         }
     }
 
-    /// The sighting is classified against its own vantage's stream. Also returns how many packets it counts
-    /// for.
+    /// The sighting is classified against its own vantage's stream. Also returns whether it counts as a packet.
     fn observe_in_series(
         &mut self,
         vantages: &mut Vantages,
         sighting: &PlacedSighting,
         context: &Context,
-    ) -> (Observation, u32) {
+    ) -> (Observation, bool) {
         let segment = sighting.segment;
         let vantage = &mut vantages.list[sighting.at];
         if sighting.joins {
@@ -349,11 +323,10 @@ impl HalfConnection {
             vantage.stream.count(segment, &own, false, &context);
             let repeated_before = self.stream.counters().repeated_bytes;
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
-            vantage.stream.hand_early_run_to(&mut self.stream);
             new_bytes =
                 new_bytes.saturating_add((self.stream.counters().repeated_bytes - repeated_before) as u32);
         }
-        let copies = vantage.pending_copies.min(sighting.most_copies());
+        let copies = vantage.pending_copies.min((!sighting.is_new()).into());
         vantage.settle(copies, sighting.is_newest() && !own.jumped);
         if segment.flags.any(Flags::RST) && copies > 0 {
             new_bytes = 0;
@@ -367,6 +340,6 @@ impl HalfConnection {
         vantages.count_copies(copies, segment.len.saturating_sub(new_bytes));
         // The timing tap's whole layer is timed in pairs.
         let is_of_use = timed || (vantages.list[sighting.at].ttl == self.ttl && vantages.has_layer(self.ttl));
-        (if is_of_use { observed } else { Observation::default() }, segment.count() - copies)
+        (if is_of_use { observed } else { Observation::default() }, copies == 0)
     }
 }

@@ -13,9 +13,8 @@ use super::observe::PlacedSighting;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
-use crate::sequence::{Ack, Context};
+use crate::sequence::Ack;
 use crate::stored::{Reader, Stored};
-use crate::stretch::Merged;
 
 /// What the score gains when a packet looks like the copy of one that another vantage has seen.
 const MATCH: i8 = 4;
@@ -61,15 +60,9 @@ impl Stored for SeriesScore {
 
 impl Vantages {
     /// Scores a sighting. If that turns the vantages from parallel to series, it prepares their streams.
-    /// Returns whether it scored as a match.
-    pub(super) fn update_series_score(
-        &mut self,
-        sighting: &PlacedSighting,
-        sender: &HalfConnection,
-        context: &Context,
-    ) -> bool {
+    pub(super) fn update_series_score(&mut self, sighting: &PlacedSighting, sender: &HalfConnection) {
         if self.series_score.is_proof() {
-            return false;
+            return;
         }
         let PlacedSighting { segment, joins, .. } = *sighting;
         let (is_syn, before) = (segment.flags.any(Flags::SYN), self.series_score.0);
@@ -78,35 +71,16 @@ impl Vantages {
             score = score.saturating_sub(MISSED_SYN);
         }
         let mut acks = self.extras.as_ref().map_or_else(AckEvidence::default, |extras| extras.acks);
-        // Picked up midway, the trailing tap of a series has new bytes too, up to the leader's first. And any
-        // trailing tap has the few that the leader missed.
-        let is_new_stretch = segment.is_followers()
-            && sighting.coverage.has_new_bytes()
-            && sighting.coverage.repeated <= segment.len - segment.len / 4
-            && sender.has(SeenFlags::ANY_SYN);
         let match_score = match acks.check(sighting, &self.list[sighting.at], sender) {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
             Some(true) => MATCH,
             Some(false) if !joins && segment.span() == 0 => -MATCH,
-            // New bytes that run into known ones are late originals, or part of a run of retransmissions.
-            _ if is_new_stretch && !context.follows_match => 0,
             _ => self.match_score(sighting, sender),
         };
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn => PROOF,
             _ if self.repeats_joining_packet(sighting) => score.max(0) + 2 * MATCH,
-            MATCH if segment.is_followers() && segment.len > 0 => {
-                let matches = segment.count_in(sighting.coverage.repeated).min((PROOF / MATCH) as u32);
-                score.saturating_add(MATCH * matches as i8)
-            }
-            // Followers may begin with copies and end with packets that the other vantage has yet to show.
-            // Only those that fill a hole count against a series.
-            0 if is_new_stretch => {
-                let fills = segment.count_in(sighting.coverage.filled).min(i8::MAX as u32);
-                score.saturating_sub(fills as i8).max(LEAST)
-            }
-            0 if segment.is_followers() => score,
             0 if sighting.is_new() && sighting.was_behind && !joins => score.saturating_sub(1).max(LEAST),
             _ => score.saturating_add(match_score).max(LEAST),
         });
@@ -115,7 +89,7 @@ impl Vantages {
         }
         if self.in_series() {
             // The trailing ACKs were copies after all. This sighting is left out: the caller counts it.
-            let earlier = std::mem::take(&mut acks.trailing).saturating_sub(segment.count());
+            let earlier = std::mem::take(&mut acks.trailing).saturating_sub(1);
             self.copies = self.copies.wrapping_add(if before <= 0 { earlier.into() } else { 0 });
         }
         let acks = if self.series_score.is_proof() { AckEvidence::default() } else { acks };
@@ -140,7 +114,6 @@ impl Vantages {
                 }
             }
         }
-        match_score > 0
     }
 
     /// Whether a vantage has reached the packet with which another one joined ahead of it.

@@ -1,4 +1,4 @@
-//! Folding must not change what a record says.
+//! Long rows of ordinary segments, behind mirrors and taps in series.
 
 use crosstap_packet::Marks;
 use crosstap_record::{Direction, Record};
@@ -11,31 +11,19 @@ fn upload(from_ms: f64, gap_ms: f64, count: u32) -> Vec<Sighting> {
     (0..count).flat_map(|index| [data(at_ms(index), index), ack(at_ms(index) + 10.0, index + 1)]).collect()
 }
 
-/// The record of the folded sightings, which equals that of the whole ones in all but its number of RTT samples.
-#[track_caller]
-fn same_record(sightings: &[Sighting]) -> Record {
-    let items = folded(sightings);
-    assert!(items.len() < sightings.len(), "nothing has folded");
-    let (whole, folded) = (record(sightings), record(&items));
-    assert_eq!(Record { rtt_samples: whole.rtt_samples, ..folded.clone() }, whole);
-    folded
-}
-
 fn counts(direction: &Direction) -> (u64, u64, Option<u32>) {
     (direction.packets, direction.bytes, direction.retransmissions)
 }
 
 #[test]
-fn a_burst_is_timed_by_its_head_and_ends_with_its_last_follower() {
+fn a_burst_is_timed_and_ends_with_its_last_packet() {
     let sightings = after_handshake(upload(50.0, 0.1, 40));
-    assert_eq!(folded(&sightings).len(), 5);
-    let record = same_record(&sightings);
+    let record = record(&sightings);
     assert_eq!((record.rtt_min_us, record.last_seen_us - record.first_seen_us), (Some(40_000), 63_900));
 }
 
 #[test]
-fn taps_in_series_may_fold_at_different_bounds() {
-    // The burst crosses a window's line, which each tap's clock puts at another segment.
+fn a_burst_counts_once_at_taps_in_series() {
     for (offset_ms, headers) in
         [-120.0, -3.0, 0.3, 7.0].into_iter().flat_map(|ms| ALL_HEADERS.map(|own| (ms, own)))
     {
@@ -44,16 +32,16 @@ fn taps_in_series_may_fold_at_different_bounds() {
             let mut sightings = dressed([start, upload(235.0, 0.5, 60)].concat(), headers);
             let behind = |sighting: &Sighting| sighting.routed(C + sighting.tap, offset_ms);
             sightings.extend(sightings.iter().map(behind).collect::<Vec<_>>());
-            let (whole, folded) = (record(&sightings), record(&folded(&sightings)));
+            let record = record(&sightings);
             let case = format!("{offset_ms} ms, {headers:?}, midstream: {is_midstream}");
-            assert_eq!(counts(&folded.c2s), (if is_midstream { 60 } else { 62 }, 6_000, Some(0)), "{case}");
-            assert!(is_midstream || counts(&folded.s2c) == counts(&whole.s2c), "{case}");
+            assert_eq!(counts(&record.c2s), (if is_midstream { 60 } else { 62 }, 6_000, Some(0)), "{case}");
+            assert!(is_midstream || counts(&record.s2c) == (61, 0, Some(0)), "{case}");
         }
     }
 }
 
 #[test]
-fn a_segment_that_is_lost_between_taps_is_found_inside_a_stretch() {
+fn a_segment_that_is_lost_between_taps_is_found_inside_a_burst() {
     let sent = after_handshake((0..20).map(|index| data(50.0 + 0.1 * f64::from(index), index)));
     let passes = |sighting: &&Sighting| sighting.tap == A && sighting.segment.seq != 1_700;
     let behind: Vec<_> = sent.iter().filter(passes).map(|sighting| sighting.routed(C, 1.0)).collect();
@@ -65,20 +53,19 @@ fn a_segment_that_is_lost_between_taps_is_found_inside_a_stretch() {
         data(95.0, 7).routed(C, 1.0),
         ack(105.0, 20),
     ];
-    let c2s = same_record(&[sent, behind, repair.into()].concat()).c2s;
+    let c2s = record(&[sent, behind, repair.into()].concat()).c2s;
     assert_eq!((counts(&c2s), c2s.lost_between_taps), ((23, 2_100, Some(1)), Some(1)));
 }
 
 #[test]
-fn a_mirrors_late_copies_match_folded_originals_and_a_retransmission_does_not() {
+fn a_mirrors_late_copies_match_their_originals_and_a_retransmission_does_not() {
     for (late_ms, headers) in [5.0, 30.0].into_iter().flat_map(|ms| ALL_HEADERS.map(|own| (ms, own))) {
-        // From 240 ms on, the copies fall into the next window and are folded themselves.
         for from_ms in [100.0, 240.0] {
             let mut sent = after_handshake(upload(from_ms, 0.1, 30));
             sent.push(data(from_ms + 4.0, 12));
             let mut sightings = dressed(sent, headers);
             sightings.extend(sightings.iter().map(|sighting| sighting.later(late_ms)).collect::<Vec<_>>());
-            let record = record(&folded(&sightings));
+            let record = record(&sightings);
             let found = (counts(&record.c2s), record.s2c.packets);
             assert_eq!(
                 found,
@@ -90,19 +77,19 @@ fn a_mirrors_late_copies_match_folded_originals_and_a_retransmission_does_not() 
 }
 
 #[test]
-fn a_run_of_retransmissions_that_begins_a_window_is_counted_by_segment() {
+fn a_run_of_retransmissions_is_counted_by_segment() {
     let flight = |from_ms: f64| (0..12).map(move |index| data(from_ms + 0.1 * f64::from(index), index));
-    let c2s = same_record(&after_handshake(flight(50.0).chain([ack(61.0, 5)]).chain(flight(400.0)))).c2s;
+    let c2s = record(&after_handshake(flight(50.0).chain([ack(61.0, 5)]).chain(flight(400.0)))).c2s;
     assert_eq!((c2s.retransmissions, c2s.spurious_retransmissions), (Some(12), Some(5)));
 }
 
 #[test]
-fn acknowledgements_that_overtake_a_folded_run_make_it_spurious() {
+fn acknowledgements_that_overtake_a_run_of_retransmissions_make_it_spurious() {
     // The receiver has no SACK, and lacked only the first segment.
     let mut sightings = after_handshake((0..20).map(|index| data(50.0 + 0.1 * f64::from(index), index)));
     sightings.extend([ack(61.0, 0), ack(61.1, 0), ack(410.0, 20)]);
     sightings.extend((0..20).map(|index| data(400.0 + 1.5 * f64::from(index), index)));
-    let c2s = same_record(&sightings).c2s;
+    let c2s = record(&sightings).c2s;
     assert_eq!(
         (c2s.retransmissions, c2s.spurious_retransmissions, c2s.unclassified),
         (Some(20), Some(13), Some(6))
@@ -110,16 +97,16 @@ fn acknowledgements_that_overtake_a_folded_run_make_it_spurious() {
 }
 
 #[test]
-fn a_lost_tail_shows_in_the_ip_ids_after_a_stretch() {
+fn a_lost_tail_shows_in_the_ip_ids_after_a_burst() {
     let linux = |sighting: Sighting| sighting.with(|segment| (segment.mss, segment.window) = (1_460, 64_240));
     let mut sightings = dressed(after_handshake(upload(50.0, 0.1, 10)), Headers::Ids);
     sightings[0] = linux(sightings[0]);
     sightings.push(data(300.0, 10).id(114));
-    assert_eq!(same_record(&sightings).c2s.retransmissions, Some(1));
+    assert_eq!(record(&sightings).c2s.retransmissions, Some(1));
 }
 
 #[test]
-fn the_mean_does_not_lean_to_the_segments_that_stay_whole() {
+fn the_mean_follows_a_paced_transfer_through_its_queue() {
     // Five lone segments meet no queue, and then a paced transfer meets one of 20 ms.
     let mut sightings = after_handshake(upload(50.0, 100.0, 5));
     for index in 5..405 {
@@ -127,22 +114,20 @@ fn the_mean_does_not_lean_to_the_segments_that_stay_whole() {
         let seq = 1_500 + (index - 5) * 1_400;
         sightings.extend([client(ms, "A", seq, 5_000, 1_400), server(ms + 30.0, "A", 5_000, seq + 1_400, 0)]);
     }
-    let items = folded(&sightings);
-    assert!(items.len() * 8 < sightings.len());
-    let [whole, folded] = [&sightings, &items].map(|all| record(all).rtt_mean_us.unwrap());
-    assert!(whole > 57_000 && folded.abs_diff(whole) < 2_000, "{whole} and {folded}");
+    let mean_us = record(&sightings).rtt_mean_us.unwrap();
+    assert!((57_000..60_000).contains(&mean_us), "{mean_us}");
 }
 
 #[test]
 fn late_originals_that_run_into_a_retransmission_on_a_new_route_are_no_copies() {
-    // The new route's clock is ahead, so its retransmission shows first. A pause may put a head on those bytes.
+    // The new route's clock is ahead, so its retransmission shows first.
     for (first, pause_ms) in [(18, 0.0), (19, 5.0)] {
         let at_ms = |index| 100.0 + 0.1 * f64::from(index) + if index < first { 0.0 } else { pause_ms };
         let mut sightings = after_handshake((0..20).map(|index| data(at_ms(index), index)));
         sightings.extend((first..20).map(|index| data(60.0 + 0.1 * f64::from(index), index).at(C)));
         let retransmissions = 20 - first;
         let sent = u64::from(20 + retransmissions);
-        let found = [&sightings, &folded(&sightings)].map(|all| record(all).c2s);
+        let found = [&sightings, &sightings].map(|all| record(all).c2s);
         assert_eq!(
             found.each_ref().map(counts),
             [(2 + sent, 100 * sent, Some(retransmissions)); 2],
@@ -152,22 +137,22 @@ fn late_originals_that_run_into_a_retransmission_on_a_new_route_are_no_copies() 
 }
 
 #[test]
-fn a_stretch_is_a_copy_though_the_leading_tap_missed_its_head_and_a_follower() {
+fn a_burst_is_a_copy_though_the_leading_tap_missed_two_of_its_segments() {
     let sent = after_handshake((0..30).map(|index| data(50.0 + 0.1 * f64::from(index), index)));
     let is_shown =
         |own: &&Sighting| own.tap == A && ![999, 2_500].contains(&own.segment.seq) && own.ms() != 50.0;
     let early = sent.iter().filter(is_shown).map(|own| own.routed(C, -250.0));
     let sightings: Vec<_> = early.chain(sent.iter().copied().filter(|own| own.tap == A)).collect();
-    let c2s = record(&folded(&sightings)).c2s;
+    let c2s = record(&sightings).c2s;
     assert_eq!((c2s.bytes, c2s.retransmissions), (3_000, Some(0)));
 }
 
 #[test]
-fn a_followers_late_copy_is_not_taken_for_that_of_its_retransmission() {
+fn a_segments_late_copy_is_not_taken_for_that_of_its_retransmission() {
     let mut sightings = after_handshake((0..10).map(|index| data(100.0 + 0.1 * f64::from(index), index)));
     sightings.extend([ack(111.0, 4).sacking(1_500, 2_000, Marks::SACK), data(125.0, 4), ack(135.0, 10)]);
     sightings.extend(sightings.iter().map(|sighting| sighting.later(45.0)).collect::<Vec<_>>());
-    assert_eq!(counts(&record(&folded(&sightings)).c2s), (13, 1_100, Some(1)));
+    assert_eq!(counts(&record(&sightings).c2s), (13, 1_100, Some(1)));
 }
 
 #[test]
@@ -177,7 +162,6 @@ fn a_mirror_stays_late_though_a_flights_copies_never_come() {
     sightings.extend(sightings.iter().map(|sighting| sighting.later(30.0)).collect::<Vec<_>>());
     sightings.extend(flight(400.0, 12));
     assert_eq!(counts(&record(&sightings).c2s), (38, 3_600, Some(0)));
-    assert_eq!(counts(&record(&folded(&sightings)).c2s), (38, 3_600, Some(0)));
 }
 
 #[test]
@@ -186,7 +170,6 @@ fn a_late_mirror_is_found_midway_among_random_ids() {
     let mut sightings: Vec<_> = (0..10).map(|at| data(100.0 + 0.1 * f64::from(at), at).id(id(at))).collect();
     sightings.extend(sightings.iter().map(|sighting| sighting.later(30.0)).collect::<Vec<_>>());
     assert_eq!(counts(&record(&sightings).c2s), (10, 1_000, Some(0)));
-    assert_eq!(counts(&record(&folded(&sightings)).c2s), (10, 1_000, Some(0)));
 }
 
 #[test]
@@ -194,18 +177,18 @@ fn random_ids_whose_ends_seem_to_count_up_do_not_hide_late_copies() {
     let ids = (0..).zip([100, 20_000, 9_000, 30_000, 110]);
     let mut sightings = after_handshake(ids.map(|(at, id)| data(100.0 + 0.1 * f64::from(at), at).id(id)));
     sightings.extend(sightings.iter().map(|sighting| sighting.later(30.0)).collect::<Vec<_>>());
-    assert_eq!(counts(&record(&folded(&sightings)).c2s), (7, 500, Some(0)));
+    assert_eq!(counts(&record(&sightings).c2s), (7, 500, Some(0)));
 }
 
 #[test]
-fn an_early_clocks_last_acknowledgements_are_no_gap_though_only_followers_would_have_timed_it() {
+fn an_early_clocks_last_acknowledgements_are_no_gap() {
     // The capture ends before the last two segments are stamped.
     let segments = (0..10).map(|at| data(100.0 + 0.1 * f64::from(at), at));
     let sightings: Vec<_> = [data(0.0, 0).with(|own| own.len = 0), ack(20.0, 2), ack(95.0, 12)]
         .into_iter()
         .chain(segments)
         .collect();
-    assert_eq!([&sightings, &folded(&sightings)].map(|all| record(all).c2s.gap_bytes), [None; 2]);
+    assert_eq!(record(&sightings).c2s.gap_bytes, None);
 }
 
 /// An upload whose packets take one of two routes in each direction, and cross two taps on either.
@@ -227,7 +210,7 @@ fn sprayed_twice(offset_ms: f64) -> Vec<Sighting> {
 #[test]
 fn acknowledgements_at_sprayed_taps_behind_sprayed_taps_count_once() {
     for offset_ms in [1.5, -3.0, 25.0] {
-        let Record { c2s, s2c, .. } = record(&folded(&sprayed_twice(offset_ms)));
+        let Record { c2s, s2c, .. } = record(&sprayed_twice(offset_ms));
         assert_eq!((c2s.packets, c2s.bytes, s2c.packets), (62, 84_000, 61), "at {offset_ms} ms");
     }
 }
@@ -239,7 +222,7 @@ fn taps_with_one_ttl_are_no_layer_if_they_show_the_same_packets() {
     let bridged = |own: Sighting| own.with(|segment| segment.ttl = ttl(own.tap));
     for offset_ms in [1.5, -3.0] {
         let sightings: Vec<_> = sprayed_twice(offset_ms).into_iter().map(bridged).collect();
-        let packets = record(&folded(&sightings)).s2c.packets;
+        let packets = record(&sightings).s2c.packets;
         assert!(packets <= 61, "{packets} of 61 at {offset_ms} ms");
     }
 }
@@ -253,6 +236,6 @@ fn sprayed_taps_behind_sprayed_taps_are_timed_in_pairs() {
         let pair = [server(ms, "A", seq, 85_000, 100), client(ms + 30.0, "A", 85_000, seq + 100, 0).at(C)];
         sightings.extend(pair.into_iter().flat_map(|own| [own, own.routed(own.tap + 4, 1.5)]));
     }
-    let rtt_us = record(&folded(&sightings)).rtt_min_us;
+    let rtt_us = record(&sightings).rtt_min_us;
     assert!(rtt_us.is_some_and(|rtt_us| rtt_us.abs_diff(40_000) < 1_000), "{rtt_us:?}");
 }
