@@ -67,7 +67,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(whole, read(CaptureFile::from_reader("pipe", Box::new(Cursor::new(frames)))));
     }
     if let Ok(listed) = Contents::read(Box::new(Cursor::new(input.to_vec()))) {
-        assert_eq!(listed.interfaces.iter().map(|(_, frames)| frames).sum::<u64>(), whole.0.len() as u64);
+        assert_eq!(listed.interfaces.iter().map(|(_, order)| order.frames).sum::<u64>(), whole.0.len() as u64);
     }
     assert_eq!((contents(file.0), file.1), (contents(whole.0), whole.1));
 });

@@ -20,6 +20,10 @@ them, and gave 340 whole records of 340. They are now all partial.
 Every file is read once more, and a compressed one is decompressed once more. A busy live pcapng pipe trails by 2 s. Records that closed
 before a live pipe's statistics came cannot be marked; the log says so.
 
+## A second look
+Another paused `dumpcap` reported 3,636 drops. Its stream went to a live pipe, and then to `analyze`, as a file and as a pipe, and to a
+file tap. All four gave 224 partial records of 224.
+
 ## Tests
 `gaps::drops_whose_time_is_absurd_…`, `gaps::drops_that_a_section_in_mid_file_…` and `gaps::drops_that_a_long_pipe_tells_on_its_way_…` in
 `crates/analyze`, and `live::drops_in_a_live_pipes_statistics_…` in `crates/cli`. The reproduction with two joined files had come to pass

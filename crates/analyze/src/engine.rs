@@ -1,10 +1,13 @@
 //! Runs rounds on a pool of threads: each is analysed while the next is read.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use crosstap_conntrack::Output;
+use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, Record};
 use crosstap_slice::ParseCounters;
 
@@ -78,7 +81,7 @@ pub fn run<W: RecordWriter>(
     budget: &Budget,
     writers: &mut [W],
 ) -> anyhow::Result<Outcome> {
-    let Analysis { mut taps, schedule, mut progress, stop, .. } = analysis;
+    let Analysis { mut taps, settings, schedule, mut progress, stop } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", budget.threads))?;
     let scratches: Vec<Mutex<Scratch>> = (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
@@ -152,7 +155,26 @@ pub fn run<W: RecordWriter>(
             taps.iter_mut().for_each(Tap::abandon);
         }
         round = Round::cut(&mut taps, &steps);
+        if round.is_last {
+            mark_loss_after_last_packet(&mut round, &gaps, &taps, settings.rules.idle_timeout_us);
+        }
     }
+}
+
+/// The run ends with its last packet, but connections that are open then may have had more in a loss just after it.
+/// The endless gap of a tap that merely ends is no such loss.
+fn mark_loss_after_last_packet(
+    last: &mut Round,
+    earlier: &[(TapId, Range<u64>)],
+    taps: &[Tap],
+    idle_us: u64,
+) {
+    let is_loss = |(id, gap): &&(TapId, Range<u64>)| {
+        gap.start.checked_sub(last.horizon_us).is_some_and(|after_us| after_us < idle_us)
+            && (gap.end < u64::MAX || !taps[usize::from(*id)].inlet.faults.is_empty())
+    };
+    let lossy = BTreeSet::from_iter(earlier.iter().chain(&last.gaps).filter(is_loss).map(|&(id, _)| id));
+    last.gaps.extend(lossy.into_iter().map(|id| (id, last.horizon_us.saturating_sub(1)..u64::MAX)));
 }
 
 impl<W: RecordWriter> Task<'_, W> {

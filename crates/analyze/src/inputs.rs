@@ -7,8 +7,8 @@ use crate::queue::{Queue, Quota};
 use crate::steps::Steps;
 use crate::{Inlet, Rules, Tap, spools};
 
-/// What an open capture holds: its buffers, and some frames that wait to be sorted.
-const READER_BYTES: usize = 152 << 10;
+/// What an open capture holds: its buffers, and the few frames that wait to be judged.
+const READER_BYTES: usize = 120 << 10;
 
 /// An [`Analysis`](crate::Analysis) of these taps must keep to `rules`, since small ones have been read by them.
 pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<Tap>> {

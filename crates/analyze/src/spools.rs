@@ -18,6 +18,10 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
     for path in paths {
         let named = |error: SpoolError| anyhow::Error::new(error).context(path.display().to_string());
         let file = File::open(&path).with_context(|| path.display().to_string())?;
+        if file.metadata()?.len() == 0 {
+            tracing::warn!("{} is empty, and is left out", path.display());
+            continue;
+        }
         let mut reader = match SpoolReader::new(file) {
             Ok(reader) => reader,
             Err(error @ SpoolError::Truncated(_)) => {

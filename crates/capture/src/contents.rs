@@ -3,17 +3,22 @@
 use std::io::Read;
 use std::ops::Range;
 
-use crate::Fault;
+use crosstap_packet::{Frame, Parser};
+
+use crate::order::{Order, OrderFinder};
 use crate::records::{Record, Records, When};
 use crate::timeline::JUMP_US;
+use crate::{Fault, Interfaces};
 
 /// Statistics that reach this far beyond the frames that they are about are on another clock, or in another unit.
 const ABSURD_US: u64 = 86_400 * JUMP_US;
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
-    /// Each described interface's label, and how many frames were found from it.
-    pub interfaces: Vec<(String, u64)>,
+    /// Each described interface's label, and the order of its frames.
+    pub interfaces: Vec<(String, Order)>,
+    /// Of all frames together.
+    pub order: Order,
     pub dropped: Vec<Dropped>,
     /// Nothing readable was left unread.
     pub is_whole: bool,
@@ -33,7 +38,7 @@ const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 /// One interface's frames so far.
 #[derive(Clone, Default)]
 struct Seen {
-    frames: u64,
+    order: OrderFinder,
     last_us: u64,
     /// The first timestamp since the interface's last statistics.
     since_us: Option<u64>,
@@ -44,7 +49,6 @@ struct Seen {
 impl Seen {
     #[inline(always)]
     fn add(&mut self, record: &Record) {
-        self.frames += 1;
         if let Some(time_us) = record.time_us {
             self.has_stepped_back |= time_us + JUMP_US < self.last_us;
             self.since_us.get_or_insert(time_us);
@@ -67,7 +71,16 @@ impl Contents {
     /// Reads all of a capture. A fault after the header only ends the search.
     pub fn read(reader: Box<dyn Read + Send>) -> Result<Contents, Fault> {
         let (mut records, mut contents) = (Records::new(reader)?, Contents::default());
-        let mut seen = Vec::<Seen>::new();
+        let (mut seen, mut all, mut long_fractions) = (Vec::<Seen>::new(), OrderFinder::default(), 0);
+        let mut add = |seen: &mut [Seen], record: &Record, data: &[u8]| {
+            let (seen, &Record { time_us, link_type, wire_len, .. }) =
+                (&mut seen[record.interface as usize], record);
+            let is_tcp = || Parser::default().parse(&Frame { time_us: 0, link_type, wire_len, data }).is_ok();
+            seen.add(record);
+            seen.order.add(time_us, data.len(), is_tcp);
+            all.add(time_us, data.len(), is_tcp);
+            long_fractions += u64::from(record.has_long_fraction);
+        };
         loop {
             let found = records.seek();
             seen.resize(records.interfaces().count(), Seen::default());
@@ -83,17 +96,26 @@ impl Contents {
                 contents.is_whole = true;
                 break;
             };
-            seen[record.interface as usize].add(&record);
-            records.take(&record);
+            add(&mut seen, &record, records.take(&record));
             let mut buffered = records.all_buffered();
             while let Some(record) = buffered.front() {
-                seen[record.interface as usize].add(&record);
-                buffered.take(&record);
+                add(&mut seen, &record, buffered.take(&record));
             }
         }
         let labels = (0..).map(|number| records.interfaces().label(number));
         contents.interfaces =
-            seen.into_iter().zip(labels).map(|(seen, label)| (label, seen.frames)).collect();
-        Ok(contents)
+            seen.into_iter().zip(labels).map(|(seen, label)| (label, seen.order.order)).collect();
+        contents.order = all.order;
+        if 2 * long_fractions > all.order.frames { Err(Fault::WrongUnit) } else { Ok(contents) }
+    }
+
+    /// The order of some interfaces' frames.
+    pub fn order_of(&self, interfaces: &Interfaces) -> Order {
+        let mut own =
+            self.interfaces.iter().filter(|(label, order)| order.frames > 0 && interfaces.contains(label));
+        match (own.next(), own.next()) {
+            (Some(_), Some(_)) => self.order,
+            (only, _) => only.map_or_else(Order::default, |&(_, order)| order),
+        }
     }
 }

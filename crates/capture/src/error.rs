@@ -24,6 +24,11 @@ pub enum Fault {
     Truncated { frames: u64 },
     #[error("is damaged after {frames} whole frames: {detail}")]
     Damaged { frames: u64, detail: String },
+    #[error(
+        "its timestamps count nanoseconds, but its header says microseconds; change its magic number from a1b2c3d4 \
+         to a1b23c4d"
+    )]
+    WrongUnit,
     #[error("no such network interface")]
     NoSuchInterface,
     #[error("capturing needs root or the CAP_NET_RAW capability")]

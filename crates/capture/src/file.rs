@@ -8,7 +8,7 @@ use crosstap_packet::Frame;
 
 use crate::overlap::Overlap;
 use crate::records::{Record, Records, When};
-use crate::sorter::Seam;
+use crate::sorter::{Seam, Sorting};
 use crate::timeline::{Patience, Repair, Timeline};
 use crate::{Burst, CaptureError, DropListener, Fault};
 
@@ -91,6 +91,11 @@ impl CaptureFile {
         Ok(CaptureFile { interfaces, ..CaptureFile::new(name.into(), reader, Patience::FILE)? })
     }
 
+    /// Says what disorder to be ready for. Call it before the file's first frame.
+    pub fn expect(&mut self, sorting: Sorting) {
+        self.timeline.sorting = sorting;
+    }
+
     fn new(
         name: String,
         reader: Box<dyn Read + Send>,
@@ -162,7 +167,7 @@ impl CaptureFile {
     pub fn go_on_with(&mut self, next: CaptureFile, after_gap: bool) {
         (self.name, self.records, self.seam) = (next.name, next.records, Seam::NextFile);
         (self.input_ended, self.wanted, self.dropped) = (false, Vec::new(), 0);
-        self.foreseen_drops = next.foreseen_drops;
+        (self.foreseen_drops, self.timeline.sorting) = (next.foreseen_drops, next.timeline.sorting);
         self.after_gap |= after_gap;
         self.overlap.change_file();
     }
@@ -231,9 +236,9 @@ impl CaptureFile {
         self.timeline.reached_us()
     }
 
-    /// The longest time between two frames so far, gaps aside.
-    pub fn longest_silence_us(&self) -> u64 {
-        self.timeline.longest_silence_us
+    /// The longest time between two frames so far, gaps aside. If traffic is steady, only since it has been.
+    pub fn usual_silence_us(&self) -> u64 {
+        self.timeline.usual_silence_us()
     }
 
     /// The frames that the current file's statistics have so far reported dropped.

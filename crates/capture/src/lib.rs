@@ -8,8 +8,10 @@ mod file;
 mod input;
 #[cfg(target_os = "linux")]
 mod live;
+mod order;
 mod overlap;
 mod records;
+mod silences;
 mod sorter;
 mod timeline;
 
@@ -20,6 +22,9 @@ pub use file::{CaptureFile, Interfaces, STDIN};
 pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};
+pub use order::Order;
 pub use overlap::MAX_OVERLAP_US;
 pub use records::{DropListener, DropReport};
+pub use silences::{PAUSE_US, STEADY_US};
+pub use sorter::Sorting;
 pub use timeline::Repair;

@@ -5,6 +5,48 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use crosstap_packet::Frame;
 
+/// The most that a sorter holds. Frames that are later than this allows get a stand-in time.
+pub(crate) const MAX_HELD_BYTES: usize = 8 << 20;
+/// What frames in order need, and what it takes to tell late frames from a clock that stepped back.
+const IN_ORDER_BYTES: usize = 16 << 10;
+const MIN_DISORDER_BYTES: usize = 512 << 10;
+
+/// What a reader is ready for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sorting {
+    pub(crate) max_bytes: usize,
+    /// Otherwise frames are held only once there has been disorder, so the first late one is too late.
+    pub(crate) holds_always: bool,
+}
+
+impl Sorting {
+    pub(crate) const UNPREPARED: Sorting = Sorting { max_bytes: MAX_HELD_BYTES, holds_always: false };
+    /// For a stream that could not be looked through.
+    pub const ANYTHING: Sorting = Sorting { max_bytes: MAX_HELD_BYTES, holds_always: true };
+
+    /// See [`Order::late_bytes`](crate::Order::late_bytes).
+    pub fn of(late_bytes: usize) -> Sorting {
+        match late_bytes {
+            0 => Sorting { max_bytes: IN_ORDER_BYTES, holds_always: false },
+            _ => Sorting { max_bytes: late_bytes.max(MIN_DISORDER_BYTES), holds_always: true },
+        }
+    }
+
+    /// Also ready for the next file to begin before this one's end.
+    pub fn with_overlap(self) -> Sorting {
+        Sorting { max_bytes: MAX_HELD_BYTES, ..self }
+    }
+
+    /// With the room that its lists and buffers keep spare.
+    pub fn memory_bytes(self) -> usize {
+        2 * self.max_bytes
+    }
+}
+
+pub(crate) fn held_bytes(len: usize) -> usize {
+    size_of::<Held>() + len
+}
+
 /// A copy of a frame, ordered by time and then by position in the file.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Held {
@@ -37,7 +79,7 @@ impl Held {
     }
 
     fn bytes(&self) -> usize {
-        size_of::<Held>() + self.data.capacity()
+        held_bytes(self.data.len())
     }
 }
 

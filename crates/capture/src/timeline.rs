@@ -10,7 +10,8 @@ use crosstap_packet::Frame;
 
 use crate::clock_step::is_in_true_order;
 use crate::records::Record;
-use crate::sorter::{Held, Seam, Sorter};
+use crate::silences::Silences;
+use crate::sorter::{Held, Seam, Sorter, Sorting};
 
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
 pub(crate) const JUMP_US: u64 = 1_000_000;
@@ -18,14 +19,12 @@ pub(crate) const JUMP_US: u64 = 1_000_000;
 const SMALL_STEP_US: u64 = 10_000;
 /// How many frames from before a small step back are compared with those after it.
 const COMPARED_FRAMES: usize = 256;
-/// A silence between joined files is a gap if it is this many times as long as any before it, among
+/// A silence between joined files is a gap if it is this many times as long as is usual, after
 /// at least so many frames.
 const SEAM_GAP_FACTOR: u64 = 4;
 const FRAMES_BEFORE_SEAM_GAP: u64 = 16;
 /// A clock that starts at zero, as in a simulator, has its second frame within this time.
 const NEAR_ZERO_US: u64 = 3600 * JUMP_US;
-/// The most that the sorter holds. Frames that are later than this allows get a stand-in time.
-const MAX_HELD_BYTES: usize = 8 << 20;
 /// Frames are held until this many in a row were in order: after a jump, and after a small step back.
 const CALM_AFTER_JUMP: u32 = 1024;
 const CALM_AFTER_DISORDER: u32 = 65_536;
@@ -66,6 +65,7 @@ pub struct Repair {
 
 pub(crate) struct Timeline {
     patience: Patience,
+    pub sorting: Sorting,
     first_stamp_us: Option<u64>,
     /// The frames that are held at the start, as far as they have come, needed no holding.
     pub starts_calmly: bool,
@@ -74,7 +74,7 @@ pub(crate) struct Timeline {
     /// The capture went back over time that it had covered, as when two are joined end to end.
     pub has_restarted: bool,
     /// Between two frames that were given out with no gap between them.
-    pub longest_silence_us: u64,
+    silences: Silences,
     /// Frames from this timestamp on are held, because the next file may have some to go between them.
     hold_from_us: u64,
     /// Where the clock stood when it stepped back a little. Frames keep that time until it is back there.
@@ -134,11 +134,12 @@ impl Timeline {
     pub fn new(patience: Patience) -> Timeline {
         Timeline {
             patience,
+            sorting: Sorting::UNPREPARED,
             first_stamp_us: None,
             starts_calmly: true,
             trusts_start: false,
             has_restarted: false,
-            longest_silence_us: 0,
+            silences: Silences::default(),
             hold_from_us: MAX_TIME_US,
             floor_us: 0,
             next_step_check: 0,
@@ -188,7 +189,7 @@ impl Timeline {
         if !self.passing || silence_us > JUMP_US || time_us >= self.hold_from_us {
             return None;
         }
-        self.longest_silence_us = self.longest_silence_us.max(silence_us);
+        self.silences.add(silence_us, time_us);
         (self.given_us, self.restamped, self.after_gap) = (time_us, false, false);
         Some(time_us)
     }
@@ -199,7 +200,7 @@ impl Timeline {
         (self.passing && !self.restamped && !self.after_gap).then(|| Passage {
             last_us: self.given_us,
             shift_us: self.shift_us,
-            silence_us: self.longest_silence_us.min(JUMP_US),
+            silence_us: self.silences.routine_us,
             end_us: self.hold_from_us,
             given_us: &mut self.given_us,
         })
@@ -208,6 +209,10 @@ impl Timeline {
     /// The time of the frame last given out.
     pub fn given_us(&self) -> u64 {
         self.given_us
+    }
+
+    pub fn usual_silence_us(&self) -> u64 {
+        self.silences.usual_us(self.given_us)
     }
 
     pub fn hold(&mut self, record: &Record, bytes: &[u8], seam: Seam, after_gap: bool) {
@@ -233,12 +238,14 @@ impl Timeline {
                 (self.position, self.calm_needed) = (CALM_AFTER_JUMP.into(), 0);
             }
         }
-        if now_us >= self.hold_from_us {
+        if now_us >= self.hold_from_us || self.sorting.holds_always {
             self.calm_needed = self.calm_needed.max(CALM_AFTER_JUMP);
         }
         self.taken_us = now_us;
         self.position += 1;
-        let mut data = std::mem::take(&mut self.released.data);
+        let spare = Some(std::mem::take(&mut self.released.data));
+        let fits = |spare: &Vec<u8>| (bytes.len()..=bytes.len() * 3 / 2).contains(&spare.capacity());
+        let mut data = spare.filter(fits).unwrap_or_default();
         bytes.clone_into(&mut data);
         let (position, restamped) = (self.position, stamp_us.is_none());
         let frame = Held { time_us: now_us, position, restamped, after_gap, seam, link_type, wire_len, data };
@@ -273,11 +280,11 @@ impl Timeline {
         let silence_us = if self.given_us == 0 { 0 } else { frame.time_us.saturating_sub(self.given_us) };
         let is_seam_gap = frame.seam == Seam::Header
             && frame.position > FRAMES_BEFORE_SEAM_GAP
-            && silence_us > SMALL_STEP_US.max(SEAM_GAP_FACTOR * self.longest_silence_us);
+            && silence_us > SMALL_STEP_US.max(SEAM_GAP_FACTOR * self.usual_silence_us());
         // One late frame is a stray. Several mean that the clock stepped, or that their order is lost.
         let is_gap = frame.after_gap || is_seam_gap || self.unsortable == 2;
         if !is_gap {
-            self.longest_silence_us = self.longest_silence_us.max(silence_us);
+            self.silences.add(silence_us, frame.time_us);
         }
         is_gap
     }
@@ -285,7 +292,7 @@ impl Timeline {
     fn is_due(&self, draining: bool) -> bool {
         self.sorter.first_us().is_some_and(|first_us| {
             self.now_us().saturating_sub(first_us) >= self.patience.sort_window_us
-                || self.sorter.bytes() > MAX_HELD_BYTES
+                || self.sorter.bytes() > self.sorting.max_bytes
                 || (draining && self.unjudged.is_empty())
         })
     }

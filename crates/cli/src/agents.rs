@@ -68,11 +68,12 @@ pub fn open_inputs(
     max_skew: Duration,
     threads: usize,
     memory_bytes: u64,
+    stop_pipes: Arc<AtomicBool>,
 ) -> anyhow::Result<Grouped> {
     process::allow_many_files()?;
     let options =
         crosstap_inputs::Options { max_skew_us: max_skew.as_micros() as u64, threads, memory_bytes };
-    let grouped = crosstap_inputs::open(arguments, options)?;
+    let grouped = crosstap_inputs::open_until(arguments, options, stop_pipes)?;
     grouped.inputs().captured.iter().filter_map(CapturedTap::describe).for_each(|text| eprintln!("{text}"));
     Ok(grouped)
 }
@@ -80,7 +81,8 @@ pub fn open_inputs(
 /// [`open_inputs`] for a cluster, which takes no spools.
 pub fn open_captures(arguments: &[OsString], config: &Config) -> anyhow::Result<Grouped> {
     let threads = std::thread::available_parallelism()?.get();
-    let grouped = open_inputs(arguments, config.max_skew, threads, crosstap_memory::default_budget_bytes()?)?;
+    let memory_bytes = crosstap_memory::default_budget_bytes()?;
+    let grouped = open_inputs(arguments, config.max_skew, threads, memory_bytes, Arc::default())?;
     if let Some(spool) = grouped.inputs().spooled.values().flatten().next() {
         bail!("{} is a spool, which only `crosstap analyze` reads", spool.display());
     }

@@ -26,7 +26,8 @@ pub fn quoted(text: &str) -> Cow<'_, str> {
 }
 
 pub fn system_time(time_us: u64) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_micros(time_us)
+    // The formatter ends with the year 9999.
+    SystemTime::UNIX_EPOCH + Duration::from_micros(time_us).min(Duration::from_secs(253_402_300_799))
 }
 
 /// Spaces out lines of progress on standard error, more widely if that is a log.
@@ -70,4 +71,15 @@ pub async fn explain_empty(sink: &Sink, address: &str) -> anyhow::Result<()> {
         None => eprintln!("crosstap: {address} holds no records yet"),
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_time_can_be_printed() {
+        let text = humantime::format_rfc3339_seconds(system_time(u64::MAX)).to_string();
+        assert_eq!(text, "9999-12-31T23:59:59Z");
+    }
 }

@@ -1,6 +1,6 @@
 //! From `[NAME=]PATH` arguments to lists of files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
@@ -31,7 +31,7 @@ pub fn expand(arguments: &[impl AsRef<OsStr>]) -> anyhow::Result<Vec<List<PathBu
             let name = name.map(String::from);
             if path != Path::new(STDIN) && path.is_dir() {
                 let before = lists.len();
-                add_folder(&path, &name, &mut lists)?;
+                add_tree(&path, &name, &mut lists)?;
                 ensure!(lists.len() > before, "{} holds no files", path.display());
             } else {
                 lists.push(List { name, folder: None, files: vec![path] });
@@ -44,7 +44,7 @@ pub fn expand(arguments: &[impl AsRef<OsStr>]) -> anyhow::Result<Vec<List<PathBu
 }
 
 /// An existing path with `=` in it is just a path.
-fn split_name(argument: &OsStr) -> (Option<&str>, &Path) {
+pub fn split_name(argument: &OsStr) -> (Option<&str>, &Path) {
     let bytes = argument.as_bytes();
     if let Some(at) = bytes.iter().position(|&byte| byte == b'=')
         && let Ok(name) = str::from_utf8(&bytes[..at])
@@ -68,23 +68,48 @@ fn matches(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Hidden entries are left out, and so are links to folders, which could lead round in a circle.
-fn add_folder(folder: &Path, name: &Option<String>, lists: &mut Vec<List<PathBuf>>) -> anyhow::Result<()> {
-    let named = || folder.display().to_string();
-    let entries = folder.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut paths: Vec<PathBuf> = entries.with_context(named)?;
-    paths.retain(|path| path.file_name().is_some_and(|name| !name.as_bytes().starts_with(b".")));
-    paths.sort();
-    for inner in paths.iter().filter(|path| path.is_dir() && !path.is_symlink()) {
-        add_folder(inner, name, lists)?;
-    }
-    paths.retain(|path| path.is_file());
-    if !paths.is_empty() {
-        let own_name = if folder.file_name().is_some() { folder.into() } else { folder.canonicalize()? };
-        let own_name = own_name.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        lists.push(List { name: name.clone(), folder: Some(own_name), files: paths });
+/// Lists each folder under `top` once. Links are followed last, so a folder keeps its own name if it can.
+fn add_tree(top: &Path, name: &Option<String>, lists: &mut Vec<List<PathBuf>>) -> anyhow::Result<()> {
+    let (mut folders, mut listed) = (VecDeque::from([top.to_owned()]), HashSet::new());
+    let real_top = top.canonicalize().with_context(|| top.display().to_string())?;
+    while let Some(folder) = folders.pop_front() {
+        let real = folder.canonicalize().with_context(|| folder.display().to_string())?;
+        if real != real_top && real_top.starts_with(&real) {
+            tracing::warn!("{} leads to a folder above {}, and is left out", folder.display(), top.display());
+            continue;
+        }
+        if !listed.insert(real.clone()) {
+            continue;
+        }
+        let (inner, files) = entries(&folder)?;
+        let (links, inner): (Vec<_>, Vec<_>) = inner.into_iter().partition(|path| path.is_symlink());
+        inner.into_iter().rev().for_each(|path| folders.push_front(path));
+        folders.extend(links);
+        if !files.is_empty() {
+            let own_name = folder.file_name().or(real.file_name()).unwrap_or_default().to_string_lossy();
+            lists.push(List { name: name.clone(), folder: Some(own_name.into_owned()), files });
+        }
     }
     Ok(())
+}
+
+/// A folder's folders and files, less the hidden ones. A link that leads nowhere is an error.
+fn entries(folder: &Path) -> anyhow::Result<(Vec<PathBuf>, Vec<PathBuf>)> {
+    let entries = folder.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = entries.with_context(|| folder.display().to_string())?;
+    paths.retain(|path| path.file_name().is_some_and(|name| !name.as_bytes().starts_with(b".")));
+    paths.sort();
+    let (mut folders, mut files) = (Vec::new(), Vec::new());
+    for path in paths {
+        match path.metadata().with_context(|| path.display().to_string())? {
+            found if found.is_dir() => folders.push(path),
+            found if found.is_file() => files.push(path),
+            _ => {
+                tracing::warn!("{} is no file, and is left out; name it to read it as a pipe", path.display())
+            }
+        }
+    }
+    Ok((folders, files))
 }
 
 /// Removes the spools, and returns them by tap. An agent's spools begin with its name.
@@ -107,8 +132,11 @@ pub fn take_spools(lists: &mut [List<PathBuf>]) -> anyhow::Result<BTreeMap<Strin
 
 fn is_spool(path: &Path) -> std::io::Result<bool> {
     let mut start = Vec::new();
-    if !is_pipe(path)? {
-        File::open(path)?.take(8).read_to_end(&mut start)?;
+    if is_pipe(path)? {
+        return Ok(false);
     }
-    Ok(!start.is_empty() && crosstap_slice::is_spool(&start))
+    File::open(path)?.take(8).read_to_end(&mut start)?;
+    // A full disk or a crash can leave one empty, and then only its name tells.
+    let is_named_so = path.extension().is_some_and(|extension| extension == "spool");
+    Ok(if start.is_empty() { is_named_so } else { crosstap_slice::is_spool(&start) })
 }

@@ -26,8 +26,10 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
             sightings.entry(*id).or_default().push((tap, direction));
         }
     }
-    let view =
-        AlignedSamples { samples, sightings, offsets_us: &offsets_us, margin_us: margin_us(tolerance_us) };
+    let margin_us = margin_us(tolerance_us);
+    let mut view =
+        AlignedSamples { samples, sightings, offsets_us: &offsets_us, margin_us, orphans_us: Vec::new() };
+    view.orphans_us = view.find_orphans();
     let first_packets_us =
         (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
     let Some(earliest_us) = first_packets_us.min() else { return };
@@ -51,6 +53,7 @@ struct AlignedSamples<'a> {
     sightings: HashMap<Flow, Vec<(usize, &'a Direction)>>,
     offsets_us: &'a [i64],
     margin_us: u64,
+    orphans_us: Vec<u64>,
 }
 
 impl AlignedSamples<'_> {
@@ -95,14 +98,18 @@ impl AlignedSamples<'_> {
             };
             both_ways().all(|(_, seen)| !seen.closed) || both_ways().any(|(other, seen)| goes_on(other, seen))
         };
+        // Whether an answer after this time is to something that no tap shows.
+        let is_answered_after = |id: &Flow, after_us: u64| {
+            self.sightings(id.reversed()).any(|(other, answers)| {
+                let is_beyond = |ack| self.sightings(*id).all(|(_, seen)| ahead(ack, seen.next_seq) > 0);
+                answers.answered_us.is_some_and(|(_, us)| self.time_us(other, us) > after_us)
+                    && answers.acks.is_some_and(|(_, highest)| is_beyond(highest))
+            })
+        };
         let is_answered_unseen = |id: &Flow| {
             let seen_us =
                 self.times(*id, |seen| Some(seen.last_us)).fold(self.time_us(tap, last_us), u64::max);
-            self.sightings(id.reversed()).any(|(other, answers)| {
-                let is_beyond = |ack| self.sightings(*id).all(|(_, seen)| ahead(ack, seen.next_seq) > 0);
-                answers.answered_us.is_some_and(|(_, us)| self.time_us(other, us) > seen_us + self.margin_us)
-                    && answers.acks.is_some_and(|(_, highest)| is_beyond(highest))
-            })
+            is_answered_after(id, seen_us + self.margin_us)
         };
         let is_rerouted = |id: &Flow, own: &Direction| {
             self.sightings(*id).any(|(other, seen)| {
@@ -113,8 +120,12 @@ impl AlignedSamples<'_> {
             })
         };
         let busy: Vec<_> = flows.busy_at_end(self.margin_us).collect();
+        let end_us = self.time_us(tap, last_us);
         if flows.directions.iter().any(|(id, own)| !own.closed && is_answered_unseen(id)) {
             End::Early
+        } else if busy.iter().any(|(id, _)| is_answered_after(id, end_us)) || self.leaves_orphans(tap, end_us)
+        {
+            End::CutOff
         } else if busy.iter().filter(|(id, _)| is_cut_off(id)).count() >= BUSY_DIRECTIONS
             && is_minority(busy.iter().map(|(id, own)| is_rerouted(id, own)))
         {
@@ -122,6 +133,25 @@ impl AlignedSamples<'_> {
         } else {
             End::Quiet
         }
+    }
+
+    /// Whether other taps show answers to this one's packets until it ends, and only then to packets that no tap shows.
+    fn leaves_orphans(&self, tap: usize, end_us: u64) -> bool {
+        let is_partner = |id: &&Flow| self.sightings(id.reversed()).any(|(other, _)| other != tap);
+        self.samples[tap].flows.directions.keys().filter(is_partner).count() >= BUSY_DIRECTIONS
+            && self.orphans_us.first().is_some_and(|first_us| first_us + self.margin_us > end_us)
+            && self.orphans_us.iter().rev().nth(BUSY_DIRECTIONS - 1).is_some_and(|&late_us| late_us > end_us)
+    }
+
+    /// When the directions began that answer packets which no tap shows, in order. Only whole samples can tell.
+    fn find_orphans(&self) -> Vec<u64> {
+        let is_known = self.samples.iter().all(|sample| sample.is_whole && !sample.flows.is_full());
+        let lone =
+            self.sightings.keys().filter(|id| is_known && !self.sightings.contains_key(&id.reversed()));
+        let began_us = |id: &Flow| self.times(*id, |seen| seen.answered_us.and(Some(seen.first_us))).min();
+        let mut orphans_us = Vec::from_iter(lone.filter_map(began_us));
+        orphans_us.sort_unstable();
+        orphans_us
     }
 
     fn time_us(&self, tap: usize, stamp_us: u64) -> u64 {

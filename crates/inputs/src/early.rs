@@ -46,7 +46,7 @@ pub type Early<T> = Option<(T, EarlyEnd)>;
 #[derive(Clone, Copy)]
 pub struct EarlyEnd {
     pub(crate) last_us: u64,
-    pub(crate) longest_silence_us: u64,
+    pub(crate) usual_silence_us: u64,
 }
 
 /// Whether the taps are all small, and together fit an eighth of the memory.
@@ -69,7 +69,8 @@ impl<C: Cutter> Attempt<C> {
 
     pub fn start(reader: &impl EarlyReader<Cutter = C>, tap: &CapturedTap) -> Attempt<C> {
         let is_plain = matches!(&tap.files[..], [file]
-            if file.is_repeatable() && !file.head.lacks_clock && file.contents.dropped.is_empty());
+            if file.is_repeatable() && !file.head.lacks_clock && file.contents.dropped.is_empty()
+                && !file.contents.order_of(&tap.interfaces).has_two_clocks());
         Attempt { feed: is_plain.then(|| reader.start(tap)).flatten(), ..Attempt::without_feed() }
     }
 
@@ -101,7 +102,7 @@ impl<C: Cutter> Attempt<C> {
         let has_surprises = capture.has_restarted()
             || capture.dropped() > 0
             || capture.described_interfaces() > file.contents.interfaces.len().max(1);
-        let end = EarlyEnd { last_us: capture.last_us(), longest_silence_us: capture.longest_silence_us() };
+        let end = EarlyEnd { last_us: capture.last_us(), usual_silence_us: capture.usual_silence_us() };
         self.end = (!has_surprises).then_some(end);
     }
 

@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 use std::hint::select_unpredictable as select;
 
+use crosstap_capture::STEADY_US;
 use crosstap_packet::{Brief, Flags, Flow, Parsed, Side};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
@@ -22,6 +23,7 @@ pub struct Flows {
     /// SYNs and SYN-ACKs.
     openings: [u64; 2],
     span_us: Option<(u64, u64)>,
+    longest_silence_us: u64,
 }
 
 /// Stands for a direction, alike at every tap.
@@ -49,6 +51,8 @@ pub struct Direction {
     pub has_data: bool,
     pub lowest_seq: u32,
     pub next_seq: u32,
+    /// The most bytes that it has passed over at once, as it does when others take another path.
+    pub longest_skip: u32,
     /// Its first and highest acknowledgement, and the most by which one advanced.
     pub acks: Option<(u32, u32)>,
     pub longest_ack_step: u32,
@@ -75,6 +79,7 @@ impl Direction {
         self.has_data |= segment.end.wrapping_sub(segment.seq()) > 1;
         let end = segment.end.wrapping_add(flags.any(Flags::SYN | Flags::FIN).into());
         self.lowest_seq = self.lowest_seq.wrapping_sub(ahead(self.lowest_seq, segment.seq()));
+        self.longest_skip = self.longest_skip.max(ahead(segment.seq(), self.next_seq));
         self.next_seq = self.next_seq.wrapping_add(ahead(end, self.next_seq));
         if flags.any(Flags::ACK) {
             let is_first = self.acks.is_none();
@@ -105,7 +110,8 @@ impl Flows {
 
     #[inline(always)]
     fn add_if(&mut self, Parsed { flow, brief, .. }: &Parsed, time_us: u64, takes_new: bool) -> Option<Name> {
-        self.span_us.get_or_insert((time_us, time_us)).1 = time_us;
+        let last_us = std::mem::replace(&mut self.span_us.get_or_insert((time_us, time_us)).1, time_us);
+        self.longest_silence_us = self.longest_silence_us.max(time_us.saturating_sub(last_us));
         if brief.flags().any(Flags::SYN) {
             self.openings[usize::from(brief.flags().any(Flags::ACK))] += 1;
         }
@@ -130,6 +136,7 @@ impl Flows {
             has_data: false,
             lowest_seq: first.seq(),
             next_seq: first.seq(),
+            longest_skip: 0,
             acks: None,
             longest_ack_step: 0,
             answered_us: None,
@@ -175,7 +182,10 @@ impl Flows {
     pub fn improbable_silence_us(&self) -> Option<u64> {
         let (first_us, last_us) = self.span_us?;
         let connections = self.openings[0].max(self.openings[1]).max(self.directions.len() as u64 / 2);
-        let interval_us = last_us.saturating_sub(first_us) / connections.max(1);
+        let span_us = last_us.saturating_sub(first_us);
+        // An idle spell is left out, unless the rest is a mere burst.
+        let busy_us = Some(span_us.saturating_sub(self.longest_silence_us)).filter(|&us| us >= STEADY_US);
+        let interval_us = busy_us.unwrap_or(span_us) / connections.max(1);
         (connections >= STEADY_CONNECTIONS).then_some(interval_us * STEADY_CONNECTIONS)
     }
 }

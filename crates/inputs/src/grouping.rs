@@ -258,6 +258,6 @@ fn in_use(file: &Input) -> impl Iterator<Item = &String> {
     file.contents
         .interfaces
         .iter()
-        .filter(move |(_, frames)| *frames > 0 || may_have_more)
+        .filter(move |(_, order)| order.frames > 0 || may_have_more)
         .map(|(label, _)| label)
 }

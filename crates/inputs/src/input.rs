@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use crosstap_capture::{CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces};
+use anyhow::Context;
+use crosstap_capture::{CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces, Sorting};
 use crosstap_packet::{Frame, TcpSearch};
 use rayon::prelude::*;
 
 use crate::arguments::List;
 use crate::pipe::{Pipe, is_pipe};
+use crate::pump::Pipes;
 use crate::tail::Tail;
 
 /// How many frames of every file are looked at beforehand.
@@ -58,12 +59,12 @@ pub struct Head {
 }
 
 /// Looks at every file. Those in a folder that are no captures are left out.
-pub fn survey(lists: Vec<List<PathBuf>>) -> anyhow::Result<Vec<List<Arc<Input>>>> {
+pub fn survey(lists: Vec<List<PathBuf>>, pipes: &Arc<Pipes>) -> anyhow::Result<Vec<List<Arc<Input>>>> {
     let is_alone = lists.iter().map(|list| list.files.len()).sum::<usize>() == 1;
     let start_bytes = if is_alone { PIPE_START_BYTES } else { COMPARED_PIPE_START_BYTES };
     let open_pipe = |path: PathBuf| {
         let is_pipe = is_pipe(&path).with_context(|| path.display().to_string())?;
-        anyhow::Ok((is_pipe.then(|| Pipe::open(&path, start_bytes)), path))
+        anyhow::Ok((is_pipe.then(|| Pipe::open_among(pipes, &path, start_bytes)), path))
     };
     let open_pipes = |List { name, folder, files }: List<PathBuf>| {
         anyhow::Ok((name, folder, files.into_iter().map(open_pipe).collect::<Result<Vec<_>, _>>()?))
@@ -75,10 +76,7 @@ pub fn survey(lists: Vec<List<PathBuf>>) -> anyhow::Result<Vec<List<Arc<Input>>>
         List { name, folder, files: files.collect() }
     });
     let lists: Vec<List<_>> = surveyed.collect();
-    let had_files = lists.iter().any(|list| !list.files.is_empty());
-    let lists = lists.into_iter().map(without_foreign).collect::<Result<Vec<_>, _>>()?;
-    ensure!(!had_files || lists.iter().any(|list| !list.files.is_empty()), "none of the files is a capture");
-    Ok(lists)
+    Ok(lists.into_iter().map(without_foreign).collect::<Result<_, _>>()?)
 }
 
 fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<Input>>, CaptureError> {
@@ -123,12 +121,12 @@ impl Input {
         let mut start = Vec::new();
         self.preview()?.take(8).read_to_end(&mut start)?;
         self.compression = Compression::of(&start);
-        if !self.look_at_head(true).is_some_and(|capture| capture.starts_calmly()) {
-            self.look_at_head(false);
-        }
         // Statistics may stand anywhere.
         self.contents = Contents::read(self.preview()?)?;
         self.contents.is_whole &= self.is_repeatable();
+        if !self.look_at_head(true).is_some_and(|capture| capture.starts_calmly()) {
+            self.look_at_head(false);
+        }
         Ok(())
     }
 
@@ -189,9 +187,18 @@ impl Input {
         })
     }
 
+    pub fn sorting(&self, interfaces: &Interfaces) -> Sorting {
+        if self.contents.is_whole {
+            Sorting::of(self.contents.order_of(interfaces).late_bytes)
+        } else {
+            Sorting::ANYTHING
+        }
+    }
+
     /// The frames of a preview.
     pub fn open_preview(&self, interfaces: &Interfaces) -> Option<CaptureFile> {
         let mut capture = CaptureFile::sorting("", self.preview().ok()?, interfaces.clone()).ok()?;
+        capture.expect(self.sorting(interfaces));
         if self.head.starts_calmly {
             capture.trust_start();
         }

@@ -14,6 +14,7 @@ mod missing_file;
 mod names;
 mod packets;
 mod pipe;
+mod pump;
 mod reader;
 mod sample;
 mod sieve;
@@ -25,12 +26,15 @@ mod unreadable;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 
 pub use crate::early::{Early, EarlyEnd, EarlyReader};
 pub use crate::input::PIPE_START_BYTES;
 pub use crate::pipe::{Pipe, is_pipe};
+use crate::pump::Pipes;
 pub use crate::reader::{Event, Reader};
 pub use crate::tap::CapturedTap;
 
@@ -62,6 +66,20 @@ pub struct Grouped {
 /// Takes `[NAME=]PATH` arguments, where a path is a file, a folder, a glob pattern, a pipe or `-`.
 /// A missing, foreign or unreadable file is refused here, before any work.
 pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result<Grouped> {
+    open_until(arguments, options, Arc::default())
+}
+
+/// Whether the arguments name nothing but pipes.
+pub fn are_pipes(arguments: &[impl AsRef<OsStr>]) -> bool {
+    arguments.iter().all(|argument| is_pipe(arguments::split_name(argument.as_ref()).1).unwrap_or(false))
+}
+
+/// Setting `stop` ends each pipe with a fault, after all that has been read from it.
+pub fn open_until(
+    arguments: &[impl AsRef<OsStr>],
+    options: Options,
+    stop: Arc<AtomicBool>,
+) -> anyhow::Result<Grouped> {
     let mut lists = arguments::expand(arguments)?;
     let spooled = arguments::take_spools(&mut lists)?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
@@ -69,9 +87,10 @@ pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result
     // Two taps may be off in opposite directions.
     let tolerance_us = 2 * options.max_skew_us as i64;
     let captured = pool.install(|| {
-        let mut taps = grouping::group(input::survey(lists)?, tolerance_us)?;
+        let mut taps = grouping::group(input::survey(lists, &Arc::new(Pipes::until(stop)))?, tolerance_us)?;
         taps.iter_mut().try_for_each(unreadable::check).map(|()| taps)
     })?;
+    ensure!(!captured.is_empty() || !spooled.is_empty(), "none of the files is a capture");
     if let Some(tap) = captured.iter().find(|tap| spooled.contains_key(&tap.name)) {
         bail!("tap {:?} has both spools and captures; give them different names", tap.name);
     }

@@ -6,7 +6,7 @@ use crosstap_packet::{Parsed, Parser};
 use crate::flows::{Flows, ahead};
 use crate::input::{HEAD_FRAMES, Input};
 
-/// A silence is unusual if it is this many times as long as any other, and an acknowledgement leaps if it
+/// A silence is unusual if it is this many times as long as any other, and a sequence number or an acknowledgement leaps if it
 /// advances this many times as far as any other.
 const UNUSUAL: u64 = 4;
 
@@ -30,7 +30,7 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
         true
     });
     let (Some(first_us), Some(_)) = (first_us, before.first_us()) else { return false };
-    let silences_us = [later_capture, earlier_capture].into_iter().flatten().map(|c| c.longest_silence_us());
+    let silences_us = [later_capture, earlier_capture].into_iter().flatten().map(|c| c.usual_silence_us());
     let silence_us = first_us.saturating_sub(last_us);
     let is_unusual = silence_us > UNUSUAL * silences_us.max().unwrap_or(0);
 
@@ -40,7 +40,8 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
             unexplained |= now.has_data;
             continue;
         };
-        let skips = ahead(now.lowest_seq, was.next_seq) > 0;
+        let longest_skip = u64::from(was.longest_skip.max(now.longest_skip));
+        let skips = u64::from(ahead(now.lowest_seq, was.next_seq)) > UNUSUAL * longest_skip;
         if skips || now.has_data {
             (carried_on, skipped) = (carried_on + 1, skipped + u32::from(skips));
         }

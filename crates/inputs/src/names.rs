@@ -7,7 +7,7 @@ use std::path::Path;
 
 use crosstap_capture::STDIN;
 
-const COMPRESSED: [&str; 4] = [".gz", ".zst", ".xz", ".lz4"];
+const COMPRESSED: [&str; 6] = [".gz", ".zst", ".zstd", ".xz", ".lz4", ".bz2"];
 /// A number with this many digits is a date or a time, and no counter.
 const DATE_DIGITS: usize = 6;
 const SEPARATORS: [char; 5] = ['-', '_', '.', ':', ' '];

@@ -1,69 +1,38 @@
 //! A pipe whose start is kept, so that it can be looked at before it is read.
 
-use std::fs::File;
 use std::io::{self, Cursor, Read};
 use std::path::Path;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use crosstap_capture::{CaptureFile, STDIN};
 
-const CHUNK_BYTES: usize = 64 << 10;
+use crate::pump::{Pipes, Pump};
 
 /// Whether `path` can be read only once.
 pub fn is_pipe(path: &Path) -> io::Result<bool> {
     Ok(path == STDIN || !path.metadata()?.is_file())
 }
 
-/// What the thread that reads a pipe's start passes on. At the pipe's end it hangs up.
-enum Message {
-    Bytes(Vec<u8>),
-    Failed(io::Error),
-    /// The start has been read, and the rest needs no thread.
-    Rest(Box<dyn Read + Send>),
-}
-
 pub struct Pipe {
     pub name: String,
     start: Arc<Vec<u8>>,
+    max_start_bytes: usize,
     /// `None` if the start is all that there is.
     rest: Mutex<Option<Rest>>,
 }
 
 impl Pipe {
-    /// Begins to read up to `start_bytes`. A thread does that, because one writer may feed several pipes.
+    /// Begins to read a pipe on its own, of which up to `start_bytes` can be looked at.
     pub fn open(path: &Path, start_bytes: usize) -> Pipe {
+        Pipe::open_among(&Arc::default(), path, start_bytes)
+    }
+
+    pub(crate) fn open_among(pipes: &Arc<Pipes>, path: &Path, start_bytes: usize) -> Pipe {
         let name = if path == STDIN { "standard input".into() } else { path.display().to_string() };
-        let (sender, messages) = channel();
-        let path = path.to_owned();
-        std::thread::spawn(move || {
-            let pump = || {
-                let mut reader: Box<dyn Read + Send> = if path == Path::new(STDIN) {
-                    Box::new(io::stdin())
-                } else {
-                    Box::new(File::open(&path)?)
-                };
-                let (mut left, mut buffer) = (start_bytes, vec![0; CHUNK_BYTES]);
-                while left > 0 {
-                    let len = match reader.read(&mut buffer[..left.min(CHUNK_BYTES)]) {
-                        Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                        result => result?,
-                    };
-                    if len == 0 || sender.send(Message::Bytes(buffer[..len].into())).is_err() {
-                        return Ok(());
-                    }
-                    left -= len;
-                }
-                _ = sender.send(Message::Rest(reader));
-                Ok(())
-            };
-            if let Err(error) = pump() {
-                _ = sender.send(Message::Failed(error));
-            }
-        });
-        let rest = Rest { messages, next: None, reader: Box::new(io::empty()) };
-        Pipe { name, start: Arc::default(), rest: Mutex::new(Some(rest)) }
+        let rest =
+            Rest { pump: Pump::start(path, start_bytes, pipes), error: None, chunk: Cursor::default() };
+        Pipe { name, start: Arc::default(), max_start_bytes: start_bytes, rest: Mutex::new(Some(rest)) }
     }
 
     /// Waits for the first frame, and returns its timestamp.
@@ -87,19 +56,15 @@ impl Pipe {
     /// Returns whether the start has grown.
     fn receive(&mut self, deadline: Option<Instant>) -> bool {
         let slot = self.rest.get_mut().unwrap();
-        let Some(rest) = slot.as_mut().filter(|rest| rest.next.is_none()) else { return false };
-        let message = match deadline {
-            Some(deadline) => rest.messages.recv_timeout(deadline.saturating_duration_since(Instant::now())),
-            None => rest.messages.recv().map_err(RecvTimeoutError::from),
-        };
-        match message {
-            Ok(Message::Bytes(bytes)) => {
-                Arc::make_mut(&mut self.start).extend(bytes);
-                return true;
+        let has_room = self.start.len() < self.max_start_bytes;
+        let Some(rest) = slot.as_mut().filter(|rest| has_room && rest.error.is_none()) else { return false };
+        match rest.pump.next(deadline) {
+            Ok(Some(bytes)) => {
+                Arc::make_mut(&mut self.start).extend(&bytes);
+                return !bytes.is_empty();
             }
-            Ok(other) => rest.next = Some(other),
-            Err(RecvTimeoutError::Disconnected) => *slot = None,
-            Err(RecvTimeoutError::Timeout) => {}
+            Ok(None) => *slot = None,
+            Err(error) => rest.error = Some(error),
         }
         false
     }
@@ -135,24 +100,20 @@ impl AsRef<[u8]> for SharedBytes {
 }
 
 struct Rest {
-    messages: Receiver<Message>,
-    next: Option<Message>,
-    reader: Box<dyn Read + Send>,
+    pump: Pump,
+    /// What ended the start.
+    error: Option<io::Error>,
+    chunk: Cursor<Vec<u8>>,
 }
 
 impl Read for Rest {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        loop {
-            let len = self.reader.read(buffer)?;
-            if len > 0 || buffer.is_empty() {
-                return Ok(len);
-            }
-            self.reader = match self.next.take().or_else(|| self.messages.recv().ok()) {
-                Some(Message::Bytes(bytes)) => Box::new(Cursor::new(bytes)),
-                Some(Message::Rest(reader)) => reader,
-                Some(Message::Failed(error)) => return Err(error),
-                None => return Ok(0),
-            };
+        if let Some(error) = self.error.take() {
+            return Err(error);
         }
+        if self.chunk.position() == self.chunk.get_ref().len() as u64 {
+            self.chunk = Cursor::new(self.pump.next(None)?.unwrap_or_default());
+        }
+        self.chunk.read(buffer)
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use crosstap_capture::{Burst, CaptureFile, Interfaces, MAX_OVERLAP_US};
+use crosstap_capture::{Burst, CaptureFile, Interfaces, MAX_OVERLAP_US, PAUSE_US};
 use crosstap_packet::{Frame, TcpSearch};
 
 use crate::input::Input;
@@ -47,7 +47,7 @@ pub struct Reader {
     warnings: u32,
     lacks_clock: bool,
     /// Among the frames that were read early.
-    longest_silence_us: u64,
+    usual_silence_us: u64,
     clock: TapClock,
     tail: Tail,
     tap: CapturedTap,
@@ -60,6 +60,13 @@ impl Reader {
         for (at, file) in tap.files.iter().enumerate() {
             let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
             gaps.extend(dropped.map(|dropped| within_neighbours(&dropped.span_us, &tap, at)));
+            if file.contents.order_of(&tap.interfaces).has_two_clocks() {
+                let name = file.name();
+                tracing::warn!(
+                    "{name}: its frames are stamped by two clocks in turn, so all records are partial"
+                );
+                gaps.push(0..u64::MAX);
+            }
             if let frames @ 1.. = known_drops(file, &tap) {
                 let name = file.name();
                 tracing::warn!(
@@ -87,7 +94,7 @@ impl Reader {
             has_ended: false,
             search: tap.may_be_unreadable.then(TcpSearch::default),
             warnings: 0,
-            longest_silence_us: 0,
+            usual_silence_us: 0,
             tail: Tail::new(&tap),
             lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
             clock: TapClock::new(tap.clock_offset_us, gaps, step_finder),
@@ -95,9 +102,9 @@ impl Reader {
         }
     }
 
-    pub(crate) fn after(mut self, EarlyEnd { last_us, longest_silence_us }: EarlyEnd) -> Reader {
+    pub(crate) fn after(mut self, EarlyEnd { last_us, usual_silence_us }: EarlyEnd) -> Reader {
         self.clock.skip_to(last_us);
-        Reader { next: self.tap.files.len(), longest_silence_us, ..self }
+        Reader { next: self.tap.files.len(), usual_silence_us, ..self }
     }
 
     /// Passes on events until `each` returns false for a frame. Returns false after the last event.
@@ -199,6 +206,7 @@ impl Reader {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
+        next.expect(self.tap.sorting(self.next - 1));
         next.expect_drops(known_drops(&file, &self.tap));
         self.report_surprises(each);
         if is_file_missing {
@@ -225,13 +233,13 @@ impl Reader {
 
     fn is_missing_between(&self, previous: &Input, file: &Input, reached_us: u64) -> bool {
         let (Some(capture), Some(first_us)) = (&self.capture, file.head.first_us) else { return false };
-        let (silence_us, longest_us) = (first_us.saturating_sub(reached_us), capture.longest_silence_us());
+        let (silence_us, usual_us) = (first_us.saturating_sub(reached_us), capture.usual_silence_us());
         if self.skips[self.next - 1] {
             true
         } else if previous.is_pipe() && !previous.contents.is_whole {
-            silence_us > UNUSUAL * longest_us
+            silence_us > UNUSUAL * usual_us
         } else {
-            silence_us > longest_us / 2
+            silence_us > (usual_us / 2).min(PAUSE_US)
                 && missing_file::is_missing_between(previous, file, &self.tap.interfaces)
         }
     }
@@ -276,15 +284,16 @@ impl Reader {
             let gaps = clock.unplanned_gaps;
             tracing::warn!("tap {name}: gaps from dropped frames, missing files or clock steps: {gaps}");
         }
-        let longest_us =
-            self.capture.take().map_or(self.longest_silence_us, |capture| capture.longest_silence_us());
+        let usual_us =
+            self.capture.take().map_or(self.usual_silence_us, |capture| capture.usual_silence_us());
         let missing_from_us = match self.tap.end {
             _ if self.has_fault => Some(clock.last_us()),
             End::Early => Some(clock.last_us()),
             _ if let Some(from_us) = clock.unfinished_gap_us() => Some(from_us),
             End::Quiet => None,
+            End::CutOff => Some(clock.last_us() + self.tap.margin_us),
             End::Unseen if !self.tail.is_abrupt() => None,
-            End::Abrupt | End::Unseen => Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * longest_us)),
+            End::Abrupt | End::Unseen => Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us)),
         };
         each(Event::End { missing_from_us, is_broken: self.has_fault });
     }

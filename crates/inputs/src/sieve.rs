@@ -34,7 +34,9 @@ pub struct Sighting {
     pub time_us: u64,
     pub ttl: u8,
     /// Nobody can tell which of its sendings another tap saw (Karn's rule, RFC 6298 section 3).
-    is_repeated: bool,
+    pub is_repeated: bool,
+    /// Its packet has an IP ID or a timestamp, so a retransmission would not look the same.
+    pub is_distinct: bool,
     /// It follows at once on what it answers or copies. An echo, or a direction's first packet at this
     /// tap, may come after any length of silence.
     pub is_prompt: bool,
@@ -84,12 +86,9 @@ impl Sieve {
         self.is_guessed && self.sightings.len() < self.max_sightings / 2
     }
 
-    /// Those that were not repeated.
     pub fn finish(&mut self) -> Vec<Sighting> {
         self.note_chosen();
-        let mut certain = Vec::with_capacity(self.sightings.len());
-        certain.extend(self.sightings.iter().filter(|sighting| !sighting.is_repeated));
-        certain
+        self.sightings.iter().copied().collect()
     }
 
     #[inline(never)]
@@ -102,6 +101,7 @@ impl Sieve {
     fn note_numbers(&mut self, Sighted { ref segment, time_us, name, is_known }: Sighted) {
         let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, Numbers::of(segment));
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
+        let is_distinct = segment.ip_id() != 0 || has_timestamps;
         // The kind tells numbers apart that are equal by chance.
         let mut note = |role, kind: u64, number, is_prompt| {
             let rank = u64::from(rank(name, number)) << 32;
@@ -113,13 +113,14 @@ impl Sieve {
                     time_us,
                     ttl: segment.ttl(),
                     is_repeated: false,
+                    is_distinct,
                     is_prompt,
                 });
             }
         };
         // Without an IP ID or a timestamp, a direction's first packet may be the exact image of one that was
         // sent before the sample, as a retried SYN or a keep-alive is.
-        if is_known || segment.ip_id() != 0 || has_timestamps {
+        if is_known || is_distinct {
             let fields =
                 (own, segment.seq(), segment.ack, segment.end, flags.0, segment.ip_id(), segment.ts_val);
             note(Role::Itself, FixedState::default().hash_one(fields), numbers.itself, true);

@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use crosstap_capture::{Compression, Interfaces};
+use crosstap_capture::{Compression, Interfaces, Sorting};
 
 use crate::clocks::StepFinder;
 use crate::input::Input;
+use crate::pump::AHEAD_BYTES;
 use crate::{EarlyEnd, Pipe, Reader, coverage, unreadable};
 
 /// A file is known by its length and this much of its start.
@@ -42,6 +43,8 @@ pub(crate) enum End {
     Quiet,
     /// Its traffic is in full flow at its end, so its capture has stopped once the silence is unusual.
     Abrupt,
+    /// Other taps show that packets were missed after its end, which is early if they go on for long.
+    CutOff,
     /// Other taps show that its capture has stopped.
     Early,
     /// Its end has not been looked at yet.
@@ -101,7 +104,7 @@ impl CapturedTap {
             files => files.first()?.name(),
         };
         let mut described = self.files.iter().flat_map(|file| &file.contents.interfaces);
-        Some(match described.find(|(label, frames)| *frames > 0 && self.interfaces.contains(label)) {
+        Some(match described.find(|(label, order)| order.frames > 0 && self.interfaces.contains(label)) {
             Some((label, _)) if self.interfaces != Interfaces::All => {
                 format!("tap {}: interface {label} of {files}", self.name)
             }
@@ -114,12 +117,27 @@ impl CapturedTap {
         self.files.iter().map(|file| file.plain_bytes()).sum()
     }
 
-    /// The memory that its pipes and its decompressor hold.
+    /// What reading one of its files must be ready for.
+    pub(crate) fn sorting(&self, at: usize) -> Sorting {
+        let overlaps = |pair: &[Arc<Input>]| {
+            pair[1].head.first_us.is_some_and(|us| us < pair[0].contents.order_of(&self.interfaces).last_us)
+        };
+        let (own, around) =
+            (self.files[at].sorting(&self.interfaces), at.saturating_sub(1)..self.files.len().min(at + 2));
+        if self.files[around].windows(2).any(overlaps) { own.with_overlap() } else { own }
+    }
+
+    /// The memory that its pipes, its decompressor and its sorter hold.
     pub fn held_bytes(&self) -> usize {
-        let pipes = self.files.iter().filter(|file| file.is_pipe()).map(|file| file.size_bytes as usize);
+        let pipes = self
+            .files
+            .iter()
+            .filter(|file| file.is_pipe())
+            .map(|file| file.size_bytes as usize + AHEAD_BYTES);
         let decompressors =
             self.files.iter().filter_map(|file| file.compression).map(Compression::memory_bytes);
-        pipes.sum::<usize>() + decompressors.max().unwrap_or(0)
+        let sorters = (0..self.files.len()).map(|at| self.sorting(at).memory_bytes());
+        pipes.sum::<usize>() + decompressors.max().unwrap_or(0) + sorters.max().unwrap_or(0)
     }
 
     /// Hashes what its frames and gaps depend on. Returns false if it has a pipe, which cannot be recognised.

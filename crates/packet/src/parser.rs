@@ -14,6 +14,7 @@ pub(crate) const MAX_HEADERS: u32 = 64;
 #[derive(Debug, Default)]
 pub struct Parser {
     fragments: Fragments,
+    trailer: tcp::Trailer,
 }
 
 impl Parser {
@@ -51,7 +52,8 @@ impl Parser {
     ) -> Outcome {
         let frame = Rest::of(data, wire_len);
         let (layer, rest) = link::first(link, frame).map_err(|skip| frame.blame(skip))?;
-        Walk { fragments: &mut self.fragments, time_us, headers: 0, out }.layers(layer, rest)
+        Walk { fragments: &mut self.fragments, trailer: &mut self.trailer, time_us, headers: 0, out }
+            .layers(layer, rest)
     }
 }
 
@@ -60,6 +62,7 @@ type Outcome = Result<(), Skip>;
 /// The way through one frame.
 struct Walk<'a> {
     fragments: &'a mut Fragments,
+    trailer: &'a mut tcp::Trailer,
     time_us: u64,
     headers: u32,
     out: &'a mut Parsed,
@@ -87,7 +90,7 @@ impl Walk<'_> {
                     if datagram.fragment.is_some() || datagram.starts_with_extension() {
                         return self.with_extensions(datagram);
                     } else if datagram.protocol == protocol::TCP {
-                        return tcp::read(&datagram, self.out);
+                        return tcp::read(&datagram, self.trailer, self.out);
                     }
                     tunnel::enter(datagram.protocol, datagram.payload)
                         .map_err(|skip| datagram.payload.blame(skip))?
@@ -106,7 +109,7 @@ impl Walk<'_> {
             return self.fragment(&Datagram { excess: 0, ..datagram }, fragment);
         }
         if datagram.protocol == protocol::TCP {
-            return tcp::read(&datagram, self.out);
+            return tcp::read(&datagram, self.trailer, self.out);
         }
         let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)
             .map_err(|skip| datagram.payload.blame(skip))?;

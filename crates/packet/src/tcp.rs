@@ -8,7 +8,7 @@ use crate::parsed::Envelope;
 use crate::{Flags, Flow, Marks, Parsed, RareOptions, Segment, Side, Skip};
 
 const FIXED_LEN: usize = 20;
-/// No padding or trailer is this long, and no segment of a bulk transfer is shorter.
+/// No padding or usual trailer is this long, and no segment of a bulk transfer is shorter.
 pub(crate) const MIN_OFFLOADED_LEN: u32 = 128;
 
 /// Timestamps as in RFC 7323, appendix A.
@@ -26,7 +26,7 @@ pub(crate) mod option {
 
 /// Summarises the TCP segment that is the payload of `datagram`.
 #[inline(always)]
-pub(crate) fn read(datagram: &Datagram<'_>, out: &mut Parsed) -> Result<(), Skip> {
+pub(crate) fn read(datagram: &Datagram<'_>, trailer: &mut Trailer, out: &mut Parsed) -> Result<(), Skip> {
     let rest = datagram.payload;
     let len = rest.len.ok_or(Skip::Truncated)?;
     if len < FIXED_LEN as u32 {
@@ -34,10 +34,8 @@ pub(crate) fn read(datagram: &Datagram<'_>, out: &mut Parsed) -> Result<(), Skip
     }
     let fields = rest.peek()?;
     let (header_len, mut len) = lengths(fields, len).ok_or(Skip::Malformed)?;
-    // With Linux's partial segmentation offload, the headers describe the first of several equal segments.
-    if datagram.excess >= MIN_OFFLOADED_LEN && len >= MIN_OFFLOADED_LEN && datagram.excess.is_multiple_of(len)
-    {
-        len = len.saturating_add(datagram.excess);
+    if datagram.excess >= MIN_OFFLOADED_LEN {
+        len = len.saturating_add(trailer.further_payload(datagram.excess, header_len as u32, len));
     }
     out.flow = match &datagram.addresses {
         Addresses::V4(bytes) => {
@@ -63,6 +61,26 @@ pub(crate) fn read(datagram: &Datagram<'_>, out: &mut Parsed) -> Result<(), Skip
         replace_options(&header[FIXED_LEN..], header_len - FIXED_LEN, out);
     }
     Ok(())
+}
+
+/// The length of the long trailer that an appliance appends to a tap's frames, once a frame has shown it.
+#[derive(Debug, Default)]
+pub(crate) struct Trailer(u32);
+
+impl Trailer {
+    /// How much of the `excess` beyond a segment's stated end is payload. With Linux's partial segmentation offload,
+    /// the headers describe the first of several equal segments.
+    fn further_payload(&mut self, excess: u32, header_len: u32, len: u32) -> u32 {
+        /// Ethernet pads a shorter segment, and the padding would be taken for part of the trailer.
+        const MIN_UNPADDED_LEN: u32 = 26;
+        let is_segments =
+            |bytes: &u32| *bytes == 0 || (len >= MIN_OFFLOADED_LEN && bytes.is_multiple_of(len));
+        let further = excess.checked_sub(self.0).filter(is_segments).or(Some(excess).filter(is_segments));
+        if further.is_none() && header_len + len >= MIN_UNPADDED_LEN {
+            self.0 = excess;
+        }
+        further.unwrap_or(0)
+    }
 }
 
 /// The start of a header. The checksum and urgent pointer are not needed, so a capture may end before them.

@@ -119,7 +119,10 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
                 if datagram.fragment.is_some_and(|fragment| fragment.offset > 0) {
                     return None;
                 } else if datagram.protocol == protocol::TCP {
-                    return stopped(tcp::read(&datagram, &mut Parsed::default()).err()?, None);
+                    return stopped(
+                        tcp::read(&datagram, &mut tcp::Trailer::default(), &mut Parsed::default()).err()?,
+                        None,
+                    );
                 }
                 let (protocol, payload) = (datagram.protocol, datagram.payload);
                 (tunnel::enter(protocol, payload), unknown_tunnel(protocol, payload))

@@ -63,3 +63,17 @@ fn a_torn_spool_gives_its_whole_batches_and_a_fault_that_names_it() {
     );
     assert!(format!("{:#}", outcome.faults[0]).contains("torn.spool: the spool is truncated"));
 }
+
+#[test]
+fn an_empty_file_beside_spools_is_left_out() {
+    let (dir, (traffic, batches)) = (tempfile::tempdir().unwrap(), feed());
+    let good = write(&dir.path().join("a.1.lost.spool"), &batches);
+    let empty = dir.path().join("a.2.lost.spool");
+    File::create(&empty).unwrap();
+    File::create(dir.path().join("DONE")).unwrap();
+    for paths in [vec![dir.path().into()], vec![good, empty]] {
+        let (records, outcome) = read(paths);
+        assert!(outcome.faults.is_empty());
+        assert_same_records(records, analyse(taps(&traffic), 1, AMPLE_BYTES).0);
+    }
+}

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
 use crosstap_inputs::Options;
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 pub const SECOND: i64 = 1_000_000;
 pub const START_US: i64 = 1_767_225_600 * SECOND;
-const RULES: Rules =
+pub const RULES: Rules =
     Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
 
 #[derive(Clone)]
@@ -200,12 +200,21 @@ impl Folder {
         folder
     }
 
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
     /// Adds a named pipe that gives `bytes` once.
     pub fn add_pipe(&self, name: &str, bytes: Vec<u8>) {
-        let path = self.dir.path().join(name);
+        let path = self.make_pipe(name);
+        std::thread::spawn(move || File::options().write(true).open(path)?.write_all(&bytes));
+    }
+
+    pub fn make_pipe(&self, name: &str) -> PathBuf {
+        let path = self.path(name);
         self.has_pipe.set(true);
         assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
-        std::thread::spawn(move || File::options().write(true).open(path)?.write_all(&bytes));
+        path
     }
 
     #[track_caller]

@@ -1,5 +1,8 @@
 //! Clocks that are off, step or stand still.
 
+use crosstap_analyze::{Analysis, Settings, open_taps};
+use crosstap_inputs::Options;
+
 use crate::build::*;
 
 const OFFSETS_US: [i64; 6] = [700_000, -2 * SECOND, 5 * SECOND, 37 * SECOND, 3600 * SECOND, -7200 * SECOND];
@@ -201,4 +204,62 @@ fn syns_at_one_tap_and_their_answers_at_another_show_an_offset() {
         let run = Folder::of(&[("a", pcap(&syns)), ("b", pcap(&shifted(&answers, offset_us)))]).run("a b");
         assert_offsets(&run, &[0, offset_us]);
     }
+}
+
+#[test]
+fn a_late_frame_is_sorted_however_many_came_in_order_before() {
+    let frames = download(40_000, 0, 12_000, 20_000);
+    for (at, by) in [(3001, 2), (20_001, 2), (20_001, 90)] {
+        let mut late = frames.clone();
+        late[at..=at + by].rotate_left(1);
+        let (first, second) = late.split_at(1500);
+        let folder = Folder::of(&[("right", pcap(&frames)), ("t1", pcap(first)), ("t2", pcap(second))]);
+        folder.add_pipe("pipe", pcap(&late));
+        let right = folder.run("t=right").records;
+        assert_eq!(Folder::of(&[("t", pcap(&late))]).run("t").records, right);
+        assert_eq!(folder.run("t=t1 t=t2").records, right);
+        assert_eq!(folder.run("t=pipe").records, right);
+    }
+}
+
+#[test]
+fn two_clocks_in_one_file_make_its_records_partial_unless_one_stamps_no_tcp() {
+    let mut frames = [download(40_000, 0, 20, 100_000), download(40_001, 60 * SECOND, 20, 100_000)].concat();
+    let right = frames.clone();
+    frames.iter_mut().filter(|frame| !frame.is_clients).for_each(|frame| frame.time_us += 37 * SECOND);
+    assert!(!Folder::of(&[("a", pcap(&frames))]).run("a").partial().contains(&false));
+
+    let mut frames = right;
+    for at in [60, 50, 20, 10] {
+        frames.insert(at, shifted(&frames[at..=at], -37 * SECOND).remove(0));
+        frames[at].data[23] = 17;
+    }
+    assert_eq!(Folder::of(&[("a", pcap(&frames))]).run("a").totals(), [2, 0, 40_000, 0, 0]);
+}
+
+#[test]
+fn nanoseconds_under_the_magic_number_of_microseconds_are_refused() {
+    let mut file = pcap(&download(40_000, 0, 10, 100_000));
+    for record in file[24..].chunks_mut(16 + 54) {
+        let nanos = 1000 * u32::from_le_bytes(record[4..8].try_into().unwrap());
+        record[4..8].copy_from_slice(&nanos.to_le_bytes());
+    }
+    assert!(Folder::of(&[("a", file)]).try_run("a").err().unwrap().to_string().contains("count nanoseconds"));
+}
+
+#[test]
+fn what_sorting_needs_comes_out_of_the_budget() {
+    let mut frames = download(40_000, 0, 4000, 100);
+    frames.iter_mut().for_each(|frame| frame.data.resize(1054, 0));
+    let fits = |frames: &[Frame]| {
+        let folder = Folder::of(&[("a", pcap(frames))]);
+        let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+        let taps = open_taps(crosstap_inputs::open(&[folder.path("a")], options).unwrap(), RULES).unwrap();
+        let settings = Settings { rules: RULES, threads: 1, memory_bytes: 6 << 20 };
+        Analysis::new(taps, settings).unwrap().for_each(|_| Ok(())).is_ok()
+    };
+    frames.swap(5, 9);
+    assert!(fits(&frames));
+    frames.swap(100, 7900);
+    assert!(!fits(&frames));
 }

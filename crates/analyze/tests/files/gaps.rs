@@ -246,3 +246,70 @@ fn drops_that_a_long_pipe_tells_on_its_way_mark_the_connections_that_are_open() 
     folder.add_pipe("pipe", file.0);
     assert!(folder.run("pipe").partial()[0]);
 }
+
+/// Downloads that begin at even intervals, and have a segment every 20 ms.
+fn downloads(count: u16, every_us: i64, segments: u32) -> Vec<Frame> {
+    let one = |at: u16| download(20_000 + at, i64::from(at) * every_us, segments, 20_000);
+    let mut frames = Vec::from_iter((0..count).flat_map(one));
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+#[test]
+fn an_early_end_among_short_connections_is_a_gap() {
+    // The second is so sparse that the capture ends between two connections.
+    for every_us in [40_000, SECOND] {
+        let (a, b) = split(&downloads((60 * SECOND / every_us) as u16, every_us, 20));
+        let whole = two_taps(&a, &b);
+        assert!(!whole.partial().contains(&true));
+        two_taps(&a, &during(&b, 0..40)).assert_right_or_partial(&whole);
+        two_taps(&during(&a, 0..40), &b).assert_right_or_partial(&whole);
+    }
+}
+
+#[test]
+fn an_idle_spell_hides_no_later_gap() {
+    let frames = [download(1, -600 * SECOND, 1, 1000), downloads(6000, 10_000, 10)].concat();
+    let (a, b) = split(&frames);
+    two_taps(&a, &during(&b, -600..30)).assert_right_or_partial(&two_taps(&a, &b));
+
+    // The gap is too short for a dark mirror.
+    let (early, late) = (during(&frames, -600..30), during(&frames, 30..99));
+    let late = &late[late.partition_point(|frame| frame.time_us < START_US + 30_800_000)..];
+    let joined = [pcap(&early), pcap(late)].concat();
+    let folder =
+        Folder::of(&[("whole", pcap(&frames)), ("x", pcap(&early)), ("y", pcap(late)), ("xy", joined)]);
+    let whole = folder.run("a=whole");
+    folder.run("a=x a=y").assert_right_or_partial(&whole);
+    folder.run("a=xy").assert_right_or_partial(&whole);
+}
+
+#[test]
+fn a_loss_after_the_last_packet_marks_the_connections_that_are_open() {
+    let mut frames = download(40_000, 0, 10, 100_000)[..12].to_vec();
+    let mut other = shifted(&frames[11..], 50).remove(0);
+    other.data[23] = 17;
+    let mut dropped = PcapNg::new(1);
+    frames.iter().for_each(|frame| dropped.frame(0, frame, 0));
+    dropped.frame(0, &other, 5);
+    frames.push(other);
+    let (whole, cut) = (pcap(&frames), [pcap(&frames), vec![1; 9]].concat());
+    let partial = |file| Folder::of(&[("a", file)]).run("a").partial();
+    assert_eq!([whole, cut, dropped.0].map(partial), [[false], [true], [true]]);
+}
+
+#[test]
+fn bytes_that_pass_another_tap_at_the_change_of_file_are_no_missing_file() {
+    let (acks, data) = split(&download(40_000, 0, 600, 10_000));
+    let sprayed = |half: usize| Vec::from_iter(data.iter().skip(half).step_by(2).cloned());
+    let partial = |from_s| {
+        let files = [
+            ("a", pcap(&acks)),
+            ("b1", pcap(&during(&sprayed(0), 0..3))),
+            ("b2", pcap(&during(&sprayed(0), from_s..9))),
+            ("c", pcap(&sprayed(1))),
+        ];
+        Folder::of(&files).run("*").partial()
+    };
+    assert_eq!([3, 4].map(partial), [[false], [true]]);
+}

@@ -166,3 +166,53 @@ fn numbered_taps_rotations_are_told_apart_although_one_clock_puts_them_end_to_en
     assert_eq!(run.taps, ["t1", "t2"]);
     assert_eq!(run.totals(), [1, 0, 100_000, 0, 0]);
 }
+
+#[test]
+fn a_linked_folder_is_read_once_and_a_link_to_nowhere_is_refused() {
+    let (a, b) = split(&download(40_000, 0, 10, 100_000));
+    let folder = Folder::of(&[("all/east/e.pcap", pcap(&a)), ("disk/west/w.pcap", pcap(&b))]);
+    let link = |name, target| std::os::unix::fs::symlink(target, folder.path(name)).unwrap();
+    link("all/west", "../disk/west");
+    link("all/current", "east");
+    link("all/east/circle", "..");
+    link("all/up", "..");
+    let run = folder.run("all");
+    assert_eq!((run.totals(), run.taps), ([1, 0, 10_000, 0, 0], vec!["east".into(), "west".into()]));
+    link("all/north", "../unmounted/north");
+    assert!(folder.try_run("all").err().unwrap().to_string().contains("north"));
+}
+
+#[test]
+fn a_log_beside_the_captures_is_not_taken_for_erf() {
+    let capture = pcap(&download(40_000, 0, 10, 100_000));
+    for width in 0..64 {
+        let log = format!("2026-01-05 10:00:00 captured {}\n", "0".repeat(width)).repeat(900);
+        let run = Folder::of(&[("run/e.pcap", capture.clone()), ("run/log", log.into())]).run("run");
+        assert_eq!((run.partial(), run.faults), (vec![false], vec![]), "{width}");
+    }
+}
+
+#[test]
+fn a_rotation_is_one_tap_whichever_files_are_compressed() {
+    let names = ["t-1767225600.pcap.bz2", "t-1767225603.pcap.zstd", "t-1767225606.pcap"];
+    let files = Vec::from_iter(names.into_iter().zip(thirds(&download(40_000, 0, 100, 100_000))));
+    assert_eq!(Folder::of(&files).run("*").taps, ["t"]);
+}
+
+#[test]
+fn segments_that_are_resent_in_the_next_file_do_not_split_a_rotation() {
+    let early = &download(40_000, 0, 6, 20_000)[..15];
+    let resent = |after_us| {
+        let mut frames = shifted(&early[3..], after_us);
+        frames.iter_mut().for_each(|frame| frame.data[18] = (after_us >> 16) as u8);
+        frames
+    };
+    for first in [early.to_vec(), [early, &resent(300_000)].concat()] {
+        for strip in [|frames| frames, without_ip_ids] {
+            let second = [resent(SECOND), download(40_001, 5 * SECOND, 3, 100_000)].concat();
+            let files = [("t-1000.pcap", pcap(&strip(first.clone()))), ("t-1001.pcap", pcap(&strip(second)))];
+            let run = Folder::of(&files).run("*");
+            assert_eq!((run.taps, run.offsets_us), (vec!["t".to_owned()], vec![0]));
+        }
+    }
+}

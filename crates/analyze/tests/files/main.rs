@@ -4,4 +4,5 @@ mod build;
 mod clocks;
 mod gaps;
 mod grouping;
+mod pipes;
 mod unreadable;

@@ -57,26 +57,38 @@ impl<'a> Header<'a> {
         (stamp >> 32) * 1_000_000 + (nanos / 1000).min(999_999)
     }
 
+    /// The digit 0, a tab and a line break are all record types, but the lengths and counts after them are small.
+    fn is_text(&self) -> bool {
+        self.0[8..].iter().all(|&byte| byte >= b' ' || byte.is_ascii_whitespace())
+    }
+
     fn is_valid(&self) -> bool {
         use kind::*;
         matches!(self.kind(), HDLC_POS..=INFINIBAND_LINK | META..=TRA | PAD) && self.len() >= HEADER_LEN
     }
 }
 
-/// ERF has no magic number, so its first two headers must make sense. `None` if more bytes are needed.
+/// ERF has no magic number, so its headers must make sense up to the second that is no padding. `None` if more
+/// bytes are needed.
 pub(super) fn is_start(start: &[u8], ended: bool) -> Option<bool> {
     const YEAR_US: u64 = 365 * 86_400 * 1_000_000;
-    let Some(first) = Header::new(start) else { return ended.then_some(false) };
-    if !first.is_valid() {
-        return Some(false);
-    }
-    match start.get(first.len()..).and_then(Header::new) {
-        Some(second) => {
-            let is_padding = first.kind() == kind::PAD || second.kind() == kind::PAD;
-            Some(second.is_valid() && (is_padding || first.time_us().abs_diff(second.time_us()) < YEAR_US))
+    const MAX_PADDING_BYTES: usize = 1 << 20;
+    let (mut at, mut first_us) = (0, None);
+    while at < MAX_PADDING_BYTES {
+        let Some(header) = start.get(at..).and_then(Header::new) else {
+            return ended.then_some(at > 0 && at == start.len());
+        };
+        if !header.is_valid() || header.is_text() {
+            return Some(false);
         }
-        None => ended.then_some(start.len() == first.len()),
+        if header.kind() != kind::PAD
+            && let Some(first_us) = first_us.replace(header.time_us())
+        {
+            return Some(header.time_us().abs_diff(first_us) < YEAR_US);
+        }
+        at += header.len();
     }
+    Some(true)
 }
 
 /// The record that an ERF file goes on with, still to be [`unwrap`]ped.

@@ -34,6 +34,8 @@ pub(crate) struct Record {
     pub interface: u32,
     /// Frames that its interface dropped just before it.
     pub dropped: u32,
+    /// The fraction of its timestamp is over a second.
+    pub has_long_fraction: bool,
     data_at: usize,
     data_len: usize,
     /// With headers and padding.

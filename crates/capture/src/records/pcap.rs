@@ -102,6 +102,7 @@ impl Pcap {
             wire_len,
             interface: self.interface,
             dropped: 0,
+            has_long_fraction: micros > 1_000_000,
             data_at: dialect.header_len,
             data_len,
             len,

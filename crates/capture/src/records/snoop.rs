@@ -42,6 +42,7 @@ impl Snoop {
             return Err(Other::Incomplete);
         }
         Ok(Record {
+            has_long_fraction: false,
             time_us: Some(u64::from(seconds) * 1_000_000 + u64::from(micros)),
             link_type: link_type::ETHERNET,
             wire_len,

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::io::{BufWriter, stdout};
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -57,13 +58,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
     let max_skew = Duration::from_micros(settings.rules.max_skew_us);
-    let inputs =
-        agents::open_inputs(&args.files, max_skew, settings.usable_threads(), settings.memory_bytes as u64)?;
+    // Pipes end by themselves at a signal, once all that was taken from them is counted.
+    let (stop_pipes, are_pipes) = (Arc::default(), crosstap_inputs::are_pipes(&args.files));
+    if are_pipes {
+        process::set_on_signal(&stop_pipes)?;
+    }
+    let (threads, memory_bytes) = (settings.usable_threads(), settings.memory_bytes as u64);
+    let inputs = agents::open_inputs(&args.files, max_skew, threads, memory_bytes, Arc::clone(&stop_pipes))?;
     let taps = open_taps(inputs, settings.rules)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
     analysis.on_progress(progress_printer());
-    process::set_on_signal(&analysis.stop_flag())?;
+    if !are_pipes {
+        [stop_pipes, analysis.stop_flag()].iter().try_for_each(process::set_on_signal)?;
+    }
     let outcome = if let Some(address) = &args.out {
         analysis.export(address, labels)?
     } else {
@@ -127,7 +135,7 @@ fn progress_printer() -> impl FnMut(Progress) + Send {
     let mut progress = output::ProgressTimer::start();
     move |Progress { frames, records, horizon_us }| {
         if progress.is_due() {
-            let time = output::system_time(horizon_us.min(u64::from(u32::MAX) * 1_000_000));
+            let time = output::system_time(horizon_us);
             eprintln!(
                 "at {}: {frames} frames read, {records} records",
                 humantime::format_rfc3339_seconds(time)

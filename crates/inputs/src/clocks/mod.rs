@@ -8,7 +8,7 @@ mod pair;
 mod senders;
 mod steps;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
@@ -21,7 +21,7 @@ use crate::early::{self, Attempt, Early, EarlyReader};
 use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
 use crate::sample::{SAMPLE_FRAMES, Sample};
 use crate::seconds;
-use crate::sieve::Role;
+use crate::sieve::{Role, Sighting};
 use crate::tap::CapturedTap;
 
 /// Samples grow by this factor until every tap is tied to the others.
@@ -117,18 +117,42 @@ fn compare_until_tied(
 }
 
 /// Whether two files that seem to follow each other were captured at once, on different clocks.
+///
+/// What is resent in a later file also seems to come after its answer. So the proof must hold without the packets
+/// that could be such, or else make the files cover much the same time.
 pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: i64) -> bool {
-    let take =
-        |file| Sample::take(0, std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS);
-    let comparisons = compare(&[take(a), take(b)], tolerance_us);
-    comparisons.values().any(|comparison| matches!(comparison, Comparison::Offset { is_proved: true, .. }))
+    let mut samples = [a, b].map(|file| {
+        Sample::take(0, std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS)
+    });
+    let proved_us = |samples: &[Sample]| match compare(samples, tolerance_us).into_values().next() {
+        Some(Comparison::Offset { ahead_us, is_proved: true, .. }) => Some(ahead_us),
+        _ => None,
+    };
+    let Some(ahead_us) = proved_us(&samples) else { return false };
+    let [a_us, b_us] = [(&samples[0].flows, 0), (&samples[1].flows, ahead_us)].map(|(flows, ahead_us)| {
+        [flows.first_us(), flows.last_us()].map(|us| us.unwrap_or(0) as i64 - ahead_us)
+    });
+    let shared_us = a_us[1].min(b_us[1]) - a_us[0].max(b_us[0]);
+    samples.iter_mut().for_each(|sample| drop_what_resending_explains(&mut sample.sightings));
+    2 * shared_us >= (a_us[1] - a_us[0]).max(b_us[1] - b_us[0]) || proved_us(&samples).is_some()
+}
+
+fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
+    let questions = sightings.iter().filter(|sighting| sighting.role == Role::Question);
+    let asked: HashSet<_> = questions.map(|sighting| sighting.hash).collect();
+    sightings.retain(|sighting| match sighting.role {
+        Role::Question => true,
+        Role::Answer => !asked.contains(&sighting.hash),
+        Role::Itself => sighting.is_distinct,
+    });
 }
 
 /// For each pair of taps that share traffic, the lower number first.
 fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
     let mut sightings = Vec::with_capacity(samples.iter().map(|sample| sample.sightings.len()).sum());
     for (sample, tap) in samples.iter().zip(0u32..) {
-        sightings.extend(sample.sightings.iter().zip(0u32..).map(|(sighting, at)| (sighting.hash, tap, at)));
+        let certain = sample.sightings.iter().zip(0u32..).filter(|(sighting, _)| !sighting.is_repeated);
+        sightings.extend(certain.map(|(sighting, at)| (sighting.hash, tap, at)));
     }
     sightings.sort_unstable_by_key(|&(hash, ..)| hash);
     let find =

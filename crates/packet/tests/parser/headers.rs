@@ -230,6 +230,17 @@ fn partial_offload_leaves_several_segments_behind_the_lengths_of_one() {
 }
 
 #[test]
+fn a_long_trailer_is_no_payload_though_a_segment_is_as_long() {
+    let mut parser = crosstap_packet::Parser::default();
+    let len = |(len, more): (usize, usize)| {
+        let data = join(&ethernet(IPV4, &ipv4(TCP, &tcp(&TIMESTAMPS, len))), &vec![0; more]);
+        parser.parse(&frame(crosstap_packet::link_type::ETHERNET, &data)).unwrap().segment.len
+    };
+    let frames = [(0, 400), (400, 400), (200, 400), (1400, 400), (1400, 2800 + 400), (1400, 2800)];
+    assert_eq!(frames.map(len), [0, 400, 200, 1400, 4200, 4200]);
+}
+
+#[test]
 fn a_merged_frame_splits_into_the_segments_that_it_was_made_of() {
     let segment = |index: u16, id: u16, flags: u8, len: usize| {
         let mut bytes = tcp(&TIMESTAMPS, len);

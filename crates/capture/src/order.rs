@@ -1,0 +1,72 @@
+//! How far a capture's timestamps are from being in order, as a first reading finds it.
+
+use std::collections::VecDeque;
+
+use crate::sorter::{MAX_HELD_BYTES, held_bytes};
+use crate::timeline::JUMP_US;
+
+/// How exactly lateness is measured.
+const MARK_BYTES: usize = 16 << 10;
+/// A clock steps back once in a while, and a writer may leave a stray timestamp. Clocks take turns if TCP leaps
+/// back this often, and at least once in so many frames.
+const MIN_TURNS: u64 = 3;
+const FRAMES_PER_TURN: u64 = 1000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Order {
+    pub frames: u64,
+    /// The highest timestamp.
+    pub last_us: u64,
+    /// What a sorter must hold to put every frame in its place. Zero if they are all in order.
+    pub late_bytes: usize,
+    leaps_back: u64,
+}
+
+impl Order {
+    /// Whether frames are stamped by clocks that are too far apart for sorting, so that no one time line fits them.
+    pub fn has_two_clocks(&self) -> bool {
+        self.leaps_back >= MIN_TURNS.max(self.frames / FRAMES_PER_TURN)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct OrderFinder {
+    pub order: Order,
+    previous_us: u64,
+    /// What a sorter would hold of all frames so far.
+    bytes: usize,
+    /// The highest timestamp before each of the latest [`MARK_BYTES`] began, and the bytes until then.
+    marks: VecDeque<(u64, usize)>,
+    next_mark_bytes: usize,
+}
+
+impl OrderFinder {
+    #[inline(always)]
+    pub fn add(&mut self, time_us: Option<u64>, len: usize, is_tcp: impl FnOnce() -> bool) {
+        if self.bytes >= self.next_mark_bytes {
+            self.mark();
+        }
+        (self.order.frames, self.bytes) = (self.order.frames + 1, self.bytes + held_bytes(len));
+        let Some(time_us) = time_us.filter(|&time_us| time_us > 0) else { return };
+        if time_us < self.order.last_us {
+            self.add_late(time_us);
+            self.order.leaps_back += u64::from(time_us + JUMP_US < self.previous_us && is_tcp());
+        }
+        (self.order.last_us, self.previous_us) = (self.order.last_us.max(time_us), time_us);
+    }
+
+    #[cold]
+    fn mark(&mut self) {
+        self.marks.push_back((self.order.last_us, self.bytes));
+        self.next_mark_bytes = self.bytes + MARK_BYTES;
+        if self.marks.len() > MAX_HELD_BYTES / MARK_BYTES + 1 {
+            self.marks.pop_front();
+        }
+    }
+
+    fn add_late(&mut self, time_us: u64) {
+        let earlier = self.marks.partition_point(|&(last_us, _)| last_us <= time_us);
+        let (_, since_bytes) = self.marks[earlier.saturating_sub(1)];
+        self.order.late_bytes = self.order.late_bytes.max(self.bytes - since_bytes).min(MAX_HELD_BYTES);
+    }
+}

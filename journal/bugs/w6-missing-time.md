@@ -1,0 +1,16 @@
+# W6: missing time went unmarked
+
+| how it showed | cause | fix |
+|---|---|---|
+| One of two captures stopped halfway, among connections of half a second. 750 of 1,500 records were whole and `one_way`. | Evidence counted only if it came over a second after the end. By then those connections had closed at the other tap. | An answer to a packet that no tap shows counts at once, if the direction was busy at the end. The gap still begins a second later, so captures that stop together have none. A capture that stops between two connections shows too: from then on, and never before, five or more directions answer what no tap shows. |
+| After one idle spell of ten minutes, an early end left 3,003 wrong whole records. A short missing file, and a hole between joined files, were hidden too. | A silence had to be four times the longest ever. | Once traffic has gone on for 3 s with no pause over 0.3 s, only silences since then count. Any silence over 0.3 s between two files is looked into. The rate of connections leaves out the longest silence. |
+| A file was cut after a frame that is not TCP. All 17 open records were whole. | The run ends with its last packet, and the gap began after that. So did a drop count on such a frame. | A loss within `idle-timeout` after the last packet marks the connections that are open. |
+
+Forgetting every old silence was the first idea. But a browser leaves six connections open after each burst, and its idle link would
+have looked cut off.
+
+## Not changed
+The search for a clock's step forward still takes the longest silence so far for usual. On a busy tap such a step is a gap anyway.
+
+## Tests
+In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.
