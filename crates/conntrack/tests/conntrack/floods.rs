@@ -4,9 +4,9 @@ use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{Ending, PartialReason, Record};
 use rand::prelude::*;
 
-use crate::drive::{Shard, sightings_in};
+use crate::drive::{Plan, Shard, assert_same, end_of, sightings_in, sorted};
 use crate::traffic::{Endpoints, at_one_tap, key};
-use crate::{IDLE_US, MS, SECOND, START_US};
+use crate::{IDLE_US, MS, SECOND, START_US, seeds};
 
 const REAL_KEYS: u32 = 300;
 
@@ -111,4 +111,24 @@ fn on_a_swamped_key_only_the_newest_are_asked_and_every_record_is_partial() {
     let records = shard.finish(START_US + 60 * SECOND);
     assert_eq!((records.len(), sightings_in(&records)), (101, 102));
     assert!(records.iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow)));
+}
+
+#[test]
+fn a_key_that_is_swamped_now_and_then_gives_the_same_records_whatever_the_plan() {
+    for seed in seeds(20) {
+        let (mut rng, mut now_us) = (StdRng::seed_from_u64(seed), START_US);
+        let mut ends: Vec<_> = (0..300).map(|_| Endpoints::new(1, rng.random())).collect();
+        let packets = (0..1_000).map(|at| {
+            now_us += rng.random_range(0..if at % 150 == 0 { 600 * MS } else { 3 * MS }) / MS * MS;
+            let flags = [Flags::ACK, Flags::ACK, Flags::SYN, Flags::SYN | Flags::ACK, Flags::RST];
+            let (side, flags) =
+                (*[Side::Low, Side::High].choose(&mut rng).unwrap(), *flags.choose(&mut rng).unwrap());
+            ends.choose_mut(&mut rng).unwrap().send(now_us, side, flags, 0)
+        });
+        let sightings = at_one_tap(packets);
+        let [one, other] =
+            [(); 2].map(|()| sorted(Plan::random(&mut rng).run(&sightings, &[], end_of(&sightings))));
+        assert_eq!(sightings_in(&one), sightings.len());
+        assert_same(&one, &other, seed);
+    }
 }
