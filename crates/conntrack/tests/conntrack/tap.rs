@@ -23,7 +23,7 @@ fn every_sighting_and_byte_that_a_tap_parses_is_in_exactly_one_record() {
     for seed in seeds(40) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let preset = ["demo", "nat"].choose(rng).unwrap();
-        let profile = format!("{preset},seed={seed},taps={TAPS},pps=1k,established=20,loss=3%,duration=8s");
+        let profile = format!("{preset},seed={seed},taps={TAPS},pps=1k,loss=3%,duration=8s");
         let traffic = Traffic::new(&profile.parse().unwrap());
         let step_us = *[7 * MS, 250 * MS, 333_333, 2 * SECOND].choose(rng).unwrap();
         let (mut sent, mut steps) = (Totals::new(), BTreeMap::<_, Vec<(TapId, Slice)>>::new());

@@ -239,3 +239,24 @@ fn sprayed_taps_behind_sprayed_taps_are_timed_in_pairs() {
     let rtt_us = record(&sightings).rtt_min_us;
     assert!(rtt_us.is_some_and(|rtt_us| rtt_us.abs_diff(40_000) < 1_000), "{rtt_us:?}");
 }
+
+#[test]
+fn a_late_mirror_is_found_midway_though_the_receiver_asks_for_a_later_segment() {
+    let mut sightings: Vec<_> = (0..10).map(|at| data(100.0 + 0.1 * f64::from(at), at)).collect();
+    sightings.extend([ack(105.0, 4), ack(105.1, 4), ack(105.2, 4)]);
+    for headers in ALL_HEADERS {
+        let mut sightings = dressed(sightings.clone(), headers);
+        sightings.extend(sightings.iter().map(|sighting| sighting.later(11.0)).collect::<Vec<_>>());
+        assert_eq!(counts(&record(&sightings).c2s), (10, 1_000, Some(0)), "{headers:?}");
+    }
+}
+
+#[test]
+fn a_syns_late_copy_just_after_another_packet_does_not_hide_the_mirror_from_the_server() {
+    for next in [client(19.7, "R", 1_000, 0, 0), client(19.7, "A", 1_000, 5_000, 0)] {
+        let sent = [client(0.0, "S", 999, 0, 0), server(10.0, "SA", 4_999, 1_000, 0), next];
+        let mut sightings = dressed(sent.to_vec(), Headers::Timestamps);
+        sightings.extend(sightings.iter().map(|sighting| sighting.later(20.0)).collect::<Vec<_>>());
+        assert_eq!(counts(&record(&sightings).s2c), (1, 0, Some(0)), "{next:?}");
+    }
+}

@@ -148,7 +148,9 @@ impl LatestPacket<'_> {
         // A retransmission's ID would be a little ahead, unless the IDs are random and say nothing.
         let lacks_id =
             segment.ip_id == 0 || segment.ip_id.wrapping_sub(self.fingerprint.ip_id) > MAX_IDS_APART;
-        (has_old_headers || (lacks_id && !self.context.peer_repeats_ack)) && !self.has_disorder()
+        let is_asked_for =
+            self.context.peer_repeats_ack && self.context.ack.is_none_or(|ack| segment.end().is_after(ack));
+        (has_old_headers || (lacks_id && !is_asked_for)) && !self.has_disorder()
     }
 
     /// No timer retransmits a SYN within the time of a late copy (RFC 6298, section 2.1). But a challenge ACK
