@@ -1,6 +1,7 @@
 //! The taps' counters, in words.
 
-use anstream::println;
+use std::io::Write;
+
 use crosstap_agent::Outcome;
 use crosstap_packet::SkipCounts;
 use crosstap_protocol::messages::TapCounters;
@@ -23,17 +24,19 @@ pub fn total(outcomes: &[Outcome]) -> TapCounters {
     })
 }
 
+/// The taps have done their work by now, so a terminal that is gone is no failure.
 pub fn print(outcomes: &[Outcome]) {
+    let say = |line: String| _ = writeln!(std::io::stdout(), "{line}");
     if outcomes.len() <= MAX_TAPS_LISTED {
-        outcomes.iter().for_each(|outcome| println!("{}: {}", outcome.name, describe(&outcome.counters)));
+        outcomes.iter().for_each(|outcome| say(format!("{}: {}", outcome.name, describe(&outcome.counters))));
     }
     if outcomes.len() > 1 {
-        println!("all {} taps: {}", outcomes.len(), describe(&total(outcomes)));
+        say(format!("all {} taps: {}", outcomes.len(), describe(&total(outcomes))));
     }
     let lost: u64 = outcomes.iter().map(|outcome| outcome.spooled_lost).sum();
     let unanswered: u64 = outcomes.iter().map(|outcome| outcome.spooled_unacked).sum();
     if lost + unanswered > 0 {
-        println!("spooled: {lost} refused or dropped, {unanswered} pending");
+        say(format!("spooled: {lost} refused or dropped, {unanswered} pending"));
     }
 }
 

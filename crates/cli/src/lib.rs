@@ -80,7 +80,7 @@ pub fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if reader_left(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("crosstap: {error:#}");
+            _ = writeln!(std::io::stderr(), "crosstap: {error:#}");
             ExitCode::FAILURE
         }
     }

@@ -9,7 +9,7 @@ use anyhow::Context;
 use rustix::fs::Mode;
 use rustix::process::umask;
 use rustix::time::{ClockId, clock_gettime};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The first SIGINT or SIGTERM sets `stop`. A second ends the process.
@@ -21,10 +21,21 @@ pub fn set_on_signal(stop: &Arc<AtomicBool>) -> io::Result<()> {
     Ok(())
 }
 
-/// A new flag for [`set_on_signal`].
+/// A new flag for [`set_on_signal`]. SIGHUP sets it too, and never ends the process: a terminal that closes sends two.
 pub fn stop_flag() -> io::Result<Arc<AtomicBool>> {
     let stop = Arc::default();
+    if hangup_would_kill() {
+        signal_hook::flag::register(SIGHUP, Arc::clone(&stop))?;
+    }
     set_on_signal(&stop).map(|()| stop)
+}
+
+/// False under `nohup`, and where that cannot be told.
+fn hangup_would_kill() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    ignored.is_some_and(|signals| signals & (1 << (SIGHUP - 1)) == 0)
 }
 
 /// Completes at the first SIGINT or SIGTERM after this call, which must be made in a runtime.

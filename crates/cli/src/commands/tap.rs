@@ -1,10 +1,10 @@
 //! `crosstap tap`: one tap agent, or several on generated traffic.
 
 use std::ffi::{OsStr, OsString};
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Faults, Pace, Recording, Source, wall_us};
@@ -74,7 +74,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !generator_cpu.is_zero() {
         let agent_s = process::cpu_time().saturating_sub(generator_cpu).as_secs_f64();
         let rate = counters::total(&outcomes).read as f64 / agent_s;
-        println!(
+        _ = writeln!(
+            std::io::stdout(),
             "CPU: generator {generator_cpu:.1?}, agent {agent_s:.1}s, {rate:.0} packets per agent CPU-second"
         );
     }
