@@ -10,7 +10,7 @@ use crosstap_clock::wall_us;
 use crosstap_config::{Config, Identity};
 use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
-use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
+use crosstap_protocol::tap_buffer::{Capacity, MAX_SLICE_BYTES, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -19,7 +19,7 @@ use crate::history::{Event, History};
 use crate::link::NodeSession;
 use crate::shared::{PendingWrites, Shared, State};
 use crate::source::{Slicing, Source};
-use crate::spool::{self, Spool};
+use crate::spool::{self, Kind, Place, Spool};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// How long a live tap that has stopped waits for its acks. A failover fits in it.
@@ -129,17 +129,15 @@ impl Agent {
 /// Writes a tap's spools and history while it runs, and makes its [`Outcome`].
 struct Supervisor<'a> {
     shared: &'a Shared,
-    lost: Spool,
-    /// None if a new agent could send those slices again.
-    unacked: Option<Spool>,
+    spool: Spool,
+    /// Whether a new agent could send the slices again that have no ack, so that they need no spool.
+    is_resumable: bool,
 }
 
 impl<'a> Supervisor<'a> {
-    fn new(shared: &'a Shared, options: &Options, resumable: bool) -> Supervisor<'a> {
-        let spool = |kind| {
-            Spool::new(&options.spool_dir, &shared.name, kind, shared.hello.step_us, options.spool_bytes)
-        };
-        Supervisor { shared, lost: spool("lost"), unacked: (!resumable).then(|| spool("unanswered")) }
+    fn new(shared: &'a Shared, options: &Options, is_resumable: bool) -> Supervisor<'a> {
+        let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step_us, options.spool_bytes);
+        Supervisor { shared, spool, is_resumable }
     }
 
     /// Returns once the tap is over. In every round it passes the number of known nodes to `start_links`.
@@ -178,8 +176,8 @@ impl<'a> Supervisor<'a> {
         if let Some(history) = &self.shared.history {
             history.append(pending_writes.acks);
         }
-        self.lost.keep(pending_writes.lost);
-        self.lost.review(pending_writes.overflow)
+        self.spool.keep(pending_writes.lost);
+        self.spool.review(pending_writes.overflow)
     }
 
     fn finish(mut self, result: anyhow::Result<()>) -> Outcome {
@@ -194,8 +192,11 @@ impl<'a> Supervisor<'a> {
         while !state.spool_queue.is_empty() {
             self.write(state.take_pending_writes());
         }
-        if let Some(spool) = &mut self.unacked {
-            spool.keep(state.buffer.unacked().cloned().collect());
+        let spooled_lost = self.spool.packets;
+        if !self.is_resumable {
+            let unacked = state.buffer.unacked().cloned();
+            let place = |step_start_us| Place { step_start_us, kind: Kind::Unanswered };
+            self.spool.keep(unacked.map(|(step_start_us, slice)| (place(step_start_us), slice)).collect());
         }
         let counters = state.buffer.counters().clone();
         let mut result = result.and(state.source_end.take().unwrap_or(Ok(())));
@@ -210,11 +211,19 @@ impl<'a> Supervisor<'a> {
                 counters.refused
             )));
         }
+        if !shared.hello.live && counters.dropped > 0 {
+            result = result.and(Err(anyhow!(
+                "{} packets were dropped, because one shard's share of one batch took over {} MiB; check the \
+                 capture's timestamps, or use `crosstap analyze`",
+                counters.dropped,
+                MAX_SLICE_BYTES >> 20
+            )));
+        }
         Outcome {
             name: shared.name.clone(),
             counters,
-            spooled_lost: self.lost.packets,
-            spooled_unacked: self.unacked.map_or(0, |spool| spool.packets),
+            spooled_lost,
+            spooled_unacked: self.spool.packets - spooled_lost,
             generator_cpu: state.generator_cpu,
             failure: result.err(),
         }

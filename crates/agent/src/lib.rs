@@ -11,6 +11,7 @@ mod link;
 mod shared;
 mod source;
 mod spool;
+mod spool_file;
 mod spool_queue;
 
 pub use agent::{Options, Outcome};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crosstap_clock::{steady, wall_us};
-use crosstap_protocol::clock::{ClusterClock, Reading};
+use crosstap_protocol::clock::{ClusterClock, Guess, Reading};
 use crosstap_protocol::messages::{Hello, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
 use crosstap_slice::{Batch, Slice};
@@ -13,11 +13,13 @@ use tokio::sync::watch;
 
 use crate::history::{Event, History};
 use crate::link::LINK_TIMEOUT;
+use crate::spool::{Kind, Place};
 use crate::spool_queue::SpoolQueue;
 
 pub struct Shared {
     pub name: String,
     pub hello: Hello,
+    max_skew_us: u64,
     pub history: Option<History>,
     pub state: Mutex<State>,
     /// Signalled when the source or the supervisor should look at the state again.
@@ -29,6 +31,10 @@ pub struct Shared {
 pub struct State {
     pub buffer: TapBuffer,
     pub clock: ClusterClock,
+    /// Set while a capture goes by the host's clock, because the cluster's is not known yet.
+    guess: Option<Guess>,
+    /// The guess was wrong, and the capture has yet to start over.
+    has_guessed_wrong: bool,
     /// Nodes that answered with another cluster's certificate or another protocol version.
     pub incompatible_nodes: BTreeSet<usize>,
     /// Why the latest attempt to reach a node failed.
@@ -62,8 +68,8 @@ impl State {
 /// What the supervisor writes in one round.
 pub struct PendingWrites {
     pub acks: Vec<Event>,
-    /// Refused and dropped slices, each with the start of its step.
-    pub lost: Vec<(u64, Slice)>,
+    /// Refused and dropped slices.
+    pub lost: Vec<(Place, Slice)>,
     /// The packets of those that found no room in the queue.
     pub overflow: u64,
 }
@@ -105,6 +111,8 @@ impl Shared {
         let state = State {
             buffer,
             clock: ClusterClock::new(crosstap_clock::id(), max_skew_us, crosstap_clock::now()),
+            guess: None,
+            has_guessed_wrong: false,
             incompatible_nodes: BTreeSet::new(),
             connect_error: None,
             closing: false,
@@ -117,7 +125,7 @@ impl Shared {
             delivered_packets: 0,
         };
         let (state, changed, pushed) = (Mutex::new(state), Condvar::new(), watch::Sender::new(()));
-        Shared { name: name.into(), hello, history, state, changed, pushed }
+        Shared { name: name.into(), hello, max_skew_us, history, state, changed, pushed }
     }
 
     /// Blocks the source until `ready` holds.
@@ -130,15 +138,38 @@ impl Shared {
     /// Blocks the source until the cluster's clock is known.
     pub fn wait_for_clocks(&self) -> Result<Reading, Closed> {
         self.wait_until(|state| state.clock.is_known())?;
-        Ok(self.read_clocks())
+        Ok(self.state.lock().clock.read_or_guess(crosstap_clock::now()))
     }
 
-    pub fn read_clocks(&self) -> Reading {
-        self.state
-            .lock()
-            .clock
-            .read(crosstap_clock::now())
-            .expect("the source has waited for the cluster's clock")
+    /// Reads the clocks for a capture that cannot wait for the cluster's. Its batches stay in the buffer until that
+    /// is known, since a watermark that a wrong clock has set could never be taken back.
+    pub fn start_guessing(&self) -> Reading {
+        let state = &mut *self.state.lock();
+        let clocks = state.clock.read_or_guess(crosstap_clock::now());
+        state.buffer.is_provisional = !state.clock.is_known();
+        state.guess = state.buffer.is_provisional.then(|| Guess::new(&clocks, self.max_skew_us));
+        clocks
+    }
+
+    /// Also says whether the capture must start over, because it has gone by a wrong clock.
+    pub fn read_clocks(&self) -> (Reading, bool) {
+        let state = &mut *self.state.lock();
+        (self.review_guess(state), std::mem::take(&mut state.has_guessed_wrong))
+    }
+
+    fn review_guess(&self, state: &mut State) -> Reading {
+        let clocks = state.clock.read_or_guess(crosstap_clock::now());
+        let Some(guess) = &mut state.guess else { return clocks };
+        if !guess.holds(&clocks) {
+            (*guess, state.has_guessed_wrong) = (Guess::new(&clocks, self.max_skew_us), true);
+            state.buffer.start_over();
+            self.collect_acks(state);
+        }
+        if state.clock.is_known() {
+            (state.guess, state.buffer.is_provisional) = (None, false);
+            self.pushed.send_replace(());
+        }
+        clocks
     }
 
     /// Blocks the source for `span`.
@@ -156,11 +187,14 @@ impl Shared {
         self.changed.wait_while_for(&mut state, |state| state.buffer.is_welcome_anywhere(), LINK_TIMEOUT);
     }
 
-    pub fn deliver(&self, delivery: Delivery) {
+    pub fn deliver(&self, mut delivery: Delivery) {
         if let Some(history) = &self.history {
             history.append(delivery.batches.iter().map(Event::pushed));
         }
         let state = &mut *self.state.lock();
+        if state.has_guessed_wrong {
+            delivery.strays.append(&mut delivery.batches);
+        }
         let batched: u64 = delivery.batches.iter().chain(&delivery.strays).map(Batch::packets).sum();
         let staged = state.staged + (delivery.counters.packets - state.delivered_packets) - batched;
         let counters = state.buffer.counters_mut();
@@ -170,8 +204,8 @@ impl Shared {
         counters.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
         (state.staged, state.delivered_packets) = (staged, delivery.counters.packets);
         for batch in delivery.strays {
-            let step_start_us = batch.step(self.hello.step_us).start;
-            batch.slices.into_iter().for_each(|slice| state.spool_queue.push(step_start_us, slice));
+            let place = Place { step_start_us: batch.step(self.hello.step_us).start, kind: Kind::Lost };
+            batch.slices.into_iter().for_each(|slice| state.spool_queue.push(place, slice));
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch, steady()));
         if let Some(end) = delivery.end {
@@ -198,6 +232,7 @@ impl Shared {
         if let ToTap::Clocks(clocks) = &message {
             wakes = !state.clock.is_known();
             state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());
+            self.review_guess(state);
         }
         state.buffer.handle_message(node, message);
         self.collect_acks(state);
@@ -208,13 +243,14 @@ impl Shared {
 
     fn collect_acks(&self, state: &mut State) {
         let wall_us = wall_us();
-        while let Some(Ack { step_start_us, slice, status }) = state.buffer.poll_ack() {
+        while let Some(Ack { step_start_us, slice, status, is_doubtful }) = state.buffer.poll_ack() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
                 state.acks.push(Event::Ack { shard, step_us: step_start_us, packets, status, wall_us });
             }
             if status != AckStatus::Counted {
-                state.spool_queue.push(step_start_us, slice);
+                let kind = if is_doubtful { Kind::Doubtful } else { Kind::Lost };
+                state.spool_queue.push(Place { step_start_us, kind }, slice);
             }
         }
         state.spool_queue.shrink_to_fit(state.buffer.room_bytes());

@@ -1,33 +1,60 @@
 //! Keeps on disk the slices that the cluster did not count, because packets cannot be captured again.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use crosstap_clock::wall_us;
 use crosstap_protocol::messages::SpoolState;
-use crosstap_slice::{Batch, Slice, SpoolWriter};
+use crosstap_slice::{Batch, Slice};
 
-/// One tap's spool files of one kind. A full spool takes no more until files are removed; none is ever deleted.
+use crate::spool_file::SpoolFile;
+
+/// What is known of a spool file's packets.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// They are in no record.
+    Lost,
+    /// They were refused, but the cluster may have counted them before.
+    Doubtful,
+    /// They were pending when the agent stopped.
+    Unanswered,
+}
+
+impl Kind {
+    fn as_str(self) -> &'static str {
+        match self {
+            Kind::Lost => "lost",
+            Kind::Doubtful => "doubtful",
+            Kind::Unanswered => "unanswered",
+        }
+    }
+}
+
+/// Where a slice belongs in the spool.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub step_start_us: u64,
+    pub kind: Kind,
+}
+
+/// One tap's spool files. A full spool takes no more until files are removed; none that holds packets is ever deleted.
 pub struct Spool {
     dir: PathBuf,
     tap: String,
-    kind: &'static str,
     step_us: u64,
     limit_bytes: u64,
-    open: Option<OpenFile>,
+    /// What the limit leaves, as far as known without looking at the directory again.
+    room_bytes: u64,
+    open: BTreeMap<Kind, SpoolFile>,
     /// The size of the tap's files when the last write failed, if it did.
     failed_at_bytes: Option<u64>,
     has_overflowed: bool,
     pub packets: u64,
     unspooled: u64,
-}
-
-struct OpenFile {
-    writer: SpoolWriter<File>,
-    room_bytes: u64,
 }
 
 /// Makes sure that `dir` exists. Spools hold subscribers' addresses, so it is private.
@@ -38,15 +65,15 @@ pub fn prepare(dir: &Path) -> anyhow::Result<()> {
 
 impl Spool {
     /// `limit_bytes` covers all of the tap's files in `dir`, whatever their kind and whoever wrote them.
-    pub fn new(dir: &Path, tap: &str, kind: &'static str, step_us: u64, limit_bytes: u64) -> Spool {
+    pub fn new(dir: &Path, tap: &str, step_us: u64, limit_bytes: u64) -> Spool {
         let (dir, tap) = (dir.into(), tap.into());
         Spool {
             dir,
             tap,
-            kind,
             step_us,
             limit_bytes,
-            open: None,
+            room_bytes: 0,
+            open: BTreeMap::new(),
             failed_at_bytes: None,
             has_overflowed: false,
             packets: 0,
@@ -54,22 +81,18 @@ impl Spool {
         }
     }
 
-    /// Writes slices, each given with the start of its step. Trouble is logged and never stops the tap.
-    pub fn keep(&mut self, slices: Vec<(u64, Slice)>) {
+    /// Trouble is logged and never stops the tap.
+    pub fn keep(&mut self, slices: Vec<(Place, Slice)>) {
         if slices.is_empty() || self.limit_bytes == 0 {
             return;
         }
         let wanted = self.packets + slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum::<u64>();
         let written = self.write(slices);
         self.unspooled += wanted - self.packets;
-        if let Err(error) = &written {
-            self.open = None;
-            if self.failed_at_bytes.is_none() {
-                tracing::error!(
-                    tap = self.tap,
-                    "packets that were not counted are not being kept: {error:#}"
-                );
-            }
+        if let Err(error) = &written
+            && self.failed_at_bytes.is_none()
+        {
+            tracing::error!(tap = self.tap, "packets that were not counted are not being kept: {error:#}");
         }
         self.failed_at_bytes = written.is_err().then(|| self.used_bytes().unwrap_or(0));
     }
@@ -86,45 +109,45 @@ impl Spool {
                 );
             }
         }
+        // A file that was removed takes its room on the disk for as long as it is open.
+        self.open.retain(|_, file| file.is_in_place());
         let has_shrunk = |&failed_bytes: &u64| self.used_bytes().is_ok_and(|bytes| bytes < failed_bytes);
         self.failed_at_bytes = self.failed_at_bytes.filter(|bytes| !has_shrunk(bytes));
         SpoolState { full: self.failed_at_bytes.is_some(), unspooled: self.unspooled }
     }
 
-    fn write(&mut self, mut slices: Vec<(u64, Slice)>) -> anyhow::Result<()> {
-        slices.sort_by_key(|(step_us, slice)| (*step_us, slice.shard));
+    fn write(&mut self, mut slices: Vec<(Place, Slice)>) -> anyhow::Result<()> {
+        slices.sort_by_key(|(place, slice)| (*place, slice.shard));
         for step in slices.chunk_by(|a, b| a.0 == b.0) {
-            let (from_us, slices) = (step[0].0, step.iter().map(|(_, slice)| slice.clone()).collect());
+            let Place { step_start_us: from_us, kind } = step[0].0;
+            let slices = step.iter().map(|(_, slice)| slice.clone()).collect();
             let batch = Batch { from_us, to_us: from_us + self.step_us, lossy: true, slices };
-            let bytes = batch.slices.iter().map(|slice| slice.bytes.len() as u64).sum();
-            let file = match self.open.take().filter(|file| file.room_bytes >= bytes) {
-                Some(file) => file,
-                None => self.create(bytes)?,
-            };
-            let OpenFile { writer, room_bytes } = self.open.insert(file);
-            let written =
-                writer.append(&batch).and_then(|bytes| writer.get_mut().sync_data().map(|()| bytes));
-            *room_bytes = room_bytes.saturating_sub(written.with_context(|| self.dir.display().to_string())?);
+            self.append(kind, &batch).with_context(|| self.dir.display().to_string())?;
             self.packets += batch.packets();
         }
         Ok(())
     }
 
-    fn create(&self, needed_bytes: u64) -> anyhow::Result<OpenFile> {
-        prepare(&self.dir)?;
-        let used_bytes = self.used_bytes().with_context(|| self.dir.display().to_string())?;
-        let room_bytes = self.limit_bytes.saturating_sub(used_bytes);
-        anyhow::ensure!(
-            room_bytes >= needed_bytes,
-            "the spool in {} has reached --spool-size",
-            self.dir.display()
-        );
-        let path = self.dir.join(format!("{}.{}.{}.spool", self.tap, wall_us(), self.kind));
-        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
-        let writer = file.and_then(|file| SpoolWriter::new(file, self.step_us));
-        let writer = writer.with_context(|| path.display().to_string())?;
-        tracing::warn!(tap = self.tap, "keeping {} packets in {}", self.kind, path.display());
-        Ok(OpenFile { writer, room_bytes })
+    fn append(&mut self, kind: Kind, batch: &Batch) -> anyhow::Result<()> {
+        self.open.retain(|_, file| file.is_in_place());
+        let bytes = batch.slices.iter().map(|slice| slice.bytes.len() as u64).sum();
+        if self.room_bytes < bytes || !self.open.contains_key(&kind) {
+            prepare(&self.dir)?;
+            self.room_bytes = self.limit_bytes.saturating_sub(self.used_bytes()?);
+            anyhow::ensure!(self.room_bytes >= bytes, "the spool has reached --spool-size");
+        }
+        let added_bytes = if let Some(file) = self.open.get_mut(&kind) {
+            let before_bytes = file.bytes();
+            file.append(batch)?;
+            file.bytes() - before_bytes
+        } else {
+            let path = self.dir.join(format!("{}.{}.{}.spool", self.tap, wall_us(), kind.as_str()));
+            let file = self.open.entry(kind).or_insert(SpoolFile::create(path, self.step_us, batch)?);
+            tracing::warn!(tap = self.tap, "keeping {} packets in {}", kind.as_str(), file.path.display());
+            file.bytes()
+        };
+        self.room_bytes = self.room_bytes.saturating_sub(added_bytes);
+        Ok(())
     }
 
     fn used_bytes(&self) -> io::Result<u64> {
@@ -143,19 +166,22 @@ impl Spool {
 mod tests {
     use super::*;
 
-    fn slice(step_us: u64) -> Vec<(u64, Slice)> {
-        vec![(step_us, Slice { shard: 0, packets: 10, bytes: vec![0; 1000].into() })]
+    fn slice(step_start_us: u64) -> Vec<(Place, Slice)> {
+        vec![(
+            Place { step_start_us, kind: Kind::Lost },
+            Slice { shard: 0, packets: 10, bytes: vec![0; 1000].into() },
+        )]
     }
 
     #[test]
     fn a_full_spool_keeps_its_files_and_goes_on_once_they_are_removed() {
         let dir = tempfile::tempdir().unwrap();
-        let mut spool = Spool::new(dir.path(), "a", "lost", 1000, 3500);
+        let mut spool = Spool::new(dir.path(), "a", 1000, 3500);
         (0..10).for_each(|step| spool.keep(slice(step * 1000)));
         assert_eq!(spool.packets, 30);
         assert_eq!(spool.review(0), SpoolState { full: true, unspooled: 70 });
 
-        let mut successor = Spool::new(dir.path(), "a", "unanswered", 1000, 3500);
+        let mut successor = Spool::new(dir.path(), "a", 1000, 3500);
         successor.keep(slice(0));
         assert_eq!(successor.packets, 0);
 
@@ -165,5 +191,48 @@ mod tests {
         assert_eq!(spool.review(5), SpoolState { full: false, unspooled: 75 });
         spool.keep(slice(0));
         assert_eq!(spool.packets, 40);
+    }
+
+    fn files(dir: &Path) -> Vec<PathBuf> {
+        fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// How many entries each file has. All must be whole.
+    fn entries(dir: &Path) -> Vec<usize> {
+        let count = |path| {
+            let mut reader = crosstap_slice::SpoolReader::new(fs::File::open(path).unwrap()).unwrap();
+            std::iter::from_fn(|| reader.next_entry().unwrap()).count()
+        };
+        files(dir).into_iter().map(count).collect()
+    }
+
+    #[test]
+    fn a_file_that_was_removed_moved_or_emptied_is_not_written_again() {
+        let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut spool = Spool::new(dir.path(), "a", 1000, 1 << 20);
+        spool.keep(slice(0));
+        fs::remove_file(&files(dir.path())[0]).unwrap();
+        spool.keep(slice(1000));
+        assert_eq!(entries(dir.path()), [1]);
+
+        fs::rename(&files(dir.path())[0], elsewhere.path().join("kept")).unwrap();
+        (2..4).for_each(|step| spool.keep(slice(step * 1000)));
+        assert_eq!([entries(dir.path()), entries(elsewhere.path())], [[2], [1]]);
+
+        let emptied = files(dir.path()).remove(0);
+        fs::write(&emptied, "").unwrap();
+        spool.keep(slice(4000));
+        fs::remove_file(emptied).unwrap();
+        assert_eq!(entries(dir.path()), [1]);
+    }
+
+    #[test]
+    fn each_kind_has_its_own_file_within_one_limit() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut spool = Spool::new(dir.path(), "a", 1000, 3500);
+        for kind in [Kind::Lost, Kind::Doubtful].repeat(3) {
+            spool.keep(vec![(Place { step_start_us: 0, kind }, slice(0).remove(0).1)]);
+        }
+        assert_eq!((spool.packets, files(dir.path()).len()), (30, 2));
     }
 }

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use crosstap_slice::Slice;
 
+use crate::spool::Place;
+
 /// What the queue may hold even beside a full buffer.
 const RESERVE_BYTES: u64 = 256 << 20;
 
@@ -15,8 +17,7 @@ const WRITE_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 pub struct SpoolQueue {
-    /// By the start of their step.
-    slices: BTreeMap<u64, Vec<Slice>>,
+    slices: BTreeMap<Place, Vec<Slice>>,
     bytes: u64,
     /// The packets that were discarded for lack of room.
     overflow: u64,
@@ -27,9 +28,9 @@ impl SpoolQueue {
         self.slices.is_empty()
     }
 
-    pub fn push(&mut self, step_start_us: u64, slice: Slice) {
+    pub fn push(&mut self, place: Place, slice: Slice) {
         self.bytes += slice.bytes.len() as u64;
-        self.slices.entry(step_start_us).or_default().push(slice);
+        self.slices.entry(place).or_default().push(slice);
     }
 
     /// Discards the newest steps until the rest fits in the reserve and the room that the tap's buffer has left.
@@ -42,14 +43,14 @@ impl SpoolQueue {
         }
     }
 
-    /// The oldest slices, as many as make one write, each with the start of its step.
-    pub fn take_write(&mut self) -> Vec<(u64, Slice)> {
+    /// The oldest slices, as many as make one write.
+    pub fn take_write(&mut self) -> Vec<(Place, Slice)> {
         let (mut taken, before_bytes) = (Vec::new(), self.bytes);
         while before_bytes - self.bytes < WRITE_BYTES
-            && let Some((step_start_us, slices)) = self.slices.pop_first()
+            && let Some((place, slices)) = self.slices.pop_first()
         {
             self.bytes -= total_bytes(&slices);
-            taken.extend(slices.into_iter().map(|slice| (step_start_us, slice)));
+            taken.extend(slices.into_iter().map(|slice| (place, slice)));
         }
         taken
     }
@@ -67,6 +68,7 @@ fn total_bytes(slices: &[Slice]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::spool::Kind;
 
     const MIB: u64 = 1 << 20;
 
@@ -75,13 +77,18 @@ mod tests {
         let slice = Slice { shard: 0, packets: 10, bytes: vec![0; MIB as usize].into() };
         let mut queue = SpoolQueue::default();
         for shard in 0..16 {
-            (0..64).for_each(|step_start_us| queue.push(step_start_us, Slice { shard, ..slice.clone() }));
+            for step_start_us in 0..64 {
+                queue.push(Place { step_start_us, kind: Kind::Lost }, Slice { shard, ..slice.clone() });
+            }
         }
         queue
     }
 
     fn writes(queue: &mut SpoolQueue) -> Vec<Vec<u64>> {
-        let next = || (!queue.is_empty()).then(|| queue.take_write().iter().map(|slice| slice.0).collect());
+        let next = || {
+            (!queue.is_empty())
+                .then(|| queue.take_write().iter().map(|slice| slice.0.step_start_us).collect())
+        };
         std::iter::from_fn(next).collect()
     }
 

@@ -245,8 +245,8 @@ fn read_spools(dir: &Path, labels: &Labels) -> anyhow::Result<Vec<Spooled>> {
     for file in fs::read_dir(dir)? {
         let file = file?;
         let name = file.file_name().to_string_lossy().into_owned();
-        let Some((tap, _time)) = name.strip_suffix(".lost.spool").and_then(|stem| stem.rsplit_once('.'))
-        else {
+        let stem = name.strip_suffix(".lost.spool").or(name.strip_suffix(".doubtful.spool"));
+        let Some((tap, _time)) = stem.and_then(|stem| stem.rsplit_once('.')) else {
             continue;
         };
         let tap = labels.tap_id(tap).with_context(|| format!("{name} is of no tap"))?;

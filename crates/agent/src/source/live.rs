@@ -1,7 +1,7 @@
 //! Sources that follow the wall clock: interfaces, and pipes from capture tools.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crosstap_capture::{DropReport, Interface, InterfaceOptions, Round};
 use crosstap_clock::wall_us;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::holdback::Holdback;
 use super::recording::Capture;
-use crate::shared::{Closed, Delivery, Shared};
+use crate::shared::{Delivery, Shared};
 
 const PIPE_ROUND: Duration = Duration::from_millis(20);
 /// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
@@ -32,9 +32,8 @@ struct LiveFeed {
 }
 
 impl LiveFeed {
-    /// Waits for the cluster's clock: a watermark set by a wrong clock could never be taken back.
-    fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: u64) -> Result<LiveFeed, Closed> {
-        let clocks = shared.wait_for_clocks()?;
+    fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: u64) -> LiveFeed {
+        let clocks = shared.start_guessing();
         let mut guard =
             ClockGuard::new(slicing.sharding.clone(), slicing.step_us, slicing.max_skew_us, clocks, began_us);
         guard.set_room(slicing.room);
@@ -47,7 +46,7 @@ impl LiveFeed {
             said_cluster_is_ahead: false,
         };
         feed.report_skew(None);
-        Ok(feed)
+        feed
     }
 
     #[inline]
@@ -107,7 +106,17 @@ impl LiveFeed {
 
     fn check_clocks(&mut self) {
         let earlier_skew_us = self.guard.skew_us();
-        self.guard.handle_clocks(self.shared.read_clocks());
+        let (clocks, has_guessed_wrong) = self.shared.read_clocks();
+        if has_guessed_wrong {
+            let mut guarded = self.guard.start_over(clocks);
+            guarded.strays.extend(self.holdback.close(Vec::new()));
+            self.hand_over(guarded);
+            tracing::warn!(
+                tap = self.shared.name,
+                "this host's clock has stepped or is wrong, so what was captured until now is dropped to the spool"
+            );
+        }
+        self.guard.handle_clocks(clocks);
         self.report_skew(earlier_skew_us);
     }
 
@@ -126,8 +135,10 @@ impl LiveFeed {
     }
 
     fn report_position(&mut self) {
-        let clocks = self.shared.read_clocks();
-        let ahead_us = self.shared.state.lock().clock.position_ahead_us(&clocks);
+        let ahead_us = {
+            let clock = &mut self.shared.state.lock().clock;
+            clock.read(crosstap_clock::now()).and_then(|clocks| clock.position_ahead_us(&clocks))
+        };
         if !std::mem::replace(&mut self.said_cluster_is_ahead, ahead_us.is_some())
             && let Some(ahead_us) = ahead_us
         {
@@ -182,7 +193,7 @@ pub fn capture(
     shared: &Arc<Shared>,
     slicing: &Slicing,
 ) -> anyhow::Result<()> {
-    let Ok(mut feed) = LiveFeed::start(shared, slicing, interface.started_us()) else { return Ok(()) };
+    let mut feed = LiveFeed::start(shared, slicing, interface.started_us());
     feed.holdback = Holdback::new(interface.counter_delay_us());
     let (mut was_up, mut had_lro, mut closing_us) = (true, false, None);
     let mut rounds = || loop {
@@ -221,17 +232,12 @@ pub fn capture(
 
 /// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
 pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
-    let (opened, began_us) = (Instant::now(), pipe.first_us().unwrap_or_else(wall_us));
-    let Ok(mut feed) = LiveFeed::start(shared, slicing, began_us) else { return Ok(()) };
+    let mut feed = LiveFeed::start(shared, slicing, pipe.first_us().unwrap_or_else(wall_us));
     tracing::warn!(
         tap = shared.name,
         "a pipe may not tell in time what its capture drops, so records may lack packets without being partial; \
          use --interface if you can"
     );
-    if opened.elapsed() > Duration::from_secs(1) {
-        // The tool was kept waiting, and cannot say what it dropped.
-        feed.guard.declare_gap(wall_us());
-    }
     if pipe.may_have_statistics() {
         feed.holdback = Holdback::new(PIPE_DELAY_US);
     }

@@ -7,6 +7,7 @@ mod commands;
 mod distance;
 mod generated;
 mod harness;
+mod holding;
 mod lab;
 mod links;
 mod live;

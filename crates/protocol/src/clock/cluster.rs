@@ -124,13 +124,19 @@ impl ClusterClock {
 
     /// While no node is heard, the last result runs on with the steady clock.
     pub fn read(&mut self, now: Now) -> Option<Reading> {
+        Some(self.read_or_guess(now)).filter(|_| self.is_known())
+    }
+
+    /// Until the cluster's clock is known, the host's stands for it.
+    pub fn read_or_guess(&mut self, now: Now) -> Reading {
         self.own.sample(now);
-        Some(Reading {
+        let own = Estimate { offset_us: now.steady.offset_to(now.wall_us), transit_us: 0 };
+        Reading {
             steady: now.steady,
             wall_us: now.wall_us,
             has_stepped: self.own.has_stepped(),
-            cluster: self.estimate?,
-        })
+            cluster: self.estimate.unwrap_or(own),
+        }
     }
 
     /// How far the cluster has committed into the future, if it has.

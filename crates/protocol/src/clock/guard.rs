@@ -6,6 +6,8 @@ use std::ops::Range;
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Feed, Grid, ParseCounters, Sharding, StepRoom};
 
+use crosstap_timing::SteadyTime;
+
 use super::{CLOCK_JUMP_US, Reading};
 
 /// So many items are written in 10 to 20 ms. A full tap's rings hold 200 ms, and its batch has fifteen times as many.
@@ -30,7 +32,9 @@ pub struct ClockGuard {
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
     strays: Feed,
-    earlier_stray_counters: ParseCounters,
+    /// Those of the feeds that have been replaced.
+    earlier_counters: ParseCounters,
+    delivered_at: SteadyTime,
     clocks: Reading,
     /// How far the host's clock is from the cluster's, while that is too far.
     skew_us: Option<i64>,
@@ -58,7 +62,8 @@ impl ClockGuard {
             step_us,
             room: StepRoom::DEFAULT,
             max_skew_us,
-            earlier_stray_counters: ParseCounters::default(),
+            earlier_counters: ParseCounters::default(),
+            delivered_at: clocks.steady,
             clocks,
             skew_us: None,
             watermark_us: 0,
@@ -213,11 +218,24 @@ impl ClockGuard {
         })
     }
 
-    /// A large batch takes several calls.
+    /// Begins anew from time zero, because the clock that it went by was wrong. All that it held are strays.
+    pub fn start_over(&mut self, clocks: Reading) -> Guarded {
+        let Guarded { batches, mut strays, counters } = self.close();
+        strays.extend(batches);
+        let room = self.room;
+        *self = ClockGuard::new(self.sharding.clone(), self.step_us, self.max_skew_us, clocks, u64::MAX);
+        self.set_room(room);
+        self.earlier_counters = counters.clone();
+        Guarded { batches: Vec::new(), strays, counters }
+    }
+
+    /// A large batch takes several calls. Strays come even while no batch does, as after all clocks were set back.
     pub fn poll_delivery(&mut self) -> Option<Guarded> {
         let batches: Vec<_> =
             std::iter::from_fn(|| self.feed.batcher.poll_batch_within(ROUND_ITEMS)).collect();
-        (!batches.is_empty()).then(|| self.delivery(batches))
+        let has_old_strays =
+            self.strays.counters().read() > 0 && self.clocks.steady > self.delivered_at + 2 * self.step_us;
+        (!batches.is_empty() || has_old_strays).then(|| self.delivery(batches))
     }
 
     fn delivery(&mut self, batches: Vec<Batch>) -> Guarded {
@@ -225,9 +243,10 @@ impl ClockGuard {
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
         let mut fresh = Feed::new(self.sharding.clone(), self.step_us);
         fresh.batcher.set_room(self.room);
-        self.earlier_stray_counters.merge(std::mem::replace(&mut self.strays, fresh).counters());
+        self.delivered_at = self.clocks.steady;
+        self.earlier_counters.merge(std::mem::replace(&mut self.strays, fresh).counters());
         let mut counters = self.feed.counters().clone();
-        counters.merge(&self.earlier_stray_counters);
+        counters.merge(&self.earlier_counters);
         Guarded { batches, strays, counters }
     }
 
@@ -363,6 +382,44 @@ mod tests {
         guard.push_all([(frame, false, None)].into_iter());
         let Guarded { batches, strays, .. } = guard.close();
         assert_eq!([batches, strays].map(|all| all.iter().map(Batch::packets).sum::<u64>()), [0, 1]);
+    }
+
+    fn agreeing(steady_us: u64, wall_us: u64) -> Reading {
+        let steady = SteadyTime::from_micros(steady_us);
+        let cluster = Estimate { offset_us: steady.offset_to(wall_us), transit_us: 0 };
+        Reading { steady, wall_us, has_stepped: false, cluster }
+    }
+
+    #[test]
+    fn strays_are_delivered_although_the_watermark_stands_still() {
+        let mut guard = guard(agreeing(0, EPOCH_US));
+        guard.advance(EPOCH_US);
+        let mut delivered = 0;
+        for round in 0..200 {
+            let time_us = EPOCH_US - 3600 * SECOND + round * ROUND_US;
+            guard.handle_clocks(agreeing(round * ROUND_US, time_us));
+            guard.push(&Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN }, false);
+            guard.advance(time_us);
+            if let Some(Guarded { strays, counters, .. }) = guard.poll_delivery() {
+                delivered += strays.iter().map(Batch::packets).sum::<u64>();
+                assert_eq!(counters.packets, delivered);
+            }
+            assert!(round < delivered + 12, "{delivered} of {round} were delivered");
+        }
+    }
+
+    #[test]
+    fn a_guard_that_starts_over_keeps_its_books_and_leaves_its_watermark_behind() {
+        let syn = |time_us| Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
+        let wrong_us = EPOCH_US + 3600 * SECOND;
+        let mut guard = guard(agreeing(0, wrong_us));
+        guard.push(&syn(wrong_us), false);
+        let Guarded { batches, strays, .. } = guard.start_over(agreeing(0, EPOCH_US));
+        assert_eq!((batches.len(), strays.iter().map(Batch::packets).sum::<u64>()), (0, 1));
+        guard.push(&syn(EPOCH_US), false);
+        let Guarded { batches, counters, .. } = guard.close();
+        assert_eq!((batches.iter().map(Batch::packets).sum::<u64>(), counters.packets), (1, 2));
+        assert!(batches[0].from_us == 0 && batches.iter().all(|batch| batch.lossy && batch.to_us < wrong_us));
     }
 
     #[test]

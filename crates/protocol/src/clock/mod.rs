@@ -7,6 +7,7 @@
 
 mod cluster;
 mod guard;
+mod guess;
 mod host;
 mod remote;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod vote;
 
 pub use cluster::{ClusterClock, Estimate, Reading};
 pub use guard::{ClockGuard, Guarded};
+pub use guess::Guess;
 pub use host::{ClockId, ClockSample, HostClock, Now};
 pub use remote::RemoteClock;
 pub use vote::{ClockSource, Role, TieBreakers, vote};

@@ -12,13 +12,16 @@ use shard_queue::{ShardQueue, cost_bytes};
 use crate::credit::Outstanding;
 use crate::ids::ShardId;
 use crate::messages::{
-    Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, SpoolState,
-    TapCounters, ToNode, ToTap,
+    Credit, Data, FeedEnd, Heartbeat, Hello, MAX_FEED_FRAME_BYTES, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck,
+    SpoolState, TapCounters, ToNode, ToTap,
 };
+use crate::spans::Spans;
 use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime, TRANSMIT_POLL_US};
 
 /// A data message takes no further slices past this size, so that heartbeats get their turn.
 const MESSAGE_BYTES: usize = 2 << 20;
+/// A larger slice may not fit in a frame, beside the others and the message itself.
+pub const MAX_SLICE_BYTES: usize = MAX_FEED_FRAME_BYTES - 4 * MESSAGE_BYTES;
 /// A message's slices share its memory at the node. So a step goes in this many, unless they would be small, and the
 /// node frees each as soon as it has analysed those shards.
 const MESSAGES_PER_STEP: usize = 8;
@@ -94,6 +97,9 @@ pub struct TapBuffer {
     pub spool: SpoolState,
     /// Likewise.
     pub is_dark: bool,
+    /// While the driver keeps this set, no node learns of any batch, so that [`start_over`](Self::start_over) can
+    /// take them back.
+    pub is_provisional: bool,
     acks: VecDeque<Ack>,
 }
 
@@ -128,15 +134,18 @@ pub struct Ack {
     pub step_start_us: u64,
     pub slice: Slice,
     pub status: AckStatus,
+    /// Whether the cluster may have counted the packets of this refused slice all the same: from the agent that this
+    /// one took over from, or before the shard's state was lost.
+    pub is_doubtful: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AckStatus {
     /// Its packets are, or will be, in exactly one exported record each.
     Counted,
-    /// The shard went on without it. Its packets are in no record.
+    /// The shard went on without it. Its packets are in no record, unless it [`is_doubtful`](Ack::is_doubtful).
     Refused,
-    /// The buffer overflowed before it was sent. Its packets are in no record.
+    /// It was never sent, because the buffer overflowed, or for its size or its clock. Its packets are in no record.
     Dropped,
 }
 
@@ -161,6 +170,7 @@ impl TapBuffer {
             counters: TapCounters::default(),
             spool: SpoolState::default(),
             is_dark: false,
+            is_provisional: false,
             acks: VecDeque::new(),
         }
     }
@@ -194,6 +204,11 @@ impl TapBuffer {
             let shard = ShardId(slice.shard);
             self.counters.pending += u64::from(slice.packets);
             self.held_bytes += cost_bytes(&slice);
+            if slice.bytes.len() > MAX_SLICE_BYTES {
+                self.queues[shard.index()].gaps.insert(step_start_us..batch.to_us);
+                self.record_ack(Ack { step_start_us, slice, status: AckStatus::Dropped, is_doubtful: false });
+                continue;
+            }
             self.queues[shard.index()].hold(step_start_us, slice);
             self.release_acked(shard);
         }
@@ -208,6 +223,18 @@ impl TapBuffer {
         if self.hello.live {
             self.sessions.iter_mut().flatten().for_each(|session| session.has_new_batch = true);
         }
+    }
+
+    /// Drops all that was pushed, so that the next batch begins at time zero again.
+    pub fn start_over(&mut self) {
+        assert!(self.is_provisional, "a watermark that nodes know cannot be taken back");
+        for shard in 0..self.queues.len() {
+            while let Some(ack) = self.queues[shard].drop_oldest_unsent(self.captured_us) {
+                self.record_ack(ack);
+            }
+            self.queues[shard].gaps = Spans::default();
+        }
+        (self.captured_us, self.settled_us, self.lead_in_us) = (0, 0, None);
     }
 
     /// Declares that the input has ended with the last batch. A live tap that merely stops does not call this.
@@ -351,6 +378,7 @@ impl TapBuffer {
         let is_due = now >= session.next_heartbeat + if has_new_batch { TRANSMIT_POLL_US } else { 0 };
         if !is_due
             && welcomed
+            && !self.is_provisional
             && let Some(data) = self.next_data(node)
         {
             return Some(ToNode::Data(data));
@@ -375,7 +403,7 @@ impl TapBuffer {
         let excused_us = session.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
         session.excused_us = Some(excused_us).filter(|_| sent_us > 0);
         Some(Heartbeat {
-            watermark_us: sent_us + excused_us,
+            watermark_us: if self.is_provisional { 0 } else { sent_us + excused_us },
             watermark_age_us: if excused_us == backlog_us { now.saturating_since(self.pushed_at) } else { 0 },
             end: self.end,
             counters: self.counters.clone(),
@@ -458,7 +486,7 @@ impl TapBuffer {
     }
 
     fn release_acked(&mut self, shard: ShardId) {
-        while let Some(ack) = self.queues[shard.index()].pop_acked() {
+        while let Some(ack) = self.queues[shard.index()].pop_acked(self.took_over) {
             self.record_ack(ack);
         }
     }

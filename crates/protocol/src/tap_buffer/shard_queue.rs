@@ -25,6 +25,8 @@ pub(super) struct ShardQueue {
     pub sent_us: u64,
     /// Some node may have seen the slices before this, so they cannot be dropped.
     ever_sent_us: u64,
+    /// What that was when the shard was last assigned. An earlier owner may have counted those.
+    sent_earlier_us: u64,
     pub committed_us: u64,
     refused: Spans,
 }
@@ -52,6 +54,9 @@ impl ShardQueue {
         }
         let starts_over = ack.assigned_version > self.assigned_version
             || (ack.assigned_version == self.assigned_version && self.route.is_none());
+        if starts_over && ack.assigned_version != self.assigned_version {
+            self.sent_earlier_us = self.ever_sent_us;
+        }
         if starts_over {
             (self.route, self.assigned_version, self.sent_us) = (Some(node), ack.assigned_version, 0);
         }
@@ -59,13 +64,18 @@ impl ShardQueue {
         starts_over
     }
 
-    /// The oldest slice, if the cluster has decided on it.
-    pub fn pop_acked(&mut self) -> Option<Ack> {
+    /// The oldest slice, if the cluster has decided on it. `took_over` says that another agent fed the tap before.
+    pub fn pop_acked(&mut self, took_over: bool) -> Option<Ack> {
         let step_start_us = self.oldest_us().filter(|&step_start_us| step_start_us < self.committed_us)?;
-        self.remove(
-            0,
-            if self.refused.contains(step_start_us) { AckStatus::Refused } else { AckStatus::Counted },
-        )
+        let is_refused = self.refused.contains(step_start_us);
+        let ack = self.remove(0, if is_refused { AckStatus::Refused } else { AckStatus::Counted })?;
+        // A shard that meets a feed refuses all the time that it has covered, however it did that.
+        let is_before_meeting =
+            is_refused && self.refused.within(0..step_start_us + 1).next() == Some(0..step_start_us + 1);
+        Some(Ack {
+            is_doubtful: is_before_meeting && (took_over || step_start_us < self.sent_earlier_us),
+            ..ack
+        })
     }
 
     pub fn can_drop(&self) -> bool {
@@ -106,6 +116,6 @@ impl ShardQueue {
     fn remove(&mut self, index: usize, status: AckStatus) -> Option<Ack> {
         let (step_start_us, slice) = self.held.remove(index)?;
         self.held_bytes -= cost_bytes(&slice);
-        Some(Ack { step_start_us, slice, status })
+        Some(Ack { step_start_us, slice, status, is_doubtful: false })
     }
 }

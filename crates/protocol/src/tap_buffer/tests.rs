@@ -1,9 +1,10 @@
 use bytes::Bytes;
 use crosstap_slice::{Batch, Slice};
 
-use super::{Capacity, TapBuffer};
+use super::{AckStatus, Capacity, TapBuffer};
 use crate::ids::ShardId;
 use crate::messages::{Credit, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, ToNode, ToTap};
+use crate::messages::{MAX_FEED_FRAME_BYTES, Part};
 use crate::spans::Spans;
 use crosstap_timing::{SECOND, SteadyTime};
 
@@ -127,10 +128,13 @@ fn tap(live: bool) -> TapBuffer {
     TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30))
 }
 
+fn welcome(took_over: bool) -> ToTap {
+    ToTap::Welcome { took_over, ended: false, nodes: Vec::new(), max_lag_us: 0 }
+}
+
 fn connect(buffer: &mut TapBuffer, node: usize) {
     buffer.handle_connected(node);
-    let welcome = ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 };
-    buffer.handle_message(node, welcome);
+    buffer.handle_message(node, welcome(false));
     buffer.handle_message(node, ToTap::Credit(Credit { analysed_us: u64::MAX / 2, share_bytes: 1 << 30 }));
 }
 
@@ -168,4 +172,67 @@ fn a_tap_that_leaves_sends_every_node_its_last_counters_without_waiting_for_a_he
         buffer.handle_disconnected(node);
     }
     assert!(!buffer.is_welcome_anywhere());
+}
+
+fn data_parts(messages: &[ToNode]) -> Vec<&Part> {
+    messages
+        .iter()
+        .flat_map(|sent| if let ToNode::Data(data) = sent { &data.parts[..] } else { &[] })
+        .collect()
+}
+
+#[test]
+fn provisional_batches_reach_no_node_and_can_be_taken_back() {
+    let buffer = &mut tap(true);
+    buffer.is_provisional = true;
+    push(buffer, 3600);
+    connect(buffer, 0);
+    buffer.handle_message(0, ack(1, 0, Spans::default()));
+    let tells_nothing = |message: &ToNode| match message {
+        ToNode::Heartbeat(beat) => beat.watermark_us == 0,
+        other => matches!(other, ToNode::Hello(_)),
+    };
+    assert!(sent(buffer, 0).iter().all(tells_nothing));
+    buffer.start_over();
+    assert_eq!(buffer.poll_ack().unwrap().status, AckStatus::Dropped);
+    push(buffer, 5);
+    buffer.is_provisional = false;
+    let messages = sent(buffer, 0);
+    let parts: Vec<_> =
+        data_parts(&messages).iter().map(|part| (part.covers_us / SECOND, part.packets)).collect();
+    assert_eq!(parts, [(5, 0), (1, 1)]);
+    assert_eq!((buffer.counters().dropped, buffer.counters().pending), (1, 1));
+}
+
+#[test]
+fn a_slice_that_no_frame_can_hold_is_dropped_and_leaves_a_gap() {
+    let buffer = &mut tap(false);
+    let slices = vec![Slice { shard: 0, packets: 7, bytes: vec![0; MAX_FEED_FRAME_BYTES].into() }];
+    buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+    connect(buffer, 0);
+    buffer.handle_message(0, ack(1, 0, Spans::default()));
+    let messages = sent(buffer, 0);
+    let parts: Vec<_> =
+        data_parts(&messages).iter().map(|part| (part.slice.len(), part.gaps.clone())).collect();
+    assert_eq!(parts, [(0, Spans::before(SECOND))]);
+    assert_eq!((buffer.counters().dropped, buffer.counters().pending), (7, 0));
+}
+
+#[test]
+fn a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_packets() {
+    let doubtful = |took_over, assigned_version| {
+        let buffer = &mut tap(true);
+        (1..5).for_each(|second| push(buffer, second));
+        connect(buffer, 0);
+        buffer.handle_message(0, welcome(took_over));
+        buffer.handle_message(0, ack(1, 0, Spans::default()));
+        sent(buffer, 0);
+        let mut refused = Spans::before(3 * SECOND);
+        refused.insert(4 * SECOND..5 * SECOND);
+        buffer.handle_message(0, ack(assigned_version, 5, refused));
+        std::iter::from_fn(|| buffer.poll_ack()).map(|ack| ack.is_doubtful).collect::<Vec<_>>()
+    };
+    assert_eq!(doubtful(false, 1), [false; 4]);
+    assert_eq!(doubtful(true, 1), [true, true, false, false]);
+    assert_eq!(doubtful(false, 2), [true, true, false, false], "the shard was abandoned");
 }

@@ -1,0 +1,99 @@
+//! A live agent keeps every packet that it has read, whatever becomes of the cluster, its terminal or its spool.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::process::{Child, ChildStdin, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use crosstap_agent::wall_us;
+use crosstap_export::Labels;
+use crosstap_protocol::status::Status;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::*;
+use crate::live::{PCAP_HEADER, pcap_syn};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const LIVE_TAP: &str = "tap --name a --read - --live --spool spool --history history";
+
+#[track_caller]
+fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < LIMIT, "{what} did not happen");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Writes three packets, and waits until the agent has made batches of them.
+fn feed(rig: &Rig, pipe: &mut ChildStdin) {
+    let path = rig.dir.path().join("history");
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    wait_until("the agent's start", || path.exists());
+    (0..3).for_each(|port| pipe.write_all(&pcap_syn(wall_us(), port)).unwrap());
+    let packets = |line: crosstap_agent::history::Line| match line.event {
+        crosstap_agent::history::Event::Pushed { slices, .. } => slices.iter().map(|slice| slice.1).sum(),
+        _ => 0,
+    };
+    let batched = || crosstap_agent::history::read(&path).unwrap().into_iter().map(packets).sum::<u32>();
+    wait_until("a batch", || batched() == 3);
+}
+
+fn spooled_packets(spool: &Path) -> u64 {
+    let sink = spool.with_extension("out");
+    succeed(crosstap("analyze --out").arg(&sink).arg(spool));
+    sightings(&read(&sink, &mut Labels::default()))
+}
+
+#[test]
+fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    rig.cluster.nodes[0].kill().unwrap();
+    let mut tap = Job::start(rig.command(LIVE_TAP).stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    feed(&rig, &mut pipe);
+    rig.cluster.nodes[0].start().unwrap();
+    assert_eq!(sightings(&rig.wait_for_export(3)), 3);
+}
+
+struct KilledOnDrop(Child);
+
+impl Drop for KilledOnDrop {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Nothing can be written to its standard output or error. `setting` is how it inherits SIGHUP.
+fn agent_without_a_terminal(rig: &Rig, setting: &str) -> KilledOnDrop {
+    let (agent, full) = (rig.command(LIVE_TAP), || File::create("/dev/full").unwrap());
+    let mut command = Command::new("env");
+    command.arg(setting).arg(agent.get_program()).args(agent.get_args()).current_dir(&rig.dir);
+    KilledOnDrop(command.stdin(Stdio::piped()).stdout(full()).stderr(full()).spawn().unwrap())
+}
+
+#[test]
+fn a_terminal_that_closes_stops_the_agent_in_order() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    rig.cluster.nodes[0].kill().unwrap();
+    let KilledOnDrop(agent) = &mut agent_without_a_terminal(&rig, "--default-signal=HUP");
+    feed(&rig, agent.stdin.as_mut().unwrap());
+    wait_until("the agent's exit", || {
+        kill_process(Pid::from_child(agent), Signal::HUP).unwrap();
+        agent.try_wait().unwrap().is_some()
+    });
+    assert!(agent.wait().unwrap().success());
+    assert_eq!(spooled_packets(&rig.dir.path().join("spool")), 3);
+}
+
+#[test]
+fn under_nohup_the_agent_outlives_its_terminal() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let KilledOnDrop(agent) = &mut agent_without_a_terminal(&rig, "--ignore-signal=HUP");
+    feed(&rig, agent.stdin.as_mut().unwrap());
+    kill_process(Pid::from_child(agent), Signal::HUP).unwrap();
+    let later_us = wall_us() + 1_000_000;
+    let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);
+    rig.cluster.wait_for("hear its tap again", LIMIT, goes_on).unwrap();
+}

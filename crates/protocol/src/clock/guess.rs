@@ -1,0 +1,56 @@
+//! A live tap that has yet to learn the cluster's clock goes by its host's, and must know whether that was right.
+
+use std::ops::RangeInclusive;
+
+use super::Reading;
+
+/// What the host's clock has read since the guess began, as offsets from the steady clock.
+pub struct Guess {
+    offsets_us: RangeInclusive<i64>,
+    max_skew_us: u64,
+}
+
+impl Guess {
+    pub fn new(clocks: &Reading, max_skew_us: u64) -> Guess {
+        let offset_us = clocks.steady.offset_to(clocks.wall_us);
+        Guess { offsets_us: offset_us..=offset_us, max_skew_us }
+    }
+
+    /// Whether all times that were taken from the host's clock so far can be trusted, going by `clocks`.
+    pub fn holds(&mut self, clocks: &Reading) -> bool {
+        let offset_us = clocks.steady.offset_to(clocks.wall_us);
+        let ends_us = [offset_us.min(*self.offsets_us.start()), offset_us.max(*self.offsets_us.end())];
+        self.offsets_us = ends_us[0]..=ends_us[1];
+        let trusted_us =
+            clocks.cluster_us().saturating_sub(self.max_skew_us)..=clocks.latest_us(self.max_skew_us);
+        ends_us.iter().all(|&us| trusted_us.contains(&clocks.steady.as_micros().saturating_add_signed(us)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_timing::SteadyTime;
+
+    use super::*;
+    use crate::clock::Estimate;
+
+    /// Each reading is the host's clock and the cluster's. The allowed skew is 10.
+    fn holds(readings: &[(u64, i64)]) -> bool {
+        let reading = |&(wall_us, offset_us): &(u64, i64)| Reading {
+            steady: SteadyTime::ZERO,
+            wall_us,
+            has_stepped: false,
+            cluster: Estimate { offset_us, transit_us: 0 },
+        };
+        let mut guess = Guess::new(&reading(&readings[0]), 10);
+        readings.iter().all(|clocks| guess.holds(&reading(clocks)))
+    }
+
+    #[test]
+    fn a_guess_holds_only_if_the_host_was_right_all_along() {
+        assert!(holds(&[(100, 100), (105, 105), (105, 98)]));
+        assert!(!holds(&[(100, 100), (100, 89)]) && !holds(&[(100, 100), (100, 111)]));
+        assert!(!holds(&[(100, 100), (111, 111)]), "it has stepped");
+        assert!(!holds(&[(100, 100), (108, 108), (100, 100), (100, 95)]), "it was ahead for a while");
+    }
+}
