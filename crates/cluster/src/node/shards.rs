@@ -18,6 +18,13 @@ use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 pub(super) struct Shards {
     tuning: Tuning,
     owned: BTreeMap<ShardId, Owned>,
+    /// The next three follow from `owned`. They are needed for each shard that is loaded, so they are kept at hand.
+    /// This one says how many shards each worker has.
+    counts: Vec<usize>,
+    /// The committed positions of the served shards, each with how many are at it.
+    positions: BTreeMap<u64, usize>,
+    /// Those that the leader wants elsewhere.
+    moving: Vec<ShardId>,
     /// The budget that the workers have been given for each shard.
     shard_bytes: Option<usize>,
     next_budget: SteadyTime,
@@ -60,7 +67,15 @@ impl State {
 
 impl Shards {
     pub fn new(tuning: Tuning) -> Shards {
-        Shards { tuning, owned: BTreeMap::new(), shard_bytes: None, next_budget: SteadyTime::ZERO }
+        Shards {
+            tuning,
+            owned: BTreeMap::new(),
+            counts: vec![0; tuning.workers],
+            positions: BTreeMap::new(),
+            moving: Vec::new(),
+            shard_bytes: None,
+            next_budget: SteadyTime::ZERO,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -71,7 +86,7 @@ impl Shards {
         self.owned.get(&shard).map_or(0, |owned| owned.assigned_version)
     }
 
-    /// Follows the shard map. Returns false if it has changed under a shard that a worker has.
+    /// Follows the shard map. Returns false if it has changed under a shard that a worker has, which spoils this value.
     pub fn sync(&mut self, cx: &mut Context) -> bool {
         let before = self.owned.len();
         let mut intact = true;
@@ -86,6 +101,8 @@ impl Shards {
                 .entry(id)
                 .or_insert(Owned { assigned_version: shard.assigned_version, state: State::Queued });
         }
+        self.moving = self.ids();
+        self.moving.retain(|&id| cx.cluster.shard(id).moving_to.is_some());
         if self.owned.len() != before || cx.now >= self.next_budget {
             self.share_memory(cx);
         }
@@ -124,7 +141,8 @@ impl Shards {
     pub fn loading_bytes(&self, cx: &Context, fetcher: &Fetcher) -> u64 {
         let stuck: Vec<_> = self.unreadable(fetcher).collect();
         let loading = self.owned.iter().filter(|(id, owned)| {
-            matches!(owned.state, State::Fetching { .. } | State::Loading { .. }) && !stuck.contains(id)
+            matches!(owned.state, State::Fetching { .. } | State::Loading { .. })
+                && stuck.binary_search(id).is_err()
         });
         loading.map(|(&id, _)| cx.cluster.shard(id).state_bytes()).sum()
     }
@@ -145,8 +163,7 @@ impl Shards {
         else {
             return;
         };
-        let mut counts = vec![0; self.tuning.workers];
-        self.owned.values().filter_map(|owned| owned.state.worker()).for_each(|worker| counts[worker] += 1);
+        let counts = &self.counts;
         let worker = (0..counts.len()).min_by_key(|&worker| counts[worker]).expect("there is a worker");
         cx.emit(Output::ToWorker {
             worker,
@@ -181,27 +198,27 @@ impl Shards {
 
     pub fn handle_committed(&mut self, cuts: Vec<ShardCut>) {
         for cut in cuts {
-            if let Some(Owned { state: State::Serving { committed_us, ack_states, .. }, .. }) =
-                self.owned.get_mut(&cut.shard)
-            {
-                (*committed_us, *ack_states) = (cut.position_us, cut.ack_states);
+            if let Some(&Owned { state: State::Serving { worker, .. }, .. }) = self.owned.get(&cut.shard) {
+                let (committed_us, ack_states) = (cut.position_us, cut.ack_states);
+                self.set_state(cut.shard, State::Serving { worker, committed_us, ack_states });
             }
         }
     }
 
     /// The committed position of the served shard that is furthest behind.
     pub fn committed_us(&self) -> Option<u64> {
-        let committed_us = |owned: &Owned| match owned.state {
-            State::Serving { committed_us, .. } => Some(committed_us),
-            _ => None,
-        };
-        self.owned.values().filter_map(committed_us).min()
+        self.positions.keys().next().copied()
     }
 
     /// The shards that the leader wants elsewhere.
     pub fn leaving(&self, cx: &Context) -> Vec<ShardId> {
-        let serving = self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Serving { .. }));
-        serving.map(|(&id, _)| id).filter(|&id| cx.cluster.shard(id).moving_to.is_some()).collect()
+        let is_served = |id: &ShardId| matches!(self.owned[id].state, State::Serving { .. });
+        self.moving
+            .iter()
+            .copied()
+            .filter(|&id| cx.cluster.shard(id).moving_to.is_some())
+            .filter(is_served)
+            .collect()
     }
 
     pub fn release(&mut self, shards: &[ShardId]) {
@@ -255,8 +272,17 @@ impl Shards {
     }
 
     fn set_state(&mut self, id: ShardId, state: State) {
-        if let Some(owned) = self.owned.get_mut(&id) {
-            owned.state = state;
+        let Some(owned) = self.owned.get_mut(&id) else { return };
+        let old = std::mem::replace(&mut owned.state, state);
+        for (state, change) in [(&old, -1), (&owned.state, 1)] {
+            let adjust = |count: &mut usize| *count = count.strict_add_signed(change);
+            state.worker().inspect(|&worker| adjust(&mut self.counts[worker]));
+            if let State::Serving { committed_us, .. } = *state {
+                adjust(self.positions.entry(committed_us).or_default());
+                if self.positions[&committed_us] == 0 {
+                    self.positions.remove(&committed_us);
+                }
+            }
         }
     }
 }

@@ -6,6 +6,8 @@ mod io;
 mod ration;
 mod shard;
 mod table_budget;
+#[cfg(test)]
+mod tests;
 mod wait;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,6 +16,7 @@ use std::sync::Arc;
 pub use counters::WorkCounters;
 pub use coverage::AckState;
 use crosstap_conntrack::{Schedule, Scratch};
+use crosstap_export::layout::minute_of;
 use crosstap_export::{Exporter, Labels};
 
 pub use io::{Cut, Done, Failure, Job, Outcome, Progress, ShardCut, ShardState};
@@ -31,6 +34,9 @@ use crosstap_protocol::messages::Load;
 /// The memory that an exporter allocates for its first few records. It is left out of the output budget,
 /// because a small budget would otherwise be full after every step.
 const EXPORTER_FIXED_BYTES: usize = 64 << 10;
+
+/// Each minute of capture time in a commit makes files of its own, which one Raft entry has to name.
+const MINUTES_PER_CUT: usize = 256;
 
 /// The driver passes jobs in order to `handle`, calls `work` whenever no job waits, and passes
 /// everything from `poll` to the node, in order.
@@ -57,6 +63,10 @@ pub struct Worker {
     ration: Option<Ration>,
     /// The earliest position from which a shard has moved since the last cut.
     moved_from_us: Option<u64>,
+    /// The minutes to which shards have moved since the last cut.
+    minutes: BTreeSet<u64>,
+    /// As last reported.
+    progress: Progress,
     scratch: Scratch,
     exporter: Exporter,
     counters: WorkCounters,
@@ -89,6 +99,8 @@ impl Worker {
             has_due: false,
             ration: None,
             moved_from_us: None,
+            minutes: BTreeSet::new(),
+            progress: Progress::default(),
             scratch: Scratch::default(),
             counters: WorkCounters::new(cluster.layout.step_us),
             delta_bytes: 0,
@@ -107,6 +119,7 @@ impl Worker {
                 self.loads.clear();
                 self.unreviewed.clear();
                 self.discard_output();
+                self.progress = Progress::default();
                 (self.boot_nonce, self.has_failed, self.ration) = (boot_nonce, false, None);
             }
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
@@ -117,8 +130,8 @@ impl Worker {
             }
             Job::Wait(report) => {
                 // Those that the last report did not reach are popped first.
-                let mut shards = self.shard_ids(|_| true);
-                shards.retain(|id| !self.unreviewed.contains(id));
+                let (mut shards, left) = (self.shard_ids(|_| true), BTreeSet::from_iter(&self.unreviewed));
+                shards.retain(|id| !left.contains(id));
                 self.unreviewed.splice(..0, shards);
                 self.wait_report = report;
             }
@@ -157,7 +170,7 @@ impl Worker {
     pub fn work_observed(&mut self, observe: impl FnOnce(ShardId, u64)) -> bool {
         if let Some(state) = self.loads.pop_front_if(|_| self.tables.oversized().is_none()) {
             if let Some(ack_states) = self.contain(state.shard, |worker| worker.load(&state)) {
-                self.report_progress();
+                self.report_loaded(state.shard);
                 let loaded =
                     self.shards.get(&state.shard).map(|shard| (shard.wait.clone(), shard.least_lag_us));
                 let (wait, least_lag_us) = loaded.unwrap_or_default();
@@ -206,6 +219,7 @@ impl Worker {
         shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.counters, observe);
         self.tables.settle(id, shard.tracker.memory_bytes());
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
+        self.minutes.extend(shard.changed.then_some(minute_of(shard.position_us)));
 
         if shard.is_ready(&self.taps) {
             self.ready.insert((shard.position_us, id));
@@ -231,6 +245,7 @@ impl Worker {
 
     fn discard_output(&mut self) {
         self.exporter = Exporter::new(self.labels.clone());
+        self.minutes.clear();
         (self.counters, self.delta_bytes) = (WorkCounters::new(self.layout.step_us), 0);
     }
 
@@ -240,9 +255,11 @@ impl Worker {
 
     /// A worker with nothing to commit is never full, or no cut would come to free it.
     fn is_full(&self) -> bool {
-        self.counters.totals.packets + self.counters.totals.records > 0
-            && self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES)
-                >= self.output_budget_bytes
+        let output_bytes =
+            || self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES);
+        self.minutes.len() >= MINUTES_PER_CUT
+            || (self.counters.totals.packets + self.counters.totals.records > 0
+                && output_bytes() >= self.output_budget_bytes)
     }
 
     /// Whether the next step has to wait for a cut. None would come for a worker with nothing to commit.
@@ -346,9 +363,12 @@ impl Worker {
         if self.has_failed {
             return;
         }
-        self.shards.retain(|id, _| !release.contains(id));
-        release.iter().for_each(|&id| self.tables.remove(id));
-        self.ready.retain(|(_, id)| !release.contains(id));
+        for id in release {
+            self.shards.remove(id);
+            self.tables.remove(*id);
+        }
+        self.ready.retain(|(_, id)| self.shards.contains_key(id));
+        self.minutes.clear();
         (self.delta_bytes, self.has_due) = (0, false);
         self.packets += self.counters.totals.packets;
         let counters = std::mem::replace(&mut self.counters, WorkCounters::new(self.layout.step_us));
@@ -370,23 +390,18 @@ impl Worker {
     }
 
     fn report_progress(&mut self) {
-        let mut load = Load { packets: self.packets + self.counters.totals.packets, ..Load::default() };
-        for shard in self.shards.values() {
-            let stats = shard.tracker.stats();
-            load.half_open += stats.half_open;
-            load.established += stats.established;
-            load.dormant += stats.dormant;
-            load.table_bytes += shard.tracker.memory_bytes() as u64;
-            load.queued_bytes += shard.queued_bytes;
-        }
-        let changed = self.shards.values().any(|shard| shard.changed);
+        let load = Load { packets: self.packets + self.counters.totals.packets, ..Load::default() };
+        self.progress = Progress { load, ..Progress::default() };
+        self.shards.values().for_each(|shard| shard.add_to(&mut self.progress));
         let has_ended = self.shards.values().all(|shard| shard.ended);
-        self.emit(Outcome::Progress(Progress {
-            analysed_us: self.shards.values().map(|shard| shard.position_us).min(),
-            changed,
-            urgent: changed && (self.is_full() || self.has_had_ration() || self.has_due || has_ended),
-            is_waiting: self.shards.values().any(|shard| !shard.wait.taps.is_empty()),
-            load,
-        }));
+        self.progress.urgent =
+            self.progress.changed && (self.is_full() || self.has_had_ration() || self.has_due || has_ended);
+        self.emit(Outcome::Progress(self.progress));
+    }
+
+    /// Adds one shard to the last report. To look at all for each would stall a failover of many.
+    fn report_loaded(&mut self, id: ShardId) {
+        self.shards.get(&id).inspect(|shard| shard.add_to(&mut self.progress));
+        self.emit(Outcome::Progress(self.progress));
     }
 }

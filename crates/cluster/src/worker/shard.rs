@@ -12,6 +12,7 @@ use crosstap_slice::Slice;
 
 use super::counters::WorkCounters;
 use super::coverage::{AckState, Coverage, Reach};
+use super::io::Progress;
 use super::wait::{Wait, WaitReport};
 use crate::settings::Layout;
 use crate::state::{ShardMode, Tap, add_gaps};
@@ -227,6 +228,19 @@ impl Shard {
         let evicted = self.tracker.stats().evicted_dormant - before;
         counters.totals.evicted_dormant += evicted;
         self.changed |= evicted > 0;
+    }
+
+    pub fn add_to(&self, progress: &mut Progress) {
+        let (stats, load) = (self.tracker.stats(), &mut progress.load);
+        load.half_open += stats.half_open;
+        load.established += stats.established;
+        load.dormant += stats.dormant;
+        load.table_bytes += self.tracker.memory_bytes() as u64;
+        load.queued_bytes += self.queued_bytes;
+        progress.analysed_us =
+            Some(progress.analysed_us.map_or(self.position_us, |us| us.min(self.position_us)));
+        progress.changed |= self.changed;
+        progress.is_waiting |= !self.wait.taps.is_empty();
     }
 
     pub fn open_connections(&self) -> u64 {
