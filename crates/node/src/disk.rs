@@ -1,6 +1,7 @@
 //! The store for async callers, on a fixed number of threads.
 //!
 //! A failover asks for thousands of objects at once, and each thread has a stack and a heap of its own.
+//! A disk that hangs takes no more reads or writes, since they would wait in memory without limit.
 
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
@@ -8,6 +9,8 @@ use std::sync::{Arc, Mutex, mpsc};
 use crosstap_cluster::node::PackId;
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::{ObjectId, ObjectKey};
+use crosstap_timing::{SECOND, SteadyTime};
+use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
 use crate::pack::Pack;
@@ -16,7 +19,25 @@ use crate::store::Store;
 const READS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 4;
 
-type Queue = mpsc::Sender<Box<dyn FnOnce() + Send>>;
+/// Threads that are all busy, and have taken no job for this long, are hung.
+const HUNG_US: u64 = 5 * SECOND;
+
+#[derive(Clone)]
+struct Queue {
+    jobs: mpsc::Sender<Box<dyn FnOnce() + Send>>,
+    /// From when each thread counts as hung, if it is still at its present job.
+    hung_at: Arc<[Mutex<Option<SteadyTime>>]>,
+}
+
+impl Queue {
+    fn is_hung(&self, now: SteadyTime) -> bool {
+        self.hung_at.iter().all(|at| lock(at).is_some_and(|at| now >= at))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("no panic under the lock")
+}
 
 /// Each kind of work has its own threads, so that loading shards cannot hold up a commit.
 #[derive(Clone)]
@@ -40,11 +61,13 @@ impl Disk {
     }
 
     pub fn read(&self, key: ObjectKey) -> impl Future<Output = Option<Object>> + use<> {
-        self.run(&self.reads, move |store| store.read(key))
+        let read = self.run_unless_hung(&self.reads, move |store| store.read(key));
+        async { read.await.flatten() }
     }
 
     pub fn write(&self, pack: Pack) -> impl Future<Output = io::Result<()>> + use<> {
-        self.run(&self.writes, move |store| store.write(pack))
+        let written = self.run_unless_hung(&self.writes, move |store| store.write(pack));
+        async { written.await.unwrap_or_else(|| Err(io::Error::other("the disk does not answer"))) }
     }
 
     pub fn scrub<F>(&self, is_chosen: F) -> impl Future<Output = ()> + use<F>
@@ -63,6 +86,18 @@ impl Disk {
         self.run(&self.deletions, |_| work())
     }
 
+    fn run_unless_hung<T, F>(
+        &self,
+        queue: &Queue,
+        work: F,
+    ) -> OptionFuture<impl Future<Output = T> + use<T, F>>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Store) -> T + Send + 'static,
+    {
+        (!queue.is_hung(crosstap_clock::steady())).then(|| self.run(queue, work)).into()
+    }
+
     /// Queues the work at once. It is done whether or not its result is awaited.
     fn run<T, F>(&self, queue: &Queue, work: F) -> impl Future<Output = T> + use<T, F>
     where
@@ -71,6 +106,7 @@ impl Disk {
     {
         let (store, (sender, result)) = (self.store.clone(), oneshot::channel());
         queue
+            .jobs
             .send(Box::new(move || drop(sender.send(work(&store)))))
             .expect("the threads outlive their queue");
         async { result.await.expect("the threads finish their queue") }
@@ -78,13 +114,49 @@ impl Disk {
 }
 
 fn start_threads(name: &str, count: usize) -> io::Result<Queue> {
-    let (queue, jobs): (Queue, _) = mpsc::channel();
+    let (sender, jobs) = mpsc::channel();
+    let queue = Queue { jobs: sender, hung_at: (0..count).map(|_| Mutex::default()).collect() };
     let jobs = Arc::new(Mutex::new(jobs));
     for index in 0..count {
-        let jobs = jobs.clone();
-        let next = move || jobs.lock().expect("no panic under the lock").recv().ok();
-        let serve = move || std::iter::from_fn(next).for_each(|job| job());
+        let (jobs, hung_at) = (jobs.clone(), queue.hung_at.clone());
+        let next = move || lock(&jobs).recv().ok();
+        let serve = move || {
+            for job in std::iter::from_fn(next) {
+                *lock(&hung_at[index]) = Some(crosstap_clock::steady() + HUNG_US);
+                job();
+                *lock(&hung_at[index]) = None;
+            }
+        };
         std::thread::Builder::new().name(format!("{name}-{index}")).spawn(serve)?;
     }
     Ok(queue)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_disk_whose_writes_all_hang_takes_no_more_until_one_returns() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(Store::open(dir.path(), 0, drop).unwrap()).unwrap();
+        let gate = Arc::new(Barrier::new(WRITES_AT_ONCE + 1));
+        let hang = |gate: Arc<Barrier>| disk.run(&disk.writes, move |_| _ = (gate.wait(), gate.wait()));
+        let hung: Vec<_> = (0..WRITES_AT_ONCE).map(|_| hang(gate.clone())).collect();
+        gate.wait();
+        let now = crosstap_clock::steady();
+        assert!(disk.writes.is_hung(now + HUNG_US) && !disk.reads.is_hung(now + HUNG_US));
+
+        disk.writes.hung_at.iter().for_each(|at| *lock(at) = Some(SteadyTime::ZERO));
+        assert!(disk.write(Pack::of(&[])).now_or_never().is_some_and(|written| written.is_err()));
+
+        gate.wait();
+        futures::future::join_all(hung).await;
+        disk.run(&disk.writes, |_| ()).await;
+        disk.write(Pack::of(&[])).await.unwrap();
+    }
 }

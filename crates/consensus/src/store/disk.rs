@@ -4,9 +4,10 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use openraft::storage::IOFlushed;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::format::{self, Loaded};
 use super::image::{Image, Record};
@@ -15,6 +16,9 @@ use crate::types::Types;
 const LOG_FILE: &str = "raft.log";
 const NEW_FILE: &str = "raft.log.new";
 const DAMAGED_FILE: &str = "raft.log.damaged";
+
+/// A write that takes this long has failed. Later records wait for it in memory.
+pub const LONGEST_WRITE: Duration = Duration::from_secs(60);
 
 pub enum Job {
     /// If nobody waits for a confirmation, the record goes out with the next write.
@@ -59,8 +63,9 @@ impl Disk {
         Ok((Self { dir, handle, log: None, damaged, image, unwritten: Vec::new(), failure: None }, loaded))
     }
 
-    /// Does the jobs in order, with one `fsync` for all that have queued up.
-    pub fn run(mut self, jobs: mpsc::Receiver<Job>) {
+    /// Does the jobs in order, with one `fsync` for all that have queued up. While it writes, `overdue_at` says
+    /// when that will have taken too long.
+    pub fn run(mut self, jobs: mpsc::Receiver<Job>, overdue_at: watch::Sender<Option<Instant>>) {
         while let Ok(first) = jobs.recv() {
             let mut waiting = Vec::new();
             let mut closing = None;
@@ -76,8 +81,10 @@ impl Disk {
             }
             let due = !waiting.is_empty() || closing.is_some();
             if due && self.failure.is_none() && !self.unwritten.is_empty() {
+                overdue_at.send_replace(Some(Instant::now() + LONGEST_WRITE));
                 self.failure =
                     self.write().map_err(naming(&self.dir.join(LOG_FILE))).err().map(|e| e.to_string());
+                overdue_at.send_replace(None);
             }
             for flushed in waiting {
                 flushed.io_completed(

@@ -21,7 +21,7 @@ use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use tokio::sync::{oneshot, watch};
 
-use self::disk::{Disk, Job};
+use self::disk::{Disk, Job, LONGEST_WRITE};
 pub use self::image::{Image, Record};
 use crate::types::{Entry, LogId, Types, Vote};
 
@@ -35,6 +35,7 @@ pub struct Store {
     image: Arc<Mutex<Image>>,
     jobs: mpsc::Sender<Job>,
     election_until: watch::Sender<Instant>,
+    overdue_at: watch::Receiver<Option<Instant>>,
     /// Whether the file was found damaged when it was opened.
     pub damaged: bool,
 }
@@ -44,11 +45,13 @@ impl Store {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (disk, loaded) = Disk::open(dir)?;
         let (jobs, queue) = mpsc::channel();
-        std::thread::Builder::new().name("raft-disk".into()).spawn(move || disk.run(queue))?;
+        let (writing, overdue_at) = watch::channel(None);
+        std::thread::Builder::new().name("raft-disk".into()).spawn(move || disk.run(queue, writing))?;
         Ok(Self {
             image: Arc::new(Mutex::new(loaded.image)),
             jobs,
             election_until: watch::Sender::new(Instant::now()),
+            overdue_at,
             damaged: loaded.damaged,
         })
     }
@@ -72,11 +75,17 @@ impl Store {
     pub async fn close(&self) {
         let (closing, done) = oneshot::channel();
         if self.jobs.send(Job::Close(closing)).is_ok() {
-            done.await.ok();
+            let until = self.overdue_at.borrow().unwrap_or(Instant::now() + LONGEST_WRITE);
+            tokio::time::timeout_at(until.into(), done).await.ok();
         }
     }
 
     fn write(&self, record: Record, flushed: Option<IOFlushed<Types>>) -> io::Result<()> {
+        if self.overdue_at.borrow().is_some_and(|at| Instant::now() >= at) {
+            return Err(io::Error::other(format!(
+                "the disk has not taken the Raft log for {LONGEST_WRITE:?}"
+            )));
+        }
         let mut image = self.image();
         image.apply(record.clone());
         self.jobs.send(Job::Write(Box::new(record), flushed)).map_err(|_| closed())

@@ -146,3 +146,17 @@ async fn what_was_written_is_there_after_reopening() {
     assert_eq!((image.vote, image.committed, image.purged), (Some(vote), Some(log_id(5)), Some(log_id(2))));
     assert!(image.entries.into_keys().eq(3..=7));
 }
+
+#[tokio::test]
+async fn a_log_whose_write_hangs_fails_and_lets_its_node_end() {
+    let dir = TempDir::new().unwrap();
+    // Nothing takes these jobs.
+    let (jobs, queue) = mpsc::channel();
+    let (writing, overdue_at) = watch::channel(Some(Instant::now() + 60 * LONGEST_WRITE));
+    let store = Store { jobs, overdue_at, ..Store::open(dir.path()).unwrap() };
+    store.write(Record::Committed(None), None).unwrap();
+    writing.send_replace(Some(Instant::now()));
+    assert!(store.write(Record::Committed(None), None).is_err());
+    assert_eq!(queue.try_iter().count(), 1);
+    store.close().await;
+}
