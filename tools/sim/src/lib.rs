@@ -6,6 +6,8 @@
 mod agent;
 #[cfg(test)]
 mod backlog;
+#[cfg(test)]
+mod chains;
 mod check;
 mod clocks;
 mod copies;

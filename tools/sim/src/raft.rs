@@ -114,7 +114,7 @@ impl World<'_> {
         }
         self.violation = self.violation.take().or(self.repeats.check(&self.raft.cluster, command).err());
         match command {
-            Command::Commit(commit) => {
+            Command::Commit(commit) | Command::CommitWhole { commit, .. } => {
                 self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))
             }
             Command::Published { .. } | Command::Copied { .. } => {}

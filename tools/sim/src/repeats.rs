@@ -29,7 +29,10 @@ impl Repeats {
     /// When copies of a proposal arrive. Those that are rare in a run always get some.
     pub fn delays_us(&mut self, command: &Command) -> Vec<u64> {
         let is_rare = match command {
-            Command::Commit(_) | Command::Published { .. } | Command::Copied { .. } => false,
+            Command::Commit(_)
+            | Command::CommitWhole { .. }
+            | Command::Published { .. }
+            | Command::Copied { .. } => false,
             Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_give_up(change)),
             _ => true,
         };

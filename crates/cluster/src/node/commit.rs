@@ -1,6 +1,7 @@
 //! One commit, from the workers' cut to its entry in the cluster state. Analysis carries on meanwhile.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_conntrack::Schedule;
 use crosstap_export::Chunk;
@@ -9,13 +10,18 @@ use super::io::{Context, Output, RequestId};
 use super::replicate::{Replication, SlowDisks};
 use crate::object::Object;
 use crate::settings::Tuning;
-use crate::state::{ClusterState, Command, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit};
+use crate::state::{
+    ClusterState, Command, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit, ShardMode,
+};
 use crate::worker::{Cut, Job, Ration, ShardCut, WorkCounters};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
 use crosstap_timing::{RETRY_US, SteadyTime};
 
 /// A commit that moves at least this fast is busy, not stalled.
 const SLOWEST_BYTES_PER_US: u64 = 20;
+
+/// A shard with this many deltas is stored whole, or they would pile up for all of a long idle timeout.
+const LONG_CHAIN: usize = 48;
 
 pub(super) struct InFlight {
     pub id: CommitId,
@@ -34,7 +40,7 @@ enum Phase {
     Cutting { awaited: usize, chunks: Vec<Chunk> },
     Sealing,
     Storing(Replication),
-    Proposing { commit: Commit, due: SteadyTime },
+    Proposing { command: Command, due: SteadyTime },
 }
 
 impl InFlight {
@@ -46,8 +52,10 @@ impl InFlight {
         least_lag_us: Option<u64>,
         ration: Option<Ration>,
     ) -> InFlight {
+        let long_chains = long_chains(cx);
         for worker in 0..workers {
-            let job = Job::Cut { commit: id, release: released.clone(), least_lag_us, ration };
+            let (release, long_chains) = (released.clone(), long_chains.clone());
+            let job = Job::Cut { commit: id, release, long_chains, least_lag_us, ration };
             cx.emit(Output::ToWorker { worker, job });
         }
         InFlight {
@@ -126,21 +134,24 @@ impl InFlight {
         if let Phase::Storing(replication) = &mut self.phase
             && let Some(stored) = replication.poll(cx, slow_disks)
         {
-            self.phase = Phase::Proposing {
-                commit: self.describe(
-                    &cx.cluster.settings.schedule,
-                    stored,
-                    assigned_version_of,
-                    |seen_us| start_us(&cx.cluster, seen_us),
-                ),
-                due: SteadyTime::ZERO,
+            let commit =
+                self.describe(&cx.cluster.settings.schedule, stored, assigned_version_of, |seen_us| {
+                    start_us(&cx.cluster, seen_us)
+                });
+            let whole: BTreeSet<_> =
+                self.shards.iter().filter(|cut| cut.is_whole).map(|cut| cut.shard).collect();
+            let command = if whole.is_empty() {
+                Command::Commit(commit)
+            } else {
+                Command::CommitWhole { commit, whole }
             };
+            self.phase = Phase::Proposing { command, due: SteadyTime::ZERO };
         }
-        if let Phase::Proposing { commit, due } = &mut self.phase
+        if let Phase::Proposing { command, due } = &mut self.phase
             && cx.now >= *due
         {
             *due = cx.now + RETRY_US;
-            cx.emit(Output::Propose(Command::Commit(commit.clone())));
+            cx.emit(Output::Propose(command.clone()));
         }
     }
 
@@ -185,4 +196,16 @@ impl InFlight {
             gaps_us: std::mem::take(&mut self.counters.gaps_us),
         }
     }
+}
+
+/// This node's shards that should be stored whole, the longest first. A frozen one is not in memory.
+fn long_chains(cx: &Context) -> Vec<ShardId> {
+    let long = cx.cluster.shards().filter(|&(id, shard)| {
+        shard.owner == Some(cx.me)
+            && shard.chain.len() >= LONG_CHAIN
+            && cx.cluster.mode(id) != ShardMode::Frozen
+    });
+    let mut long: Vec<_> = long.map(|(id, _)| id).collect();
+    long.sort_by_key(|&id| Reverse(cx.cluster.shard(id).chain.len()));
+    long
 }

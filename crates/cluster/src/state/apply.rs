@@ -1,6 +1,7 @@
 //! What each command does to the cluster state. Every replica must come to the same result, in every release,
 //! so all policy is left to the proposers. This only checks each command's conditions and records its effect.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
@@ -18,7 +19,8 @@ impl ClusterState {
         self.version += 1;
         match command {
             Command::Boot { node, epoch, nonce } => self.boot(*node, *epoch, *nonce),
-            Command::Commit(commit) => self.commit(commit),
+            Command::Commit(commit) => self.commit(commit, &BTreeSet::new()),
+            Command::CommitWhole { commit, whole } => self.commit(commit, whole),
             Command::Published { file, delay_us, late_records } => {
                 if self.member_mut(file.commit.node).outbox.remove(file).is_some() {
                     let (worst_delay_us, late_records) = (*delay_us, *late_records);
@@ -101,7 +103,7 @@ impl ClusterState {
         (shard.standby, shard.moving_to) = (placement.standby, placement.moving_to);
     }
 
-    fn commit(&mut self, commit: &Commit) {
+    fn commit(&mut self, commit: &Commit, whole: &BTreeSet<ShardId>) {
         let CommitId { node, epoch, sequence } = commit.id;
         let member = self.member(node);
         if member.epoch != epoch || sequence <= member.last_commit {
@@ -113,6 +115,9 @@ impl ClusterState {
             return self.fence(node);
         }
         for ShardCommit { shard, delta, .. } in &commit.shards {
+            if whole.contains(shard) {
+                self.shard_mut(*shard).chain = Vec::new();
+            }
             self.append_delta(*shard, delta.clone());
         }
         for &shard in &commit.released {

@@ -1,6 +1,6 @@
 //! The entries of the Raft log. They are stored, so variants are only ever appended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::FeedEnd;
@@ -45,6 +45,20 @@ pub enum Command {
     Admin(AdminCommand),
     /// Stops shards whose analysis has panicked, and has their owner load them again.
     Stop(Vec<ShardFailure>),
+    /// A commit whose deltas of the `whole` shards need no earlier ones.
+    CommitWhole {
+        commit: Commit,
+        whole: BTreeSet<ShardId>,
+    },
+}
+
+impl Command {
+    pub fn commit(&self) -> Option<&Commit> {
+        match self {
+            Command::Commit(commit) | Command::CommitWhole { commit, .. } => Some(commit),
+            _ => None,
+        }
+    }
 }
 
 /// One node's work since its last commit. It is accepted whole or not at all, because its record file

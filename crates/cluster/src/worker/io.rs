@@ -40,6 +40,8 @@ pub enum Job {
     Cut {
         commit: CommitId,
         release: Vec<ShardId>,
+        /// The first few of these that have changed are stored whole.
+        long_chains: Vec<ShardId>,
         /// Goes into each delta, for the next owner to date the deadlines of the open records by.
         least_lag_us: Option<u64>,
         /// Limits the analysis until the next cut.
@@ -116,5 +118,7 @@ pub struct ShardCut {
     pub position_us: u64,
     pub open_connections: u64,
     pub delta: Object,
+    /// Whether that needs no earlier delta.
+    pub is_whole: bool,
     pub ack_states: Vec<AckState>,
 }

@@ -38,6 +38,9 @@ const EXPORTER_FIXED_BYTES: usize = 64 << 10;
 /// Each minute of capture time in a commit makes files of its own, which one Raft entry has to name.
 const MINUTES_PER_CUT: usize = 256;
 
+/// At most one shard in this many is stored whole in a commit, so that commits stay small.
+const WHOLE_ONE_IN: usize = 24;
+
 /// The driver passes jobs in order to `handle`, calls `work` whenever no job waits, and passes
 /// everything from `poll` to the node, in order.
 pub struct Worker {
@@ -147,10 +150,10 @@ impl Worker {
                     }
                 }
             }
-            Job::Cut { commit, release, least_lag_us, ration } => {
+            Job::Cut { commit, release, long_chains, least_lag_us, ration } => {
                 (self.ration, self.moved_from_us) = (ration, None);
                 self.shards.values_mut().for_each(|shard| shard.least_lag_us = least_lag_us);
-                self.cut(commit, &release)
+                self.cut(commit, &release, long_chains)
             }
             Job::Seal { commit, name, chunks } => {
                 let files = crosstap_export::seal(&name, chunks).into_iter().zip(0..).map(|(file, index)| {
@@ -350,16 +353,20 @@ impl Worker {
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
     }
 
-    fn cut(&mut self, commit: CommitId, release: &[ShardId]) {
+    fn cut(&mut self, commit: CommitId, release: &[ShardId], mut long_chains: Vec<ShardId>) {
         // Another worker may have been quicker to find something due. The next commit could be too late for it.
         while !self.is_full()
             && let Some(id) = self.unreviewed.pop()
         {
             self.contain(id, |worker| worker.review_wait(id));
         }
+        long_chains.retain(|id| self.shards.get(id).is_some_and(|shard| shard.changed));
+        long_chains.truncate(self.shards.len().div_ceil(WHOLE_ONE_IN));
+        let whole = BTreeSet::from_iter(long_chains);
         let changed = self.shard_ids(|shard| shard.changed).into_iter();
-        let shards =
-            changed.filter_map(|id| self.contain(id, |worker| worker.cut_shard(commit, id))).collect();
+        let shards = changed
+            .filter_map(|id| self.contain(id, |worker| worker.cut_shard(commit, id, whole.contains(&id))))
+            .collect();
         if self.has_failed {
             return;
         }
@@ -377,14 +384,15 @@ impl Worker {
         self.report_progress();
     }
 
-    fn cut_shard(&mut self, commit: CommitId, id: ShardId) -> ShardCut {
+    fn cut_shard(&mut self, commit: CommitId, id: ShardId, is_whole: bool) -> ShardCut {
         let shard = self.shards.get_mut(&id).expect("the shard is loaded");
-        let (bytes, ack_states) = shard.take_delta();
+        let (bytes, ack_states) = shard.take_delta(is_whole);
         ShardCut {
             shard: id,
             position_us: shard.position_us,
             open_connections: shard.open_connections(),
             delta: Object::new(ObjectId { commit, content: Content::Delta(id) }, bytes),
+            is_whole,
             ack_states,
         }
     }

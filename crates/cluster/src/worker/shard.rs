@@ -248,14 +248,16 @@ impl Shard {
         stats.half_open + stats.established
     }
 
-    /// What has changed since the last delta, with the ack states that it commits.
-    pub fn take_delta(&mut self) -> (Bytes, Vec<AckState>) {
+    /// What has changed since the last delta, or everything, with the ack states that it commits.
+    pub fn take_delta(&mut self, is_whole: bool) -> (Bytes, Vec<AckState>) {
         let ack_states = self.coverage.ack_states(self.position_us);
         // After the end it has no open record, and the next feed may be a replay of another age.
         let least_lag_us = self.least_lag_us.filter(|_| !self.ended);
         let mut delta = postcard::to_extend(&(&ack_states, &self.wait, least_lag_us), vec![DELTA_FORMAT])
             .expect("they have no unserialisable parts");
-        if self.mode != ShardMode::Frozen {
+        if is_whole {
+            self.tracker.take_whole_delta(&mut delta);
+        } else if self.mode != ShardMode::Frozen {
             self.tracker.take_delta(&mut delta);
         }
         self.changed = false;

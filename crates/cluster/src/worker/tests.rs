@@ -60,7 +60,13 @@ fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
     (0..1000).for_each(|minute| pass_minute(&mut worker, minute));
     let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
     assert_eq!((progress.analysed_us, progress.urgent), (Some(MINUTES_PER_CUT as u64 * MINUTE_US), true));
-    worker.handle(Job::Cut { commit: COMMIT, release: Vec::new(), least_lag_us: None, ration: None });
+    worker.handle(Job::Cut {
+        commit: COMMIT,
+        release: Vec::new(),
+        long_chains: Vec::new(),
+        least_lag_us: None,
+        ration: None,
+    });
     assert!(worker.work());
 }
 

@@ -229,6 +229,10 @@ impl<const N: usize> BriefLog<N> {
         self.mark_stored(horizon_us);
     }
 
+    pub fn forget_stored(&mut self) {
+        self.blocks.iter_mut().for_each(|block| block.is_stored &= block.len() == 0);
+    }
+
     /// A block with a packet beyond the horizon outlives this delta, so the next must repeat it.
     pub fn mark_stored(&mut self, horizon_us: u64) {
         self.blocks.iter_mut().for_each(|block| block.is_stored |= block.latest_us <= horizon_us);

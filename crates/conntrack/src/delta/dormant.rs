@@ -34,9 +34,8 @@ impl TrackerState {
         128 + of_table(established) + of_table(attempts) + of_table(strays) + evicted_attempts.changed_bytes()
     }
 
-    pub(super) fn put_dormant(&mut self, out: &mut Vec<u8>) {
-        let (needed_from_us, deleted_us) =
-            (self.silent_before_us(self.horizon_us), self.deadline_us(self.horizon_us));
+    pub(super) fn put_dormant(&mut self, needed_from_us: u64, out: &mut Vec<u8>) {
+        let deleted_us = self.deadline_us(self.horizon_us);
         let Dormant { established, attempts, strays, evicted, evicted_seen_us, evicted_attempts, .. } =
             &mut self.dormant;
         put(out, [*evicted, evicted_seen_us.start, evicted_seen_us.end]);

@@ -69,6 +69,22 @@ impl Tracker {
     ///
     /// A delta is needed until the horizon of the newest one is an idle timeout past its own.
     pub fn take_delta(&mut self, out: &mut Vec<u8>) {
+        self.put_delta(self.state.silent_before_us(self.state.horizon_us), out);
+    }
+
+    /// In place of [`Tracker::take_delta`], appends a delta that needs no earlier one.
+    pub fn take_whole_delta(&mut self, out: &mut Vec<u8>) {
+        self.end_patches();
+        forget_stored(&mut self.v4);
+        forget_stored(&mut self.v6);
+        let TrackerState { filter, dormant, .. } = &mut self.state;
+        let generations = filter.generations.iter_mut().chain(&mut dormant.evicted_attempts.generations);
+        generations.for_each(|generation| generation.changed = true);
+        self.put_delta(u64::MAX, out);
+    }
+
+    /// It makes the deltas before `needed_from_us` needless.
+    fn put_delta(&mut self, needed_from_us: u64, out: &mut Vec<u8>) {
         assert!(self.keeps_deltas, "keep_deltas comes first");
         out.reserve_exact(self.delta_bytes_estimate());
         let idle_timeout_us = self.state.rules.idle_timeout_us;
@@ -91,10 +107,16 @@ impl Tracker {
         baselines.prefetch();
         put_store(&mut self.v4, &removals.named[0], patches, baselines, *horizon_us, out);
         put_store(&mut self.v6, &removals.named[1], patches, baselines, *horizon_us, out);
-        self.state.put_dormant(out);
+        self.state.put_dormant(needed_from_us, out);
         let horizon_us = self.state.horizon_us;
-        self.state.early.put(self.state.timeouts.silent_before_us(horizon_us), horizon_us, out);
+        self.state.early.put(needed_from_us, horizon_us, out);
     }
+}
+
+fn forget_stored<const N: usize>(store: &mut Store<N>) {
+    store.tables.compact.forget_stored();
+    store.tables.full.forget_stored();
+    store.brief.forget_stored();
 }
 
 fn put_store<const N: usize>(

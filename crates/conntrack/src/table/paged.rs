@@ -80,6 +80,14 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         }
     }
 
+    /// Makes every entry count as changed.
+    pub fn forget_stored(&mut self) {
+        for page in &mut self.pages {
+            page.changed = u64::MAX.unbounded_shr(u64::BITS - page.entries.len() as u32);
+        }
+        self.changed = self.len;
+    }
+
     pub fn earliest_us(&self) -> u64 {
         self.earliest_us
     }

@@ -119,3 +119,31 @@ fn a_failover_loses_no_patched_connection() {
         assert_same(&run([plan.chances[0], 0.8, 0.5]), &run([0.0; 3]), &plan);
     }
 }
+
+#[test]
+fn a_whole_delta_needs_no_earlier_one() {
+    for seed in seeds(60) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sightings = traffic::random(rng, 300);
+        let (mut plain, mut moved) = (Shard::new(), Shard::new());
+        for (step, sightings) in steps(&sightings, 100 * MS) {
+            plain.analyse(step.clone(), sightings);
+            plain.commit(step.end);
+            moved.analyse(step.clone(), sightings);
+            moved.advance(step.end);
+            if rng.random_bool(0.1) {
+                let mut delta = Vec::new();
+                moved.tracker.take_whole_delta(&mut delta);
+                moved.deltas = [(step.end, delta)].into();
+            } else {
+                moved.commit(step.end);
+            }
+            if rng.random_bool(0.2) {
+                moved.fail_over();
+            }
+        }
+        let [plain, moved] =
+            [plain, moved].map(|mut shard| sorted(shard.finish(end_of(&sightings) + SECOND)));
+        assert!(plain == moved && !plain.is_empty(), "seed {seed}");
+    }
+}
