@@ -199,10 +199,10 @@ fn make_folders(root: &File, path: &str) -> io::Result<()> {
     if made == Err(Errno::EXIST) { Ok(()) } else { Ok(made?) }
 }
 
+/// A folder that exists may not be durable yet: its maker may be about to sync it, or have died before it did.
 fn make_folder(parent: OwnedFd, name: &str) -> io::Result<OwnedFd> {
     match rustix::fs::mkdirat(&parent, name, Mode::from_raw_mode(0o777)) {
-        Ok(()) => rustix::fs::fsync(&parent)?,
-        Err(Errno::EXIST) => {}
+        Ok(()) | Err(Errno::EXIST) => rustix::fs::fsync(&parent)?,
         Err(error) => return Err(error.into()),
     }
     open_folder(&parent, name)
@@ -225,6 +225,16 @@ fn naming(path: &str, error: io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A handle for paths alone can do all but sync.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_folder_that_another_writer_has_made_is_synced_all_the_same() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(dir.path().join("made")).unwrap();
+        let parent = rustix::fs::open(dir.path(), OFlags::PATH, Mode::empty()).unwrap();
+        assert_eq!(Errno::from_io_error(&make_folder(parent, "made").unwrap_err()), Some(Errno::BADF));
+    }
 
     #[test]
     #[cfg(target_os = "linux")]
