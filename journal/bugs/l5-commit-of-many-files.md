@@ -1,0 +1,12 @@
+# L5: a commit of over 65,536 files lost most of its records
+
+**How it showed.** A recording with one SYN a minute for 50 days put 72,000 summaries into one commit, and its record file was never published.
+
+**Cause.** A file's index in its commit had 16 bits and wrapped, so a summary took the record file's id.
+
+**Fix.** The index has 32 bits, which postcard stores alike. That alone left a hang at about twice as many files, since Raft takes no entry over
+16 MiB. So a worker also pauses for a commit once its shards have stopped in 256 different minutes.
+
+**Cost.** Sparse recordings take more commits.
+
+**Tests.** `each_of_more_than_65_536_files_has_an_id_of_its_own` and `sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry`.
