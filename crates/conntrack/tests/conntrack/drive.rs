@@ -183,6 +183,23 @@ impl Plan {
         outages: &[(TapId, Range<u64>)],
         end_us: u64,
     ) -> (Vec<Record>, Sums) {
+        let (records, sums) = self.run_unchecked(sightings, outages, end_us);
+        let of_records = Sums::of(&records);
+        assert_eq!(sums.totals(), of_records.totals(), "{self:?}");
+        if outages.is_empty() && self.budget_bytes == usize::MAX {
+            // A handshake is followed for as long as it is pending.
+            let pending = |sums: &Sums| ["unanswered", "half_open"].map(|what| sums.sum(what, |_| true));
+            assert_eq!(pending(&sums), pending(&of_records), "{self:?}");
+        }
+        (records, sums)
+    }
+
+    pub fn run_unchecked(
+        &self,
+        sightings: &[Sighting],
+        outages: &[(TapId, Range<u64>)],
+        end_us: u64,
+    ) -> (Vec<Record>, Sums) {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let sharding = Sharding::new(HASH_KEY, self.shards);
         let (mut records, mut sums) = (Vec::new(), Sums::default());
@@ -225,13 +242,6 @@ impl Plan {
             declare(&mut shard, end_us);
             records.extend(shard.finish(end_us));
             sums.merge(&shard.sums);
-        }
-        let of_records = Sums::of(&records);
-        assert_eq!(sums.totals(), of_records.totals(), "{self:?}");
-        if outages.is_empty() && self.budget_bytes == usize::MAX {
-            // A handshake is followed for as long as it is pending.
-            let pending = |sums: &Sums| ["unanswered", "half_open"].map(|what| sums.sum(what, |_| true));
-            assert_eq!(pending(&sums), pending(&of_records), "{self:?}");
         }
         (records, sums)
     }
