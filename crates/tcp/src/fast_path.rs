@@ -38,7 +38,7 @@ impl FullState {
     #[inline(never)]
     pub fn fast_path(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
         for (taken, &(tap, segment)) in sightings.iter().enumerate() {
-            if !self.pair_mut(segment.sender).take(tap, segment, rules) {
+            if self.reaches_limit(segment) || !self.pair_mut(segment.sender).take(tap, segment, rules) {
                 return taken;
             }
             self.last_us = self.last_us.max(segment.time_us);
@@ -49,12 +49,19 @@ impl FullState {
     /// Takes in a segment if it is a milestone, which fits without being asked unless it comes too late.
     #[inline(never)]
     pub fn observe_milestone(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        let first_us = ShortTime::of(self.first_us);
-        let is_taken = self.pair_mut(segment.sender).take_milestone(tap, segment, first_us, rules);
+        let first_us = self.short_first_us(segment.time_us);
+        let is_taken = !self.reaches_limit(segment)
+            && self.pair_mut(segment.sender).take_milestone(tap, segment, first_us, rules);
         if is_taken {
             self.last_us = self.last_us.max(segment.time_us);
         }
         is_taken
+    }
+
+    /// Whether a segment needs the general path to keep a time or a number from wrapping.
+    #[inline(always)]
+    fn reaches_limit(&self, segment: &Segment) -> bool {
+        self.must_age_by(segment.time_us) || self.outruns_peer(segment)
     }
 
     /// Takes in the SYN that opens the connection, or the first answer to it, as all of `taps` show it at once.
@@ -83,7 +90,7 @@ impl PairMut<'_> {
             return false;
         }
         let sender = &mut *self.sender;
-        let silence_us = segment.short_time() - sender.last_us;
+        let silence_us = segment.short_time() - sender.last_timed_us();
         let acked = if sender.vantages.is_some() {
             let Some(acked) = sender.try_observe_in_series::<false>(tap, segment, rules) else {
                 return false;
@@ -115,7 +122,7 @@ impl PairMut<'_> {
         let handshake_us = self.handshake_rtt_us(segment, first_us);
         let echo = first_echo(segment, self.sender, self.peer);
         let sender = &mut *self.sender;
-        let silence_us = segment.short_time() - sender.last_us;
+        let silence_us = segment.short_time() - sender.last_timed_us();
         let acked = if sender.vantages.is_some() {
             let Some(acked) = sender.try_observe_in_series::<true>(tap, segment, rules) else { return false };
             acked

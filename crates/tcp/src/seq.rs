@@ -15,6 +15,8 @@ pub const LARGEST_FLIGHT: u32 = 1 << 26;
 
 /// TCP's largest window (RFC 7323, section 2.3). Nothing farther back can be sent again.
 pub const MAX_WINDOW: u32 = 1 << 30;
+/// Two views of a stream that drift further apart than this can no longer be held against each other.
+pub const MAX_LEAD: u32 = (1 << 31) - MAX_JUMP;
 
 macro_rules! serial_number {
     ($(#[$doc:meta])* $name:ident) => {

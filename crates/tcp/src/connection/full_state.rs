@@ -6,8 +6,8 @@ use crate::Rules;
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
-use crate::seq::{MAX_JUMP, SegmentExt, ShortTime};
-use crate::sequence::{Context, Data, HoleOpener, Mss, StreamFront};
+use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
+use crate::sequence::{Context, Data, HoleOpener, StreamFront};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
@@ -64,9 +64,9 @@ impl FullState {
         let misfits = segment.flags.any(Flags::SYN | Flags::RST)
             && !opens
             && self.mismatch(tap, segment, rules).is_none();
-        self.last_us = self.last_us.max(segment.time_us);
-        let first_us = ShortTime::of(self.first_us);
-        let rtt = self.rtt_estimate_for(segment);
+        self.advance_to(segment.time_us);
+        let first_us = self.short_first_us(segment.time_us);
+        let (rtt, outruns) = (self.rtt_estimate_for(segment), self.outruns_peer(segment));
         let mut pair = self.pair_mut(segment.sender);
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
             pair.sender.last_us = segment.short_time().long_before();
@@ -75,6 +75,7 @@ impl FullState {
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
+        pair.sender.seen |= SeenFlags::OVERFLOW.only_if(outruns);
         if opens {
             pair.sender.seen.insert(SeenFlags::SENT_FIRST);
         }
@@ -90,6 +91,7 @@ impl FullState {
         let retransmissions_before = pair.sender.stream.counters().retransmissions;
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
+        let timed_silence_us = segment.short_time() - pair.sender.last_timed_us();
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         pair.sender.follow_jumps(segment, ack_jumps, pair.peer);
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
@@ -118,10 +120,27 @@ impl FullState {
         if let Some(handshake_us) = handshake_us.filter(|_| observed.timed) {
             pair.rtt.note_handshake(handshake_us, pair.sender.has(SeenFlags::SYN));
         }
-        pair.time(segment, observed, context.silence_us, rules);
+        pair.time(segment, observed, timed_silence_us, rules);
         if pair.sender.has(SeenFlags::TIMING_PARALLEL) || pair.sender.needs_parallel_timing() {
             self.time_parallel(tap, segment, observed, before, rules);
         }
+    }
+
+    /// Whether a segment takes its stream or its acknowledgement so far beyond the other direction's that the two
+    /// will soon be compared the wrong way round. No window allows that, but a clock offset or a blind tap does.
+    #[inline(always)]
+    pub fn outruns_peer(&self, segment: &Segment) -> bool {
+        let (sender, peer) = self.pair(segment.sender);
+        let passes = |from: SeqNumber, to: SeqNumber, other: SeqNumber| {
+            (other + MAX_LEAD).is_within(from, to) && to - from <= MAX_JUMP
+        };
+        let is_compared = |data: &HalfConnection, acks: &HalfConnection| {
+            data.has(SeenFlags::POSITION) && acks.has(SeenFlags::ACK)
+        };
+        (passes(sender.stream.next, segment.end(), peer.ack) && is_compared(sender, peer))
+            || (passes(sender.ack, segment.ack(), peer.stream.next)
+                && is_compared(peer, sender)
+                && segment.flags.any(Flags::ACK))
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -144,7 +163,8 @@ impl PairMut<'_> {
         Context {
             lag_us: rules.lag_us(),
             rtt: self.rtt.estimate(),
-            mss: if peer.mss == Mss::default() { sender.mss } else { peer.mss },
+            mss: sender.mss_towards(peer),
+            duplicates: sender.duplicates_reported_by(segment, peer),
             ack: peer.highest_ack(),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap
@@ -154,7 +174,7 @@ impl PairMut<'_> {
                 || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
             peer_lacks_sack: peer.lacks_sack(),
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
-            peer_finished: peer.has(SeenFlags::FIN),
+
             peer_had_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
             handshake_retried: [sender, peer].iter().any(|side| {
                 side.seen & (SeenFlags::SYN_UNTIMED | SeenFlags::QUICK_RETRY) == SeenFlags::SYN_UNTIMED

@@ -1,6 +1,7 @@
 //! One connection, as the tracker holds it: a compact [`HalfOpen`] at first, then a [`FullState`] of two
 //! [`HalfConnection`]s.
 
+mod ageing;
 mod full_state;
 mod half_connection;
 mod handshake;
@@ -12,6 +13,7 @@ mod start;
 use crosstap_packet::{Flags, FlowKey, Segment, TapId};
 use crosstap_record::{Ending, Record};
 
+pub use self::ageing::{Ageing, OLDEST_US};
 pub use self::full_state::{FullState, PairMut};
 pub use self::half_connection::{HalfConnection, is_ordinary, is_refusal};
 pub use self::seen_flags::SeenFlags;

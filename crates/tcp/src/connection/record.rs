@@ -45,7 +45,7 @@ impl FullState {
         let rtt_taps = server_rtt_us.or(client_rtt_us).map(|_| (client.tap, server.tap));
 
         let mut partial_reasons = PartialReasons::default();
-        if client.has(SeenFlags::OVERFLOW) || server.has(SeenFlags::OVERFLOW) {
+        if has_overflowed(client) || has_overflowed(server) || count == u32::MAX {
             partial_reasons.insert(PartialReason::Overflow);
         }
         if client.has(SeenFlags::AMBIGUOUS) || server.has(SeenFlags::AMBIGUOUS) {
@@ -129,6 +129,12 @@ impl FullState {
         let rank = |side| (key.endpoint(side).port(), self.pair(side).0.has(SeenFlags::SENT_FIRST));
         if rank(Side::Low) > rank(Side::High) { Side::Low } else { Side::High }
     }
+}
+
+fn has_overflowed(sender: &HalfConnection) -> bool {
+    sender.has(SeenFlags::OVERFLOW)
+        || sender.stream.is_saturated()
+        || sender.vantages.as_ref().is_some_and(|vantages| vantages.has_overflowed())
 }
 
 /// Whether the stream's last sequence number was never shown although the peer, which has sent its own

@@ -34,7 +34,7 @@ bitflags! {
         const WRONG_SYN_ACK = 1 << 14;
         /// The reset that answers a SYN to a closed port.
         const REFUSAL = 1 << 15;
-        /// A bounded list lost information.
+        /// A bounded list or a window lost information.
         const OVERFLOW = 1 << 16;
         /// An acknowledgement whose sequence number directly follows the SYN's.
         const FOLLOWS_SYN = 1 << 17;

@@ -222,7 +222,7 @@ impl FullState {
     fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
         let (sender, _) = self.pair(segment.sender);
         let has_paused =
-            sender.has(SeenFlags::ACK) && segment.short_time().distance_to(sender.last_us) > rules.lag_us();
+            sender.has(SeenFlags::ACK) && self.silence_us(sender, segment) > rules.lag_us().into();
         has_paused || sender.has_vantage(tap, segment.ttl) || self.shows_shift(tap, segment, rules)
     }
 

@@ -39,7 +39,7 @@ impl FullState {
         let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
         let is_near = |value: Timestamp, side: &HalfConnection| {
             let age_us = match side.has(SeenFlags::TIMESTAMPS) {
-                true => segment.short_time().distance_to(side.last_us).into(),
+                true => self.silence_us(side, segment),
                 false => segment.time_us.saturating_sub(self.first_us),
             };
             let distance = value.distance_to(side.ts_val);

@@ -132,7 +132,7 @@ pub fn is_shifted_copy(full: &FullState, tap: TapId, segment: &Segment, rules: &
         && server.has(SeenFlags::SYN_ACK)
         && (server.tap, server.ttl) == (tap, 0)
         && client.stream.counters().retransmissions <= server.stream.counters().retransmissions
-        && segment.short_time().distance_to(server.last_us) <= rules.lag_us()
+        && full.silence_us(server, segment) <= rules.lag_us().into()
         && shifted_side(full, tap, segment, rules).is_some()
 }
 
@@ -201,7 +201,7 @@ impl Shifts {
             self.proxied |= at != 0 && is_closed;
         } else if !from_server && acknowledges_other_syn_ack(full, tap, &translated, rules) {
             let (server, client) = full.pair(self.server);
-            at = self.add(segment.ack() - first_number(server, client));
+            at = self.add(segment.ack() - first_number(server, client), full);
             self.in_handshake = true;
         }
         if let Some(numbering) = self.numberings.get_mut(usize::from(at)).filter(|_| !is_syn) {
@@ -312,7 +312,7 @@ impl Shifts {
     }
 
     /// Finds or adds a SYN-ACK's numbering. It corrects an offset that an acknowledgement only suggested.
-    fn add_syn_ack(&mut self, full: &FullState, segment: &Segment) -> u8 {
+    fn add_syn_ack(&mut self, full: &mut FullState, segment: &Segment) -> u8 {
         let (server, client) = full.pair(self.server);
         let is_first = !server.has(SeenFlags::SYN_ACK) && !client.has(SeenFlags::ACK);
         let offset = (segment.seq() + 1) - first_number(server, client);
@@ -320,7 +320,7 @@ impl Shifts {
             true => known.offset == offset,
             false => is_first || known.offset.wrapping_sub(offset) <= CLOSE,
         });
-        let at = known.map_or_else(|| self.add(offset), |at| at as u8);
+        let at = known.map_or_else(|| self.add(offset, full), |at| at as u8);
         if let Some(numbering) = self.numberings.get_mut(usize::from(at)) {
             numbering.has_syn_ack = true;
             numbering.offset = if at == 0 { 0 } else { offset };
@@ -329,19 +329,26 @@ impl Shifts {
     }
 
     /// The latest of too many SYN-ACKs is the likeliest to be taken up.
-    fn add(&mut self, offset: u32) -> u8 {
+    fn add(&mut self, offset: u32, full: &mut FullState) -> u8 {
+        let drops_used = self.numberings.get(MAX_NUMBERINGS - 1).is_some_and(|last| last.is_acknowledged);
+        full.halves[self.server as usize].seen |= SeenFlags::OVERFLOW.only_if(drops_used);
         self.numberings.truncate(MAX_NUMBERINGS - 1);
         self.numberings.push_back(Numbering { offset, ..Numbering::default() });
         self.numberings.len() as u8 - 1
     }
 
-    /// Returns false if one view shows two numberings that may be taken for each other.
+    fn are_apart(&self, one: u8, other: u8) -> bool {
+        SeqNumber(self.offset(one)).distance_to(SeqNumber(self.offset(other))) > MAX_JUMP
+    }
+
+    /// Returns false if two numberings may be taken for each other: one view shows both, or cannot be kept.
     fn note_view(&mut self, new: View) -> bool {
         let Some(at) = self.views.iter().position(|view| view.shows(new.sender, new.tap, new.ttl)) else {
-            if self.views.len() < MAX_VIEWS {
-                self.views.push_back(new);
-            }
-            return true;
+            let has_room = self.views.len() < MAX_VIEWS;
+            self.views.extend(has_room.then_some(new));
+            return has_room
+                || (0..self.numberings.len() as u8)
+                    .all(|at| at == new.numbering || self.are_apart(at, new.numbering));
         };
         let old = self.views[at];
         if new.is_settled || !old.is_settled {
@@ -349,9 +356,7 @@ impl Shifts {
         }
         let is_announced =
             |view: View| self.numberings.get(usize::from(view.numbering)).is_some_and(|n| n.has_syn_ack);
-        let are_apart = SeqNumber(self.offset(old.numbering))
-            .distance_to(SeqNumber(self.offset(new.numbering)))
-            > MAX_JUMP;
+        let are_apart = self.are_apart(old.numbering, new.numbering);
         old.numbering == new.numbering
             || (is_announced(new) && (!old.is_settled || !new.is_settled || (is_announced(old) && are_apart)))
     }

@@ -12,7 +12,7 @@ use super::Estimate;
 use super::sample::{Awaits, RttSample};
 use super::sampling::TIMEOUT_US;
 use crate::Rules;
-use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::connection::{Ageing, FullState, HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Data, Observation};
 use crate::stored::{Stored, stored_struct};
@@ -171,6 +171,10 @@ fn pick<T>(by_side: &mut (T, T), high: bool) -> &mut T {
 impl ParallelRtt {
     pub fn heap_bytes(&self) -> usize {
         self.samples.capacity() * size_of::<TapSample>() + self.pairs.capacity() * size_of::<Pair>()
+    }
+
+    pub fn age(&mut self, ageing: Ageing) {
+        self.samples.iter_mut().for_each(|own| own.sample.age(ageing));
     }
 
     fn observe(

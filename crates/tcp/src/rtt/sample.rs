@@ -2,6 +2,7 @@
 
 use crosstap_packet::{Marks, Segment};
 
+use crate::connection::{Ageing, OLDEST_US};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::stored::{Reader, Stored, get_array, unzigzag, zigzag};
 
@@ -98,6 +99,18 @@ impl RttSample {
         segment.short_time() - self.time_us
     }
 
+    /// `None` if it is too old to tell.
+    #[inline]
+    pub(super) fn known_age_us(&self, segment: &Segment) -> Option<u32> {
+        Some(self.age_us(segment)).filter(|&age_us| age_us < OLDEST_US)
+    }
+
+    pub fn age(&mut self, ageing: Ageing) {
+        if !matches!(self.awaits, Awaits::Nothing | Awaits::NextAck) {
+            ageing.limit(&mut self.time_us);
+        }
+    }
+
     /// How long ago the timed segment came, if `segment` has its end and its timestamp.
     #[inline(always)]
     pub fn age_of(&self, segment: &Segment) -> Option<u32> {
@@ -111,7 +124,7 @@ impl RttSample {
     /// `None` if the acknowledgement echoes a later transmission, or the time is too long to hold.
     #[inline(always)]
     pub(super) fn side_us(&self, segment: &Segment) -> Option<i32> {
-        let age_us = i32::try_from(self.age_us(segment)).ok()?;
+        let age_us = self.known_age_us(segment)?.cast_signed();
         let (echoes_later, side_us) = match self.awaits {
             Awaits::Data => {
                 (self.ticks_to(segment.ts_val(), segment).is_some_and(|ticks| ticks < 0), -age_us)

@@ -34,7 +34,7 @@ const SLOWEST_TICK_US: u32 = 2_000;
 const BULK_BYTES: u64 = 16_000;
 
 impl PairMut<'_> {
-    /// `silence_us` is the time since the sender's previous packet.
+    /// `silence_us` is the time since the sender's previous packet at the tap that times it.
     #[inline(always)]
     pub fn time(&mut self, segment: &Segment, observed: Observation, silence_us: u32, rules: &Rules) {
         if self.peer.sample.awaits == Awaits::Echo && observed.timed {
@@ -113,7 +113,8 @@ impl PairMut<'_> {
     fn time_echo(&mut self, segment: &Segment, data: Data, silence_us: u32) {
         let sample = &self.peer.sample;
         let Some(ticks @ 0..) = sample.ticks_to(segment.ts_ecr(), segment) else { return };
-        let bound_us = i64::from(sample.age_us(segment)) - i64::from(silence_us);
+        let bound_us =
+            sample.known_age_us(segment).map_or(0, |age_us| i64::from(age_us) - i64::from(silence_us));
         let least_us = self.rtt.side_us(self.side.other()).unwrap_or(i32::MAX);
         let queue_us = match u32::try_from(bound_us - i64::from(least_us)) {
             // A longer pause has drained the queue.

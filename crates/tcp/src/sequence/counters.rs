@@ -24,7 +24,7 @@ pub struct SequenceCounters {
     pub(super) run: Option<u32>,
     pub reordered: u32,
     pub unclassified: u32,
-    /// D-SACKs sent (RFC 2883, section 4). Each reports a segment of the other direction that arrived twice.
+    /// Segments of the other direction that its D-SACKs reported to have arrived twice (RFC 2883, section 4).
     pub dsacks: u32,
     pub zero_windows: u32,
     pub retransmitted_bytes: u64,
@@ -60,7 +60,7 @@ impl Mss {
         u16::from(self.0) * Mss::UNIT
     }
 
-    fn segments_in(self, bytes: u32) -> u32 {
+    pub fn segments_in(self, bytes: u32) -> u32 {
         if self.0 == 0 { 1 } else { bytes.div_ceil(self.bytes().into()).max(1) }
     }
 }
@@ -83,9 +83,7 @@ impl SequenceCounters {
         context: &Context,
     ) {
         add(&mut self.zero_windows, is_zero_window(segment).into());
-        // A one-byte keep-alive draws a D-SACK too.
-        let reports_segment = segment.sack_end() - segment.sack_start() > 1 || context.peer_finished;
-        add(&mut self.dsacks, (segment.marks.any(Marks::DSACK) && reports_segment).into());
+        add(&mut self.dsacks, context.duplicates);
 
         let old_bytes = coverage.repeated.saturating_add(coverage.filled).min(segment.len);
         self.repeated_bytes = self.repeated_bytes.saturating_add(coverage.repeated_bytes(segment).into());
@@ -158,6 +156,11 @@ impl SequenceCounters {
     pub fn count_retransmissions(&mut self, segments: u32, bytes: u64) {
         add(&mut self.retransmissions, segments);
         self.retransmitted_bytes = self.retransmitted_bytes.saturating_add(bytes);
+    }
+
+    pub(super) fn is_saturated(&self) -> bool {
+        [self.retransmissions, self.repeats, self.reordered, self.unclassified, self.zero_windows]
+            .contains(&u32::MAX)
     }
 
     /// Retransmitted segments whose first transmission was not seen.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use crosstap_packet::{Marks, Segment};
 
+use crate::connection::Ageing;
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::stored::{Stored, stored_struct};
 
@@ -189,6 +190,13 @@ impl Holes {
             self.list.pop_front();
         }
         self.forgotten = self.forgotten.filter(|&end| !is_stale(end));
+    }
+
+    pub(super) fn age(&mut self, ageing: Ageing) {
+        for hole in &mut self.list {
+            ageing.limit(&mut hole.opener.time_us);
+            hole.acked_us.iter_mut().for_each(|acked_us| ageing.limit(acked_us));
+        }
     }
 
     /// Turns every hole into capture loss.

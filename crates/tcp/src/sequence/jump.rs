@@ -85,9 +85,11 @@ impl HalfConnection {
             return;
         }
         if ack_jumps {
-            let is_ahead = segment.ack().is_after(self.ack) && echoes_unseen(segment, peer);
+            let is_confirmed = echoes_unseen(segment, peer) || self.goes_on_from_outlier_ack(segment);
+            let is_ahead = segment.ack().is_after(self.ack) && is_confirmed;
             if is_ahead || peer.stream.outlier_reached_by(segment.ack()).is_some() {
                 self.ack = segment.ack();
+                self.stream.loss.edit_holes(|holes, _| holes.outlier_ack = None);
                 peer.follow_ack(self.ack, segment);
             } else if segment.ack().distance_to(peer.stream.next) > MAX_JUMP && self.is_new_ack(segment) {
                 self.stream.loss.edit_holes(|holes, _| holes.outlier_ack = Some(segment.ack()));
@@ -95,14 +97,23 @@ impl HalfConnection {
         }
         if self.stream.outlier() == Some((segment.seq(), segment.end())) {
             self.seen.set(SeenFlags::OUTLIER_FIN, segment.flags.any(Flags::FIN));
-            let outlier_ack = peer.stream.loss.boxed().and_then(|boxed| boxed.holes.outlier_ack);
-            if let Some(ack) = outlier_ack.filter(|&ack| self.stream.outlier_reached_by(ack).is_some()) {
+            if let Some(ack) = peer.outlier_ack().filter(|&ack| self.stream.outlier_reached_by(ack).is_some())
+            {
                 peer.ack = ack;
                 peer.stream.loss.edit_holes(|holes, _| holes.outlier_ack = None);
             }
             peer.highest_ack().into_iter().for_each(|ack| self.follow_ack(ack, segment));
         }
         self.settle_fin();
+    }
+
+    fn outlier_ack(&self) -> Option<SeqNumber> {
+        self.stream.loss.boxed()?.holes.outlier_ack
+    }
+
+    /// On an early clock, a fast transfer's acknowledgements stay far ahead of its stream, which never confirms them.
+    fn goes_on_from_outlier_ack(&self, segment: &Segment) -> bool {
+        self.outlier_ack().is_some_and(|ack| segment.ack().is_within(ack, ack + MAX_JUMP))
     }
 
     /// Whether an acknowledgement was not believed, and is no lagging tap's copy of one that was.

@@ -8,6 +8,7 @@
 mod cause;
 mod counters;
 mod dormant;
+mod dsack;
 mod holes;
 mod jump;
 mod loss_state;

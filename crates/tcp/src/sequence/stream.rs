@@ -6,6 +6,7 @@ use super::cause::StreamFront;
 use super::counters::{Mss, SequenceCounters};
 use super::holes::{CaptureLoss, Hole, HoleOpener};
 use super::loss_state::{LossLanes, LossState};
+use crate::connection::Ageing;
 use crate::rtt::Estimate;
 use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
 use crate::stored::flat::FlatReader;
@@ -32,6 +33,8 @@ pub struct Context {
     pub lag_us: u32,
     pub rtt: Estimate,
     pub mss: Mss,
+    /// How many of the peer's segments the D-SACK in hand reports.
+    pub duplicates: u32,
     /// The receiver's highest acknowledgement.
     pub ack: Option<SeqNumber>,
     /// Whether `ack` is free of answers to segments that are yet to be shown.
@@ -43,7 +46,7 @@ pub struct Context {
     pub peer_lacks_sack: bool,
     /// The receiver's latest acknowledgement asks for a retransmission.
     pub peer_repeats_ack: bool,
-    pub peer_finished: bool,
+
     pub peer_had_zero_window: bool,
     /// Either side has retransmitted its SYN after a timeout.
     pub handshake_retried: bool,
@@ -183,6 +186,20 @@ impl Stream {
     #[inline]
     pub fn heap_block(&self) -> Option<(*const u8, usize)> {
         self.loss.boxed().map(crate::block_of)
+    }
+
+    pub fn age(&mut self, ageing: Ageing) {
+        if self.has_holes() {
+            self.loss.edit_holes(|holes, _| holes.age(ageing));
+        }
+    }
+
+    /// Whether a count has reached its limit.
+    #[inline]
+    pub fn is_saturated(&self) -> bool {
+        self.loss
+            .boxed()
+            .is_some_and(|boxed| self.counters().is_saturated() || boxed.capture_loss.count == u32::MAX)
     }
 
     /// Counts a segment that [`Stream::mark_seen`] has placed.

@@ -1,7 +1,8 @@
 //! The fast path must leave exactly the state that the general path would.
 
-use crosstap_packet::{Flags, Marks, Side, TapId};
-use crosstap_tcp::Connection;
+use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+use crosstap_record::Record;
+use crosstap_tcp::{Connection, Rules, Siblings};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::random::{self, seeds};
@@ -155,6 +156,31 @@ fn no_record_depends_on_where_the_short_times_wrap() {
                 (record.first_seen_us - shift_us, record.last_seen_us - shift_us);
         }
         assert_eq!(shifted, records(&sightings), "seed {seed}");
+    }
+}
+
+/// With a long idle timeout, or while the other direction goes on, a silence can outlast those 32 bits.
+#[test]
+fn no_record_depends_on_how_many_hours_a_silence_lasts() {
+    let rules = Rules { idle_timeout_us: u64::MAX, ..RULES };
+    for (seed, mut rng) in seeds() {
+        let sent = if rng.random() { exchange(&mut rng) } else { conversation(&mut rng) };
+        let mut sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
+        sightings.sort_by_key(|sighting| sighting.segment.time_us);
+        let before = rng.random_range(0..=sightings.len());
+        let with_silence = |silence_us: u64| {
+            let mut connections = Vec::<Connection>::new();
+            for (at, Sighting { tap, segment }) in sightings.iter().enumerate() {
+                let time_us = segment.time_us + if at < before { 0 } else { silence_us };
+                connections.place(*tap, &Segment { time_us, ..*segment }, &rules);
+            }
+            let untimed = |record| Record { first_seen_us: 0, last_seen_us: 0, ..record };
+            connections.iter().map(|connection| untimed(connection.record(&KEY, &rules))).collect::<Vec<_>>()
+        };
+        let expected = with_silence(1_600_000_000);
+        for silence_us in [1 << 31, 1 << 32, 60 << 32] {
+            assert_eq!(with_silence(silence_us), expected, "seed {seed}, {silence_us}");
+        }
     }
 }
 

@@ -375,3 +375,36 @@ fn a_hole_as_old_as_a_short_round_trip_is_unclassified_on_a_path_that_reorders()
     assert_eq!(causes(10.5, 40.0), [1, 1, 0, 1, 0]);
     assert_eq!(causes(13.0, 23.0), [2, 0, 0, 2, 0]);
 }
+
+#[test]
+fn one_dsack_reports_all_the_segments_that_its_receiver_merged() {
+    // The second size is that of the last segment, and the MSS is unknown if it is zero.
+    for (mss, bytes, last_bytes) in
+        [(1_460, 1_448, 1_448), (1_460, 1_448, 300), (0, 1_448, 1_448), (1_460, 100, 100), (0, 8_948, 8_948)]
+    {
+        for reported in [1, 3, 4] {
+            let len = |index| if index == 3 { last_bytes } else { bytes };
+            let seq = |index| 1_000 + (0..index).map(len).sum::<u32>();
+            let flight = |ms| {
+                (0..4).map(move |index| client(ms + f64::from(index), "A", seq(index), 5_000, len(index)))
+            };
+            let report = server(320.0, "A", 5_000, seq(4), 0).sacking(seq(0), seq(reported), Marks::DSACK);
+            let mut sightings = after_handshake(flight(50.0).chain(flight(300.0)).chain([report]));
+            sightings[1].segment.mss = mss;
+            let c2s = record(&sightings).c2s;
+            let found = [c2s.retransmissions, c2s.spurious_retransmissions, c2s.lost_after_tap];
+            assert_eq!(found, [4, reported, 4 - reported].map(Some), "{mss} {bytes} {last_bytes}");
+        }
+    }
+}
+
+#[test]
+fn a_repeated_syn_or_fin_does_not_make_a_dsack_report_more_segments() {
+    let report = |ms| ack(ms, 1).sacking(1_000, 1_100, Marks::DSACK);
+    let sent = [data(50.0, 0), data(300.0, 0), report(2_000.0)];
+    let fins = [400.0, 700.0].map(|ms| client(ms, "FA", 1_100, 5_000, 0));
+    for more in [&[client(-1_000.0, "S", 999, 0, 0)][..], &fins] {
+        let c2s = record(&after_handshake(sent.iter().chain(more).copied())).c2s;
+        assert_eq!((c2s.retransmissions, c2s.spurious_retransmissions), (Some(2), Some(1)));
+    }
+}

@@ -1,3 +1,4 @@
+mod bounds;
 mod bursts;
 mod copies;
 mod fast_path;

@@ -299,6 +299,8 @@ fn a_stream_of_over_4_gib_resumes_whatever_its_numbers_are_then() {
     let segment =
         |ms, index: u32| client(ms, "A", 1_000u32.wrapping_add(index.wrapping_mul(LEN)), 5_000, LEN);
     let mut sightings = after_handshake((0..512).map(|index| segment(50.0 + f64::from(index), index)));
+    sightings
+        .extend((0..512).map(|index| server(50.5 + f64::from(index), "A", 5_000, 1_000 + index * LEN, 0)));
     sightings.extend([segment(30.0 * SECOND, 511), segment(31.0 * SECOND, 512)]);
     let Record { c2s, .. } = last_piece(&sightings);
     assert_eq!((c2s.retransmitted_bytes, c2s.lost_before_tap), (Some(LEN.into()), Some(0)));

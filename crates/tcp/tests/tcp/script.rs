@@ -108,10 +108,10 @@ pub const ALL_HEADERS: [Headers; 3] = [Headers::Bare, Headers::Ids, Headers::Tim
 
 pub fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> {
     sightings.sort_by_key(|sighting| sighting.segment.time_us);
-    let mut ids = [100, 7_000];
+    let mut ids = [100u16, 7_000];
     let dress = |sighting: Sighting| {
         let id = &mut ids[sighting.segment.sender as usize];
-        *id += 1;
+        *id = id.wrapping_add(1);
         match headers {
             Headers::Bare => sighting,
             Headers::Ids => sighting.id(*id),

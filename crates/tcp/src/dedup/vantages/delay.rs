@@ -14,7 +14,7 @@ use crate::stored::{Reader, Stored, unzigzag, zigzag};
 pub(super) struct Probe {
     mark: u32,
     /// Its first sighting.
-    time_us: ShortTime,
+    pub(super) time_us: ShortTime,
 }
 
 /// How long after its first sighting a vantage showed the latest probe that reached it.

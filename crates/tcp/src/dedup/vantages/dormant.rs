@@ -54,6 +54,7 @@ impl Vantages {
                 stream: Stream::get_open_holes(sender.stream.next.offset_by(next), revival, input)?,
                 ack: sender.ack.offset_by(ack),
                 since_us: revival.last_us,
+                latest_us: revival.last_us,
                 tap,
                 ttl,
                 missed,

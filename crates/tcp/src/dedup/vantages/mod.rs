@@ -33,7 +33,7 @@ pub use self::passages::BookedDirection;
 use self::route::Join;
 use self::series_score::SeriesScore;
 use self::stall::{Progress, Silence};
-use crate::connection::{HalfConnection, SeenFlags};
+use crate::connection::{Ageing, HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket};
 use crate::rtt::ParallelRtt;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
@@ -84,6 +84,8 @@ struct Vantage {
     fingerprint: Fingerprint,
     /// The time of its latest packet or, once it has missed one, of that one.
     since_us: ShortTime,
+    /// The time of its latest packet.
+    latest_us: ShortTime,
     /// Packets that were counted at other vantages and may yet show up here.
     pending_copies: u32,
     tap: TapId,
@@ -102,7 +104,7 @@ struct Vantage {
     timing: Timing,
 }
 
-const _: () = assert!(size_of::<Vantages>() <= 168);
+const _: () = assert!(size_of::<Vantages>() <= 184);
 
 impl Extras {
     fn is_empty(&self) -> bool {
@@ -131,7 +133,7 @@ impl Vantage {
     #[inline(always)]
     fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
         (self.fingerprint, self.since_us, self.missed) = (fingerprint, segment.short_time(), 0);
-        (self.silence, self.missed_repeats) = (Silence::default(), 0);
+        (self.latest_us, self.silence, self.missed_repeats) = (self.since_us, Silence::default(), 0);
         if Ack::of(segment, self.highest_ack()) == Ack::Advances {
             (self.ack, self.has_ack) = (segment.ack(), true);
         }
@@ -205,8 +207,40 @@ impl Vantages {
             })
     }
 
+    /// `is_silent` says that the direction's latest packet is old.
+    pub fn age(&mut self, ageing: Ageing, is_silent: bool) {
+        for vantage in self.list.iter_mut().filter(|vantage| vantage.active) {
+            ageing.limit(&mut vantage.since_us);
+            ageing.limit(&mut vantage.latest_us);
+            vantage.stream.age(ageing);
+        }
+        ageing.limit(&mut self.probe.time_us);
+        self.duplicates.iter_mut().filter(|_| is_silent).for_each(|duplicates| duplicates.age(ageing));
+        if let Some(extras) = &mut self.extras {
+            extras
+                .links
+                .iter_mut()
+                .flat_map(|link| &mut link.stalled_us)
+                .for_each(|stalled_us| ageing.limit(stalled_us));
+            extras.parallel_rtt.iter_mut().for_each(|parallel_rtt| parallel_rtt.age(ageing));
+        }
+    }
+
     pub fn has_duplicates(&self) -> bool {
         self.duplicates.is_some()
+    }
+
+    /// Whether packets were forgotten while their copies could still come.
+    pub fn has_overflowed(&self) -> bool {
+        self.duplicates.as_ref().is_some_and(|duplicates| duplicates.has_overflowed)
+    }
+
+    /// When an active vantage last showed a packet.
+    #[inline]
+    pub fn latest_us(&self, tap: TapId, ttl: u8) -> Option<ShortTime> {
+        self.active()
+            .find(|vantage| (vantage.tap, vantage.ttl) == (tap, ttl))
+            .map(|vantage| vantage.latest_us)
     }
 
     pub fn parallel_rtt(&self) -> Option<&ParallelRtt> {
@@ -424,7 +458,15 @@ impl HalfConnection {
     fn take_vantages(&mut self) -> Box<Vantages> {
         self.vantages.take().unwrap_or_else(|| {
             let (tap, ttl, fingerprint, since_us) = (self.tap, self.ttl, self.fingerprint, self.last_us);
-            let first = Vantage { tap, ttl, fingerprint, since_us, active: true, ..Vantage::default() };
+            let first = Vantage {
+                tap,
+                ttl,
+                fingerprint,
+                since_us,
+                latest_us: since_us,
+                active: true,
+                ..Vantage::default()
+            };
             Box::new(Vantages {
                 list: smallvec![first],
                 probe: Probe::over_by(since_us),

@@ -191,6 +191,12 @@ impl HalfConnection {
         let is_past = |vantage: &Vantage| vantage.has_position && vantage.stream.next.is_after(segment.seq());
         let in_order_here = joins || !vantages.active().filter(shares_order).any(is_past);
         let lagging = own.has_position && segment.seq().distance_to(own.stream.next) <= MAX_WINDOW;
+        // It trails the others by so much that its bytes seem to lie ahead of theirs.
+        let is_lapped = vantages.in_series()
+            && own.has_position
+            && own.stream.next - segment.seq() <= MAX_WINDOW
+            && segment.end().offset_from(self.stream.next) > MAX_WINDOW.cast_signed();
+        self.seen |= SeenFlags::OVERFLOW.only_if(is_lapped);
         PlacedSighting {
             segment,
             fingerprint,
@@ -226,6 +232,7 @@ impl HalfConnection {
                 vantage.lag = u8::try_from(lag_us / LAG_UNIT_US).unwrap_or(u8::MAX);
             }
             Some(opener) => {
+                self.seen |= SeenFlags::OVERFLOW.only_if(vantage.lag == u8::MAX);
                 let without_lag = opener.time_us + u32::from(vantage.lag) * LAG_UNIT_US;
                 opener.time_us = without_lag.earlier(segment.short_time());
             }
@@ -298,7 +305,8 @@ impl HalfConnection {
         }
         if !vantage.has_position && !segment.flags.any(Flags::RST) {
             // What was sent before the route came here did not go missing on the way to it.
-            let is_midway = self.has(SeenFlags::ANY_SYN) && segment.seq().is_after(self.stream.start + 1);
+            let is_midway = self.has(SeenFlags::ANY_SYN)
+                && (segment.seq().is_after(self.stream.start + 1) || !context.start_is_comparable);
             let counters = vantage.stream.counters();
             vantage.stream =
                 if is_midway { self.stream.before(segment.seq()) } else { Stream::at(segment.seq()) };
@@ -318,6 +326,7 @@ impl HalfConnection {
         };
         vantage.stream.follow_jump_of(&self.stream, segment);
         let own = vantage.stream.mark_seen(segment, vantage.fingerprint.ip_id, false, &context);
+        self.seen |= SeenFlags::OVERFLOW.only_if(own.unsure);
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
         if SequenceCounters::concerns(segment, &own) {
             vantage.stream.count(segment, &own, false, &context);

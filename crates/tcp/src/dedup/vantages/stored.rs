@@ -80,11 +80,12 @@ impl Vantage {
     fn groups(&self, sender: &HalfConnection, rare: &mut Vec<u8>) -> [Group; 2] {
         let LossLanes([counts, refilled, repeated, rare_counts]) =
             unseen(sender, self.stream.loss_lanes(rare));
-        let [start, next, ack, since] = [
+        let [start, next, ack, since, latest] = [
             self.stream.start.offset_from(sender.stream.start),
             self.stream.next.offset_from(sender.stream.next),
             self.ack.offset_from(sender.ack),
             self.since_us.offset_from(sender.last_us),
+            self.latest_us.offset_from(self.since_us),
         ]
         .map(zigzag);
         let [after_us, timing_flags] = self.timing.lanes();
@@ -97,24 +98,26 @@ impl Vantage {
             (u32::from(self.missed) << 2 | timing_flags, self.fingerprint.bits() ^ sender.fingerprint.bits());
         [
             [counts, rare_counts, refilled, repeated, since, after_us, missed, self.pending_copies],
-            [self.tap.into(), self.ttl.into(), start, 0, next, ack, fingerprint, states],
+            [self.tap.into(), self.ttl.into(), start, latest, next, ack, fingerprint, states],
         ]
     }
 
     fn unflatten(sender: &HalfConnection, input: &mut FlatReader) -> Option<Vantage> {
         let [counts, rare_counts, refilled, repeated, since, after_us, missed, pending_copies] =
             input.group();
-        let [tap, ttl, start, _, next, ack, fingerprint, states] = input.group();
+        let [tap, ttl, start, latest, next, ack, fingerprint, states] = input.group();
         let ([states, lag, missed_repeats, _], fingerprint) =
             (states.to_le_bytes(), fingerprint ^ sender.fingerprint.bits());
         let (start, next) =
             (sender.stream.start.offset_by(unzigzag(start)), sender.stream.next.offset_by(unzigzag(next)));
         let loss = unseen(sender, LossLanes([counts, refilled, repeated, rare_counts]));
+        let since_us = sender.last_us.offset_by(unzigzag(since));
         Some(Vantage {
             stream: Stream::from_lanes(start, next, loss, input)?,
             ack: sender.ack.offset_by(unzigzag(ack)),
             fingerprint: Fingerprint::from_lanes([fingerprint >> 16, fingerprint]),
-            since_us: sender.last_us.offset_by(unzigzag(since)),
+            since_us,
+            latest_us: since_us.offset_by(unzigzag(latest)),
             pending_copies,
             tap: tap.try_into().ok()?,
             ttl: ttl.try_into().ok()?,
@@ -147,6 +150,7 @@ fn get_old_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantag
         ack: sender.ack.offset_by(ack),
         fingerprint,
         since_us: sender.last_us.offset_by(since_us),
+        latest_us: sender.last_us.offset_by(since_us),
         pending_copies,
         tap,
         ttl,

@@ -1,0 +1,47 @@
+//! How many segments a D-SACK reports (RFC 2883, section 4).
+//!
+//! A receiver that merges segments reports them all in one block. They are counted as their retransmissions were.
+
+use crosstap_packet::{Marks, Segment};
+
+use super::Mss;
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::seq::SegmentExt;
+
+/// Without a known MSS, full segments are taken to be at least this large.
+const ETHERNET_PAYLOAD: u64 = 1_400;
+
+impl HalfConnection {
+    /// How many of `peer`'s segments this side reports with `segment`.
+    #[inline]
+    pub fn duplicates_reported_by(&self, segment: &Segment, peer: &HalfConnection) -> u32 {
+        if !segment.marks.any(Marks::DSACK) {
+            return 0;
+        }
+        let has_fin = peer.has(SeenFlags::FIN) && segment.sack_end() == peer.stream.next;
+        match segment.sack_end() - segment.sack_start() {
+            // A one-byte keep-alive draws a D-SACK too.
+            0 | 1 => peer.has(SeenFlags::FIN).into(),
+            bytes => self.segments_in_block(bytes - u32::from(has_fin), peer),
+        }
+    }
+
+    fn segments_in_block(&self, bytes: u32, peer: &HalfConnection) -> u32 {
+        let (resent, mss) = (peer.stream.counters(), peer.mss_towards(self));
+        let unreported = resent.retransmissions.saturating_sub(self.stream.counters().dsacks);
+        let mean = resent.retransmitted_bytes.checked_div(resent.retransmissions.into()).unwrap_or(0);
+        let count_in = |size: u64| (u64::from(bytes) / size) as u32;
+        // A repeated SYN or FIN has no bytes, and would make one segment pass for two of half its size.
+        let is_of_one_size = mean > 0
+            && !peer.has(SeenFlags::SYN_UNTIMED | SeenFlags::FIN)
+            && mean * u64::from(resent.retransmissions) == resent.retransmitted_bytes
+            && u64::from(bytes).is_multiple_of(mean);
+        if is_of_one_size && count_in(mean) <= unreported {
+            count_in(mean)
+        } else if mss == Mss::default() {
+            count_in(mean.max(ETHERNET_PAYLOAD)).min(unreported).max(1)
+        } else {
+            mss.segments_in(bytes)
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! Connections that are fast, long or crowded enough to fill a list, a window or a counter.
+
+use crosstap_packet::{Flags, Marks, Side};
+use crosstap_record::{PartialReason, Record};
+
+use crate::script::*;
+
+const FRAME: u32 = 60_000;
+
+/// An upload in merged frames.
+#[derive(Clone, Copy, Debug)]
+struct Upload {
+    gbps: f64,
+    rtt_ms: f64,
+    /// From the taps to the server and back.
+    back_ms: f64,
+    /// The frames that are sent again are lost behind the taps, or else they arrive twice.
+    is_lost: bool,
+    least_frames: u32,
+}
+
+impl Upload {
+    const RESENT: u32 = 6;
+
+    fn sightings(self) -> Vec<Sighting> {
+        let gap_ms = f64::from(FRAME) * 8e-6 / self.gbps;
+        let flight = (self.rtt_ms / gap_ms) as u32;
+        let (back_ms, start_ms) = (self.back_ms, 3.0 * self.rtt_ms);
+        let resent = [flight, self.least_frames.max(6 * flight) - 3 * flight]
+            .into_iter()
+            .flat_map(|first| first..first + Upload::RESENT / 2);
+        let sent_ms = |index: u32| start_ms + f64::from(index) * gap_ms;
+        let mut sends: Vec<_> =
+            (0..self.least_frames.max(6 * flight)).map(|index| (sent_ms(index), index, false)).collect();
+        sends.extend(resent.clone().map(|index| (sent_ms(index + flight + 5) + gap_ms / 2.0, index, true)));
+        sends.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut sightings = vec![
+            client(0.0, "S", 999, 0, 0),
+            server(back_ms, "SA", 4_999, 1_000, 0),
+            client(self.rtt_ms, "A", 1_000, 5_000, 0),
+        ];
+        let seq = |index: u32| index.wrapping_mul(FRAME).wrapping_add(1_000);
+        let (mut arrived, mut acked) = (vec![false; sends.len()], 0);
+        for (ms, index, is_again) in sends {
+            sightings.push(client(ms, "A", seq(index), 5_000, FRAME));
+            if self.is_lost && !is_again && resent.clone().any(|lost| lost == index) {
+                continue;
+            }
+            let is_duplicate = std::mem::replace(&mut arrived[index as usize], true);
+            while arrived[acked as usize] {
+                acked += 1;
+            }
+            let ack = server(ms + back_ms, "A", 5_000, seq(acked), 0);
+            let marks = if is_duplicate { Marks::DSACK } else { Marks::default() };
+            let reports = is_duplicate || index >= acked;
+            sightings.push(if reports { ack.sacking(seq(index), seq(index + 1), marks) } else { ack });
+        }
+        sightings
+    }
+
+    /// `sent` has each packet once.
+    #[track_caller]
+    fn check(self, sent: &[Sighting], Record { c2s, partial_reasons, .. }: &Record, case: &str) {
+        let packets = sent.iter().filter(|sighting| sighting.tap == A).count() as u64;
+        assert_eq!((partial_reasons.is_empty(), c2s.packets), (true, packets), "{case}");
+        let lost = if self.is_lost { Upload::RESENT } else { 0 };
+        assert_eq!(
+            [c2s.retransmissions, c2s.spurious_retransmissions, c2s.lost_after_tap, c2s.gaps],
+            [Upload::RESENT, Upload::RESENT - lost, lost, 0].map(Some),
+            "{case}"
+        );
+    }
+}
+
+#[test]
+fn a_flight_of_any_size_leaves_the_causes_of_retransmissions_right() {
+    // The last fills TCP's largest window.
+    let paths =
+        [(1.0, 100.0, 90.0), (4.0, 100.0, 90.0), (40.0, 30.0, 20.0), (40.0, 30.0, 2.0), (27.0, 300.0, 290.0)];
+    for (gbps, rtt_ms, back_ms) in paths {
+        for (is_lost, headers) in [true, false].into_iter().flat_map(|lost| ALL_HEADERS.map(|h| (lost, h))) {
+            let upload = Upload { gbps, rtt_ms, back_ms, is_lost, least_frames: 0 };
+            let sent = dressed(upload.sightings(), headers);
+            let at_one_tap = sent.iter().map(|sighting| sighting.at(A)).collect();
+            let in_series = sent.iter().flat_map(|s| [*s, s.routed(s.tap + 2, 1.0)]).collect();
+            let layouts = [at_one_tap, in_series, shifted(&sent, B, 20.0), shifted(&sent, B, -rtt_ms)];
+            for (layout, sightings) in layouts.iter().enumerate() {
+                upload.check(&sent, &record(sightings), &format!("{upload:?} {headers:?} {layout}"));
+            }
+        }
+    }
+}
+
+/// Bursts at 40 Gb/s, which a mirror shows `times` each. It shows a copy `lag_ms` after the one before, by the
+/// packet's place in its burst. The first burst's copies come at once.
+fn mirrored_bursts(burst: u32, times: u32, headers: Headers, lag_ms: fn(u32) -> f64) -> (u64, Vec<Sighting>) {
+    let mut sent = handshake();
+    for round in 0..3 {
+        let ms = 100.0 * f64::from(round + 1);
+        sent.extend((0..burst).map(|at| data(ms + f64::from(at) * 0.0003, round * burst + at)));
+        sent.push(ack(ms + 60.0, (round + 1) * burst));
+    }
+    let copies = |sighting: Sighting| {
+        let index = sighting.segment.seq.wrapping_sub(1_000) / 100;
+        let is_late = sighting.segment.len > 0 && index >= burst;
+        let lag_ms = if is_late { lag_ms(index % burst) } else { 0.0 };
+        (0..times).map(move |copy| sighting.later(f64::from(copy) * lag_ms))
+    };
+    (u64::from(2 + 3 * burst), dressed(sent, headers).into_iter().flat_map(copies).collect())
+}
+
+fn is_overflowed(record: &Record) -> bool {
+    record.partial_reasons.contains(PartialReason::Overflow)
+}
+
+#[test]
+fn a_mirrors_copies_may_trail_a_burst_by_any_number_of_packets() {
+    let growing: fn(u32) -> f64 = |at| 0.002 + f64::from(at) * 0.0009;
+    let cases = [(160, growing), (2_000, growing), (160, |_| 0.15), (500, |_| 20.0)];
+    for (case, (burst, lag_ms)) in cases.into_iter().enumerate() {
+        for (times, headers) in [(2, Headers::Ids), (2, Headers::Timestamps), (3, Headers::Ids)] {
+            let (packets, sightings) = mirrored_bursts(burst, times, headers, lag_ms);
+            let record = record(&sightings);
+            let found = (record.c2s.packets, record.c2s.retransmissions, is_overflowed(&record));
+            assert_eq!(found, (packets, Some(0), false), "{case} {times} {headers:?}");
+        }
+    }
+}
+
+#[test]
+fn more_packets_than_can_wait_for_their_copies_mark_the_record() {
+    let (_, mut sightings) = mirrored_bursts(17_000, 2, Headers::Ids, |_| 20.0);
+    sightings.retain(|sighting| sighting.ms() < 220.1);
+    assert!(is_overflowed(&record(&sightings)));
+}
+
+#[test]
+fn a_mirror_that_drops_a_copy_or_has_stopped_copying_marks_nothing() {
+    let (packets, sightings) = mirrored_bursts(17_000, 2, Headers::Ids, |_| 0.0);
+    let mut dropping = sightings.clone();
+    dropping.remove(sightings.iter().position(|sighting| sighting.ms() >= 200.0).unwrap());
+    let mut stopping = sightings;
+    stopping.dedup_by(|copy, first| first.segment == copy.segment && first.ms() >= 104.0);
+    for sightings in [dropping, stopping] {
+        let record = record(&sightings);
+        assert_eq!((record.c2s.packets, is_overflowed(&record)), (packets, false));
+    }
+}
+
+#[test]
+fn a_tap_that_joins_in_front_leaves_the_round_trips_as_they_were() {
+    // The client sends 10 KB twice a second, and each of its packets echoes the server's latest.
+    let mut sent = handshake();
+    for round in 0..60 {
+        let (ms, seq) = (100.0 + 500.0 * f64::from(round), 1_000 + round * 10_000);
+        let tick = 1_000 + 500 * round;
+        sent.push(client(ms, "A", seq, 5_000, 10_000).stamped(tick, tick - 490));
+        sent.push(server(ms + 10.0, "A", 5_000, seq + 10_000, 0).stamped(tick + 10, tick));
+    }
+    let rtts = |record: Record| (record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us);
+    for clock_ms in [0.0, -100.0, 100.0] {
+        let joining =
+            sent.iter().filter(|sighting| sighting.ms() > 10_000.0).map(|sighting| match sighting.tap {
+                A => sighting.at(C).later(clock_ms - 3.0).with(|segment| segment.ttl += 1),
+                _ => sighting.routed(C, clock_ms + 3.0),
+            });
+        let both: Vec<_> = sent.iter().copied().chain(joining).collect();
+        assert_eq!(rtts(record(&both)), (Some(40_000), Some(40_000), Some(40_000)), "{clock_ms}");
+    }
+}
+
+#[test]
+fn clocks_that_are_gigabytes_apart_leave_a_record_right_or_marked() {
+    for (rtt_ms, is_lost, headers) in [(30.0, true, Headers::Bare), (200.0, false, Headers::Timestamps)] {
+        let upload = Upload { gbps: 40.0, rtt_ms, back_ms: rtt_ms / 2.0, is_lost, least_frames: 110_000 };
+        let sent = dressed(upload.sightings(), headers);
+        for ms in [-500.0, -230.0, -150.0, 150.0, 230.0, 500.0] {
+            let in_series = sent.iter().flat_map(|s| [s.at(A), s.routed(C, ms)]).collect();
+            for (layout, sightings) in [shifted(&sent, B, ms), in_series].iter().enumerate() {
+                let (record, case) = (record(sightings), format!("{upload:?} {ms} {layout}"));
+                if is_overflowed(&record) {
+                    assert!(f64::abs(ms) > 200.0, "{case}");
+                } else {
+                    upload.check(&sent, &record, &case);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_direction_that_is_unseen_for_gigabytes_marks_the_record() {
+    for (frames, is_marked) in [(30_000, false), (50_000, true), (80_000, true)] {
+        let seq = |index: u32| index.wrapping_mul(FRAME).wrapping_add(1_000);
+        let ms = |index: u32| 50.0 + f64::from(index) / 80.0;
+        let frame = |index| client(ms(index), "A", seq(index), 5_000, FRAME);
+        let answer = |index| server(ms(index) + 10.0, "A", 5_000, seq(index + 1), 0);
+        for (data, acks) in [(frames, 10), (10, frames)] {
+            let record = record(&after_handshake((0..data).map(frame).chain((0..acks).map(answer))));
+            assert_eq!(is_overflowed(&record), is_marked, "{data} {acks}");
+            let missed = u64::from(acks.saturating_sub(data)) * u64::from(FRAME);
+            assert!(is_marked || record.c2s.gap_bytes == Some(missed), "{data} {acks}");
+        }
+    }
+}
+
+#[test]
+fn a_count_that_reaches_its_limit_marks_the_record() {
+    // Each of these frames stands for 100,000 segments.
+    let mut opening = handshake();
+    opening[1].segment.mss = 100;
+    for (repeats, retransmissions) in [(42_000, 4_200_000_000), (43_000, u32::MAX)] {
+        let frames =
+            (0..=repeats).map(|index| client(50.0 + 60.0 * f64::from(index), "A", 1_000, 5_000, 10_000_000));
+        let record = record(&opening.iter().copied().chain(frames).collect::<Vec<_>>());
+        assert_eq!(
+            (record.c2s.retransmissions, is_overflowed(&record)),
+            (Some(retransmissions), retransmissions == u32::MAX)
+        );
+    }
+}
+
+#[test]
+fn too_many_holes_at_one_tap_in_series_mark_the_record() {
+    for (segments, is_marked) in [(8_000, false), (9_000, true)] {
+        let mut sightings: Vec<_> = handshake().iter().flat_map(|s| [s.at(A), s.routed(C, 1.0)]).collect();
+        let sent = (0..segments).map(|index| data(50.0 + f64::from(index) / 100.0, index));
+        sightings.extend(sent.clone().chain(sent.step_by(2).map(|s| s.routed(C, 1.0))));
+        sightings.extend([data(400.0, 1), data(400.0, 1).routed(C, 1.0)]);
+        let record = record(&sightings);
+        assert_eq!(is_overflowed(&record), is_marked);
+        assert!(is_marked || record.c2s.lost_between_taps == Some(1));
+    }
+}
+
+#[test]
+fn a_tap_that_joins_after_hours_is_not_blamed_for_earlier_loss() {
+    const WRAP_MS: f64 = 4_294_967.296;
+    for joins_ms in [WRAP_MS, 40.0 * WRAP_MS] {
+        let (mut sightings, earlier) = (handshake(), (joins_ms / 10_000.0) as u32);
+        for index in 0..earlier + 20 {
+            let ms = joins_ms + 100.0 + 10_000.0 * (f64::from(index) - f64::from(earlier));
+            let is_lost = index % 20 == 5 && index < earlier;
+            sightings.extend([data(ms, index), ack(ms + 300.0, index + 1)]);
+            sightings.extend(is_lost.then(|| data(ms + 250.0, index)));
+            sightings.extend((index >= earlier).then(|| data(ms, index).routed(C, 2.0)));
+        }
+        let c2s = record(&sightings).c2s;
+        let lost = (earlier + 14) / 20;
+        assert_eq!((c2s.lost_between_taps, c2s.lost_after_tap), (Some(0), Some(lost)), "{joins_ms}");
+    }
+}
+
+#[test]
+fn an_acknowledgement_that_is_seen_hours_after_its_segment_times_nothing() {
+    // The server's packets avoid the taps meanwhile.
+    let mut sightings =
+        after_handshake((0..430).map(|index| data(50.0 + 10_000.0 * f64::from(index), index)));
+    sightings.push(ack(50.0 + 4_294_967.296 + 1.0, 430));
+    let record = record(&sightings);
+    assert_eq!((record.rtt_min_us, record.rtt_max_us), (Some(40_000), Some(40_000)));
+}
+
+#[test]
+fn too_many_numberings_of_one_server_mark_the_record() {
+    for (taps, is_marked) in [(8, false), (9, true)] {
+        // Each tap stands behind one more firewall that shifts the server's numbers.
+        let behind = |tap: u16| {
+            let shift = u32::from(tap) * 100_000_000;
+            let shifted = move |sighting: Sighting| {
+                sighting.at(tap).later(f64::from(tap) * 50.0).with(|segment| match segment.sender {
+                    Side::High => segment.seq += shift,
+                    Side::Low if segment.flags.any(Flags::ACK) => segment.ack += shift,
+                    Side::Low => {}
+                })
+            };
+            after_handshake([data(41.0, 0), ack(45.0, 1)]).into_iter().map(shifted)
+        };
+        let record = record(&(0..taps).flat_map(behind).collect::<Vec<_>>());
+        assert_eq!(is_overflowed(&record), is_marked);
+    }
+}
