@@ -22,7 +22,13 @@ impl Count {
 
     #[inline(always)]
     pub fn add(&mut self, term: i64) {
-        self.0 = self.0.wrapping_add(term);
+        self.0 = self.0.saturating_add(term);
+    }
+
+    /// `None` if it may have passed its limit, as five months of bytes do at 140 full taps. Later corrections can have
+    /// taken it a little below that.
+    fn unless_full(self) -> Option<Count> {
+        (self.0 < i64::MAX - i64::MAX / 128).then_some(self)
     }
 }
 
@@ -43,7 +49,7 @@ pub struct Mean {
 impl Mean {
     /// Rounded down.
     pub fn get(self) -> Option<u64> {
-        self.sum.get().checked_div(self.terms.get())
+        self.sum.unless_full()?.get().checked_div(self.terms.get())
     }
 
     #[inline(always)]
@@ -267,7 +273,7 @@ impl TrafficSums {
     pub(super) fn add(&mut self, terms: &Traffic) {
         self.known |= terms.known;
         self.merged_segments.add(terms.merged_segments);
-        self.sums.iter_mut().zip(&terms.counts).for_each(|(sum, term)| *sum = sum.wrapping_add(*term));
+        self.sums.iter_mut().zip(&terms.counts).for_each(|(sum, term)| *sum = sum.saturating_add(*term));
     }
 
     /// Whether merged frames make `packets` too few for a rate of segments. It is then at least a tenth too high.
@@ -287,7 +293,7 @@ impl TrafficSums {
 
     #[inline]
     pub(super) fn signed_sum_at(&self, index: usize) -> Option<Count> {
-        ((self.known & !self.lacking) >> index & 1 == 1).then_some(Count(self.sums[index]))
+        Count(self.sums[index]).unless_full().filter(|_| (self.known & !self.lacking) >> index & 1 == 1)
     }
 }
 
@@ -321,4 +327,30 @@ impl Merge for Vec<HealthSample> {
 #[inline(always)]
 pub(super) fn least<T: Ord + Copy>(a: Option<T>, b: Option<T>) -> Option<T> {
     a.zip(b).map(|(a, b)| a.min(b)).or(a).or(b)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_over_more_days_than_they_can_hold_are_null() {
+        const BYTES_A_DAY: i64 = 140 * 5_000_000_000 * 86_400;
+        let mut day = Aggregate::default();
+        let mut counts = [1; Traffic::COLUMNS.len()];
+        counts[Traffic::BYTES] = BYTES_A_DAY;
+        day.traffic.add(&Traffic { counts, known: u16::MAX, merged_segments: 0 });
+        day.rtt_mean_us = Mean { terms: Count(BYTES_A_DAY / 200_000), sum: Count(BYTES_A_DAY) };
+        let mut correction = Aggregate::default();
+        (correction.traffic.sums[Traffic::BYTES], correction.rtt_mean_us.sum) = (-1, Count(-1));
+        let over = |days: usize| {
+            let mut all = Aggregate::default();
+            (0..days).for_each(|_| all.merge(&day));
+            all.merge(&correction);
+            (all.traffic.sum("packets"), all.traffic.sum("bytes"), all.rtt_mean_us.get())
+        };
+        assert_eq!(over(150), (Some(150), Some(150 * BYTES_A_DAY.cast_unsigned() - 1), Some(199_999)));
+        assert_eq!(over(153), (Some(153), None, None));
+        assert_eq!(over(365), (Some(365), None, None));
+    }
 }
