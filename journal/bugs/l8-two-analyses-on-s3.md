@@ -14,3 +14,4 @@ is now an error. This was not tried on NFS.
 condition gives no protection.
 
 **Test.** `an_analysis_is_refused_while_another_has_claimed_its_s3_prefix` in `crates/cli/tests/cluster/sink.rs`.
+`crates/sink/tests/sink/stores.rs` tries a claim in a directory and on SeaweedFS.

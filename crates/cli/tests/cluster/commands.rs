@@ -38,7 +38,8 @@ fn the_plain_demo_reports_and_a_second_one_leaves_its_directory_alone() {
         let table = text.split_once(&format!("\n{title}\n")).unwrap().1.split("\n\n").next().unwrap();
         assert!(table.contains("-tap"), "{text}");
     }
-    let text = succeed(crosstap("records --tap absent").arg(dir.path().join("records")));
+    fail_with(crosstap("records --tap absent").arg(dir.path().join("records")), "has no tap \"absent\"");
+    let text = succeed(crosstap("records --to 2000-01-01").arg(dir.path().join("records")));
     assert!(text.contains("matches; its latest minute is 20"), "{text}");
     fail_with(crosstap("demo --dir").arg(dir.path()), "is not empty");
     assert_eq!(read(&dir.path().join("records"), &mut Labels::default()), records);

@@ -29,6 +29,12 @@ async fn stores_lists_and_reads(sink: Sink) {
         sink.delete("connections/foreign.parquet").await.unwrap();
     }
     assert!(sink.get("connections/foreign.parquet").await.unwrap_err().is_not_found());
+
+    let claim = |run: &'static str| sink.claim("claimed", run.into());
+    let first = claim("a").await.unwrap();
+    assert!(first.is_some() && claim("b").await.unwrap().is_none());
+    sink.delete("claimed").await.unwrap();
+    assert!(claim("c").await.unwrap().is_some());
 }
 
 #[tokio::test]
