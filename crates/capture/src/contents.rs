@@ -109,13 +109,19 @@ impl Contents {
         if 2 * long_fractions > all.order.frames { Err(Fault::WrongUnit) } else { Ok(contents) }
     }
 
+    /// The numbers of those of `interfaces` that have frames.
+    pub fn in_use(&self, interfaces: &Interfaces) -> Vec<usize> {
+        let is_used =
+            |&at: &usize| self.interfaces[at].1.frames > 0 && interfaces.contains(&self.interfaces[at].0);
+        (0..self.interfaces.len()).filter(is_used).collect()
+    }
+
     /// The order of some interfaces' frames.
     pub fn order_of(&self, interfaces: &Interfaces) -> Order {
-        let mut own =
-            self.interfaces.iter().filter(|(label, order)| order.frames > 0 && interfaces.contains(label));
-        match (own.next(), own.next()) {
-            (Some(_), Some(_)) => self.order,
-            (only, _) => only.map_or_else(Order::default, |&(_, order)| order),
+        match self.in_use(interfaces)[..] {
+            [] => Order::default(),
+            [only] => self.interfaces[only].1,
+            _ => self.order,
         }
     }
 }

@@ -13,6 +13,7 @@ mod overlap;
 mod records;
 mod silences;
 mod sorter;
+mod split;
 mod timeline;
 
 pub use burst::Burst;
@@ -27,4 +28,5 @@ pub use overlap::MAX_OVERLAP_US;
 pub use records::{DropListener, DropReport};
 pub use silences::{PAUSE_US, STEADY_US};
 pub use sorter::Sorting;
+pub use split::split;
 pub use timeline::Repair;

@@ -15,6 +15,9 @@ use crate::tap::CapturedTap;
 
 type Files = Vec<Arc<Input>>;
 
+/// With more interfaces than this, a file is copied apart, instead of being read by each.
+const MAX_READERS: usize = 16;
+
 /// The taps, in name order.
 pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: i64) -> anyhow::Result<Vec<CapturedTap>> {
     let grouper = Grouper { tolerance_us };
@@ -244,6 +247,14 @@ fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
             pipe.name()
         );
         return vec![CapturedTap::new(name, files, Interfaces::All, true)];
+    }
+    let crowded = files.iter().filter(|file| in_use(file).count() > MAX_READERS);
+    if let Err(error) = crowded.map(Arc::as_ref).try_for_each(Input::take_apart) {
+        let folder = std::env::temp_dir();
+        tracing::warn!(
+            "the interfaces of {name} cannot be copied apart in {}, so each reads all the others too: {error}",
+            folder.display()
+        );
     }
     let tap = |(at, (label, name)): (usize, (&String, String))| {
         let interfaces =

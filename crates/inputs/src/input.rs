@@ -12,6 +12,7 @@ use crosstap_packet::{Frame, TcpSearch};
 use rayon::prelude::*;
 
 use crate::arguments::List;
+use crate::parts::Parts;
 use crate::pipe::{Pipe, is_pipe};
 use crate::pump::Pipes;
 use crate::tail::Tail;
@@ -38,6 +39,7 @@ pub struct Input {
     pub contents: Contents,
     pub head: Head,
     last_us: OnceLock<u64>,
+    parts: OnceLock<Arc<Parts>>,
 }
 
 /// What the first [`HEAD_FRAMES`] show.
@@ -104,8 +106,9 @@ impl Input {
         if let Some(pipe) = &mut pipe {
             pipe.wait_for_start(patience);
         }
-        let (contents, head, last_us) = Default::default();
-        let mut input = Input { path, pipe, size_bytes: 0, compression: None, contents, head, last_us };
+        let (contents, head, last_us, parts) = Default::default();
+        let mut input =
+            Input { path, pipe, size_bytes: 0, compression: None, contents, head, last_us, parts };
         match input.look() {
             // A file that is merely cut short must not stop the others from being read: it is reported in its turn.
             Ok(()) | Err(Fault::Empty | Fault::Truncated { .. }) => Ok(input),
@@ -187,6 +190,17 @@ impl Input {
         })
     }
 
+    /// Copies it, so that an interface's frames can be read without the others'.
+    pub fn take_apart(&self) -> std::io::Result<()> {
+        _ = self.parts.set(Arc::new(Parts::of(self.preview()?)?));
+        Ok(())
+    }
+
+    /// The copy of the only one of `interfaces` that has frames, and its length.
+    fn part(&self, interfaces: &Interfaces) -> Option<(Box<dyn Read + Send>, u64)> {
+        self.parts.get()?.open(*self.contents.in_use(interfaces).as_array::<1>()?.first()?)
+    }
+
     pub fn sorting(&self, interfaces: &Interfaces) -> Sorting {
         if self.contents.is_whole {
             Sorting::of(self.contents.order_of(interfaces).late_bytes)
@@ -197,7 +211,8 @@ impl Input {
 
     /// The frames of a preview.
     pub fn open_preview(&self, interfaces: &Interfaces) -> Option<CaptureFile> {
-        let mut capture = CaptureFile::sorting("", self.preview().ok()?, interfaces.clone()).ok()?;
+        let reader = self.part(interfaces).map_or_else(|| self.preview().ok(), |(part, _)| Some(part))?;
+        let mut capture = CaptureFile::sorting("", reader, interfaces.clone()).ok()?;
         capture.expect(self.sorting(interfaces));
         if self.head.starts_calmly {
             capture.trust_start();
@@ -240,8 +255,37 @@ impl Input {
 
     /// Opens it for the real reading.
     pub fn open(&self, interfaces: &Interfaces, tail: &Tail) -> Result<CaptureFile, CaptureError> {
+        if let Some((part, bytes)) = self.part(interfaces) {
+            let part = tail.counting(part, self.plain_bytes().div_ceil(bytes));
+            return CaptureFile::sorting(self.name(), part, interfaces.clone());
+        }
         let reader = self.pipe.as_ref().map_or_else(|| self.preview(), |pipe| Ok(pipe.all()));
         let reader = reader.map_err(|error| CaptureError { name: self.name(), fault: error.into() })?;
         CaptureFile::sorting(self.name(), tail.counting(reader, self.compression_ratio()), interfaces.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::grouping;
+
+    #[test]
+    fn the_taps_of_many_interfaces_do_not_each_read_the_file() {
+        let section = [0x0a0d_0d0a, 28, 0x1a2b_3c4d, 1, u32::MAX, u32::MAX, 28];
+        let packets =
+            (0..40).flat_map(|interface| [6, 36, interface, 400_000, interface, 4, 4, interface, 36]);
+        let words = section.into_iter().chain([1, 20, 1, 0, 20].repeat(40)).chain(packets);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, Vec::from_iter(words.flat_map(u32::to_le_bytes))).unwrap();
+        let files = vec![Arc::new(Input::new(file.path().into(), None, Duration::ZERO).unwrap())];
+        let taps = grouping::group(vec![List { name: None, folder: Some("m".into()), files }], 0).unwrap();
+        drop(file);
+        assert_eq!(taps.len(), 40);
+        for tap in taps {
+            let mut capture = tap.files[0].open(&tap.interfaces, &Tail::new(&tap)).unwrap();
+            assert_eq!(tap.name, format!("m-{}", capture.next_frame().unwrap().unwrap().data[0]));
+            assert!(capture.next_frame().unwrap().is_none());
+        }
     }
 }

@@ -13,6 +13,7 @@ mod input;
 mod missing_file;
 mod names;
 mod packets;
+mod parts;
 mod pipe;
 mod pump;
 mod reader;

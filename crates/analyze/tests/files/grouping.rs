@@ -216,3 +216,24 @@ fn segments_that_are_resent_in_the_next_file_do_not_split_a_rotation() {
         }
     }
 }
+
+#[test]
+fn many_interfaces_give_what_a_file_for_each_gives_also_with_drops_and_a_cut() {
+    let one = |at: u16| download(40_000 + at, i64::from(at) * 30 * SECOND, 1500, 1000);
+    let (mut all, mut files) = (PcapNg::new(20), Vec::new());
+    for interface in 0..20 {
+        let mut own = PcapNg::new(1);
+        for (at, frame) in one(interface).iter().enumerate() {
+            let dropped = u32::from((interface, at) == (3, 99));
+            all.frame(interface.into(), frame, dropped);
+            own.frame(0, frame, dropped);
+        }
+        files.push((format!("{interface}.x"), own.0));
+    }
+    let names = Vec::from_iter((0..20).map(|at| format!("m-{at}={at}.x"))).join(" ");
+    files.extend([("cut".into(), all.0[..all.0.len() - 999].into()), ("m".into(), all.0)]);
+    let folder = Folder::of(&Vec::from_iter(files.iter().map(|(name, bytes)| (&**name, bytes.clone()))));
+    let (run, cut) = (folder.run("m"), folder.run("cut"));
+    assert!(run == folder.run(&names) && run.totals()[1] == 1);
+    assert!(cut.partial()[19] && cut.faults[0].contains("cut: is truncated after"), "{:?}", cut.faults);
+}

@@ -4,7 +4,7 @@ mod buffered;
 mod erf;
 mod interfaces;
 mod pcap;
-mod pcapng;
+pub(crate) mod pcapng;
 mod snoop;
 #[cfg(test)]
 mod tests;

@@ -6,12 +6,17 @@ use std::collections::HashMap;
 use super::{ByteOrder, InterfaceTable, Other, Record, When, pcap};
 use crate::timeline::MAX_TIME_US;
 
-const INTERFACE_DESCRIPTION: u32 = 1;
+pub const INTERFACE_DESCRIPTION: u32 = 1;
 const OBSOLETE_PACKET: u32 = 2;
 const SIMPLE_PACKET: u32 = 3;
 const INTERFACE_STATISTICS: u32 = 5;
-const ENHANCED_PACKET: u32 = 6;
-const SECTION_HEADER: u32 = 0x0a0d_0d0a;
+pub const ENHANCED_PACKET: u32 = 6;
+pub const SECTION_HEADER: u32 = 0x0a0d_0d0a;
+
+/// The options `if_name` and `epb_dropcount`.
+pub const NAME: u16 = 2;
+pub const DROP_COUNT: u16 = 4;
+pub const MAX_NAME_LEN: usize = 256;
 
 /// The type, and the length before and after the body.
 const MIN_BLOCK_LEN: usize = 12;
@@ -150,10 +155,8 @@ impl Section {
     }
 
     fn describe_interface(&mut self, block: &[u8], interfaces: &mut InterfaceTable) -> Result<(), Other> {
-        const NAME: u16 = 2;
         const RESOLUTION: u16 = 9;
         const OFFSET: u16 = 14;
-        const MAX_NAME_LEN: usize = 256;
 
         let order = self.order;
         let (header, bytes) = block.split_first_chunk::<16>().ok_or(TOO_SHORT)?;
@@ -243,7 +246,6 @@ fn options(order: ByteOrder, mut bytes: &[u8]) -> impl Iterator<Item = Result<(u
 /// `epb_dropcount`, from an enhanced packet's options.
 #[inline(never)]
 fn drop_count(order: ByteOrder, bytes: &[u8]) -> u32 {
-    const DROP_COUNT: u16 = 4;
     let count = options(order, bytes).map_while(Result::ok).find(|&(code, _)| code == DROP_COUNT);
     match count.and_then(|(_, value)| value.try_into().ok()).map(|value| order.u64(value)) {
         None | Some(u64::MAX) => 0,

@@ -1,0 +1,81 @@
+//! A copy of a capture that is sorted by interface, so that each interface's tap need not read all of it.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+/// How much is gathered, of all interfaces together, before it is written.
+const BUFFER_BYTES: usize = 4 << 20;
+
+pub struct Parts {
+    /// It has no name.
+    file: File,
+    /// By interface: where its stream lies in the file.
+    extents: Vec<Vec<Range<u64>>>,
+    /// What ended the capture early. It ends every part too.
+    fault: Option<String>,
+}
+
+impl Parts {
+    pub fn of(capture: Box<dyn Read + Send>) -> io::Result<Parts> {
+        let mut parts = Parts { file: tempfile::tempfile()?, extents: Vec::new(), fault: None };
+        let (mut buffers, mut buffered) = (Vec::<Vec<u8>>::new(), 0);
+        let fault = crosstap_capture::split(capture, |interface, bytes| {
+            buffers.resize(buffers.len().max(interface + 1), Vec::new());
+            buffers[interface].extend(bytes);
+            buffered += bytes.len();
+            if buffered >= BUFFER_BYTES {
+                buffered = 0;
+                parts.append(std::mem::take(&mut buffers))?;
+            }
+            Ok(())
+        })?;
+        parts.append(buffers)?;
+        Ok(Parts { fault: fault.map(|fault| fault.to_string()), ..parts })
+    }
+
+    fn append(&mut self, buffers: Vec<Vec<u8>>) -> io::Result<()> {
+        self.extents.resize(self.extents.len().max(buffers.len()), Vec::new());
+        let mut end = self.file.metadata()?.len();
+        for (extents, bytes) in self.extents.iter_mut().zip(buffers).filter(|(_, bytes)| !bytes.is_empty()) {
+            self.file.write_all(&bytes)?;
+            extents.push(end..end + bytes.len() as u64);
+            end += bytes.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// An interface's stream and its length, if it has frames.
+    pub fn open(self: &Arc<Parts>, interface: usize) -> Option<(Box<dyn Read + Send>, u64)> {
+        let extents = self.extents.get(interface).filter(|extents| !extents.is_empty())?;
+        let part = Part { parts: self.clone(), interface, next: 0, unread: 0..0 };
+        Some((Box::new(part), extents.iter().map(|extent| extent.end - extent.start).sum()))
+    }
+}
+
+struct Part {
+    parts: Arc<Parts>,
+    interface: usize,
+    /// The index of the next extent, and what is left of this one.
+    next: usize,
+    unread: Range<u64>,
+}
+
+impl Read for Part {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.is_empty() {
+            let Some(extent) = self.parts.extents[self.interface].get(self.next) else {
+                // A capture's reader passes on errors of this kind in their own words.
+                let error = |fault| Err(io::Error::new(io::ErrorKind::ConnectionAborted, fault));
+                return self.parts.fault.clone().map_or(Ok(0), error);
+            };
+            (self.unread, self.next) = (extent.clone(), self.next + 1);
+        }
+        let len = buffer.len().min((self.unread.end - self.unread.start) as usize);
+        self.parts.file.read_exact_at(&mut buffer[..len], self.unread.start)?;
+        self.unread.start += len as u64;
+        Ok(len)
+    }
+}
