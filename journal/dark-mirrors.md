@@ -51,7 +51,8 @@ this is inferred from the times.
 
 That broke the promise on any mirror port with IPv6 or an LLDP daemon: the host's next frame ended the gap, and a tap that is not busy
 never goes dark again. The capture now leaves out what the host itself sends unless it may hold TCP (c4dc1d5). Leaving out all of it
-would end captures on a server's or router's own interface. An Ethernet pcap does not say which way a frame went, so files and pipes keep the fault.
+would end captures on a server's or router's own interface. An Ethernet pcap does not say which way a frame went, so files and pipes
+[go by the kind of frame](bugs/hosts-own-frames.md).
 
 ## Truncated frames
 A frame that is cut before its TCP header ends may be anyone's, so it is a gap of its tap. With one tap cutting IPv6 at 64 bytes, the 300

@@ -3,6 +3,7 @@
 mod bits;
 mod fragments;
 mod guess;
+mod host;
 mod ip;
 mod key;
 mod layer;

@@ -81,6 +81,8 @@ impl Intake {
 pub struct Feed<C = Batcher> {
     intake: Intake,
     darkness: Darkness,
+    /// False if the capture leaves out the frames that its own host sends.
+    pub may_have_hosts_frames: bool,
     pub batcher: C,
 }
 
@@ -101,7 +103,7 @@ impl Feed {
 
 impl<C: Cutter> Feed<C> {
     pub fn with(batcher: C) -> Feed<C> {
-        Feed { intake: Intake::default(), darkness: Darkness::new(), batcher }
+        Feed { intake: Intake::default(), darkness: Darkness::new(), may_have_hosts_frames: true, batcher }
     }
 
     /// `restamped` says that the frame's time is a stand-in.
@@ -244,11 +246,16 @@ impl<C: Cutter> Feed<C> {
         restamped: bool,
     ) -> Option<Parsed> {
         let mut parsed = Parsed::default();
-        let is_packet =
-            self.intake.parse(&Frame { time_us, link_type, wire_len, data }, restamped, &mut parsed);
+        let frame = Frame { time_us, link_type, wire_len, data };
+        let is_packet = self.intake.parse(&frame, restamped, &mut parsed);
         if !self.darkness.pass_frame(time_us) {
-            let dark_us =
-                self.darkness.handle_frame(time_us, is_packet, self.batcher.open_step().sorter.activity());
+            let activity = self.batcher.open_step().sorter.activity();
+            let dark_us = if !is_packet && self.may_have_hosts_frames && frame.may_be_hosts_own() {
+                // It shows that time has passed, but not that the mirror works.
+                self.darkness.at(time_us, activity).1
+            } else {
+                self.darkness.handle_frame(time_us, is_packet, activity)
+            };
             self.intake.add_darkness(dark_us);
         }
         self.declare_shown_gap();

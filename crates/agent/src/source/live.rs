@@ -195,6 +195,7 @@ pub fn capture(
 ) -> anyhow::Result<()> {
     let mut feed = LiveFeed::start(shared, slicing, interface.started_us());
     feed.holdback = Holdback::new(interface.counter_delay_us());
+    feed.guard.trust_all_frames();
     let (mut was_up, mut had_lro, mut closing_us) = (true, false, None);
     let mut rounds = || loop {
         let round = interface.poll()?;

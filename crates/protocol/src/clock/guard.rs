@@ -77,6 +77,11 @@ impl ClockGuard {
         guard
     }
 
+    /// Says that the capture leaves out what its own host sends, so that any frame shows the mirror to work.
+    pub fn trust_all_frames(&mut self) {
+        self.feed.may_have_hosts_frames = false;
+    }
+
     pub fn set_room(&mut self, room: StepRoom) {
         self.room = room;
         self.feed.batcher.set_room(room);
@@ -222,9 +227,10 @@ impl ClockGuard {
     pub fn start_over(&mut self, clocks: Reading) -> Guarded {
         let Guarded { batches, mut strays, counters } = self.close();
         strays.extend(batches);
-        let room = self.room;
+        let (room, may_have_hosts_frames) = (self.room, self.feed.may_have_hosts_frames);
         *self = ClockGuard::new(self.sharding.clone(), self.step_us, self.max_skew_us, clocks, u64::MAX);
         self.set_room(room);
+        self.feed.may_have_hosts_frames = may_have_hosts_frames;
         self.earlier_counters = counters.clone();
         Guarded { batches: Vec::new(), strays, counters }
     }
@@ -329,6 +335,37 @@ mod tests {
             }
         }
         run
+    }
+
+    #[test]
+    fn lldp_shows_that_a_mirror_works_only_if_it_cannot_be_the_hosts_own() {
+        let cluster = Estimate { offset_us: EPOCH_US as i64, transit_us: 1000 };
+        let clocks = |us| Reading {
+            steady: SteadyTime::from_micros(us),
+            wall_us: EPOCH_US + us,
+            has_stepped: false,
+            cluster,
+        };
+        let lldp = [&[2; 12][..], &[0x88, 0xcc], &[0; 26]].concat();
+        for trusts in [false, true] {
+            let mut guard = guard(clocks(0));
+            trusts.then(|| guard.trust_all_frames());
+            for (port, us) in (0..).zip((0..12 * SECOND).step_by(ROUND_US as usize)) {
+                let mut syn = SYN;
+                syn[21] = port;
+                let (link_type, data) = if us < 6 * SECOND {
+                    (link_type::RAW, &syn[..])
+                } else {
+                    (link_type::ETHERNET, &lldp[..])
+                };
+                guard.handle_clocks(clocks(us));
+                if us < 6 * SECOND || us % SECOND == 0 {
+                    guard.push(&Frame { time_us: EPOCH_US + us, link_type, wire_len: 40, data }, false);
+                }
+                guard.advance(EPOCH_US + us);
+            }
+            assert_eq!(guard.is_dark(), !trusts);
+        }
     }
 
     fn during(seconds: std::ops::Range<u64>, error_ms: i64) -> impl Fn(u64) -> i64 + Clone {
