@@ -13,7 +13,7 @@ pub enum DurationError {
     Unreadable(#[from] humantime::DurationError),
     #[error("M may mean minutes or months; write m or months")]
     Ambiguous,
-    #[error("the number is too large")]
+    #[error("it is too long, or has too large a number")]
     TooLarge,
 }
 
