@@ -265,13 +265,10 @@ fn nodes(nodes: &[Node]) -> Result<Vec<NodeEntry>, Fault> {
         return Err(Fault { offset: None, message: "a cluster needs at least one [[node]]".into() });
     };
     let voters = nodes.iter().filter(|node| node.voter).count();
-    if ![1, 3, 5].contains(&voters) {
+    // Even numbers are passed through whenever a voter is added, replaced or retired.
+    if !(1..=5).contains(&voters) {
         let last = nodes.iter().rfind(|node| node.voter).unwrap_or(first);
-        return Err(Fault::at(
-            &last.name,
-            "voter",
-            format!("1, 3 or 5 nodes must be voters, but {voters} are"),
-        ));
+        return Err(Fault::at(&last.name, "voter", format!("1 to 5 nodes must be voters, but {voters} are")));
     }
     let entry = |node: &Node| {
         if let Some(metrics) = node.metrics.as_ref().filter(|metrics| **metrics == node.address) {

@@ -70,7 +70,7 @@ commit-interval = {commit_interval}
 failure-timeout = {failure_timeout}
 
 # The nodes and taps that the cluster starts with. Change a running cluster's with `crosstap admin`.
-# 1, 3 or 5 nodes are voters, and the cluster works while most of them are up.
+# 1, 3 or 5 nodes should be voters, and the cluster works while most of them are up.
 # A node with `metrics = \"HOST:PORT\"` serves its metrics and health there.
 "
     );

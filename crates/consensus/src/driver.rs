@@ -24,6 +24,9 @@ const ELECTION_MAX_MS: u64 = ELECTION_MAX_US / MILLISECOND;
 /// After this much silence, every follower has begun to look for another leader.
 const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A leader that has crashed stays out of elections for this long, which covers its lease and a split vote. If it
+/// took office again at each start, a node that crashes over and over would lead for ever.
+const SUCCESSION: Duration = Duration::from_millis(4 * ELECTION_MAX_MS);
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const POLLS_BEFORE_WARNING: u64 = 10;
 
@@ -36,6 +39,7 @@ pub struct Local<M: Machine> {
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
     pub leader: watch::Sender<Option<String>>,
+    pub voters: watch::Sender<Vec<String>>,
     pub readiness: watch::Sender<Readiness>,
     failure: watch::Sender<Option<Error>>,
 }
@@ -49,6 +53,7 @@ impl<M: Machine> Local<M> {
             gate: VoteGate::default(),
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
+            voters: watch::Sender::default(),
             readiness: watch::Sender::new(Readiness::Waiting("the node has only just started".into())),
             failure: watch::Sender::new(None),
         }
@@ -84,7 +89,7 @@ impl<M: Machine> Driver<M> {
             asked = stop.changed() => (Error::Stopped, asked.is_ok()),
         };
         if let Some(raft) = local.raft.get() {
-            if orderly && raft.is_leader() && membership::hand_over(raft).await {
+            if orderly && raft.is_leader() && membership::hand_over(raft, None).await {
                 let wait = raft.wait(Some(HAND_OVER_TIMEOUT));
                 let succeeded = |leader: &Name| *leader != local.name;
                 wait.metrics(|metrics| metrics.current_leader.as_ref().is_some_and(succeeded), "hand over")
@@ -108,7 +113,8 @@ impl<M: Machine> Driver<M> {
         local.set_standing(Readiness::CatchingUp);
         local.gate.lower_to(floor.log.clone());
         let own_log = local.store.image().last_held();
-        let config = raft_config(local.gate.try_open(own_log.as_ref()))?;
+        let stands_back = boot.can_be_succeeded;
+        let config = raft_config(local.gate.try_open(own_log.as_ref()) && !stands_back)?;
 
         let state = self.machine.subscribe();
         let network = Network::new(local.dialer.clone());
@@ -118,6 +124,10 @@ impl<M: Machine> Driver<M> {
 
         let catch_up = async {
             reach_floor(local, raft, boot).await;
+            if stands_back {
+                let (wait, is_led) = (raft.wait(Some(SUCCESSION)), |leader: &Name| *leader != local.name);
+                wait.metrics(|now| now.current_leader.as_ref().is_some_and(is_led), "succession").await.ok();
+            }
             raft.runtime_config().elect(true);
             let held = local.store.image().last_held().min(floor.log);
             let applied =
@@ -182,7 +192,7 @@ async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boo
     }
 }
 
-/// Publishes who leads, until openraft stops on an error.
+/// Publishes who votes and who leads, until openraft stops on an error.
 async fn follow_leader<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Error {
     let (mut changes, metrics) = (raft.server_metrics(), raft.metrics());
     loop {
@@ -194,6 +204,7 @@ async fn follow_leader<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Error {
             Ok(()) if stopped => return Error::failed("Raft stopped unexpectedly"),
             Ok(()) => {}
         }
+        publish(&local.voters, metrics.membership_config.voter_ids().map(|name| name.to_string()).collect());
         let contact =
             if metrics.state.is_leader() { &metrics.last_quorum_acked } else { &metrics.last_leader_contact };
         // A sole voter is its own quorum, and nothing refreshes its time of contact.

@@ -1,4 +1,4 @@
-//! The leader's task of making the Raft group match [`Machine::peers`].
+//! The leader's task of making the Raft group match [`Machine::peers`], and how a node leaves its office or the group.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -9,9 +9,9 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, RaftMetrics};
 use tokio::sync::watch;
 
-use crate::boot::is_majority;
+use crate::boot::{Boot, is_majority};
 use crate::types::{Address, Membership, Name, Raft, Types};
-use crate::{Machine, Peer};
+use crate::{Consensus, Machine, Peer};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time for a retired node to learn of it, and for a new voter to catch up before the old one leaves.
@@ -19,6 +19,26 @@ const GRACE: Duration = Duration::from_secs(2);
 /// A peer is caught up if it answered this recently and lacks at most this many entries.
 const CAUGHT_UP_SILENCE: Duration = Duration::from_micros(crosstap_timing::ELECTION_MAX_US);
 const CAUGHT_UP_ENTRIES: u64 = 100;
+
+impl<M: Machine> Consensus<M> {
+    /// Those whose votes count now. A voter of [`Machine::peers`] joins them only once it has caught up.
+    pub fn voters(&self) -> watch::Receiver<Vec<String>> {
+        self.local.voters.subscribe()
+    }
+
+    /// If this node leads, asks another voter to take over: `heir`, unless that is behind or not given.
+    pub async fn step_down(&self, heir: Option<&str>) {
+        if let Some(raft) = self.local.raft.get().filter(|raft| raft.is_leader()) {
+            hand_over(raft, heir).await;
+        }
+    }
+
+    /// Resolves once the group does without this node's vote. A voter that [`Machine::peers`] no longer lists must
+    /// run until then, since the change of the group may itself need that vote.
+    pub async fn released(&self) {
+        Boot::new(&self.local, false).await_release().await;
+    }
+}
 
 pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>>) -> Infallible {
     let (mut wanted, mut wanted_since) = (Vec::new(), Instant::now());
@@ -38,7 +58,7 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
         }
         let group = metrics.membership_config.membership();
         if !group.voter_ids().any(|name| name == metrics.id) {
-            hand_over(raft).await;
+            hand_over(raft, None).await;
         } else if let Some(change) =
             next_change(group, &wanted, &caught_up(&metrics), wanted_since.elapsed() > GRACE)
         {
@@ -50,13 +70,15 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
     }
 }
 
-/// Asks the voter with the most entries to take over from this leader, and says whether there is one.
-pub async fn hand_over<M: Machine>(raft: &Raft<M>) -> bool {
+/// Asks a voter that has caught up to take over from this leader, and says whether there is one. It is the
+/// `preferred` one if possible, and else the one with the most entries.
+pub async fn hand_over<M: Machine>(raft: &Raft<M>, preferred: Option<&str>) -> bool {
     let metrics = raft.metrics().borrow_watched().clone();
     let caught_up = caught_up(&metrics);
     let heirs =
         metrics.membership_config.voter_ids().filter(|name| *name != metrics.id && caught_up.contains(name));
-    match heirs.max_by_key(|name| metrics.replication.as_ref().and_then(|held| held.get(name))) {
+    let held = |name: &Name| metrics.replication.as_ref().and_then(|held| held.get(name));
+    match heirs.max_by_key(|name| (Some(name.as_str()) == preferred, held(name))) {
         Some(heir) => raft.trigger().transfer_leader(heir).await.is_ok(),
         None => false,
     }

@@ -10,7 +10,7 @@ use crosstap_protocol::status::Status;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Identity, Service, Tls};
+use crate::{Client, Identity, Service, Target, Tls};
 
 pub const MAX_ADMIN_FRAME_BYTES: usize = 64 << 20;
 const STATUS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::STATUS_TIMEOUT_US);
@@ -26,14 +26,14 @@ struct NotYet(String);
 
 #[derive(Clone)]
 pub struct AdminClient {
-    tls: Tls,
+    client: Client,
     nodes: Vec<NodeEntry>,
 }
 
 impl AdminClient {
     pub fn new(config: &Config) -> anyhow::Result<AdminClient> {
         Ok(AdminClient {
-            tls: Tls::new(&config.credentials(&Identity::Admin)?)?,
+            client: Client::new(Tls::new(&config.credentials(&Identity::Admin)?)?, Service::Admin),
             nodes: config.nodes.clone(),
         })
     }
@@ -177,7 +177,10 @@ impl AdminClient {
     ) -> anyhow::Result<AdminReply> {
         let (node, deadline) = (format!("node {name} at {address}"), Instant::now() + limit);
         let silence = || NotYet(format!("{node}: no answer"));
-        let link = timeout_at(deadline, self.tls.connect(address, name, Service::Admin));
+        // The cluster learns that its leader has moved only by a command to that leader.
+        let listed = self.nodes.iter().filter(|entry| entry.name == name);
+        let target = listed.fold(Target::new(name, address), |target, entry| target.or_at(&entry.address));
+        let link = timeout_at(deadline, self.client.connect(&target));
         let (mut reader, mut writer) = link.await.ok().with_context(silence)??.split();
         let exchange = async {
             writer.send(&[messages::encode(request)]).await?;

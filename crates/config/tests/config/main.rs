@@ -88,7 +88,6 @@ fn a_fault_is_named_with_its_line() {
         ("[[node]]\naddress = 'b:1'\nname = 'n1'", "\"n1\" is given twice"),
         ("[[node]]\nname = 'n2'\naddress = 'a:1'", "\"a:1\" is given twice"),
         ("[[node]]\nname = 'n2'\naddress = 'b'", "is not HOST:PORT"),
-        ("[[node]]\nvoter = true\nname = 'n2'\naddress = 'b:1'", "1, 3 or 5 nodes must be voters, but 2 are"),
         ("[[tap]]\nsite = 'a'\nname = '../x'", "not a valid name"),
         ("site = 'east'\n[[tap]]\nsite = 'East'\nname = 't'", "\"East\" is also spelled \"east\""),
         ("[[tap]]\nname = 't'\nsink = 'x'", "unknown field `sink`"),
@@ -173,4 +172,16 @@ fn credentials_cut_short_are_named() {
     let path = config.credentials_path(&Identity::Admin);
     fs::write(&path, &fs::read(&path).unwrap()[..900]).unwrap();
     assert!(config.credentials(&Identity::Admin).err().unwrap().to_string().contains("admin.pem"));
+}
+
+#[test]
+fn any_number_of_voters_from_one_to_five_is_valid() {
+    let node = |at, voter| format!("[[node]]\nname = 'n{at}'\naddress = 'a{at}:1'\nvoter = {voter}\n");
+    for voters in 0..=6 {
+        let text: String = (0..6).map(|at| node(at, at < voters)).collect();
+        match load(&text) {
+            Ok(_) => assert!((1..=5).contains(&voters)),
+            Err(error) => assert!(matches!(voters, 0 | 6) && error.contains("1 to 5 nodes must be voters")),
+        }
+    }
 }

@@ -20,7 +20,7 @@ use crate::driver::Local;
 use crate::machine::StateMachine;
 use crate::rpc::{Request, Response};
 use crate::store::Record;
-use crate::types::{Address, LogId, Name, Vote};
+use crate::types::{Address, LogId, Membership, Name, Vote};
 use crate::{Machine, Readiness};
 
 /// The pause between rounds is a tenth of the time since the boot, within these bounds.
@@ -97,11 +97,14 @@ pub struct Boot<'a, M: Machine> {
     rounds: usize,
     /// The peers that spoke another version of the protocol when they were last asked.
     other_release: BTreeSet<Name>,
+    /// It was the leader, and the others can elect another. Known once it has settled.
+    pub can_be_succeeded: bool,
 }
 
 impl<'a, M: Machine> Boot<'a, M> {
     pub fn new(local: &'a Local<M>, force_vote: bool) -> Self {
-        Self { local, force_vote, began: Instant::now(), rounds: 0, other_release: BTreeSet::new() }
+        let (began, other_release) = (Instant::now(), BTreeSet::new());
+        Self { local, force_vote, began, rounds: 0, other_release, can_be_succeeded: false }
     }
 
     /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
@@ -110,6 +113,7 @@ impl<'a, M: Machine> Boot<'a, M> {
         let mut warned = None;
         let floor = loop {
             let poll = self.poll().await;
+            self.can_be_succeeded = poll.can_be_succeeded();
             let reason = match self.judge(&poll) {
                 Ok(floor) => break floor,
                 Err(Obstacle::NoCluster) if self.is_founder() && self.missing_consent(&poll).is_empty() => {
@@ -180,6 +184,16 @@ impl<'a, M: Machine> Boot<'a, M> {
     pub async fn poll_again(&mut self) -> Option<Floor> {
         let poll = self.poll().await;
         self.judge(&poll).ok()
+    }
+
+    /// Polls until a committed membership gives this node no vote. Its own log may never tell it that.
+    pub async fn await_release(mut self) {
+        let me = &self.local.name;
+        let is_released =
+            |(group, committed): (&Membership, bool)| committed && !group.voter_ids().any(|name| name == *me);
+        while !self.poll().await.membership().is_ok_and(is_released) {
+            tokio::time::sleep(LONGEST_PAUSE).await;
+        }
     }
 
     fn judge(&self, poll: &Poll) -> Result<Floor, Obstacle> {

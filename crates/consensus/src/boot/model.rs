@@ -127,6 +127,9 @@ struct Group {
     boots: u8,
     /// Whether the answers of one round can be from different moments. This costs most of the states.
     staggered: bool,
+    /// Whether every peer answers as if it were booting. One that has lost nothing is then just a slow follower, so
+    /// this covers any number of such boots.
+    peers_boot: bool,
 }
 
 impl Group {
@@ -134,7 +137,7 @@ impl Group {
         let names: Vec<Name> = (0..voters as u64).map(Name::from).collect();
         let membership =
             Membership::new_with_defaults(vec![names.iter().cloned().collect::<BTreeSet<_>>()], []);
-        Self { variant, names, membership, campaigns, boots, staggered: false }
+        Self { variant, names, membership, campaigns, boots, staggered: false, peers_boot: false }
     }
 
     fn is_quorum(&self, nodes: Nodes) -> bool {
@@ -156,7 +159,7 @@ impl Group {
                 .map(|(ballot, won)| self.vote((ballot, won || self.variant == Variant::TrustsCandidate))),
             last_log: disk.log.checked_ilog2().map(log_id),
             membership: (disk.log != 0).then(|| (self.membership.clone(), true)),
-            trusted,
+            trusted: trusted && !self.peers_boot,
             ..Report::default()
         }
     }
@@ -378,6 +381,41 @@ fn five_voters_need_the_quarantine_and_a_leader_that_has_won() {
 #[ignore = "takes minutes"]
 fn five_voters_lose_nothing() {
     assert!(!finds_a_loss(Group::new(Variant::Whole, 5, 2, 1)));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn five_voters_lose_nothing_if_booting_ones_vouch_for_the_one_that_forgot() {
+    assert!(!finds_a_loss(Group { peers_boot: true, ..Group::new(Variant::Whole, 5, 2, 1) }));
+}
+
+/// The limit of the rule. No rule that lets four of five voters go on can do better: the four see the same as if
+/// nothing had been committed.
+#[test]
+fn five_voters_lose_a_commit_if_two_old_disks_look_sound_and_the_third_holder_is_silent() {
+    let group = Group::new(Variant::Whole, 5, 4, 2);
+    let play =
+        |world, steps: &[Step]| steps.iter().try_fold(world, |world, &step| group.next_state(&world, step));
+    let lead = |leader, voters: [usize; 2], followers: &[usize]| {
+        let grants = voters.map(|voter| Step::Grant { voter, candidate: leader });
+        let appends = followers.iter().map(|&follower| Step::Replicate { leader, follower });
+        Vec::from_iter(
+            [Step::Campaign(leader)].into_iter().chain(grants).chain([Step::Win(leader)]).chain(appends),
+        )
+    };
+    let world = play(group.init_states().remove(0), &lead(0, [1, 2], &[1, 2, 3, 4])).unwrap();
+    let old = world.nodes[2].disk;
+    let world = play(world, &lead(4, [2, 3], &[2, 3])).unwrap();
+    let rejoin =
+        |other| [Step::Boot(2, old), Step::Boot(3, other), Step::EndQuarantine(2), Step::Judge(2, 0b1011)];
+    assert_eq!(
+        play(world.clone(), &rejoin(Disk { vote: None, log: 0 })),
+        None,
+        "an empty disk vouches for none"
+    );
+    let world =
+        play(world, &[&rejoin(old)[..], &[Step::Campaign(2)], &lead(2, [0, 1], &[])].concat()).unwrap();
+    assert!(!(group.property(SAFE).condition)(&group, &world));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A node cannot tell whether its disk is the one it last wrote. It may have promised a candidate to follow
 //! no earlier leader, or told a leader that it holds an entry. So it takes no part in Raft until it has a
 //! [`Floor`]. No committed entry is lost as long as the voters that have lost something, and have not caught
-//! up since, are a minority.
+//! up since, are a minority. While a voter is silent, at most one of those may have an old disk that looks sound.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,6 +28,13 @@ pub struct Report {
     pub damaged: bool,
     /// It has caught up with its floor.
     pub trusted: bool,
+}
+
+impl Report {
+    /// An old disk that looks sound does not count.
+    fn shows_a_loss(&self) -> bool {
+        self.vote.is_none() || self.damaged
+    }
 }
 
 /// No promise that the node made before its boot is above `vote`. Any log that reaches `log` holds all the
@@ -63,9 +70,7 @@ pub struct Poll {
 impl Poll {
     pub fn floor(&self) -> Result<Floor, Obstacle> {
         let (membership, committed) = self.membership()?;
-        let lost = |name: &Name| {
-            self.reports.get(name).is_some_and(|report| report.vote.is_none() || report.damaged)
-        };
+        let lost = |name: &Name| self.reports.get(name).is_some_and(Report::shows_a_loss);
         let just_founded = self
             .reports
             .values()
@@ -129,18 +134,38 @@ impl Poll {
             .collect()
     }
 
-    /// Whether the highest vote is a leader's own, and a quorum without this node knows of none higher.
+    /// Whether the others' highest vote is a leader's own, and a quorum of them knows of none higher. This node's
+    /// vote is left out, as it would be if its disk had lost it.
     fn has_confirmed_leader(&self, membership: &Membership) -> bool {
-        let trusted =
+        // A booting peer may have forgotten something, but if this node has too, two disks are lost. That is ruled out
+        // only while both look sound. A learner has no log of its own to make up for a peer's loss.
+        let is_sound = |report: &Report| !report.shows_a_loss() && report.last_log.is_some();
+        let votes = membership.get_joint_config().iter().all(|voters| voters.contains(&self.me));
+        let is_sound_voter = votes && self.reports.get(&self.me).is_some_and(is_sound);
+        let is_witness = |name: &Name| {
+            let counts = |report: &Report| report.trusted || (is_sound_voter && is_sound(report));
+            *name != self.me && self.reports.get(name).is_some_and(counts)
+        };
+        let others = self.reports.iter().filter(|(name, _)| **name != self.me).map(|(_, report)| report);
+        highest_vote(others).is_some_and(|vote| vote.committed && is_witness(&vote.leader_id.node_id))
+            && is_quorum(membership, is_witness)
+    }
+
+    /// Whether this node was the leader, and enough voters are running to elect another.
+    pub fn can_be_succeeded(&self) -> bool {
+        let is_running =
             |name: &Name| *name != self.me && self.reports.get(name).is_some_and(|report| report.trusted);
-        self.highest_vote().is_some_and(|vote| vote.committed && trusted(&vote.leader_id.node_id))
-            && is_quorum(membership, trusted)
+        self.highest_vote().is_some_and(|vote| vote.leader_id.node_id == self.me)
+            && self.membership().is_ok_and(|(membership, _)| is_quorum(membership, is_running))
     }
 
     pub fn highest_vote(&self) -> Option<&Vote> {
-        let votes = self.reports.values().filter_map(|report| report.vote.as_ref());
-        votes.max_by_key(|vote| (&vote.leader_id, vote.committed))
+        highest_vote(self.reports.values())
     }
+}
+
+fn highest_vote<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<&'a Vote> {
+    reports.filter_map(|report| report.vote.as_ref()).max_by_key(|vote| (&vote.leader_id, vote.committed))
 }
 
 fn is_quorum(membership: &Membership, counts: impl Fn(&Name) -> bool) -> bool {
@@ -149,4 +174,43 @@ fn is_quorum(membership: &Membership, counts: impl Fn(&Name) -> bool) -> bool {
 
 pub fn is_majority(voters: &BTreeSet<Name>, counts: impl Fn(&Name) -> bool) -> bool {
     2 * voters.iter().filter(|name| counts(name)).count() > voters.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// n2 asks, and n4 is silent. Each of the others has its vote's term and node, whether that won, and its trust.
+    fn poll(answers: [(u64, &str, bool, bool); 4]) -> Poll {
+        let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
+        let membership = Membership::new_with_defaults(vec![names.iter().cloned().collect()], []);
+        let report = |(term, node, committed, trusted): (u64, &str, bool, bool)| Report {
+            vote: Some(Vote { committed, ..Vote::new(term, node.into()) }),
+            last_log: Some(LogId::new(Vote::new(1, "n0".into()).leader_id, 7)),
+            membership: Some((membership.clone(), true)),
+            trusted,
+            ..Report::default()
+        };
+        let reports = names.iter().cloned().zip(answers.map(report)).collect();
+        Poll { me: "n2".into(), reports, met_another_cluster: false, after_quarantine: true }
+    }
+
+    const RUNNING: (u64, &str, bool, bool) = (1, "n0", true, true);
+    const BOOTING: (u64, &str, bool, bool) = (1, "n0", true, false);
+
+    #[test]
+    fn a_voter_that_died_as_a_candidate_rejoins_while_another_is_down() {
+        let floor = poll([RUNNING, RUNNING, (2, "n2", false, false), RUNNING]).floor().unwrap();
+        assert_eq!(floor.vote, Some(Vote::new(2, "n2".into())));
+    }
+
+    #[test]
+    fn two_booting_voters_vouch_for_each_other_unless_a_disk_is_lost() {
+        assert!(poll([RUNNING, RUNNING, BOOTING, BOOTING]).floor().is_ok());
+        for name in ["n2", "n3"] {
+            let mut poll = poll([RUNNING, RUNNING, BOOTING, BOOTING]);
+            poll.reports.get_mut(&name.into()).unwrap().damaged = true;
+            assert_eq!(poll.floor(), Err(Obstacle::Silent(vec!["n4".into()])));
+        }
+    }
 }

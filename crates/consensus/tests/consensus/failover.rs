@@ -100,6 +100,35 @@ fn with_one_of_five_voters_gone_the_others_still_restart() {
 }
 
 #[test]
+fn a_leader_that_takes_no_calls_can_step_down() {
+    let mut cluster = Cluster::running(3, 0);
+    let (leader, followers) = cluster.roles(3);
+    cluster.cut(followers.iter().map(|&follower| (follower, leader)));
+    wait_until("another node leads", || {
+        let consensus = cluster.node(leader);
+        cluster.join(cluster.spawn(leader, async move { consensus.step_down(None).await }));
+        cluster.leader_seen_by(followers[0]).is_some_and(|new| new != leader)
+    });
+    cluster.add(followers[0]);
+    cluster.heal();
+    cluster.converge(0..3);
+}
+
+#[test]
+fn a_leader_that_crashes_over_and_over_is_replaced() {
+    let mut cluster = Cluster::running(3, 0);
+    let (leader, followers) = cluster.roles(3);
+    wait_until("another node leads", || {
+        cluster.kill([leader]);
+        cluster.start([leader]);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        cluster.leader_seen_by(followers[0]).is_some_and(|new| new != leader)
+    });
+    cluster.add(leader);
+    cluster.converge(0..3);
+}
+
+#[test]
 fn after_a_power_cut_the_cluster_waits_for_all_its_voters() {
     let mut cluster = Cluster::running(3, 2);
     cluster.kill(0..5);

@@ -96,3 +96,19 @@ fn a_cluster_that_moved_while_it_was_down_starts_from_its_configuration() {
     cluster.add(1);
     cluster.converge(0..3);
 }
+
+#[test]
+fn voters_that_stop_once_they_are_released_leave_a_working_group() {
+    let mut cluster = Cluster::running(3, 0);
+    let (leader, followers) = cluster.roles(3);
+    for (retired, voters) in [(followers[0], vec![leader, followers[1]]), (leader, vec![followers[1]])] {
+        set_peers(&cluster, followers[1], &voters, &[]);
+        let consensus = cluster.node(retired);
+        cluster.join(cluster.spawn(retired, async move { consensus.released().await }));
+        cluster.kill([retired]);
+        cluster.add(followers[1]);
+    }
+    cluster.kill([followers[1]]);
+    cluster.start([followers[1]]);
+    cluster.add(followers[1]);
+}
