@@ -52,9 +52,11 @@ pub enum Admin {
     },
     /// Lets the shards that a panic has stopped analyse again.
     ResumeShards,
-    /// Starts capture time over once every feed has ended, and declares these taps again.
-    ResetTime(Vec<TapSpec>),
+    /// As `ResetTime`, but every earlier feed stays turned away. Only logs of version 2 hold it.
+    ResetTimeV2(Vec<TapSpec>),
     Set(SettingsChange),
+    /// Starts capture time over once every feed has ended, and declares these taps again. Files may then be fed again.
+    ResetTime(Vec<TapSpec>),
 }
 
 /// New values for some of the settings that can change on a running cluster.

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use crosstap_config::Config;
 use crosstap_net::AdminClient;
 use crosstap_protocol::admin::{Admin, MaxLag, SettingsChange, TapSpec};
-use crosstap_protocol::status::TapState;
+use crosstap_protocol::status::{Status, TapState};
 
 use crate::arguments::ConfigFile;
 
@@ -144,6 +144,7 @@ async fn reset_time(client: &AdminClient) -> anyhow::Result<()> {
         status.time_ahead_us.is_some(),
         "the cluster's time is not ahead of its nodes' clocks, so nothing was reset"
     );
+    check_exportable(&status).context("nothing was reset")?;
     let declared =
         status.taps.into_iter().filter(|tap| !matches!(tap.state, TapState::Retired | TapState::Finished));
     let specs: Vec<_> = declared.map(|tap| TapSpec { name: tap.name, site: tap.site }).collect();
@@ -158,11 +159,26 @@ async fn reset_time(client: &AdminClient) -> anyhow::Result<()> {
         client.change(Admin::RetireTap(spec.name.clone())).await?;
     }
     println!("Waiting for all records to reach the sink.");
-    while !client.status().await?.finished {
+    while let status = client.status().await?
+        && !status.finished
+    {
+        check_exportable(&status).context("the taps are retired, but the time is not reset yet")?;
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     client.change(Admin::ResetTime(specs)).await?;
     println!("The cluster's time starts over. Start the taps' agents again.");
+    Ok(())
+}
+
+/// A reset waits until every connection is exported.
+fn check_exportable(status: &Status) -> anyhow::Result<()> {
+    if let Some(stop) = status.stopped_shards.iter().find(|stop| stop.frozen) {
+        bail!("shard {} is frozen; first run `crosstap admin resume-shards` or `abandon`", stop.shard);
+    }
+    ensure!(
+        status.unreadable_shards.is_empty() && status.unreadable_files.is_empty(),
+        "some shards or files have no readable copy; first bring a disk back, or run `crosstap admin abandon`"
+    );
     Ok(())
 }
 

@@ -175,3 +175,56 @@ fn a_cluster_whose_time_is_ahead_says_so_and_can_be_reset() {
     assert_counts(&mut rig, &mut pipe);
     assert_eq!(rig.wait_for_export(2).len(), 2);
 }
+
+/// Its one host died with its clock an hour ahead and a connection open, and has yet to start again.
+fn died_ahead() -> Rig {
+    let (mut rig, clock) = (Rig::start(1, &["a"], Duration::from_secs(300)), ShiftedClock::new(HOUR_S));
+    let node = clock.restart_node(&mut rig, 0);
+    let command = clock.give_to(rig.command(LIVE_TAP));
+    let (tap, mut pipe) = start_tap(&mut rig, command);
+    pipe.write_all(&pcap_syn(wall_us() + 3600 * SECOND, 2)).unwrap();
+    wait(&mut rig, "count the packet", |status| status.totals.packets == 1);
+    drop((node, tap));
+    rig
+}
+
+#[test]
+fn a_reset_marks_the_connections_that_it_cuts() {
+    let mut rig = died_ahead();
+    rig.cluster.nodes[0].start().unwrap();
+    wait(&mut rig, "notice", |status| status.time_ahead_us.is_some());
+    succeed(&mut rig.command("admin reset-time"));
+    let records = rig.wait_for_export(1);
+    assert!(!records[0].partial_reasons.is_empty(), "{records:?}");
+}
+
+#[test]
+fn a_file_that_was_refused_while_the_time_was_ahead_is_counted_after_a_reset() {
+    let (mut rig, clock) = (Rig::start(1, &["a"], IDLE_TIMEOUT), ShiftedClock::new(HOUR_S));
+    for (name, time_us) in
+        [("ahead.pcap", wall_us() + 3000 * SECOND), ("today.pcap", wall_us() - 60 * SECOND)]
+    {
+        let mut file = PCAP_HEADER.map(u32::to_le_bytes).concat();
+        file.extend(pcap_syn(time_us, 1));
+        std::fs::write(rig.dir.path().join(name), file).unwrap();
+    }
+    let node = clock.restart_node(&mut rig, 0);
+    succeed(&mut clock.give_to(rig.command("tap --name a --read ahead.pcap")));
+    drop(node);
+    rig.cluster.nodes[0].start().unwrap();
+    wait(&mut rig, "notice", |status| status.time_ahead_us.is_some());
+    let mut today = rig.command("tap --name a --read today.pcap");
+    assert_eq!(printed_counter(&Job::start(&mut today).fails(), "refused"), 1);
+    succeed(&mut rig.command("admin reset-time"));
+    assert_eq!(printed_counter(&succeed(&mut today), "counted"), 1);
+}
+
+#[test]
+fn a_reset_that_could_not_export_every_connection_is_refused_before_it_retires_a_tap() {
+    let mut rig = died_ahead();
+    std::fs::remove_dir_all(rig.cluster.config.dir.join("data/n1/pieces")).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    wait(&mut rig, "notice", |status| status.time_ahead_us.is_some() && !status.unreadable_shards.is_empty());
+    fail_with(&mut rig.command("admin reset-time"), "no readable copy");
+    assert_ne!(wait(&mut rig, "answer", |_| true).taps[0].state, TapState::Retired);
+}

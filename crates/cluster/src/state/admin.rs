@@ -61,10 +61,12 @@ impl ClusterState {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
             Admin::ResumeShards | Admin::Set(_) => None,
-            Admin::ResetTime(_) if !self.is_finished() => {
+            Admin::ResetTime(_) | Admin::ResetTimeV2(_) if !self.is_finished() => {
                 Some("a tap is still declared, or records have yet to reach the sink".into())
             }
-            Admin::ResetTime(specs) => self.refusal_reason(&Admin::AddTaps(specs.clone())),
+            Admin::ResetTime(specs) | Admin::ResetTimeV2(specs) => {
+                self.refusal_reason(&Admin::AddTaps(specs.clone()))
+            }
             Admin::Abandon { shards, files } => {
                 (shards.iter().any(|&(shard, _)| shard.0 >= self.layout.shards)
                     || files.iter().any(|file| file.commit.node.index() >= self.members.len()))
@@ -104,7 +106,15 @@ impl ClusterState {
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
             Admin::ResumeShards => self.resume_shards(),
-            Admin::ResetTime(specs) => self.reset_time(specs),
+            Admin::ResetTime(specs) => {
+                // A file's feed has the same id whenever it is sent. A live agent that may still run stays out.
+                for tap in Arc::make_mut(&mut self.taps) {
+                    tap.fenced.clear();
+                    tap.feed.take_if(|feed| !feed.live);
+                }
+                self.reset_time(specs)
+            }
+            Admin::ResetTimeV2(specs) => self.reset_time(specs),
             Admin::Set(change) => self.change_settings(*change),
             Admin::Abandon { shards, files } => {
                 for &(shard, assigned_version) in shards {
