@@ -39,7 +39,7 @@ impl<'a> CopyRule<'a> {
 
     fn among(cluster: &'a ClusterState, is_usable: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
         let sites = count_sites(cluster, |node| cluster.member(node).up && is_usable(node));
-        CopyRule { cluster, disks: cluster.nodes().take(2).count(), needs_two_sites: sites > 1 }
+        CopyRule { cluster, disks: count_nodes(cluster).min(2), needs_two_sites: sites > 1 }
     }
 
     pub fn is_met(&self, holders: &[NodeId]) -> bool {
@@ -60,6 +60,13 @@ impl<'a> CopyRule<'a> {
 
 pub(crate) fn holders_where(object: &ObjectRef, counts: impl Fn(NodeId) -> bool) -> SmallVec<[NodeId; 2]> {
     object.holders.iter().copied().filter(|&node| counts(node)).collect()
+}
+
+/// The nodes that the cluster counts on. One that was added counts from its first start, so that a cluster of one
+/// goes on meanwhile. A new cluster waits for those that it was founded with.
+pub(crate) fn count_nodes(cluster: &ClusterState) -> usize {
+    let is_new = cluster.totals.committed_bytes == 0;
+    cluster.nodes().filter(|(_, member)| is_new || member.epoch > 0).count()
 }
 
 /// The sites that have an active node which passes `test`.

@@ -1,5 +1,7 @@
 //! The `Admin` service: status, and the operator's changes. Its client is [`crosstap_net::AdminClient`].
 
+use std::time::Duration;
+
 use crosstap_cluster::node::Node;
 use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_config::Config;
@@ -7,10 +9,13 @@ use crosstap_consensus::{Consensus, Readiness};
 use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
+use tokio::time::timeout;
 
 use crate::handle::Handle;
 use crate::replica::Replica;
 use crate::settings;
+
+const RELEASE_WAIT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
 
 pub async fn serve(
     link: Link,
@@ -60,8 +65,10 @@ async fn make_change(
         return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
     }
     let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
-    if let change @ (Admin::RetireNode(_) | Admin::Abandon { .. }) = command.change.clone() {
-        match node.ask_afresh(move |node, since| node.data_at_risk(&change, since)).await {
+    if let change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) =
+        command.change.clone()
+    {
+        match node.ask_afresh(move |node, since| node.risk_of(&change, since)).await {
             None => return stopping(),
             Some(Some(reason)) => {
                 return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
@@ -73,6 +80,15 @@ async fn make_change(
         && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(command.clone()))).await
     {
         return AdminReply::Unavailable(error.to_string());
+    }
+    // The operator may switch the node off as soon as this is answered.
+    if let (Admin::RetireNode(name), Some(AdminOutcome::Done)) = (&command.change, outcome()) {
+        let mut voters = consensus.voters();
+        if timeout(RELEASE_WAIT, voters.wait_for(|voters| !voters.contains(name))).await.is_err() {
+            return AdminReply::Unavailable(format!(
+                "node {name} is retired, but its vote is still needed; let it run"
+            ));
+        }
     }
     outcome().map_or_else(|| AdminReply::Unavailable("it no longer leads".into()), AdminReply::Decided)
 }

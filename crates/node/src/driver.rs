@@ -68,6 +68,8 @@ impl Driver {
     pub async fn run(mut self, held: Vec<Input>, mut events: mpsc::UnboundedReceiver<Event>) {
         held.into_iter().for_each(|input| self.handle(input));
         let (mut states, mut leaders) = (self.services.consensus.state(), self.services.consensus.leader());
+        let mut voters = self.services.consensus.voters();
+        voters.mark_changed();
         states.mark_changed();
         leaders.mark_changed();
         let mut ticks = tokio::time::interval(TICK);
@@ -85,10 +87,18 @@ impl Driver {
                     if cluster.version > self.node.cluster().version {
                         if cluster.members.len() != self.node.cluster().members.len() {
                             leaders.mark_changed();
+                            voters.mark_changed();
                         }
                         log_changes(self.node.cluster(), &cluster, self.me);
                         self.handle(Input::ClusterState(cluster));
                     }
+                }
+                Ok(()) = voters.changed() => {
+                    let names = voters.borrow_and_update().clone();
+                    let members = NodeId::all().zip(&self.node.cluster().members);
+                    let voting = members.filter(|(_, member)| names.contains(&member.spec.name));
+                    self.reporter.acting_voters = voting.map(|(node, _)| node).collect();
+                    self.handle(Input::Voters(self.reporter.acting_voters.clone()));
                 }
                 Ok(()) = leaders.changed() => {
                     let leader = leaders.borrow_and_update().clone();
@@ -137,6 +147,11 @@ impl Driver {
                 Output::Propose(command) => {
                     let consensus = self.services.consensus.clone();
                     tokio::spawn(async move { consensus.propose(StoredCommand::V2(command)).await.is_ok() });
+                }
+                Output::StepDown { heir } => {
+                    let heir = heir.map(|node| self.node.cluster().member(node).spec.name.clone());
+                    let consensus = self.services.consensus.clone();
+                    tokio::spawn(async move { consensus.step_down(heir.as_deref()).await });
                 }
                 Output::Store { request, node, objects } => self.store(request, node, objects),
                 Output::Fetch { request, node, key, len } => self.fetch(request, node, key, len),

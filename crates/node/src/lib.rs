@@ -130,8 +130,12 @@ async fn join_and_serve(
     let held = driver::await_log(&services.consensus, &mut events).await;
     let cluster = services.consensus.state().borrow().0.current();
     settings::check_file(&options.config, &cluster)?;
-    let me =
-        cluster.node_named(name).with_context(|| format!("node {name} is not a member, or is retired"))?;
+    let consensus = services.consensus.clone();
+    let Some(me) = cluster.node_named(name) else {
+        drop(events);
+        consensus.released().await;
+        anyhow::bail!("node {name} is not a member, or is retired");
+    };
     sink.join(&cluster, &mut peers).await?;
 
     let workers = (0..tuning.workers).map(|index| {
@@ -161,6 +165,7 @@ async fn join_and_serve(
         taps: Default::default(),
     };
     driver.run(held, events).await;
+    consensus.released().await;
     tracing::info!("node {name} is retired");
     Ok(())
 }

@@ -27,19 +27,27 @@ pub async fn serve(from: &str, link: Link, node: &Handle) -> anyhow::Result<()> 
 
 pub struct Reporter {
     client: Client,
+    /// Those that Raft counts. One may still lead although it is no longer declared a voter.
+    pub acting_voters: Vec<NodeId>,
     /// Only the latest report matters, so none queue up behind a voter that is slow.
     voters: HashMap<NodeId, (NodeSpec, watch::Sender<Bytes>)>,
 }
 
 impl Reporter {
     pub fn new(tls: Tls) -> Reporter {
-        Reporter { client: Client::new(tls, Service::Control), voters: HashMap::new() }
+        Reporter {
+            client: Client::new(tls, Service::Control),
+            acting_voters: Vec::new(),
+            voters: HashMap::new(),
+        }
     }
 
     pub fn send(&mut self, cluster: &ClusterState, me: NodeId, report: &Report) {
         let frame = messages::encode(report);
         let mut former = std::mem::take(&mut self.voters);
-        for (node, member) in cluster.nodes().filter(|&(node, member)| member.spec.voter && node != me) {
+        let voters =
+            cluster.nodes().filter(|(node, member)| member.spec.voter || self.acting_voters.contains(node));
+        for (node, member) in voters.filter(|&(node, _)| node != me) {
             let voter = former.remove(&node).filter(|(spec, _)| *spec == member.spec).unwrap_or_else(|| {
                 let (sender, latest) = watch::channel(Bytes::new());
                 let voter = Target::new(&member.spec.name, &member.spec.address);

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::ClockSample;
-use crate::ids::{CommitId, ObjectId, ShardId};
+use crate::ids::{CommitId, NodeId, ObjectId, ShardId};
 use crate::spans::Spans;
 
 /// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
@@ -171,12 +171,20 @@ pub struct Clocks {
 /// What every node tells the voters, four times a second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// Changes when the node is restarted.
+    pub process: u64,
     /// The node's epoch, once it knows that it has booted.
     pub epoch: Option<u64>,
+    /// The version of its copy of the cluster state.
+    pub state_version: u64,
     /// How many shards it knows to be its own.
     pub shards: usize,
     /// How long its commit in flight has taken so far, less an allowance for its size.
     pub commit_age_us: u64,
+    /// Whether its outbox is too full for another commit.
+    pub awaits_sink: bool,
+    /// The nodes whose reports reach it.
+    pub hears: Vec<NodeId>,
     /// How far its slowest live tap holds it behind its typical one.
     pub held_us: u64,
     pub lags: Vec<LagReport>,

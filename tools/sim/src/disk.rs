@@ -76,9 +76,7 @@ impl World<'_> {
     /// How long the caller waits for its failure, if the call cannot be served.
     fn obstacle_us(&self, call: Call, timeout_us: u64) -> Option<u64> {
         let host = &self.hosts[call.to.node];
-        if !self.network.reaches(Party::Node(call.from.node), Party::Node(call.to.node))
-            || self.now_us < host.paused_until_us
-        {
+        if !self.network.calls(call.from.node, call.to.node) || self.now_us < host.paused_until_us {
             return Some(timeout_us);
         }
         (!host.powered || self.has_died(call.to)).then_some(0)

@@ -189,6 +189,7 @@ impl World<'_> {
             leader: None,
             leader_heard_us: 0,
         };
+        process.post(now_us, Input::Voters(NodeId::all().take(self.scenario.voters()).collect()));
         for (&pack, objects) in &host.disk.packs {
             process.post(now_us, Input::Holding { pack, keys: objects.iter().map(Object::key).collect() });
         }
@@ -211,7 +212,7 @@ impl World<'_> {
             }
             Output::Report(report) => {
                 for voter in (0..self.scenario.voters()).filter(|&voter| voter != node) {
-                    if self.network.reaches(me, Party::Node(voter)) {
+                    if self.network.calls(node, voter) {
                         self.figures.reports += 1;
                         let to = self.current_process(voter);
                         let input = Input::Report { from: NodeId(node as u16), report: report.clone() };
@@ -223,7 +224,15 @@ impl World<'_> {
                 if let (Command::Commit(commit), Some(process)) = (&command, &self.hosts[node].process) {
                     crate::copies::assert_two_sites(process.node.cluster(), commit);
                 }
-                self.propose(node, command)
+                if self.raft.leader.is_some_and(|leader| self.network.calls(node, leader)) {
+                    self.propose(node, command)
+                }
+            }
+            Output::StepDown { heir } => {
+                let mut heirs = heir.map(NodeId::index).into_iter().chain(0..self.scenario.voters());
+                let heir = heirs.find(|&heir| heir != node && self.leader_for(heir) == Some(node));
+                self.trace(format_args!("node {node} steps down for {heir:?}"));
+                self.raft.leader = heir.or(self.raft.leader);
             }
             Output::Store { request, node: to, objects } => {
                 let call = call(request, to);

@@ -16,6 +16,8 @@ mod disk;
 mod early;
 mod faults;
 mod gaps;
+#[cfg(test)]
+mod half_working;
 mod host;
 mod lateness;
 mod links;

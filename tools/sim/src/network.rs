@@ -16,6 +16,10 @@ pub enum Cut {
     NodeFromTap(usize, usize),
     Site(usize),
     Taps,
+    /// Nobody can call the node, but its own calls are answered.
+    Port(usize),
+    #[cfg_attr(not(test), expect(dead_code, reason = "no seed draws one"))]
+    Between(usize, usize),
 }
 
 pub struct Network {
@@ -42,13 +46,20 @@ impl Network {
             || !self.cuts.iter().any(|&cut| match cut {
                 Cut::Node(node) => from == Party::Node(node) || to == Party::Node(node),
                 Cut::Towards(node) => to == Party::Node(node),
-                Cut::NodeFromTaps(node) => [from, to]
+                Cut::Between(a, b) => between(Party::Node(a), Party::Node(b)),
+                Cut::NodeFromTaps(node) | Cut::Port(node) => [from, to]
                     .iter()
                     .any(|&tap| matches!(tap, Party::Tap(_)) && between(tap, Party::Node(node))),
                 Cut::NodeFromTap(node, tap) => between(Party::Node(node), Party::Tap(tap)),
                 Cut::Taps => matches!(from, Party::Tap(_)) || matches!(to, Party::Tap(_)),
                 Cut::Site(site) => (self.site(from) == site) != (self.site(to) == site),
             })
+    }
+
+    /// Whether a call that one node makes arrives at another.
+    pub fn calls(&self, from: usize, to: usize) -> bool {
+        from == to
+            || (self.reaches(Party::Node(from), Party::Node(to)) && !self.cuts.contains(&Cut::Port(to)))
     }
 
     pub fn connects(&self, a: Party, b: Party) -> bool {

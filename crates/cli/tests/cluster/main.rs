@@ -17,3 +17,4 @@ mod privacy;
 mod settings;
 mod silences;
 mod sink;
+mod voters;

@@ -2,18 +2,26 @@
 //!
 //! Every voter collects all nodes' reports, so a new leader can act as soon as it is elected.
 
+mod leadership;
 mod load_shedding;
 mod moves;
 mod node_monitor;
 mod placement;
+mod progress;
 mod tap_monitor;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+pub use leadership::StepDown;
+use leadership::{HEARD_US, Leadership};
 use load_shedding::LoadShedding;
 use moves::Moves;
 use node_monitor::{NodeMonitor, Symptoms};
 use placement::Health;
+use progress::Progress;
 use tap_monitor::{TapFindings, TapMonitor};
 
 use crate::settings::Tuning;
@@ -21,7 +29,9 @@ use crate::state::{ClusterState, Command};
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::Report;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{COOL_DOWN_US, HEARTBEAT_US, RETRY_US, SECOND, STALL_US, STARTUP_WAIT_US, SteadyTime};
+use crosstap_timing::{
+    COOL_DOWN_US, CUT_OFF_US, HEARTBEAT_US, RETRY_US, SECOND, STALL_US, STARTUP_WAIT_US, SteadyTime,
+};
 
 /// A commit has stalled only if it has also taken this many times as long as most nodes' do. When all links are
 /// full, fencing one node adds to the others' load.
@@ -29,6 +39,10 @@ const STALL_FACTOR: u64 = 4;
 
 pub struct Controller {
     failure_timeout_us: u64,
+    commit_interval_us: u64,
+    /// Raft's, which may differ from those that are declared.
+    pub voters: Vec<NodeId>,
+    leadership: Leadership,
     awake_since: SteadyTime,
     leading_since: Option<SteadyTime>,
     nodes: BTreeMap<NodeId, NodeMonitor>,
@@ -38,7 +52,9 @@ pub struct Controller {
     next_placement: SteadyTime,
     next_give_up: SteadyTime,
     moves: Moves,
-    cool_down_until: SteadyTime,
+    /// The time in which a node's symptoms may come of the latest takeover.
+    cool_down: Range<SteadyTime>,
+    progress: Progress,
     load_shedding: LoadShedding,
     tap_monitor: TapMonitor,
 }
@@ -47,6 +63,9 @@ impl Controller {
     pub fn new(tuning: &Tuning) -> Controller {
         Controller {
             failure_timeout_us: tuning.failure_timeout_us,
+            commit_interval_us: tuning.commit_interval_us,
+            voters: Vec::new(),
+            leadership: Leadership::default(),
             load_shedding: LoadShedding::new(tuning.commit_interval_us),
             tap_monitor: TapMonitor::default(),
             awake_since: SteadyTime::ZERO,
@@ -56,13 +75,14 @@ impl Controller {
             next_placement: SteadyTime::ZERO,
             next_give_up: SteadyTime::ZERO,
             moves: Moves::default(),
-            cool_down_until: SteadyTime::ZERO,
+            cool_down: SteadyTime::ZERO..SteadyTime::ZERO,
+            progress: Progress::default(),
         }
     }
 
     /// Silence while this node was not running says nothing about the others.
     pub fn wake(&mut self, now: SteadyTime) {
-        (self.awake_since, self.leading_since) = (now, None);
+        (self.awake_since, self.leading_since, self.leadership) = (now, None, Leadership::default());
         self.nodes.clear();
     }
 
@@ -74,18 +94,37 @@ impl Controller {
         self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us)
     }
 
+    /// The nodes whose reports arrive at the moment.
+    pub fn heard_nodes(&self, now: SteadyTime) -> Vec<NodeId> {
+        let heard = self.nodes.iter().filter(|(_, monitor)| monitor.fresh_report(now, HEARD_US).is_some());
+        heard.map(|(&node, _)| node).collect()
+    }
+
     /// Whether most voters' reports arrive. If they do not, this node may itself be the one that is cut off.
-    pub fn hears_quorum(&self, cluster: &ClusterState, now: SteadyTime) -> bool {
-        let voters = || cluster.nodes().filter(|(_, member)| member.spec.voter);
-        voters().filter(|&(node, _)| self.fresh_report(node, now).is_some()).count() * 2 > voters().count()
+    pub fn hears_quorum(&self, now: SteadyTime) -> bool {
+        self.most_voters(|voter| voter.fresh_report(now, self.failure_timeout_us).is_some())
+    }
+
+    fn most_voters(&self, test: impl Fn(&NodeMonitor) -> bool) -> bool {
+        self.voters.iter().filter(|node| self.nodes.get(node).is_some_and(&test)).count() * 2
+            > self.voters.len()
     }
 
     pub fn tick(&mut self, cluster: &ClusterState, leading: bool, now: SteadyTime) -> Vec<Command> {
-        let leading = leading && self.hears_quorum(cluster, now);
+        let hears_quorum = self.hears_quorum(now);
+        if leading {
+            self.leadership.handle_hearing(hears_quorum, now);
+            let reports = self.voters.iter().filter_map(|&node| self.fresh_report(node, now));
+            let latest = reports.map(|report| report.state_version).max().unwrap_or(0);
+            self.leadership.handle_versions(cluster.version, latest, now);
+        } else {
+            self.leadership = Leadership::default();
+        }
+        let leading = leading && hears_quorum;
         self.leading_since = leading.then(|| self.leading_since.unwrap_or(now));
         let Some(leading_since) = self.leading_since else {
             self.nodes.values_mut().for_each(NodeMonitor::forget_symptoms);
-            self.moves = Moves::default();
+            (self.moves, self.progress) = Default::default();
             return Vec::new();
         };
         // Just after a partition has healed, some reports are still on their way.
@@ -102,7 +141,14 @@ impl Controller {
             commands.push(Command::Taps { seen_version: cluster.version, changes: give_ups });
         }
 
-        let health = self.assess(cluster, &cut_off, now - leading_since, now);
+        let mut health = self.assess(cluster, &cut_off, now - leading_since, now);
+        let silent = self.silent_nodes(cluster, now);
+        let defers = self.leadership.defers_to(self.better_leader(cluster, &silent, now), now);
+        // When this node stops getting reports, some are overdue a moment before the voters' are.
+        let is_unproven = |since: SteadyTime| !self.most_voters(|voter| voter.heard_at() > since + HEARD_US);
+        for &(node, _) in silent.iter().filter(|&&(_, since)| defers || is_unproven(since)) {
+            health[node.index()] = Health::Suspect;
+        }
         let is_absent = |(node, _): (NodeId, _)| health[node.index()] < Health::Healthy;
         let is_new_cluster = cluster.shard(ShardId(0)).owner.is_none();
         let awaits_nodes =
@@ -111,6 +157,35 @@ impl Controller {
             commands.extend(self.place(cluster, &health, now));
         }
         commands
+    }
+
+    pub fn poll_step_down(&mut self) -> Option<StepDown> {
+        self.leadership.request.take()
+    }
+
+    /// The nodes that are up, but have sent no report for the failure timeout, each with the start of its silence.
+    fn silent_nodes(&self, cluster: &ClusterState, now: SteadyTime) -> Vec<(NodeId, SteadyTime)> {
+        let up = cluster.nodes().filter(|(_, member)| member.up);
+        let silences = up.map(|(node, _)| (node, self.nodes[&node].silent_since(self.awake_since)));
+        silences.filter(|&(_, since)| now >= since + self.failure_timeout_us).collect()
+    }
+
+    /// A voter that would have fewer nodes to fence.
+    fn better_leader(
+        &self,
+        cluster: &ClusterState,
+        silent: &[(NodeId, SteadyTime)],
+        now: SteadyTime,
+    ) -> Option<NodeId> {
+        let mut heard = self.heard_nodes(now);
+        heard.retain(|node| cluster.members.get(node.index()).is_some_and(|member| member.up));
+        let hears_more = |voter: &NodeId| {
+            let report = self.fresh_report(*voter, now);
+            report.is_some_and(|report| {
+                leadership::hears_more(report, self.nodes[voter].heard_at(), &heard, silent)
+            })
+        };
+        self.voters.iter().copied().filter(|_| !silent.is_empty()).find(hears_more)
     }
 
     /// Fences the nodes that are gone and moves shards, unless that was asked for a moment ago.
@@ -157,104 +232,63 @@ impl Controller {
         let stall_us =
             if leading_for_us > 2 * SECOND { STALL_US.max(STALL_FACTOR * usual_us) } else { u64::MAX };
 
+        let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
+        // Nodes that go by the clock commit up to an interval apart.
+        let limit_us = stall_us.max(2 * self.commit_interval_us);
+        let stuck = self.progress.review(cluster, report_of, limit_us, now);
+
         let mut health = vec![Health::Gone; cluster.members.len()];
-        let mut failing = Vec::new();
+        let (mut failing, mut crashing) = (Vec::new(), Vec::new());
         for (node, member) in cluster.nodes() {
             let index = node.index();
             let monitor = self.nodes.entry(node).or_default();
-            if std::mem::replace(&mut monitor.was_up, member.up) && !member.up {
-                self.cool_down_until = now + COOL_DOWN_US;
+            let was_owner_in =
+                std::mem::replace(&mut monitor.owner_in, (counts[index] > 0).then_some(member.epoch));
+            if counts[index] == 0 && was_owner_in.is_some_and(|epoch| epoch != member.epoch) {
+                // No symptom shows sooner than this, so a node that fails until then had failed before.
+                if now >= self.cool_down.end {
+                    self.cool_down.start = now + self.failure_timeout_us + CUT_OFF_US;
+                }
+                self.cool_down.end = now + COOL_DOWN_US;
             }
             if !member.up {
                 monitor.down_at = now;
             }
-            // A node's boot may reach the leader before its first report does.
-            let is_overdue = now >= self.awake_since.max(monitor.down_at) + self.failure_timeout_us;
+            let is_silent = now >= monitor.silent_since(self.awake_since) + self.failure_timeout_us;
             let report = monitor.fresh_report(now, self.failure_timeout_us);
             let booted = report.is_some_and(|report| report.epoch == Some(member.epoch));
             let symptoms = Symptoms {
-                gone: !member.up || (report.is_none() && is_overdue),
+                gone: !member.up || is_silent,
                 booted,
                 cut_off: cut_off.contains(&node),
                 out_of_date: member.up
                     && report.is_some_and(|report| !booted || report.shards != counts[index]),
                 // One that comes back from a partition still reports the commit that was cut short.
-                slow: booted && report.is_some_and(|report| report.commit_age_us > stall_us),
+                slow: stuck.contains(&node)
+                    || (booted && report.is_some_and(|report| report.commit_age_us > stall_us)),
             };
             let diagnosis = monitor.diagnose(symptoms, now);
             health[index] = diagnosis.health;
-            failing.extend((diagnosis.failing && counts[index] > 0).then_some(index));
+            if counts[index] > 0 && diagnosis.health > Health::Gone {
+                failing.extend(diagnosis.failing.then_some(index));
+                crashing.extend(diagnosis.crashing.then_some(index));
+            }
         }
         let can_take_over = |(node, _): (NodeId, _)| {
             health[node.index()] >= Health::Healthy && cluster.member(node).membership == Membership::Active
         };
-        if now >= self.cool_down_until && cluster.nodes().any(can_take_over) {
-            failing.into_iter().take(1).for_each(|index| health[index] = Health::Gone);
+        let well = cluster.nodes().filter(|&node| can_take_over(node)).count();
+        if self.cool_down.contains(&now) {
+            failing.clear();
         }
+        failing.extend(crashing);
+        failing.sort_unstable();
+        failing.dedup();
+        // Where most nodes fail, the few others may not carry their load, and are given it a node at a time.
+        if failing.len() > well {
+            failing.truncate(usize::from(well > 0 && now >= self.cool_down.end));
+        }
+        failing.into_iter().for_each(|index| health[index] = Health::Gone);
         health
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::copy_rule::tests::cluster;
-    use crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US;
-
-    /// The nodes that are fenced in 30 s. `beat` may change the cluster state and a node's report, and says whether
-    /// that arrives.
-    fn fenced_if(beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> BTreeSet<u16> {
-        let mut cluster = cluster("abcde");
-        let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
-        (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
-        let tuning = Tuning {
-            max_lag_us: 24 * SECOND,
-            commit_interval_us: 2 * SECOND,
-            failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
-            workers: 1,
-            memory_bytes: 0,
-            usable_bytes: 0,
-            outbox_bytes: 0,
-        };
-        let (mut controller, mut fenced) = (Controller::new(&tuning), BTreeSet::new());
-        for now_us in (1..120).map(|beat| beat * HEARTBEAT_US) {
-            let now = SteadyTime::from_micros(now_us);
-            for node in NodeId::all().take(5) {
-                let mut report = Report { epoch: Some(0), shards: 1, ..Report::default() };
-                if beat(now_us, node, &mut cluster, &mut report) {
-                    controller.handle_report(node, report, now);
-                }
-            }
-            for command in controller.tick(&cluster, true, now) {
-                let Command::Place { fence, .. } = command else { panic!("no tap is given up on") };
-                fenced.extend(fence.iter().map(|node| node.0));
-            }
-        }
-        fenced
-    }
-
-    #[test]
-    fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
-        // Each node's commits follow each other, and take so many seconds.
-        let fenced = |commits_s: [u64; 5]| {
-            fenced_if(|now_us, node, _, report| {
-                report.commit_age_us = 1 + now_us % (commits_s[node.index()] * SECOND);
-                true
-            })
-        };
-        assert_eq!(fenced([1, 1, 1, 1, 7]), [4].into());
-        assert_eq!(fenced([4, 4, 5, 6, 7]), [].into());
-        assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
-    }
-
-    #[test]
-    fn a_node_that_has_just_booted_has_the_failure_timeout_for_its_first_report() {
-        for (first_report_s, fenced) in [(11, [].into()), (12, [4].into())] {
-            let found = fenced_if(|now_us, node, cluster, _| {
-                std::sync::Arc::make_mut(&mut cluster.members[4]).up = now_us >= 10 * SECOND;
-                node.0 < 4 || now_us >= first_report_s * SECOND
-            });
-            assert_eq!(found, fenced);
-        }
     }
 }

@@ -14,7 +14,7 @@ use crosstap_protocol::messages::{Inventory, Report};
 use crosstap_timing::SteadyTime;
 
 /// The cluster state, with the latest report of each node that is heard.
-pub(super) struct Census<'a> {
+pub(crate) struct Census<'a> {
     cluster: &'a ClusterState,
     reports: BTreeMap<NodeId, &'a Report>,
 }
@@ -67,6 +67,27 @@ impl<'a> Census<'a> {
         report.undecodable_shards.binary_search(&id).is_ok()
             || (report.unreadable_shards.binary_search(&id).is_ok()
                 && shard.chain.iter().any(|delta| self.is_lost(&delta.object)))
+    }
+
+    /// Whether no node could load it, even if its owner has yet to find that out.
+    pub fn is_beyond_loading(&self, id: ShardId) -> bool {
+        self.is_shard_lost(id) || self.cluster.shard(id).chain.iter().any(|delta| self.is_lost(&delta.object))
+    }
+
+    /// Why the cluster could not do without the vote that `admin` takes away, in words for the operator.
+    pub fn quorum_at_risk(&self, admin: &Admin) -> Option<String> {
+        let name = match admin {
+            Admin::RetireNode(name) => name,
+            Admin::AddNode(spec) if !spec.voter => &spec.name,
+            _ => return None,
+        };
+        let voters = self.cluster.nodes().filter(|(_, member)| member.spec.voter).map(|(node, _)| node);
+        let (running, down): (Vec<_>, Vec<_>) = voters.partition(|&node| self.has_joined(node));
+        let stops = running.contains(&self.cluster.node_named(name)?) && running.len() - 1 <= down.len();
+        let down = &self.cluster.member(*down.first().filter(|_| stops)?).spec.name;
+        Some(format!(
+            "the cluster would stop without the vote of node {name}; start or retire voter {down} first"
+        ))
     }
 
     /// Whether a node can be switched off with no object left short of copies.
@@ -267,6 +288,24 @@ mod tests {
         assert_eq!(case.census().refusal_reason(&retire), None);
         case.inventory(1).lacking.push(DELTA);
         assert!(case.census().refusal_reason(&retire).unwrap().contains("last copy of 1 pieces"));
+    }
+
+    #[test]
+    fn a_running_voter_keeps_its_vote_unless_most_of_the_others_run() {
+        for (sites, down, is_refused) in
+            [("ab", 0, false), ("ab", 1, true), ("abc", 1, true), ("abcd", 1, false), ("abcde", 2, true)]
+        {
+            let mut case = Case::new(sites);
+            (1..=down).for_each(|node| case.stop(node));
+            let spec = case.cluster.member(NodeId(0)).spec.clone();
+            let demoted = crosstap_protocol::admin::NodeSpec { voter: false, ..spec.clone() };
+            let census = case.census();
+            for change in [Admin::RetireNode("n0".into()), Admin::AddNode(demoted)] {
+                assert_eq!(census.quorum_at_risk(&change).is_some(), is_refused, "{sites}, {down} down");
+            }
+            assert_eq!(census.quorum_at_risk(&Admin::AddNode(spec)), None);
+            assert_eq!(census.quorum_at_risk(&Admin::RetireNode("n1".into())), None);
+        }
     }
 
     #[test]

@@ -57,7 +57,7 @@ impl NodeClocks {
         Some(Clocks {
             node: self.own(now)?,
             taps: taps.take(TAPS_PASSED_ON).collect(),
-            node_count: cluster.nodes().count(),
+            node_count: crate::copy_rule::count_nodes(cluster),
             position_us: cluster.highest_position_us(),
             awaits_taps: self.started_at.is_some_and(|started_at| now < started_at + RECONNECT_US)
                 && self.taps.len() < cluster.taps.iter().filter(|tap| tap.is_live()).count(),

@@ -79,13 +79,12 @@ impl Node {
         let Some(epoch) = self.epoch.filter(|_| self.failures.is_empty()) else { return };
         let is_due =
             self.progress.iter().any(|p| p.changed) && self.commit_timer.is_due(self.cx.now, self.pace());
-        let (now, cx) = (self.cx.now, &mut self.cx);
+        let (now, cx) = (self.cx.now, &self.cx);
         let leaving = if self.waits.keeps_shards(now) { Vec::new() } else { self.shards.leaving(cx) };
         let wanted = is_due || !leaving.is_empty() || self.progress.iter().any(|p| p.urgent);
-        let me = cx.cluster.member(cx.me);
-        let backlog_bytes = || me.outbox.values().map(|file| file.object.len).sum::<u64>();
-        if wanted && me.outbox.len() < OUTBOX_FILES && backlog_bytes() < self.tuning.outbox_bytes {
-            let id = CommitId { node: cx.me, epoch, sequence: me.last_commit + 1 };
+        if wanted && !self.is_outbox_full() {
+            let cx = &mut self.cx;
+            let id = CommitId { node: cx.me, epoch, sequence: cx.cluster.member(cx.me).last_commit + 1 };
             let oldest_us =
                 cx.cluster.settings.schedule.silent_before_us(self.shards.committed_us().unwrap_or(0));
             let clocks = self.clocks.time_us(now).map(|wall_us| BothClocks { steady: now, wall_us });
@@ -95,6 +94,12 @@ impl Node {
             self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving, least_lag_us, ration));
             self.commit_timer.handle_start(now);
         }
+    }
+
+    pub(super) fn is_outbox_full(&self) -> bool {
+        let outbox = &self.cx.cluster.member(self.cx.me).outbox;
+        outbox.len() >= OUTBOX_FILES
+            || outbox.values().map(|file| file.object.len).sum::<u64>() >= self.tuning.outbox_bytes
     }
 
     fn pace(&self) -> Pace {

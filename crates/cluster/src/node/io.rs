@@ -30,6 +30,8 @@ pub enum Input {
     /// A later committed state than the last one.
     ClusterState(Arc<ClusterState>),
     Leader(Option<NodeId>),
+    /// The nodes whose votes Raft counts. Due at the start, and with each change.
+    Voters(Vec<NodeId>),
     /// The holder of the certificate of tap `name` has connected.
     TapOpened {
         link: LinkId,
@@ -97,6 +99,10 @@ pub enum Output {
     Report(Report),
     /// For the Raft log. It may be lost, repeated or overtaken.
     Propose(Command),
+    /// Ask another voter to lead, if possible `heir`. Nothing may come of it.
+    StepDown {
+        heir: Option<NodeId>,
+    },
     /// Sync these to the disk of `node`, which may be this one, as one pack file.
     Store {
         request: RequestId,

@@ -1,6 +1,6 @@
 //! A node, apart from its workers: it follows the cluster state, talks to taps, and commits.
 
-mod census;
+pub(crate) mod census;
 mod clocks;
 mod commit;
 mod commit_cycle;
@@ -46,7 +46,7 @@ use shards::Shards;
 use waits::Waits;
 
 use self::clocks::NodeClocks;
-use crate::controller::Controller;
+use crate::controller::{Controller, StepDown};
 use crate::settings::Tuning;
 use crate::state::{ClusterState, Command};
 use crate::worker::Progress;
@@ -61,6 +61,8 @@ pub struct Node {
     groups: PrefixGroups,
     labels: Arc<Labels>,
     leader: Option<NodeId>,
+    /// Tells this process's reports from those of the node's last.
+    process: u64,
     /// Sent in `Boot`, to recognise the epoch that results. Workers' results carry it too, so that those of
     /// an abandoned epoch can be dropped.
     boot_nonce: u64,
@@ -108,6 +110,7 @@ impl Node {
             tuning,
             groups,
             leader: None,
+            process: boot_nonce,
             boot_nonce,
             epoch: None,
             has_booted: false,
@@ -165,6 +168,7 @@ impl Node {
             Input::Leader(leader) => {
                 self.leader = leader.filter(|&node| node.index() < cx.cluster.members.len())
             }
+            Input::Voters(voters) => self.controller.voters = voters,
             Input::TapOpened { link, name } => {
                 self.sessions.open(link, name);
                 if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now) {
@@ -251,6 +255,9 @@ impl Node {
         let leading = self.leader == Some(self.cx.me);
         for command in self.controller.tick(&self.cx.cluster, leading, now) {
             self.cx.emit(Output::Propose(command));
+        }
+        if let Some(StepDown { heir }) = self.controller.poll_step_down() {
+            self.cx.emit(Output::StepDown { heir });
         }
     }
 

@@ -5,6 +5,7 @@ use crosstap_protocol::messages::{Load, Report, ToTap};
 
 impl Node {
     pub(super) fn report(&mut self) {
+        let awaits_sink = self.is_outbox_full();
         let (now, analysed_us, cx) = (self.cx.now, self.analysed_us(), &mut self.cx);
         let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
         self.progress.iter().for_each(|progress| load.add(&progress.load));
@@ -25,9 +26,13 @@ impl Node {
         }
         let reaches_us = self.lags.typical_watermark_us(&cx.cluster).zip(self.lags.passed_us());
         let report = Report {
+            process: self.process,
             epoch: self.epoch,
+            state_version: cx.cluster.version,
             shards: self.shards.len(),
             commit_age_us: self.commit.as_ref().map_or(0, |commit| commit.age_us(now)),
+            awaits_sink,
+            hears: self.controller.heard_nodes(now),
             held_us: reaches_us.map_or(0, |(typical_us, passed_us)| typical_us.saturating_sub(passed_us)),
             lags,
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),

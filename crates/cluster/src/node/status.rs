@@ -26,9 +26,10 @@ impl Node {
         })
     }
 
-    /// Why `admin` must not be proposed, by what the nodes have said of their copies since then.
-    pub fn data_at_risk(&self, admin: &Admin, since: SteadyTime) -> Option<String> {
-        let reason = self.census(since).refusal_reason(admin)?;
+    /// Why `admin` must not be proposed, by which nodes have been heard since then and what they said of their copies.
+    pub fn risk_of(&self, admin: &Admin, since: SteadyTime) -> Option<String> {
+        let census = self.census(since);
+        let reason = census.quorum_at_risk(admin).or_else(|| census.refusal_reason(admin))?;
         self.cx.cluster.refusal_reason(admin).or(Some(reason))
     }
 

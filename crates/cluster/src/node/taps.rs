@@ -32,8 +32,7 @@ impl Node {
     }
 
     pub(super) fn review_sessions(&mut self) {
-        let leads =
-            self.leader == Some(self.cx.me) && self.controller.hears_quorum(&self.cx.cluster, self.cx.now);
+        let leads = self.leader == Some(self.cx.me) && self.controller.hears_quorum(self.cx.now);
         let credit = self.credit();
         let max_lag_us = self.lags.max_lag_us;
         self.sessions.review(&mut self.cx, &self.shards, credit, max_lag_us, leads && self.epoch.is_some());

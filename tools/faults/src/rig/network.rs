@@ -76,6 +76,11 @@ impl Network {
         self.filter(&pairs.iter().map(rule).collect::<String>())
     }
 
+    /// Silently drops every packet to the port that a host listens on.
+    pub fn block_port(&self, host: &str) -> anyhow::Result<()> {
+        self.filter(&format!("add rule ip faults cuts oifname to-{host} tcp dport {PORT} drop"))
+    }
+
     pub fn heal(&self) -> anyhow::Result<()> {
         self.filter("flush chain ip faults cuts")
     }

@@ -25,22 +25,28 @@ pub fn slow(rig: &mut Rig, role: Role, delay: &str) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let node = pick(rig, role)?;
     rig.fault(&format!("each sync of {node} ({role:?}) takes {delay}"))?;
+    hold_up(rig, &node, "fdatasync", delay, FAULT_AT + 25)?;
+    await_return(rig, &node)
+}
+
+/// Delays each of a node's system `calls` until that second. They must include `fdatasync`.
+pub fn hold_up(rig: &mut Rig, node: &str, calls: &str, delay: &str, until: u64) -> anyhow::Result<()> {
     let mut strace = Command::new("strace");
     strace.args([
         "-f",
         "-y",
         "-e",
-        "trace=fdatasync",
+        &format!("trace={calls}"),
         "-e",
-        &format!("inject=fdatasync:delay_enter={delay}"),
+        &format!("inject={calls}:delay_enter={delay}"),
     ]);
-    strace.arg(format!("--attach={}", rig.process(&node).pid().context("the node is not running")?));
+    strace.arg(format!("--attach={}", rig.process(node).pid().context("the node is not running")?));
     let log = rig.dir.join("strace.log");
     let mut strace = Process::spawn("process", "strace", strace, log.clone())?;
-    rig.at(FAULT_AT + 25);
+    rig.at(until);
     strace.crash()?;
     ensure!(fs::read_to_string(log)?.contains("fdatasync("), "no sync was held up");
-    await_return(rig, &node)
+    Ok(())
 }
 
 pub fn empty(rig: &mut Rig) -> anyhow::Result<()> {

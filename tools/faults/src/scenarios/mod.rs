@@ -1,6 +1,7 @@
 //! Every fault, as a script for a [`Rig`].
 
 mod disks;
+mod half_working;
 mod nodes;
 mod partitions;
 mod series;
@@ -35,6 +36,8 @@ const USUAL: Setup = Setup {
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
+/// A node that has stalled gets shards back 30 s after it is well again.
+const HALF: Setup = Setup { isolated: true, ..LONG };
 const SITE: Setup = Setup { tap_site: true, seconds: 85, ..ISOLATED };
 const SITE_AWAY: Setup = Setup { seconds: 125, ..SITE };
 const SERIES: Setup = Setup { seconds: series::SECONDS, ..ISOLATED };
@@ -88,6 +91,15 @@ pub const ALL: &[Scenario] = &[
         },
         |rig| rig.note(Note::MemoryShort).and_then(|()| nodes::kill_while_dormant(rig)),
     ),
+    scenario("half-blocked-port-leader", HALF, |rig| half_working::blocked_port(rig, Leader)),
+    scenario("half-blocked-port-follower", HALF, |rig| half_working::blocked_port(rig, Follower)),
+    scenario("half-cut-leader", HALF, |rig| half_working::cut_from_some(rig, Leader)),
+    scenario("half-cut-follower", HALF, |rig| half_working::cut_from_some(rig, Follower)),
+    scenario("half-cut-member", HALF, |rig| half_working::cut_from_some(rig, Member)),
+    scenario("half-crash-loop-leader", HALF, |rig| half_working::crash_loop(rig, Leader)),
+    scenario("half-crash-loop-follower", HALF, |rig| half_working::crash_loop(rig, Follower)),
+    scenario("half-hung-disk-leader", HALF, |rig| half_working::hung_disk(rig, Leader)),
+    scenario("half-hung-disk-follower", HALF, |rig| half_working::hung_disk(rig, Follower)),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),

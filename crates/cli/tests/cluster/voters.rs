@@ -1,0 +1,86 @@
+//! Changes of the voters as the manual describes them, down to a single one.
+
+use std::time::Duration;
+
+use crosstap_config::{Config, NodeEntry};
+use crosstap_protocol::admin::Admin;
+use crosstap_protocol::status::Status;
+
+use crate::harness::*;
+
+fn start(nodes: usize) -> Rig {
+    Rig::start(nodes, &[""; 0], Duration::from_secs(1))
+}
+
+fn wait(rig: &mut Rig, what: &str, condition: impl Fn(&Status) -> bool) -> Status {
+    rig.cluster.wait_for(what, LIMIT, condition).unwrap()
+}
+
+/// Each `turn` must be later than the one before.
+fn assert_exports(rig: &mut Rig, turn: u64) {
+    let (before, start) = (wait(rig, "answer", |_| true).totals.packets, 1_700_000_000 + 1000 * turn);
+    let replay = format!("replay --generate demo,taps=1,pps=1k,established=10,duration=1s,start={start}");
+    let counted = printed_counter(&succeed(&mut rig.command(&replay)), "counted");
+    assert!(counted > 0);
+    rig.wait_for_export(before + counted);
+}
+
+fn retire(rig: &mut Rig, name: &str) {
+    succeed(&mut rig.command(&format!("admin drain-node {name}")));
+    succeed(&mut rig.command(&format!("admin retire-node {name}")));
+    let node = rig.cluster.nodes.iter_mut().find(|node| node.name == name).unwrap();
+    node.finish(LIMIT).unwrap();
+}
+
+#[test]
+fn three_voters_shrink_to_one_by_retiring_each_leader() {
+    let mut rig = start(3);
+    assert_exports(&mut rig, 0);
+    for turn in 1..=2 {
+        let leader = wait(&mut rig, "have a leader", |status| status.is_leaders_view()).node;
+        retire(&mut rig, &leader);
+        assert_exports(&mut rig, turn);
+    }
+}
+
+#[test]
+fn a_voter_keeps_its_vote_while_another_is_down() {
+    let mut rig = start(3);
+    wait(&mut rig, "have all its voters", |status| status.may_restart);
+    rig.cluster.nodes[2].kill().unwrap();
+    let spec = crosstap_node::node_spec(&NodeEntry { voter: false, ..rig.cluster.config.nodes[1].clone() });
+    let refusal = rig.cluster.change(Admin::AddNode(spec)).unwrap_err().to_string();
+    assert!(refusal.contains("start or retire voter n3 first"), "{refusal}");
+}
+
+#[test]
+fn a_cluster_of_one_goes_on_while_an_added_voter_has_yet_to_start() {
+    let mut rig = start(1);
+    assert_exports(&mut rig, 0);
+    let port = crosstap_local::reserve_port().unwrap();
+    let (name, address) = ("n2".into(), port.local_addr().unwrap().to_string());
+    let added = NodeEntry { name, address, ..rig.cluster.config.nodes[0].clone() };
+    rig.cluster.change(Admin::AddNode(crosstap_node::node_spec(&added))).unwrap();
+    assert_exports(&mut rig, 1);
+}
+
+#[test]
+fn the_only_voter_moves_to_another_address() {
+    let mut rig = start(1);
+    let (port, path) = (crosstap_local::reserve_port().unwrap(), rig.cluster.config_path());
+    let (old, new) = (&rig.cluster.config.nodes[0].address, port.local_addr().unwrap().to_string());
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(old, &new)).unwrap();
+    rig.cluster.nodes[0].stop().unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    let client = crosstap_net::AdminClient::new(&Config::load(&path).unwrap()).unwrap();
+    let began = std::time::Instant::now();
+    while !block_on(client.status_now()).is_ok_and(|status| status.ready) {
+        assert!(began.elapsed() < LIMIT, "the node did not start");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    succeed(&mut rig.command("admin add-node n1"));
+    let is_moved = |status: Status| status.nodes[0].address == new;
+    while !block_on(client.status()).is_ok_and(is_moved) {
+        assert!(began.elapsed() < LIMIT, "the cluster kept the old address");
+    }
+}

@@ -1,0 +1,89 @@
+//! When a leader should leave its work to another voter.
+//!
+//! Raft needs only the leader's own calls, so it keeps a leader that others cannot call, or that applies nothing.
+
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::messages::Report;
+use crosstap_timing::{HEARTBEAT_US, RECONNECT_US, RETRY_US, ROUND_TRIP_US, SECOND, SteadyTime};
+
+/// A voter says that it hears the nodes whose last report is newer than this.
+pub const HEARD_US: u64 = 2 * HEARTBEAT_US;
+/// A voter may say so for this long after a dead node's last report reached the leader: it may have had one report
+/// more, and both that and its own take time.
+const HEARSAY_US: u64 = HEARD_US + HEARTBEAT_US + ROUND_TRIP_US;
+/// How long a leader that has asked another voter to take over leaves the nodes alone that it does not hear.
+const HAND_OVER_US: u64 = 2 * RETRY_US;
+
+/// How long a leader's copy of the cluster state may lack what another node's has.
+const OUTDATED_US: u64 = 2 * SECOND;
+
+/// Asks Raft for another leader, if possible `heir`. Nothing may come of it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct StepDown {
+    pub heir: Option<NodeId>,
+}
+
+/// What is known of one time in office.
+#[derive(Default)]
+pub struct Leadership {
+    /// If it has not heard most voters by then, it steps down.
+    deaf_at: Option<SteadyTime>,
+    /// Since when another voter has heard more.
+    outdone_since: Option<SteadyTime>,
+    /// A version of the cluster state that only others have, and since when.
+    lacking: Option<(u64, SteadyTime)>,
+    next_request: SteadyTime,
+    pub request: Option<StepDown>,
+}
+
+impl Leadership {
+    pub fn handle_hearing(&mut self, hears_quorum: bool, now: SteadyTime) {
+        // The other voters of a new leader may still be starting, or connecting.
+        let deaf_at = self.deaf_at.get_or_insert(now + RECONNECT_US);
+        if hears_quorum {
+            *deaf_at = now;
+        } else if now >= *deaf_at {
+            self.step_down(None, "it gets no reports from most voters", now);
+        }
+    }
+
+    /// `latest` is the highest version of the cluster state that a voter has reported.
+    pub fn handle_versions(&mut self, own: u64, latest: u64, now: SteadyTime) {
+        self.lacking =
+            self.lacking.filter(|&(version, _)| version > own).or((latest > own).then_some((latest, now)));
+        if self.lacking.is_some_and(|(_, since)| now >= since + OUTDATED_US) {
+            self.step_down(None, "its copy of the cluster state is out of date", now);
+        }
+    }
+
+    /// Says whether fencing must wait, because `heir` is asked to take over.
+    pub fn defers_to(&mut self, heir: Option<NodeId>, now: SteadyTime) -> bool {
+        self.outdone_since = heir.map(|_| self.outdone_since.unwrap_or(now));
+        let defers = self.outdone_since.is_some_and(|since| now < since + HAND_OVER_US);
+        if defers {
+            self.step_down(heir, "another voter hears nodes that it does not", now);
+        }
+        defers
+    }
+
+    fn step_down(&mut self, heir: Option<NodeId>, reason: &str, now: SteadyTime) {
+        if now >= self.next_request {
+            if self.next_request == SteadyTime::ZERO {
+                tracing::warn!("this node leads, and tries to step down: {reason}");
+            }
+            (self.next_request, self.request) = (now + RETRY_US, Some(StepDown { heir }));
+        }
+    }
+}
+
+/// Whether a voter's `report`, which came `at` that time, shows that it hears all the nodes that the leader does, and
+/// also one that the leader has found `silent` since the time given.
+pub fn hears_more(
+    report: &Report,
+    at: SteadyTime,
+    heard: &[NodeId],
+    silent: &[(NodeId, SteadyTime)],
+) -> bool {
+    heard.iter().all(|node| report.hears.contains(node))
+        && silent.iter().any(|(node, since)| at > *since + HEARSAY_US && report.hears.contains(node))
+}

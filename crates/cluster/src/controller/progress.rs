@@ -1,0 +1,80 @@
+//! Finds the nodes whose shards stand still while most others' go on, whatever the cause.
+//!
+//! It goes by the committed positions, so it needs no help from the node, and a restart does not start its clock
+//! afresh. A tap that most nodes wait for, and overload that they share, hold the typical position back too. A full
+//! outbox and a shard with no copy left are no node's fault.
+
+use std::collections::BTreeMap;
+
+use crate::node::census::Census;
+use crate::state::ClusterState;
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::messages::Report;
+use crosstap_timing::SteadyTime;
+
+/// A node that loads and commits its shards at least this fast is busy, not stalled.
+const SLOWEST_BYTES_PER_US: u64 = 50;
+
+#[derive(Default)]
+pub struct Progress {
+    trailing: BTreeMap<NodeId, Standstill>,
+}
+
+#[derive(Clone, Copy)]
+struct Standstill {
+    position_us: u64,
+    /// When most nodes had passed it, and so had the next packets.
+    since: SteadyTime,
+    /// How far they had come then.
+    typical_us: u64,
+}
+
+impl Progress {
+    /// The nodes whose slowest shard has stood still for `limit_us`, plus an allowance for their shards' size.
+    pub fn review<'a>(
+        &mut self,
+        cluster: &'a ClusterState,
+        report_of: impl Fn(NodeId) -> Option<&'a Report>,
+        limit_us: u64,
+        now: SteadyTime,
+    ) -> Vec<NodeId> {
+        let mut lowest_us = vec![None; cluster.members.len()];
+        for (_, shard) in cluster.shards() {
+            if let Some(lowest_us) = shard.owner.map(|owner| &mut lowest_us[owner.index()]) {
+                *lowest_us = Some(shard.position_us.min(lowest_us.unwrap_or(u64::MAX)));
+            }
+        }
+        let typical_us = crate::median(lowest_us.iter().flatten().copied()).unwrap_or(0);
+        let shards_of = |node| cluster.shards().filter(move |(_, shard)| shard.owner == Some(node));
+        let standstill = |(node, lowest_us): (NodeId, Option<u64>)| {
+            let position_us = lowest_us.filter(|&us| us < typical_us)?;
+            let earlier = self.trailing.get(&node).filter(|earlier| earlier.position_us == position_us);
+            let standstill = earlier.copied().unwrap_or(Standstill { position_us, since: now, typical_us });
+            let are_lost = || {
+                let census = Census::new(cluster, &report_of);
+                shards_of(node)
+                    .all(|(id, shard)| shard.position_us > position_us || census.is_beyond_loading(id))
+            };
+            // A loss starts the clock afresh so early that a shard has time to load once it is abandoned.
+            let is_excused = report_of(node)
+                .is_some_and(|report| waits_for_others(cluster, report, position_us))
+                || (now - standstill.since > limit_us / 4 && are_lost());
+            (!is_excused).then_some((node, standstill))
+        };
+        self.trailing = NodeId::all().zip(lowest_us).filter_map(standstill).collect();
+        let is_stuck = |&(&node, standstill): &(&NodeId, &Standstill)| {
+            let bytes = || shards_of(node).map(|(_, shard)| shard.state_bytes()).sum::<u64>();
+            typical_us.saturating_sub(standstill.typical_us) > limit_us / 2
+                && now - standstill.since > limit_us + bytes() / SLOWEST_BYTES_PER_US
+        };
+        self.trailing.iter().filter(is_stuck).map(|(&node, _)| node).collect()
+    }
+}
+
+/// A shard that has moved lacks what a silent tap had sent to its last owner, though other shards may have that time.
+/// Whether the node alone misses the tap is for `tap_monitor.rs` to say.
+fn waits_for_others(cluster: &ClusterState, report: &Report, position_us: u64) -> bool {
+    let silent = report.lags.iter().filter(|lag| lag.silent_us > 0);
+    let mut taps = silent.filter_map(|lag| cluster.taps.get(usize::from(lag.tap)));
+    report.awaits_sink || taps.any(|tap| !tap.is_over(position_us) && tap.given_up_us <= position_us)
+}

@@ -1,0 +1,191 @@
+use std::sync::Arc;
+
+use super::*;
+use crate::copy_rule::tests::cluster;
+use crosstap_protocol::messages::LagReport;
+use crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US;
+
+/// What a leader does in 30 s, in a cluster of five nodes with a shard each. Nothing that it asks for takes effect.
+#[derive(Default)]
+struct Outcome {
+    /// Each node that it would fence, with the second in which it first says so.
+    fenced: BTreeMap<u16, u64>,
+    /// Its first request, likewise.
+    step_down: Option<(StepDown, u64)>,
+}
+
+/// `beat` may change the cluster state and a node's report, and says whether that arrives. Raft has `voters` voters.
+fn play(voters: usize, beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> Outcome {
+    let mut cluster = cluster("abcde");
+    cluster.taps = ClusterState::sample(&[0]).taps;
+    let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
+    (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
+    let tuning = Tuning {
+        max_lag_us: 24 * SECOND,
+        commit_interval_us: 2 * SECOND,
+        failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
+        workers: 1,
+        memory_bytes: 0,
+        usable_bytes: 0,
+        outbox_bytes: 0,
+    };
+    let (mut controller, mut outcome) = (Controller::new(&tuning), Outcome::default());
+    controller.voters = NodeId::all().take(voters).collect();
+    for now_us in (1..120).map(|beat| beat * HEARTBEAT_US) {
+        let now = SteadyTime::from_micros(now_us);
+        for node in NodeId::all().take(5) {
+            let mut report = Report { epoch: Some(0), shards: 1, ..Report::default() };
+            if beat(now_us, node, &mut cluster, &mut report) {
+                controller.handle_report(node, report, now);
+            }
+        }
+        for command in controller.tick(&cluster, true, now) {
+            let Command::Place { fence, .. } = command else { panic!("no tap is given up on") };
+            fence.iter().for_each(|node| _ = outcome.fenced.entry(node.0).or_insert(now_us / SECOND));
+        }
+        outcome.step_down =
+            outcome.step_down.or(controller.poll_step_down().map(|asked| (asked, now_us / SECOND)));
+    }
+    outcome
+}
+
+fn fenced_if(beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> BTreeSet<u16> {
+    play(5, beat).fenced.into_keys().collect()
+}
+
+fn commit(cluster: &mut ClusterState, node: NodeId, position_us: u64) {
+    Arc::make_mut(&mut cluster.shards[node.index()]).position_us = position_us;
+}
+
+#[test]
+fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
+    // Each node's commits follow each other, and take so many seconds.
+    let fenced = |commits_s: [u64; 5]| {
+        fenced_if(|now_us, node, _, report| {
+            report.commit_age_us = 1 + now_us % (commits_s[node.index()] * SECOND);
+            true
+        })
+    };
+    assert_eq!(fenced([1, 1, 1, 1, 7]), [4].into());
+    assert_eq!(fenced([4, 4, 5, 6, 7]), [].into());
+    assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
+}
+
+#[test]
+fn a_node_that_has_just_booted_has_the_failure_timeout_for_its_first_report() {
+    for (first_report_s, fenced) in [(11, [].into()), (12, [4].into())] {
+        let found = fenced_if(|now_us, node, cluster, _| {
+            Arc::make_mut(&mut cluster.members[4]).up = now_us >= 10 * SECOND;
+            node.0 < 4 || now_us >= first_report_s * SECOND
+        });
+        assert_eq!(found, fenced);
+    }
+}
+
+#[test]
+fn a_leader_that_stops_getting_reports_steps_down_and_fences_nobody() {
+    // The voters' last reports come a little later than the others'.
+    let last_us = |node: NodeId| 10 * SECOND + if node.0 < 3 { HEARTBEAT_US } else { 0 };
+    let outcome = play(3, |now_us, node, _, _| node.0 == 0 || now_us <= last_us(node));
+    assert_eq!((outcome.step_down, outcome.fenced), (Some((StepDown { heir: None }, 11)), [].into()));
+}
+
+#[test]
+fn a_leader_steps_down_for_a_voter_that_still_hears_a_silent_node() {
+    // The voter hears that node until then, and itself reports until then.
+    let outcome = |hears_until_ms: u64, reports_until_ms: u64| {
+        play(3, |now_us, node, _, report| {
+            let heard = if now_us <= hears_until_ms * 1000 { 5 } else { 4 };
+            report.hears = NodeId::all().take(if node.0 == 2 { heard } else { 0 }).collect();
+            now_us <= [30_000, 30_000, reports_until_ms, 30_000, 10_000][node.index()] * 1000
+        })
+    };
+    let cut = outcome(30_000, 30_000);
+    assert_eq!(cut.step_down, Some((StepDown { heir: Some(NodeId(2)) }, 11)));
+    assert_eq!(cut.fenced, [(4, 12)].into(), "it is still the leader");
+    for dead in [outcome(10_500, 30_000), outcome(30_000, 10_250)] {
+        assert_eq!((dead.step_down, dead.fenced[&4]), (None, 11));
+    }
+}
+
+#[test]
+fn a_leader_whose_state_stays_behind_the_voters_steps_down() {
+    for (behind_s, step_down) in [(1, None), (3, Some((StepDown { heir: None }, 2)))] {
+        let outcome = play(3, |now_us, _, cluster, report| {
+            (report.state_version, cluster.version) = (now_us, now_us.saturating_sub(behind_s * SECOND));
+            true
+        });
+        assert_eq!(outcome.step_down, step_down);
+    }
+}
+
+#[test]
+fn voters_that_raft_does_not_count_yet_keep_no_dead_node_from_being_fenced() {
+    let outcome = play(3, |now_us, node, cluster, _| {
+        Arc::make_mut(&mut cluster.members[node.index()]).up = node.0 < 3;
+        node.0 < 2 || (node.0 == 2 && now_us <= 10 * SECOND)
+    });
+    assert_eq!((outcome.step_down, outcome.fenced), (None, [(2, 11)].into()));
+}
+
+#[test]
+fn a_node_keeps_its_shards_through_a_restart_but_not_through_two_in_a_row() {
+    for (restarts_s, fenced) in [([5, 16], [].into()), ([5, 14], [(4, 14)].into())] {
+        let outcome = play(5, |now_us, node, _, report| {
+            report.process =
+                restarts_s.iter().filter(|&&s| node.0 == 4 && now_us >= s * SECOND).count() as u64;
+            true
+        });
+        assert_eq!(outcome.fenced, fenced);
+    }
+}
+
+#[test]
+fn a_node_whose_shard_stands_still_is_fenced_only_if_most_others_go_on_and_it_could() {
+    // From 10 s on, so many nodes stand still, and the others run on until then.
+    let fenced = |standing: u16, others_until_s: u64, excuse: &dyn Fn(&mut Report)| {
+        let outcome = play(5, |now_us, node, cluster, report| {
+            let until_s = if node.0 < standing { 10 } else { others_until_s };
+            commit(cluster, node, (now_us / (2 * SECOND) * 2).min(until_s) * SECOND);
+            (node.0 == 0).then(|| excuse(report));
+            true
+        });
+        outcome.fenced
+    };
+    assert_eq!(fenced(1, 30, &|_| ()), [(0, 17)].into());
+    assert_eq!(fenced(2, 30, &|_| ()), [(0, 17), (1, 17)].into());
+    assert_eq!(fenced(3, 30, &|_| ()), [].into());
+    assert_eq!(fenced(1, 14, &|_| ()), [].into());
+    let silent = LagReport { tap: 0, silent_us: SECOND, hung_up: false, give_up_us: 0 };
+    assert_eq!(fenced(1, 30, &|report| report.lags.push(silent)), [].into());
+    assert_eq!(fenced(1, 30, &|report| report.awaits_sink = true), [].into());
+    assert_eq!(fenced(1, 30, &|report| report.undecodable_shards.push(ShardId(0))), [].into());
+}
+
+#[test]
+fn a_shard_that_was_lost_has_time_to_start_again() {
+    let outcome = play(5, |now_us, node, cluster, report| {
+        commit(cluster, node, if node.0 == 0 && now_us < 23 * SECOND { 0 } else { now_us });
+        report.undecodable_shards.extend((node.0 == 0 && now_us < 20 * SECOND).then_some(ShardId(0)));
+        true
+    });
+    assert_eq!(outcome.fenced, [].into());
+}
+
+#[test]
+fn a_takeover_excuses_only_the_symptoms_that_it_can_have_caused() {
+    // Node 4 loses its shard at 10 s.
+    for (stalled_s, fenced_s) in [(11, 11), (13, 20)] {
+        let outcome = play(5, |now_us, node, cluster, report| {
+            if now_us == 10 * SECOND && node.0 == 0 {
+                Arc::make_mut(&mut cluster.members[4]).epoch = 2;
+                Arc::make_mut(&mut cluster.shards[4]).owner = Some(NodeId(0));
+            }
+            (report.epoch, report.shards) =
+                (Some(cluster.member(node).epoch), cluster.shard_counts()[node.index()]);
+            report.commit_age_us = if node.0 == 3 && now_us >= stalled_s * SECOND { 6 * SECOND } else { 0 };
+            true
+        });
+        assert_eq!(outcome.fenced, [(3, fenced_s)].into());
+    }
+}

@@ -1,0 +1,80 @@
+//! Faults that leave a node half working. No record may be late, and no other node may be fenced.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use super::disks::hold_up;
+use super::{FAULT_AT, Role, await_return, pick};
+use crate::rig::Rig;
+
+/// Longer than a record may take, so that waiting for the fault to end makes records late.
+const FAULT_SECONDS: u64 = 35;
+const END_AT: u64 = FAULT_AT + FAULT_SECONDS;
+
+/// Nobody can call the node, but its own calls work.
+pub fn blocked_port(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
+    let node = choose(rig, role)?;
+    rig.network.block_port(&node)?;
+    rig.fault(&format!("block the port of {node} ({role:?})"))?;
+    heal(rig)?;
+    ensure!(fenced_by_the_end(rig, &node)?, "{node} kept its shards");
+    Ok(())
+}
+
+/// The node still reaches the taps and one voter, which is the leader unless it leads itself.
+pub fn cut_from_some(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
+    let node = [choose(rig, role)?];
+    let friend = pick(rig, if matches!(role, Role::Leader) { Role::Follower } else { Role::Leader })?;
+    let mut others = rig.nodes();
+    others.retain(|other| *other != node[0] && *other != friend);
+    rig.network.cut(&[(&node, &others), (&others, &node)])?;
+    rig.fault(&format!("cut {} ({role:?}) from all nodes but {friend}", node[0]))?;
+    heal(rig)?;
+    fenced_by_the_end(rig, &node[0]).map(drop)
+}
+
+/// The node is never away for long enough to count as silent.
+pub fn crash_loop(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
+    let node = choose(rig, role)?;
+    rig.fault(&format!("kill {node} ({role:?}) every second"))?;
+    for second in FAULT_AT..END_AT {
+        rig.at(second);
+        rig.process(&node).crash()?;
+        std::thread::sleep(Duration::from_millis(600));
+        rig.process(&node).start()?;
+    }
+    ensure!(fenced_by_the_end(rig, &node)?, "{node} kept its shards");
+    Ok(())
+}
+
+/// No read or sync of the node's own files returns until the fault is over. It may go on with the others' disks.
+pub fn hung_disk(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
+    let node = choose(rig, role)?;
+    rig.fault(&format!("the disk of {node} ({role:?}) hangs"))?;
+    hold_up(rig, &node, "pread64,fdatasync", &format!("{FAULT_SECONDS}s"), END_AT)?;
+    fenced_by_the_end(rig, &node).map(drop)
+}
+
+fn choose(rig: &Rig, role: Role) -> anyhow::Result<String> {
+    rig.at(FAULT_AT);
+    pick(rig, role)
+}
+
+fn heal(rig: &Rig) -> anyhow::Result<()> {
+    rig.at(END_AT);
+    rig.fault("heal")?;
+    rig.network.heal()
+}
+
+/// Waits for the faulty node to be given work again, and says whether it was fenced. Fails if another was.
+fn fenced_by_the_end(rig: &mut Rig, faulty: &str) -> anyhow::Result<bool> {
+    await_return(rig, faulty)?;
+    let logs: String = rig.nodes().iter().map(|node| rig.process(node).output()).collect();
+    let named = logs.split("fencing node ").skip(1).filter_map(|rest| rest.split_once(':'));
+    let mut fenced: BTreeSet<_> = named.map(|(node, _)| node).collect();
+    let was_fenced = fenced.remove(faulty);
+    ensure!(fenced.is_empty(), "healthy nodes were fenced: {fenced:?}");
+    Ok(was_fenced)
+}

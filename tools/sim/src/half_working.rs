@@ -1,0 +1,110 @@
+//! Faults that leave a node half working, in nine nodes with five voters and in five with three.
+//!
+//! They are not among the scenario's faults, so the checkers excuse nothing for them.
+
+use std::collections::BTreeSet;
+
+use crosstap_timing::{MILLISECOND, SECOND};
+
+use crate::check;
+use crate::network::Cut;
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+use crate::world::World;
+
+const FAULT_US: u64 = 30 * SECOND;
+/// Long enough for a node that has stalled to be tried again.
+const END_US: u64 = FAULT_US + 50 * SECOND;
+
+/// `fault` acts on the node that it is given until `END_US`, and returns the nodes that it has hit. That node is the
+/// leader, then another voter, then a node without a vote.
+fn play(fault: impl Fn(&mut World, usize) -> Vec<usize>) {
+    for (seed, nodes, role) in (0..6).map(|seed| (seed, [5, 9][seed as usize / 3], seed % 3)) {
+        let scenario = Scenario {
+            sites: 3,
+            profile: format!("carrier,packets=20,data=30%,seed={seed},taps=3,pps=150,duration=100s"),
+            ..Scenario::calm(seed, nodes, 3, 18)
+        };
+        let workload = Workload::new(&scenario);
+        let world = &mut World::new(&scenario, &workload, false);
+        world.run_until(FAULT_US + seed * 330 * MILLISECOND).unwrap();
+        let (leader, before) = (world.raft.leader.unwrap(), world.raft.cluster.clone());
+        let node = [leader, (leader + 1) % scenario.voters(), nodes - 1][role as usize];
+        let hit = BTreeSet::from_iter(fault(world, node));
+        world.run_until(END_US).unwrap();
+        world.network.cuts.clear();
+        world.hosts[node].disk.delay_us = 0;
+        world.run().unwrap();
+
+        let (case, cluster) =
+            (format!("node {node} of {nodes}, with leader {leader}"), world.raft.cluster.clone());
+        assert_eq!(cluster.totals.late_records, 0, "{case}: late records");
+        let fenced = (0..nodes).filter(|&node| cluster.members[node].epoch != before.members[node].epoch);
+        assert!(
+            fenced.clone().all(|node| hit.contains(&node)),
+            "{case}: fenced {:?}",
+            Vec::from_iter(fenced)
+        );
+        check::promises(world).unwrap_or_else(|violation| panic!("{case}: {violation:?}"));
+    }
+}
+
+#[test]
+fn a_node_that_takes_no_calls_holds_nothing_up() {
+    play(|world, node| {
+        world.network.cuts.push(Cut::Port(node));
+        vec![node]
+    });
+}
+
+#[test]
+fn a_node_that_reaches_few_others_holds_nothing_up() {
+    play(|world, node| {
+        // A leader keeps just its quorum, and another node just the leader.
+        let (leader, voters) = (world.raft.leader.unwrap(), world.scenario.voters());
+        let friends: Vec<_> = match node == leader {
+            true => (0..voters).filter(|&voter| voter != node).take(voters / 2).collect(),
+            false => vec![leader],
+        };
+        let others = (0..world.scenario.nodes).filter(|other| !friends.contains(other));
+        world.network.cuts.extend(others.map(|other| Cut::Between(node, other)));
+        vec![node]
+    });
+}
+
+#[test]
+fn a_node_that_crashes_over_and_over_holds_nothing_up() {
+    for life_ms in [100, 400, 2000] {
+        play(|world, node| {
+            while world.now_us < END_US {
+                world.kill(node);
+                // A leader that restarts waits for an election.
+                world.raft.leader.take_if(|leader| *leader == node);
+                world.run_until(world.now_us + 700 * MILLISECOND).unwrap();
+                world.hosts[node].powered = true;
+                world.run_until(world.now_us + life_ms * MILLISECOND).unwrap();
+            }
+            vec![node]
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_disk_hangs_holds_nothing_up() {
+    play(|world, node| {
+        world.hosts[node].disk.delay_us = END_US - FAULT_US;
+        vec![node]
+    });
+}
+
+#[test]
+fn the_nodes_of_a_site_that_no_tap_reaches_lose_their_shards_together() {
+    play(|world, node| {
+        let site: Vec<_> = (0..world.scenario.nodes).filter(|other| other % 3 == node % 3).collect();
+        world.network.cuts.extend(site.iter().map(|&node| Cut::NodeFromTaps(node)));
+        world.run_until(world.now_us + 5 * SECOND).unwrap();
+        let counts = world.raft.cluster.shard_counts();
+        assert!(site.iter().all(|&node| counts[node] == 0), "{site:?} still have shards: {counts:?}");
+        site
+    });
+}
