@@ -85,10 +85,11 @@ fn hostile(rng: &mut StdRng) -> Vec<Sighting> {
     let handshakes = [Flags::SYN, syn_ack, syn_ack, Flags::RST];
     let others = [Flags::ACK, Flags::ACK, Flags::ACK, Flags::FIN | Flags::ACK, Flags::RST | Flags::ACK];
     let (handshake_share, wild_share) = (pick(rng, &[0.1, 0.5, 1.0]), pick(rng, &[0.0, 0.03, 0.3]));
-    let (keys, taps): (u32, TapId) = (pick(rng, &[1, 2, 12]), pick(rng, &[1, 1, 2, TAPS]));
+    let (keys, taps): (u32, TapId) = (pick(rng, &[1, 2, 12, 100]), pick(rng, &[1, 1, 2, TAPS]));
     let pace_us = pick(rng, &[20, 2 * MS, 100 * MS]);
     let mut numbers: Vec<u32> = (0..pick(rng, &[3, 6, 90])).map(|_| rng.random()).collect();
-    let (mut now_us, mut sightings) = (START_US, Vec::new());
+    let (reply_share, copies) = (pick(rng, &[0.0, 0.8]), pick(rng, &[&[1][..], &[1, 1, 1, 1, 2, 3]]));
+    let (mut now_us, mut sightings) = (START_US, Vec::<Sighting>::new());
     for _ in 0..pick(rng, &[20, 100, 400]) {
         now_us += match rng.random_range(0..60) {
             0 => pick(rng, &[IDLE_US - 1, IDLE_US, IDLE_US + WINDOW_US / 2, IDLE_US + WINDOW_US]),
@@ -109,10 +110,16 @@ fn hostile(rng: &mut StdRng) -> Vec<Sighting> {
         if rng.random_bool(wild_share) {
             spoil(rng, &mut segment);
         }
-        let key = key(rng.random_range(0..keys));
+        let mut key = key(rng.random_range(0..keys));
+        if let Some((_, last)) = sightings.last().filter(|_| rng.random_bool(reply_share)) {
+            // It takes up the last packet's acknowledgement, as its repeat or its answer would.
+            key = last.key;
+            *if sender == last.segment.sender { &mut segment.ack } else { &mut segment.seq } =
+                last.segment.ack;
+        }
         // Data often comes in runs.
         for _ in 0..if segment.len > 0 { pick(rng, &[1, 1, 5]) } else { 1 } {
-            for copy in 0..pick(rng, &[1, 1, 1, 1, 2, 3]) {
+            for copy in 0..pick(rng, copies) {
                 let (delay_us, hops) = (pick(rng, &[0, 300, 40 * MS]), rng.random_range(0..=copy));
                 let (time_us, ttl) = (now_us + u64::from(copy) * delay_us, segment.ttl.saturating_sub(hops));
                 let segment = Segment { time_us, ttl, ..segment };

@@ -236,10 +236,12 @@ fn too_many_holes_at_one_tap_in_series_mark_the_record() {
 #[test]
 fn a_tap_that_joins_after_hours_is_not_blamed_for_earlier_loss() {
     const WRAP_MS: f64 = 4_294_967.296;
-    for joins_ms in [WRAP_MS, 40.0 * WRAP_MS] {
-        let (mut sightings, earlier) = (handshake(), (joins_ms / 10_000.0) as u32);
-        for index in 0..earlier + 20 {
-            let ms = joins_ms + 100.0 + 10_000.0 * (f64::from(index) - f64::from(earlier));
+    for (joins_ms, shown) in [(WRAP_MS, 3), (WRAP_MS, 0), (40.0 * WRAP_MS, 0)] {
+        // Without a handshake, only its age says that it is older than the tap's view of it.
+        let (mut sightings, earlier) = (handshake()[..shown].to_vec(), (joins_ms / 10_000.0) as u32);
+        sightings.push(data(if shown == 0 { 0.0 } else { 41.0 }, 0));
+        for index in 1..earlier + 20 {
+            let ms = 100.0 + joins_ms * f64::from(index) / f64::from(earlier);
             let is_lost = index % 20 == 5 && index < earlier;
             sightings.extend([data(ms, index), ack(ms + 300.0, index + 1)]);
             sightings.extend(is_lost.then(|| data(ms + 250.0, index)));
@@ -247,7 +249,7 @@ fn a_tap_that_joins_after_hours_is_not_blamed_for_earlier_loss() {
         }
         let c2s = record(&sightings).c2s;
         let lost = (earlier + 14) / 20;
-        assert_eq!((c2s.lost_between_taps, c2s.lost_after_tap), (Some(0), Some(lost)), "{joins_ms}");
+        assert_eq!((c2s.lost_between_taps, c2s.lost_after_tap), (Some(0), Some(lost)), "{joins_ms} {shown}");
     }
 }
 
