@@ -12,6 +12,9 @@ use super::Dormant;
 use crate::state::TrackerState;
 use crate::table::entry::Full;
 
+/// One part in this many is evicted when a table has no slots left.
+const FULL_SHARE: usize = 128;
+
 impl TrackerState {
     /// Evicts the longest silent ones, strays first and then attempts, until they have freed `wanted_bytes` or are down to
     /// `kept_bytes`. False if there was none to evict.
@@ -47,6 +50,14 @@ impl TrackerState {
         }
         self.dormant.evicted = self.dormant.evicted.saturating_add((count - self.dormant.len()) as u64);
         true
+    }
+
+    /// Evicts until every table has a slot for one more, whatever the budget allows.
+    #[inline]
+    pub(super) fn make_dormant_room(&mut self) {
+        while self.dormant.tables().iter().any(|table| table.is_full()) {
+            self.evict_dormant(self.dormant.table_bytes() / FULL_SHARE, 0);
+        }
     }
 
     /// Notes the eviction of an established connection or a stray, which will not be known again. `is_rival` is false
@@ -113,4 +124,49 @@ fn retries_until_us(last_seen_us: u64) -> u64 {
 
 fn is_of_handshake(segment: &Segment) -> bool {
     segment.flags.any(Flags::SYN) || crosstap_tcp::is_refusal(segment)
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_packet::{FlowKey, Packet, Side};
+    use crosstap_record::Record;
+    use crosstap_slice::Encoder;
+    use crosstap_tcp::Rules;
+
+    use super::*;
+    use crate::dormant::entry::DormantEntry;
+    use crate::{Scratch, Tracker};
+
+    const SECOND: u64 = 1_000_000;
+    const NOW_US: u64 = 10_000 * SECOND;
+
+    #[test]
+    fn a_table_without_slots_evicts_whatever_its_budget() {
+        const PAGES: u32 = 1 << 20;
+        let rules = Rules { idle_timeout_us: SECOND, resume_window_us: 2 * NOW_US, max_skew_us: 0 };
+        let (mut tracker, mut out) = (Tracker::new(rules, [0; 16]), |_: &Record| {});
+        tracker.advance(NOW_US, &mut out);
+        // Entries of different deltas share no page.
+        for number in 0..PAGES {
+            let (mut key, mut bytes) = ([1; 12], Vec::new());
+            key[..4].copy_from_slice(&number.to_le_bytes());
+            DormantEntry::put((&key, 0), number.into(), 0, &mut bytes, |_| {});
+            let (entry, state) = (DormantEntry::take(&mut &bytes[..]).unwrap(), &mut tracker.state);
+            state.dormant.established.insert(entry, Some(number.into()), &state.hasher);
+        }
+        let key = FlowKey::V4([10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1]);
+        let segment =
+            Segment { time_us: NOW_US, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
+        let packets =
+            [Side::Low, Side::High].map(|sender| Packet { key, segment: Segment { sender, ..segment } });
+        let slice = Encoder::default().encode(&packets, NOW_US).to_vec();
+        tracker.analyse(&mut Scratch::default(), NOW_US..NOW_US + 1, &[(0, &slice)], &mut out);
+        tracker.advance(NOW_US + 2 * SECOND, &mut out);
+
+        let stats = tracker.stats();
+        assert_eq!(stats.dormant + stats.evicted_dormant, u64::from(PAGES) + 1);
+        assert!((1..u64::from(PAGES) / 50).contains(&stats.evicted_dormant), "{stats:?}");
+        let FlowKey::V4(key) = key else { unreachable!() };
+        assert!(tracker.state.dormant.established.holds(&key, tracker.state.hasher.hash(&key)));
+    }
 }

@@ -173,6 +173,7 @@ impl TrackerState {
         if !is_wanted || last_seen_us < self.swept_before_us()[kind] {
             return;
         }
+        self.make_dormant_room();
         let Dormant { established, attempts, strays, scratch, .. } = &mut self.dormant;
         scratch.clear();
         DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, |out| {

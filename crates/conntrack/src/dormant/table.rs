@@ -11,6 +11,8 @@ use crate::table::index::{Hashes, Index};
 /// A slot is a page's number and an offset of this many bits. Only a page's first entry may end beyond that.
 const OFFSET_BITS: u32 = 12;
 const PAGE_BYTES: usize = 1 << OFFSET_BITS;
+/// It leaves room for an entry and a tombstone.
+const MAX_PAGES: usize = (1 << (u32::BITS - OFFSET_BITS)) - 2;
 /// A page is packed anew when one part in this many belongs to entries that have resumed.
 const GONE_SHARE: usize = 4;
 /// The most entries on one key, with its tombstone. Every segment that begins a record there reads the numbers of all.
@@ -61,7 +63,7 @@ impl Page {
 }
 
 fn slot(page: usize, offset: usize) -> u32 {
-    (page << OFFSET_BITS | offset) as u32
+    u32::try_from(page << OFFSET_BITS | offset).expect("a full table is evicted from")
 }
 
 fn locate(slot: u32) -> (usize, usize) {
@@ -80,6 +82,11 @@ impl DormantTable {
 
     pub fn entries(&self) -> impl Iterator<Item = DormantEntry<'_>> {
         self.pages.iter().flat_map(Page::entries).map(|(_, entry)| entry)
+    }
+
+    /// Whether its slots are nearly used up, which takes at most 4 GiB.
+    pub fn is_full(&self) -> bool {
+        self.pages.len() >= MAX_PAGES
     }
 
     pub fn page_bytes(&self) -> usize {
