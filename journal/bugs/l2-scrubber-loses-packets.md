@@ -14,7 +14,10 @@ merge free to drop the next kind of state.
 **A wrong guess.** The property test first seemed to find a second fault: in about one seed in 100, the summaries' pending handshakes differed from
 the joined records'. All such seeds had partial records, whose count is final by design. The totals agree in all.
 
+**A weak test.** Its first form passed on the old code, since random packets seldom answer each other four times in a row. Now half of the seeds
+have mostly such answers, and seed 1410 fails without the fix.
+
 **Cost.** None.
 
 **Tests.** `hostile.rs` in `conntrack`. It checks each key's and sender's sightings and bytes, and the bookings' totals, on senseless traffic
-with restores, evictions and gaps. CI runs 1,500 seeds, and 12,000 have passed.
+with restores, evictions and gaps. CI runs 1,500 seeds, and 20,000 have passed.

@@ -9,6 +9,9 @@ stalls and recent packets. Any of them can grow old while the connection lives o
 **Fix.** `connection/ageing.rs`. With a connection's first packet after each multiple of 2²⁸ µs, every time that is over 25 minutes old is moved up to
 that age, and a sample so old times nothing. The first packet's time is limited alike. `fit` runs before that, and works out silences in 64 bits.
 
+**A wrong guess.** The first test passed on the old code. Since 0209a84, a handshake shows by itself that a tap has joined late, so only a connection
+that was picked up midway still had the bug.
+
 **What was turned down.** Comparing the age in 64 bits at the one place would have left the other times. Keeping all in 64 bits would have grown
 every connection and every hole.
 

@@ -11,4 +11,7 @@ So the application's idle time counted as a queue, and was added to every sample
 **Cost.** 16 bytes more for a direction with two vantages, and a lane of the stored state that was free. On the lab captures, the error of `rtt_max_us` falls by
 up to 3%.
 
+**Checked.** In generated traffic with clocks 100 ms apart, three taps in turn were started late, interrupted or stopped. Of about 2,460 timed connections at
+several taps, four had a far wrong RTT before, and none has now. One record of 7,980 has lost its RTT.
+
 **Test.** `a_tap_that_joins_in_front_leaves_the_round_trips_as_they_were`.
