@@ -176,7 +176,7 @@ impl Datagram<'_> {
         };
         if self.protocol == protocol::ROUTING && header[3] > 0 {
             self.take_final_destination(header[2], len)?;
-        } else if self.protocol == protocol::DESTINATION_OPTIONS {
+        } else if self.protocol == protocol::DESTINATION_OPTIONS && self.addresses.are_tunnel_ends() {
             self.take_home_address(len);
         }
         self.protocol = header[0];

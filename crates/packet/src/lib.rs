@@ -19,6 +19,7 @@ mod skip;
 mod tag;
 mod tcp;
 mod tunnel;
+mod tunnel_ends;
 mod unread;
 
 pub use bits::set_bits;
@@ -30,6 +31,7 @@ pub use plain::{parse_plain, vector_levels};
 pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far};
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
+pub use tunnel_ends::{limit_tunnel_ends, tunnel_ends};
 pub use unread::{Obstacle, TcpSearch};
 
 /// One captured frame, borrowed from the file buffer or ring that holds it.

@@ -92,8 +92,7 @@ impl Walk<'_> {
                     } else if datagram.protocol == protocol::TCP {
                         return tcp::read(&datagram, self.trailer, self.out);
                     }
-                    tunnel::enter(datagram.protocol, datagram.payload)
-                        .map_err(|skip| datagram.payload.blame(skip))?
+                    tunnel::enter(&datagram).map_err(|skip| datagram.payload.blame(skip))?
                 }
             };
         }
@@ -111,8 +110,7 @@ impl Walk<'_> {
         if datagram.protocol == protocol::TCP {
             return tcp::read(&datagram, self.trailer, self.out);
         }
-        let (layer, rest) = tunnel::enter(datagram.protocol, datagram.payload)
-            .map_err(|skip| datagram.payload.blame(skip))?;
+        let (layer, rest) = tunnel::enter(&datagram).map_err(|skip| datagram.payload.blame(skip))?;
         self.layers(layer, rest)
     }
 

@@ -143,7 +143,7 @@ fn unwrap(data: &[u8], len: u32) -> Option<Result<(&[u8], u32), Skip>> {
         } else {
             let datagram = layer.datagram(rest)?.ok().filter(|datagram| datagram.fragment.is_none())?;
             excess = datagram.excess.checked_add(excess).filter(|&excess| excess <= MAX_EXCESS)?;
-            match tunnel::enter(protocol::UDP, datagram.payload) {
+            match tunnel::enter(&datagram) {
                 Err(Skip::NotTcp) => return Some(Err(Skip::NotTcp)),
                 next => next.ok()?,
             }

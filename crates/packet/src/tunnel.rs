@@ -1,6 +1,6 @@
 //! Tunnels over IP. Their addresses and identifiers stay out of the key.
 
-use crate::ip::protocol;
+use crate::ip::{Datagram, protocol};
 use crate::layer::{Layer, Next, Rest, be16, out_of_line};
 use crate::tag::{self, ether_type};
 use crate::{Skip, guess, mirror};
@@ -25,9 +25,18 @@ mod port {
     pub const ACI_VXLAN: u16 = 48879;
 }
 
-/// Steps over the tunnel header that an IP payload of this protocol starts with.
+/// Steps over the tunnel header that a datagram's payload starts with, if its ends are believed.
 #[inline(always)]
-pub(crate) fn enter(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn enter<'a>(datagram: &Datagram<'a>) -> Next<'a> {
+    match datagram.addresses.are_tunnel_ends() {
+        true => enter_any(datagram.protocol, datagram.payload),
+        false => Err(Skip::NotTcp),
+    }
+}
+
+/// The same for an IP payload of this protocol, whoever sent it.
+#[inline(always)]
+pub(crate) fn enter_any(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
     match ip_protocol {
         protocol::UDP => udp(rest),
         _ => out_of_line(other_than_udp(ip_protocol, rest)),

@@ -20,6 +20,8 @@ pub enum Obstacle {
     IpProtocol(u8),
     GreType(u16),
     UdpPort(u16),
+    /// A tunnel whose ends are not believed.
+    TunnelEnds,
     SnapLength,
     Malformed,
 }
@@ -125,7 +127,11 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
                     );
                 }
                 let (protocol, payload) = (datagram.protocol, datagram.payload);
-                (tunnel::enter(protocol, payload), unknown_tunnel(protocol, payload))
+                let inner = tunnel::enter_any(protocol, payload);
+                if inner.is_ok() && !datagram.addresses.are_tunnel_ends() {
+                    return Some(Obstacle::TunnelEnds);
+                }
+                (inner, unknown_tunnel(protocol, payload))
             }
         };
     }
@@ -192,6 +198,9 @@ impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (what, name) = match *self {
             Obstacle::SnapLength => return f.write_str("the snap length ends before the TCP header does"),
+            Obstacle::TunnelEnds => {
+                return f.write_str("a tunnel has an outer address that --tunnel-ends leaves out");
+            }
             Obstacle::Malformed => {
                 return f.write_str("the headers are malformed, or the link type is wrong");
             }

@@ -63,8 +63,10 @@ impl Slicing {
 impl Source {
     /// Plays a recording for a cluster that waits for it: flat out, or no faster than `pace`.
     pub fn recorded(recording: Recording, pace: Option<Pace>, faults: Faults) -> Source {
-        let resumable_feed =
-            recording.id.map(|id| recording::hash(format!("{id} {:?}", faults.outages_us).as_bytes()));
+        let tunnel_ends =
+            crosstap_packet::tunnel_ends().map_or_else(String::new, |ends| format!(" {ends:?}"));
+        let describe = |id| format!("{id} {:?}{tunnel_ends}", faults.outages_us);
+        let resumable_feed = recording.id.map(|id| recording::hash(describe(id).as_bytes()));
         Source::new(resumable_feed, Kind::Played(recording, Playback { pace, live: false, faults }))
     }
 

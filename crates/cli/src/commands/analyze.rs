@@ -15,7 +15,7 @@ use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_slice::ParseCounters;
 use humantime::{format_duration, parse_duration};
 
-use crate::arguments::Timeouts;
+use crate::arguments::{Timeouts, TunnelEnds};
 use crate::counters::{MAX_TAPS_LISTED, describe_reading};
 use crate::{agents, output, process};
 
@@ -43,6 +43,8 @@ pub struct Args {
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
     #[command(flatten)]
+    tunnel_ends: TunnelEnds,
+    #[command(flatten)]
     timeouts: Timeouts,
     /// How far two taps' clocks may differ [default: 250ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
@@ -53,6 +55,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.tunnel_ends.apply();
     let settings = args.settings()?;
     let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)

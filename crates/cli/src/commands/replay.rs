@@ -11,7 +11,7 @@ use crosstap_traffic::Profile;
 use humantime::parse_duration;
 
 use crate::agents::{self, AgentArgs};
-use crate::arguments::ConfigFile;
+use crate::arguments::{ConfigFile, TunnelEnds};
 use crate::{counters, process};
 
 #[derive(clap::Args)]
@@ -41,10 +41,13 @@ pub struct Args {
     #[arg(long, value_name = "NAME=AT+FOR", value_parser = parse_window)]
     outage: Vec<(String, Range<u64>)>,
     #[command(flatten)]
+    tunnel_ends: TunnelEnds,
+    #[command(flatten)]
     agent: AgentArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.tunnel_ends.apply();
     let config = args.config.load()?;
     let recordings = match args.generate.as_ref() {
         Some(profile) if args.live && !agents::names_its_start(profile) => {

@@ -13,7 +13,7 @@ use crosstap_config::{Config, Identity};
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::agents::{self, AgentArgs};
-use crate::arguments::ConfigFile;
+use crate::arguments::{ConfigFile, TunnelEnds};
 use crate::{counters, process};
 
 #[derive(clap::Args)]
@@ -53,10 +53,13 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", conflicts_with_all = ["read", "generate"])]
     ring_size: Option<ByteSize>,
     #[command(flatten)]
+    tunnel_ends: TunnelEnds,
+    #[command(flatten)]
     agent: AgentArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.tunnel_ends.apply();
     let config = args.config.load()?;
     let taps = match (&args.generate, &args.name[..]) {
         (Some(profile), _) => args.generated(&config, profile)?,

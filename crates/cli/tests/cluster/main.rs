@@ -17,4 +17,5 @@ mod privacy;
 mod settings;
 mod silences;
 mod sink;
+mod tunnels;
 mod voters;
