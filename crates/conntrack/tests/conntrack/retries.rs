@@ -47,6 +47,27 @@ fn whichever_tries_a_gap_hides_a_whole_record_is_right() {
 }
 
 #[test]
+fn the_same_holds_for_a_servers_retries_with_a_short_idle_timeout() {
+    let rules = Rules { idle_timeout_us: 2 * SECOND, ..DEFAULTS };
+    let [syn, answer, ..] = Endpoints::new(1, 7).establish(START_US, MS);
+    let all = at_one_tap([syn].into_iter().chain(tries(answer, &BACK_OFF_S[..6])));
+    let run = |hidden: usize| {
+        let mut shard = Shard::with_rules(rules);
+        if let Some((_, last)) = all[..hidden].last() {
+            shard.tracker.declare_gap(0, START_US..last.segment.time_us + 1);
+        }
+        shard.feed(&all[hidden..]);
+        shard.finish(END_US)
+    };
+    let complete = run(0);
+    for hidden in 1..all.len() {
+        for record in run(hidden).iter().filter(|record| record.partial_reasons.is_empty()) {
+            assert!(complete.contains(record), "{hidden} packets hidden: {record:?}");
+        }
+    }
+}
+
+#[test]
 fn what_begins_within_a_back_off_of_a_gap_is_marked_with_all_its_pieces_and_booked_as_whole() {
     use PartialReason::{AfterGap, TapGap};
     let forgetful = Rules { resume_window_us: 0, ..DEFAULTS };
