@@ -9,8 +9,10 @@
 Forgetting every old silence was the first idea. But a browser leaves six connections open after each burst, and its idle link would
 have looked cut off.
 
-## Not changed
-The search for a clock's step forward still takes the longest silence so far for usual. On a busy tap such a step is a gap anyway.
+The search for a clock's step forward had the same fault, so a step after an idle spell went uncorrected. It now also looks into a silence
+that interrupts steady traffic.
+
+108 generated sets of 2 to 60 complete captures, with a million records in all, had as many partial records as before.
 
 ## Tests
-In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.
+In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…`, `clocks::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.

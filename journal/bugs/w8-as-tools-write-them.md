@@ -12,7 +12,8 @@
 All 235 captures and sets of captures that were at hand give the same records as before, apart from these cases.
 
 ## Cost
-Sorting copies each frame, so long pipes and files with one late frame are read more slowly. A long pipe that is not live trails by a
+Sorting copies each frame, so long pipes and files with one late frame are read more slowly: 380 MB of headers through a
+pipe took 3.7 CPU seconds instead of 1.2 to 1.7, in two runs each on a busy machine. A file in order is no slower. A long pipe that is not live trails by a
 second of capture time. A live pipe is not looked through, so it has only its guard of the clock against two clocks or a wrong unit.
 
 ## Tests

@@ -263,3 +263,18 @@ fn what_sorting_needs_comes_out_of_the_budget() {
     frames.swap(100, 7900);
     assert!(!fits(&frames));
 }
+
+#[test]
+fn an_idle_spell_hides_no_later_step_forward() {
+    let (taps, early) =
+        (generated("carrier,taps=2,pps=5k,duration=60s"), download(1, -600 * SECOND, 1, 1000));
+    let run = |step_us| {
+        let b =
+            [split(&early).1, during(&taps[1], 0..40), shifted(&during(&taps[1], 40..99), step_us)].concat();
+        let run = Folder::of(&[("a", pcap(&[&split(&early).0[..], &taps[0]].concat())), ("b", pcap(&b))])
+            .run("a b");
+        let [records, _, bytes, retransmissions, _] = run.totals();
+        (records, bytes, retransmissions)
+    };
+    assert_eq!(run(30 * SECOND), run(0));
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crosstap_capture::Interfaces;
+use crosstap_capture::{Interfaces, PAUSE_US, STEADY_US};
 use crosstap_packet::Frame;
 
 use super::pair::Comparison;
@@ -25,6 +25,8 @@ pub struct StepFinder {
     tolerance_us: i64,
     /// Shorter silences are usual on this link.
     shortest_step_us: u64,
+    /// When the last pause ended.
+    resumed_us: u64,
     senders: Senders,
     failed_searches: u32,
 }
@@ -64,12 +66,20 @@ impl StepFinder {
         let own = Captures::of(tap).filter(|_| !peers.is_empty() && !sample.is_whole)?;
         let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us as u64);
         let senders = Senders::default();
-        Some(StepFinder { own, peers, tolerance_us, shortest_step_us, senders, failed_searches: 0 })
+        Some(StepFinder {
+            own,
+            peers,
+            tolerance_us,
+            shortest_step_us,
+            resumed_us: 0,
+            senders,
+            failed_searches: 0,
+        })
     }
 
     /// It must be shown every frame that follows a longer silence.
     pub fn pause_us(&self) -> u64 {
-        self.shortest_step_us / PAUSES_PER_STEP
+        (self.shortest_step_us / PAUSES_PER_STEP).min(PAUSE_US)
     }
 
     /// The clock's new offset, if it stepped between the frame at `last_us` and this one, which is as it was stamped.
@@ -77,15 +87,22 @@ impl StepFinder {
     pub fn find(&mut self, last_us: u64, frame: &Frame, offset_us: i64) -> Option<i64> {
         let time_us = frame.time_us.saturating_add_signed(-offset_us);
         let (silence_us, lead_us) = (time_us.saturating_sub(last_us), self.senders.lead_us(frame, time_us));
-        if silence_us <= self.shortest_step_us {
+        // An old idle spell says nothing about steady traffic. Half of the searches are kept for longer silences.
+        let is_sudden = last_us >= self.resumed_us + STEADY_US
+            && silence_us > self.tolerance_us as u64
+            && self.failed_searches < MAX_SEARCHES / 2;
+        if silence_us > PAUSE_US {
+            self.resumed_us = time_us;
+        }
+        if silence_us <= self.shortest_step_us && !is_sudden {
             return None;
         }
         let is_vouched_for = lead_us.is_some_and(|lead_us| lead_us.abs() <= self.tolerance_us / 2);
         let found = if is_vouched_for { None } else { self.search(last_us, frame.time_us, offset_us) };
         match found {
-            Some(_) => self.senders = Senders::default(),
+            Some(_) => (self.senders, self.resumed_us) = (Senders::default(), last_us),
             // The clock did not step, so silences this long are normal on this link.
-            None => self.shortest_step_us = silence_us.saturating_mul(2),
+            None => self.shortest_step_us = self.shortest_step_us.max(silence_us.saturating_mul(2)),
         }
         found
     }
