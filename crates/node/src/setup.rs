@@ -69,6 +69,13 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
     })
 }
 
+/// The room that pack files leave for the Raft log. A node that cannot write that exits, and cannot start again.
+pub fn reserve_bytes(options: &NodeOptions) -> anyhow::Result<u64> {
+    let disk = rustix::fs::statvfs(&options.data_dir)?;
+    let log_bytes = (64 << 20) + (64 << 10) * u64::from(options.config.shards);
+    Ok(log_bytes.min(disk.f_blocks * disk.f_frsize / 4))
+}
+
 /// Creates the data directory, and keeps other processes out of it while the returned file is open.
 pub fn lock_data_dir(dir: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(dir.join("pieces"))?;

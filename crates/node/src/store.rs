@@ -18,6 +18,9 @@ use crate::pack::{Entry, HEADER_BYTES, Header, Pack};
 
 pub struct Store {
     dir: PathBuf,
+    reserve_bytes: u64,
+    /// The size of the pack files that are being written.
+    writing_bytes: AtomicU64,
     next_pack: AtomicU64,
     places: Mutex<Places>,
     notify: Box<dyn Fn(Input) + Send + Sync>,
@@ -37,10 +40,17 @@ struct Place {
 
 impl Store {
     /// `notify` hears of every pack file that is found or stored, and every object that proves damaged.
-    pub fn open(dir: &Path, notify: impl Fn(Input) + Send + Sync + 'static) -> anyhow::Result<Store> {
+    /// No write leaves less than `reserve_bytes` of the disk free.
+    pub fn open(
+        dir: &Path,
+        reserve_bytes: u64,
+        notify: impl Fn(Input) + Send + Sync + 'static,
+    ) -> anyhow::Result<Store> {
         fs::create_dir_all(dir)?;
         let store = Store {
             dir: dir.into(),
+            reserve_bytes,
+            writing_bytes: 0.into(),
             next_pack: 0.into(),
             places: Mutex::default(),
             notify: Box::new(notify),
@@ -72,11 +82,21 @@ impl Store {
         let pack = self.next_pack.fetch_add(1, Ordering::Relaxed);
         let path = self.path(pack);
         let unfinished = path.with_extension("part");
+        let len = parts.iter().map(|part| part.len() as u64).sum();
+        let needed_bytes = self.writing_bytes.fetch_add(len, Ordering::Relaxed) + len;
         let written = (|| {
+            let disk = rustix::fs::statvfs(&self.dir)?;
+            if (disk.f_bavail * disk.f_frsize).saturating_sub(needed_bytes) < self.reserve_bytes {
+                return Err(io::Error::new(
+                    ErrorKind::StorageFull,
+                    "the disk is full but for the Raft log's room",
+                ));
+            }
             direct_io::write(&unfinished, &parts)?;
             fs::rename(&unfinished, &path)?;
             File::open(&self.dir)?.sync_all()
         })();
+        self.writing_bytes.fetch_sub(len, Ordering::Relaxed);
         if written.is_err() {
             let _ = fs::remove_file(&unfinished).or_else(|_| fs::remove_file(&path));
         }
@@ -199,7 +219,7 @@ mod tests {
     #[test]
     fn a_reopened_store_serves_intact_objects_and_finds_a_damaged_one_unasked() {
         let dir = tempfile::tempdir().unwrap();
-        Store::open(dir.path(), drop).unwrap().write(Pack::of(&[object(1), object(2)])).unwrap();
+        Store::open(dir.path(), 0, drop).unwrap().write(Pack::of(&[object(1), object(2)])).unwrap();
         let path = dir.path().join("0.bundle");
         let mut bytes = fs::read(&path).unwrap();
         *bytes.iter_mut().rfind(|byte| **byte == 2).unwrap() ^= 1;
@@ -207,7 +227,7 @@ mod tests {
         fs::write(dir.path().join("1.part"), &bytes).unwrap();
 
         let (sender, inputs) = mpsc::channel();
-        let store = Store::open(dir.path(), move |input| sender.send(input).unwrap()).unwrap();
+        let store = Store::open(dir.path(), 0, move |input| sender.send(input).unwrap()).unwrap();
         store.scrub(|_| true);
         let inputs: Vec<_> = inputs.try_iter().collect();
         assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
@@ -220,10 +240,18 @@ mod tests {
     }
 
     #[test]
+    fn no_write_takes_the_reserve() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), u64::MAX, drop).unwrap();
+        assert_eq!(store.write(Pack::of(&[object(1)])).unwrap_err().kind(), ErrorKind::StorageFull);
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[test]
     fn a_stale_object_does_not_hide_a_newer_one_with_its_id() {
         let dir = tempfile::tempdir().unwrap();
         let (store, newer) =
-            (Store::open(dir.path(), drop).unwrap(), Object::new(object(1).id, "newer".into()));
+            (Store::open(dir.path(), 0, drop).unwrap(), Object::new(object(1).id, "newer".into()));
         store.write(Pack::of(&[object(1)])).unwrap();
         assert!(store.read(newer.key()).is_none());
         store.write(Pack::of(std::slice::from_ref(&newer))).unwrap();
@@ -235,9 +263,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let file = Pack::of(&[object(1), object(2)]).parts.concat();
         let pack = Pack::check(file.chunks(700).map(|part| part.to_vec().into()).collect()).unwrap();
-        let store = Store::open(dir.path(), drop).unwrap();
+        let store = Store::open(dir.path(), 0, drop).unwrap();
         store.write(pack).unwrap();
-        for store in [store, Store::open(dir.path(), drop).unwrap()] {
+        for store in [store, Store::open(dir.path(), 0, drop).unwrap()] {
             assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
             assert_eq!(store.read(object(2).key()).unwrap().bytes, object(2).bytes);
         }
@@ -246,13 +274,13 @@ mod tests {
     #[test]
     fn an_object_that_cannot_be_opened_for_now_is_kept() {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(dir.path(), drop).unwrap();
+        let store = Store::open(dir.path(), 0, drop).unwrap();
         store.write(Pack::of(&[object(1)])).unwrap();
         let (path, aside) = (store.path(0), dir.path().join("aside"));
         fs::rename(&path, &aside).unwrap();
         std::os::unix::fs::symlink(&path, &path).unwrap();
         assert!(store.read(object(1).key()).is_none());
-        assert!(Store::open(dir.path(), drop).is_err());
+        assert!(Store::open(dir.path(), 0, drop).is_err());
 
         fs::rename(&aside, &path).unwrap();
         assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
