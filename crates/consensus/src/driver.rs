@@ -11,7 +11,7 @@ use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::boot::{Boot, VoteGate};
+use crate::boot::{Boot, Founding, VoteGate};
 use crate::machine::StateMachine;
 use crate::rpc::{Dialer, Network};
 use crate::store::Store;
@@ -36,6 +36,7 @@ pub struct Local<M: Machine> {
     pub store: Store,
     pub dialer: Arc<Dialer>,
     pub gate: VoteGate,
+    pub founding: Founding,
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
     pub leader: watch::Sender<Option<String>>,
@@ -45,12 +46,13 @@ pub struct Local<M: Machine> {
 }
 
 impl<M: Machine> Local<M> {
-    pub fn new(name: Name, store: Store, tls: Tls, seeds: Vec<Peer>) -> Self {
+    pub fn new(name: Name, store: Store, tls: Tls, seeds: Vec<Peer>, founding: Founding) -> Self {
         Self {
             name,
             dialer: Arc::new(Dialer::new(tls, store.clone(), seeds)),
             store,
             gate: VoteGate::default(),
+            founding,
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
             voters: watch::Sender::default(),

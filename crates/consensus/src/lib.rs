@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+pub use crate::boot::Founding;
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
 pub use crate::rpc::RaftMessages;
@@ -58,6 +59,7 @@ pub struct Options<M> {
     pub seeds: Vec<Peer>,
     /// The first state. It counts only if this node founds the cluster.
     pub genesis: M,
+    pub founding: Founding,
     /// The operator's override: do not wait for voters that are gone or have lost their disks.
     /// It may lose committed commands.
     pub force_vote: bool,
@@ -106,14 +108,14 @@ pub struct Consensus<M: Machine> {
 impl<M: Machine> Consensus<M> {
     /// Loads the log and starts the replica, without waiting for any peer.
     pub async fn start(options: Options<M>) -> Result<Self, Error> {
-        let Options { dir, name, tls, seeds, genesis, force_vote } = options;
+        let Options { dir, name, tls, seeds, genesis, founding, force_vote } = options;
         let load = tokio::task::spawn_blocking(move || {
             let store = Store::open(&dir)?;
             let machine = StateMachine::restore(store.clone(), genesis)?;
             std::io::Result::Ok((store, machine))
         });
         let (store, machine) = load.await.map_err(Error::failed)?.map_err(Error::failed)?;
-        let local = Arc::new(Local::new(name.as_str().into(), store, tls, seeds));
+        let local = Arc::new(Local::new(name.as_str().into(), store, tls, seeds, founding));
         let state = machine.subscribe();
         let (stop, stopped) = watch::channel(());
         let (ended, end) = watch::channel(None);

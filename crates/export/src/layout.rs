@@ -22,9 +22,11 @@ pub const UNFINISHED: &str = "analyze-unfinished";
 /// All that `analyze` leaves if it has nothing to export, so that its sink is no empty folder.
 pub const NOTHING_FOUND: &str = "analyze-found-nothing";
 
+pub const MARKER_PREFIX: &str = ".crosstap-";
+
 /// The name of the empty file that shows a directory to be the sink of the cluster with this secret.
 pub fn marker_name(secret: &[u8; 16]) -> String {
-    format!(".crosstap-{:016x}", SipHasher::new_with_key(secret).hash(b"the sink's marker"))
+    format!("{MARKER_PREFIX}{:016x}", SipHasher::new_with_key(secret).hash(b"the sink's marker"))
 }
 
 pub const MINUTE_US: u64 = 60_000_000;

@@ -143,7 +143,7 @@ mod tests {
     #[tokio::test]
     async fn a_disk_whose_writes_all_hang_takes_no_more_until_one_returns() {
         let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::new(Store::open(dir.path(), drop).unwrap()).unwrap();
+        let disk = Disk::new(Store::open(dir.path(), 0, drop).unwrap()).unwrap();
         let gate = Arc::new(Barrier::new(WRITES_AT_ONCE + 1));
         let hang = |gate: Arc<Barrier>| disk.run(&disk.writes, move |_| _ = (gate.wait(), gate.wait()));
         let hung: Vec<_> = (0..WRITES_AT_ONCE).map(|_| hang(gate.clone())).collect();

@@ -2,9 +2,11 @@
 
 mod admin;
 mod copies;
+mod data_dir;
 mod direct_io;
 mod disk;
 mod driver;
+mod founding;
 mod handle;
 mod listener;
 mod marker;
@@ -33,12 +35,15 @@ use crosstap_cluster::settings::Tuning;
 use crosstap_cluster::state::StoredState;
 use crosstap_cluster::worker::Worker;
 use crosstap_config::Config;
-use crosstap_consensus::{Consensus, Machine};
+use crosstap_consensus::{Consensus, Founding, Machine};
 use crosstap_export::PrefixGroups;
 use crosstap_net::{Identity, Tls};
 use crosstap_protocol::clock::HostClock;
 use disk::Disk;
 use driver::Driver;
+use founding::NewSink;
+pub use founding::mark_existing_sink;
+use futures::FutureExt;
 use handle::{Event, Handle};
 use listener::Services;
 use replica::Replica;
@@ -69,7 +74,9 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let credentials = config.credentials(&Identity::Node(name.clone()))?;
     let tls = Tls::new(&credentials)?;
     let in_data_dir = || format!("cannot use the data directory {}", data_dir.display());
-    let _lock = setup::lock_data_dir(data_dir).with_context(in_data_dir)?;
+    let _lock = data_dir::lock(data_dir).with_context(in_data_dir)?;
+    let marker = crosstap_export::layout::marker_name(&credentials.hash_key());
+    data_dir::claim(data_dir, &marker).await.with_context(in_data_dir)?;
     let tuning = setup::tuning(&options)?;
     crosstap_memory::limit_spare_memory(tuning.memory_bytes).context("cannot watch the memory in use")?;
     let sink = NodeSink::open(&config.sink, name, credentials.hash_key(), data_dir)?;
@@ -78,16 +85,23 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
 
     let (node, events) = Handle::new();
     let to_node = node.clone();
-    let store =
-        Store::open(&data_dir.join("pieces"), move |input| to_node.input(input)).with_context(in_data_dir)?;
+    let store = Store::open(&data_dir.join("pieces"), setup::reserve_bytes(&options)?, move |input| {
+        to_node.input(input)
+    })
+    .with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
     let replica = Replica(StoredState::V2(Arc::new(setup::genesis(config))));
+    let new_sink = NewSink { address: config.sink.clone(), marker, data_dir: data_dir.clone() };
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),
         name: name.clone(),
         tls: tls.clone(),
         seeds: replica.peers(),
         genesis: replica,
+        founding: Founding {
+            has_leftovers: data_dir::has_pieces(data_dir).with_context(in_data_dir)?,
+            prepare: Box::new(move || new_sink.clone().prepare().boxed()),
+        },
         force_vote: options.force_vote,
     })
     .await?;

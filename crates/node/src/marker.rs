@@ -11,6 +11,8 @@ use anyhow::Context;
 use crosstap_export::layout;
 use crosstap_sink::{Sink, off_thread};
 
+const MEMO_FILE: &str = "sink";
+
 pub struct Marker {
     /// The marker's file name, which differs between clusters.
     pub name: String,
@@ -26,7 +28,7 @@ impl Marker {
         Ok(Marker {
             name: layout::marker_name(&hash_key),
             unchecked: Sink::open_marked(address, None)?,
-            memo: data_dir.join("sink"),
+            memo: data_dir.join(MEMO_FILE),
             sink_path: std::path::absolute(address)?.display().to_string(),
         })
     }
@@ -61,6 +63,11 @@ impl Marker {
         };
         off_thread(remember).await.with_context(|| format!("cannot write {}", self.memo.display()))
     }
+}
+
+/// Where the node of this data directory last found its marker.
+pub fn remembered_sink(data_dir: &Path) -> Option<PathBuf> {
+    fs::read_to_string(data_dir.join(MEMO_FILE)).ok().map(PathBuf::from)
 }
 
 /// The file that a node writes as it starts, for the others to find.

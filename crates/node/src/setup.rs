@@ -1,7 +1,5 @@
 //! From the configuration and the machine to the numbers that the logic runs by.
 
-use std::fs::{self, File};
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -74,15 +72,4 @@ pub fn reserve_bytes(options: &NodeOptions) -> anyhow::Result<u64> {
     let disk = rustix::fs::statvfs(&options.data_dir)?;
     let log_bytes = (64 << 20) + (64 << 10) * u64::from(options.config.shards);
     Ok(log_bytes.min(disk.f_blocks * disk.f_frsize / 4))
-}
-
-/// Creates the data directory, and keeps other processes out of it while the returned file is open.
-pub fn lock_data_dir(dir: &Path) -> anyhow::Result<File> {
-    fs::create_dir_all(dir.join("pieces"))?;
-    let lock = File::create(dir.join("lock"))?;
-    lock.try_lock().context("another node is using it")?;
-    for dir in fs::canonicalize(dir)?.ancestors().take(3) {
-        File::open(dir)?.sync_all()?;
-    }
-    Ok(lock)
 }

@@ -85,6 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let config = args.settings.into_config()?;
     crosstap_config::create(&args.dir, &config)?;
+    crosstap_node::mark_existing_sink(&args.dir, &config)?;
     println!("Wrote {}: {}.", args.dir.join(FILE_NAME).display(), super::check::summary(&config));
     println!("Give each machine that file and, beside it, its own file from credentials/. Keep ca/ private.");
     println!("The cluster forms once every voter runs `crosstap node`.");

@@ -5,6 +5,7 @@ mod analyze;
 mod clocks;
 mod commands;
 mod distance;
+mod founding;
 mod generated;
 mod harness;
 mod holding;

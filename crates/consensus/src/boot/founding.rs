@@ -3,11 +3,31 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use openraft::StoredMembership;
 
 use super::rule::Poll;
 use crate::types::{LogId, Membership, Name, SnapshotData, SnapshotMeta, Vote, encode};
 use crate::{Machine, Peer};
+
+/// What lies outside the log, and may forbid a new cluster.
+pub struct Founding {
+    /// Whether this node holds data of some cluster. It may rejoin that one, but none is founded beside it.
+    pub has_leftovers: bool,
+    /// The founder's last step before it founds. It waits for as long as this gives a reason, in words for the operator.
+    pub prepare: Box<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>,
+}
+
+impl Default for Founding {
+    fn default() -> Self {
+        Founding { has_leftovers: false, prepare: Box::new(|| async { Ok(()) }.boxed()) }
+    }
+}
+
+pub fn with_leftovers(poll: &Poll) -> Vec<Name> {
+    poll.reports.iter().filter(|(_, report)| report.has_leftovers).map(|(name, _)| name.clone()).collect()
+}
 
 /// The one node that may found the cluster: the configured voter with the first name.
 pub fn founder(seeds: &[Peer]) -> Option<Name> {

@@ -14,6 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::storage::RaftStateMachine;
 
+pub use self::founding::Founding;
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority};
 use self::rule::{Obstacle, Poll, QUARANTINE};
 use crate::driver::Local;
@@ -87,6 +88,7 @@ pub fn report<M: Machine>(local: &Local<M>) -> Report {
         membership: image.membership(),
         damaged: local.store.damaged && !started,
         trusted,
+        has_leftovers: local.founding.has_leftovers,
     }
 }
 
@@ -116,9 +118,10 @@ impl<'a, M: Machine> Boot<'a, M> {
             self.can_be_succeeded = poll.can_be_succeeded();
             let reason = match self.judge(&poll) {
                 Ok(floor) => break floor,
-                Err(Obstacle::NoCluster) if self.is_founder() && self.missing_consent(&poll).is_empty() => {
-                    break self.found(&poll, machine).await?;
-                }
+                Err(Obstacle::NoCluster) if self.may_found(&poll) => match (local.founding.prepare)().await {
+                    Ok(()) => break self.found(&poll, machine).await?,
+                    Err(reason) => reason,
+                },
                 Err(obstacle) => self.explain(obstacle, &poll),
             };
             if self.began.elapsed() > QUIET_WAIT && warned.as_ref() != Some(&reason) {
@@ -148,6 +151,12 @@ impl<'a, M: Machine> Boot<'a, M> {
         Ok(Floor { vote: Some(vote), log: meta.last_log_id })
     }
 
+    fn may_found(&self, poll: &Poll) -> bool {
+        self.is_founder()
+            && self.missing_consent(poll).is_empty()
+            && founding::with_leftovers(poll).is_empty()
+    }
+
     fn missing_consent(&self, poll: &Poll) -> Vec<Name> {
         founding::missing_consent(&self.local.dialer.seeds, poll, self.force_vote)
     }
@@ -160,9 +169,18 @@ impl<'a, M: Machine> Boot<'a, M> {
                 "another release of crosstap runs on {names}; stop it and install the same on all nodes"
             );
         }
+        let with_leftovers = founding::with_leftovers(poll);
         match obstacle {
+            Obstacle::NoCluster if !with_leftovers.is_empty() => format!(
+                "no cluster was found, and an earlier one's data is on {}; start a node that has its Raft log, or \
+                 to begin anew, move those data directories away, with the records that they have not published",
+                list(&with_leftovers)
+            ),
             Obstacle::NoCluster => match &self.missing_consent(poll)[..] {
-                [] => "the cluster is about to be founded".into(),
+                [] => format!(
+                    "the cluster is for {} to found",
+                    list(founding::founder(&self.local.dialer.seeds).as_slice())
+                ),
                 missing => format!(
                     "no cluster was found, and founding one needs {} running, with empty disks",
                     list(missing)

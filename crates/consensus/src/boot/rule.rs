@@ -28,6 +28,8 @@ pub struct Report {
     pub damaged: bool,
     /// It has caught up with its floor.
     pub trusted: bool,
+    /// See [`Founding::has_leftovers`](super::Founding::has_leftovers).
+    pub has_leftovers: bool,
 }
 
 impl Report {

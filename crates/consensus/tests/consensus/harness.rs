@@ -196,6 +196,7 @@ impl Cluster {
             name: name(node),
             tls: self.nodes[node].tls.clone(),
             seeds: self.seeds.clone(),
+            founding: Default::default(),
             genesis: Ledger {
                 numbers: BTreeSet::new(),
                 peers: self.seeds.clone(),

@@ -1,0 +1,96 @@
+//! Clusters that meet what another has left, or a sink that is not mounted.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use crosstap_export::Labels;
+
+use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, read, sightings, succeed};
+
+const TRAFFIC: &str = "replay --generate demo,taps=2,pps=1k,duration=2s";
+
+/// Waits until a node that founds nothing gives this reason.
+#[track_caller]
+fn await_refusal(config: &Path, reason: &str) {
+    let began = Instant::now();
+    loop {
+        let text = Job::start(crosstap("status --config").arg(config)).fails();
+        if text.contains(reason) {
+            return;
+        }
+        assert!(began.elapsed() < LIMIT, "no {reason:?} in:\n{text}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn started(nodes: usize) -> Rig {
+    let mut rig = Rig::start(nodes, &[] as &[&str], Duration::from_secs(18));
+    succeed(&mut rig.command(TRAFFIC));
+    rig.cluster.wait_until_finished().unwrap();
+    rig
+}
+
+fn packets_in_sink(rig: &Rig) -> u64 {
+    sightings(&read(&rig.sink(), &mut Labels::default()))
+}
+
+#[test]
+fn a_lone_node_that_lost_its_disk_founds_anew_only_when_told_and_keeps_the_records() {
+    let mut rig = started(1);
+    let before = packets_in_sink(&rig);
+    rig.cluster.nodes[0].kill().unwrap();
+    fs::remove_dir_all(rig.cluster.config.dir.join("data")).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    await_refusal(&rig.cluster.config_path(), "a cluster has used the sink");
+
+    fs::remove_dir_all(rig.sink().join("nodes")).unwrap();
+    rig.cluster.wait_for("start", LIMIT, |status| status.ready).unwrap();
+    succeed(&mut rig.command(TRAFFIC));
+    rig.cluster.wait_until_finished().unwrap();
+    assert!(before > 0 && packets_in_sink(&rig) == 2 * before);
+}
+
+#[test]
+fn no_cluster_is_founded_over_any_nodes_pieces() {
+    let mut rig = started(3);
+    let data = rig.cluster.config.dir.join("data");
+    rig.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
+    for folder in ["n1", "n2", "n3/raft"] {
+        fs::remove_dir_all(data.join(folder)).unwrap();
+    }
+    fs::remove_dir_all(rig.sink().join("nodes")).unwrap();
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    await_refusal(&rig.cluster.config_path(), "an earlier one's data is on n3");
+}
+
+#[test]
+fn a_node_refuses_another_clusters_data_directory() {
+    let (mut old, mut new) = (started(1), Rig::start(1, &[] as &[&str], Duration::from_secs(18)));
+    [&mut old, &mut new].into_iter().for_each(|rig| rig.cluster.nodes[0].kill().unwrap());
+    let mut node = new.command("node --name n1 --memory 256MiB");
+    node.arg("--data").arg(old.cluster.config.dir.join("data/n1"));
+    fail_with(&mut node, "other credentials");
+}
+
+#[test]
+fn a_first_start_waits_for_a_sink_that_was_unmounted_since_init() {
+    let dir = tempfile::tempdir().unwrap();
+    let [sink, away, config] = ["sink", "away", "c"].map(|name| dir.path().join(name));
+    let port = crosstap_local::reserve_port().unwrap();
+    fs::create_dir(&sink).unwrap();
+    let init = format!("init c --shards 8 --sink sink --node n1={}", port.local_addr().unwrap());
+    succeed(crosstap(&init).current_dir(&dir));
+    fs::rename(&sink, &away).unwrap();
+    fs::create_dir(&sink).unwrap();
+    let node = Job::start(crosstap("node --name n1 --memory 256MiB --config c").current_dir(&dir));
+    await_refusal(&config, "may be unmounted");
+    assert_eq!(fs::read_dir(&sink).unwrap().count(), 0);
+
+    fs::rename(&away, &sink).unwrap();
+    let began = Instant::now();
+    while !sink.join("nodes/n1.mark").exists() {
+        assert!(began.elapsed() < LIMIT, "{}", node.process.output());
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
