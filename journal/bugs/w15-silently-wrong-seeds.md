@@ -18,3 +18,14 @@ Then two taps were added again, and ended at 79.8 s. The reference tracker knows
 
 The checker was left as strict as it is: it can only raise a false alarm here. With recorded taps only, an `idle-timeout` of 40 s, and
 those seeds of 1,600,000 to 1,607,999 in which a tap is retired and all die, it raised none.
+
+## One whole record in 10 M, with dormant evictions: two bugs
+That run was not kept. A fuzzer with malformed traffic on 20 to 200 keys, small budgets and failovers compared each whole record with a
+roomy run's, and found four that differed in about 1,900 seeds. They had two causes. Whether either was that record's is not known.
+
+| cause | fix | test in `retries::` |
+|---|---|---|
+| A segment with SYN, RST and ACK can resume an established connection, as any reset can. But after an eviction it passed for a handshake's, and was not marked. | Eviction reads the flags as resuming does. | `so_does_a_reset_that_also_has_the_syn_flag` |
+| An attempt was evicted before it was long enough to be remembered, and its next packets went to a sibling. So no record began, and nothing noted that a late packet could have resumed it. | An eviction that leaves siblings puts the key into the filter of evicted attempts. | `so_does_the_end_of_an_evicted_attempt_…` |
+
+The second fix gives `after_eviction` to all records that begin on such a key within 280 s.

@@ -122,8 +122,9 @@ fn retries_until_us(last_seen_us: u64) -> u64 {
     last_seen_us.saturating_add(MAX_HANDSHAKE_US + 1)
 }
 
+/// A reset counts as one whatever its other flags, and so can resume an established connection.
 fn is_of_handshake(segment: &Segment) -> bool {
-    segment.flags.any(Flags::SYN) || crosstap_tcp::is_refusal(segment)
+    (segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::RST)) || crosstap_tcp::is_refusal(segment)
 }
 
 #[cfg(test)]

@@ -210,6 +210,10 @@ impl<const N: usize> Store<N> {
             // Its later packets may join any other connection on its key.
             let mut siblings = Vec::new();
             self.find(&key, hash, |sibling| siblings.push(sibling));
+            if !siblings.is_empty() {
+                // Then no record begins with them, and nothing would show that it was to be remembered.
+                state.note_evicted_attempt(hash, state.clock_us);
+            }
             siblings
                 .into_iter()
                 .for_each(|sibling| self.mark(sibling, only_reason(PartialReason::AfterEviction)));

@@ -1,7 +1,7 @@
 //! A handshake's slow retries look like first tries, so they say so when a gap or an eviction leaves that open.
 
 use crosstap_conntrack::Rules;
-use crosstap_packet::Packet;
+use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{PartialReason, PartialScope, Record};
 
 use crate::dormant::reasons;
@@ -149,4 +149,45 @@ fn a_repeated_syn_ack_of_an_evicted_connection_says_so() {
         shard.feed(last);
         assert_eq!(reasons(&shard.finish(END_US)[1]), [PartialReason::AfterEviction]);
     }
+}
+
+#[test]
+fn so_does_a_reset_that_also_has_the_syn_flag() {
+    let mut ends = Endpoints::new(1, 7);
+    let earlier = at_one_tap([ends.data(START_US), ends.data(START_US + MS)]);
+    let last =
+        at_one_tap([ends.send(START_US + 30 * SECOND, Side::Low, Flags::SYN | Flags::RST | Flags::ACK, 0)]);
+    assert_eq!(records(&[&earlier[..], &last].concat())[1].resumed_from_us, Some(START_US));
+
+    let mut shard = Shard::with_rules(DEFAULTS);
+    shard.feed(&earlier);
+    shard.tracker.set_budget(0);
+    shard.commit(START_US + 20 * SECOND);
+    shard.fail_over();
+    shard.feed(&last);
+    assert_eq!(reasons(&shard.finish(END_US)[1]), [PartialReason::AfterEviction]);
+}
+
+/// Only the stray reset makes the attempt long enough to be remembered. After the eviction a sibling takes that.
+#[test]
+fn so_does_the_end_of_an_evicted_attempt_whose_other_packets_went_to_a_sibling() {
+    let (mut sibling, mut attempt) = (Endpoints::new(1, 1 << 30), Endpoints::new(1, 7));
+    let [_, answer, ..] = attempt.establish(START_US + SECOND, MS);
+    let earlier = at_one_tap(sibling.establish(START_US, MS).into_iter().chain([answer]));
+    let stray = Endpoints::new(1, 3 << 30).send(START_US + 7 * SECOND, Side::High, Flags::RST, 0);
+    let mut end = answer;
+    (end.segment.time_us, end.segment.flags) = (START_US + 40 * SECOND, Flags::RST | Flags::ACK);
+    let later = at_one_tap([stray, end]);
+    assert_eq!(records(&[&earlier[..], &later].concat())[2].resumed_from_us, Some(answer.segment.time_us));
+
+    let mut shard = Shard::with_rules(DEFAULTS);
+    shard.set_budget(100_000);
+    shard.feed(&earlier);
+    shard.feed(&at_one_tap((2..5000).map(|number| Endpoints::new(number, 8).syn(START_US + 2 * SECOND))));
+    shard.set_budget(usize::MAX);
+    shard.fail_over();
+    shard.feed(&later);
+    let records = shard.finish(END_US);
+    let last = records.iter().find(|record| record.last_seen_us == end.segment.time_us).unwrap();
+    assert_eq!(reasons(last), [PartialReason::AfterEviction]);
 }
