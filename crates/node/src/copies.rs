@@ -16,15 +16,15 @@ use crosstap_net::{Client, Link, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
-use crosstap_sink::Sink;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
+use crate::agreement::Answer;
 use crate::disk::Disk;
 use crate::pack::{self, Pack};
-use crate::sink;
+use crate::sink::NodeSink;
 use crate::stripes::{self, Joiner, Stripe};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
@@ -40,18 +40,15 @@ const STORED_AT_ONCE: usize = 2;
 pub enum Request {
     Store(Stripe),
     Fetch(ObjectKey),
-    /// Whether the sink can be read, and holds or lacks this mark of the asking node.
-    CheckMark {
-        mark: u64,
-        present: bool,
-    },
+    /// Whether the sink holds this mark of the asking node. The reply is an [`Answer`], and no pack file.
+    CheckMark(u64),
 }
 
 pub async fn serve(
     peer: &str,
     link: Link,
     disk: Disk,
-    sink: Sink,
+    sink: NodeSink,
     joiner: &Mutex<Joiner>,
 ) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
@@ -67,13 +64,17 @@ pub async fn serve(
                     let whole = joiner.lock().unwrap().add(&peer, stripe, frame, crosstap_clock::steady());
                     tokio::spawn(async move {
                         let _turn = turn;
-                        keep(whole?, &disk, &peer).await.then(Vec::new)
+                        keep(whole?, &disk, &peer).await.then(|| pack::encode(&[]))
                     })
                 }
-                Request::Fetch(key) => tokio::spawn(async move { Some(vec![disk.read(key).await?]) }),
-                Request::CheckMark { mark, present } => tokio::spawn(async move {
-                    (sink::has_mark(&sink, &peer, mark).await == Some(present)).then(Vec::new)
-                }),
+                Request::Fetch(key) => {
+                    tokio::spawn(async move { Some(pack::encode(&[disk.read(key).await?])) })
+                }
+                Request::CheckMark(mark) => {
+                    tokio::spawn(
+                        async move { Some(vec![messages::encode(&sink.answer(&peer, mark).await?)]) },
+                    )
+                }
             };
             started.send(reply).await?;
         }
@@ -81,7 +82,7 @@ pub async fn serve(
     };
     let write = async move {
         while let Some(reply) = replies.recv().await {
-            writer.send(&reply.await?.map(|objects| pack::encode(&objects)).unwrap_or_default()).await?;
+            writer.send(&reply.await?.unwrap_or_default()).await?;
         }
         anyhow::Ok(())
     };
@@ -137,15 +138,10 @@ impl Peers {
         async { pack::decode(reply.await.ok()?).ok()?.pop() }
     }
 
-    /// False also if the peer does not answer, or cannot read its sink.
-    pub fn check_mark(
-        &mut self,
-        node: &NodeSpec,
-        mark: u64,
-        present: bool,
-    ) -> impl Future<Output = bool> + use<> {
-        let reply = self.call(node, Request::CheckMark { mark, present }, None, time_limit(2, 0));
-        async { reply.await.is_ok_and(|frame| !frame.is_empty()) }
+    /// `None` if the peer does not answer, or cannot read its sink.
+    pub fn check_mark(&mut self, node: &NodeSpec, mark: u64) -> impl Future<Output = Option<Answer>> + use<> {
+        let reply = self.call(node, Request::CheckMark(mark), None, time_limit(2, 0));
+        async { messages::decode(&reply.await.ok()?).ok() }
     }
 
     fn call(

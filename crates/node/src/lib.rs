@@ -1,6 +1,7 @@
 //! Runs a node: sockets, disks and threads around the cluster logic.
 
 mod admin;
+mod agreement;
 mod copies;
 mod data_dir;
 mod direct_io;
@@ -111,7 +112,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         node,
         consensus: consensus.clone(),
         disk,
-        sink: sink.files().clone(),
+        sink: sink.clone(),
         joiner: Arc::default(),
     };
     if let Some(address) = &entry.metrics {
@@ -156,8 +157,10 @@ async fn join_and_serve(
         let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
         workers::spawn(index, Worker::new(&cluster, hash_key, budget_bytes), services.node.clone())
     });
-    tokio::spawn(sink.clone().watch());
-    let _upkeep = upkeep::spawn(sink.files().clone(), services.node.clone())?;
+    let state = services.consensus.state();
+    let foreign =
+        tokio::spawn(sink.clone().watch(move || state.borrow().0.current(), Peers::new(tls.clone())));
+    let _upkeep = upkeep::spawn(sink.clone(), services.node.clone())?;
     let driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,
@@ -178,7 +181,10 @@ async fn join_and_serve(
         reporter: Reporter::new(tls),
         taps: Default::default(),
     };
-    driver.run(held, events).await;
+    tokio::select! {
+        () = driver.run(held, events) => {}
+        error = foreign => return Err(error?),
+    }
     consensus.released().await;
     tracing::info!("node {name} is retired");
     Ok(())

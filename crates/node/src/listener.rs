@@ -12,7 +12,6 @@ use crosstap_consensus::Consensus;
 use crosstap_net::{Identity, Link, Service, Tls};
 use crosstap_protocol::messages;
 use crosstap_protocol::messages::{MAX_FEED_FRAME_BYTES, ToNode};
-use crosstap_sink::Sink;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -20,6 +19,7 @@ use tokio::time::timeout;
 use crate::disk::Disk;
 use crate::handle::{Event, Handle};
 use crate::replica::Replica;
+use crate::sink::NodeSink;
 use crate::stripes::Joiner;
 use crate::{admin, copies, reports};
 
@@ -37,7 +37,7 @@ pub struct Services {
     pub node: Handle,
     pub consensus: Consensus<Replica>,
     pub disk: Disk,
-    pub sink: Sink,
+    pub sink: NodeSink,
     pub joiner: Arc<Mutex<Joiner>>,
 }
 

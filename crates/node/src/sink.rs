@@ -13,12 +13,14 @@ use crosstap_sink::Sink;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
 
+use crate::agreement::{Answer, Verdict, judge};
 use crate::copies::Peers;
 use crate::marker::{Marker, mark_path};
 
 /// How long a starting node or a peer's question waits for the sink. An outage must hold up neither.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 
@@ -39,6 +41,8 @@ struct Shared {
 
 #[derive(Default)]
 struct Health {
+    /// The sink is known to be the other nodes'. Until then it gets nothing but this node's mark.
+    is_shared: bool,
     is_down: bool,
     failed_to_publish: Option<Instant>,
 }
@@ -58,11 +62,19 @@ impl NodeSink {
     }
 
     pub fn is_up(&self) -> bool {
-        !self.0.health.lock().unwrap().is_down
+        let health = self.0.health.lock().unwrap();
+        health.is_shared && !health.is_down
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.0.health.lock().unwrap().is_shared
     }
 
     /// Returns whether the sink has the file durably.
     pub async fn publish(&self, path: &str, bytes: Bytes, allowance: Duration) -> bool {
+        if !self.is_shared() {
+            return false;
+        }
         let (began, len) = (Instant::now(), bytes.len());
         let outcome = self.files().try_put(path, bytes, allowance).await;
         tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
@@ -73,47 +85,98 @@ impl NodeSink {
     /// Marks a new cluster's sink, and fails if running nodes see another sink than this one.
     /// It must come before the node boots, so that a cluster in which any node has booted has its marker.
     pub async fn join(&self, cluster: &ClusterState, peers: &mut Peers) -> anyhow::Result<()> {
-        let Shared { sink, marker, node, mark, .. } = &*self.0;
+        let Shared { sink, marker, .. } = &*self.0;
         if sink.is_directory() && !marker.was_seen() && cluster.members.iter().all(|member| member.epoch == 0)
         {
             marker.create().await?;
         }
         let written = timeout(ANSWER_TIMEOUT, self.write_mark()).await;
-        let written =
-            written.with_context(|| format!("the sink {} does not answer", sink.address())).flatten();
-        let cause = written.as_ref().err().map(|error| format!(" ({error:#})")).unwrap_or_default();
-        // A directory that this node has never used is more likely the wrong one than away.
-        let is_unproven = sink.is_directory() && !marker.was_seen();
-        if !self.note(written) && !is_unproven {
-            return Ok(());
-        }
-        let others = cluster.nodes().map(|(_, member)| &member.spec).filter(|other| other.name != *node);
-        let answers = others.map(|other| {
-            let [found, lacking] = [true, false].map(|present| peers.check_mark(other, *mark, present));
-            async move { (found.await, lacking.await, other.name.as_str()) }
-        });
-        // One peer that sees the mark settles it, so a peer that hangs does not hold up the start.
-        let mut answers: FuturesUnordered<_> = answers.collect();
-        let mut strangers = Vec::new();
-        while let Some((found, lacking, name)) = answers.next().await {
-            if found {
-                return Ok(());
+        match written.with_context(|| format!("the sink {} does not answer", sink.address())).flatten() {
+            Ok(()) => _ = self.check(cluster, peers).await?,
+            Err(error) => {
+                // A directory that this node has never used is more likely the wrong one than away.
+                if sink.is_directory() && !marker.was_seen() {
+                    self.ask(cluster, peers, &format!(" ({error:#})")).await?;
+                }
+                self.note(Err(error));
             }
-            strangers.extend(lacking.then_some(name));
-        }
-        if !strangers.is_empty() {
-            bail!(
-                "the sink {} is not the one that {} can see{cause}; all nodes must share one directory or bucket",
-                sink.address(),
-                strangers.join(", ")
-            );
         }
         Ok(())
     }
 
-    /// Notices a directory that goes away, and any sink that comes back, also while there is nothing to publish.
-    pub async fn watch(self) {
-        let (sink, health) = (self.files(), &self.0.health);
+    /// Lets the node publish if the others find its mark, which it has written. Fails if they have another sink.
+    async fn check(&self, cluster: &ClusterState, peers: &mut Peers) -> anyhow::Result<bool> {
+        let is_shared = self.ask(cluster, peers, "").await?;
+        if is_shared {
+            self.0.health.lock().unwrap().is_shared = true;
+            self.note(Ok(()));
+        }
+        Ok(is_shared)
+    }
+
+    /// False if too few of the other nodes can tell. `cause` is added to the error.
+    async fn ask(&self, cluster: &ClusterState, peers: &mut Peers, cause: &str) -> anyhow::Result<bool> {
+        let Shared { sink, node, mark, .. } = &*self.0;
+        let others = || cluster.nodes().map(|(_, member)| member).filter(|other| other.spec.name != *node);
+        let asked = others().map(|other| {
+            let answer = peers.check_mark(&other.spec, *mark);
+            async move { (answer.await, other.spec.name.as_str()) }
+        });
+        let mut asked: FuturesUnordered<_> = asked.collect();
+        if asked.is_empty() {
+            return Ok(true);
+        }
+        let (mut answers, mut strangers) = (Vec::new(), Vec::new());
+        while let Some((answer, name)) = asked.next().await {
+            let Some(answer) = answer else { continue };
+            answers.push(answer);
+            strangers.extend((!answer.sees_mark).then_some(name));
+            // That settles it, so a peer that hangs does not hold up the start.
+            if answer.is_sure && answer.sees_mark {
+                break;
+            }
+        }
+        match judge(&answers, others().filter(|other| other.up).count()) {
+            Verdict::Foreign => bail!(
+                "the sink {} is not the one that {} can see{cause}; all nodes must share one directory or bucket",
+                sink.address(),
+                strangers.join(", ")
+            ),
+            verdict => Ok(verdict == Verdict::Shared),
+        }
+    }
+
+    /// What the sink shows of another node's mark, or `None` if it cannot be read.
+    pub async fn answer(&self, node: &str, mark: u64) -> Option<Answer> {
+        let sees_mark = match timeout(ANSWER_TIMEOUT, self.files().get(&mark_path(node))).await.ok()? {
+            Ok(bytes) => bytes == mark_text(mark),
+            Err(error) => error.is_not_found().then_some(false)?,
+        };
+        Some(Answer { sees_mark, is_sure: self.is_shared() })
+    }
+
+    /// Makes up for a check that [`join`](Self::join) could not make, and returns only if that fails.
+    ///
+    /// Then notices a directory that goes away, and any sink that comes back, also while there is nothing to publish.
+    pub async fn watch(self, cluster: impl Fn() -> Arc<ClusterState>, mut peers: Peers) -> anyhow::Error {
+        let (sink, health, began) = (self.files(), &self.0.health, Instant::now());
+        while !self.is_shared() {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if let Err(error) = self.write_mark().await {
+                self.note(Err(error));
+                continue;
+            }
+            match self.check(&cluster(), &mut peers).await {
+                Ok(false) if began.elapsed() > HUNG_AFTER => {
+                    self.note(Err(anyhow!(
+                        "too few other nodes can say that {} is their sink",
+                        sink.address()
+                    )));
+                }
+                Ok(_) => {}
+                Err(error) => return error,
+            }
+        }
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let failed_to_publish = health.lock().unwrap().failed_to_publish;
@@ -164,14 +227,6 @@ impl NodeSink {
             _ => {}
         }
         outcome.is_ok()
-    }
-}
-
-/// Whether the sink holds this mark of another node, or `None` if it cannot be read.
-pub async fn has_mark(sink: &Sink, node: &str, mark: u64) -> Option<bool> {
-    match timeout(ANSWER_TIMEOUT, sink.get(&mark_path(node))).await.ok()? {
-        Ok(bytes) => Some(bytes == mark_text(mark)),
-        Err(error) => error.is_not_found().then_some(false),
     }
 }
 

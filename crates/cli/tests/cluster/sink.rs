@@ -5,7 +5,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crosstap_export::Labels;
-use crosstap_testkit::S3Mock;
+use crosstap_protocol::status::Status;
+use crosstap_testkit::{S3Fault, S3Mock};
 
 use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, read, sightings, succeed};
 use crate::monitoring::await_reply;
@@ -66,6 +67,39 @@ fn the_output_of_a_killed_analysis_does_not_pass_for_whole() {
 
 fn on_s3<'a>(command: &'a mut Command, mock: &S3Mock) -> &'a mut Command {
     command.env_clear().envs(mock.settings())
+}
+
+#[test]
+fn a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix() {
+    let (mut rig, mock) = (Rig::start(3, &[] as &[&str], Duration::from_secs(18)), S3Mock::start());
+    rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
+    mock.set_faults(|_, _| Some(S3Fault::Status(503)));
+    let start = |(name, prefix): (&str, &str)| {
+        let text = fs::read_to_string(rig.cluster.config_path()).unwrap();
+        let is_other = |line: &&str| !line.starts_with("sink");
+        let lines: Vec<_> = text.lines().filter(is_other).collect();
+        let config = rig.cluster.config.dir.join(format!("{name}.toml"));
+        fs::write(&config, format!("sink = \"{}/{prefix}\"\n{}", S3Mock::SINK, lines.join("\n"))).unwrap();
+        let mut node = crosstap(&format!("node --name {name} --workers 1 --memory 512MiB --config"));
+        node.arg(config).arg("--data").arg(rig.cluster.config.dir.join("data").join(name));
+        Job::start(on_s3(&mut node, &mock))
+    };
+    let [_n1, _n2, n3] = [("n1", "right"), ("n2", "right"), ("n3", "wrong")].map(start);
+    let began = Instant::now();
+    while !n3.has_printed("records wait in the outbox") {
+        assert!(began.elapsed() < LIMIT, "{}", n3.process.output());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    let all_serve = |status: &Status| status.ready && status.nodes.iter().all(|node| node.shards > 0);
+    rig.cluster.wait_for("serve", LIMIT, all_serve).unwrap();
+    succeed(&mut rig.command("replay --generate demo,taps=2,pps=5k,duration=2s"));
+
+    mock.set_faults(|_, _| None);
+    rig.cluster.wait_until_finished().unwrap();
+    let (right, wrong): (Vec<_>, Vec<_>) = mock.keys().into_iter().partition(|key| key.starts_with("right/"));
+    assert!(right.iter().any(|key| key.ends_with(".parquet")));
+    assert!(wrong.iter().all(|key| key == "wrong/nodes/n3.mark"), "{wrong:?}");
+    assert!(n3.fails().contains("is not the one that"));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, off_thread, roll_up_befo
 use samples::Sample;
 
 use crate::handle::Handle;
+use crate::sink::NodeSink;
 
 const UPKEEP_INTERVAL: Duration = Duration::from_micros(TapHealth::INTERVAL_US);
 
@@ -18,7 +19,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_micros(TapHealth::INTERVAL_US);
 ///
 /// A roll-up allocates for each of thousands of files. The allocator keeps what is freed for the thread that allocated
 /// it, so on a shared pool every thread would come to hold a roll-up's worth. Hence two threads of its own.
-pub fn spawn(sink: Sink, node: Handle) -> std::io::Result<impl Drop> {
+pub fn spawn(sink: NodeSink, node: Handle) -> std::io::Result<impl Drop> {
     let runtime =
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build()?;
     let (running, stopped) = tokio::sync::oneshot::channel::<()>();
@@ -31,7 +32,8 @@ pub fn spawn(sink: Sink, node: Handle) -> std::io::Result<impl Drop> {
 }
 
 /// While this node leads, records the taps' health for `report taps` and rolls up the summaries.
-async fn keep_up(sink: Sink, node: Handle) {
+async fn keep_up(shared: NodeSink, node: Handle) {
+    let sink = shared.files();
     // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
     let (mut is_beginning, mut recorded) =
         (node.status().await.is_some_and(|status| status.committed_us == 0), None);
@@ -46,14 +48,17 @@ async fn keep_up(sink: Sink, node: Handle) {
             (is_beginning, recorded) = (false, None);
             continue;
         }
+        if !shared.is_shared() {
+            continue;
+        }
         let sample = Sample::before(status.committed_us, health(&status));
         if recording
-            .note(record(&sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
+            .note(record(sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
             .is_some()
         {
             (is_beginning, recorded) = (false, Some(sample));
         }
-        rolling_up.note(roll_up_before(&sink, layout::minute_of(status.committed_us) + 1).await);
+        rolling_up.note(roll_up_before(sink, layout::minute_of(status.committed_us) + 1).await);
         off_thread(return_spare_memory).await;
         return_spare_memory();
     }
